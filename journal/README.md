@@ -279,3 +279,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 187](bug-187-shared-seal-set-back.md): one guard could make another forget a roster.
 - [Bug 188](bug-188-no-thread-to-watch.md): a thief that took all threads could again stop its warden.
 - [Bug 195](bug-195-flush-that-would-not-fail.md): the test of a failed flush often failed on few cores.
+- [Bug 200](bug-200-lost-version-with-the-estates-serial.md): a survivor took any version with the estate's serial for the estate.
+- [Bug 201](bug-201-damaged-estate.md): a damaged estate brought the denial of a saved update back.
+- [Bug 202](bug-202-later-renewal-is-ignored.md): a running survivor ignored the renewal of a later estate.

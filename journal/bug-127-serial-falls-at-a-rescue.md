@@ -26,7 +26,7 @@ And a hostile signer that broke off at the last step left the honest ones withou
 - `a_signer_whose_renewal_fails_at_its_last_step_shows_the_same_serial_as_the_others`
 - `a_survivor_that_has_settled_a_later_estate_shows_no_serial_of_the_earlier_one`
 
-The two runs of the promise check were not repeated. Nobody but its author has tried to break the second fix.
+The two runs of the promise check were not repeated. Attempts on the second fix found bugs [200](bug-200-lost-version-with-the-estates-serial.md), [201](bug-201-damaged-estate.md) and [202](bug-202-later-renewal-is-ignored.md), all by running.
 
 **The cost.** From its withdrawal until it has settled, a survivor refuses queries for the SOA and `_seal`, and resolvers cannot cache its denials. If its version lacks anything of the estate, that lasts until the first renewal.
 [Some resolvers reject those denials](bug-176-denials-without-soa.md). The file `rescue/estate` has a longer head, so a rescue that an earlier commit began must settle again. No protocol has changed.

@@ -8,6 +8,7 @@
 **Cause.** Every version of the cluster has a true seal. A running server compared heights with what it held, and one that started compared nothing.
 
 **Fix.** The file is refused if its serial is below that of the site's own testimony, unless it is that of the site's estate. A version with the estate's serial replaces one without it, whatever their heights. It costs nothing.
+Bugs [200](bug-200-lost-version-with-the-estates-serial.md) and [202](bug-202-later-renewal-is-ignored.md) have since changed both rules.
 
 **Tests.** `a_survivor_that_is_given_an_old_version_does_not_serve_it_after_a_restart` and `a_running_survivor_that_has_given_up_its_testimony_serves_the_renewal` were seen to fail without the fix.
 

@@ -12,3 +12,5 @@ A service that was ended, and came back with its machine, would do the same.
 **Test.** `three_survivors_renew_the_signatures_and_found_the_cluster_again` asks the survivors for that name, one of them after a restart. It was seen to fail without the fix.
 
 **What is left.** A survivor at which neither step is taken: see [bug 127](bug-127-serial-falls-at-a-rescue.md).
+
+**An attempt to break it,** by reading only, found nothing. If the note cannot be written, the command fails, and can be run again.

@@ -5,7 +5,7 @@ A renewal of a large zone takes hours, and resolvers ignore the mark.
 
 **Cause.** A site that has withdrawn served all of the version in its testimony, with no doubts.
 
-**Fix.** It refuses each answer that differs between its version and its estate. Until it has settled one, it executes its own last blocks for that. So does one that cannot read its estate.
+**Fix.** It refuses each answer that differs between its version and its estate. Until it has settled one, it executes its own last blocks for that. One that cannot read its estate [refuses all](bug-201-damaged-estate.md).
 
 **The cost.** Those names get SERVFAIL until the renewal. If the last blocks changed the apex, so do most denials. A survivor whose version is behind loads the estate beside it for a moment, at its start and when it settles.
 

@@ -14,3 +14,5 @@ signed with its present key and dated from before that. Another registrar's firs
 **What is left.** There are connections for 16 registrars, and the others still share. The guard cannot foresee this refusal, since `/keys` does not give the dates before a key. Listing those would end it, and was not tried.
 
 **Cost.** None. A key that was replaced may take one of the 16 places until the guard next fetches the keys.
+
+**An attempt to break it,** by reading only, found nothing beyond what is left. Only a message with a listed key's signature takes a place, and the number of connections has the same bound as before.

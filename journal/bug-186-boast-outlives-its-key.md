@@ -11,3 +11,5 @@ That is [bug 64](bug-64-early-seal-raises-a-guards-floor.md) again, with no more
 **Test.** client: `a_boast_under_an_old_key_does_not_make_an_early_version_count_as_exposed`, which was seen to fail without the fix.
 
 **Cost.** A guard takes a short lock for each claim that it reads or notes. That was not measured.
+
+**An attempt to break it,** by reading only, found nothing. Every count of claims goes through the roster's keys, and a claim that is dropped can only lower a count.

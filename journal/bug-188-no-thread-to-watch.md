@@ -10,3 +10,5 @@ If it has taken them all at a handover, and keeps its socket locked, the warden 
 **Test.** warden: `a_replica_that_has_taken_all_threads_does_not_hold_its_warden_up`, which was seen to fail without the fix.
 
 **Cost.** A handover on a machine that is out of threads restarts the new replica. It did before, since the warden also needs threads to pass connections on.
+
+**An attempt to break it,** by reading only, found nothing.

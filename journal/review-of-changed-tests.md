@@ -281,3 +281,19 @@ A reader who did not write it read `c4b025d`, which asks a survivor for its DNSK
 | `a_survivor_does_not_listen_where_…` | As strict. Both would have passed with an empty answer. *It must now have one record.* |
 | `three_survivors_renew_the_signatures_…` | **Weaker.** It had required an SOA and a seal before the renewal, and then required nothing of either, although its survivors trail the cluster just as in the bug. *Since mended: all three must refuse both, and deny without an SOA.* The NS records are as good as the SOA for showing that signatures have expired. |
 | `a_survivor_serves_despite_a_bad_version_…` | **Weaker** in the same way, so nothing showed that a bad file does not count as a renewal. *Since mended likewise.* |
+
+## The tests of a survivor and of a guard, after bugs 127, 176 to 179 and 185
+
+A reader who did not write them read `a8e2413` and `13cb014`, and ran the tests. Nobody else has read the mends.
+
+| Test | Verdict |
+|---|---|
+| `a_signer_that_met_no_other_…`, `a_late_survivor_gives_up_…` | As strict. A renewal keeps the serial by design, so they demand exactly that one, and a higher height. |
+| `a_survivor_shows_no_serial_until_it_has_that_of_the_estate` | Stricter: every earlier assertion is kept. |
+| `a_signer_whose_renewal_fails_at_its_last_step_…` | As strict. Both signers must show the one serial, also after a restart. Another test shows that an older one is withheld, before and after a restart. |
+| `a_survivor_that_misses_a_second_renewal_…` | Stricter: a refusal no longer passes. |
+| `known_bug_127_a_survivor_that_is_not_told_…` | **Looser than the one it replaced.** It would have gone on failing as expected if the survivor had shown the later serial. *Since mended: only a lower serial counts.* |
+| The fixture `survivors`, `serves`, the test of a bad version, and `a_survivor_does_not_listen_where_…` | Stricter. |
+| `three_survivors_renew_the_signatures_…` | As strict: the serial must not fall, and the height must rise. It had asserted the wrong denial of bug 179. |
+| `a_key_that_the_sites_have_removed_…` | Stricter: the key must be dropped in time. |
+| `replays_from_16_true_addresses_…` | Unchanged, but **weakened by the fix of bug 185.** Its registrar now gets its own connections at once, so it passed with one update at a time on the shared ones. *Since mended by `a_registrar_without_connections_of_its_own_can_have_two_updates_under_way`, which was seen to fail with that limit.* |

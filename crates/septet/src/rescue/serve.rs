@@ -6,11 +6,15 @@
 //! shown a higher one than its testimony has, but none above the estate's.
 //!
 //! Rule: it refuses what the estate has changed since its version, as a site does in an outage.
+//! If it cannot find out what that is, it refuses all.
 
-use super::{survivor::Survivor, testimony};
+use super::{
+    survivor::{ESTATE, Survivor, is_later},
+    testimony,
+};
 use anyhow::Result;
 use ed25519_dalek::SigningKey;
-use septet_ledger::{Version, rescue::Estate};
+use septet_ledger::Version;
 use septet_replica::remains;
 use septet_server::{Exposed, Fences, NoUpdates, Options, Outage, Served, View};
 use septet_warden::{Config, Listeners};
@@ -58,19 +62,21 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         let is_named = |key: &&Arc<SigningKey>| Some(key.verifying_key().to_bytes()) == named;
         let served = septet_replica::served(&survivor.cluster, &version);
         let voting_key = voting_keys.iter().find(is_named).cloned();
-        Held { version, served, is_renewed, voting_key, doubts: Fences::default() }
+        Held { version, served, is_renewed, voting_key, doubts: None, equals: None }
     };
     let show = |held: &Held, files: &Files| exposed.publish(held.view(files, config.serve_stale));
     let mut held = match renewed {
         Some(version) => hold(version, true),
         None => hold(survivor.testified_version()?, false),
     };
-    let take_up = |held: &mut Held, files: &Files| {
-        held.find_doubts(&survivor, files);
-        tls.set(held.voting_key.clone());
-        show(held, files);
+    let judge = |held: &mut Held, files: &Files| {
+        let advice = "it cannot tell what it lacks until `rescue settle` is run again";
+        let doubts = held.find_doubts(&survivor, files);
+        held.doubts = doubts.inspect_err(|error| warn!("{error:#}; {advice}")).ok();
     };
-    take_up(&mut held, &seen);
+    judge(&mut held, &seen);
+    tls.set(held.voting_key.clone());
+    show(&held, &seen);
 
     let runtime = tokio::runtime::Runtime::new()?;
     let _inside = runtime.enter();
@@ -78,18 +84,31 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let _server = septet_server::serve_with(options, dns, exposed.clone(), Arc::new(updates))?;
     loop {
         thread::sleep(POLL_INTERVAL);
-        if std::mem::replace(&mut seen, Files::of(&survivor)) == seen {
+        let last = std::mem::replace(&mut seen, Files::of(&survivor));
+        if last == seen {
             continue;
         }
-        // Loading takes long, so what is held is judged first.
+        // Loading takes long, so the serial is withheld first.
         show(&held, &seen);
-        match seen.written.map(|_| survivor.renewed_version().map(|it| hold(it, true))) {
-            Some(Ok(new)) if new.rank(&seen) > held.rank(&seen) => held = new,
-            Some(Ok(_)) => info!("rescue/version is no newer than what is served"),
-            Some(Err(error)) => warn!("{error:#}"),
-            None => {}
+        if (last.settled, last.estate_digest) != (seen.settled, seen.estate_digest) {
+            judge(&mut held, &seen);
+            show(&held, &seen);
         }
-        take_up(&mut held, &seen);
+        match seen.written.map(|_| survivor.renewed_version()) {
+            Some(Ok(version)) if version.seal() != held.version.seal() => {
+                let mut new = hold(version, true);
+                judge(&mut new, &seen);
+                if new.replaces(&held, &seen) {
+                    held = new;
+                    tls.set(held.voting_key.clone());
+                    show(&held, &seen);
+                } else {
+                    info!("rescue/version is no newer than what is served");
+                }
+            }
+            Some(Err(error)) => warn!("{error:#}"),
+            _ => {}
+        }
     }
 }
 
@@ -98,15 +117,20 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
 struct Files {
     /// When the renewed version was written.
     written: Option<SystemTime>,
-    estate_serial: Option<u32>,
+    /// When the estate was.
+    settled: Option<SystemTime>,
+    /// Of the estate's last block.
+    estate_digest: Option<[u8; 32]>,
     is_succeeded: bool,
 }
 
 impl Files {
     fn of(survivor: &Survivor) -> Self {
+        let written = |path| fs::metadata(path).and_then(|file| file.modified()).ok();
         Self {
-            written: fs::metadata(survivor.version_file()).and_then(|file| file.modified()).ok(),
-            estate_serial: survivor.estate_serial(),
+            written: written(survivor.version_file()),
+            settled: written(survivor.path(ESTATE)),
+            estate_digest: survivor.estate_digest(),
             is_succeeded: survivor.is_succeeded(),
         }
     }
@@ -119,34 +143,44 @@ struct Held {
     /// It is not the one in the testimony.
     is_renewed: bool,
     voting_key: Option<Arc<SigningKey>>,
-    /// What is known to have changed since.
-    doubts: Fences,
+    /// What has changed since, unless that could not be read.
+    doubts: Option<Fences>,
+    /// The last block of an estate that was found to have just these records and this serial.
+    equals: Option<[u8; 32]>,
 }
 
 impl Held {
+    /// The serial does not tell: a history that was rolled back may have had it too.
     fn is_of_estate(&self, files: &Files) -> bool {
-        Some(self.version.seal().claim.serial) == files.estate_serial
+        let own = self.version.state().progress.digest;
+        files.estate_digest.is_some_and(|it| it == own || Some(it) == self.equals)
     }
 
-    /// A testimony that was given up with `--drop-own` may be higher than any renewal.
-    fn rank(&self, files: &Files) -> (bool, bool, u64) {
-        (self.is_of_estate(files), self.is_renewed, self.version.height())
+    /// A testimony that was given up with `--drop-own` may be higher than any renewal. And the others
+    /// may have renewed a later estate than this site's.
+    fn replaces(&self, old: &Self, files: &Files) -> bool {
+        let rank = |it: &Self| (it.is_of_estate(files), it.is_renewed, it.version.height());
+        let (new_seal, old_seal) = (self.version.seal(), old.version.seal());
+        rank(self) > rank(old)
+            || (is_later(new_seal, old_seal) && new_seal.claim.height > old_seal.claim.height)
     }
 
-    /// Until it can read an estate, it goes by its own last blocks.
-    fn find_doubts(&mut self, survivor: &Survivor, files: &Files) {
+    /// Until it has settled an estate, it goes by its own last blocks.
+    fn find_doubts(&mut self, survivor: &Survivor, files: &Files) -> Result<Fences> {
         if self.is_of_estate(files) {
-            self.doubts = Fences::default();
-            return;
+            return Ok(Fences::default());
         }
-        let read = |estate: Result<Estate>| estate.inspect_err(|error| warn!("{error:#}")).ok();
-        let own =
-            || (!self.is_renewed).then(|| read(testimony::own_estate(survivor, &self.version)))?;
-        if let Some(estate) = files.estate_serial.and_then(|_| read(survivor.estate())).or_else(own)
-        {
-            self.doubts =
-                Fences::of(&differences(&self.version.state().zone, &estate.state().zone));
+        let is_settled = survivor.path(ESTATE).try_exists()?;
+        let estate = match (is_settled, self.is_renewed) {
+            (true, _) => survivor.estate()?,
+            (false, true) => testimony::own_estate(survivor, &survivor.testified_version()?)?,
+            (false, false) => testimony::own_estate(survivor, &self.version)?,
+        };
+        let facts = differences(&self.version.state().zone, &estate.state().zone);
+        if is_settled && facts.is_empty() && estate.serial() == self.version.seal().claim.serial {
+            self.equals = Some(estate.state().progress.digest);
         }
+        Ok(Fences::of(&facts))
     }
 
     fn view(&self, files: &Files, serve_stale: bool) -> View {
@@ -154,6 +188,10 @@ impl Held {
             warn!("a new cluster serves the zone, so this site refuses all queries: end it");
             return View::default();
         }
+        let Some(doubts) = self.doubts.clone().or(serve_stale.then(Fences::default)) else {
+            warn!("this site refuses all queries");
+            return View::default();
+        };
         let serial = self.version.seal().claim.serial;
         info!(serial, "this site has withdrawn, and only answers queries");
         let is_serial_sure = serve_stale || self.is_of_estate(files);
@@ -164,7 +202,6 @@ impl Held {
             );
         }
         let fallback = self.served.clone();
-        let doubts = self.doubts.clone();
         let outage =
             fallback.clone().map(|it| Outage { is_serial_sure, doubts, ..Outage::lasting(it) });
         View { fallback, outage, cut_off: true, ..View::default() }

@@ -31,7 +31,8 @@ const SUCCEEDED: &str = "succeeded";
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct EstateHead {
     id: [u8; 32],
-    serial: u32,
+    /// Of its last block.
+    digest: [u8; 32],
 }
 
 pub struct Survivor {
@@ -111,6 +112,11 @@ pub enum Purpose<'a> {
     },
 }
 
+/// Whether `one` has a higher serial than `other`.
+pub fn is_later(one: &Seal, other: &Seal) -> bool {
+    one.claim.serial.wrapping_sub(other.claim.serial).cast_signed() > 0
+}
+
 impl Survivor {
     /// Any site that has joined a cluster, whether or not it has left it.
     pub fn before_withdrawal(dir: &Path) -> Result<Self> {
@@ -149,17 +155,17 @@ impl Survivor {
     pub fn renewed_version(&self) -> Result<Version> {
         let path = self.version_file();
         let (seal, rest) = bundle::open::<Seal>(&path, VERSION)?;
+        let version = self.verified(&path, seal, rest)?;
         let is_behind_testimony = || {
             let own = bundle::open::<Testimony>(&self.path(TESTIMONY), TESTIMONY);
-            let lead = |own: Seal| seal.claim.serial.wrapping_sub(own.claim.serial).cast_signed();
-            own.is_ok_and(|(own, _)| lead(own.summary.seal) < 0)
+            own.is_ok_and(|(own, _)| is_later(&own.summary.seal, version.seal()))
         };
         ensure!(
-            self.estate_serial() == Some(seal.claim.serial) || !is_behind_testimony(),
+            self.estate_digest() == Some(version.state().progress.digest) || !is_behind_testimony(),
             "{} is no renewal of this site's estate, and is older than its testimony",
             path.display()
         );
-        self.verified(&path, seal, rest)
+        Ok(version)
     }
 
     /// The version that it had when it withdrew.
@@ -191,10 +197,10 @@ impl Survivor {
         bundle::write(&self.version_file(), VERSION, version.seal(), version.state())
     }
 
-    /// That of the estate which it has last settled.
-    pub fn estate_serial(&self) -> Option<u32> {
+    /// That of the last block of the estate which it has last settled.
+    pub fn estate_digest(&self) -> Option<[u8; 32]> {
         let (head, _) = bundle::open::<EstateHead>(&self.path(ESTATE), ESTATE).ok()?;
-        Some(head.serial)
+        Some(head.digest)
     }
 
     /// Notes that a cluster which was founded on an estate has been seen to serve.
@@ -236,7 +242,7 @@ impl Survivor {
             files::write_json(&self.path("used.json"), &used)?;
         }
         used.check_estate(estate)?;
-        let head = EstateHead { id: estate.id(), serial: estate.serial() };
+        let head = EstateHead { id: estate.id(), digest: estate.state().progress.digest };
         bundle::write(&self.path(ESTATE), ESTATE, &head, estate.state())
     }
 

@@ -264,6 +264,17 @@ async fn known_bug_185_beside_16_other_registrars_one_holds_up_another() {
     an_update_passes(&guard, ("backdater.", "backdater.")).await;
 }
 
+#[tokio::test]
+async fn a_registrar_without_connections_of_its_own_can_have_two_updates_under_way() {
+    let guard = relaying_guard(true).await;
+    let updates = Vec::from_iter(REGISTRARS[..16].iter().map(|it| signed_by(it)));
+    futures::future::join_all(updates.iter().map(|it| exchange(&guard, it))).await;
+    let mut stream = connect(&guard, 1).await;
+    stream.write_all(&framed(&signed_by("pair."))).await.unwrap();
+    let reply = exchange_on(&mut stream, &signed_by("pair.")).await;
+    assert_eq!(reply.header().rcode(), Rcode::NOERROR);
+}
+
 /// Each of the forgeries has this signer and author.
 async fn an_update_passes(guard: &Guard, forgery: (&str, &str)) {
     let (socket, mut reply) = (UdpSocket::bind("127.0.0.1:0").await.unwrap(), [0; 512]);

@@ -13,15 +13,23 @@ use std::{net::TcpStream, thread};
 /// Withdraws all sites. Only 3 and 4 hold the last update, since 1 and 2 have lost it from their
 /// disks. So the testimonies of 1 and 2 give one estate, and those of 3 and 4 a later one.
 fn survivors() -> (Cluster, Shell) {
+    survivors_after(|_, _| {})
+}
+
+fn run_script(shell: &Shell, script: &str) {
+    let status = Command::new("sh").args(["-ec", script]).current_dir(&shell.folder).status();
+    assert!(status.unwrap().success(), "{script}");
+}
+
+/// All sites are down during the `interlude`, which comes before the last update.
+fn survivors_after(interlude: impl FnOnce(&mut Cluster, &Shell)) -> (Cluster, Shell) {
     let builder = Cluster::builder().zone(&Zone::new(20)).sites(4).no_restart();
     let mut cluster = builder.args(["--refresh", "off"]).start();
     let shell = Shell::of(&cluster);
-    let run = |script: &str| {
-        let status = Command::new("sh").args(["-ec", script]).current_dir(&shell.folder).status();
-        assert!(status.unwrap().success(), "{script}");
-    };
+    let run = |script| run_script(&shell, script);
     store_everywhere(&cluster, "first");
     cluster.kill_all();
+    interlude(&mut cluster, &shell);
     run("for n in 1 2; do cp -a site-$n/data old-$n; done");
     cluster.up_again();
     store_everywhere(&cluster, "last");
@@ -220,7 +228,9 @@ fn a_survivor_that_has_settled_a_later_estate_shows_no_serial_of_the_earlier_one
 #[should_panic(expected = "the serial has fallen")]
 fn known_bug_127_a_survivor_that_is_not_told_of_a_later_estate_shows_the_earlier_serial() {
     let (cluster, _shell, _servers) = renew_a_later_estate(&[1, 3]);
-    assert_shows_no_serial(&cluster, 2);
+    let serial = |site| cluster.first_reply(site, "quill.", Rtype::SOA).serial();
+    let later = serial(1).unwrap();
+    assert!(serial(2).is_none_or(|it| it >= later), "the serial has fallen");
 }
 
 #[test]
@@ -237,6 +247,55 @@ fn a_survivor_refuses_what_the_estate_has_changed_since_its_version() {
 
     renew_and_show(&cluster, &shell, [1, 3], "renewal.json");
     assert_eq!(rcode("last.quill."), Rcode::NOERROR);
+}
+
+#[test]
+fn a_survivor_that_is_given_the_renewal_of_a_later_estate_stops_showing_its_own() {
+    let (cluster, shell, _servers) = renew_a_later_estate(&[1, 3]);
+    shell.copy("site-3/rescue/version", "copy");
+    fs::rename(shell.folder.join("copy"), cluster.site_dir(2).join("rescue/version")).unwrap();
+    let rcode = |name, rtype| cluster.first_reply(2, name, rtype).rcode;
+    wait_until("it stops denying a saved update", || {
+        rcode("last.quill.", Rtype::DS) != Rcode::NXDOMAIN
+    });
+    assert_shows_no_serial(&cluster, 2);
+
+    shell.at(2).succeed(&(settle([1, 2]) + " testimony-3"));
+    wait_until("it shows the later serial", || cluster.serial(2) == cluster.serial(1));
+    assert_eq!(rcode("last.quill.", Rtype::DS), Rcode::NOERROR);
+}
+
+/// Site 1 has settled an estate with a name that its version lacks, and then its disk does `harm`.
+fn a_damaged_estate_brings_no_denial_back(harm: impl Fn(&mut Vec<u8>, u32)) {
+    let (cluster, shell) = survivors();
+    let printed = shell.at(2).succeed(&settle([1, 2]));
+    let own = printed.split_once("serial ").unwrap().1.split(',').next().unwrap().parse().unwrap();
+    shell.at(1).succeed(&settle([1, 3]));
+    let file = cluster.site_dir(1).join("rescue/estate");
+    let mut bytes = fs::read(&file).unwrap();
+    harm(&mut bytes, own);
+    fs::write(file, bytes).unwrap();
+
+    let _server = shell.at(1).spawn("site run --dir $DIR");
+    let rcode = |name, rtype| cluster.first_reply(1, name, rtype).rcode;
+    assert_eq!(rcode("last.quill.", Rtype::DS), Rcode::SERVFAIL, "it denies a saved update");
+    assert_eq!(rcode("quill.", Rtype::SOA), Rcode::SERVFAIL, "the serial has fallen");
+    shell.at(1).succeed(&settle([1, 3]));
+    wait_until("it serves again", || rcode("first.quill.", Rtype::DS) == Rcode::NOERROR);
+    assert_eq!(rcode("last.quill.", Rtype::DS), Rcode::SERVFAIL);
+}
+
+#[test]
+fn a_survivor_whose_estate_has_lost_its_end_denies_no_saved_update() {
+    a_damaged_estate_brings_no_denial_back(|bytes, _| bytes.truncate(bytes.len() / 2));
+}
+
+#[test]
+fn a_survivor_whose_estate_has_a_damaged_head_denies_no_saved_update() {
+    let at = "septet estate 1\n".len() + 32;
+    a_damaged_estate_brings_no_denial_back(|bytes, own| {
+        bytes[at..at + 4].copy_from_slice(&own.to_le_bytes());
+    });
 }
 
 /// BIND needs this of the DS of each unsigned delegation, before it takes any answer from below it.
@@ -270,24 +329,53 @@ fn bind_resolves_an_unsigned_delegation_from_a_survivor_that_is_told_to_serve() 
     assert_bind_validates_no_data(&cluster, 3);
 }
 
-/// A hostile survivor hands over the version in its testimony, as if that were a renewal.
-#[test]
-fn a_survivor_that_is_given_an_old_version_does_not_serve_it_after_a_restart() {
-    let (cluster, shell) = survivors();
-    let testimony = fs::read(cluster.site_dir(1).join("rescue/testimony")).unwrap();
+/// A hostile survivor hands `site` the version in a testimony, as if that were a renewal. Gives its serial.
+fn give_version(cluster: &Cluster, testimony: &str, site: Site) -> u32 {
+    let testimony = fs::read(cluster.dir().join(testimony)).unwrap();
     let mut rest = testimony.strip_prefix(b"septet testimony 1\n").unwrap();
     type Head = ([u8; 32], Site, Summary, Vec<Block>, Vec<Vec<u8>>);
     let (_, _, summary, ..) = Head::deserialize(&mut rest).unwrap();
     let gift = [VERSION_LINE, &borsh::to_vec(&summary.seal).unwrap(), rest].concat();
-    fs::write(cluster.site_dir(3).join("rescue/version"), gift).unwrap();
+    fs::write(cluster.site_dir(site).join("rescue/version"), gift).unwrap();
+    summary.seal.claim.serial
+}
+
+/// The cluster was rolled back, so a version that it has lost has the estate's serial.
+#[test]
+fn a_survivor_does_not_take_a_version_of_a_lost_history_for_its_estate() {
+    let (cluster, shell) = survivors_after(|cluster, shell| {
+        run_script(shell, "mkdir backup; cp -a site-[1-4] backup");
+        cluster.up_again();
+        store_everywhere(cluster, "lost");
+        cluster.kill_all();
+        shell.at(1).succeed("rescue withdraw --dir $DIR --out kept --for-good --lost 3,4");
+        run_script(shell, "rm -r site-[1-4]; mv backup/* .");
+    });
+    let serial = give_version(&cluster, "kept", 3);
+    let refuses_both = |when| {
+        let _server = shell.at(3).spawn("site run --dir $DIR");
+        let rcode = |name| cluster.first_reply(3, name, Rtype::DS).rcode;
+        assert_eq!(["last.quill.", "lost.quill."].map(rcode), [Rcode::SERVFAIL; 2], "{when}");
+        assert_eq!(rcode("first.quill."), Rcode::NOERROR);
+        assert_eq!(cluster.first_reply(3, "quill.", Rtype::SOA).rcode, Rcode::SERVFAIL);
+    };
+    let printed = shell.at(3).succeed(&settle([3, 4]));
+    assert!(printed.contains(&format!("serial {serial},")), "{serial}: {printed}");
+    refuses_both("with an estate");
+    fs::remove_file(cluster.site_dir(3).join("rescue/estate")).unwrap();
+    refuses_both("with only its testimony");
+}
+
+#[test]
+fn a_survivor_that_is_given_an_old_version_does_not_serve_it_after_a_restart() {
+    let (cluster, shell) = survivors();
+    let old = give_version(&cluster, "testimony-1", 3);
 
     let _server = shell.at(3).spawn("site run --dir $DIR");
     assert_eq!(cluster.query(3, "last.quill.", Rtype::DS).records(Rtype::DS).count(), 1);
     assert_shows_no_serial(&cluster, 3);
     shell.at(3).succeed(&settle([3, 4]));
-    wait_until("it shows the estate's serial", || {
-        cluster.serial(3) > Some(summary.seal.claim.serial)
-    });
+    wait_until("it shows the estate's serial", || cluster.serial(3) > Some(old));
 }
 
 #[test]

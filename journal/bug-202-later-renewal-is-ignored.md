@@ -1,0 +1,12 @@
+# Bug 202: a running survivor ignored the renewal of a later estate
+
+**How it showed.** In a test that was written to break the fix of [bug 177](bug-177-copied-version.md), which had caused it. The others took in a late testimony and renewed. A fourth survivor copied the result, but had not settled again.
+It logged that the file was no newer, and went on showing the older serial and denying a saved update. It would have ignored every further copy, until its signatures expired.
+
+**Cause.** A version of the site's own estate outranked every other.
+
+**Fix.** A version with a higher serial and height is taken too. The survivor then shows no serial, and refuses what differs from its estate, until it has settled again. A restart already did that.
+
+**Test.** `a_survivor_that_is_given_the_renewal_of_a_later_estate_stops_showing_its_own` was seen to fail without the fix.
+
+**Cost.** A hostile survivor that holds such a version of a lost history can now cause those refusals without waiting for a restart. Nobody but its author has tried to break the fix.
