@@ -27,7 +27,7 @@ const BACKDATE_MS: u64 = MAX_DATE_STEP_MS + 3_600_000;
 const EXPECTED_SLEW: u64 = 16;
 /// The same for a signing time that is ahead of the date. It covers the error of a quartz.
 const SIGNING_SLEW: u64 = 1024;
-const MAX_SITES: usize = 10;
+pub(crate) const MAX_SITES: usize = 10;
 
 /// What the log knows of time, besides the date of its last block. Dates are in ms since 1970.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -68,8 +68,8 @@ struct Reading {
     reckoned_ms: u64,
     /// That is more than the log has accepted.
     insists: bool,
-    /// The date of that block.
-    log_ms: u64,
+    /// The date of that block, without the steps that this site's uptime has shown.
+    own_ms: u64,
 }
 
 impl Reading {
@@ -217,11 +217,10 @@ impl Clock {
             self.set_date(date_ms);
         } else {
             let last = self.reading(block.leader);
-            let latest_ms = last.and_then(|last| {
-                let elapsed_ms = last.elapsed_ms(block)?;
-                Some([last.date_ms, last.log_ms].map(|ms| Reckoning::latest_after(ms, elapsed_ms)))
+            let carried_ms = last.and_then(|last| {
+                Some(Reckoning::carry(last.date_ms.max(last.own_ms), last.elapsed_ms(block)?))
             });
-            self.read_uptime(block);
+            self.read_uptime(block, self.reckoning.borne_out_ms(date_ms, carried_ms));
             // Not from the parent's date, or leaders could add to it by going back and forth.
             let by_date = self.steady_ms + date_ms.saturating_sub(self.expected_ms);
             let steady_ms = self.reached(faults, |it| it.steady_ms).unwrap_or(by_date);
@@ -229,7 +228,7 @@ impl Clock {
             let evidence = Evidence {
                 leader: block.leader,
                 log_ms: date_ms,
-                latest_ms,
+                carried_ms,
                 reached_ms: self.reached(faults, |it| it.date_ms),
                 steady_ms: [self.steady_ms, self.steady_ms + elapsed_ms],
             };
@@ -293,17 +292,17 @@ impl Clock {
     }
 
     /// Carries the leader's reading on by its uptime.
-    fn read_uptime(&mut self, block: &Block) {
+    fn read_uptime(&mut self, block: &Block, own_ms: u64) {
         let (mut steady_ms, mut date_ms) = (self.steady_ms, self.reckoning.date_ms);
         let most_ms = self.most_steady_ms(block);
-        let (reckoned_ms, log_ms) = (date_ms, block.time_ms);
+        let reckoned_ms = date_ms;
         let Some(reading) = self.reading_of(block.leader) else { return };
         if let Some(last @ Reading { uptime_ms: before_ms, boot_id, is_void: false, .. }) = *reading
             && boot_id == block.boot_id
         {
-            let own_ms = last.steady_ms.saturating_add(block.uptime_ms.saturating_sub(before_ms));
-            if own_ms <= most_ms {
-                steady_ms = steady_ms.max(own_ms);
+            let said_ms = last.steady_ms.saturating_add(block.uptime_ms.saturating_sub(before_ms));
+            if said_ms <= most_ms {
+                steady_ms = steady_ms.max(said_ms);
                 let passed_ms = Reckoning::passed_ms([before_ms, block.uptime_ms]);
                 date_ms = date_ms.max(last.date_ms + passed_ms);
             }
@@ -318,7 +317,7 @@ impl Clock {
             date_ms,
             reckoned_ms,
             insists,
-            log_ms,
+            own_ms,
         });
     }
 
@@ -331,14 +330,17 @@ impl Clock {
     }
 
     fn reckon(&mut self, evidence: &Evidence, faults: usize) {
-        let believers = self.reckoning.advance(evidence, faults);
-        // The dates of their blocks have proved true, so their uptimes count on from those. Unless
-        // the log has stood still since: the end of a step may hide in that.
+        let is_believed = self.reckoning.advance(evidence, faults);
+        let Some(most_ms) = self.reckoning.most_own_ms(evidence.log_ms) else { return };
         let (date_ms, [_, steady_ms]) = (self.reckoning.date_ms, evidence.steady_ms);
-        for site in (1..=MAX_SITES as Site).filter(|site| believers >> site & 1 == 1) {
-            if let Some(Some(reading)) = self.reading_of(site) {
+        for reading in self.readings.iter_mut().flatten() {
+            // A site that was rebooted during a step has taken that step for time.
+            reading.own_ms = reading.own_ms.min(most_ms);
+            if is_believed {
+                // Its own date has proved true, so its uptime counts on from that. Unless the log
+                // has stood still since: the end of a step may hide in that.
                 let since_ms = steady_ms.saturating_sub(reading.steady_ms);
-                let then_ms = reading.log_ms.min(date_ms.saturating_sub(since_ms));
+                let then_ms = reading.own_ms.min(date_ms.saturating_sub(since_ms));
                 reading.date_ms = reading.date_ms.max(then_ms);
                 reading.reckoned_ms = reading.reckoned_ms.max(then_ms);
             }
@@ -643,8 +645,7 @@ mod tests {
 
     /// Site 1 was rebooted in the first stall, and has led only once, before the log knew of that.
     #[test]
-    #[should_panic(expected = "what has expired takes effect")]
-    fn known_bug_138_two_leaders_hide_a_power_cut_that_comes_within_a_round_of_a_stall() {
+    fn two_leaders_cannot_hide_a_power_cut_that_comes_within_a_round_of_a_stall() {
         let mut sites = Sites::new();
         sites.cut_power(HOUR_MS as u64, 1);
         (1..=5).for_each(|site| sites.lead(site, 0));
@@ -666,10 +667,13 @@ mod tests {
             let (mut sites, mut rng) = (Sites::unfounded(), ChaCha8Rng::seed_from_u64(seed));
             let mut draw = |below: u64| rng.next_u64() % below;
             let lie = draw(4);
-            for _ in 0..4 {
-                (1..=7).chain(1..=7).for_each(|site| sites.lead(site, 0));
+            for fault in 0..8 {
+                if fault == 0 || seed % 2 == 0 {
+                    (1..=7).chain(1..=7).for_each(|site| sites.lead(site, 0));
+                }
                 sites.clock.forget_uptime(draw(8) as Site);
-                let size_ms = 60_000 + [draw(200_000), draw(3 * HOUR_MS as u64)][draw(2) as usize];
+                let least_ms = if seed % 4 == 1 { 0 } else { 60_000 };
+                let size_ms = least_ms + [draw(200_000), draw(3 * HOUR_MS as u64)][draw(2) as usize];
                 sites.cut_power(size_ms, draw(6) as usize);
                 let late = draw(6) as Site;
                 let leaders = Vec::from_iter((0..draw(30)).map(|_| 1 + draw(7) as Site));
@@ -734,10 +738,23 @@ mod tests {
         (1..=5).filter(|site| !knows(*site)).count() >= 3
     }
 
-    /// The log then sees just what it sees if the clocks have come back ahead.
+    /// Site 1 ran through the cut, and refutes the step. Sites 6 and 7 deny the cut as well.
     #[test]
-    #[should_panic(expected = "valid updates wait for an order")]
-    fn known_bug_100_a_step_forward_within_five_blocks_of_a_power_cut_is_believed() {
+    fn two_leaders_cannot_hide_a_power_cut_in_a_step_forward_that_follows_it() {
+        let mut sites = Sites::new();
+        let booted_ms = sites.booted_ms[1];
+        sites.cut_power(HOUR_MS as u64, 5);
+        (sites.booted_ms[1], sites.boot_ids[1]) = (booted_ms, 0);
+        sites.booted_ms[6..].iter_mut().for_each(|ms| *ms += HOUR_MS as u64);
+        (2..=5).for_each(|site| sites.lead(site, 0));
+        [6, 7].into_iter().chain(1..=7).for_each(|site| sites.lead(site, HOUR_MS));
+        sites.run(1, -HOUR_MS);
+        let off_ms = sites.clock.presumed_ms().abs_diff(sites.true_ms);
+        assert!(off_ms < HOUR_MS as u64 / 32, "what has expired takes effect");
+    }
+
+    #[test]
+    fn a_step_forward_within_five_blocks_of_a_power_cut_is_not_believed() {
         let mut sites = Sites::new();
         sites.cut_power(HOUR_MS as u64, 7);
         (1..=4).for_each(|site| sites.lead(site, 0));

@@ -1,10 +1,11 @@
 //! The date by dead reckoning: where the wall clocks would be if they had never been stepped.
 //!
 //! A step forward and a power cut both show as a jump of the log's date. They differ in that machines
-//! run through a step. So a jump counts as time that has passed, unless the uptimes of f + 1 sites
-//! refute it. `journal/bug-27-expired-takes-effect.md` has the reasons.
+//! run through a step. So each site keeps an *own date*: that of its blocks, without the steps which
+//! its uptime has shown. A jump counts as time that has passed, but for as much as the own dates of
+//! f + 1 sites fall short of it. `journal/bug-27-expired-takes-effect.md` has the reasons.
 
-use crate::{MAX_CLOCK_SKEW_MS, Site};
+use crate::{MAX_CLOCK_SKEW_MS, Site, clock::MAX_SITES};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A move of the date against the uptimes is a jump if it is larger than this. Two leaders' dates
@@ -34,23 +35,18 @@ pub struct Reckoning {
     inquiry: Option<Inquiry>,
 }
 
-/// Finds out whether the log's date has jumped because time has passed. It ends when n - f sites have
-/// led, and either f + 1 have refuted that, or so many no longer can.
+/// Finds out how much of a jump of the log's date is time that has passed. It ends when f + 1 sites
+/// have refuted all that is beyond what n - f bear out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Inquiry {
     /// The latest date of a block since it began, carried on through any step back.
     peak_ms: u64,
     /// That of the last block.
     last_ms: u64,
-    /// The sites that have led since the last jump, one bit for each.
-    heard: u16,
-    /// Those of them whose uptimes refute the jump.
-    refuters: u16,
-    /// Those that have rebooted. They cannot know what they missed, whatever they say later.
-    rebooted: u16,
-    /// The sites whose uptimes bore out the date of their last block, even before the last jump.
-    agreed: u16,
-    is_refuted: bool,
+    /// How far each site's own date fell short of the peak, if it has led since the last jump.
+    shortfalls_ms: [Option<u64>; MAX_SITES],
+    /// The shortfall that f + 1 sites have shown, and so an honest one.
+    refuted_ms: u64,
 }
 
 /// What one block tells of the date.
@@ -58,9 +54,9 @@ pub(crate) struct Evidence {
     pub leader: Site,
     /// Its date.
     pub log_ms: u64,
-    /// The latest date that its leader's uptime allows, if that machine has run since it last led:
-    /// counted from that site's reading, and from the date of its block then.
-    pub latest_ms: Option<[u64; 2]>,
+    /// Its leader's own date by its uptime alone, at the earliest and at the latest, if that machine
+    /// has run since it last led.
+    pub carried_ms: Option<[u64; 2]>,
     /// What f + 1 sites have reached by their own uptimes, if so many have led.
     pub reached_ms: Option<u64>,
     /// The steady time before it, and after it.
@@ -79,16 +75,33 @@ impl Reckoning {
         u64::saturating_sub(surely(now_ms), surely(before_ms))
     }
 
-    /// The latest that it can be, when an uptime has gone on by `elapsed_ms` since `date_ms`.
-    pub(crate) fn latest_after(date_ms: u64, elapsed_ms: u64) -> u64 {
+    /// The earliest and the latest that it can be, when an uptime has gone on by `elapsed_ms` since
+    /// `date_ms`.
+    pub(crate) fn carry(date_ms: u64, elapsed_ms: u64) -> [u64; 2] {
         let error_ms = elapsed_ms / (UPTIME_ERROR - 1) + MAX_JITTER_MS;
-        date_ms.saturating_add(elapsed_ms).saturating_add(error_ms)
+        [Self::passed_ms([0, elapsed_ms]), elapsed_ms.saturating_add(error_ms)]
+            .map(|ms| date_ms.saturating_add(ms))
     }
 
-    /// The reckoned date, or that of a jump which f + 1 sites have not refuted yet.
+    /// How much of `date_ms` a leader bears out. One that has rebooted cannot know what it missed.
+    pub(crate) fn borne_out_ms(&self, date_ms: u64, carried_ms: Option<[u64; 2]>) -> u64 {
+        match carried_ms {
+            // However long a stall is, a step that was refuted before it stays so.
+            Some([earliest_ms, latest_ms]) if latest_ms < date_ms || self.lead_ms > 0 => earliest_ms,
+            Some([earliest_ms, _]) => earliest_ms.max(date_ms),
+            None => date_ms,
+        }
+    }
+
+    /// The most that a site's own date can be after a block of `log_ms`, unless that is in question.
+    pub(crate) fn most_own_ms(&self, log_ms: u64) -> Option<u64> {
+        let unstepped_ms = log_ms.saturating_add_signed(-self.lead_ms);
+        self.inquiry.is_none().then_some(self.date_ms.max(unstepped_ms))
+    }
+
+    /// The reckoned date, or as much of a jump as f + 1 sites have not refuted yet.
     pub(crate) fn presumed_ms(&self) -> u64 {
-        let open = self.inquiry.filter(|it| !it.is_refuted);
-        self.date_ms.max(open.map_or(0, |it| it.peak_ms))
+        self.date_ms.max(self.inquiry.map_or(0, |it| it.peak_ms - it.refuted_ms))
     }
 
     /// Whether a jump that is still in question holds up the updates of a block of `log_ms`.
@@ -108,12 +121,11 @@ impl Reckoning {
         self.date_ms - self.unproven_ms
     }
 
-    /// Moves on to a block. If that has a jump believed, it gives the sites that have led since
-    /// without refuting it.
+    /// Moves on to a block. Tells whether that has a jump believed, or a part of one.
     ///
     /// Rule: the steady time alone never pushes the reckoned date on. It may be taking in time late
     /// that the wall clocks have already shown, and hostile leaders can choose that moment.
-    pub(crate) fn advance(&mut self, evidence: &Evidence, faults: usize) -> u16 {
+    pub(crate) fn advance(&mut self, evidence: &Evidence, faults: usize) -> bool {
         let Evidence { log_ms, reached_ms, steady_ms: [before_ms, now_ms], .. } = *evidence;
         let passed_ms = Self::passed_ms([before_ms, now_ms]);
         self.earliest_ms += passed_ms;
@@ -122,14 +134,11 @@ impl Reckoning {
         let catch_up_ms = now_ms / CATCH_UP - before_ms / CATCH_UP;
         let most_ms = least_ms.max(self.date_ms + passed_ms) + catch_up_ms;
         let has_jumped = log_ms as i64 - least_ms as i64 > self.lead_ms + MAX_JITTER_MS as i64;
-        let believers = self.inquire(evidence, has_jumped, faults).map_or(0, |believed| {
-            let cut_ms = believed.peak_ms.saturating_sub(least_ms);
-            if cut_ms > MAX_JITTER_MS {
-                (self.unproven_ms, self.jumped_at_ms) = (self.unproven_ms + cut_ms, now_ms);
-            }
-            least_ms += cut_ms;
-            believed.heard & !believed.refuters
-        });
+        let cut_ms = self.inquire(evidence, has_jumped, least_ms, faults);
+        if let Some(cut_ms) = cut_ms.filter(|ms| *ms > MAX_JITTER_MS) {
+            (self.unproven_ms, self.jumped_at_ms) = (self.unproven_ms + cut_ms, now_ms);
+        }
+        least_ms += cut_ms.unwrap_or(0);
 
         // A stall looks like a jump until the uptimes are in. Measuring the lead anew for each would
         // let two leaders gain the skew each time.
@@ -147,19 +156,26 @@ impl Reckoning {
             self.date_ms += self.lead_ms as u64;
             (self.lead_ms, self.unproven_ms) = (0, 0);
         }
-        believers
+        cut_ms.is_some()
     }
 
-    /// Hears the leader. Gives the inquiry if it has ended, and the jump was not refuted.
-    fn inquire(&mut self, evidence: &Evidence, has_jumped: bool, faults: usize) -> Option<Inquiry> {
-        let Evidence { leader, log_ms, latest_ms, steady_ms, .. } = *evidence;
+    /// Hears the leader. If that ends the inquiry and a jump is believed, it gives how much time has
+    /// passed beyond `least_ms`.
+    fn inquire(
+        &mut self,
+        evidence: &Evidence,
+        has_jumped: bool,
+        least_ms: u64,
+        faults: usize,
+    ) -> Option<u64> {
+        let Evidence { leader, log_ms, carried_ms, steady_ms, .. } = *evidence;
         // A power cut that ends a step forward need not show as a jump.
-        if has_jumped || (self.lead_ms > 0 && latest_ms.is_none()) {
+        if has_jumped || (self.lead_ms > 0 && carried_ms.is_none()) {
             self.inquiry.get_or_insert_default();
         }
-        let (inquiry, site) = (self.inquiry.as_mut()?, 1u16.checked_shl(leader.into())?);
+        let mut inquiry = self.inquiry?;
         if log_ms > inquiry.last_ms + MAX_JITTER_MS {
-            (inquiry.heard, inquiry.refuters) = (0, 0);
+            inquiry.shortfalls_ms = Default::default();
         }
         // Two liars can keep it open for as long as an honest site does not lead. A leap of the
         // steady time is left out, since it may be the very stall that the peak has shown.
@@ -168,25 +184,18 @@ impl Reckoning {
             inquiry.peak_ms += passed_ms;
         }
         (inquiry.peak_ms, inquiry.last_ms) = (inquiry.peak_ms.max(log_ms), log_ms);
-        inquiry.heard |= site;
-        // A site that has borne out one block's date counts on from that. Its reading may lack some
-        // of the stall, and would refute it at the next turn.
-        let has_agreed = inquiry.agreed & site != 0;
-        let latest_ms =
-            latest_ms.map(|[read_ms, led_ms]| read_ms.max(if has_agreed { led_ms } else { 0 }));
-        inquiry.agreed &= !site;
-        // However long a stall is, a step that was refuted before it stays so.
-        match latest_ms.map(|latest_ms| latest_ms < inquiry.peak_ms || self.lead_ms > 0) {
-            Some(true) => inquiry.refuters |= site,
-            Some(false) => inquiry.agreed |= site,
-            None => inquiry.rebooted |= site,
-        }
-        inquiry.refuters &= !inquiry.rebooted;
+        let shortfall_ms =
+            inquiry.peak_ms.saturating_sub(self.borne_out_ms(inquiry.peak_ms, carried_ms));
+        *inquiry.shortfalls_ms.get_mut(usize::from(leader).checked_sub(1)?)? = Some(shortfall_ms);
 
-        let [heard, refuters] =
-            [inquiry.heard, inquiry.refuters].map(|it| it.count_ones() as usize);
-        inquiry.is_refuted = refuters > faults;
-        let has_ended = heard - if inquiry.is_refuted { 0 } else { refuters } > 2 * faults;
-        self.inquiry.take_if(|_| has_ended).filter(|it| !it.is_refuted)
+        let mut heard = Vec::from_iter(inquiry.shortfalls_ms.into_iter().flatten());
+        heard.sort_unstable();
+        inquiry.refuted_ms = heard.iter().nth_back(faults).copied().unwrap_or(0);
+        self.inquiry = Some(inquiry);
+        let doubted_ms = *heard.get(2 * faults)?;
+        let believed_ms = least_ms.max(inquiry.peak_ms - doubted_ms);
+        self.inquiry.take_if(|it| it.peak_ms - it.refuted_ms <= believed_ms + MAX_JITTER_MS)?;
+        // Of a step, leaders could otherwise have the skew believed each time.
+        Some(believed_ms - least_ms).filter(|cut_ms| doubted_ms == 0 || *cut_ms > MAX_JITTER_MS)
     }
 }
