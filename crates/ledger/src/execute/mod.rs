@@ -22,6 +22,9 @@ use std::sync::Arc;
 /// blocks if a leader has pushed the date ahead.
 const RESEAL_MS: u64 = 2_000;
 const RESEAL_BLOCKS: u64 = 32;
+/// A missed stall puts a seal off for this many blocks at most. After twice as many without a seal
+/// the replicas stop voting, and no later block could bring one.
+const MAX_UNDATED_BLOCKS: u64 = 128;
 
 /// The state after the last executed block, signed or not.
 #[derive(Clone)]
@@ -231,7 +234,9 @@ impl Ledger {
         let steady_ms = self.progress.clock.steady_ms;
         let gap_ms = steady_ms.saturating_sub(self.written.0.clock.steady_ms);
         // In a log of very slow blocks each looks like a stall, and the steady time keeps up with them.
-        if has_missed_stall && block.is_idle() && gap_ms <= MAX_JITTER_MS {
+        let may_wait =
+            gap_ms <= MAX_JITTER_MS && block.height < self.written.0.height + MAX_UNDATED_BLOCKS;
+        if has_missed_stall && block.is_idle() && may_wait {
             // Whatever else it changed would have to be sealed, with a date that is too early.
             return None;
         }
