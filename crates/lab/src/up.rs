@@ -214,6 +214,10 @@ impl Conduct for LabConduct {
         self.inner.clone().run(inside)
     }
 
+    fn heeds_dates(&self) -> bool {
+        self.inner.heeds_dates()
+    }
+
     fn diverts(&self) -> bool {
         self.inner.diverts()
     }

@@ -139,8 +139,8 @@ impl CannotVote {
                  site run --confirm-date` (or `septet up --confirm-date`): see docs/runbooks/wrong-date.md"
             }
             Self::DateBehindLog => {
-                "the log is more than a day ahead of its date. Check its clock. If that is right, \
-                 operators must order `take-date-back`: see docs/runbooks/wrong-date.md"
+                "the log, or its own uptime, is more than a day ahead of its date. Check its clock. \
+                 If that is right, operators must order `take-date-back`: see docs/runbooks/wrong-date.md"
             }
             Self::Other => "read its site.log",
         }

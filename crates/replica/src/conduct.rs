@@ -32,6 +32,11 @@ pub trait Conduct: Send + Sync + 'static {
     /// Takes one message for one peer. [`Inside::send`] would send it.
     fn divert(&self, _lane: Lane, _to: Peer, _message: Bytes) {}
 
+    /// Whether the replica proposes only blocks for whose date it would vote.
+    fn heeds_dates(&self) -> bool {
+        true
+    }
+
     /// May change the block that the replica is about to propose.
     fn propose(&self, _block: &mut Block) {}
 

@@ -5,7 +5,7 @@
 //! dates are wrong or unconfirmed. Full disks would then keep the log from ever moving again.
 //!
 //! So each site tells the others its date, and which of their dates it would vote for. One that has
-//! refused a block for its date waits until it is in a quorum that would vote for one leader's. A
+//! refused a block's date, or its own, waits until it is in a quorum that would vote for one leader's. A
 //! hostile site can keep the timeouts running with a lie, but cannot stop a quorum of honest sites
 //! that agree.
 //!
@@ -104,6 +104,8 @@ pub async fn run(ctx: impl Runtime, shared: &Shared, intake: &Intake, gossip: &O
     let (quorum, mut all_waited) = (&shared.dates.quorum, false);
     loop {
         let (now_ms, report) = (shared.uptime_ms(), shared.date_report(&intake.mandates()));
+        // If all do, none proposes a block that the others could refuse.
+        let refuses_own = shared.is_in_force() && !shared.may_follow(report.date_ms, &[]);
         if shared.is_in_force() {
             quorum.hear(shared.site, report.clone(), now_ms);
             gossip.broadcast(&Gossip::Date(report));
@@ -111,7 +113,7 @@ pub async fn run(ctx: impl Runtime, shared: &Shared, intake: &Intake, gossip: &O
         let (height, benched) = shared
             .head
             .with(|head| (head.progress.height, Vec::from_iter(head.affairs.schedule.out())));
-        let has_refused = *quorum.refused_at.lock() == Some(height);
+        let has_refused = refuses_own || *quorum.refused_at.lock() == Some(height);
         let members = quorum.members(shared.cluster.quorum(), &benched, now_ms);
         let is_lacking = has_refused && !members.contains(&shared.site);
         if is_lacking != quorum.is_lacking.get() {

@@ -99,17 +99,19 @@ impl Shared {
         let date_ms = self.date_ms();
         // The log goes back only for a step of the clocks, and not for their usual differences.
         let is_just_behind = date_ms <= parent_ms && parent_ms - date_ms <= MAX_CLOCK_SKEW_MS;
-        // A proposal is also its leader's vote, so it must not have a date that the leader refuses.
         if is_just_behind || !self.may_follow(date_ms, mandates) { parent_ms + 1 } else { date_ms }
     }
 
     /// Gives this replica's own block its times. It is emptied while the log has yet to learn of a stall.
-    pub fn stamp(&self, block: &mut Block, parent_ms: u64) {
+    /// Tells whether the replica would then vote for it.
+    #[must_use]
+    pub fn stamp(&self, block: &mut Block, parent_ms: u64) -> bool {
         block.time_ms = self.date_to_propose(parent_ms, &block.mandates);
         (block.uptime_ms, block.boot_id) = (self.uptime_ms(), self.boot_id());
         if self.knows_of_missed_stall(block.time_ms) {
             (block.notices, block.updates, block.mandates, block.sign_more) = Default::default();
         }
+        self.accepts_date(block, parent_ms)
     }
 
     fn boot_id(&self) -> u32 {
@@ -181,7 +183,7 @@ impl Shared {
     }
 
     /// Whether the log may move to `date_ms` with a block that carries `mandates`.
-    fn may_follow(&self, date_ms: u64, mandates: &[Mandate]) -> bool {
+    pub fn may_follow(&self, date_ms: u64, mandates: &[Mandate]) -> bool {
         let clock = self.head.with(|head| head.progress.clock);
         match self.range_of(date_ms) {
             DateRange::Plausible => true,
@@ -258,7 +260,7 @@ impl Shared {
         let is_moving = last_new_block.is_some_and(|(_, at)| self.uptime_ms() < at + STILL_MS);
         let is_skewed = self.skew_ms().is_some_and(|ms| ms.unsigned_abs() > MAX_CLOCK_SKEW_MS);
         match self.range_of(date_ms) {
-            DateRange::TooEarly if !is_moving => Some(CannotVote::DateBehindLog),
+            DateRange::TooEarly if !is_moving || !is_skewed => Some(CannotVote::DateBehindLog),
             DateRange::TooLate if !is_moving => {
                 (!self.may_follow(date_ms, &[])).then_some(CannotVote::DateUnconfirmed)
             }
@@ -426,7 +428,7 @@ mod tests {
             let updates = vec![bytes::Bytes::new()];
             let mut own =
                 Block { leader: shared.site, updates: updates.clone(), ..Block::default() };
-            shared.stamp(&mut own, log.time_ms);
+            assert!(shared.stamp(&mut own, log.time_ms));
             assert_eq!(own.is_idle(), stall_ms > 0);
             let accepts = |block: Block| shared.accepts_date(&block, log.time_ms);
             assert!(accepts(Block { leader: 1, ..own.clone() }));
@@ -464,8 +466,7 @@ mod tests {
             order.proposal.cluster = shared.cluster.id;
             septet_ledger::testing::approve(&mut order);
             let mut ordering = Block { mandates: vec![order], ..own };
-            shared.stamp(&mut ordering, parent_ms);
-            assert!(shared.accepts_date(&ordering, parent_ms));
+            assert!(shared.stamp(&mut ordering, parent_ms));
             assert_eq!(ordering.is_idle(), !is_beyond);
         }
     }
@@ -473,8 +474,7 @@ mod tests {
     /// The log has stood still for 25 hours, and the clocks are behind by as much. Three sites ran all
     /// the while. Two that were rebooted and two hostile ones lack only the vote of one of those.
     #[test]
-    #[should_panic(expected = "its proposal is the fifth vote")]
-    fn known_bug_170_a_leader_proposes_a_date_that_it_would_not_vote_for() {
+    fn a_leader_proposes_no_date_that_its_uptime_shows_to_be_over_a_day_early() {
         let mut log = Log::new(1, 1);
         let uptime = Duration::from_millis(2 * DAY_MS + 3_600_000);
         let [ran, rebooted] = [0, 0].map(|seed| crate::Replica::for_test_at(seed, uptime).shared);
@@ -493,40 +493,20 @@ mod tests {
         assert_eq!(ran.date_objection(), Some(CannotVote::DateBehindLog));
 
         let mut block = Block { leader: ran.site, sign_more: true, ..Block::default() };
-        ran.stamp(&mut block, log.time_ms);
-        assert!(!block.is_idle() && !ran.accepts_date(&block, log.time_ms));
-        assert!(!rebooted.accepts_date(&block, log.time_ms), "its proposal is the fifth vote");
+        assert!(rebooted.stamp(&mut block.clone(), log.time_ms));
+        assert!(!ran.stamp(&mut block, log.time_ms), "its proposal is the fifth vote");
+        let mut empty = Block { leader: ran.site, ..Block::default() };
+        assert!(!ran.stamp(&mut empty, log.time_ms), "that block would replace its reading");
     }
 
-    /// The same site, whose block is empty. It executes nothing, but replaces the site's reading.
+    /// After a long power cut its clock is right, and unconfirmed. Two honest sites whose clocks came
+    /// back at the last seal and two hostile ones lack only its vote.
     #[test]
-    #[should_panic(expected = "it is the fifth vote for the next block")]
-    fn known_bug_170_even_an_empty_block_makes_its_leader_forget_the_stall() {
-        let (uptime, mut log) = (Duration::from_millis(2 * DAY_MS + 3_600_000), Log::new(1, 1));
-        let ran = crate::Replica::for_test_at(0, uptime).shared;
-        log.time_ms = ran.date_ms();
-        log.make_key();
-        for leader in 1..=7 {
-            log.append(|it| {
-                (it.leader, it.uptime_ms, it.boot_id, it.sign_more) = (leader, DAY_MS, 1, true)
-            });
-            log.time_ms += 2_000 * u64::from(leader == 6);
-        }
-        ran.dates.boot_id.get_or_init(|| 1);
-        let mut ledger = septet_ledger::Ledger::new(log.cluster.clone(), log.state());
-        let mut head = crate::shared::Head::of(log.state());
-        let mut votes_after = |progress: septet_ledger::Progress| {
-            head.progress = progress;
-            ran.head.set(head.clone());
-            let time_ms = progress.time_ms + 1;
-            let next = Block { leader: 1, time_ms, sign_more: true, ..Block::default() };
-            ran.accepts_date(&next, progress.time_ms)
-        };
-        assert!(!votes_after(*ledger.progress()));
-
-        log.append(|it| (it.leader, it.uptime_ms, it.boot_id) = (ran.site, ran.uptime_ms(), 1));
-        assert!(ledger.execute(log.blocks.last().unwrap(), |_| None).is_none());
-        assert!(!votes_after(*ledger.progress()), "it is the fifth vote for the next block");
+    fn a_leader_whose_date_is_unconfirmed_does_not_propose_that_of_the_last_block() {
+        let (shared, sealed_s) = after_a_stop(30 * DAY_MS);
+        shared.dates.boot_id.get_or_init(|| 1);
+        let mut block = Block { leader: shared.site, sign_more: true, ..Block::default() };
+        assert!(!shared.stamp(&mut block, 1000 * u64::from(sealed_s)), "its proposal is the fifth vote");
     }
 
     #[test]

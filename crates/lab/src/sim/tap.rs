@@ -103,6 +103,10 @@ impl Conduct for Tap {
         self.hostile.clone().run(inside)
     }
 
+    fn heeds_dates(&self) -> bool {
+        self.hostile.heeds_dates()
+    }
+
     fn diverts(&self) -> bool {
         let seen = self.seen.lock();
         self.hostile.diverts() || seen.notices.is_some() || seen.loss.is_some()

@@ -103,7 +103,27 @@ impl<E: Runtime> Voter<E> {
 }
 
 impl<E: Runtime> Inner<E> {
+    /// Rule: a proposal is also its leader's vote, so it waits for as long as that vote would.
     async fn propose(&self, view: View) -> Digest {
+        let mut block = loop {
+            match self.draft(&view).await {
+                Some(block) => break block,
+                None => self.wait_for_date().await,
+            }
+        };
+        self.shared.conduct.propose(&mut block);
+        let held = Held::new(Arc::new(block));
+        self.accept(&held);
+        Digest(held.digest)
+    }
+
+    async fn wait_for_date(&self) {
+        self.backoff.lock().limit(MAX_OVERRUN_IF_DATES_DIFFER);
+        self.ctx.sleep(self.shared.timing.exchange).await;
+    }
+
+    /// This replica's block for `view`, unless it would not vote for that block's date.
+    async fn draft(&self, view: &View) -> Option<Block> {
         let parent = view.parent.1.0;
         let mut time_is_up = pin!(self.timer.proposal_time(&self.ctx, view.round.view().get()));
         self.timer.permit(view.round.view().get()).await;
@@ -161,11 +181,8 @@ impl<E: Runtime> Inner<E> {
         {
             block.updates.clear();
         }
-        self.shared.stamp(&mut block, parent_time_ms);
-        self.shared.conduct.propose(&mut block);
-        let held = Held::new(Arc::new(block));
-        self.accept(&held);
-        Digest(held.digest)
+        let is_timely = self.shared.stamp(&mut block, parent_time_ms);
+        (is_timely || !self.shared.conduct.heeds_dates()).then_some(block)
     }
 
     fn accept(&self, held: &Arc<Held>) {
@@ -231,8 +248,7 @@ impl<E: Runtime> Inner<E> {
         // abstains, and does not call the block invalid. It looks again while the view lasts, which
         // can be long after an outage, since its clock may be set right meanwhile.
         while !self.shared.accepts_date(block, parent_time_ms) {
-            self.backoff.lock().limit(MAX_OVERRUN_IF_DATES_DIFFER);
-            self.ctx.sleep(self.shared.timing.exchange).await;
+            self.wait_for_date().await;
         }
         self.wait_to_vote(view.round, view.parent.0.get()).await;
         // An honest leader may have seen a seal a little sooner.
