@@ -66,8 +66,8 @@ struct Reading {
     date_ms: u64,
     /// As much of that as the site still insists on.
     reckoned_ms: u64,
-    /// That is more than the log has accepted.
-    insists: bool,
+    /// A quorum has since voted for a block that the site had to refuse for that.
+    is_overruled: bool,
     /// The date of that block, without the steps that this site's uptime has shown.
     own_ms: u64,
 }
@@ -308,7 +308,7 @@ impl Clock {
             }
         }
         let (uptime_ms, boot_id) = (block.uptime_ms, block.boot_id);
-        let (is_void, insists) = (false, false);
+        let (is_void, is_overruled) = (false, false);
         *reading = Some(Reading {
             uptime_ms,
             boot_id,
@@ -316,7 +316,7 @@ impl Clock {
             steady_ms,
             date_ms,
             reckoned_ms,
-            insists,
+            is_overruled,
             own_ms,
         });
     }
@@ -347,15 +347,21 @@ impl Clock {
         }
     }
 
-    /// Rule: a site that has shown a missed stall insists on it for one more turn of its own. That
-    /// gives the others time to show it too, and a site that stays alone holds up nothing for long.
+    /// Rule: a site that has shown a missed stall insists on it until a quorum has executed something
+    /// in spite of it. So it waits for the others, however late they lead, and if it is alone with
+    /// its uptime it gets its vote back.
     fn insist(&mut self, last: Option<Reading>, block: &Block) {
         let reckoned_ms = self.reckoning.date_ms;
-        let gives_up = |last: &Reading| last.insists && last.reckoned_ms > reckoned_ms;
+        if !block.is_idle() {
+            for reading in self.readings.iter_mut().flatten() {
+                reading.is_overruled |=
+                    reading.reckoned_ms > block.time_ms.max(reckoned_ms) + MAX_JITTER_MS;
+            }
+        }
+        let gives_up = |last: &Reading| last.is_overruled && last.reckoned_ms > reckoned_ms;
         let claimed_ms = last.filter(|last| !gives_up(last)).map(|last| last.claimed_ms(block));
         let claimed_ms = claimed_ms.filter(|ms| self.misses(*ms, block));
         if let Some(Some(reading)) = self.reading_of(block.leader) {
-            reading.insists = claimed_ms.is_some();
             let insisted_ms = claimed_ms.unwrap_or(block.time_ms);
             reading.reckoned_ms = reckoned_ms.max(reading.date_ms.min(insisted_ms));
         }
@@ -446,8 +452,13 @@ mod tests {
             }
         }
 
+        /// Its block is empty only if it shows a stall.
         fn lead(&mut self, leader: Site, error_ms: i64) {
             let block = self.block_of(leader, error_ms);
+            self.append(Block { sign_more: !self.clock.has_missed_stall(&block), ..block });
+        }
+
+        fn append(&mut self, block: Block) {
             assert_eq!(self.clock.range_of(block.time_ms), DateRange::Plausible);
             self.clock.advance(&block, 2);
             assert!(self.clock.reckoning.earliest_ms <= self.true_ms, "a signature starts late");
@@ -736,6 +747,32 @@ mod tests {
     fn has_votes(sites: &Sites, error_ms: i64) -> bool {
         let knows = |site| sites.clock.has_missed_stall(&sites.block_of(site, error_ms));
         (1..=5).filter(|site| !knows(*site)).count() >= 3
+    }
+
+    /// The log stands still for an hour, and the clocks are stepped back by as much. Site 5 is rebooted,
+    /// sites 3 and 4 are benched, and sites 6 and 7 show no stall.
+    #[test]
+    fn sites_insist_on_a_stall_for_as_long_as_the_others_take_to_show_it() {
+        let mut sites = Sites::new();
+        sites.true_ms += HOUR_MS as u64;
+        sites.boot_ids[5] += 1;
+        for _ in 0..10 {
+            (1..=2).for_each(|site| sites.lead(site, -HOUR_MS));
+            assert!(!has_votes(&sites, -HOUR_MS), "what has expired takes effect");
+        }
+        sites.lead(3, -HOUR_MS);
+        assert!(sites.clock.presumed_ms() + HOUR_MS as u64 / 32 > sites.true_ms);
+        assert!(has_votes(&sites, -HOUR_MS));
+    }
+
+    #[test]
+    fn a_site_whose_uptime_has_leapt_gets_its_vote_back_when_the_log_goes_on_without_it() {
+        let mut sites = Sites::new();
+        sites.booted_ms[1] -= HOUR_MS as u64;
+        for (leader, knows) in [(1, true), (1, true), (2, true), (1, false)] {
+            sites.lead(leader, 0);
+            assert_eq!(sites.clock.has_missed_stall(&sites.block_of(1, 0)), knows);
+        }
     }
 
     /// Site 1 ran through the cut, and refutes the step. Sites 6 and 7 deny the cut as well.
