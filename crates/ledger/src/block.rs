@@ -25,6 +25,8 @@ pub struct Block {
     pub uptime_ms: u64,
     /// Names the boot from which that uptime counts. Uptimes of two boots are not compared.
     pub boot_id: u32,
+    /// Shows a stall, if the log has no uptime of its leader to compare with.
+    pub witness: Option<Witness>,
     /// Who proposed it.
     pub leader: Site,
     /// The leader has room for another batch of the first signing, or of an urgent renewal.
@@ -40,6 +42,15 @@ pub struct Block {
     pub updates: Vec<Bytes>,
     /// What operators have to say. It takes effect before the updates.
     pub mandates: Vec<Mandate>,
+}
+
+/// A reckoned date that a replica has seen in the log, carried on by its own uptime.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Witness {
+    /// The date that people had last given then. The next one voids this.
+    pub given_ms: u64,
+    /// The date that has surely been reached.
+    pub date_ms: u64,
 }
 
 impl Block {

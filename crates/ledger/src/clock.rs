@@ -6,7 +6,7 @@
 //! `journal/wrong-dates.md` has the reasons.
 
 use crate::{
-    Block, Reckoning, Settings, Site, Spans,
+    Block, Reckoning, Settings, Site, Spans, Witness,
     operators::Mandate,
     reckoning::{Evidence, MAX_JITTER_MS},
 };
@@ -80,8 +80,7 @@ impl Reading {
 
     /// The date that its site insists on at `block`, or zero.
     fn claimed_ms(&self, block: &Block) -> u64 {
-        let elapsed_ms = self.elapsed_ms(block).filter(|_| !self.is_void);
-        elapsed_ms.map_or(0, |ms| self.reckoned_ms.saturating_add(Reckoning::passed_ms([0, ms])))
+        self.elapsed_ms(block).map_or(0, |ms| self.reckoned_ms.saturating_add(Reckoning::passed_ms([0, ms])))
     }
 }
 
@@ -150,7 +149,7 @@ impl Clock {
         };
         // Where boots have no names, that uptime may be another machine's.
         let has_missed = own.boot_id != 0 && self.has_missed_stall(own);
-        match has_missed && self.reading(own.leader).is_some_and(is_beyond) {
+        match has_missed && self.last_word(own).is_some_and(is_beyond) {
             true => DateRange::TooEarly,
             false => self.range_of(own.time_ms),
         }
@@ -185,7 +184,34 @@ impl Clock {
     ///
     /// Rule: until f + 1 sites have shown such a stall, nothing is executed or signed by the date.
     pub fn has_missed_stall(&self, block: &Block) -> bool {
-        self.reading(block.leader).is_some_and(|last| self.misses(last.claimed_ms(block), block))
+        self.last_word(block).is_some_and(|last| self.misses(last.claimed_ms(block), block))
+    }
+
+    /// What a replica can witness that sees this clock now, and that had witnessed `earlier` when its
+    /// uptime was less by `elapsed_ms`.
+    pub fn witness(&self, earlier: Witness, elapsed_ms: u64) -> Witness {
+        let carried_ms = earlier.date_ms + Reckoning::passed_ms([0, elapsed_ms]);
+        let date_ms = if earlier.given_ms == self.given_ms { carried_ms } else { 0 };
+        Witness { given_ms: self.given_ms, date_ms: date_ms.max(self.reckoning.date_ms) }
+    }
+
+    /// The reading from which the uptime in `block` counts on. A leader that was rebooted or replaced
+    /// since it last led has none, and a stall that it has witnessed takes the place of one.
+    fn last_word(&self, block: &Block) -> Option<Reading> {
+        let is_sound = |last: &Reading| !last.is_void && last.boot_id == block.boot_id;
+        self.reading(block.leader).filter(is_sound).or_else(|| {
+            let Witness { given_ms, date_ms } = block.witness?;
+            (given_ms == self.given_ms && self.misses(date_ms, block)).then(|| Reading {
+                uptime_ms: block.uptime_ms,
+                boot_id: block.boot_id,
+                is_void: false,
+                steady_ms: self.steady_ms.saturating_add(date_ms - self.reckoning.date_ms),
+                date_ms,
+                reckoned_ms: date_ms,
+                is_overruled: false,
+                own_ms: date_ms,
+            })
+        })
     }
 
     /// Whether `claimed_ms` is later than both the date of `block` and the reckoned one. The presumed
@@ -216,11 +242,11 @@ impl Clock {
             self.confirmed_ms = date_ms;
             self.set_date(date_ms);
         } else {
-            let last = self.reading(block.leader);
-            let carried_ms = last.and_then(|last| {
+            let last = self.last_word(block);
+            let carried_ms = self.reading(block.leader).and_then(|last| {
                 Some(Reckoning::carry(last.date_ms.max(last.own_ms), last.elapsed_ms(block)?))
             });
-            self.read_uptime(block, self.reckoning.borne_out_ms(date_ms, carried_ms));
+            self.read_uptime(last, block, self.reckoning.borne_out_ms(date_ms, carried_ms));
             // Not from the parent's date, or leaders could add to it by going back and forth.
             let by_date = self.steady_ms + date_ms.saturating_sub(self.expected_ms);
             let steady_ms = self.reached(faults, |it| it.steady_ms).unwrap_or(by_date);
@@ -292,14 +318,12 @@ impl Clock {
     }
 
     /// Carries the leader's reading on by its uptime.
-    fn read_uptime(&mut self, block: &Block, own_ms: u64) {
+    fn read_uptime(&mut self, last: Option<Reading>, block: &Block, own_ms: u64) {
         let (mut steady_ms, mut date_ms) = (self.steady_ms, self.reckoning.date_ms);
         let most_ms = self.most_steady_ms(block);
         let reckoned_ms = date_ms;
         let Some(reading) = self.reading_of(block.leader) else { return };
-        if let Some(last @ Reading { uptime_ms: before_ms, boot_id, is_void: false, .. }) = *reading
-            && boot_id == block.boot_id
-        {
+        if let Some(last @ Reading { uptime_ms: before_ms, .. }) = last {
             let said_ms = last.steady_ms.saturating_add(block.uptime_ms.saturating_sub(before_ms));
             if said_ms <= most_ms {
                 steady_ms = steady_ms.max(said_ms);
@@ -800,15 +824,38 @@ mod tests {
         assert!(sites.reckons_right(), "valid updates wait for an order");
     }
 
-    /// The log stands still for an hour, and the clocks are stepped back by as much.
+    /// The log stands still for an hour, and the clocks are stepped back by as much. Three sites have
+    /// not led since they were replaced or rebooted, which was before that.
+    #[test]
+    fn sites_that_have_not_led_yet_show_a_stall_that_they_have_witnessed() {
+        let mut sites = Sites::new();
+        (1..=2).for_each(|site| sites.clock.forget_uptime(site));
+        sites.boot_ids[3] += 1;
+        let seen = sites.clock.witness(Witness::default(), 0);
+        sites.true_ms += HOUR_MS as u64;
+        let witness = Some(sites.clock.witness(seen, HOUR_MS as u64));
+        let blocks = [1, 2, 3].map(|site| Block { witness, ..sites.block_of(site, -HOUR_MS) });
+
+        let mut ordered = sites.clock;
+        ordered.take_date_back(blocks[0].time_ms - 1, 0);
+        assert!(!ordered.has_missed_stall(&blocks[0]), "a block in flight undoes the order");
+        for block in blocks {
+            assert!(sites.clock.has_missed_stall(&block), "what has expired takes effect");
+            sites.append(block);
+        }
+        assert!(sites.clock.presumed_ms() + HOUR_MS as u64 / 32 > sites.true_ms);
+        assert!(!sites.is_ahead() && has_votes(&sites, -HOUR_MS));
+    }
+
+    /// As above, but the three are rebooted during the stall, and witness nothing. The log then sees just
+    /// what it sees if there was no stall, and sites 4 and 5 lie.
     #[test]
     #[should_panic(expected = "what has expired takes effect")]
-    fn known_bug_100_two_liars_hide_a_stall_in_a_step_back_beside_three_sites_that_were_replaced() {
+    fn known_bug_100_two_liars_hide_a_stall_in_a_step_back_if_three_sites_are_rebooted_in_it() {
         let mut sites = Sites::new();
-        sites.true_ms += HOUR_MS as u64;
-        (1..=2).for_each(|site| sites.clock.forget_uptime(site));
+        sites.cut_power(HOUR_MS as u64, 2);
         assert!(!has_votes(&sites, -HOUR_MS), "two are enough");
-        sites.clock.forget_uptime(3);
+        sites.cut_power(0, 3);
         if has_votes(&sites, -HOUR_MS) {
             sites.booted_ms[6] += HOUR_MS as u64;
             sites.lead(6, -HOUR_MS);

@@ -11,7 +11,7 @@ use crate::{
 };
 use commonware_utils::sync::Mutex;
 use septet_ledger::{
-    Block, CONFIRMATION_SLACK_MS, CannotVote, Clock, DateRange, MAX_CLOCK_SKEW_MS,
+    Block, CONFIRMATION_SLACK_MS, CannotVote, Clock, DateRange, MAX_CLOCK_SKEW_MS, Witness,
     operators::Mandate,
 };
 use std::{fmt, str::FromStr, sync::OnceLock, time::Duration};
@@ -85,6 +85,8 @@ pub struct Dates {
     pub quorum: DateQuorum,
     /// The date of the last block that was seen to be new, and the uptime then.
     last_new_block: Mutex<Option<(u64, u64)>>,
+    /// The reckoned date that this run carries on by its uptime, and that uptime.
+    witnessed: Mutex<(Witness, u64)>,
     /// The uptime at the last warning about a refused date.
     warned_at_ms: Mutex<Option<u64>>,
 }
@@ -107,7 +109,8 @@ impl Shared {
     #[must_use]
     pub fn stamp(&self, block: &mut Block, parent_ms: u64) -> bool {
         block.time_ms = self.date_to_propose(parent_ms, &block.mandates);
-        (block.uptime_ms, block.boot_id) = (self.uptime_ms(), self.boot_id());
+        let own = self.own_block(block.time_ms);
+        (block.uptime_ms, block.boot_id, block.witness) = (own.uptime_ms, own.boot_id, own.witness);
         if self.knows_of_missed_stall(block.time_ms) {
             (block.notices, block.updates, block.mandates, block.sign_more) = Default::default();
         }
@@ -135,7 +138,21 @@ impl Shared {
     /// An empty one, as this replica would make it now.
     fn own_block(&self, time_ms: u64) -> Block {
         let (leader, uptime_ms, boot_id) = (self.site, self.uptime_ms(), self.boot_id());
-        Block { leader, time_ms, uptime_ms, boot_id, ..Block::default() }
+        let witness = Some(self.witness()).filter(|it| it.date_ms > time_ms + MAX_CLOCK_SKEW_MS);
+        Block { leader, time_ms, uptime_ms, boot_id, witness, ..Block::default() }
+    }
+
+    /// Looks at the log's clock. What it saw there is no later than the date then, however old the
+    /// block was, and rests on no word of this site's earlier replicas.
+    fn witness(&self) -> Witness {
+        let clock = self.head.with(|head| head.progress.clock);
+        let mut witnessed = self.dates.witnessed.lock();
+        let ((earlier, at_ms), now_ms) = (*witnessed, self.uptime_ms());
+        let witness = clock.witness(earlier, now_ms.saturating_sub(at_ms));
+        if witness.date_ms == clock.reckoning.date_ms {
+            *witnessed = (witness, now_ms);
+        }
+        witness
     }
 
     /// Whether this replica may vote for the date of `block`.
@@ -288,6 +305,7 @@ pub async fn watch(ctx: impl Runtime, shared: &Shared) {
     }
     loop {
         shared.keep_vigil();
+        shared.witness();
         let (progress, now_ms) = (shared.head.with(|head| head.progress), shared.uptime_ms());
         let height_before = std::mem::replace(&mut height, progress.height);
         if height_before > 0 && height > height_before {
@@ -434,6 +452,28 @@ mod tests {
             assert!(accepts(Block { leader: 1, ..own.clone() }));
             assert_eq!(accepts(Block { leader: 1, updates, ..own.clone() }), stall_ms == 0);
             assert_eq!(accepts(Block { leader: 1, uptime_ms: DAY_MS, ..own }), stall_ms == 0);
+        }
+    }
+
+    /// The same at a site that has never led, and that saw the last block an hour ago or just now.
+    #[test]
+    fn a_site_that_has_not_led_yet_knows_of_a_stall_that_it_has_witnessed() {
+        for stall_ms in [0, 3_600_000] {
+            let uptime = Duration::from_millis(DAY_MS);
+            let (shared, mut log) = (crate::Replica::for_test_at(0, uptime).shared, Log::new(1, 1));
+            log.time_ms = shared.date_ms();
+            log.make_key();
+            shared.head.set(crate::shared::Head::of(log.state()));
+            shared.dates.boot_id.get_or_init(|| 1);
+            shared.witness();
+            shared.dates.witnessed.lock().1 -= stall_ms;
+
+            let time_ms = shared.date_ms();
+            let block = Block { leader: 7, time_ms, sign_more: true, ..Block::default() };
+            assert_eq!(shared.accepts_date(&block, log.time_ms), stall_ms == 0);
+            let mut own = Block { leader: shared.site, ..block };
+            assert!(shared.stamp(&mut own, log.time_ms));
+            assert_eq!(own.is_idle(), stall_ms > 0);
         }
     }
 

@@ -41,6 +41,7 @@ fn a_block_is_pinned() {
         time_ms: 3,
         uptime_ms: 5,
         boot_id: 9,
+        witness: None,
         leader: 4,
         sign_more: true,
         notices: vec![Notice { site: 6, statement, signature: [0xbb; 64] }],
@@ -48,7 +49,7 @@ fn a_block_is_pinned() {
         updates: vec![Bytes::from_static(b"\xcc")],
     };
     let head = format!(
-        "010000000000000007000000000000000200000000000000{}03000000000000000500000000000000090000000401",
+        "010000000000000007000000000000000200000000000000{}0300000000000000050000000000000009000000000401",
         "aa".repeat(32)
     );
     let notices = format!(
