@@ -263,7 +263,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 162](bug-162-restart-forgets-the-roster.md): a guard that was restarted trusted an earlier roster again.
 - [Bug 163](bug-163-guard-keeps-a-removed-key.md): a key that the operators had removed could hold up other registrars at a guard.
 - [Bug 166](bug-166-paused-survivors.md): wardens paused the survivors of an outage without need.
-- [Bug 170](bug-170-proposal-of-a-refused-date.md): a leader proposes a date that it would not vote for.
+- [Bug 170](bug-170-proposal-of-a-refused-date.md): a leader proposed a date that it would not vote for.
 - [Bug 171](bug-171-slow-disk-refuses-everything.md): a site with a slower disk than the others refuses every query (open).
 - [Bug 172](bug-172-dark-handover-on-full-disks.md): a site whose handover meets full disks everywhere refuses for the whole outage (open).
 - [Bug 176](bug-176-denials-without-soa.md): BIND and PowerDNS reject denials that have no SOA (open).
@@ -282,3 +282,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 200](bug-200-lost-version-with-the-estates-serial.md): a survivor took any version with the estate's serial for the estate.
 - [Bug 201](bug-201-damaged-estate.md): a damaged estate brought the denial of a saved update back.
 - [Bug 202](bug-202-later-renewal-is-ignored.md): a running survivor ignored the renewal of a later estate.
+- [Bug 190](bug-190-stall-given-up.md): sites gave a stall up before the others could show it.
+- [Bug 191](bug-191-seals-put-off-for-good.md): two leaders could put the next seal off until the log stopped for good.
+- [Bug 192](bug-192-refused-after-a-confirmation.md): a valid update was refused if a long stop ended just after a wrong date.

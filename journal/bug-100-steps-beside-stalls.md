@@ -8,21 +8,30 @@ too early, so that expired updates took effect. In fewer, the reckoned date ende
 | Cause | Fix |
 |---|---|
 | Voters took a stall for known if an unrefuted jump covered it, though the very next block could refute that jump | Only the block's date and the reckoned one count |
-| A site forgot a stall once it had led. Two such sites, two liars and one that had just had a handover made a quorum | It insists for one more turn of its own |
+| A site forgot a stall once it had led. Two such sites, two liars and one that had just had a handover made a quorum | It insists, since [bug 190](bug-190-stall-given-up.md) until it is overruled |
 | A site that led before the log had learnt of a stall overlooked the next one | Its uptime counts on from its block's date |
 | A jump was carried on by the steady time, which then took in the same stall again | Leaps of the steady time are left out |
-| When a jump was believed, sites' uptimes counted on from blocks that a step had dated | Not for sites that refuted the jump, and from no later date than the steady time allows |
+| When a jump was believed, sites' uptimes counted on from blocks that a step had dated | They count on from the sites' own dates, and from no later date than the steady time allows |
 
 **The test.** `steps_and_stalls_in_quick_succession_revive_nothing_and_hold_up_nothing_afterwards` draws 50,000 runs, and was seen to fail without each of the five fixes. It passed 3 million once.
 It plays the log's clock and the voters' rule, and not whole replicas.
 
-**The cost.** The clock has another format. If only one or two sites can show a stall that a step back hides, updates wait for two rounds of leaders in place of one.
-If blocks come over 15 s apart during a step back, updates wait until one or the other ends. Seals and the renewal go on.
+**The cost.** The clock has another format. If blocks come over 15 s apart during a step back, updates wait until one or the other ends. Seals and the renewal go on.
 
-**What remains** belongs to bugs [27](bug-27-expired-takes-effect.md#what-remains) and [26](bug-26-valid-update-refused.md#what-remains): the log needs three honest uptimes to compare. It lacks them until five sites have led after a power cut,
-or if three honest sites have been rebooted or replaced since they last led. A step at that moment counts as a wrong clock on the return from a power cut.
-Two liars can draw the first moment out for as long as an honest site stays away. `known_bug_100_a_step_forward_within_five_blocks_of_a_power_cut_is_believed` shows it.
-The log cannot believe fewer than five sites, since two may lie and two may have been rebooted during a step. It could leave out a further jump that sites have run through since. That was not reached.
+## Two more cases
 
-`known_bug_100_two_liars_hide_a_stall_in_a_step_back_beside_three_sites_that_were_replaced` shows the second. Rebooted sites cannot know of the stall, and two that report one may be the liars.
-Replaced ones could know, from their wardens. That was not reached either.
+**A step forward within five blocks of a power cut was believed with it,** and updates then waited for an order. The log now believes [only as much of a jump](bug-138-power-cut-hidden.md) as five sites bear out.
+`a_step_forward_within_five_blocks_of_a_power_cut_is_not_believed` was an expected failure before.
+
+**A site knew of no stall until it had led once after its handover or reboot,** which for a benched site can take an hour. Three such sites and two liars hid a stall in a step back.
+The last uptime of a replaced replica cannot serve, since a thief could leave one that costs the successor its vote. So each replica notes the reckoned date whenever it sees the log move, and carries that on by its own uptime.
+That is never later than the true date unless the log's was. If the log has no reading of the site, this *witness* takes the place of one, for its votes and in its block. It names the date that people last gave, so that a block in flight cannot undo an order.
+`sites_that_have_not_led_yet_show_a_stall_that_they_have_witnessed` and `a_site_that_has_not_led_yet_knows_of_a_stall_that_it_has_witnessed` were seen to fail without that. A block is one byte longer, or 17 with a witness.
+
+## What remains
+
+**Three honest sites are rebooted during the stall,** and the clocks are stepped back. Two honest sites show the stall, and five sites do not. The log sees just the same if there was no stall and those two lie.
+So no fix is possible, unless two hostile sites may stop updates after any reboot of three others. `known_bug_100_two_liars_hide_a_stall_in_a_step_back_if_three_sites_are_rebooted_in_it` shows it.
+The same holds for a step at the very moment of a power cut, which is [bug 27](bug-27-expired-takes-effect.md#what-remains).
+
+A witness lasts only for one run of a replica. So a site also counts as rebooted if it has not led since its handover or reboot, and its replica is then restarted during the stall. Its warden could pass the witness on. That was not reached.

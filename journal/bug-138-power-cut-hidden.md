@@ -5,13 +5,14 @@ If one honest site was late to come back, two liars could. Updates went on, but 
 
 **The cause.** An honest site that had run through the cut became the third to refute it, at its second turn. Its reading takes in only 63/64 of its uptime, and none of it just after a handover. So the reading trailed the date that the same uptime had just borne out.
 
-**The fix.** While the inquiry lasts, a site that has borne out the date of its block counts on from that date.
+A first fix let such a site count on from its block's date, but only while that inquiry lasted. A site that was rebooted in one stall, and had led only before the log knew of it, still refuted the next.
+So did an honest site that had run through a cut and then saw a short step forward: the log took the whole jump for a step if three sites denied any of it.
 
-**The tests.** `two_leaders_cannot_hide_a_power_cut_while_a_site_is_late` and `while_the_clocks_are_right_two_leaders_pass_no_stall_or_power_cut_off_as_a_step` were seen to fail without the fix. The second passed 500,000 runs once,
-and the random test of bug 100 passed 3 million again. They play the log's clock, and not whole replicas.
+**The fix** is one rule in place of the inquiry's five marks for each site. Each site keeps an *own date*: that of its last block, without the steps that its uptime has shown. With right clocks that is the true date, so an honest site refutes nothing.
+A leader says how far its own date falls short of a jump. The log presumes the jump less the third largest shortfall, which an honest site has shown, and believes what five sites bear out. The inquiry ends when the two agree.
 
-**The cost.** An open inquiry is two bytes longer in the books.
+**The tests.** `two_leaders_cannot_hide_a_power_cut_while_a_site_is_late` has the first case. `two_leaders_cannot_hide_a_power_cut_that_comes_within_a_round_of_a_stall`, which was an expected failure,
+`two_leaders_cannot_hide_a_power_cut_in_a_step_forward_that_follows_it` and `while_the_clocks_are_right_two_leaders_pass_no_stall_or_power_cut_off_as_a_step` were seen to fail without the rule.
+In half of the last one's runs no rounds of leaders lie between the faults, and a quarter has cuts of under 30 s too. They play the log's clock, and not whole replicas.
 
-**What remains.** A site that was rebooted or replaced in one stall, and has led only before the log knew of it, keeps a reading from before that stall until it leads again. If a second stall or a power cut comes first, it and two liars refute that one.
-Without the two rounds of leaders between its faults, the random test met this in about one run of 300. The mend would keep more of each site in the books, and was not reached.
-`known_bug_138_two_leaders_hide_a_power_cut_that_comes_within_a_round_of_a_stall` shows it. Status reports the jump, and `take-date-back` ends the danger. Cuts of under 30 s that follow each other closely can add up to such a jump too.
+**The cost.** An open inquiry is up to 90 bytes longer in the books. Steps forward of under 30 s each, a round of leaders apart, now count as clocks that [creep ahead](bug-26-valid-update-refused.md#what-remains).

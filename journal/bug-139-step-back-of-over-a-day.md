@@ -16,5 +16,5 @@ and fails if the rule does not also ask for a missed stall.
 
 **The cost.** The log stands still for as long as such a step lasts. No format has changed.
 
-**What remains.** The rule needs three honest sites that have been neither rebooted nor replaced since they last led, as in [bug 100](bug-100-steps-beside-stalls.md). It also needs the name of the boot, since the uptime could else be another machine's.
-Linux gives one. The simulator does not, so its seeds do not reach this rule. Just three such sites are not always enough: see [bug 170](bug-170-proposal-of-a-refused-date.md).
+**What remains.** The rule needs three honest sites that have not been rebooted during the wait, as in [bug 100](bug-100-steps-beside-stalls.md). It also needs the name of the boot, since the uptime could else be another machine's.
+Linux gives one. The simulator does not, so its seeds do not reach this rule. Just three such sites were not always enough: see [bug 170](bug-170-proposal-of-a-refused-date.md).

@@ -1,6 +1,6 @@
-# Bug 170: a leader proposes a date that it would not vote for
+# Bug 170: a leader proposed a date that it would not vote for
 
-**Open.** It takes two hostile sites, two that were rebooted, and wrong clocks at the five honest ones.
+**Fixed.** It took two hostile sites, two that were rebooted, and wrong clocks at the five honest ones.
 
 **How it showed.** It was found by reading the fix of [bug 139](bug-139-step-back-of-over-a-day.md), and shown on two replicas' rules for dates. The log has stood still for 25 hours, and the clocks are behind by as much.
 The three honest sites that ran all the while refuse that date. But when one of them leads, it proposes that very date, in a block that is not empty, and a rebooted site votes for it.
@@ -9,13 +9,14 @@ With two rebooted sites and two hostile ones that makes five votes. By reading, 
 **The cause.** A proposal is also its leader's vote. A leader that refuses its own clock's date falls back on its parent's, and never asks whether it would vote for that.
 The others take it only while their clocks are within 20 s of the parent's date. The fix of bug 139 did not cause this: before it, all five voted.
 
-**Why it is not mended.** That turn is also how a site whose uptime has leapt by over a day gets a new reading, and with it its vote back. Three mends were weighed. Only the first was played, and the others fail by reading.
+A rebooted leader with a right but unconfirmed date did the same after a long power cut. Two honest sites whose clocks had come back at the last seal and two hostile ones then needed no other vote.
 
-- *The leader proposes an empty block.* That executes nothing. But the log takes the block's uptime for false and replaces the site's reading, so the site votes for the very next block, whatever is in it.
-- *The leader gives its turn up.* A site whose uptime has leapt then stays out until it is replaced or rebooted. Three such sites stop the log.
-- *It gives its turn up only while the log stands still.* One or two such sites then get their votes back. But three stop the log, and so does one beside two sites that are down, where the log now goes on.
-  And old blocks that arrive late, after the stall, look like a log that moves.
+**The fix.** A leader puts its block to the test that it puts any other's to, and proposes nothing while that fails. An empty block would not do, since it replaces the site's reading, and the site then votes for the next.
+If all sites refuse their own dates, no block is there to refuse. So such a site [stops its timeouts](wrong-dates.md#dates-that-stay-wrong-for-hours) as if it had refused one.
 
-The site cannot tell a leap from a stall by its own clocks. It would need its peers' uptimes, which they do not report outside their blocks. That change of the protocol was not tried.
+**The tests.** replica: `a_leader_proposes_no_date_that_its_uptime_shows_to_be_over_a_day_early`, which replaces two expected failures, and `a_leader_whose_date_is_unconfirmed_does_not_propose_that_of_the_last_block`.
+Both were seen to fail without the fix. They play the leader's rule, and not a whole cluster.
 
-**The tests.** replica: `known_bug_170_a_leader_proposes_a_date_that_it_would_not_vote_for` and `known_bug_170_even_an_empty_block_makes_its_leader_forget_the_stall`. They play the leader and at most one voter, and not a whole cluster.
+**The cost.** A site whose clock is over a day off loses its turns, as one that is an hour off always did.
+A site cannot tell a stall from an uptime that has leapt by over a day within one boot. It used to get its vote back at its next turn. Now it counts as a fault, and status says so, until it is recovered or rebooted.
+Three such sites stop the log until they are rebooted, or until the operators order `take-date-back`, for which they vote.

@@ -25,7 +25,7 @@ Nothing is executed that has expired by the log's date or by the *presumed date*
 | The earliest date | The last date that people gave, carried on at 63/64 of the uptimes | The start of signatures |
 
 **A jump forward is time that has passed, unless three sites refute it.** A site refutes it if its machine has not been rebooted since it last led, and its uptime has not gone on by that much.
-One of the three is honest, so two leaders cannot hide a power cut, save as in [bug 138](bug-138-power-cut-hidden.md). The jump goes into the reckoned date once five sites have led without refuting it, so two cannot pass a step off as one.
+One of the three is honest, so two leaders cannot hide a power cut. Since [bug 138](bug-138-power-cut-hidden.md) a site may also refute a part of a jump. The jump goes into the reckoned date once five sites have led without refuting it, so two cannot pass a step off as one.
 `ledger/src/reckoning.rs` has this.
 
 **A stall that the date hides stops execution.** The log learns of a stall from the third site's uptime. Until then a site whose own uptime shows it proposes only empty blocks, and votes only for

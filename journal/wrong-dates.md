@@ -55,7 +55,7 @@ critical alert, becomes the expected one. The rate is a judgment, and was not me
 date, carried on by the uptime, and no other. The log notes the date of its last leap, and a confirmation that covers that
 date is used up. Without this, the same faulty time server could bring back a date that an order had just removed.
 
-A leader's proposal is also its vote. So a leader with an unconfirmed date proposes its parent's date, and four
+A leader's proposal is also its vote. So a leader with an unconfirmed date [proposes nothing](bug-170-proposal-of-a-refused-date.md), and four
 confirmations are not enough.
 
 ## Replays
