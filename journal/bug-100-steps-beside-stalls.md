@@ -26,7 +26,7 @@ It plays the log's clock and the voters' rule, and not whole replicas.
 **A site knew of no stall until it had led once after its handover or reboot,** which for a benched site can take an hour. Three such sites and two liars hid a stall in a step back.
 The last uptime of a replaced replica cannot serve, since a thief could leave one that costs the successor its vote. So each replica notes the reckoned date whenever it sees the log move, and carries that on by its own uptime.
 That is never later than the true date unless the log's was. If the log has no reading of the site, this *witness* takes the place of one, for its votes and in its block. It names the date that people last gave, so that a block in flight cannot undo an order.
-`sites_that_have_not_led_yet_show_a_stall_that_they_have_witnessed` and `a_site_that_has_not_led_yet_knows_of_a_stall_that_it_has_witnessed` were seen to fail without that. A block is one byte longer, or 17 with a witness.
+`sites_that_have_not_led_yet_show_a_stall_that_they_have_witnessed` and `a_site_that_has_not_led_yet_knows_of_a_stall_that_it_has_witnessed` were seen to fail without that. A block is one byte longer, or 25 with a witness.
 
 ## What remains
 
@@ -34,4 +34,7 @@ That is never later than the true date unless the log's was. If the log has no r
 So no fix is possible, unless two hostile sites may stop updates after any reboot of three others. `known_bug_100_two_liars_hide_a_stall_in_a_step_back_if_three_sites_are_rebooted_in_it` shows it.
 The same holds for a step at the very moment of a power cut, which is [bug 27](bug-27-expired-takes-effect.md#what-remains).
 
-A witness lasts only for one run of a replica. So a site also counts as rebooted if it has not led since its handover or reboot, and its replica is then restarted during the stall. Its warden could pass the witness on. That was not reached.
+A witness lasts only for one run of a replica. So a site also counts as rebooted if it has not led since its handover or reboot, and its replica is then restarted during the stall. The witness could be kept on disk or by the warden, which was not built.
+
+**A stall or power cut ends a step forward of its own length,** to within 30 s, so that the date does not jump. If the clocks are stepped back before an honest site's reboot or uptime has shown that, the log has seen nothing but a step.
+Its date was right for those blocks only by chance, and to presume it would hold updates up after every step forward. `known_bug_100_a_step_back_hides_a_power_cut_that_has_just_ended_a_step_of_its_length` shows it.

@@ -49,7 +49,9 @@ pub struct Block {
 pub struct Witness {
     /// The date that people had last given then. The next one voids this.
     pub given_ms: u64,
-    /// The date that has surely been reached.
+    /// The date that it saw.
+    pub seen_ms: u64,
+    /// The date that has surely been reached since.
     pub date_ms: u64,
 }
 

@@ -66,6 +66,8 @@ struct Reading {
     date_ms: u64,
     /// As much of that as the site still insists on.
     reckoned_ms: u64,
+    /// The same when it last insisted on nothing.
+    agreed_ms: u64,
     /// A quorum has since voted for a block that the site had to refuse for that.
     is_overruled: bool,
     /// The date of that block, without the steps that this site's uptime has shown.
@@ -78,9 +80,19 @@ impl Reading {
         block.uptime_ms.checked_sub(self.uptime_ms).filter(|_| self.boot_id == block.boot_id)
     }
 
+    /// Its site's own date at `block`, at the earliest and at the latest.
+    fn carried_ms(&self, block: &Block) -> Option<[u64; 2]> {
+        let elapsed_ms = self.elapsed_ms(block)?;
+        let [[own_ms, _], [earliest_ms, latest_ms]] =
+            [self.own_ms, self.own_ms.max(self.date_ms)].map(|ms| Reckoning::carry(ms, elapsed_ms));
+        // The reckoned date in a void reading is from later than its uptime.
+        Some([if self.is_void { own_ms.max(self.date_ms) } else { earliest_ms }, latest_ms])
+    }
+
     /// The date that its site insists on at `block`, or zero.
     fn claimed_ms(&self, block: &Block) -> u64 {
-        self.elapsed_ms(block).map_or(0, |ms| self.reckoned_ms.saturating_add(Reckoning::passed_ms([0, ms])))
+        self.elapsed_ms(block)
+            .map_or(0, |ms| self.reckoned_ms.saturating_add(Reckoning::passed_ms([0, ms])))
     }
 }
 
@@ -117,10 +129,9 @@ impl Clock {
         }
     }
 
-    /// Whether the log had a date of `validity` too early, and was then taken back to before it.
+    /// Whether the log had a date of `validity` before people last gave it one, and so perhaps too early.
     pub fn has_taken_back(&self, validity: Validity) -> bool {
-        let from_s = validity.inception.max(unix_time(self.given_ms));
-        self.earlier_dates.touch(from_s, validity.expiration)
+        self.earlier_dates.touch(validity.inception, validity.expiration)
     }
 
     /// The end of the span among them that is still growing.
@@ -192,7 +203,10 @@ impl Clock {
     pub fn witness(&self, earlier: Witness, elapsed_ms: u64) -> Witness {
         let carried_ms = earlier.date_ms + Reckoning::passed_ms([0, elapsed_ms]);
         let date_ms = if earlier.given_ms == self.given_ms { carried_ms } else { 0 };
-        Witness { given_ms: self.given_ms, date_ms: date_ms.max(self.reckoning.date_ms) }
+        match self.reckoning.date_ms {
+            seen_ms if seen_ms < date_ms => Witness { date_ms, ..earlier },
+            seen_ms => Witness { given_ms: self.given_ms, seen_ms, date_ms: seen_ms },
+        }
     }
 
     /// The reading from which the uptime in `block` counts on. A leader that was rebooted or replaced
@@ -200,7 +214,7 @@ impl Clock {
     fn last_word(&self, block: &Block) -> Option<Reading> {
         let is_sound = |last: &Reading| !last.is_void && last.boot_id == block.boot_id;
         self.reading(block.leader).filter(is_sound).or_else(|| {
-            let Witness { given_ms, date_ms } = block.witness?;
+            let Witness { given_ms, seen_ms, date_ms } = block.witness?;
             (given_ms == self.given_ms && self.misses(date_ms, block)).then(|| Reading {
                 uptime_ms: block.uptime_ms,
                 boot_id: block.boot_id,
@@ -208,6 +222,7 @@ impl Clock {
                 steady_ms: self.steady_ms.saturating_add(date_ms - self.reckoning.date_ms),
                 date_ms,
                 reckoned_ms: date_ms,
+                agreed_ms: seen_ms,
                 is_overruled: false,
                 own_ms: date_ms,
             })
@@ -243,9 +258,7 @@ impl Clock {
             self.set_date(date_ms);
         } else {
             let last = self.last_word(block);
-            let carried_ms = self.reading(block.leader).and_then(|last| {
-                Some(Reckoning::carry(last.date_ms.max(last.own_ms), last.elapsed_ms(block)?))
-            });
+            let carried_ms = self.reading(block.leader).and_then(|last| last.carried_ms(block));
             self.read_uptime(last, block, self.reckoning.borne_out_ms(date_ms, carried_ms));
             // Not from the parent's date, or leaders could add to it by going back and forth.
             let by_date = self.steady_ms + date_ms.saturating_sub(self.expected_ms);
@@ -279,6 +292,7 @@ impl Clock {
         self.reckoning = Reckoning::at(date_ms);
         // The date already includes any stop that the next uptimes would show.
         (1..=MAX_SITES as Site).for_each(|site| self.forget_uptime(site));
+        self.readings.iter_mut().flatten().for_each(|reading| reading.own_ms = 0);
     }
 
     /// Carries out an order to take the date back, whose operators vouch for `not_before_s`.
@@ -340,6 +354,7 @@ impl Clock {
             steady_ms,
             date_ms,
             reckoned_ms,
+            agreed_ms: reckoned_ms,
             is_overruled,
             own_ms,
         });
@@ -367,13 +382,14 @@ impl Clock {
                 let then_ms = reading.own_ms.min(date_ms.saturating_sub(since_ms));
                 reading.date_ms = reading.date_ms.max(then_ms);
                 reading.reckoned_ms = reading.reckoned_ms.max(then_ms);
+                reading.agreed_ms = reading.agreed_ms.max(then_ms);
             }
         }
     }
 
-    /// Rule: a site that has shown a missed stall insists on it until a quorum has executed something
-    /// in spite of it. So it waits for the others, however late they lead, and if it is alone with
-    /// its uptime it gets its vote back.
+    /// Rule: a site that has shown a missed stall insists on it until the log has learnt of it, or
+    /// a quorum has executed something in spite of it. So it waits for the others, however late they
+    /// lead, and if it is alone with its uptime it gets its vote back.
     fn insist(&mut self, last: Option<Reading>, block: &Block) {
         let reckoned_ms = self.reckoning.date_ms;
         if !block.is_idle() {
@@ -382,12 +398,18 @@ impl Clock {
                     reading.reckoned_ms > block.time_ms.max(reckoned_ms) + MAX_JITTER_MS;
             }
         }
-        let gives_up = |last: &Reading| last.is_overruled && last.reckoned_ms > reckoned_ms;
-        let claimed_ms = last.filter(|last| !gives_up(last)).map(|last| last.claimed_ms(block));
-        let claimed_ms = claimed_ms.filter(|ms| self.misses(*ms, block));
+        let gives_up = |last: &Reading| {
+            let is_learnt = last.agreed_ms < last.reckoned_ms
+                && Reckoning::by_slowest_uptime([last.agreed_ms, last.reckoned_ms]) <= reckoned_ms;
+            (is_learnt || last.is_overruled) && last.reckoned_ms > reckoned_ms
+        };
+        let claim = last.filter(|last| !gives_up(last));
+        let claim = claim.map(|last| [last.agreed_ms, last.claimed_ms(block)]);
+        let claim = claim.filter(|[_, ms]| self.misses(*ms, block));
         if let Some(Some(reading)) = self.reading_of(block.leader) {
-            let insisted_ms = claimed_ms.unwrap_or(block.time_ms);
+            let insisted_ms = claim.map_or(block.time_ms, |[_, claimed_ms]| claimed_ms);
             reading.reckoned_ms = reckoned_ms.max(reading.date_ms.min(insisted_ms));
+            reading.agreed_ms = claim.map_or(reading.reckoned_ms, |[agreed_ms, _]| agreed_ms);
         }
     }
 
@@ -708,7 +730,8 @@ mod tests {
                 }
                 sites.clock.forget_uptime(draw(8) as Site);
                 let least_ms = if seed % 4 == 1 { 0 } else { 60_000 };
-                let size_ms = least_ms + [draw(200_000), draw(3 * HOUR_MS as u64)][draw(2) as usize];
+                let size_ms =
+                    least_ms + [draw(200_000), draw(3 * HOUR_MS as u64)][draw(2) as usize];
                 sites.cut_power(size_ms, draw(6) as usize);
                 let late = draw(6) as Site;
                 let leaders = Vec::from_iter((0..draw(30)).map(|_| 1 + draw(7) as Site));
@@ -727,7 +750,9 @@ mod tests {
                     let knows = |site| sites.clock.has_missed_stall(&sites.block_of(site, -10_000));
                     assert!(!(1..=5).any(knows), "seed {seed}: updates wait");
                     let off_ms = sites.clock.presumed_ms().abs_diff(sites.true_ms);
-                    assert!(off_ms <= MAX_JITTER_MS && !sites.is_ahead(), "seed {seed}: {off_ms}");
+                    // A short cut is no jump, and a liar may date its block back.
+                    let most_ms = MAX_JITTER_MS + if least_ms == 0 { MAX_CLOCK_SKEW_MS } else { 0 };
+                    assert!(off_ms <= most_ms && !sites.is_ahead(), "seed {seed}: {off_ms}");
                 }
             }
         }
@@ -789,6 +814,18 @@ mod tests {
         assert!(has_votes(&sites, -HOUR_MS));
     }
 
+    /// Site 1's uptime runs fast, and sites 6 and 7 vote for nothing.
+    #[test]
+    fn no_site_insists_on_as_much_of_a_stall_as_uptimes_may_differ_by() {
+        let mut sites = Sites::new();
+        sites.true_ms += 10 * HOUR_MS as u64;
+        sites.booted_ms[1] -= HOUR_MS as u64 / 10;
+        for site in [1, 2, 3, 1] {
+            sites.append(sites.block_of(site, -HOUR_MS));
+        }
+        assert!((1..=5).all(|site| !sites.clock.has_missed_stall(&sites.block_of(site, -HOUR_MS))));
+    }
+
     #[test]
     fn a_site_whose_uptime_has_leapt_gets_its_vote_back_when_the_log_goes_on_without_it() {
         let mut sites = Sites::new();
@@ -796,6 +833,44 @@ mod tests {
         for (leader, knows) in [(1, true), (1, true), (2, true), (1, false)] {
             sites.lead(leader, 0);
             assert_eq!(sites.clock.has_missed_stall(&sites.block_of(1, 0)), knows);
+        }
+    }
+
+    /// Power cuts end with right clocks, which may be stepped either way after a single block. Leaders
+    /// come in any order, and sites 6 and 7 say what they like. Some cuts begin during a step forward.
+    #[test]
+    fn steps_soon_after_a_power_cut_revive_nothing() {
+        for seed in 0..50_000 {
+            let (mut sites, mut rng) = (Sites::unfounded(), ChaCha8Rng::seed_from_u64(seed));
+            let mut draw = |below: u64| rng.next_u64() % below;
+            (1..=7).chain(1..=7).for_each(|site| sites.lead(site, 0));
+            let (lie, cut_ms) = (draw(4), 200_000 + draw(3 * HOUR_MS as u64));
+            let ahead_ms = draw(3 * HOUR_MS as u64);
+            if draw(2) == 0 && ahead_ms.abs_diff(cut_ms) > 2 * MAX_JITTER_MS {
+                (0..draw(12)).for_each(|_| sites.lead(1 + draw(7) as Site, ahead_ms as i64));
+            }
+            sites.cut_power(cut_ms, draw(6) as usize);
+            for step in 0..5 {
+                let way = if step == 0 { 0 } else { draw(3) as i64 - 1 };
+                let error_ms = way * (60_000 + draw(3 * HOUR_MS as u64) as i64);
+                for _ in 0..=draw(12) {
+                    let leader = 1 + draw(7) as Site;
+                    let at = usize::from(leader);
+                    sites.true_ms += 300;
+                    match if lie == 3 { draw(3) } else { lie } {
+                        0 if leader >= 6 => sites.boot_ids[at] += 1,
+                        1 if leader >= 6 => sites.booted_ms[at] = sites.true_ms,
+                        2 if leader >= 6 => sites.booted_ms[at] -= draw(5 * HOUR_MS as u64),
+                        _ => {}
+                    }
+                    sites.lead(leader, error_ms);
+                    let latest_ms = sites.clock.presumed_ms() + 2 * MAX_JITTER_MS + cut_ms / 32;
+                    assert!(
+                        latest_ms >= sites.true_ms,
+                        "seed {seed}: what has expired takes effect"
+                    );
+                }
+            }
         }
     }
 
@@ -861,6 +936,19 @@ mod tests {
             sites.lead(6, -HOUR_MS);
             assert!(sites.reckons_right(), "what has expired takes effect");
         }
+    }
+
+    /// The date does not jump at the cut, and no site that was rebooted leads before the step back.
+    #[test]
+    #[should_panic(expected = "what has expired takes effect")]
+    fn known_bug_100_a_step_back_hides_a_power_cut_that_has_just_ended_a_step_of_its_length() {
+        let mut sites = Sites::new();
+        sites.run(1, HOUR_MS);
+        sites.cut_power(HOUR_MS as u64, 5);
+        sites.booted_ms[6] += HOUR_MS as u64;
+        sites.lead(6, 0);
+        sites.run(1, -HOUR_MS);
+        assert!(sites.reckons_right(), "what has expired takes effect");
     }
 
     /// Six stops have each needed a confirmation, and two dates that were ahead were taken back.

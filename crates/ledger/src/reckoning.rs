@@ -39,7 +39,7 @@ pub struct Reckoning {
 /// have refuted all that is beyond what n - f bear out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Inquiry {
-    /// The latest date of a block since it began, carried on through any step back.
+    /// The latest date of a block that was not refuted by the last jump, carried on through any step back.
     peak_ms: u64,
     /// That of the last block.
     last_ms: u64,
@@ -75,6 +75,11 @@ impl Reckoning {
         u64::saturating_sub(surely(now_ms), surely(before_ms))
     }
 
+    /// The date that the slowest uptime shows, when another has carried `from_ms` on to `date_ms`.
+    pub(crate) fn by_slowest_uptime([from_ms, date_ms]: [u64; 2]) -> u64 {
+        date_ms - date_ms.saturating_sub(from_ms) / (UPTIME_ERROR / 2)
+    }
+
     /// The earliest and the latest that it can be, when an uptime has gone on by `elapsed_ms` since
     /// `date_ms`.
     pub(crate) fn carry(date_ms: u64, elapsed_ms: u64) -> [u64; 2] {
@@ -83,13 +88,16 @@ impl Reckoning {
             .map(|ms| date_ms.saturating_add(ms))
     }
 
-    /// How much of `date_ms` a leader bears out. One that has rebooted cannot know what it missed.
+    /// How much of `date_ms` a leader bears out. One that has rebooted cannot know what it missed,
+    /// and so takes the whole of an open jump for its own date.
     pub(crate) fn borne_out_ms(&self, date_ms: u64, carried_ms: Option<[u64; 2]>) -> u64 {
         match carried_ms {
             // However long a stall is, a step that was refuted before it stays so.
-            Some([earliest_ms, latest_ms]) if latest_ms < date_ms || self.lead_ms > 0 => earliest_ms,
+            Some([earliest_ms, latest_ms]) if latest_ms < date_ms || self.lead_ms > 0 => {
+                earliest_ms
+            }
             Some([earliest_ms, _]) => earliest_ms.max(date_ms),
-            None => date_ms,
+            None => date_ms.max(self.inquiry.map_or(0, |it| it.peak_ms)),
         }
     }
 
@@ -133,7 +141,10 @@ impl Reckoning {
         let mut least_ms = self.date_ms.max(reached_ms.unwrap_or(self.date_ms + passed_ms));
         let catch_up_ms = now_ms / CATCH_UP - before_ms / CATCH_UP;
         let most_ms = least_ms.max(self.date_ms + passed_ms) + catch_up_ms;
-        let has_jumped = log_ms as i64 - least_ms as i64 > self.lead_ms + MAX_JITTER_MS as i64;
+        // A power cut that ends a step forward may leave the date less far ahead than it was.
+        let ahead_ms = log_ms as i64 - least_ms as i64;
+        let has_jumped = ahead_ms.abs_diff(self.lead_ms) > MAX_JITTER_MS
+            && ahead_ms > self.lead_ms.min(MAX_JITTER_MS as i64);
         let cut_ms = self.inquire(evidence, has_jumped, least_ms, faults);
         if let Some(cut_ms) = cut_ms.filter(|ms| *ms > MAX_JITTER_MS) {
             (self.unproven_ms, self.jumped_at_ms) = (self.unproven_ms + cut_ms, now_ms);
@@ -174,8 +185,15 @@ impl Reckoning {
             self.inquiry.get_or_insert_default();
         }
         let mut inquiry = self.inquiry?;
-        if log_ms > inquiry.last_ms + MAX_JITTER_MS {
-            inquiry.shortfalls_ms = Default::default();
+        // What was refuted stays so. But a stall may hide in any jump, so a site's word stands only
+        // if the date has come back to it.
+        if log_ms.abs_diff(inquiry.last_ms) > MAX_JITTER_MS {
+            let Inquiry { peak_ms, last_ms, refuted_ms, .. } = inquiry;
+            let stands = |ms: &u64| log_ms < last_ms && log_ms <= peak_ms - ms + MAX_JITTER_MS;
+            inquiry.peak_ms -= refuted_ms;
+            for shortfall_ms in &mut inquiry.shortfalls_ms {
+                *shortfall_ms = shortfall_ms.filter(stands).map(|ms| ms.saturating_sub(refuted_ms));
+            }
         }
         // Two liars can keep it open for as long as an honest site does not lead. A leap of the
         // steady time is left out, since it may be the very stall that the peak has shown.

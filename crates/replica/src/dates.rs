@@ -149,7 +149,7 @@ impl Shared {
         let mut witnessed = self.dates.witnessed.lock();
         let ((earlier, at_ms), now_ms) = (*witnessed, self.uptime_ms());
         let witness = clock.witness(earlier, now_ms.saturating_sub(at_ms));
-        if witness.date_ms == clock.reckoning.date_ms {
+        if witness.date_ms == witness.seen_ms {
             *witnessed = (witness, now_ms);
         }
         witness
@@ -463,13 +463,15 @@ mod tests {
             let (shared, mut log) = (crate::Replica::for_test_at(0, uptime).shared, Log::new(1, 1));
             log.time_ms = shared.date_ms();
             log.make_key();
+            for leader in 1..=6 {
+                log.append(|it| (it.leader, it.sign_more) = (leader, true));
+            }
             shared.head.set(crate::shared::Head::of(log.state()));
-            shared.dates.boot_id.get_or_init(|| 1);
             shared.witness();
             shared.dates.witnessed.lock().1 -= stall_ms;
 
             let time_ms = shared.date_ms();
-            let block = Block { leader: 7, time_ms, sign_more: true, ..Block::default() };
+            let block = Block { leader: 1, time_ms, sign_more: true, ..Block::default() };
             assert_eq!(shared.accepts_date(&block, log.time_ms), stall_ms == 0);
             let mut own = Block { leader: shared.site, ..block };
             assert!(shared.stamp(&mut own, log.time_ms));
@@ -546,7 +548,10 @@ mod tests {
         let (shared, sealed_s) = after_a_stop(30 * DAY_MS);
         shared.dates.boot_id.get_or_init(|| 1);
         let mut block = Block { leader: shared.site, sign_more: true, ..Block::default() };
-        assert!(!shared.stamp(&mut block, 1000 * u64::from(sealed_s)), "its proposal is the fifth vote");
+        assert!(
+            !shared.stamp(&mut block, 1000 * u64::from(sealed_s)),
+            "its proposal is the fifth vote"
+        );
     }
 
     #[test]

@@ -615,6 +615,16 @@ fn an_update_that_begins_at_a_wrong_date_which_has_just_passed_is_not_refused() 
     }
 }
 
+#[test]
+fn an_update_that_begins_at_a_wrong_date_which_passed_during_a_long_stop_is_not_refused() {
+    let (mut log, _, ahead_ms) = after_a_wrong_date_and_a_new_key();
+    let true_ms = std::mem::replace(&mut log.time_ms, ahead_ms + 3_400_000);
+    let update = signed_again(&padded(&log, (1, 1), 600, 0), &site_key(1));
+    log.time_ms = true_ms;
+    log.idle(ahead_ms + 3_700_000 - true_ms);
+    assert_eq!(answer_of(&log, &update), Some(Err(Unknown::DateUsedUp)));
+}
+
 /// The clocks are an hour ahead for two minutes, and its sender does not give up.
 #[test]
 #[should_panic(expected = "it never gets an outcome")]

@@ -210,9 +210,10 @@ fn after_a_long_stop_five_administrators_confirm_one_date_and_an_order_takes_it_
         wait_for_objection(&cluster, &[site], None);
     };
     (1..=4).for_each(&mut restart_confirming);
-    // No view ends while no quorum shares a date, and the last one's leader refuses no block in it.
-    let has_refused = |site: &Site| cluster.log(*site).contains("because of its date");
-    wait_until("two sites have refused", || [5, 6, 7].into_iter().filter(has_refused).count() >= 2);
+    // No view ends while no quorum shares a date, and an unconfirmed leader proposes nothing in it.
+    let waits = |site: Site| cluster.log(site).contains("ordering waits until a quorum agrees");
+    wait_until("the other three wait", || [5, 6, 7].into_iter().all(waits));
+    wait_for_objection(&cluster, &[5, 6, 7], Some(CannotVote::DateUnconfirmed));
     assert!(log_ahead_s(&cluster) <= 0, "four confirmations were enough");
     restart_confirming(5);
     wait_for_log(&cluster, YEAR_S);
