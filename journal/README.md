@@ -285,3 +285,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 190](bug-190-stall-given-up.md): sites gave a stall up before the others could show it.
 - [Bug 191](bug-191-seals-put-off-for-good.md): two leaders could put the next seal off until the log stopped for good.
 - [Bug 192](bug-192-refused-after-a-confirmation.md): a valid update was refused if a long stop ended just after a wrong date.
+- [Bug 215](bug-215-stall-before-a-cut-is-believed.md): a step back hides a stall that begins before a power cut is believed.

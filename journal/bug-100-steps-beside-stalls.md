@@ -28,6 +28,17 @@ The last uptime of a replaced replica cannot serve, since a thief could leave on
 That is never later than the true date unless the log's was. If the log has no reading of the site, this *witness* takes the place of one, for its votes and in its block. It names the date that people last gave, so that a block in flight cannot undo an order.
 `sites_that_have_not_led_yet_show_a_stall_that_they_have_witnessed` and `a_site_that_has_not_led_yet_knows_of_a_stall_that_it_has_witnessed` were seen to fail without that. A block is one byte longer, or 25 with a witness.
 
+## Attempts to break the fixes
+
+A reader who did not write them ran a search of the log's clock and the voters' rule, with witnesses. Each run drew six faults, beside two leaders that gave uptimes and witnesses up to 2^64 - 1, and there were 200,000 runs of each kind. Nothing overflowed.
+
+| Faults besides stalls and handovers | Result |
+|---|---|
+| Power cuts, with right clocks | No site withheld its vote, and the date stayed right. `no_uptime_or_witness_of_two_leaders_overflows_or_moves_the_date` keeps a part of this. |
+| Steps back | Nothing that had expired took effect. |
+| Steps both ways | The same. One run ended ahead, after steps that were under 30 s apart in size. |
+| Steps both ways, and power cuts | 495 runs showed [bug 215](bug-215-stall-before-a-cut-is-believed.md). Three more gave effect to what had expired, and the one that was read is the last case below. In 7,164 the date ended ahead, and the two that were read had a step forward one block after a cut. |
+
 ## What remains
 
 **Three honest sites are rebooted during the stall,** and the clocks are stepped back. Two honest sites show the stall, and five sites do not. The log sees just the same if there was no stall and those two lie.
@@ -35,6 +46,9 @@ So no fix is possible, unless two hostile sites may stop updates after any reboo
 The same holds for a step at the very moment of a power cut, which is [bug 27](bug-27-expired-takes-effect.md#what-remains).
 
 A witness lasts only for one run of a replica. So a site also counts as rebooted if it has not led since its handover or reboot, and its replica is then restarted during the stall. The witness could be kept on disk or by the warden, which was not built.
+`known_bug_100_a_replica_that_is_restarted_before_it_has_led_forgets_a_stall` shows it.
+
+**A step or a stall comes before a power cut is believed.** That is [bug 215](bug-215-stall-before-a-cut-is-believed.md).
 
 **A stall or power cut ends a step forward of its own length,** to within 30 s, so that the date does not jump. If the clocks are stepped back before an honest site's reboot or uptime has shown that, the log has seen nothing but a step.
 Its date was right for those blocks only by chance, and to presume it would hold updates up after every step forward. `known_bug_100_a_step_back_hides_a_power_cut_that_has_just_ended_a_step_of_its_length` shows it.

@@ -14,7 +14,7 @@ A stall may hide in any further jump, so a site's word then stands only if the d
 
 **The tests.** `two_leaders_cannot_hide_a_power_cut_while_a_site_is_late` has the first case. `two_leaders_cannot_hide_a_power_cut_that_comes_within_a_round_of_a_stall`, which was an expected failure,
 `two_leaders_cannot_hide_a_power_cut_in_a_step_forward_that_follows_it`, `steps_soon_after_a_power_cut_revive_nothing` and `while_the_clocks_are_right_two_leaders_pass_no_stall_or_power_cut_off_as_a_step` were seen to fail without the rule.
-In half of the last one's runs no rounds of leaders lie between the faults, and a quarter has cuts of under 30 s too. They play the log's clock, and not whole replicas.
+In a third of the last one's runs no rounds of leaders lie between the faults, and half of those have cuts of under 30 s too. They play the log's clock, and not whole replicas.
 
 **Attempts to break it.** Before the last changes to the rule, the random tests ran once with 15 to 50 times their seeds, and nothing that had expired took effect. Two runs met a limit of another kind. In one of 300,000 the presumed date was 30.05 s off, where the test allows 30 s.
 In one of 1.3 million a leader's block was still empty in the third round after the faults. A wider search drew six cuts, stalls, steps and handovers in a row, with as little as one block between them.

@@ -720,16 +720,17 @@ mod tests {
     /// Sites 6 and 7 say what they like of their uptimes and boots.
     #[test]
     fn while_the_clocks_are_right_two_leaders_pass_no_stall_or_power_cut_off_as_a_step() {
-        for seed in 0..20_000 {
+        let calm = (0..20_000).map(|seed| (seed, true));
+        for (seed, is_calm) in calm.chain((1..20_000).step_by(2).map(|seed| (seed, false))) {
             let (mut sites, mut rng) = (Sites::unfounded(), ChaCha8Rng::seed_from_u64(seed));
             let mut draw = |below: u64| rng.next_u64() % below;
             let lie = draw(4);
             for fault in 0..8 {
-                if fault == 0 || seed % 2 == 0 {
+                if fault == 0 || is_calm {
                     (1..=7).chain(1..=7).for_each(|site| sites.lead(site, 0));
                 }
                 sites.clock.forget_uptime(draw(8) as Site);
-                let least_ms = if seed % 4 == 1 { 0 } else { 60_000 };
+                let least_ms = if !is_calm && seed % 4 == 1 { 0 } else { 60_000 };
                 let size_ms =
                     least_ms + [draw(200_000), draw(3 * HOUR_MS as u64)][draw(2) as usize];
                 sites.cut_power(size_ms, draw(6) as usize);
@@ -751,7 +752,8 @@ mod tests {
                     assert!(!(1..=5).any(knows), "seed {seed}: updates wait");
                     let off_ms = sites.clock.presumed_ms().abs_diff(sites.true_ms);
                     // A short cut is no jump, and a liar may date its block back.
-                    let most_ms = MAX_JITTER_MS + if least_ms == 0 { MAX_CLOCK_SKEW_MS } else { 0 };
+                    let most_ms =
+                        MAX_JITTER_MS + if size_ms < 60_000 { MAX_CLOCK_SKEW_MS } else { 0 };
                     assert!(off_ms <= most_ms && !sites.is_ahead(), "seed {seed}: {off_ms}");
                 }
             }
@@ -949,6 +951,63 @@ mod tests {
         sites.lead(6, 0);
         sites.run(1, -HOUR_MS);
         assert!(sites.reckons_right(), "what has expired takes effect");
+    }
+
+    /// After a power cut some sites lead, with right clocks. Then the log stands still, and the clocks
+    /// are stepped back by as much. No site lies, and none is rebooted or restarted in that stall.
+    #[test]
+    #[should_panic(expected = "what has expired takes effect after 4 blocks")]
+    fn known_bug_215_a_step_back_hides_a_stall_that_begins_before_a_power_cut_is_believed() {
+        for leaders in [5, 4] {
+            let mut sites = Sites::new();
+            sites.cut_power(2 * HOUR_MS as u64, 7);
+            (1..=leaders).for_each(|site| sites.lead(site, 0));
+            let seen = sites.clock.witness(Witness::default(), 0);
+            sites.true_ms += HOUR_MS as u64;
+            let witness = Some(sites.clock.witness(seen, HOUR_MS as u64));
+            let block_of = |site| Block { witness, ..sites.block_of(site, -HOUR_MS) };
+            if (1..=7).filter(|site| !sites.clock.has_missed_stall(&block_of(*site))).count() >= 5 {
+                sites.append(Block { sign_more: true, ..block_of(7) });
+                assert!(
+                    sites.clock.presumed_ms() + HOUR_MS as u64 / 32 > sites.true_ms,
+                    "what has expired takes effect after {leaders} blocks"
+                );
+            }
+        }
+    }
+
+    /// The clocks are right. Sites 6 and 7 give uptimes and witnesses at the ends of their ranges, and
+    /// just within the day that the log allows them.
+    #[test]
+    fn no_uptime_or_witness_of_two_leaders_overflows_or_moves_the_date() {
+        for seed in 0..2_000 {
+            let (mut sites, mut rng) = (Sites::unfounded(), ChaCha8Rng::seed_from_u64(seed));
+            let mut draw = |below: u64| rng.next_u64() % below;
+            (1..=7).for_each(|site| sites.lead(site, 0));
+            for _ in 0..200 {
+                match draw(30) {
+                    0 => sites.cut_power(60_000 + draw(HOUR_MS as u64), draw(6) as usize),
+                    1 => sites.clock.forget_uptime(1 + draw(7) as Site),
+                    _ => sites.true_ms += 300,
+                }
+                let mut block = sites.block_of(1 + draw(7) as Site, 0);
+                if block.leader >= 6 {
+                    let mut beside = |ms: u64| {
+                        [0, ms, ms + MAX_DATE_STEP_MS - 60_000, 1 << 63, u64::MAX][draw(5) as usize]
+                            .saturating_add(draw(60_000))
+                    };
+                    let Clock { given_ms, reckoning: Reckoning { date_ms, .. }, .. } = sites.clock;
+                    let (seen_ms, date_ms) = (beside(date_ms), beside(date_ms));
+                    block.witness = Some(Witness { given_ms, seen_ms, date_ms });
+                    (block.uptime_ms, block.boot_id) = (beside(0), draw(2) as u32);
+                }
+                sites.clock.advance_and_check(&block, 2);
+                let knows = |site| sites.clock.has_missed_stall(&sites.block_of(site, -10_000));
+                assert!(!(1..=5).any(knows), "seed {seed}: updates wait");
+                let off_ms = sites.clock.presumed_ms().abs_diff(sites.true_ms);
+                assert!(off_ms <= MAX_JITTER_MS && !sites.is_ahead(), "seed {seed}: {off_ms}");
+            }
+        }
     }
 
     /// Six stops have each needed a confirmation, and two dates that were ahead were taken back.

@@ -479,6 +479,32 @@ mod tests {
         }
     }
 
+    /// The same, but its replica is restarted at the end of that hour. Its machine runs all the while.
+    #[test]
+    #[should_panic(expected = "it votes for what has expired")]
+    fn known_bug_100_a_replica_that_is_restarted_before_it_has_led_forgets_a_stall() {
+        const STALL_MS: u64 = 3_600_000;
+        let uptime = Duration::from_millis(DAY_MS + STALL_MS);
+        let [ran, restarted] = [0, 0].map(|size| crate::Replica::for_test_at(size, uptime).shared);
+        let mut log = Log::new(1, 1);
+        log.time_ms = ran.date_ms();
+        log.make_key();
+        for leader in 1..=6 {
+            log.append(|it| (it.leader, it.sign_more) = (leader, true));
+        }
+        for shared in [&ran, &restarted] {
+            shared.head.set(crate::shared::Head::of(log.state()));
+            shared.dates.boot_id.get_or_init(|| 1);
+            shared.witness();
+        }
+        ran.dates.witnessed.lock().1 -= STALL_MS;
+
+        let block =
+            Block { leader: 1, time_ms: ran.date_ms(), sign_more: true, ..Block::default() };
+        assert!(!ran.accepts_date(&block, log.time_ms), "the first run has witnessed nothing");
+        assert!(!restarted.accepts_date(&block, log.time_ms), "it votes for what has expired");
+    }
+
     /// The clocks were stepped back, and the log has stood still for the two hours since.
     #[test]
     fn clocks_that_are_over_a_day_behind_need_an_order_however_long_the_log_has_waited() {

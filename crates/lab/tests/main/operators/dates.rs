@@ -3,7 +3,10 @@
 
 use super::*;
 use septet_ledger::CannotVote;
-use std::{ffi::OsString, time::UNIX_EPOCH};
+use std::{
+    ffi::OsString,
+    time::{Duration, UNIX_EPOCH},
+};
 
 const RUNBOOK: &str = include_str!("../../../../../docs/runbooks/wrong-date.md");
 const HOUR_S: i64 = 3_600;
@@ -214,7 +217,11 @@ fn after_a_long_stop_five_administrators_confirm_one_date_and_an_order_takes_it_
     let waits = |site: Site| cluster.log(site).contains("ordering waits until a quorum agrees");
     wait_until("the other three wait", || [5, 6, 7].into_iter().all(waits));
     wait_for_objection(&cluster, &[5, 6, 7], Some(CannotVote::DateUnconfirmed));
-    assert!(log_ahead_s(&cluster) <= 0, "four confirmations were enough");
+    // That was all so before the first confirmation too. Nothing marks the absence of a block.
+    for _ in 0..20 {
+        std::thread::sleep(Duration::from_millis(500));
+        assert!(log_ahead_s(&cluster) <= 0, "four confirmations were enough");
+    }
     restart_confirming(5);
     wait_for_log(&cluster, YEAR_S);
     wait_for_objection(&cluster, &ALL, None);
