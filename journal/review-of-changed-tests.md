@@ -297,3 +297,18 @@ A reader who did not write them read `a8e2413` and `13cb014`, and ran the tests.
 | `three_survivors_renew_the_signatures_…` | As strict: the serial must not fall, and the height must rise. It had asserted the wrong denial of bug 179. |
 | `a_key_that_the_sites_have_removed_…` | Stricter: the key must be dropped in time. |
 | `replays_from_16_true_addresses_…` | Unchanged, but **weakened by the fix of bug 185.** Its registrar now gets its own connections at once, so it passed with one update at a time on the shared ones. *Since mended by `a_registrar_without_connections_of_its_own_can_have_two_updates_under_way`, which was seen to fail with that limit.* |
+
+## The tests of the log's clock, after bugs 100, 138, 170 and 190 to 192
+
+A reader who did not write them read `f662f5b` to `e660ed6`, and ran the tests. Nobody else has read the mends.
+
+| Test | Verdict |
+|---|---|
+| `after_a_long_stop_five_administrators_…` | **It waited for nothing** before it required that four confirmations had not moved the log, since the three sites had logged and reported all that before the first one. The earlier wait also read the whole of their logs. Asked at once after the *fifth* confirmation, the assertion held in three runs of three, and the log moved 0.1 to 0.6 s later. *Since mended: it must hold for 5 s.* |
+| `while_the_clocks_are_right_two_leaders_pass_no_stall_…` | **Weaker in two ways,** and wider in others. The odd seeds no longer played their earlier scene, and a quarter of all runs had 40 s after long cuts too. *Since mended: all 20,000 seeds play the earlier scene with 30 s. The new scenes come on top, and have 40 s only after a cut of under 60 s.* |
+| `known_bug_138_…`, `known_bug_100_a_step_forward_…`, now ordinary tests | As strict: the same bodies. |
+| `known_bug_100_two_liars_…_replaced`, now two tests | As strict on the outcome, and two sites must still be too few. The case of a restarted replica was left without a test. *Since mended.* |
+| `Sites::lead` | As strict. Its blocks can now overrule a site, which only makes it easier for what has expired to take effect. |
+| The two `known_bug_170_…`, and the two tests that assert the result of `stamp` | As strict on the leader's rule, for full and empty blocks. They do not show that consensus heeds that result, which was only read. |
+| The pinned block and history | They follow the new formats. |
+| `Conduct::heeds_dates` | As strict: hostile leaders propose what they did before. |

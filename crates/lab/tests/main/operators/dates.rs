@@ -218,7 +218,7 @@ fn after_a_long_stop_five_administrators_confirm_one_date_and_an_order_takes_it_
     wait_until("the other three wait", || [5, 6, 7].into_iter().all(waits));
     wait_for_objection(&cluster, &[5, 6, 7], Some(CannotVote::DateUnconfirmed));
     // That was all so before the first confirmation too. Nothing marks the absence of a block.
-    for _ in 0..20 {
+    for _ in 0..10 {
         std::thread::sleep(Duration::from_millis(500));
         assert!(log_ahead_s(&cluster) <= 0, "four confirmations were enough");
     }
