@@ -11,3 +11,5 @@ Both peers had shown site 7 a mark that it had forgotten.
 **Tests.** lab: `an_old_disk_that_is_up_first_after_a_power_cut_makes_no_third_survivor`. replica: `a_peer_that_answers_late_in_an_outage_ends_the_pledges_of_an_old_disk`. Both were seen to fail without the fix.
 
 **Cost.** Those three sites now refuse until a third sound one returns, as they always did if the old disk came up last. No format has changed.
+
+**An attempt to break it,** by another developer and by reading only, found nothing. A hostile peer cannot end the pledges of a sound disk, since it can show only marks that the site flushed before it signed them. A peer that is still loading wakes the check too.

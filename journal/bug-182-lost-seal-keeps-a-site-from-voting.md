@@ -11,3 +11,5 @@ It neither voted nor pledged until the new history had reached the height of tha
 **Test.** `a_seal_of_a_lost_history_keeps_a_replica_from_voting_only_until_it_has_taken_the_other`, which was seen to fail without the fix.
 
 **Cost.** None that we know of. A finalization of the lost history is still [bug 96](bug-96-replayed-finalization.md).
+
+**An attempt to break it,** by another developer and by reading only, found nothing. A seal is kept only from a first answer, so their number is bounded. Seals of one history always agree, so no leader can have a true one ignored.

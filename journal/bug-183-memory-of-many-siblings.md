@@ -13,3 +13,5 @@ and kept a copy of the ledger for each: 112 copies for 100 such blocks. Each cop
 **What is left.** Many branches that each go on from one block have a copy each while they are executed. By reading, that needs views that are both notarized and nullified, and so an attacker who also times the honest sites' messages.
 
 **Cost.** The blocks are sorted once more whenever they change.
+
+**An attempt to break it,** by another developer and by reading only, found nothing. A block whose parent has lost its copy has all executed again, and that second pass keeps each copy until its last child. So no change is left out of a pledge.

@@ -14,7 +14,7 @@ died while they loaded, so its warden began a cold one. That joined the other hi
 
 **Fix.** The seal now lies in the folder that it describes, and the warden keeps no record. A replica flushes the seal of each version to `seal-0` or `seal-1`, in turn, before that version counts as stored.
 One rule holds for every successor, warm or cold: **it gets a ticket, and the earlier data folders are deleted for it, only when it has shown a seal that agrees with the seals in those folders and is no lower.**
-If they disagree, the warden notes the fork. Only an operator's cold recovery is exempt, and where a successor has taken over beside such a folder, that needs `--erase-fork` although the site serves.
+If they disagree, the warden notes the fork. Only an operator's cold recovery with `--erase-fork` is exempt.
 
 The warden reads at most 32 kB of each file, follows no link, and counts only genuine seals. An error of the disk makes the successor wait. For the ticket, the height is fixed at the candidate's start,
 so that a running thief cannot keep it out of reach. Nothing is set aside, so a thief cannot have its files kept, except [with the seal of a lost history](bug-111-replayed-fork.md).
@@ -35,3 +35,13 @@ If the log stands still below what a damaged folder once held, or a seal cannot 
 
 **Its limits.** A folder whose seals are both destroyed, or overwritten by a backup, is protected only as far as a candidate can load it, until its replica has run again.
 So is a version that a replica was still storing when it died. The simulator does not play this rule.
+
+## An attempt to break it
+
+Another developer broke the exemption for operators in three ways, on real processes: bugs [205](bug-205-cold-order-outlives-its-recovery.md), [206](bug-206-rollback-overtakes-a-cold-recovery.md) and [207](bug-207-warm-candidate-takes-a-cold-order.md).
+The rest was only read, and held:
+
+- The sandbox leaves a thief no call that makes a read fail with an error that counts as the disk's. A seal's lists are bounded, and so is the rate of reports.
+- A seal of the cluster before a re-founding verifies, but it is lower and agrees, since the pauses are carried over.
+- A power cut tears one seal. A torn seal may pass for the newer at the next start, so a second cut during the first write could tear the other. That is the first limit above.
+- An unreadable seal at a candidate's start lowers the height for its ticket to 0. The deletion reads the seals again.

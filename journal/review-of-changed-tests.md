@@ -312,3 +312,20 @@ A reader who did not write them read `f662f5b` to `e660ed6`, and ran the tests. 
 | The two `known_bug_170_…`, and the two tests that assert the result of `stamp` | As strict on the leader's rule, for full and empty blocks. They do not show that consensus heeds that result, which was only read. |
 | The pinned block and history | They follow the new formats. |
 | `Conduct::heeds_dates` | As strict: hostile leaders propose what they did before. |
+
+## The tests that changed with bugs 94, 180 to 183 and 195
+
+Their reviewer wrote none of the changes. It ran those of `forks.rs`, `liars.rs` and `starvation.rs`, and read the rest. Nobody else has read its mend.
+
+| Test | Verdict |
+|---|---|
+| `known_bug_94_…`, now `a_site_keeps_what_it_has_stored_since_…` | Stricter: the same assertions, with all of the warden's notes set back. |
+| Three tests that no longer wait for the warden's own seal | Stricter: the site may now stop at any moment. |
+| `a_cold_candidates_folder_does_not_cost_…` | As strict, in a harder scene. The second warden is now the one that `up` starts. |
+| Two tests in `starvation.rs` whose thief shows a seal | As strict. Each still waits for the ticket, so a seal that did not do would fail it. |
+| `the_pipe_of_a_dead_replica_does_not_speak_…` | **Weaker now and then.** It read the thief's seal before the site's next start, which may write a higher one. The lie would then get no ticket even if it were heard. *Since mended: it reads the seal once the replica is stopped.* |
+| `a_thief_cannot_make_up_a_height_…` | As strict: a forged seal gives nothing, where it gave the height 0. |
+| `updates_are_saved_on_links_that_take_seconds_…`, `two_sites_that_are_short_of_memory_…` | As strict. A part moved into a function with the same values, and the new flag is off in the old scene. |
+| `a_replica_votes_again_after_a_failed_flush_…` | As strict. It still waits for a failing disk in each round. |
+
+The commits of bugs 180, 182 and 183 only add tests.

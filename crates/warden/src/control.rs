@@ -39,14 +39,21 @@ pub enum Request {
         /// All state comes from the peers.
         cold: bool,
     },
+    /// A cold recovery that erases the site's history even if the new incarnation has another.
+    EraseFork,
 }
 
 /// Is told what is going on and, if that is known, which fraction of it is done.
 pub type OnProgress<'a> = &'a mut dyn FnMut(&str, Option<f64>);
 
 impl Request {
-    const ALL: [Self; 4] =
-        [Self::Start, Self::Stop, Self::Recover { cold: false }, Self::Recover { cold: true }];
+    const ALL: [Self; 5] = [
+        Self::Start,
+        Self::Stop,
+        Self::Recover { cold: false },
+        Self::Recover { cold: true },
+        Self::EraseFork,
+    ];
 
     fn word(self) -> &'static str {
         match self {
@@ -54,6 +61,7 @@ impl Request {
             Self::Stop => "stop",
             Self::Recover { cold: false } => "recover",
             Self::Recover { cold: true } => "recover-cold",
+            Self::EraseFork => "erase-fork",
         }
     }
 

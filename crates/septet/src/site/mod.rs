@@ -121,8 +121,9 @@ pub fn run(command: Command) -> Result<()> {
         Command::Run(options) => run_warden(options),
         Command::Start(target) => ask(&target, Request::Start),
         Command::Stop(target) => ask(&target, Request::Stop),
-        Command::Recover { target, cold, erase_fork } => {
-            if cold && !erase_fork {
+        Command::Recover { target, erase_fork: true, .. } => ask(&target, Request::EraseFork),
+        Command::Recover { target, cold, .. } => {
+            if cold {
                 forks::ensure_covered(&find(target.id, &target.dir)?)?;
             }
             ask(&target, Request::Recover { cold })
@@ -177,7 +178,7 @@ fn ask(&Target { id, ref dir }: &Target, request: Request) -> Result<()> {
     match (report, request) {
         (Some(report), _) => say(format_args!("site {id}: {report}")),
         (None, Request::Stop) => say(format_args!("site {id}: nothing runs")),
-        (None, Request::Start | Request::Recover { .. }) => {
+        (None, Request::Start | Request::Recover { .. } | Request::EraseFork) => {
             bail!("site {id} has no warden running: use `septet up` or `septet site run`")
         }
     }

@@ -54,7 +54,6 @@ fn the_pipe_of_a_dead_replica_does_not_speak_for_a_candidate_with_its_process_id
     let mut up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
     let lie = line_of(&ready_with_other_keys(&machine, &ports, 2));
     up.stop(Signal::SIGTERM);
-    let lie = line_of(&seal_in(&machine, "c/site-1/data/1")) + &lie;
     let namespace = "env -u SEPTET_PARENT unshare --map-root-user --pid --kill-child --mount-proc";
     let running = machine.spawn_under(namespace, "site run --dir c/site-1 --refresh off");
     let inner_id = |pid| {
@@ -68,6 +67,7 @@ fn the_pipe_of_a_dead_replica_does_not_speak_for_a_candidate_with_its_process_id
     signal(hostile, Signal::SIGKILL);
     let next = wait_for("a restart", || process_of(running.pid(), 1).filter(|it| *it != hostile));
     signal(next, Signal::SIGSTOP);
+    let lie = line_of(&seal_in(&machine, "c/site-1/data/1")) + &lie;
     machine.shell(&format!(
         "nsenter -t {next} --user --pid --preserve-credentials \
          sh -c 'echo {} > /proc/sys/kernel/ns_last_pid'",

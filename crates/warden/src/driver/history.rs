@@ -2,7 +2,7 @@
 //!
 //! Rule: a successor gets its ticket, and the earlier data folders are deleted for it, only when it has
 //! shown a seal that agrees with the seals in those folders and is no lower. A lower seal may be that of
-//! restored sites that have yet to fork. Only an operator's cold recovery is exempt.
+//! restored sites that have yet to fork. Only an operator's order to erase the fork is exempt.
 //!
 //! The rule is the same for warm and cold candidates, and so needs no memory of how a folder began.
 //! A thief can write what it likes into its own, but only genuine seals count.
@@ -73,7 +73,7 @@ impl Warden {
 
     /// Whether incarnation `number` has shown that it has the site's history, up to `height` at most.
     fn has_history(&mut self, number: u64, height: u64) -> bool {
-        if self.holds_fork == Some(false) {
+        if self.may_erase_fork {
             return true;
         }
         let Ok(kept) = self.seals_before(number).inspect_err(|error| warn!("{error:#}")) else {
@@ -86,6 +86,12 @@ impl Warden {
         };
         let agrees = kept.iter().all(|seal| seal.agrees_with(&shown));
         if !agrees {
+            if self.forget_cold_order() {
+                self.fail_calls(
+                    "the site holds another history than its peers, and may have the only copy of saved \
+                     updates: see docs/runbooks/rollback.md. To erase that history, add --erase-fork",
+                );
+            }
             self.on_fork();
         }
         agrees && kept.iter().all(|seal| shown.height() >= seal.height().min(height))
@@ -110,6 +116,12 @@ impl Warden {
             self.step(Event::Report(number, machine::Report::Established));
         }
         true
+    }
+
+    /// Rule: an operator's order ends with its recovery, and says nothing of a later fork. True if there was one.
+    pub(super) fn forget_cold_order(&mut self) -> bool {
+        self.may_erase_fork = false;
+        self.holds_fork.take_if(|holds| !*holds).is_some()
     }
 
     /// The site may hold the only copy of a history.

@@ -198,6 +198,7 @@ impl Warden {
         self.vigil = super::new_vigil();
         self.folder.remove_pid_files();
         self.fail_calls(why);
+        self.forget_cold_order();
         self.events.clear();
         self.events.extend(is_to_run.then_some(Event::Start));
         self.make_machine();

@@ -15,6 +15,7 @@ impl Warden {
             Request::Start => self.start(),
             Request::Stop => Ok(self.stop()),
             Request::Recover { cold } => return self.recover(call, cold),
+            Request::EraseFork => return self.recover(call, true),
         };
         outcome.iter().for_each(|report| info!("on request: {report}"));
         call.reply(outcome);
@@ -53,9 +54,17 @@ impl Warden {
         if let Some(problem) = self.releases.obstacle() {
             return call.reply(Err(anyhow!("{problem}")));
         }
+        self.may_erase_fork |= call.request == Request::EraseFork;
         self.calls.push((u64::MAX, call));
         self.set_holds_fork(cold.then_some(false).or(self.holds_fork));
         self.step(Event::Recover { cold });
+        // The machine does not know that a fork has kept its cold candidate warm.
+        let candidate = self.machine.cold_candidate().filter(|_| cold);
+        if let Some(child) =
+            candidate.and_then(|it| self.children.get_mut(&it)).filter(|it| !it.is_cold)
+        {
+            child.kill();
+        }
         let before = self.machine.last_number_before_request();
         self.calls.last_mut().into_iter().for_each(|(number, _)| *number = before);
     }

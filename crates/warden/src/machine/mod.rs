@@ -302,6 +302,11 @@ impl Machine {
         self.recovery.as_ref().map(|_| self.candidate.map_or(Stage::Pausing, |new| new.stage()))
     }
 
+    /// The candidate that is to take nothing from this site's disk, until it has a ticket.
+    pub fn cold_candidate(&self) -> Option<u64> {
+        self.candidate.filter(|new| new.is_cold && new.is_fresh).map(|new| new.replica.number)
+    }
+
     /// Whether a recovery has taken longer than it may.
     pub fn is_overdue(&self) -> bool {
         self.recovery.as_ref().is_some_and(Recovery::is_overdue)

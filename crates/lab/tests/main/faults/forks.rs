@@ -40,6 +40,11 @@ fn roll_back(restored: &[Site]) -> Cluster {
 
 /// The same, but all sites stay down. Also gives the height of the earlier history.
 fn restore(restored: &[Site]) -> (Cluster, u64) {
+    restore_after(restored, |cluster| cluster.sites().for_each(|site| cluster.stop(site)))
+}
+
+/// The same, where `stop` ends the earlier history.
+fn restore_after(restored: &[Site], stop: impl FnOnce(&Cluster)) -> (Cluster, u64) {
     let cluster = small_cluster().sites(4).start();
     for site in cluster.sites() {
         cluster.stop(site);
@@ -56,7 +61,7 @@ fn restore(restored: &[Site]) -> (Cluster, u64) {
         });
     }
     let height = status(&cluster, 4).height;
-    cluster.sites().for_each(|site| cluster.stop(site));
+    stop(&cluster);
     restored.iter().for_each(|site| swap(&cluster, *site));
     (cluster, height)
 }
@@ -591,6 +596,87 @@ fn a_successor_that_already_has_its_ticket_does_not_cost_the_history() {
     assert!(!cold(&["--cold"]).status.success() && history.exists());
     assert!(cold(&["--cold", "--erase-fork"]).status.success());
     assert!(!history.exists() && !forked.exists());
+}
+
+/// An operator orders a cold recovery of site 4 while its peers still have all that it has. The
+/// candidate's program is this C `statement`, and the order comes to nothing by the `end`.
+fn expect_history_kept_after_order(statement: &str, end: impl FnOnce(&Cluster)) {
+    let (cluster, _) = restore_after(&[1, 2, 3], |cluster| {
+        let pin = format!(
+            r#"echo 'int main() {{ {statement} }}' | cc -include unistd.h -x c -o ../release -
+            sum=$(sha256sum ../release | cut -c-64); cp site.toml toml.aside
+            echo "binary = {{ path = '$PWD/../release', sha256 = '$sum' }}" > site.toml
+            cat toml.aside >> site.toml"#
+        );
+        shell(cluster, 4, &pin);
+        let mut command = cluster.site_command("recover", 4);
+        let mut cold =
+            command.args(["--cold", "--erase-fork"]).stderr(Stdio::null()).spawn().unwrap();
+        wait_until("the order is taken", || cluster.log(4).contains("cold=true"));
+        end(cluster);
+        assert!(!cold.wait().unwrap().success());
+        shell(cluster, 4, "mv toml.aside site.toml");
+        cluster.sites().for_each(|site| cluster.stop(site));
+    });
+    shell(&cluster, 4, ": > site.log");
+    force_a_cold_candidate(&cluster);
+    (1..=3).for_each(|site| cluster.start(site));
+    expect_history_kept(&cluster);
+}
+
+#[test]
+fn a_cold_recovery_that_was_called_off_does_not_cost_the_history_later() {
+    expect_history_kept_after_order("return 1;", |cluster| {
+        wait_until("it is called off", || cluster.log(4).contains("recovery is called off"));
+    });
+}
+
+#[test]
+fn a_cold_recovery_that_was_stopped_does_not_cost_the_history_later() {
+    expect_history_kept_after_order("char c; while (read(0, &c, 1) > 0);", |it| it.stop(4));
+}
+
+/// Its candidates are held up, as by a large zone, since their port is taken.
+#[test]
+fn a_cold_recovery_that_a_rollback_overtakes_does_not_cost_the_history() {
+    let mut order = None;
+    let (cluster, _) = restore_after(&[1, 2, 3], |cluster| {
+        cluster.stop(4);
+        add(cluster, "last.quill.");
+        let port = std::net::TcpListener::bind(cluster.genesis().sites[3].transfer_address(2));
+        let mut command = cluster.site_command("recover", 4);
+        order =
+            Some((port.unwrap(), command.arg("--cold").stderr(Stdio::piped()).spawn().unwrap()));
+        wait_until("the order is taken", || cluster.log(4).contains("cold=true"));
+        (1..=3).for_each(|site| cluster.stop(site));
+    });
+    let (port, cold) = order.unwrap();
+    drop(port);
+    (1..=3).for_each(|site| cluster.start(site));
+    let output = cold.wait_with_output().unwrap();
+    assert!(cluster.site_dir(4).join("data/1").exists(), "the only copy of a history is erased");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("add --erase-fork"), "{output:?}");
+    expect_cold_recovery(&cluster);
+}
+
+/// An operator gives up the history of site 4.
+fn expect_cold_recovery(cluster: &Cluster) {
+    let mut command = cluster.site_command("recover", 4);
+    let mut cold = command.args(["--cold", "--erase-fork"]).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the cold recovery has ended", || cold.try_wait().unwrap().is_some());
+    assert!(cold.wait().unwrap().success() && !cluster.site_dir(4).join("data/1").exists());
+}
+
+/// The warden wants that candidate cold, and has started it warm because of the fork.
+#[test]
+fn a_candidate_that_was_kept_warm_gives_way_to_an_operators_cold_one() {
+    let cluster = roll_back(&[1, 2, 3]);
+    cluster.start(4);
+    expect_forked(&cluster, 4);
+    let mut warm = cluster.site_command("recover", 4).stderr(Stdio::null()).spawn().unwrap();
+    assert!(process_of(&cluster, &kill_warm_candidates(&cluster)).1);
+    expect_cold_recovery(&cluster);
+    warm.wait().unwrap();
 }
 
 /// The test fills the pipe, as the seals that a replica shows would in 15 s.
