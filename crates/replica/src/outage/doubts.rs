@@ -11,7 +11,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{Affairs, Cluster, Ledger, Progress, Rehearsal, Version};
 use septet_zone::{Fact, trie::Hash};
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
 
 /// Ordering stops 256 blocks ahead of the seals. A replica with far more is catching up.
 pub(super) const MAX_BLOCKS: usize = 512;
@@ -125,12 +125,12 @@ impl Branches {
         rehearsed: &mut Rehearsed,
     ) -> Vec<Change> {
         let root = Ledger::new(cluster.clone(), sealed.state());
-        let (mut earlier, mut changes) = (std::mem::take(rehearsed), Vec::new());
+        let mut earlier = std::mem::take(rehearsed);
         // A journal also holds the site's own proposals, which no voter has judged.
         let may_be_final = |held: &&Arc<Held>| {
             DATES_MS.contains(&held.block.time_ms) && held.block.is_within_limits()
         };
-        let blocks = Vec::from_iter(self.blocks.values().filter(may_be_final));
+        let blocks = in_order(self.blocks.values().filter(may_be_final));
         let last_uses = last_uses(&blocks);
         for (place, held) in blocks.into_iter().enumerate() {
             let Held { block, digest, .. } = &**held;
@@ -150,14 +150,41 @@ impl Branches {
                 }
                 (None, None) => root.rehearse(block, *digest, |_| None).into(),
             };
-            changes.extend(outcome.change.clone());
             rehearsed.insert(*digest, outcome);
             for used in [block.parent, *digest].into_iter().filter(|it| last_uses[it] == place) {
                 rehearsed.entry(used).and_modify(|it| it.rehearsal = None);
             }
         }
-        changes
+        self.blocks.keys().filter_map(|(_, digest)| rehearsed.get(digest)?.change.clone()).collect()
     }
+}
+
+/// One branch after the other, and at each fork the largest last. A fork's ledger then waits only
+/// for a branch of at most half its blocks, so few wait at a time.
+fn in_order<'a>(by_height: impl Iterator<Item = &'a Arc<Held>>) -> Vec<&'a Arc<Held>> {
+    let blocks = Vec::from_iter(by_height);
+    // With its height, so that a block with a false one takes no sibling ahead of their parent.
+    let parent_of = |held: &Held| (held.block.height.wrapping_sub(1), held.block.parent);
+    // The branches that begin with a child of each block, and their sizes.
+    let mut forks = BTreeMap::<(u64, Hash), Vec<(usize, &Arc<Held>)>>::new();
+    for held in blocks.iter().rev() {
+        let children = forks.get(&(held.block.height, held.digest)).into_iter().flatten();
+        let size = 1 + children.map(|it| it.0).sum::<usize>();
+        forks.entry(parent_of(held)).or_default().push((size, held));
+    }
+    let mut ordered = Vec::new();
+    for lowest in blocks {
+        let (mut waiting, mut parent) = (Vec::new(), parent_of(lowest));
+        loop {
+            let mut children = forks.remove(&parent).unwrap_or_default();
+            children.sort_by_key(|it| Reverse(it.0));
+            waiting.extend(children);
+            let Some((_, held)) = waiting.pop() else { break };
+            ordered.push(held);
+            parent = (held.block.height, held.digest);
+        }
+    }
+    ordered
 }
 
 /// For each of `blocks` and their parents, the place among them after which its ledger is not needed.
@@ -318,6 +345,47 @@ mod tests {
         add(&mut branches, height + 1, parent, BLOCKS);
         let forked = branches.changes(&log.cluster, sealed, &mut rehearsed);
         assert!(forked.len() == chain.len() + 1 && chain.iter().all(|it| forked.contains(it)));
+    }
+
+    /// Views are both notarized and nullified. So each block of a chain has a sibling, and the last has
+    /// many children, and each of those goes on for one more block.
+    #[test]
+    fn many_branches_that_go_on_need_few_copies_of_the_ledger_at_a_time() {
+        let mut branches = Branches::default();
+        let mut add = |(height, parent): (u64, Hash)| {
+            let (height, view) = (height + 1, branches.blocks.len() as u64);
+            let held = Held::new(Block { height, view, parent, ..Block::default() }.into());
+            branches.blocks.insert((height, held.digest), held.clone());
+            (height, held.digest)
+        };
+        let (mut tip, mut forks) = ((0, Hash::default()), Vec::new());
+        for _ in 0..100 {
+            forks.push(add(tip));
+            tip = add(tip);
+        }
+        forks.extend((0..100).map(|_| add(tip)));
+        forks.into_iter().for_each(|fork| _ = add(fork));
+
+        let blocks = in_order(branches.blocks.values());
+        let (last_uses, mut kept, mut most) = (last_uses(&blocks), vec![Hash::default()], 0);
+        assert_eq!(blocks.len(), branches.blocks.len());
+        for (place, held) in blocks.iter().enumerate() {
+            assert!(kept.contains(&held.block.parent), "a block comes before its parent");
+            kept.push(held.digest);
+            most = most.max(kept.len());
+            kept.retain(|it| last_uses[it] > place);
+        }
+        assert!(most < 3 * RECENT_BLOCKS, "it keeps {most} copies");
+    }
+
+    /// A child that came before its parent would not be executed, and its changes be in no doubt.
+    #[test]
+    fn a_block_with_a_false_height_takes_no_sibling_ahead_of_their_parent() {
+        let block = |height, parent| Held::new(Block { height, parent, ..Block::default() }.into());
+        let parent = block(5, Hash::default());
+        let by_height = [block(1, parent.digest), parent.clone(), block(6, parent.digest)];
+        let heights = in_order(by_height.iter()).into_iter().map(|held| held.block.height);
+        assert_eq!(Vec::from_iter(heights), [1, 5, 6]);
     }
 
     /// Views are notarized for a while, and then only nullified. A restart reads all their blocks.
