@@ -438,9 +438,15 @@ impl Replica {
             if shared.is_in(&version.state().affairs.roster) && version.height() >= stored_before);
         let sources = if is_enough { &[] } else { &self.sources[..] };
         let own_version = if let Found::Sealed(it) = &own { Some(it.clone()) } else { None };
-        // If a newer version cannot be written, its own is still good for marked answers.
         let inherited = store.inherit(own, sources, loader).await;
-        let version = match inherited.inspect_err(|_| shared.stored.set(own_version))? {
+        // If a newer version cannot be written, its own is still good for marked answers. It checks
+        // pledges by that one's roster, and follows its peers from there.
+        if let Some(own) = own_version.filter(|_| inherited.is_err()) {
+            shared.head.set(Head::of(own.state()));
+            shared.sealed.set(Some(own.clone()));
+            shared.stored.set(Some(own));
+        }
+        let version = match inherited? {
             Found::Genesis(state) => return Ok((store, state)),
             Found::Sealed(version) => version,
             Found::Remains(mut tries) => loop {

@@ -1,7 +1,7 @@
 //! Sites that return, or that hand over with a wrong clock, and for how long that shows to clients.
 
 use super::{
-    Outcome, Plot, Violation, clients, dates,
+    Outcome, Plot, Promise, Violation, clients, dates,
     faults::{self, Blow},
     machine::Crash,
     workload::ORIGIN,
@@ -152,4 +152,37 @@ async fn tell_slow_disk(world: &World) -> Result<(), Violation> {
     }
     machine.condition.lock().flush = usual;
     Ok(())
+}
+
+/// Site 1's candidate has a ticket, and is restarted when all disks have just filled up. Its
+/// predecessor has stored more by then. The other sites have handed over before.
+pub fn candidate_on_a_full_disk(seed: u64, delays: Delays) -> Outcome {
+    play(seed, delays, |world| Box::pin(tell_full_disks(world)))
+}
+
+async fn tell_full_disks(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    for site in 2..=7 {
+        world.warden(site).recover(false);
+        world.wait_for("a handover", || world.warden(site).incarnation().number > 1).await?;
+        world.wait_for("its end", || world.warden(site).is_settled()).await?;
+    }
+    world.warden(1).recover(false);
+    world.wait_for("a ticket", || world.warden(1).has_ticket(2)).await?;
+    let (filled_at, end) = (world.time.now() + SECOND / 2, world.time.now() + 15 * SECOND);
+    world.warden(1).kill(false, filled_at + SECOND / 10);
+    world.time.until(filled_at).await;
+    world.sites().for_each(|site| world.warden(site).machine.condition.lock().full_until = end);
+    world.time.sleep(5 * SECOND).await;
+
+    let candidate = world.warden(1).processes().find(|it| it.incarnation.number == 2).cloned();
+    let (candidate, query) = (candidate.expect("it stays while the disk is full"), &mut Vec::new());
+    dns::push_query(query, 0, ORIGIN, Rtype::DNSKEY, true);
+    let reply = candidate.ask(query).await.and_then(|reply| Reply::parse(&reply).ok());
+    if !reply.is_some_and(|reply| reply.rcode == Rcode::NOERROR && reply.marked) {
+        let problem = "the candidate gives no marked answer in the outage".into();
+        return Err(Violation { promise: Promise::Live, problem });
+    }
+    world.time.until(end).await;
+    world.wait_for("its handover", || world.warden(1).incarnation().number > 1).await
 }
