@@ -265,13 +265,13 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 166](bug-166-paused-survivors.md): wardens paused the survivors of an outage without need.
 - [Bug 170](bug-170-proposal-of-a-refused-date.md): a leader proposed a date that it would not vote for.
 - [Bug 171](bug-171-slow-disk-refuses-everything.md): a site with a slower disk than the others refuses every query (open).
-- [Bug 172](bug-172-dark-handover-on-full-disks.md): a site whose handover meets full disks everywhere refuses for the whole outage (open).
+- [Bug 172](bug-172-dark-handover-on-full-disks.md): a site whose handover met full disks everywhere refused for the whole outage.
 - [Bug 176](bug-176-denials-without-soa.md): BIND and PowerDNS reject denials that have no SOA (open).
 - [Bug 177](bug-177-copied-version.md): a survivor judged a copied version by its seal and its height alone.
 - [Bug 178](bug-178-survivor-beside-its-successor.md): a survivor went on answering beside the cluster that had replaced it.
 - [Bug 179](bug-179-survivor-denies-saved-updates.md): a survivor denied saved updates that it knew of.
 - [Bug 180](bug-180-old-disk-is-up-first.md): an old disk that was up first after a power cut gave stale answers.
-- [Bug 181](bug-181-late-refusals.md): full sites stopped the log again if blocks were a little late.
+- [Bug 181](bug-181-late-refusals.md): full sites stopped the log again if blocks were a little late (open for blocks that take over 6 s).
 - [Bug 182](bug-182-lost-seal-keeps-a-site-from-voting.md): a seal of a lost history kept a restored site from voting.
 - [Bug 183](bug-183-memory-of-many-siblings.md): a pledge still took memory by the square, for many blocks of one height.
 - [Bug 185](bug-185-backdated-updates-at-a-guard.md): one registrar could hold up the others at a guard (open beyond 16 registrars).

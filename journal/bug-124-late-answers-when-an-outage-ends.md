@@ -12,3 +12,4 @@ But in `many` the run used only five to seven of its eight cores, counted by the
 **Test.** Only those scenarios show it, since computing is free in the simulator, and it has no expected failure.
 In two simulated runs at 300 updates a second, three sites were paused for 4 s. No query waited for more than 512 ms, which is within what the check allows.
 Pausing the survivors too would make answers late by construction, and say nothing of this bug's cause.
+In six more runs at that load, three sites were cut off for 4 to 9 s. No query waited for more than 510 ms.

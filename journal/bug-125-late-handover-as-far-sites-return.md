@@ -11,3 +11,4 @@ About 250 updates that were sent in the second before that epoch were saved toge
 
 It has no expected failure, since the simulator did not show it. There the same two sites were cut off for 20 s on the map, and site 7's recovery was asked for up to 4 s before the cut ended. In 30 seeds no update waited for over 1 s.
 Those runs had the fix of bug 160, but only a few updates a second, from clients near every site, and computing is free in them.
+Six more runs had 300 updates a second from beside site 2, with the recovery asked for 0.1 to 2.1 s before the cut ended. No update took over 1.35 s.

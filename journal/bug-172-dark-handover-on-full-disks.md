@@ -1,13 +1,19 @@
-# Bug 172: if all disks fill up during a site's handover, it can refuse for the whole outage
+# Bug 172: if all disks filled up during a site's handover, it could refuse for the whole outage
 
-**Open.** It takes more than two faults, and no answer is wrong. It breaks D9 and D41 of [the list of promises](../docs/promise-list.md), and Rule 4 of [the promise check](promise-check.md).
+It took more than two faults, and no answer was wrong. It broke D9 and D41 of [the list of promises](../docs/promise-list.md), and Rule 4 of [the promise check](promise-check.md).
 
 **How it showed.** In `septet-check run --disasters --guard --seed 9440213` at 8d60625, all seven disks were full for 8 s, just after every site had begun a recovery.
 From 2.4 s into that until its end, site 1 refused all 408 queries about delegations. The other six and the guard served a third of those, and refused the rest, as they may with what is in doubt.
-The check counted 30 refusals and 24 gaps against the run. The machine was busy with other work. An earlier run (9440110) had refusals for 0.9 s in the same scene.
+By the log of site 1, its candidate had no room, so the warden suspended the old replica just as the log stopped ([bug 49](bug-49-fifth-vote.md)). The candidate then ended, was started again, and had the sockets for 5.5 s.
 
-**Cause.** It was not established. By the log of site 1, its warden took the recovery for held up 1.7 s after the disks had filled. The candidate ended since it could not write its `mark`, and was started again.
-The old replica ran again only 5.5 s later, because "the log stands still". The warden of site 2 also took its recovery for held up, but its candidate did not end, and it served.
-So the likely cause is a suspension that began just as the log stopped ([bug 49](bug-49-fifth-vote.md)), with a candidate that only stood in and could not serve in an outage.
+**Cause.** A process that starts takes a newer version from the site's other folders, as a restarted candidate does from its predecessor's. If it could not write that, it kept its own for marked answers.
+But it went on with the roster of the genesis, so it could verify no pledge of a site that had ever recovered. Nor did it follow its peers' versions.
+The warden's log does not show that the candidate of that run took this path. The simulator shows the same refusals on it.
 
-**Test.** It has no expected failure yet, and was seen once. No fix was tried.
+**Fix.** Such a process takes the roster from its own version, and follows its peers in memory from there, like any replica whose disk has failed.
+It has no lease and gives no pledge, as before. It answers only on the pledges of others, whose rules are unchanged.
+
+**Test.** lab: `a_candidate_that_is_restarted_on_a_full_disk_serves_in_an_outage`, which was seen to fail without the fix.
+`a_replica_that_cannot_store_a_newer_version_from_another_folder_keeps_its_own_and_denies_nothing` takes the same path on real processes, and passes unchanged.
+
+**Cost.** None that we know of. No format has changed.

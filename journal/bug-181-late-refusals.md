@@ -9,6 +9,10 @@ With each block of updates 250 ms under way, no version was made in the 10 s tha
 
 **Test.** lab: `nor_do_those_three_stop_the_log_if_blocks_with_updates_are_late`, which was seen to fail without the fix. The tests of bugs 104 and 143 pass unchanged.
 
-**Cost.** A site whose timeouts are under half of the others', as after its restart, can cause one needless empty block. Blocks that take over 6 s are still refused too late: such links [carry less than the load needs](bug-22-packet-loss.md). No format has changed.
+**Cost.** A site whose timeouts are under half of the others', as after its restart, can cause one needless empty block. No format has changed.
+
+**Open.** The back-off adds at most 12 s, so blocks that take over 6 s are still refused too late. Such links [carry less than the load needs](bug-22-packet-loss.md).
+`known_bug_181_those_three_stop_the_log_if_blocks_with_updates_take_eight_seconds` shows it: no version is made in two minutes.
+By reading, counting later refusals would also count sites that only lack time, which was bug 143. A vote that says why it gives a view up would tell them apart, but is a change of the protocol.
 
 **An attempt to break it,** by another developer and by reading only, found nothing. A hostile site could already give a view up early, so the longer time gives it nothing new. A refusal still counts only in a view that has failed.

@@ -10,8 +10,11 @@ and kept a copy of the ledger for each: 112 copies for 100 such blocks. Each cop
 
 **Test.** `many_children_of_a_long_chain_keep_few_copies_of_the_ledger`, which was seen to fail without the fix. The test of bug 133 passes unchanged.
 
-**What is left.** Many branches that each go on from one block have a copy each while they are executed. By reading, that needs views that are both notarized and nullified, and so an attacker who also times the honest sites' messages.
+**Many branches.** That left a copy for each of many branches that go on, since blocks were executed by height. It needs views that are both notarized and nullified.
+Now one branch is executed after the other, and at each fork the largest comes last. So the copies that wait grow only with the logarithm of the blocks. A pledge still lists its changes by height.
+`many_branches_that_go_on_need_few_copies_of_the_ledger_at_a_time` counts the copies that the order needs, and found 101 with the old one.
+By reading, a first version let a block with a false height take its siblings ahead of their parent. `a_block_with_a_false_height_takes_no_sibling_ahead_of_their_parent` guards against that.
 
-**Cost.** The blocks are sorted once more whenever they change.
+**Cost.** The blocks are sorted twice more whenever they change.
 
 **An attempt to break it,** by another developer and by reading only, found nothing. A block whose parent has lost its copy has all executed again, and that second pass keeps each copy until its last child. So no change is left out of a pledge.

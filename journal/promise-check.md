@@ -36,7 +36,7 @@ The judges were not changed for either. [Their last changes were reviewed](revie
 | [45](bug-45-strangers-at-a-guard.md) | `stranger`, 9440035 | A flooded guard lost 159 of 512 queries over TCP, and 156 of 668 updates through it were late. | Open |
 | [70](bug-70-dark-under-overload.md) | `stampede` and `flooders`, 9440036 and 9440024 | With the cores used up, updates were late, and queries were late, refused or lost. | Open |
 | [171](bug-171-slow-disk-refuses-everything.md) | `power-cuts`, 9440237 | A site did not show the saved updates for 10 s. On purpose, flushes of 15 ms then made one refuse every query. | Open |
-| [172](bug-172-dark-handover-on-full-disks.md) | `septet-check --disasters`, 9440213 | When all seven disks filled up during its handover, one site refused everything until they had room again. | Open |
+| [172](bug-172-dark-handover-on-full-disks.md) | `septet-check --disasters`, 9440213 | When all seven disks filled up during its handover, one site refused everything until they had room again. | Fixed since |
 
 ## The Rules for serving
 
