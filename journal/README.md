@@ -289,3 +289,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 205](bug-205-cold-order-outlives-its-recovery.md): an order for a cold recovery that came to nothing erased a history later.
 - [Bug 206](bug-206-rollback-overtakes-a-cold-recovery.md): a cold recovery erased a history without `--erase-fork`.
 - [Bug 207](bug-207-warm-candidate-takes-a-cold-order.md): a warm candidate took an operator's order for a cold recovery.
+- [Bug 210](bug-210-restart-in-an-unsealed-handover.md): a site that restarts during its unsealed handover can refuse in an outage (open).
