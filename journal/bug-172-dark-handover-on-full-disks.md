@@ -16,4 +16,7 @@ It has no lease and gives no pledge, as before. It answers only on the pledges o
 **Test.** lab: `a_candidate_that_is_restarted_on_a_full_disk_serves_in_an_outage`, which was seen to fail without the fix.
 `a_replica_that_cannot_store_a_newer_version_from_another_folder_keeps_its_own_and_denies_nothing` takes the same path on real processes, and passes unchanged.
 
+The first case was run once more with the fix, on a busy machine. No site stayed dark, and there was no gap. It is not known whether a candidate was restarted in it.
+The run still failed, with 4 refusals. The three that it listed were at sites 1 and 2, 1.2 s after the disks had filled. They were not diagnosed, and may be [bug 120](bug-120-refusals-when-an-outage-begins.md).
+
 **Cost.** None that we know of. No format has changed.
