@@ -290,3 +290,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 206](bug-206-rollback-overtakes-a-cold-recovery.md): a cold recovery erased a history without `--erase-fork`.
 - [Bug 207](bug-207-warm-candidate-takes-a-cold-order.md): a warm candidate took an operator's order for a cold recovery.
 - [Bug 210](bug-210-restart-in-an-unsealed-handover.md): a site that restarts during its unsealed handover can refuse in an outage (open).
+- [Bug 220](bug-220-two-power-cuts-tear-both-seals.md): two power cuts in a row could tear both seals of a folder.
+- [Bug 221](bug-221-cold-order-passes-to-the-next-recovery.md): an order to erase a fork passed to the next recovery.
+- [Bug 222](bug-222-cold-recovery-hangs-on-an-unreadable-seal.md): a cold recovery waited for good on a seal that could not be read.

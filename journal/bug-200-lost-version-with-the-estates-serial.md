@@ -11,4 +11,6 @@ with the estate's serial, and handed that over as a renewal. The survivor that c
 
 **Cost.** The head of `rescue/estate` holds the block's digest in place of the serial. A survivor that lacks only empty blocks now also loads the estate for a moment.
 
-**What is left.** Such a gift still displaces the testimony at a restart, so the names that differ are refused until the file is deleted or replaced. Nobody but its author has tried to break the fix.
+**What is left.** Such a gift still displaces the testimony at a restart, so the names that differ are refused until the file is deleted or replaced.
+
+**An attempt to break it,** by reading only, found nothing. A seal covers the digest, and any other version answers only where it agrees with the estate.

@@ -9,4 +9,6 @@ After a restart it denied that name. That happened if the file had lost its end,
 
 **Tests.** `a_survivor_whose_estate_has_lost_its_end_denies_no_saved_update` and `a_survivor_whose_estate_has_a_damaged_head_denies_no_saved_update` were seen to fail without the fix.
 
-**Cost.** That survivor is dark meanwhile, and says why in its log. One whose file is gone altogether counts as not having settled. Nobody but its author has tried to break the fix.
+**Cost.** That survivor is dark meanwhile, and says why in its log. One whose file is gone altogether counts as not having settled.
+
+**An attempt to break it,** by reading only, found nothing.

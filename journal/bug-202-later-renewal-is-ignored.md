@@ -9,4 +9,7 @@ It logged that the file was no newer, and went on showing the older serial and d
 
 **Test.** `a_survivor_that_is_given_the_renewal_of_a_later_estate_stops_showing_its_own` was seen to fail without the fix.
 
-**Cost.** A hostile survivor that holds such a version of a lost history can now cause those refusals without waiting for a restart. Nobody but its author has tried to break the fix.
+**Cost.** A hostile survivor that holds such a version of a lost history can now cause those refusals without waiting for a restart.
+
+**An attempt to break it,** by reading only, found one limit. Until the survivor has settled again, a copy of its own estate's renewal displaces the later one.
+It then shows the earlier serial again, as one that was never told does in [bug 127](bug-127-serial-falls-at-a-rescue.md).

@@ -43,5 +43,5 @@ The rest was only read, and held:
 
 - The sandbox leaves a thief no call that makes a read fail with an error that counts as the disk's. A seal's lists are bounded, and so is the rate of reports.
 - A seal of the cluster before a re-founding verifies, but it is lower and agrees, since the pauses are carried over.
-- A power cut tears one seal. A torn seal may pass for the newer at the next start, so a second cut during the first write could tear the other. That is the first limit above.
+- A power cut tears one seal. That a second cut could tear the other was later shown, as [bug 220](bug-220-two-power-cuts-tear-both-seals.md).
 - An unreadable seal at a candidate's start lowers the height for its ticket to 0. The deletion reads the seals again.

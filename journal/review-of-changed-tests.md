@@ -329,3 +329,12 @@ Their reviewer wrote none of the changes. It ran those of `forks.rs`, `liars.rs`
 | `a_replica_votes_again_after_a_failed_flush_…` | As strict. It still waits for a failing disk in each round. |
 
 The commits of bugs 180, 182 and 183 only add tests.
+
+## Two mends, in `b14107f` and `794b551`
+
+A reader who wrote neither read them, and ran both tests.
+
+| Test | Verdict |
+|---|---|
+| `the_pipe_of_a_dead_replica_does_not_speak_…` | Stricter. The seal is read once no process can write a higher one, so the lie would get a ticket if it were heard. The assertions are unchanged. |
+| `known_bug_127_a_survivor_that_is_not_told_…` | Stricter. Only a serial below the signer's gives the expected panic. A refusal, the later serial, or a signer without a serial now fails the test. |

@@ -430,7 +430,8 @@ impl Replica {
             &shared.problems,
         )
         .await?;
-        store.seals = self.folder.get().cloned().map(crate::store::Seals::in_folder);
+        store.seals =
+            self.folder.get().map(|it| crate::store::Seals::in_folder(it.clone(), &shared.cluster));
         let mut fetcher = snapshot::Fetcher::default();
         // Rule: until it has stored a roster that names it, its predecessor may hold the only copy
         // of that version, and may not be running.

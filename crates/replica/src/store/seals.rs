@@ -5,7 +5,7 @@
 
 use anyhow::Context as _;
 use septet_ledger::{
-    Version,
+    Cluster, Version,
     handover::{SEAL_FILES, StoredSeal},
 };
 use std::{
@@ -24,10 +24,14 @@ pub struct Seals {
 
 impl Seals {
     /// In the data folder of a real process.
-    pub fn in_folder(folder: PathBuf) -> Self {
+    ///
+    /// Rule: the first write spares the newest seal that is whole and on disk. A torn one may claim a
+    /// higher height, and a process that was killed may have left one unflushed.
+    pub fn in_folder(folder: PathBuf, cluster: &Cluster) -> Self {
         let height = |name| {
-            let seal = StoredSeal::decode(&fs::read(folder.join(name)).ok()?)?;
-            Some(seal.proof.claimed_height())
+            let path = folder.join(name);
+            File::open(&path).and_then(|file| file.sync_data()).ok()?;
+            Some(StoredSeal::decode(&fs::read(path).ok()?)?.verify(cluster)?.height())
         };
         let [first, second] = SEAL_FILES.map(height);
         Self { folder, files: [None, None], next: usize::from(first > second) }
@@ -70,10 +74,10 @@ mod tests {
     fn no_write_touches_the_newest_seal_even_after_a_restart() {
         let (dir, mut log) =
             (tempfile::tempdir().unwrap(), septet_ledger::testing::Log::serving(1, 0));
-        let (mut seals, mut last) = (Seals::in_folder(dir.path().into()), None);
+        let (mut seals, mut last) = (Seals::in_folder(dir.path().into(), &log.cluster), None);
         for restarts in [false, false, false, true, true, false, true] {
             if restarts {
-                seals = Seals::in_folder(dir.path().into());
+                seals = Seals::in_folder(dir.path().into(), &log.cluster);
             }
             while log.idle(500).is_none() {}
             let version = &log.versions.last().unwrap().0;
@@ -83,6 +87,33 @@ mod tests {
             heights.sort();
             assert_eq!(heights, [last, Some(version.height())]);
             last = heights[1];
+        }
+    }
+
+    /// The first power cut lets only a part of a write reach the disk, and the second may tear the next.
+    #[test]
+    fn no_write_touches_the_only_seal_that_a_power_cut_has_left_whole() {
+        let (dir, mut log) =
+            (tempfile::tempdir().unwrap(), septet_ledger::testing::Log::serving(1, 0));
+        let [old, whole, new] = [(); 3].map(|()| {
+            while log.idle(500).is_none() {}
+            log.versions.last().unwrap().0.clone()
+        });
+        let bytes = |version| crate::encode(&StoredSeal::of(version).unwrap());
+        let files = SEAL_FILES.map(|name| dir.path().join(name));
+        for (torn, kept) in [(0, 1), (1, 0)] {
+            for cut in (0..bytes(&old).len()).step_by(256) {
+                for (head, tail) in [(&new, &old), (&old, &new)] {
+                    let mixed = [&bytes(head)[..cut], &bytes(tail)[cut..]].concat();
+                    if StoredSeal::decode(&mixed).and_then(|it| it.verify(&log.cluster)).is_some() {
+                        continue;
+                    }
+                    fs::write(&files[torn], mixed).unwrap();
+                    fs::write(&files[kept], bytes(&whole)).unwrap();
+                    Seals::in_folder(dir.path().into(), &log.cluster).note(&new).unwrap();
+                    assert!(fs::read(&files[kept]).unwrap() == bytes(&whole), "torn at {cut}");
+                }
+            }
         }
     }
 }

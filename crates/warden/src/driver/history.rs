@@ -76,8 +76,18 @@ impl Warden {
         if self.may_erase_fork {
             return true;
         }
-        let Ok(kept) = self.seals_before(number).inspect_err(|error| warn!("{error:#}")) else {
-            return false;
+        let kept = match self.seals_before(number) {
+            Ok(kept) => kept,
+            Err(error) => {
+                warn!("{error:#}");
+                if self.holds_fork == Some(false) {
+                    self.fail_calls(&format!(
+                        "{error:#}. The site may have the only copy of saved updates, so the recovery \
+                         waits. To erase its disk all the same, add --erase-fork"
+                    ));
+                }
+                return false;
+            }
         };
         let shown = self.children.get(&number).filter(|_| !kept.is_empty());
         let Some(shown) = shown.and_then(|it| verify(&it.shown_seal, self.releases.cluster()))

@@ -67,6 +67,9 @@ impl Warden {
         }
         let before = self.machine.last_number_before_request();
         self.calls.last_mut().into_iter().for_each(|(number, _)| *number = before);
+        if cold {
+            self.cold_order_after = before;
+        }
     }
 
     /// A process has failed. If it ran on a new release or new settings, those are set aside.

@@ -659,6 +659,77 @@ fn a_cold_recovery_that_a_rollback_overtakes_does_not_cost_the_history() {
     expect_cold_recovery(&cluster);
 }
 
+/// Another recovery is asked for before the operator's has ended. Its candidates find their port taken.
+#[test]
+fn an_order_to_erase_a_fork_does_not_pass_to_the_next_recovery() {
+    let mut next = None;
+    let (cluster, _) = restore_after(&[1, 2, 3], |cluster| {
+        [4, 3].into_iter().for_each(|site| cluster.stop(site));
+        let port = std::net::TcpListener::bind(cluster.genesis().sites[3].transfer_address(3));
+        let order = |flags: &[&str]| {
+            cluster.site_command("recover", 4).args(flags).stderr(Stdio::piped()).spawn().unwrap()
+        };
+        let mut cold = order(&["--cold", "--erase-fork"]);
+        wait_until("it has a ticket", || cluster.log(4).contains("ticket signed"));
+        let mut warm = order(&[]);
+        // It shows progress once the warden has taken the order.
+        std::io::Read::read_exact(warm.stderr.as_mut().unwrap(), &mut [0]).unwrap();
+        cluster.start(3);
+        assert!(cold.wait().unwrap().success());
+        add(cluster, "last.quill.");
+        wait_until("it has stored that", || has(cluster, 4, "last.quill."));
+        let height = status(cluster, 4).height;
+        wait_until("it has stored idle versions", || status(cluster, 4).height > height + 5);
+        (1..=3).for_each(|site| cluster.stop(site));
+        // So no replica is left that could stop the restored sites.
+        shell(cluster, 4, "rm -r secrets/2/*; kill -9 $(cat replica.pid) || true");
+        next = Some((port.unwrap(), warm));
+    });
+    let (port, mut warm) = next.unwrap();
+    drop(port);
+    shell(&cluster, 4, ": > site.log");
+    kill_warm_candidates(&cluster);
+    (1..=3).for_each(|site| cluster.start(site));
+    let [history, forked] = ["data/2", "warden/forked"].map(|it| cluster.site_dir(4).join(it));
+    wait_until("it is erased or kept", || !history.exists() || forked.exists());
+    warm.kill().and_then(|()| warm.wait()).unwrap();
+    assert!(history.exists(), "the only copy of a history is erased");
+}
+
+/// The first page of a process's memory gives EIO. A user who may not mount skips this.
+#[test]
+fn a_cold_recovery_says_what_to_do_about_a_seal_that_cannot_be_read() {
+    struct Mount(PathBuf);
+    impl Drop for Mount {
+        fn drop(&mut self) {
+            let _gone = Command::new("umount").arg("--lazy").arg(&self.0).output();
+        }
+    }
+    let cluster = small_cluster().sites(4).start();
+    add(&cluster, SAVED);
+    let seal = cluster.site_dir(4).join("data/1/seal-0");
+    wait_until("it has a seal", || seal.exists());
+    cluster.stop(4);
+    let (mount, memory) = (Mount(seal), format!("/proc/{}/mem", std::process::id()));
+    let mounted = Command::new("mount").args(["--bind", &memory]).arg(&mount.0).output();
+    if !mounted.unwrap().status.success() {
+        return;
+    }
+    add(&cluster, NEWER);
+    let order = |flags: &[&str]| {
+        cluster.site_command("recover", 4).args(flags).stderr(Stdio::piped()).spawn().unwrap()
+    };
+    let mut cold = order(&["--cold"]);
+    wait_until("the command has ended", || cold.try_wait().unwrap().is_some());
+    let said = String::from_utf8(cold.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("seal-0") && said.contains("add --erase-fork"), "{said}");
+
+    let mut cold = order(&["--cold", "--erase-fork"]);
+    wait_until("the site is healed", || has(&cluster, 4, NEWER));
+    drop(mount);
+    cold.wait().unwrap();
+}
+
 /// An operator gives up the history of site 4.
 fn expect_cold_recovery(cluster: &Cluster) {
     let mut command = cluster.site_command("recover", 4);
