@@ -7,7 +7,7 @@ About 250 updates that were sent in the second before that epoch were saved toge
 
 **Cause.** It was not established. The new epoch needed about 2 s for its first saved version. The two returning sites were heard again from 0.3 s after the cut, but were behind for 2 s more, so they may have been waited for as signers.
 
-**Test.** Only that run has shown it. In the next one, after the fix of [bug 160](bug-160-vote-waits-for-a-poll.md), no update was late at that point (9440056). One run does not show that it is gone.
+**Test.** Two runs have shown it. In the second, at e660ed6 with seed 9440315, site 7 handed over 1.3 s after the cut, and ten updates took up to 2.03 s. In the one between them, after the fix of [bug 160](bug-160-vote-waits-for-a-poll.md), no update was late at that point (9440056).
 
 It has no expected failure, since the simulator did not show it. There the same two sites were cut off for 20 s on the map, and site 7's recovery was asked for up to 4 s before the cut ended. In 30 seeds no update waited for over 1 s.
 Those runs had the fix of bug 160, but only a few updates a second, from clients near every site, and computing is free in them.

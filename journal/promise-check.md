@@ -1,22 +1,23 @@
 # The promises, checked again
 
 [The check](../experiments/promise-check/README.md) was run against [the 77 promises](../docs/promise-list.md), by someone who wrote none of Septet's code. [An earlier check](promise-check-earlier.md) covers the commits up to a829c26.
-Each run had a new seed, but for one that repeats an old failure of [bug 59](bug-59-undiagnosed.md), and all of them are [listed below](#every-run). There were two series.
+Each run had a new seed, but for one that repeats an old failure of [bug 59](bug-59-undiagnosed.md), and all of them are [listed below](#every-run). There were three series.
 
 | Series | Commits | Runs | Updates | Questions | Whole zones | Scenarios |
 |---|---|--:|--:|--:|--:|---|
 | Seeds up to 9440133 | From 112871e to 6e26486, while fixes kept coming | 94 | 1,843,891 | 19,142,972 | 2,277 | All but `world-cubic` |
 | Seeds from 9440200 | 8d60625 alone, as built for a release | 34 | 385,880 | 5,666,939 | 732 | Those for lost data and wrong answers, and some others. None on the map, and none with races, floods, packet loss or a large zone |
+| Seeds from 9440300 | e660ed6 in 16 runs, and 701a9e2 in 5 | 21 | 463,871 | 4,630,856 | 489 | Clocks, power cuts, old and full disks, rescues, liars, a race and the map. None with floods, thieves, orders, a rollback or a large zone |
 
-**No one commit was put through all scenarios, and what came after 8d60625 was not checked.**
+**No one commit was put through all scenarios, and what came after 701a9e2 was not checked.** The third series followed changes to the log's clock, the storing of seals, the rescue, pledges and the guard. Its totals leave out `septet-check` and `power-cuts.py`.
 
 **No verdict was wrong, and no honest site or guard gave a stale or forged answer. Saved updates were lost only in `rollback`, which restores all seven sites from copies.**
-The only wrong answers were a guard's expired signatures, and serials that fell during a rescue. Neither showed at 8d60625. The second series found two new bugs, 171 and 172, which are refusals.
+The only wrong answers were a guard's expired signatures, and serials that fell during a rescue. Neither showed at 8d60625 or later. The second series found two new bugs, 171 and 172, and the third found 173. All three are refusals.
 That is no proof: 8d60625 could give stale answers by bugs [179](bug-179-survivor-denies-saved-updates.md) and [180](bug-180-old-disk-is-up-first.md), and the check found neither.
 
 The check is meant for 10 free cores. The first series had 8, or 6 from seed 9440100 on, and other work often shared them: up to 9440015, in 9440021 and 9440022, and in many of the runs on 6. Its builds had no link-time optimization, and are a little slower than a release.
-The second had 10, which it shared with other work, and often with a second run.
-The judges were not changed for either. [Their last changes were reviewed](review-of-changed-tests.md#later-changes-to-the-two-checkers), and the controls worked in both.
+The second had 10, which it shared with other work, and often with a second run. The third had the same 10, with two or three runs at a time, and builds with 64 codegen units.
+The judges were not changed for any. [Their last changes were reviewed](review-of-changed-tests.md#later-changes-to-the-two-checkers), and the controls worked in all three. The third did not repeat `doctor`.
 
 ## What it found
 
@@ -29,14 +30,15 @@ The judges were not changed for either. [Their last changes were reviewed](revie
 | [121](bug-121-expired-update-has-no-outcome.md) | `long-step`, 9440004 | 747 updates whose signatures ran out during a step of the clocks never got an outcome. None took effect. That is the cost of the fix of bug 26. | Open |
 | [123](bug-123-far-site-returns-late.md) | `world-far`, 9440030 | A far site that returned refused for 5.2 s. At 53f28cc it took 13 s (9440020). | Partly fixed: 3.0 s in 9440055 |
 | [124](bug-124-late-answers-when-an-outage-ends.md) | `many`, 9440025, and others | When an outage ends, a few answers take up to 1.1 s. | Open |
-| [125](bug-125-late-handover-as-far-sites-return.md) | `world`, 9440043 | A handover just after a cut took updates to 2.8 s. | Open |
-| [126](bug-126-handover-with-a-wrong-clock.md) | `clocks` and `septet-check --disasters`, 9440019, 9440054 and 9440110 | A site whose clock differed from the others' refused for up to 0.8 s at its handover. | Open |
-| [127](bug-127-serial-falls-at-a-rescue.md) | `rescue`, 9440117 and 9440131 | Survivors that had withdrawn showed a lower serial than before, for 13 s. | None fell in 9440202, 9440203 and 9440215, marked ones included. A case that no scenario plays is open |
-| [120](bug-120-refusals-when-an-outage-begins.md) | `septet-check --disasters`, 9440110 | When all seven disks filled up at once, sites refused settled names for 0.9 s, on busy cores. That and bug 126 failed the run. | Open |
+| [125](bug-125-late-handover-as-far-sites-return.md) | `world`, 9440043 and 9440315 | A handover just after a cut took updates to 2.8 s, and later to 2.03 s. | Open |
+| [126](bug-126-handover-with-a-wrong-clock.md) | `clocks` and `septet-check --disasters`, 9440019, 9440054, 9440110 and 9440300 | A site whose clock differed from the others' refused for up to 0.8 s at its handover. | Open |
+| [127](bug-127-serial-falls-at-a-rescue.md) | `rescue`, 9440117 and 9440131 | Survivors that had withdrawn showed a lower serial than before, for 13 s. | None fell in 9440202, 9440203, 9440215, 9440302 and 9440316, marked ones included. A case that no scenario plays is open |
+| [120](bug-120-refusals-when-an-outage-begins.md) | `septet-check --disasters`, 9440110 | When all seven disks filled up at once, sites refused settled names for 0.9 s, on busy cores. That and bug 126 failed the run. Four refusals failed 9440324, and the three that it lists came 1 s after all disks filled up. | Open |
 | [45](bug-45-strangers-at-a-guard.md) | `stranger`, 9440035 | A flooded guard lost 159 of 512 queries over TCP, and 156 of 668 updates through it were late. | Open |
 | [70](bug-70-dark-under-overload.md) | `stampede` and `flooders`, 9440036 and 9440024 | With the cores used up, updates were late, and queries were late, refused or lost. | Open |
 | [171](bug-171-slow-disk-refuses-everything.md) | `power-cuts`, 9440237 | A site did not show the saved updates for 10 s. On purpose, flushes of 15 ms then made one refuse every query. | Open |
 | [172](bug-172-dark-handover-on-full-disks.md) | `septet-check --disasters`, 9440213 | When all seven disks filled up during its handover, one site refused everything until they had room again. | Fixed since |
+| [173](bug-173-refusal-as-a-held-up-replica-restarts.md) | `septet-check --disasters`, 9440312 | In an outage, a site refused a settled name just after its warden had restarted the old replica. | Open |
 
 ## The Rules for serving
 
@@ -47,7 +49,7 @@ They were judged besides the promises, since they choose a right answer over som
 | 1. Within two faults, no honest site or `fresh` guard gives an answer that lacks a saved update, marked or not | Kept, in 5,832,321 answers, and in 1,276,626 at 8d60625 |
 | 2. However many sites have crashed, none answers without an update that it has acknowledged | Kept, in 6,884,932 answers, and in 2,021,354 at 8d60625 |
 | 3. A denial waits like any answer that shows the serial | **Broken** during a rescue, by bug 127 (known). Kept at 8d60625 in 736,501 denials, also in three rescues |
-| 4. In an outage, three honest sites in reach of each other serve, also without EDNS, and pass `/healthz` | **Broken** by bug 120 when an outage begins, for some tenths of a second when it ends, and at one site by bug 172. In between, a few queries were refused on busy cores, and otherwise only what an update under way could change |
+| 4. In an outage, three honest sites in reach of each other serve, also without EDNS, and pass `/healthz` | **Broken** by bug 120 when an outage begins, for some tenths of a second when it ends, and at one site by bugs 172 and 173. In between, a few queries were refused on busy cores, and otherwise only what an update under way could change |
 | 5. One or two sites that hear nobody refuse | Kept, in 118,607 replies, and in 20,905 at 8d60625. The switch `serve_stale` was not checked |
 
 ## Verdicts
@@ -72,7 +74,7 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 | B13 | **Broken**, bugs 22 and 125, and 54 (known) | On the map the slowest took 1.97 s with two sites down (`world-far`), 2.09 s with 1% loss, and 2.8 s after a cut (`world`). Kept at 25 ms with 3% loss (`loss`). |
 | B14 | **Broken**, bugs 70, and 54 and 57 (known) | Kept in `liars`, `forgers`, `slow-leaders` and `world-hostile`. Late in the first run of `flooders`, whose attackers share the cores, and not in the second. |
 | B15 | **Broken**, bugs 70, and 102 (known) | Kept in `race`, with 1,200 attempts a second, since the fix of bug 122. With 5,000 the cores were used up, and the median was 2.7 s (`stampede`). |
-| B16 | **Broken**: chosen, and bugs 120 and 172, and 66, 91 and 132 (known) | One or two sites that are alone refuse. So do all for 2 s when an outage begins, and then for what is in doubt. |
+| B16 | **Broken**: chosen, and bugs 120, 172 and 173, and 66, 91 and 132 (known) | One or two sites that are alone refuse. So do all for 2 s when an outage begins, and then for what is in doubt. |
 | B17 | Kept | `liars`, at full load. |
 | B18 | **Broken**, bugs 41, 58 and 111 (known) | Kept in the runs, also beside a thief that fills the disk (`thief`). |
 | B19 | Kept in part | With 200,000 delegations in `large`, and beside `bad-chunks` with a small zone in `liars`. The 6 GB were not checked here: see B20. |
@@ -90,7 +92,7 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 | D6 | **Broken**: chosen | Such a site refuses, or in an outage answers without EDNS too, and so with no mark. |
 | D7 | **Broken**, bugs 58, 70, 123 and 171 | Refusals beside two flooders on busy cores, one at a guard in `world-hostile`, at sites over 5 s after their return, and at one with a slow disk. |
 | D8 | **Broken**, bugs 70 and 124 | Up to 1.1 s just after outages, and longer when the cores were used up. |
-| D9 | **Broken**: chosen, and bugs 120 and 172 | As B16. No imported name was denied. |
+| D9 | **Broken**: chosen, and bugs 120, 172 and 173 | As B16. No imported name was denied. |
 | D10 | Kept | The two settings are gone. By default no denial's SOA trails and no answer is stale, but answers are marked in an outage. |
 | D11 | **Broken**, bug 60 (known) | Kept in the second run of `renewal`, with signatures of 60 s and a stop of 65 s. |
 | D12 | **Broken**, bug 176 (known) | `ldns-verify-zone` accepted every export. Unbound validated answers and denials in peace, with two sites cut off, and with four and three left (`stock`). |
@@ -122,7 +124,7 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 | D38 | **Broken**, bugs 70, and 43 (known) | Kept in `many`, `power` and `power-cuts.py`. |
 | D39 | Kept | `two`, `old-disk`, `many`. Three old disks heal too, in under 2 s, and five or six do not. |
 | D40 | **Broken**: chosen | Such a site refuses. It lost no query, and voted again by itself (`full-disk`). |
-| D41 | **Broken**, bug 172 | No survivor lost a query (`three-left`, `long-outage`). On full disks one refused them all. |
+| D41 | **Broken**, bugs 172 and 173 | No survivor lost a query (`three-left`, `long-outage`). On full disks one refused them all, until bug 172 was fixed. |
 | D42 | Kept | Four bad `site.toml` and three bad releases stopped nothing (`settings`). |
 | D43 | **Broken**, bugs 21 and 26 (known) | Kept in `clocks`, with steps from -20 hours to a year. |
 | D44 | **Broken**, bug 126 | Otherwise kept in `clocks`. |
@@ -137,11 +139,11 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 
 ## What the check itself gets wrong
 
-- In `five-old` and `six-old` it counts the cluster as healthy 10 s after the fault, although the log has stopped for good. It then blames the marks of that outage.
+- In `five-old` and `six-old` it counts the cluster as healthy 10 s after the fault, although the log has stopped for good. It then blames the marks of that outage, and its refusals. In 9440308 the two sound sites refused the serial and a fifth of the names to the end, as they may if a block is in doubt. That block was not looked for.
 - In 9440113, `registrars` could not set its scene. Since the fix of bug 31 a site holds the hostile registrars' stock updates back, so they no longer exceeded their share. One of the two now asks for signed verdicts, which are not held back.
 - `septet-check` was given too few cores for 300 updates a second in 9440114: its own recorder stood still for up to 1.7 s. That run failed on time alone.
-- Beyond two faults the judge holds a marked answer only to what that same site has acknowledged, and does not compare marked serials. It found bug 127 only by the denials without EDNS. For the rescues at 8d60625, a separate script compared all 118,785 serials that sites showed.
-- In an outage the recorder seldom asks for names that were saved just before it. In those three rescues no marked answer was about a saved new name, so it could not find bug 179.
+- Beyond two faults the judge holds a marked answer only to what that same site has acknowledged, and does not compare marked serials. It found bug 127 only by the denials without EDNS. For the rescues at 8d60625, a separate script compared all 118,785 serials that sites showed, and for the two later ones all 75,871.
+- In an outage the recorder seldom asks for names that were saved just before it. In those five rescues no marked answer was about a saved new name, so it could not find bug 179.
 - The only stock resolver that it asks is Unbound, so it could not find [bug 176](bug-176-denials-without-soa.md).
 - `world-cubic` cannot be run, since this kernel refuses CUBIC in a network namespace.
 
@@ -283,3 +285,24 @@ The slowest update is of those sent to all sites with at most two faults. The la
 | 9440250 | 8d60625 | `stock` | 49% of 10 | 0.39 | rule 4 7, rule 4, at a change 800 |
 | 9440251 | 8d60625 | `replace` | 72% of 10 | 0.34 | held |
 | 9440252 | 8d60625 | `settings` | 85% of 10 | 0.41 | held |
+| 9440300 | e660ed6 | `clocks` | 91% of 10 | 0.67 | late answers 1, refused 244, rule 4 1 |
+| 9440301 | e660ed6 | `long-step` | 90% of 10 | 0.05 | no outcome 747 |
+| 9440302 | e660ed6 | `rescue` | 86% of 10 | 0.45 | rule 4, at a change 425 |
+| 9440303 | e660ed6 | `power` | 93% of 10 | 0.32 | held |
+| 9440304 | e660ed6 | `power-cuts` |  |  | held |
+| 9440305 | e660ed6 | `many` | 75% of 10 | 0.38 | late answers 2, rule 4 5, rule 4, at a change 2,495 |
+| 9440306 | e660ed6 | `old-disk` | 78% of 10 | 0.41 | held |
+| 9440307 | e660ed6 | `three-old` | 79% of 10 | 0.14 | held |
+| 9440308 | e660ed6 | `five-old` | 82% of 10 | 0.07 | late updates 28, marked or refused 14,973, no outcome 964, other 16, refused 1,254 |
+| 9440309 | e660ed6 | `two` | 81% of 10 | 0.36 | held |
+| 9440310 | e660ed6 | `liars` | 77% of 10 | 0.44 | rule 4, at a change 6 |
+| 9440311 | e660ed6 | `control` | 83% of 10 | 0.39 | brief 8, rule 1 16,411, rule 2 2,711, rule 3 656, rule 5 815, safe 27,803, user 6,606 |
+| 9440312 | e660ed6 | `septet-check --disasters` |  |  | P5 an outage refuses only doubts 1 |
+| 9440313 | e660ed6 | `full-disk` | 84% of 10 | 0.32 | held |
+| 9440314 | e660ed6 | `race` | 79% of 10 | 0.47 | held |
+| 9440315 | e660ed6 | `world` | 67% of 10 | 2.03 | late updates 10 |
+| 9440316 | 701a9e2 | `rescue` | 66% of 10 | 0.31 | rule 4 5, rule 4, at a change 404 |
+| 9440317 | 701a9e2 | `septet-check --updates 300` |  |  | held |
+| 9440318 | 701a9e2 | `guard-handover` | 63% of 10 | 0.44 | held |
+| 9440324 | 701a9e2 | `septet-check --disasters` |  |  | P5 an outage refuses only doubts 4 |
+| 9440325 | 701a9e2 | `many` | 66% of 10 | 0.34 | rule 4 9, rule 4, at a change 2,538 |
