@@ -284,7 +284,7 @@ A reader who did not write it read `c4b025d`, which asks a survivor for its DNSK
 
 ## The tests of a survivor and of a guard, after bugs 127, 176 to 179 and 185
 
-A reader who did not write them read `a8e2413` and `13cb014`, and ran the tests. Nobody else has read the mends.
+A reader who did not write them read `a8e2413` and `13cb014`, and ran the tests. A second reader checked the first two mends, as told below the table.
 
 | Test | Verdict |
 |---|---|
@@ -312,6 +312,11 @@ A reader who did not write them read `f662f5b` to `e660ed6`, and ran the tests. 
 | The two `known_bug_170_…`, and the two tests that assert the result of `stamp` | As strict on the leader's rule, for full and empty blocks. They do not show that consensus heeds that result, which was only read. |
 | The pinned block and history | They follow the new formats. |
 | `Conduct::heeds_dates` | As strict: hostile leaders propose what they did before. |
+
+The second reader wrote neither the tests nor the mends, ran both tests, and accepts both mends.
+
+- **Five administrators.** Stricter. With the fifth confirmation moved ahead of the 5 s, the test fails with "four confirmations were enough", as it must.
+- **30 s and 40 s.** At least as strict as before `f662f5b`, by reading. Each of the 20,000 seeds begins with the same draws, the same four faults and the same 30 s, and then plays four more faults. The 40 s apply only after a cut of under 60 s, which the earlier test never drew.
 
 ## The tests that changed with bugs 94, 180 to 183 and 195
 

@@ -378,6 +378,57 @@ mod tests {
         assert!(most < 3 * RECENT_BLOCKS, "it keeps {most} copies");
     }
 
+    /// Blocks come one by one, anywhere in a tree, and some have a false height. Now and then the site
+    /// restarts. The changes are compared with those of a site that keeps a ledger for every block.
+    #[test]
+    fn no_shape_of_the_branches_keeps_a_change_out_of_the_doubts() {
+        let log = Log::serving(1, 5);
+        let sealed = &log.versions.last().unwrap().0;
+        let root = Ledger::new(log.cluster.clone(), sealed.state());
+        let Progress { epoch, time_ms, .. } = *root.progress();
+        for seed in 0..8u64 {
+            let mut dice = seed;
+            let mut draw = |below: usize| {
+                dice = dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+                (dice >> 33) as usize % below
+            };
+            let (mut branches, mut rehearsed) = (Branches::default(), Rehearsed::new());
+            let (mut ledgers, mut expected) = (Vec::<Rehearsal>::new(), Vec::new());
+            for name in 0..50 {
+                let reach = [2, 5, 50][draw(3)];
+                let parent = ledgers.iter().rev().nth(draw(reach));
+                let last = parent.map_or(root.progress(), Rehearsal::progress);
+                let is_true = draw(6) > 0;
+                let height = if is_true { last.height + 1 } else { [0, last.height, 999][draw(3)] };
+                let update = addition_of(format!("n{name}").as_bytes(), (time_ms / 1000) as u32);
+                let (parent_digest, view) = (last.digest, draw(100) as u64);
+                let block = Block { epoch, view, height, time_ms, leader: 1, ..Block::default() };
+                let block = Block { parent: parent_digest, updates: vec![update], ..block };
+                let held = Held::new(block.into());
+                if is_true {
+                    let ledger = match parent {
+                        Some(parent) => parent.rehearse(&held.block, held.digest, |_| None),
+                        None => root.rehearse(&held.block, held.digest, |_| None),
+                    };
+                    let (facts, serial) = ledger.changes().unwrap();
+                    assert!(!facts.is_empty());
+                    expected.push(Change { height, serial, facts: facts.to_vec() });
+                    ledgers.push(ledger);
+                }
+                branches.blocks.insert((height, held.digest), held);
+                if draw(10) == 0 {
+                    rehearsed.clear();
+                }
+                let changes = branches.changes(&log.cluster, sealed, &mut rehearsed);
+                assert!(
+                    expected.iter().all(|it| changes.contains(it)),
+                    "seed {seed}, block {name}"
+                );
+                assert!(changes.is_sorted_by_key(|it| it.height));
+            }
+        }
+    }
+
     /// A child that came before its parent would not be executed, and its changes be in no doubt.
     #[test]
     fn a_block_with_a_false_height_takes_no_sibling_ahead_of_their_parent() {
