@@ -14,7 +14,7 @@ died while they loaded, so its warden began a cold one. That joined the other hi
 
 **Fix.** The seal now lies in the folder that it describes, and the warden keeps no record. A replica flushes the seal of each version to `seal-0` or `seal-1`, in turn, before that version counts as stored.
 One rule holds for every successor, warm or cold: **it gets a ticket, and the earlier data folders are deleted for it, only when it has shown a seal that agrees with the seals in those folders and is no lower.**
-If they disagree, the warden notes the fork. Only an operator's cold recovery with `--erase-fork` is exempt.
+If they disagree, the warden notes the fork. Only [what an operator has given up](bug-221-cold-order-passes-to-the-next-recovery.md) with `--erase-fork` is exempt.
 
 The warden reads at most 32 kB of each file, follows no link, and counts only genuine seals. An error of the disk makes the successor wait. For the ticket, the height is fixed at the candidate's start,
 so that a running thief cannot keep it out of reach. Nothing is set aside, so a thief cannot have its files kept, except [with the seal of a lost history](bug-111-replayed-fork.md).

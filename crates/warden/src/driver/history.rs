@@ -2,7 +2,7 @@
 //!
 //! Rule: a successor gets its ticket, and the earlier data folders are deleted for it, only when it has
 //! shown a seal that agrees with the seals in those folders and is no lower. A lower seal may be that of
-//! restored sites that have yet to fork. Only an operator's order to erase the fork is exempt.
+//! restored sites that have yet to fork. Only what an operator has [given up](GivenUp) is exempt.
 //!
 //! The rule is the same for warm and cold candidates, and so needs no memory of how a folder began.
 //! A thief can write what it likes into its own, but only genuine seals count.
@@ -18,7 +18,7 @@ use septet_ledger::{
     Cluster, SealedPauses,
     handover::{SEAL_FILES, StoredSeal},
 };
-use std::{fs, io::Read, os::unix::fs::OpenOptionsExt, path::Path};
+use std::{collections::BTreeSet, fs, io::Read, os::unix::fs::OpenOptionsExt, path::Path};
 use tracing::warn;
 
 const MAX_SEAL_BYTES: u64 = 32 << 10;
@@ -48,22 +48,51 @@ pub(super) fn verify(seal: &[u8], cluster: &Cluster) -> Option<SealedPauses> {
     StoredSeal::decode(seal)?.verify(cluster)
 }
 
-/// The seals in the data folders with these `numbers`.
+/// The seals in data folder `number`, and the faults in reading them.
 fn seals_in(
     folder: &Folder,
-    numbers: impl Iterator<Item = u64>,
+    number: u64,
     cluster: &Cluster,
-) -> Result<Vec<SealedPauses>> {
-    let files = numbers.flat_map(|number| SEAL_FILES.map(|it| folder.data_of(number).join(it)));
-    files.filter_map(|file| read(&file, cluster).transpose()).collect()
+) -> impl Iterator<Item = Result<SealedPauses>> {
+    let files = SEAL_FILES.map(|it| folder.data_of(number).join(it));
+    files.into_iter().filter_map(|file| read(&file, cluster).transpose())
+}
+
+/// What an operator has given up with `--erase-fork`.
+///
+/// Rule: the order covers the folders that were there, as far as they had been sealed by then. What
+/// is saved later is safe from it, however long its recovery takes. The date decides, and not the
+/// seals that were found, since a thief could hide its own until the order has been given.
+#[derive(Default)]
+pub(super) struct GivenUp {
+    folders: BTreeSet<u64>,
+    until_ms: u64,
+}
+
+impl GivenUp {
+    /// All that is in `folder` at `now_ms`, also if it is dated ahead.
+    pub fn all_in(folder: &Folder, cluster: &Cluster, now_ms: u64) -> Self {
+        let folders = folder.data_numbers().unwrap_or_default();
+        let seals = folders.iter().flat_map(|it| seals_in(folder, *it, cluster)).flatten();
+        Self { until_ms: seals.map(|it| it.seal.claim.time_ms).fold(now_ms, u64::max), folders }
+    }
+
+    fn covers(&self, number: u64, seal: &Result<SealedPauses>) -> bool {
+        self.folders.contains(&number)
+            && !seal.as_ref().is_ok_and(|it| it.seal.claim.time_ms > self.until_ms)
+    }
 }
 
 impl Warden {
-    /// The seals in the folders that would be deleted for incarnation `number`.
+    /// The seals in the folders that would be deleted for incarnation `number`, and are not given up.
     fn seals_before(&self, number: u64) -> Result<Vec<SealedPauses>> {
         let numbers = self.folder.data_numbers()?;
         let earlier = numbers.range(..number).copied().filter(|it| !self.cleaner.is_removing(*it));
-        seals_in(&self.folder, earlier, self.releases.cluster())
+        let kept_in = |number| {
+            let seals = seals_in(&self.folder, number, self.releases.cluster());
+            seals.filter(move |seal| !self.given_up.covers(number, seal))
+        };
+        earlier.flat_map(kept_in).collect()
     }
 
     /// The height of the site's history, as far as it can be read.
@@ -73,9 +102,6 @@ impl Warden {
 
     /// Whether incarnation `number` has shown that it has the site's history, up to `height` at most.
     fn has_history(&mut self, number: u64, height: u64) -> bool {
-        if self.may_erase_fork {
-            return true;
-        }
         let kept = match self.seals_before(number) {
             Ok(kept) => kept,
             Err(error) => {
@@ -130,7 +156,7 @@ impl Warden {
 
     /// Rule: an operator's order ends with its recovery, and says nothing of a later fork. True if there was one.
     pub(super) fn forget_cold_order(&mut self) -> bool {
-        self.may_erase_fork = false;
+        self.given_up = GivenUp::default();
         self.holds_fork.take_if(|holds| !*holds).is_some()
     }
 
@@ -179,7 +205,26 @@ mod tests {
             fs::create_dir_all(folder.data_of(number)).unwrap();
             SEAL_FILES.iter().for_each(|name| trap(&folder.data_of(number).join(name)));
         }
-        assert_eq!(seals_in(&folder, 0..6, &log.cluster).unwrap(), []);
+        assert_eq!((0..6).flat_map(|it| seals_in(&folder, it, &log.cluster)).count(), 0);
+    }
+
+    #[test]
+    fn a_wrong_date_neither_spares_what_was_given_up_nor_gives_up_a_later_folder() {
+        let mut log = septet_ledger::testing::Log::serving(1, 0);
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, cluster) = (Folder::new(dir.path()), log.cluster.clone());
+        let mut store = |number| {
+            while log.idle(500).is_none() {}
+            let seal = StoredSeal::of(&log.versions.last().unwrap().0).unwrap();
+            fs::create_dir_all(folder.data_of(number)).unwrap();
+            let file = folder.data_of(number).join(SEAL_FILES[0]);
+            fs::write(file, borsh::to_vec(&seal).unwrap()).unwrap();
+            seals_in(&folder, number, &cluster).next().unwrap()
+        };
+        let found = store(1);
+        let [behind, ahead] = [0, u64::MAX].map(|now| GivenUp::all_in(&folder, &cluster, now));
+        assert!(behind.covers(1, &found) && !behind.covers(1, &store(1)));
+        assert!(ahead.covers(1, &found) && !ahead.covers(2, &store(2)));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! What the warden does for `septet site start`, `stop` and `recover`.
 
-use super::{Warden, release::Release};
+use super::{Warden, history::GivenUp, release::Release, unix_ms};
 use crate::{
     control::{Call, Request},
     machine::{Event, Reason},
@@ -54,7 +54,9 @@ impl Warden {
         if let Some(problem) = self.releases.obstacle() {
             return call.reply(Err(anyhow!("{problem}")));
         }
-        self.may_erase_fork |= call.request == Request::EraseFork;
+        if call.request == Request::EraseFork {
+            self.given_up = GivenUp::all_in(&self.folder, self.releases.cluster(), unix_ms());
+        }
         self.calls.push((u64::MAX, call));
         self.set_holds_fork(cold.then_some(false).or(self.holds_fork));
         self.step(Event::Recover { cold });

@@ -696,6 +696,107 @@ fn an_order_to_erase_a_fork_does_not_pass_to_the_next_recovery() {
     assert!(history.exists(), "the only copy of a history is erased");
 }
 
+/// The warden of a `replica` or of a candidate.
+fn warden_of(replica: &Process) -> Process {
+    let about = fs::read_to_string(format!("/proc/{}/status", replica.pid())).unwrap();
+    let parent = about.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap();
+    Process::find(parent.trim().parse().unwrap()).unwrap()
+}
+
+fn order_to_erase(cluster: &Cluster, site: Site) -> std::process::Child {
+    let mut command = cluster.site_command("recover", site);
+    command.args(["--cold", "--erase-fork"]).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+/// Waits until `folder` of site 4 has the seals of versions well after all that is saved by now.
+fn wait_for_later_seals(cluster: &Cluster, folder: &str) {
+    use septet_ledger::handover::StoredSeal;
+    let seal = cluster.site_dir(4).join(folder).join("seal-0");
+    let noted = || StoredSeal::decode(&fs::read(&seal).ok()?).map(|it| it.proof.claimed_height());
+    let height = (1..=3).map(|site| status(cluster, site).height).max().unwrap();
+    wait_until("it has stored idle versions", || noted() > Some(height + 5));
+}
+
+fn expect_folder_kept(cluster: &Cluster, folder: &str) {
+    let [history, forked] = [folder, "warden/forked"].map(|it| cluster.site_dir(4).join(it));
+    wait_until("it is erased or kept", || !history.exists() || forked.exists());
+    assert!(history.exists(), "the only copy of a history is erased");
+}
+
+/// The warden is paused, and hears of the handover only when no quorum is left to establish the successor.
+#[test]
+fn an_order_to_erase_a_fork_spares_a_successor_that_is_never_established() {
+    use nix::sys::signal::{SIGCONT, SIGSTOP};
+    let mut next = None;
+    let (cluster, _) = restore_after(&[1, 2, 3], |cluster| {
+        [4, 3].into_iter().for_each(|site| cluster.stop(site));
+        let port = std::net::TcpListener::bind(cluster.genesis().sites[3].transfer_address(3));
+        let cold = order_to_erase(cluster, 4);
+        wait_until("it has a ticket", || cluster.log(4).contains("ticket signed"));
+        // The warden does one thing at a time, so it has sent the ticket when it shows progress on this.
+        let mut warm = cluster.site_command("recover", 4).stderr(Stdio::piped()).spawn().unwrap();
+        std::io::Read::read_exact(warm.stderr.as_mut().unwrap(), &mut [0]).unwrap();
+        let warden = warden_of(&process_of(cluster, "2").0);
+        warden.signal(SIGSTOP).unwrap();
+        cluster.start(3);
+        wait_until("the successor is in force", || status(cluster, 1).roster[3] == 2);
+        add(cluster, "last.quill.");
+        wait_for_later_seals(cluster, "data/2");
+        (1..=3).for_each(|site| cluster.stop(site));
+        warden.signal(SIGCONT).unwrap();
+        wait_until("it has taken over", || cluster.log(4).contains("recovery: handed over"));
+        // So no replica is left that could stop the restored sites.
+        shell(cluster, 4, "rm -r secrets/2/*; kill -9 $(cat replica.pid) || true");
+        assert!(cluster.site_dir(4).join("data/1").exists(), "it was established");
+        next = Some((port.unwrap(), [cold, warm]));
+    });
+    let (port, orders) = next.unwrap();
+    drop(port);
+    shell(&cluster, 4, ": > site.log");
+    kill_warm_candidates(&cluster);
+    (1..=3).for_each(|site| cluster.start(site));
+    expect_folder_kept(&cluster, "data/2");
+    orders.into_iter().for_each(|mut it| drop(it.kill().and_then(|()| it.wait())));
+}
+
+/// The candidates find their port taken, and the old replica goes on meanwhile.
+#[test]
+fn an_order_to_erase_a_fork_spares_what_the_old_replica_stores_after_it() {
+    let mut order = None;
+    let (cluster, _) = restore_after(&[1, 2, 3], |cluster| {
+        let port = std::net::TcpListener::bind(cluster.genesis().sites[3].transfer_address(2));
+        order = Some((port.unwrap(), order_to_erase(cluster, 4)));
+        wait_until("the order is taken", || cluster.log(4).contains("cold=true"));
+        add(cluster, "last.quill.");
+        wait_for_later_seals(cluster, "data/1");
+        (1..=3).for_each(|site| cluster.stop(site));
+        // It cannot start again, and so does not stop the restored sites.
+        shell(cluster, 4, "rm -r secrets/1/*; kill -9 $(cat replica.pid) || true");
+    });
+    let (port, cold) = order.unwrap();
+    (1..=3).for_each(|site| cluster.start(site));
+    add(&cluster, NEWER);
+    drop(port);
+    let output = cold.wait_with_output().unwrap();
+    assert!(cluster.site_dir(4).join("data/1").exists(), "the only copy of a history is erased");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("add --erase-fork"), "{output:?}");
+    expect_cold_recovery(&cluster);
+}
+
+/// The thief shows its seals of the lost history only once the order has been given.
+#[test]
+fn a_seal_that_is_planted_after_an_order_to_erase_a_fork_does_not_undo_it() {
+    let cluster = roll_back(&[1, 2, 3]);
+    shell(&cluster, 4, "mv data/1/seal-* .");
+    let port = std::net::TcpListener::bind(cluster.genesis().sites[3].transfer_address(2));
+    let cold = order_to_erase(&cluster, 4);
+    wait_until("the order is taken", || cluster.log(4).contains("cold=true"));
+    shell(&cluster, 4, "mv seal-* data/1");
+    drop(port.unwrap());
+    let output = cold.wait_with_output().unwrap();
+    assert!(output.status.success() && !cluster.site_dir(4).join("data/1").exists(), "{output:?}");
+}
+
 /// The first page of a process's memory gives EIO. A user who may not mount skips this.
 #[test]
 fn a_cold_recovery_says_what_to_do_about_a_seal_that_cannot_be_read() {
