@@ -294,3 +294,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 220](bug-220-two-power-cuts-tear-both-seals.md): two power cuts in a row could tear both seals of a folder.
 - [Bug 221](bug-221-cold-order-passes-to-the-next-recovery.md): an order to erase a fork passed to the next recovery.
 - [Bug 222](bug-222-cold-recovery-hangs-on-an-unreadable-seal.md): a cold recovery waited for good on a seal that could not be read.
+- [Bug 255](bug-255-guard-erases-anothers-history.md): one guard could make another miss a rollback.
+- [Bug 256](bug-256-two-guards-write-at-once.md): of two guards that wrote at the same moment, the one that knew less could win.
+- [Bug 257](bug-257-unreadable-seal-lowers-the-bar.md): a passing read error got a candidate a ticket without the site's history.
+- [Bug 258](bug-258-error-passes-for-absence.md): a survivor took a note that it could not read for absent.
+- [Bug 259](bug-259-warm-recovery-hangs-on-an-unreadable-seal.md): a warm recovery waited in silence on a seal that could not be read.

@@ -7,3 +7,5 @@
 **The fix.** The gap is chosen by the start of the present span, which does not move. It costs nothing.
 
 **The test.** `no_date_that_the_log_has_had_is_forgotten_when_there_are_too_many_spans` was seen to fail without the fix.
+
+**Tried against the fix, by running.** The clock was put through 400 random histories of 3,000 blocks, with stops, steps, dates taken back and two leaders with false uptimes. Over 100,000 of those blocks met eight spans. No date that the log had had was forgotten.

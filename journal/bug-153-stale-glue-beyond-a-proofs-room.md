@@ -13,3 +13,5 @@ showed 11, and a `fresh` guard passed on the old address, unmarked.
 **Cost.** Such a proof is read twice while versions are in flight, and waits for changes to addresses that it leaves out. No format has changed.
 
 **An attempt to break it.** By reading alone, and in vain: proofs with leaves added or left out, equal digests with different room for hosts, and a change that is undone between a site's version and its fence, in merged steps and in the doubts of an outage.
+
+**Tried against the fix, by running.** The test's zones were served in an outage, to a guard in each mode, with the serial sure and in doubt, and for three questions. The old address was passed on only if the honest site had no doubt of it.

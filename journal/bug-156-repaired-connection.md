@@ -9,3 +9,5 @@
 **Test.** septet: `a_replica_binds_no_port_and_leaves_no_connection_that_keeps_one_taken` now tries that too, and was seen to fail without the fix.
 
 **An attempt to break it.** By reading alone, no other call that the sandbox allows was found to clear `SO_REUSEADDR`.
+
+**Tried against the fix, by running.** Outside the sandbox, root set every socket option below 200, and every IP option below 64, on accepted connections of both families, with five values in three sizes. Only `SO_REUSEADDR` itself and `TCP_REPAIR` cleared it.

@@ -12,3 +12,5 @@ The watching scout never reported that the log stood still. So a suspended repli
 **Cost.** A scout that hears only one or two sites now ends a suspension, as one that hears none did before. The same seals can still keep a vote from seeming missed, so that the replica is restarted only when its recovery is overdue.
 
 **An attempt to break it.** By reading alone, and in vain. Old seals in rising order make two sites seem to rise, and a correct site's first seal counts once for each of its ports. So that puts a report off by 5 s at a time, and not for good.
+
+**Tried against the fix, by running.** In 40,000 random minutes on the scout's counting, two sites showed rising, random or no seals at both ports. A standstill of the other four was always reported from 5 s on, and never while they moved.

@@ -14,3 +14,5 @@ The clean successor would have served it on that word, until the honest site's o
 **Cost.** A site behind a gateway may have to claim its address once more after each peer's handover.
 
 **Tried against the fix,** by reading: a thief that speaks from the other port or as a candidate, and a caller that starts cold with the founders' roster. Neither keeps an address named once the caller has caught up.
+
+**Tried against the fix, by running.** In 300 random sequences on the rule for naming alone, a thief spoke before, while and after it was in force, and clean incarnations spoke between. Its address was never named later than 20 s after its successor had been replaced too.

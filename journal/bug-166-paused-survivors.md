@@ -14,3 +14,5 @@ But three sites that show the same seal twice are no sign of a thief: one of the
 
 **An attempt to break it,** by reading only. A thief gains nothing: before, it needed three of five sites that are heard not to rise, and now it needs three that show the very same seal. One of those is still correct.
 But the fix only narrows the case that showed. A scout of four survivors that looks while a peer takes over 2 s to restart, or beside one that ignores scouts, hears two, and has its site paused for that one second.
+
+**Tried against the fix, by running.** On the rule alone, all combinations were tried of which of four moving sites are heard or known, and of five kinds of reply from two hostile ones. The scout always saw the move, or knew that it was blind.

@@ -16,6 +16,8 @@ If all sites refuse their own dates, no block is there to refuse. So such a site
 
 **The tests.** replica: `a_leader_proposes_no_date_that_its_uptime_shows_to_be_over_a_day_early`, which replaces two expected failures, and `a_leader_whose_date_is_unconfirmed_does_not_propose_that_of_the_last_block`.
 Both were seen to fail without the fix. They play the leader's rule, and not a whole cluster.
+lab: `no_block_is_finalized_whose_leader_would_not_vote_for_its_date` plays seven simulated sites, of which one is rebooted with its clock a month ahead, a month behind, or right. Only in the last case does a block of its reach the log.
+The first case was seen to fail with a leader that ignores what `stamp` says.
 
 **The cost.** A site whose clock is over a day off loses its turns, as one that is an hour off always did.
 A site cannot tell a stall from an uptime that has leapt by over a day within one boot. It used to get its vote back at its next turn. Now it counts as a fault, and status says so, until it is recovered or rebooted.

@@ -14,3 +14,5 @@ A service that was ended, and came back with its machine, would do the same.
 **What is left.** A survivor at which neither step is taken: see [bug 127](bug-127-serial-falls-at-a-rescue.md).
 
 **An attempt to break it,** by reading only, found nothing. If the note cannot be written, the command fails, and can be run again.
+
+**Tried against the fix, by running.** A note that cannot be read passed for absent, which is [bug 258](bug-258-error-passes-for-absence.md).

@@ -9,6 +9,8 @@ a site that was cut off and a thief with two old keys, and wrote their seal over
 
 **Test.** client: `a_guard_that_is_kept_behind_does_not_make_another_forget_a_roster`, which was seen to fail without the fix.
 
-**Cost.** One more read of the file each second. There is no lock, so of two programs that write at the same moment the last still wins.
+**Cost.** One more read of the file each second.
 
 **An attempt to break it,** by reading only, found nothing beyond that moment. To be written as before, a guard that is kept behind must report a rollback, which takes a true fork or five sites of one roster.
+
+**Tried against the fix, by running.** That moment is [bug 256](bug-256-two-guards-write-at-once.md), and a seal of another history is [bug 255](bug-255-guard-erases-anothers-history.md). Both are fixed.

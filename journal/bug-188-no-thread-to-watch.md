@@ -12,3 +12,7 @@ If it has taken them all at a handover, and keeps its socket locked, the warden 
 **Cost.** A handover on a machine that is out of threads restarts the new replica. It did before, since the warden also needs threads to pass connections on.
 
 **An attempt to break it,** by reading only, found nothing.
+
+**Tried against the fix, by running.** On real processes, `strace` refused a warden all threads from the first, the second and so on up to the twelfth that it asked for in a recovery. It never hung, and in seven runs it killed the replicas as above.
+But in eleven it then ended with a panic, at another thread that it could not start. Its replicas end with it, which frees their threads, and the site served again each time that the warden was restarted, as the service does after 2 s.
+That is left as it is: it takes a site that runs as root, and it ends the thief's process.

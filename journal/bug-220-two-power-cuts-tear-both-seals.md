@@ -9,4 +9,7 @@ the next start wrote over the other file. A second cut during that write would l
 
 **Test.** replica: `no_write_touches_the_only_seal_that_a_power_cut_has_left_whole`, which was seen to fail without the fix.
 
-**Cost.** Two flushes and two verifications at a replica's start. Nobody but its author has tried to break the fix.
+**Cost.** Two flushes and two verifications at a replica's start.
+
+**Tried against the fix, by running.** On real processes, one seal of a stopped site was damaged in eight ways: mixed from two seals, empty, cut short, zeroed, too long, and with a false length. Each time the site started, served and replaced it.
+By reading, a seal whose flush or read fails at the start counts as torn, and is written first, which spares the other. No power was cut for real.

@@ -9,4 +9,6 @@
 
 **Test.** lab: `a_cold_recovery_says_what_to_do_about_a_seal_that_cannot_be_read`. Without the fix the command had not ended after two minutes. The test also heals the site with `--erase-fork`, and needs the right to mount.
 
-**Cost.** A passing error fails the command too. Such a site still needs an operator, unless its replica runs and replaces the file. Nobody but its author has tried to break the fix.
+**Cost.** A passing error fails the command too. Such a site still needs an operator, unless its replica runs and replaces the file.
+
+**Tried against the fix, by running.** On real processes, both seals gave errors and the order was given twice: it failed both times, erased nothing, and went on when the errors had passed. Two other scenes found [bug 257](bug-257-unreadable-seal-lowers-the-bar.md) and [bug 259](bug-259-warm-recovery-hangs-on-an-unreadable-seal.md).

@@ -42,7 +42,7 @@ enum Change {
 impl Floor {
     /// A file that is missing or damaged counts as zero.
     pub fn open(path: PathBuf) -> Self {
-        let height = File::open(&path).map_or(0, |file| read(&file)).into();
+        let height = File::open(&path).map_or(0, |file| alone(&file, || read(&file))).into();
         Self { height, path: Some(path), ..Self::default() }
     }
 
@@ -110,9 +110,10 @@ impl Floor {
             Some(file) => file,
             None => progress.file.insert(create(path)?),
         };
-        // Several guards may share the file.
-        let height = if change == Change::Rise { height.max(read(file)) } else { height };
-        file.write_all_at([height, !height].map(u64::to_be_bytes).as_flattened(), 0)?;
+        alone(file, || {
+            let height = if change == Change::Rise { height.max(read(file)) } else { height };
+            file.write_all_at([height, !height].map(u64::to_be_bytes).as_flattened(), 0)
+        })?;
         (progress.unwritten, progress.is_unflushed) = (None, true);
         Ok(())
     }
@@ -130,10 +131,51 @@ fn create(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
+/// Several guards may share the file.
+fn alone<T>(file: &File, work: impl FnOnce() -> T) -> T {
+    let _unsupported = file.lock();
+    let done = work();
+    let _unsupported = file.unlock();
+    done
+}
+
 /// The file holds the height and its complement.
 fn read(file: &File) -> u64 {
     let mut words = [[0; 8]; 2];
     let is_read = file.read_exact_at(words.as_flattened_mut(), 0).is_ok();
     let [height, complement] = words.map(u64::from_be_bytes);
     if is_read && height == !complement { height } else { 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn of_two_guards_that_raise_the_floor_at_the_same_moment_the_higher_is_kept() {
+        const ROUNDS: u64 = 500;
+        let folder = tempfile::tempdir().unwrap();
+        let (path, arrivals) = (folder.path().join("floor"), AtomicU64::new(0));
+        // A barrier that sleeps would part them by more than a write takes.
+        let meet = |count: u64| {
+            arrivals.fetch_add(1, SeqCst);
+            while arrivals.load(SeqCst) < 2 * count {
+                std::thread::yield_now();
+            }
+        };
+        let falls = |lag: u64| {
+            let floor = Floor::open(path.clone());
+            let has_fallen = |round: &u64| {
+                meet(2 * round - 1);
+                floor.raise(2 * round - lag);
+                meet(2 * round);
+                Floor::open(path.clone()).height() < 2 * round
+            };
+            (1..=ROUNDS).filter(has_fallen).count()
+        };
+        std::thread::scope(|scope| {
+            let other = scope.spawn(|| falls(1));
+            assert_eq!(falls(0) + other.join().unwrap(), 0);
+        });
+    }
 }

@@ -52,6 +52,8 @@ struct State {
     /// The newest seals of the sites that lack the version at `stored_height`.
     behind: BTreeMap<Site, SealedPauses>,
     rollback: Option<Rollback>,
+    /// The newest seal of the history that this run has given up.
+    given_up: Option<SealedPauses>,
 }
 
 /// The content of the file.
@@ -191,7 +193,7 @@ impl RollbackDetector {
         let Memory { newest, stored_height, rival } = &mut state.memory;
         let is_named = newest.as_ref().is_some_and(|newest| newest.height() == lost_height);
         let Some(rival) = rival.take_if(|_| is_named) else { return false };
-        (*newest, *stored_height) = (Some(rival), 0);
+        (state.given_up, *stored_height) = (newest.replace(rival), 0);
         state.behind.clear();
         self.floor.forget();
         self.exposed_floor.forget();
@@ -203,15 +205,11 @@ impl RollbackDetector {
     pub fn save(&self) -> Result<(), FileError> {
         let Some((path, saved)) = &self.file else { return Ok(()) };
         let mut saved = saved.lock().unwrap_or_else(PoisonError::into_inner);
-        let memory = self.read().memory.clone();
+        let state = self.read();
+        let (memory, given_up) = (state.memory.clone(), state.given_up.clone());
+        drop(state);
         if memory != *saved {
-            // Giving up a history lowers `stored_height`, unless the two histories disagree.
-            let merged = match memory.rival.is_none() && memory.stored_height >= saved.stored_height
-            {
-                true => memory.clone().or_later(Memory::read(path).unwrap_or_default()),
-                false => memory.clone(),
-            };
-            merged.write(path).map_err(|error| FileError::new(path, error))?;
+            memory.add_to(path, given_up.as_ref()).map_err(|error| FileError::new(path, error))?;
             *saved = memory;
         }
         self.floor.flush().and(self.exposed_floor.flush())
@@ -228,7 +226,7 @@ impl RollbackDetector {
 
 impl State {
     fn reconsider(&mut self, threshold: usize, quorum: usize) {
-        let Self { memory, shown, unstored, behind, rollback } = self;
+        let Self { memory, shown, unstored, behind, rollback, .. } = self;
         if memory.newest.is_none() {
             memory.newest = highest_confirmed(&shown.iter().collect(), threshold);
         }
@@ -288,17 +286,31 @@ fn with_roster_of<'a>(
 }
 
 impl Memory {
-    /// Rule: a program that has seen less of one history does not set the file back for the others.
-    fn or_later(self, other: Self) -> Self {
-        let both = self.newest.as_ref().zip(other.newest.as_ref());
-        let stored_height = self.stored_height.max(other.stored_height);
-        match both.filter(|(ours, theirs)| ours.agrees_with(theirs)) {
-            Some((ours, theirs)) if ours.height() < theirs.height() => {
-                Self { stored_height, ..other }
+    /// Rule: programs share the file, so a seal in it gives way only to one that goes on from it, unless
+    /// its history has been `given_up`.
+    fn add_to(&self, path: &Path, given_up: Option<&SealedPauses>) -> io::Result<()> {
+        let folder = path.parent().unwrap_or(path);
+        fs::create_dir_all(folder)?;
+        let folder = fs::File::open(folder)?;
+        let _unsupported = folder.lock();
+        let found = Self::read(path).unwrap_or_default();
+        let is_part_of = |it: &SealedPauses, history: &SealedPauses| {
+            it.height() <= history.height() && it.agrees_with(history)
+        };
+        let is_kept = |it: &&SealedPauses| given_up.is_none_or(|lost| !is_part_of(it, lost));
+        let (stored_height, rival) = (self.stored_height.max(found.stored_height), &self.rival);
+        let merged = match (found.newest.as_ref().filter(is_kept), &self.newest) {
+            (None, _) => self.clone(),
+            (Some(theirs), Some(ours)) if is_part_of(theirs, ours) => {
+                Self { stored_height, ..self.clone() }
             }
-            Some(_) => Self { stored_height, ..self },
-            None => self,
-        }
+            (Some(theirs), Some(ours)) if is_part_of(ours, theirs) => {
+                Self { stored_height, rival: found.rival.or(rival.clone()), ..found }
+            }
+            _ => return Ok(()),
+        };
+        merged.write(path)?;
+        folder.sync_all()
     }
 
     fn read(path: &Path) -> io::Result<Self> {
@@ -317,15 +329,14 @@ impl Memory {
         }
     }
 
-    /// Several programs may share the file, so each writes under a temporary name of its own.
+    /// Several users may share the file, so each writes under a temporary name of its own.
     fn write(&self, path: &Path) -> io::Result<()> {
         let (folder, body) = (path.parent().unwrap_or(path), borsh::to_vec(self)?);
-        fs::create_dir_all(folder)?;
         let readable = std::os::unix::fs::PermissionsExt::from_mode(0o644);
         let mut file = tempfile::Builder::new().permissions(readable).tempfile_in(folder)?;
         file.write_all(&[&blake3::derive_key(CHECKSUM_CONTEXT, &body)[..], &body].concat())?;
         file.as_file().sync_all()?;
         file.persist(path)?;
-        fs::File::open(folder)?.sync_all()
+        Ok(())
     }
 }

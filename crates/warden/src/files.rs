@@ -20,6 +20,11 @@ use std::{
 /// Of site.toml and of every JSON file. One that names no format is of the first.
 pub(crate) const FORMAT: u32 = 1;
 
+/// Unlike [`Path::exists`], this does not take an error of the disk for the absence of the file.
+pub fn exists(path: &Path) -> Result<bool> {
+    path.try_exists().with_context(|| format!("cannot read {}", path.display()))
+}
+
 /// Replaces `path` durably. A reader finds the old content or the new, never a mixture.
 pub fn write(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
     write_with(path, |file| file.write_all(content.as_ref()))

@@ -279,8 +279,8 @@ impl Folder {
     }
 
     /// Whether the site has left its cluster for good. No replica may run here again.
-    pub fn has_withdrawn(&self) -> bool {
-        self.withdrawn_file().exists()
+    pub fn has_withdrawn(&self) -> Result<bool> {
+        files::exists(&self.withdrawn_file())
     }
 
     /// Records, durably, that it has.

@@ -45,7 +45,7 @@ fn has_label(dir: &Path, mark: &Path) -> bool {
 pub fn check(folder: &Folder) -> Result<()> {
     for (dir, mark) in marked_folders(folder) {
         ensure!(
-            !mark.exists() || is_volume(folder.path(), &dir) || has_label(&dir, &mark),
+            is_volume(folder.path(), &dir) || has_label(&dir, &mark) || !files::exists(&mark)?,
             "no volume is mounted at {}: mount it, or if it is gone for good, delete {}",
             dir.display(),
             mark.display()

@@ -179,11 +179,11 @@ fn erase(dir: &Path, successor: &Path) -> Result<()> {
     // The share would stay on a volume that is not mounted.
     septet_warden::check_volumes(folder)?;
     safety::check_successor(cluster, &genesis::load_cluster(successor)?)?;
-    let _lock = (!folder.has_withdrawn()).then(|| folder.lock()).transpose()?;
+    let _lock = (!folder.has_withdrawn()?).then(|| folder.lock()).transpose()?;
     let _owner = AsOwner::of(folder.path())?;
     septet_replica::remains::erase(&folder.secrets_dir())?;
     say(format_args!("site {} holds no part of the zone key any more", config.id));
-    if folder.has_withdrawn() {
+    if folder.has_withdrawn()? {
         survivor.set_succeeded()?;
         say("it refuses all queries from now on, since it lacks the new cluster's updates");
     }

@@ -185,7 +185,9 @@ impl Held {
 
     fn view(&self, files: &Files, serve_stale: bool) -> View {
         if files.is_succeeded {
-            warn!("a new cluster serves the zone, so this site refuses all queries: end it");
+            warn!(
+                "rescue/succeeded tells of a new cluster, or cannot be read, so all queries are refused"
+            );
             return View::default();
         }
         let Some(doubts) = self.doubts.clone().or(serve_stale.then(Fences::default)) else {

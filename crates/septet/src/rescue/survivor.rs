@@ -127,7 +127,7 @@ impl Survivor {
 
     pub fn open(dir: &Path) -> Result<Self> {
         let survivor = Self::before_withdrawal(dir)?;
-        ensure!(survivor.folder.has_withdrawn(), "first run `septet rescue withdraw` here");
+        ensure!(survivor.folder.has_withdrawn()?, "first run `septet rescue withdraw` here");
         Ok(survivor)
     }
 
@@ -208,8 +208,9 @@ impl Survivor {
         files::write(&self.path(SUCCEEDED), "")
     }
 
+    /// Also true while the disk cannot tell.
     pub fn is_succeeded(&self) -> bool {
-        self.path(SUCCEEDED).exists()
+        files::exists(&self.path(SUCCEEDED)).unwrap_or(true)
     }
 
     pub fn estate(&self) -> Result<Estate> {
@@ -255,7 +256,7 @@ impl Survivor {
 
     fn used(&self) -> Result<Used> {
         let path = self.path("used.json");
-        if path.exists() { files::read_json(&path) } else { Ok(Used::default()) }
+        if files::exists(&path)? { files::read_json(&path) } else { Ok(Used::default()) }
     }
 
     pub fn next_step(&self) -> Result<u32> {

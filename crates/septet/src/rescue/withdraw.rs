@@ -34,7 +34,7 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
     let survivor = Survivor::before_withdrawal(dir)?;
     let Survivor { folder, config, .. } = &survivor;
     let key = SiteKey::load_checked(folder)?;
-    if !folder.has_withdrawn() {
+    if !folder.has_withdrawn()? {
         // A withdrawal cannot be undone, and is of no use without a signed testimony.
         key.test()?;
         let _lock = folder.lock()?;

@@ -147,7 +147,8 @@ fn run_warden(options: RunOptions) -> Result<()> {
     replica_args.extend(confirm_date.replica_arg()?);
     let folder = Folder::open(dir)?;
     // A site that has withdrawn writes nothing but its log.
-    if let Some((user, _)) = files::other_owner(folder.path())?.filter(|_| !folder.has_withdrawn())
+    if let Some((user, _)) =
+        files::other_owner(folder.path())?.filter(|_| !folder.has_withdrawn().unwrap_or(false))
     {
         bail!(
             "{} belongs to user {user}, who could not read what this run would write: start the \
@@ -160,7 +161,7 @@ fn run_warden(options: RunOptions) -> Result<()> {
     let log = Arc::new(log);
     process::log_to_file(log.clone(), if quiet { Level::WARN } else { Level::INFO });
     warnings.iter().for_each(|warning| warn!("{warning}"));
-    if folder.has_withdrawn() {
+    if folder.has_withdrawn()? {
         return crate::rescue::serve(folder.path());
     }
     let (restart, Refresh(refresh)) = (!no_restart, refresh);

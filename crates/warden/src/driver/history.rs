@@ -95,9 +95,9 @@ impl Warden {
         earlier.flat_map(kept_in).collect()
     }
 
-    /// The height of the site's history, as far as it can be read.
-    pub(super) fn height_before(&self, number: u64) -> u64 {
-        self.seals_before(number).iter().flatten().map(SealedPauses::height).max().unwrap_or(0)
+    /// The height of the site's history, unless a seal cannot be read.
+    pub(super) fn height_before(&self, number: u64) -> Option<u64> {
+        Some(self.seals_before(number).ok()?.iter().map(SealedPauses::height).max().unwrap_or(0))
     }
 
     /// Whether incarnation `number` has shown that it has the site's history, up to `height` at most.
@@ -106,12 +106,10 @@ impl Warden {
             Ok(kept) => kept,
             Err(error) => {
                 warn!("{error:#}");
-                if self.holds_fork == Some(false) {
-                    self.fail_calls(&format!(
-                        "{error:#}. The site may have the only copy of saved updates, so the recovery \
-                         waits. To erase its disk all the same, add --erase-fork"
-                    ));
-                }
+                self.fail_calls(&format!(
+                    "{error:#}. The site may have the only copy of saved updates, so the recovery \
+                     waits. To erase its disk all the same, add --erase-fork to a cold recovery"
+                ));
                 return false;
             }
         };
@@ -136,9 +134,12 @@ impl Warden {
     /// Acts on the reports of incarnation `number` that had to wait. False if one still has to.
     pub(super) fn go_on_if_history_is_kept(&mut self, number: u64) -> bool {
         let Some(child) = self.children.get(&number) else { return true };
+        let to_reach = child.height_to_reach.or_else(|| self.height_before(number));
+        let Some(child) = self.children.get_mut(&number) else { return true };
+        child.height_to_reach = to_reach;
         let is_established = child.claims_to_be_established;
         // A predecessor that still runs could keep its height out of a candidate's reach.
-        let height = if is_established { u64::MAX } else { child.height_to_reach };
+        let height = to_reach.filter(|_| !is_established).unwrap_or(u64::MAX);
         if (is_established || child.held_keys.is_some()) && !self.has_history(number, height) {
             return false;
         }

@@ -157,7 +157,7 @@ impl Warden {
             mounts.socket_is_stale.store(true, Relaxed);
             self.log.reopen();
         }
-        ensure!(!folder.has_withdrawn(), "it has withdrawn from its cluster: restart the warden");
+        ensure!(!folder.has_withdrawn()?, "it has withdrawn from its cluster: restart the warden");
         volumes::check(folder)?;
         volumes::check_durable(folder, self.releases.newest().config.peer_listen)?;
         folder.incarnations()

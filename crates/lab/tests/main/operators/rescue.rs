@@ -296,3 +296,43 @@ fn a_survivor_serves_despite_a_bad_version_genesis_log_file_and_log_format() {
         assert_eq!(printed().matches(culprit).count(), 1, "{}", printed());
     }
 }
+
+/// A survivor whose `note` can be neither read nor found to be absent, as on a failing disk. A link to
+/// itself plays that.
+fn survivor_with_a_bad(note: &str) -> (Cluster, Shell) {
+    let mut cluster = Cluster::builder().zone(&Zone::new(20)).sites(4).start();
+    let shell = Shell::of(&cluster).with("LOST", "3,4");
+    cluster.kill_all();
+    (1..=2).for_each(|site| drop(shell.at(site).succeed(&step(RENEW, "rescue withdraw"))));
+    let note = cluster.site_dir(1).join(note);
+    let _absent = fs::remove_file(&note);
+    std::os::unix::fs::symlink(&note, &note).unwrap();
+    (cluster, shell.at(1))
+}
+
+#[test]
+fn a_site_that_cannot_tell_whether_it_has_withdrawn_runs_no_replica() {
+    let (cluster, shell) = survivor_with_a_bad("warden/withdrawn");
+    let mut warden = shell.spawn("site run --dir $DIR 2>stderr");
+    wait_until("the warden has ended", || {
+        let http = cluster.description().replicas[0].http_address();
+        assert!(TcpStream::connect(http).is_err(), "a site that has testified may vote again");
+        warden.0.try_wait().unwrap().is_some()
+    });
+    assert!(fs::read_to_string(shell.folder.join("stderr")).unwrap().contains("warden/withdrawn"));
+}
+
+#[test]
+fn a_survivor_that_cannot_tell_whether_a_new_cluster_serves_refuses() {
+    let (cluster, shell) = survivor_with_a_bad("rescue/succeeded");
+    let _server = shell.spawn(&step(RENEW, "site run"));
+    assert_eq!(cluster.first_reply(1, "quill.", Rtype::DNSKEY).rcode, Rcode::SERVFAIL);
+    fs::remove_file(cluster.site_dir(1).join("rescue/succeeded")).unwrap();
+    wait_until("it serves", || serves(cluster.dns_address(1)));
+}
+
+#[test]
+fn a_survivor_that_cannot_tell_what_it_has_signed_settles_no_estate() {
+    let (_cluster, shell) = survivor_with_a_bad("rescue/used.json");
+    shell.fail(&step(RENEW, "rescue settle"), "used.json");
+}

@@ -231,7 +231,7 @@ fn a_key_that_was_made_in_a_token_takes_a_site_over_and_signs_its_testimony() {
     let withdraw = step(RENEW, "rescue withdraw");
     token.plug_in("none");
     survivors[0].fail(&withdraw, "is not present");
-    assert!(!Folder::new(cluster.dir().join("new-1")).has_withdrawn());
+    assert!(!Folder::new(cluster.dir().join("new-1")).has_withdrawn().unwrap());
     token.plug_in("tokens");
     survivors.iter().for_each(|survivor| drop(survivor.succeed(&withdraw)));
     survivors[1].succeed(&step(RENEW, "rescue settle"));
@@ -275,7 +275,7 @@ fn another_sites_token_file_costs_no_key_and_no_withdrawal() {
 
     cluster.kill_all();
     second.fail(&step(RENEW, "rescue withdraw"), "does not name this site's key");
-    assert!(!Folder::new(cluster.site_dir(2)).has_withdrawn());
+    assert!(!Folder::new(cluster.site_dir(2)).has_withdrawn().unwrap());
     fs::remove_file(cluster.site_dir(2).join("warden/token.toml")).unwrap();
     second.succeed(&step(RENEW, "rescue withdraw"));
 }
