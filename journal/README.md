@@ -299,3 +299,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 257](bug-257-unreadable-seal-lowers-the-bar.md): a passing read error got a candidate a ticket without the site's history.
 - [Bug 258](bug-258-error-passes-for-absence.md): a survivor took a note that it could not read for absent.
 - [Bug 259](bug-259-warm-recovery-hangs-on-an-unreadable-seal.md): a warm recovery waited in silence on a seal that could not be read.
+- [Bug 260](bug-260-dear-gossip-on-busy-cores.md): on busy cores, dear gossip could again stop ordering.

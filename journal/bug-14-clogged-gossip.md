@@ -17,3 +17,5 @@ ordering waits for a date is unchanged, since hostile sites can no longer touch 
 therefore wait for that site's own turn to lead. That limit was not measured. No format or protocol has changed.
 
 **An attempt to break it.** An independent reviewer added `misdate` to the thin and lossy links of bug 22, where the reports of dates go last with the other gossip. Updates waited for over 10 s there, as they do beside `withhold`, and no site logged that ordering waits for a date.
+
+On busy cores the queue was not fair, which is [bug 260](bug-260-dear-gossip-on-busy-cores.md).

@@ -20,6 +20,7 @@ use futures::FutureExt as _;
 use std::{
     collections::{BTreeMap, VecDeque},
     marker::PhantomData,
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -91,10 +92,8 @@ impl<M: BorshDeserialize + 'static> Inbox<M> {
                         handle(peer, message, queued.came_at);
                     }
                     drop(queued);
-                    // The uptime alone would charge for a pause, and the CPU time alone would
-                    // differ from one run of a simulation to the next.
-                    let work = (septet_server::thread_time() - used).min(shared.meter.now() - now);
-                    queue.with(|it| it.charge(&peer, work, now));
+                    let (used, ended) = (septet_server::thread_time() - used, shared.meter.now());
+                    queue.with(|it| it.charge_for_time(&peer, used, now..ended));
                 }
             }
         });
@@ -191,6 +190,20 @@ impl FairQueue {
         sender.queued.pop_front().inspect(|queued| sender.bytes -= queued.bytes.len())
     }
 
+    /// For a message that has `used` this CPU time, `during` these uptimes.
+    ///
+    /// Rule: no debt is paid off while the thread waits for a core. On busy cores a dear message would
+    /// be paid for before it has ended, and each cheap one would wait for the next dear one.
+    fn charge_for_time(&mut self, peer: &Peer, used: Duration, during: Range<Duration>) {
+        // The uptime alone would charge for a pause, and the CPU time alone would differ from one run
+        // of a simulation to the next.
+        let elapsed = during.end - during.start;
+        let work = used.min(elapsed);
+        self.charge(peer, work, during.start);
+        let debtors = self.senders.values_mut().filter(|it| it.paid_at > during.start);
+        debtors.for_each(|it| it.paid_at += elapsed - work);
+    }
+
     fn charge(&mut self, peer: &Peer, work: Duration, began: Duration) {
         // Where more peers wait than there are parts, their debts would lag behind the clock.
         let waiting = self.senders.values().filter(|it| !it.queued.is_empty()).count() as u32;
@@ -244,6 +257,31 @@ mod tests {
     fn peers_that_fill_a_lanes_thread_still_let_a_thrifty_one_go_first() {
         let (longest, share) = contest(8, 50 * MS);
         assert!(share > 0.75 && longest <= 50 * MS, "{longest:?} {share}");
+    }
+
+    /// Two hostile peers always have a dear message waiting, and four honest ones each send ten cheap
+    /// ones a second. A report of a date that has waited for 5 s no longer counts.
+    #[test]
+    fn on_busy_cores_a_cheap_message_waits_for_two_dear_ones_at_most() {
+        for slowness in [1, 3, 10, 20] {
+            let (mut queue, bytes) = (FairQueue::new(Lane::Gossip), IoBuf::from(vec![0; 512]));
+            let (dear, mut free_at, mut longest) = (50 * MS, Duration::ZERO, Duration::ZERO);
+            for ms in 0..60_000 {
+                let now = MS * ms;
+                for site in (1..=6).filter(|_| ms % 100 == 0) {
+                    let peer = Peer { site, identity: [site; 32] };
+                    queue.push(Queued { peer, bytes: bytes.clone(), came_at: now });
+                }
+                while free_at <= now && queue.due_at().is_some_and(|at| at <= now) {
+                    let Queued { peer, came_at, .. } = queue.pop().unwrap();
+                    let used = if peer.site > 4 { dear } else { Duration::ZERO };
+                    free_at = now + used * slowness;
+                    queue.charge_for_time(&peer, used, now..free_at);
+                    longest = if used.is_zero() { longest.max(now - came_at) } else { longest };
+                }
+            }
+            assert!(longest <= 2 * dear * slowness, "{longest:?} on 1/{slowness} of a core");
+        }
     }
 
     #[test]
