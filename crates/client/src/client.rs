@@ -10,13 +10,13 @@ use domain::base::iana::Rcode;
 use futures::{StreamExt, stream::FuturesUnordered};
 use septet_ledger::{
     Site,
-    update::{Refusal, limits::MAX_MESSAGE_BYTES},
+    update::{Refusal, growth_claim, limits::MAX_MESSAGE_BYTES},
 };
-use septet_server::{BEHIND_UNKNOWN, Sequencer};
+use septet_server::{BEHIND_UNKNOWN, Claim, Sequencer};
 use std::{
     pin::pin,
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 use tokio::{
     sync::{SetOnce, mpsc},
@@ -41,6 +41,9 @@ const SIGN_AGAIN: Duration = Duration::from_millis(750);
 /// their submissions were first polled: the later is sent only when the earlier has its outcome.
 /// If that stays unknown, the later is not sent, and its outcome is unknown too. A submission that
 /// begins after the earlier one has returned is not held back.
+///
+/// The same holds for any updates of one registrar that may not all fit its quota. Each outcome
+/// tells how much room is left, so the first update of each registrar goes alone.
 #[derive(Clone)]
 pub struct Client {
     links: Arc<[(Site, Link)]>,
@@ -99,7 +102,12 @@ impl Client {
         };
         let deadline = deadline.into().min(last_safe_moment(update));
         let mut tally = Tally::new(trust, update);
-        let place = self.sequencer.as_ref().map(|it| it.enter(update.bytes()));
+        let claim = || {
+            let (signer, most_bytes) = growth_claim(update.bytes(), &trust.origin).ok()?;
+            let expiry_s = update.expiry().duration_since(UNIX_EPOCH).ok();
+            Some(Claim { signer, most_bytes, expiry_s: expiry_s.map(|it| it.as_secs() as u32) })
+        };
+        let place = self.sequencer.as_ref().map(|it| it.enter(update.bytes(), claim()));
         if let Some(place) = &place
             && timeout_at(deadline, place.turn()).await != Ok(true)
         {
@@ -108,7 +116,8 @@ impl Client {
         }
         let settled = self.ask_until(deadline, update, &mut tally).await;
         let is_known = settled.as_ref().is_some_and(|it| !matches!(it.0, Outcome::Unknown { .. }));
-        place.into_iter().for_each(|place| place.leave(is_known));
+        let room_bytes = settled.as_ref().and_then(|it| it.1.as_ref()?.room_bytes());
+        place.into_iter().for_each(|place| place.leave_with(is_known, room_bytes));
         settled.unwrap_or_else(|| (tally.give_up(SystemTime::now()), None))
     }
 

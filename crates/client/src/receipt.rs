@@ -81,6 +81,11 @@ impl Receipt {
         Ok(())
     }
 
+    /// At least so many bytes were left in the registrar's quota, if its sites have said so.
+    pub(crate) fn room_bytes(&self) -> Option<i64> {
+        Some(self.signatures.values().next()?.room()?.bytes())
+    }
+
     /// What its sites have signed.
     pub(crate) fn finding(&self, zone_key: ZoneKey) -> Finding {
         let (update, rcode) = (acknowledgment::digest(&self.update), self.rcode.to_int());

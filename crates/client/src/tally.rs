@@ -1,7 +1,8 @@
 //! From the replies of single sites to the outcome of an update. No I/O, and no clock.
 //!
 //! Rule: only signatures count, of f+1 sites, all by keys of one roster, which is recent. A roster
-//! has one key for each site, so two incarnations are one voice.
+//! has one key for each site, so two incarnations are one voice. They must also agree on the room in the
+//! quota, so that hostile sites can make it seem neither larger nor smaller.
 
 use crate::{
     Receipt, SignedUpdate,
@@ -15,7 +16,7 @@ use domain::base::{
 use ed25519_dalek::VerifyingKey;
 use septet_ledger::{
     Site,
-    update::acknowledgment::{self, Acknowledgment, Finding, TreeSignature},
+    update::acknowledgment::{self, Acknowledgment, Finding, Room, TreeSignature},
 };
 use septet_server::{BUSY_ERROR, OVER_SHARE_ERROR};
 use std::{collections::BTreeMap, time::SystemTime};
@@ -59,6 +60,9 @@ pub(crate) struct Reply {
     checked: Option<(VerifyingKey, bool)>,
 }
 
+/// A signed rcode, the code of its Extended DNS Error, and the room in the quota.
+type Said = (Rcode, u16, Option<Room>);
+
 impl Reply {
     /// `None` if `bytes` is not a reply to an UPDATE.
     pub fn parse(bytes: &[u8]) -> Option<Self> {
@@ -94,8 +98,8 @@ impl Reply {
             && [BUSY_ERROR, OVER_SHARE_ERROR].contains(&self.extended_error)
     }
 
-    fn says(&self, finding: &Finding) -> bool {
-        (self.rcode.to_int(), self.extended_error) == (finding.rcode, finding.extended_error)
+    fn says(&self) -> Option<Said> {
+        Some((self.rcode, self.extended_error, self.signed.as_ref()?.signature.room()))
     }
 
     /// Its signature on `finding`, which it says, if the roster's key for `site` made it.
@@ -141,12 +145,12 @@ impl<'a> Tally<'a> {
             return None;
         };
         self.trust.offer(&signed.roster);
-        let (rcode, extended_error) = (reply.rcode, reply.extended_error);
+        let (rcode, said) = (reply.rcode, reply.says()?);
         self.replies.insert(site, reply);
         let newest = self.trust.newest()?;
-        let receipt = self.receipt(rcode, extended_error, &newest, now).or_else(|| {
-            self.receipt(rcode, extended_error, &self.earlier_roster(site, &newest)?, now)
-        })?;
+        let receipt = self
+            .receipt(said, &newest, now)
+            .or_else(|| self.receipt(said, &self.earlier_roster(site, &newest)?, now))?;
 
         let sites: Vec<Site> = receipt.signatures.keys().copied().collect();
         let reason = commonest_reason(sites.iter().map(|site| &self.replies[site]));
@@ -172,15 +176,14 @@ impl<'a> Tally<'a> {
     /// Signatures are checked only once there are enough of them to matter.
     fn receipt(
         &mut self,
-        rcode: Rcode,
-        extended_error: u16,
+        said @ (rcode, extended_error, _): Said,
         roster: &Vouched,
         now: SystemTime,
     ) -> Option<Receipt> {
         roster.is_recent(now).then_some(())?;
         let (zone_key, update) = (self.trust.key, self.digest);
         let finding = Finding { zone_key, update, rcode: rcode.to_int(), extended_error };
-        let alike = self.replies.iter_mut().filter(|(_, r)| r.is_signed() && r.says(&finding));
+        let alike = self.replies.iter_mut().filter(|(_, r)| r.says() == Some(said));
         let alike: Vec<_> = alike.collect();
         if alike.len() < roster.threshold() {
             return None;

@@ -232,6 +232,11 @@ impl State {
         Quota::of(|key| self.books.get(key), owner)
     }
 
+    /// By how much the delegations of `owner` may still grow, whatever the pool leaves.
+    pub fn room_bytes(&self, owner: Owner) -> i64 {
+        (i64::from(self.quota(owner).growth_mib) << 20) - self.usage(owner).growth_bytes
+    }
+
     /// Why the updates of `account` are not executed for now, if they are not.
     pub fn barred(&self, account: &Account) -> Option<Barred> {
         let books = |key: &Key| self.books.get(key);

@@ -8,7 +8,7 @@ use commonware_utils::sync::Mutex;
 use domain::base::iana::Rcode;
 use septet_ledger::{
     SizeClaim, Version,
-    update::acknowledgment::{self, Acknowledgment, Finding, SealedRoster, TreeSignature},
+    update::acknowledgment::{self, Acknowledgment, Finding, Room, SealedRoster, TreeSignature},
 };
 use septet_server::{Exposed, Verdict, tls::ServerKey};
 use septet_threshold::with_clean_stack;
@@ -78,7 +78,7 @@ impl Notary {
     /// The encoded [`Acknowledgment`] of [a fence](acknowledgment::fence_digest).
     pub fn sign_fence(&self, nonce: u64, height: u64) -> Option<Vec<u8>> {
         let mut verdict = Verdict { rcode: Rcode::NOERROR, reason: None, option: None };
-        self.sign(vec![(acknowledgment::fence_digest(nonce, height), &mut verdict)]);
+        self.sign(vec![(acknowledgment::fence_digest(nonce, height), None, &mut verdict)]);
         verdict.option.map(|(_, signed)| signed)
     }
 
@@ -96,25 +96,24 @@ impl Notary {
     }
 
     /// Adds a signature to each verdict that is final, if this incarnation is in force. Each comes
-    /// with the [digest](acknowledgment::digest) of its update.
-    pub fn sign(&self, mut verdicts: Vec<(Hash, &mut Verdict)>) {
-        verdicts.retain(|(_, verdict)| verdict.rcode != Rcode::SERVFAIL);
+    /// with the [digest](acknowledgment::digest) of its update, and the room in its quota.
+    pub fn sign(&self, mut verdicts: Vec<(Hash, Option<Room>, &mut Verdict)>) {
+        verdicts.retain(|(.., verdict)| verdict.rcode != Rcode::SERVFAIL);
         let Some(version) = self.shared.stored.get().filter(|_| !verdicts.is_empty()) else {
             return;
         };
         let (site, roster) = (self.shared.site, &version.state().affairs.roster);
         let Some(key) = self.keyring.statement_key(site, roster) else { return };
         let zone_key = version.key();
-        let findings = Vec::from_iter(verdicts.iter().map(|(update, verdict)| Finding {
-            zone_key,
-            update: *update,
-            rcode: verdict.rcode.to_int(),
-            extended_error: verdict.reason.as_ref().map_or(0, |(code, _)| *code),
+        let findings = Vec::from_iter(verdicts.iter().map(|(update, room, verdict)| {
+            let extended_error = verdict.reason.as_ref().map_or(0, |(code, _)| *code);
+            let rcode = verdict.rcode.to_int();
+            (Finding { zone_key, update: *update, rcode, extended_error }, *room)
         }));
         let signatures = with_clean_stack(|| Finding::sign_all(&findings, site, &key));
         let mut roster =
             SealedRoster { seal: version.seal().clone(), voting_keys: roster.voting_keys() };
-        for ((_, verdict), signature) in verdicts.into_iter().zip(signatures) {
+        for ((.., verdict), signature) in verdicts.into_iter().zip(signatures) {
             let signed = Acknowledgment { signature, roster };
             verdict.option = Some((acknowledgment::OPTION, crate::encode(&signed).into()));
             roster = signed.roster;

@@ -187,14 +187,9 @@ pub struct Clerk<To> {
     slot: Option<Arc<Slot>>,
     /// Unused in that case.
     sequencer: Sequencer,
-    /// What the updates that have a place in it can add to the zone at most.
-    open_growth_bytes: i64,
     /// Its one sender's last verdict was for a genuine update that nobody had brought before.
     is_proven: bool,
 }
-
-/// An update's place, and what the update can add to the zone at most.
-type InOrder = (Place, i64);
 
 /// What is known of an update as soon as it has been submitted.
 #[derive(PartialEq)]
@@ -218,20 +213,8 @@ impl<To> Intake<To> {
         let (sequencer, bell) = (Sequencer::of_connection(), receiver);
         let intake =
             Intake { bell: sender, unchecked: unchecked.clone(), sequencer: sequencer.clone() };
-        let (standing, slot, open_growth_bytes, is_proven) = Default::default();
-        (
-            intake,
-            Clerk {
-                bell,
-                updates,
-                unchecked,
-                standing,
-                slot,
-                sequencer,
-                open_growth_bytes,
-                is_proven,
-            },
-        )
+        let (standing, slot, is_proven) = Default::default();
+        (intake, Clerk { bell, updates, unchecked, standing, slot, sequencer, is_proven })
     }
 
     /// See [`Sequencer::is_spent`]. It changes only just before a reply is delivered.
@@ -273,16 +256,16 @@ impl<To> Clerk<To> {
     pub async fn run(mut self, mut deliver: impl FnMut(To, Vec<u8>)) {
         let (mut verdicts, mut rest) = (FuturesUnordered::new(), None);
         // The next update, until its turn has come. No later one passes it.
-        let mut next: Option<(Waiting<To>, Option<InOrder>)> = None;
+        let mut next: Option<(Waiting<To>, Option<Place>)> = None;
         loop {
-            let place = next.as_ref().and_then(|(_, place)| place.as_ref()).map(|it| &it.0);
+            let place = next.as_ref().and_then(|(_, place)| place.as_ref());
             let is_resting = Option::is_some(&rest);
             tokio::select! {
                 biased;
                 Some((waiting, (verdict, was_first), is_taken, place)) = verdicts.next() => {
                     let Waiting::<To> { message, from, to } = waiting;
                     let Verdict { rcode, .. } = verdict;
-                    self.leave(place, rcode != Rcode::SERVFAIL);
+                    Option::into_iter(place).for_each(|it: Place| it.leave(rcode != Rcode::SERVFAIL));
                     self.slot.iter().filter(|_| is_taken).for_each(|it| it.update_decided());
                     // Being turned away says nothing against a sender, and must stay cheap.
                     let stays_proven = self.is_proven && Verdict::lacks_room(&verdict);
@@ -303,7 +286,7 @@ impl<To> Clerk<To> {
                     let (waiting, place) = next.take().expect("it has waited");
                     let is_full = self.standing.is_some() && verdicts.len() >= MAX_WAITING_UPDATES;
                     if may_go == Some(false) || is_full {
-                        self.leave(place, false);
+                        drop(place);
                         let (code, why) = if is_full { (BUSY_ERROR, BUSY) } else { (0, BEHIND_UNKNOWN) };
                         let reason = Some((code, why.into()));
                         let verdict = Verdict { rcode: Rcode::SERVFAIL, reason, option: None };
@@ -323,28 +306,17 @@ impl<To> Clerk<To> {
         }
     }
 
-    /// An update that may not fit its quota goes alone.
-    fn place_of(&mut self, message: &Bytes) -> Option<InOrder> {
+    fn place_of(&self, message: &Bytes) -> Option<Place> {
         self.standing.as_ref()?;
-        let (most_bytes, left_bytes) = match self.updates.prospect(message) {
-            Prospect::Open { most_bytes, left_bytes } => (most_bytes, left_bytes),
-            Prospect::SentToAll => return None,
+        match self.updates.prospect(message) {
+            Prospect::Open { most_bytes, left_bytes } => {
+                Some(self.sequencer.enter_at_site(message, most_bytes, left_bytes))
+            }
+            Prospect::SentToAll => None,
             Prospect::Decided => {
                 self.sequencer.release(message);
-                return None;
+                None
             }
-        };
-        self.open_growth_bytes += most_bytes;
-        match left_bytes < self.open_growth_bytes {
-            true => Some((self.sequencer.enter_alone(message), most_bytes)),
-            false => Some((self.sequencer.enter(message), most_bytes)),
-        }
-    }
-
-    fn leave(&mut self, place: Option<InOrder>, has_outcome: bool) {
-        if let Some((place, most_bytes)) = place {
-            self.open_growth_bytes -= most_bytes;
-            place.leave(has_outcome);
         }
     }
 
@@ -454,7 +426,20 @@ mod tests {
             let open = std::iter::from_fn(|| shown.try_recv().ok());
             open.map(|it| it.send(Rcode::NOERROR).unwrap()).count()
         };
-        assert_eq!([(); 3].map(round), [3, 1, 2]);
+        assert_eq!([(); 3].map(round), [3, 3, 0]);
+    }
+
+    #[test]
+    fn an_update_that_may_not_fit_beside_those_without_an_outcome_does_not_pass_them() {
+        let (site, mut shown) = mpsc::unbounded_channel::<oneshot::Sender<Rcode>>();
+        let (intake, clerk) = Intake::new(Arc::new(site), Networks::default());
+        let mut clerk = Box::pin(clerk.in_rush(&Rush::default()).run(|(), _| ()));
+        let is_shown = |name| {
+            assert!(intake.offer(&deleting(&[name]), [0; 4].into(), ()));
+            (0..10).for_each(|_| assert!(clerk.as_mut().now_or_never().is_none()));
+            shown.try_recv().map(|it| it.send(Rcode::SERVFAIL).unwrap()).is_ok()
+        };
+        assert_eq!(["a", "b", "c", "a", "d"].map(is_shown), [true, true, true, true, false]);
     }
 
     #[test]

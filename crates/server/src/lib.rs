@@ -14,6 +14,7 @@ mod hatch;
 mod intake;
 mod listener;
 mod lobby;
+mod quota_order;
 mod respond;
 mod room;
 mod rush;
@@ -51,6 +52,7 @@ pub use crate::intake::{
     Verdict,
 };
 pub use crate::listener::{Capacity, Listener, Slot, source_of};
+pub use crate::quota_order::Claim;
 pub use crate::respond::{OUTAGE, Response, Wait};
 use crate::room::Seats;
 pub use crate::secondaries::{Serials, TRANSFER_PROHIBITED};

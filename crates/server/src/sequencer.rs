@@ -3,7 +3,8 @@
 //! A signed update does not say what came before it, so a site that has two can have either executed
 //! first. **Rule:** an update is shown to no site that may be hostile until the earlier ones that it
 //! *overlaps* have their outcomes. Two overlap if a name in one is at or below a name in the other.
-//! An address that is added also overlaps all of its delegation, whose glue is limited.
+//! An address that is added also overlaps all of its delegation, whose glue is limited. Near a quota,
+//! [all must keep their order](crate::quota_order).
 //!
 //! The sender at the far end of a connection may have sent more before it learns that an update has
 //! no outcome. So such an update keeps its names until the same bytes come again. **Rule:** a
@@ -15,7 +16,10 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use domain::base::iana::{Class, Rtype};
+use septet_zone::Name;
 use tokio::sync::SetOnce;
+
+use crate::quota_order::{Account, Claim, Ticket};
 
 /// Deeper names count as their ancestor at this depth below the zone, which only costs time.
 const DEPTH: usize = 4;
@@ -29,7 +33,7 @@ const MAX_KEPT_NAMES: usize = 1024;
 /// Hashes of a name's labels from the zone down, and then zeros. So those below it follow it.
 type Path = [u32; DEPTH];
 /// Whether an update has got its outcome, once that is known.
-type End = Arc<SetOnce<bool>>;
+pub(crate) type End = Arc<SetOnce<bool>>;
 
 /// The updates of one sender that are under way. Clones share them.
 #[derive(Clone, Default)]
@@ -50,6 +54,8 @@ struct Table {
     kept: Option<HashMap<u64, (u64, Vec<Path>)>>,
     kept_names: usize,
     has_refused: bool,
+    /// By signer.
+    accounts: HashMap<Option<Name>, Account>,
 }
 
 /// One update's place in that order, which its copies share. Dropping the last says that its outcome
@@ -63,6 +69,7 @@ struct Entry {
     paths: Vec<Path>,
     earlier: Vec<End>,
     end: End,
+    claim: Option<(Option<Name>, Ticket)>,
 }
 
 impl Sequencer {
@@ -79,22 +86,32 @@ impl Sequencer {
     }
 
     /// Puts `message` behind all so far. Anything but a well-framed UPDATE overlaps nothing.
-    pub fn enter(&self, message: &[u8]) -> Place {
-        let paths = self.paths(message).filter(|paths| !paths.is_empty());
-        paths.map_or(Place(None), |paths| self.enter_at(message, paths))
+    pub fn enter(&self, message: &[u8], claim: Option<Claim>) -> Place {
+        self.enter_knowing(message, claim, None)
     }
 
-    /// The same for an update that overlaps all others.
-    pub(crate) fn enter_alone(&self, message: &[u8]) -> Place {
-        self.enter_at(message, vec![Path::default()])
+    /// The same at a site, which knows the room after all updates whose verdicts it has given.
+    pub(crate) fn enter_at_site(&self, message: &[u8], most_bytes: i64, left_bytes: i64) -> Place {
+        let claim = Claim { signer: None, most_bytes, expiry_s: None };
+        self.enter_knowing(message, Some(claim), Some(left_bytes))
     }
 
-    /// Frees the names that `message` may have kept, since it has got its outcome.
+    /// Frees what `message` may have kept at a site, since it has got its outcome.
     pub(crate) fn release(&self, message: &[u8]) {
-        lock(&self.table).release(self.hasher.hash_one(message));
+        let (message, table) = (self.hasher.hash_one(message), &mut *lock(&self.table));
+        table.release(message);
+        table.with_account(&None, |account| account.forget((u32::MAX, message)));
     }
 
-    fn enter_at(&self, message: &[u8], mut paths: Vec<Path>) -> Place {
+    fn enter_knowing(
+        &self,
+        message: &[u8],
+        claim: Option<Claim>,
+        left_bytes: Option<i64>,
+    ) -> Place {
+        let Some(mut paths) = self.paths(message).filter(|paths| !paths.is_empty()) else {
+            return Place(None);
+        };
         paths.sort_unstable();
         paths.dedup();
         let (message, end) = (self.hasher.hash_one(message), End::default());
@@ -109,8 +126,20 @@ impl Sequencer {
         table.count += 1;
         table.open.extend(paths.iter().map(|path| ((*path, table.count), end.clone())));
         let number = table.count;
-        let entry =
-            Arc::new(Entry { table: self.table.clone(), message, number, paths, earlier, end });
+        let claim = claim.map(|Claim { signer, most_bytes, expiry_s }| {
+            let ticket = Ticket { number, id: (expiry_s.unwrap_or(u32::MAX), message), most_bytes };
+            earlier.push(table.with_account(&signer, |it| it.enter(&ticket, left_bytes)));
+            (signer, ticket)
+        });
+        let entry = Arc::new(Entry {
+            table: self.table.clone(),
+            message,
+            number,
+            paths,
+            earlier,
+            end,
+            claim,
+        });
         table.by_message.insert(message, Arc::downgrade(&entry));
         Place(Some(entry))
     }
@@ -189,6 +218,17 @@ impl Table {
         above.chain(below).map(|(_, end)| end.clone())
     }
 
+    /// A stranger can invent signers, so only an account that holds something is kept.
+    fn with_account<R>(&mut self, signer: &Option<Name>, act: impl FnOnce(&mut Account) -> R) -> R {
+        let new = || Account::new(self.kept.is_some());
+        let account = self.accounts.entry(signer.clone()).or_insert_with(new);
+        let result = act(account);
+        if account.is_blank() {
+            self.accounts.remove(signer);
+        }
+        result
+    }
+
     fn release(&mut self, message: u64) {
         if let Some((number, paths)) = self.kept.as_mut().and_then(|it| it.remove(&message)) {
             self.kept_names -= paths.len();
@@ -222,7 +262,19 @@ impl Place {
 
     /// With an outcome, it lets those behind it go.
     pub fn leave(self, has_outcome: bool) {
-        let _a_copy_was_first = self.0.filter(|_| has_outcome).map(|entry| entry.end.set(true));
+        self.leave_with(has_outcome, None);
+    }
+
+    /// The same, with the room that f + 1 sites have found in its quota after its outcome.
+    pub fn leave_with(self, has_outcome: bool, left_bytes: Option<i64>) {
+        let Some(entry) = self.0.filter(|_| has_outcome) else { return };
+        if let Some((signer, ticket)) = &entry.claim {
+            lock(&entry.table).with_account(signer, |account| {
+                left_bytes.into_iter().for_each(|bytes| account.hear(ticket, bytes));
+                account.leave(ticket, true);
+            });
+        }
+        let _a_copy_was_first = entry.end.set(true);
     }
 }
 
@@ -231,6 +283,9 @@ impl Drop for Entry {
         let table = &mut *lock(&self.table);
         table.by_message.remove(&self.message);
         let lacks_outcome = self.end.set(false).is_ok();
+        if let Some((signer, ticket)) = self.claim.as_ref().filter(|_| lacks_outcome) {
+            table.with_account(signer, |account| account.leave(ticket, false));
+        }
         match table.kept.as_mut().filter(|_| lacks_outcome) {
             Some(kept) => {
                 table.kept_names += self.paths.len();
@@ -277,8 +332,8 @@ pub(crate) mod tests {
         ] {
             for names in [[one, other], [other, one]] {
                 let sequencer = Sequencer::default();
-                let first = sequencer.enter(&deleting(&["x", names[0]]));
-                let second = sequencer.enter(&deleting(&[names[1], "y"]));
+                let first = sequencer.enter(&deleting(&["x", names[0]]), None);
+                let second = sequencer.enter(&deleting(&[names[1], "y"]), None);
                 assert_eq!(first.turn().now_or_never(), Some(true));
                 assert_eq!(second.turn().now_or_never().is_none(), overlaps, "{names:?}");
                 first.leave(true);
@@ -292,7 +347,7 @@ pub(crate) mod tests {
     #[test]
     fn no_update_is_sent_past_one_that_is_open_or_has_stayed_unknown() {
         let sequencer = Sequencer::default();
-        let enter = |name| sequencer.enter(&deleting(&[name]));
+        let enter = |name| sequencer.enter(&deleting(&[name]), None);
         let [first, given_up, behind_it] = ["ink", "Ink", "INK"].map(enter);
         drop(given_up);
         assert_eq!(behind_it.turn().now_or_never(), Some(false));
@@ -317,7 +372,7 @@ pub(crate) mod tests {
 
     fn overlap(one: &[u8], other: &[u8]) -> bool {
         let sequencer = Sequencer::default();
-        let [_first, second] = [one, other].map(|it| sequencer.enter(it));
+        let [_first, second] = [one, other].map(|it| sequencer.enter(it, None));
         second.turn().now_or_never().is_none()
     }
 
@@ -334,12 +389,82 @@ pub(crate) mod tests {
         assert!(!overlap(&whole, &deleting(&["pen.co"])));
     }
 
-    /// A guard and the client library use it in this way, since they do not know how full a quota is.
+    /// As a guard and the client library do, with a claim of 10 bytes.
+    fn claiming(sequencer: &Sequencer, signer: &str, message: &[u8]) -> Place {
+        let claim = Claim { signer: signer.parse().ok(), most_bytes: 10, expiry_s: None };
+        sequencer.enter(message, Some(claim))
+    }
+
+    fn turns<const N: usize>(places: [&Place; N]) -> [Option<bool>; N] {
+        places.map(|it| it.turn().now_or_never())
+    }
+
     #[test]
-    #[should_panic(expected = "a hostile site can have both")]
-    fn known_bug_31_an_update_that_needs_the_quota_of_another_name_does_not_wait_for_it() {
-        let is_held = overlap(&deleting(&["ink"]), &adding(&[("pen", Rtype::NS)]));
-        assert!(is_held, "a hostile site can have both");
+    fn an_update_that_needs_the_quota_of_another_name_waits_for_it() {
+        let sequencer = Sequencer::default();
+        let messages = [deleting(&["ink"]), adding(&[("pen", Rtype::NS)])];
+        let [_first, second] = messages.map(|it| claiming(&sequencer, "r1.", &it));
+        assert_eq!(turns([&second]), [None], "a hostile site can have both");
+        assert_eq!(turns([&claiming(&sequencer, "r2.", &deleting(&["nib"]))]), [Some(true)]);
+    }
+
+    #[test]
+    fn an_update_without_an_outcome_keeps_its_claim_and_tells_no_room_when_it_comes_again() {
+        let sequencer = Sequencer::default();
+        let enter = |name| claiming(&sequencer, "r1.", &deleting(&[name]));
+        let [lost, behind_it] = ["a", "b"].map(enter);
+        drop(lost);
+        assert_eq!(turns([&behind_it]), [Some(false)]);
+        drop(behind_it);
+        enter("c").leave_with(true, Some(39));
+        let [d, e] = ["d", "e"].map(enter);
+        assert_eq!(turns([&d, &e]), [Some(true), None], "the lost one may still take its room");
+        [d, e].into_iter().for_each(|it| it.leave(true));
+        // A site that is behind has its outcome, and the room of that time.
+        enter("a").leave_with(true, Some(1_000));
+        let [f, g] = ["f", "g"].map(enter);
+        assert_eq!(turns([&f, &g]), [Some(true), None]);
+    }
+
+    #[test]
+    fn a_claim_ends_when_its_update_has_expired() {
+        let sequencer = Sequencer::default();
+        let claim = Claim { signer: "r1.".parse().ok(), most_bytes: 1_000, expiry_s: Some(1) };
+        drop(sequencer.enter(&deleting(&["a"]), Some(claim)));
+        let enter = |name| claiming(&sequencer, "r1.", &deleting(&[name]));
+        enter("b").leave_with(true, Some(30));
+        let [c, d] = ["c", "d"].map(enter);
+        assert_eq!(turns([&c, &d]), [Some(true); 2]);
+    }
+
+    /// Updates end in any order, and each tells the room of any version from its own on.
+    #[test]
+    fn updates_that_are_shown_together_all_fit_in_any_order() {
+        use rand::{RngExt, SeedableRng, rngs::StdRng};
+        let mut most_shown = 0;
+        for seed in 0..300 {
+            let (mut rng, sequencer) = (StdRng::seed_from_u64(seed), Sequencer::default());
+            let (mut room, mut held, mut shown, mut decided) = (200, vec![], vec![], vec![]);
+            for step in 0..300 {
+                match rng.random_range(0..3) {
+                    0 => held.push(claiming(&sequencer, "r1.", &deleting(&[&step.to_string()]))),
+                    1 if !shown.is_empty() => {
+                        room -= rng.random_range(-4..=10).min(room);
+                        decided.push((shown.swap_remove(rng.random_range(0..shown.len())), room));
+                    }
+                    2 if !decided.is_empty() => {
+                        let at = rng.random_range(0..decided.len());
+                        let (place, then): (Place, _) = decided.swap_remove(at);
+                        place.leave_with(true, Some(if rng.random() { then } else { room }));
+                    }
+                    _ => {}
+                }
+                shown.extend(held.extract_if(.., |it| it.turn().now_or_never() == Some(true)));
+                assert!(shown.len() < 2 || 10 * shown.len() as i64 <= room, "seed {seed}");
+                most_shown = most_shown.max(shown.len());
+            }
+        }
+        assert!(most_shown > 5);
     }
 
     /// A round of ordering takes 150 ms between sites that are 25 ms apart.
@@ -347,7 +472,7 @@ pub(crate) mod tests {
     #[should_panic(expected = "the last attempt takes")]
     fn known_bug_102_attempts_of_one_sender_on_one_name_take_a_round_each() {
         let (sequencer, mut rounds) = (Sequencer::default(), 0);
-        let attempt = |id: u8| sequencer.enter(&[&[id], &deleting(&["ink"])[1..]].concat());
+        let attempt = |id: u8| sequencer.enter(&[&[id], &deleting(&["ink"])[1..]].concat(), None);
         let mut open = Vec::from_iter((0..20).map(attempt));
         while !open.is_empty() {
             let going = open.extract_if(.., |it| it.turn().now_or_never().is_some());
@@ -361,7 +486,7 @@ pub(crate) mod tests {
     fn an_update_without_an_outcome_keeps_its_names_until_it_comes_again() {
         let sequencer = Sequencer::of_connection();
         let play = |name, has_outcome| {
-            let place = sequencer.enter(&deleting(&[name]));
+            let place = sequencer.enter(&deleting(&[name]), None);
             let may_go = place.turn().now_or_never().unwrap();
             place.leave(may_go && has_outcome);
             may_go
@@ -373,7 +498,7 @@ pub(crate) mod tests {
         let sequencer = Sequencer::of_connection();
         for number in 0..=MAX_KEPT_NAMES {
             assert!(!sequencer.is_spent());
-            drop(sequencer.enter(&deleting(&[&number.to_string()])));
+            drop(sequencer.enter(&deleting(&[&number.to_string()]), None));
         }
         assert!(sequencer.is_spent());
     }
@@ -382,7 +507,7 @@ pub(crate) mod tests {
     fn a_copy_has_the_place_of_its_original() {
         let sequencer = Sequencer::default();
         let names = ["ink", "ns.ink", "ink", "ns.ink"];
-        let [first, second, copies @ ..] = names.map(|it| sequencer.enter(&deleting(&[it])));
+        let [first, second, copies @ ..] = names.map(|it| sequencer.enter(&deleting(&[it]), None));
         assert_eq!(copies.each_ref().map(|it| it.turn().now_or_never()), [Some(true), None]);
         first.leave(false);
         assert_eq!(second.turn().now_or_never(), None);

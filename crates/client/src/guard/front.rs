@@ -4,6 +4,7 @@
 use super::{
     Sender,
     errands::AMBIGUOUS,
+    gateway::Room,
     worker::{Worker, failure},
 };
 use domain::base::{
@@ -83,7 +84,7 @@ async fn receive(worker: Arc<Worker>, socket: Arc<UdpSocket>) {
         let (worker, socket, message) = (worker.clone(), socket.clone(), buffer[..length].to_vec());
         tokio::spawn(async move {
             let sender = Sender { address: from, transport: Transport::Udp };
-            if let Some(reply) = worker.respond(&message, sender).await {
+            if let Some(reply) = worker.respond(&message, sender, &Room::new()).await {
                 let _ = socket.send_to(&reply, from).await;
             }
             drop(place);
@@ -130,7 +131,7 @@ async fn converse(
     let ((messages, reading), sequencer) =
         (stream::abortable(messages), Sequencer::of_connection());
     let respond = |(message, place): (Vec<u8>, _)| {
-        let in_order = sequencer.enter(&message);
+        let in_order = sequencer.enter(&message, worker.claim(&message));
         let is_late_copy = !in_order.is_last();
         async move { (respond_in_turn(worker, &message, from, (in_order, is_late_copy)).await, place) }
     };
@@ -149,7 +150,7 @@ async fn converse(
     timeout(LINGER, tokio::io::copy(&mut reader, &mut tokio::io::sink())).await?.map(drop)
 }
 
-/// No site sees an update before the connection's earlier ones of the same names have their outcomes.
+/// No site sees an update before the connection's earlier ones that could change its verdict have theirs.
 async fn respond_in_turn(
     worker: &Worker,
     message: &[u8],
@@ -167,7 +168,9 @@ async fn respond_in_turn(
     if !place.turn().await {
         return fail(BEHIND_UNKNOWN);
     }
-    let reply = worker.respond(message, from).await?;
-    place.leave(reply.get(3).is_some_and(|flags| flags & 0xf != Rcode::SERVFAIL.to_int()));
+    let room = Room::new();
+    let reply = worker.respond(message, from, &room).await?;
+    let has_outcome = reply.get(3).is_some_and(|flags| flags & 0xf != Rcode::SERVFAIL.to_int());
+    place.leave_with(has_outcome, room.into_inner());
     Some(reply)
 }

@@ -14,10 +14,11 @@ use super::{
 use crate::{Client, Cluster, Outcome, RegistrarKey, SignedUpdate};
 use bytes::Bytes;
 use domain::base::iana::Rcode;
-use septet_ledger::update::Refusal;
+use septet_ledger::update::{Refusal, growth_claim};
+use septet_server::Claim;
 use septet_zone::Name;
 use std::{
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{Mutex, MutexGuard, OnceLock, PoisonError},
     time::Duration,
 };
 use tokio::{sync::Semaphore, time::Instant};
@@ -29,6 +30,9 @@ pub(super) const LANE_KIB: usize = 2_048;
 
 /// A reply's code and the text of its Extended DNS Error.
 pub(super) type Verdict = (Rcode, Option<String>);
+
+/// Takes the bytes that are left in an update's quota, if the sites tell that with its outcome.
+pub(super) type Room = OnceLock<i64>;
 
 pub(super) struct Gateway {
     own: Lane,
@@ -61,12 +65,27 @@ impl Gateway {
         Self { own, relayed, origin, key, requires_tsig, errands }
     }
 
-    pub async fn pass_on(&self, message: &[u8], tsig: Option<&Authentic>, from: Sender) -> Verdict {
+    /// None if `message` can take nothing of any quota.
+    pub fn claim(&self, message: &[u8]) -> Option<Claim> {
+        let (signer, most_bytes) = growth_claim(message, &self.origin).ok()?;
+        let signer = signer.or_else(|| Some(self.key.as_ref()?.name().clone()))?;
+        Some(Claim { signer: Some(signer), most_bytes, expiry_s: None })
+    }
+
+    pub async fn pass_on(
+        &self,
+        message: &[u8],
+        tsig: Option<&Authentic>,
+        from: Sender,
+        room: &Room,
+    ) -> Verdict {
         let message = tsig.map_or(message, |tsig| &tsig.message);
         let deadline = Instant::now() + PATIENCE;
         match SignedUpdate::from_bytes(Bytes::copy_from_slice(message), &self.origin) {
-            Ok(update) => self.relayed.submit(&update, from, deadline).await,
-            Err(Refusal::Unsigned) => self.sign_and_submit(message, tsig, from, deadline).await,
+            Ok(update) => self.relayed.submit(&update, from, deadline, room).await,
+            Err(Refusal::Unsigned) => {
+                self.sign_and_submit(message, tsig, from, deadline, room).await
+            }
             Err(Refusal::Tsig) => refused("this guard has no TSIG key: see --tsig-key"),
             Err(refusal) => (refusal.rcode(), Some(refusal.to_string())),
         }
@@ -78,6 +97,7 @@ impl Gateway {
         tsig: Option<&Authentic>,
         from: Sender,
         deadline: Instant,
+        room: &Room,
     ) -> Verdict {
         let Some(key) = &self.key else { return refused("this guard has no key: see --key") };
         // Linux drops what comes over a link from 127.0.0.0/8 or ::1, but not from ::ffff:127.0.0.1.
@@ -89,7 +109,7 @@ impl Gateway {
             Ok(errand) => errand,
             Err(verdict) => return verdict,
         };
-        let verdict = self.run(&errand, deadline).await;
+        let verdict = self.run(&errand, deadline, room).await;
         if verdict.0 != Rcode::SERVFAIL {
             self.errands().note_told(message, from, &errand);
         }
@@ -97,8 +117,8 @@ impl Gateway {
     }
 
     /// Copies wait for the one that is under way, so they take no room from other updates.
-    async fn run(&self, errand: &Errand, deadline: Instant) -> Verdict {
-        let submit = async || match self.own.submit(&errand.update, deadline).await {
+    async fn run(&self, errand: &Errand, deadline: Instant, room: &Room) -> Verdict {
+        let submit = async || match self.own.submit(&errand.update, deadline, room).await {
             unknown @ (Rcode::SERVFAIL, _) => Err(unknown),
             verdict => Ok(verdict),
         };
@@ -115,11 +135,13 @@ impl Lane {
         Self { client, room_kib: Semaphore::new(room_kib) }
     }
 
-    pub async fn submit(&self, update: &SignedUpdate, deadline: Instant) -> Verdict {
+    pub async fn submit(&self, update: &SignedUpdate, deadline: Instant, room: &Room) -> Verdict {
         let Ok(_place) = self.room_kib.try_acquire_many(size_kib(update) as u32) else {
             return busy();
         };
-        match self.client.submit(update, deadline).await {
+        let (outcome, receipt) = self.client.submit_for_receipt(update, deadline).await;
+        let _only_once = receipt.and_then(|it| it.room_bytes()).map(|bytes| room.set(bytes));
+        match outcome {
             Outcome::Saved { .. } => (Rcode::NOERROR, None),
             Outcome::Refused { rcode, reason, .. } => (rcode, reason),
             Outcome::Unknown { until, .. } => {
@@ -168,7 +190,7 @@ mod tests {
             ("192.0.2.1:1", false),
         ] {
             let from = Sender { address: address.parse().unwrap(), transport: Transport::Udp };
-            let (rcode, _) = gateway.pass_on(update, None, from).await;
+            let (rcode, _) = gateway.pass_on(update, None, from, &Room::new()).await;
             assert_eq!(rcode != Rcode::REFUSED, is_local, "{address}");
         }
     }

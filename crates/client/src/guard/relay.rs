@@ -7,7 +7,7 @@
 
 use super::{
     Sender,
-    gateway::{LANE_KIB, Lane, Verdict, busy, size_kib},
+    gateway::{LANE_KIB, Lane, Room, Verdict, busy, size_kib},
     signers::{PublicKey, Signers},
 };
 use crate::{Client, Cluster, SignedUpdate};
@@ -114,7 +114,13 @@ impl Relay {
         self.signers.keep_current(&self.cluster).await;
     }
 
-    pub async fn submit(&self, update: &SignedUpdate, from: Sender, deadline: Instant) -> Verdict {
+    pub async fn submit(
+        &self,
+        update: &SignedUpdate,
+        from: Sender,
+        deadline: Instant,
+        room: &Room,
+    ) -> Verdict {
         let request = Request::parse(update.bytes().clone(), &self.cluster.origin);
         let request = request.expect("a signed update has been parsed");
         let is_ahead = is_dated_ahead(&request);
@@ -134,8 +140,8 @@ impl Relay {
             self.befriend(source);
         }
         let verdict = match self.lane_of(source) {
-            Some(lane) => lane.submit(update, deadline).await,
-            None => self.submit_in_turn(update, source, queue, deadline).await,
+            Some(lane) => lane.submit(update, deadline, room).await,
+            None => self.submit_in_turn(update, source, queue, deadline, room).await,
         };
         self.note(source, verdict.0);
         verdict
@@ -147,6 +153,7 @@ impl Relay {
         source: Source,
         queue: &Queue,
         deadline: Instant,
+        room: &Room,
     ) -> Verdict {
         let Some(place) = queue.enter(source, size_kib(update)) else {
             return busy();
@@ -154,10 +161,10 @@ impl Relay {
         let Ok(head) = timeout_at(deadline, place.head.acquire()).await else { return busy() };
         if let Some(lane) = self.lane_of(source) {
             drop(head);
-            return lane.submit(update, deadline).await;
+            return lane.submit(update, deadline, room).await;
         }
         let Ok(_turn) = timeout_at(deadline, queue.turns.acquire()).await else { return busy() };
-        let verdict = queue.lane.submit(update, deadline).await;
+        let verdict = queue.lane.submit(update, deadline, room).await;
         // The next in its line must find the source familiar.
         self.note(source, verdict.0);
         verdict

@@ -2,6 +2,7 @@
 
 use super::{
     Core, Excuse, Mode, Sender,
+    gateway::Room,
     inquiry::{Finding, Inquiry},
     line::{Line, Rank},
 };
@@ -94,8 +95,12 @@ impl Worker {
         self.answers[kind as usize].load(Ordering::Relaxed)
     }
 
+    pub fn claim(&self, message: &[u8]) -> Option<septet_server::Claim> {
+        self.core.gateway.claim(message)
+    }
+
     /// None if the right reply is silence.
-    pub async fn respond(&self, message: &[u8], from: Sender) -> Option<Vec<u8>> {
+    pub async fn respond(&self, message: &[u8], from: Sender, room: &Room) -> Option<Vec<u8>> {
         let transport = from.transport;
         let query = &Query::parse(message)?;
         let signed = match self.core.tsig_key.as_ref().map(|key| key.check(message)) {
@@ -128,7 +133,8 @@ impl Worker {
             Kind::Error(rcode) => failure(query, rcode, None),
             Kind::Update => {
                 let (rcode, reason) =
-                    Box::pin(self.core.gateway.pass_on(message, signed.as_deref(), from)).await;
+                    Box::pin(self.core.gateway.pass_on(message, signed.as_deref(), from, room))
+                        .await;
                 let reason = reason.as_deref().map(|text| (ExtendedErrorCode::OTHER, text));
                 failure(query, rcode.into(), reason)
             }

@@ -164,13 +164,16 @@ fn finding(number: u32) -> Finding {
 fn a_signature_on_a_tree_stands_for_each_of_its_findings_and_for_no_other() {
     let key = identity(3, 1);
     for count in [1, 2, 3, 7, 8, 1_025] {
-        let findings = Vec::from_iter((0..count).map(finding));
+        let room =
+            |number: u32| (number % 3 != 1).then(|| acknowledgment::Room::of(1 << (number % 40)));
+        let findings = Vec::from_iter((0..count).map(|number| (finding(number), room(number))));
         let signatures = Finding::sign_all(&findings, 3, &key);
         assert_eq!(signatures.len(), findings.len());
         for (number, signature) in (0..).zip(&signatures) {
             let holds = |finding: Finding| finding.is_signed_by(3, &key.verifying_key(), signature);
             assert!(holds(finding(number)) && !holds(finding(number ^ 1)));
             assert!(!holds(Finding { rcode: 0, ..finding(number) }));
+            assert_eq!(signature.room(), room(number));
         }
     }
 }
@@ -206,7 +209,8 @@ fn what_is_signed_is_what_the_document_says() {
     let expected =
         [&identity(3, 1).sign(&message).to_bytes()[..], &[1, 0, 0, 0], &leaves[1]].concat();
 
-    let signature = Finding::sign_all(&[finding(0), finding(1)], 3, &identity(3, 1)).remove(0);
+    let signature =
+        Finding::sign_all(&[(finding(0), None), (finding(1), None)], 3, &identity(3, 1)).remove(0);
     let signed = Acknowledgment { signature, roster: seal(&FIRST, Claim::default()) };
     let bytes = borsh::to_vec(&signed).unwrap();
     assert_eq!((&bytes[..100], bytes.len()), (&expected[..], 100 + 157 + 4 + 4 * 32));

@@ -4,7 +4,7 @@ use super::origin;
 use bytes::{BufMut, Bytes};
 use domain::base::iana::Rcode;
 use ed25519_dalek::{Signer, SigningKey};
-use septet_ledger::update::acknowledgment::{self, Acknowledgment, Finding, SealedRoster};
+use septet_ledger::update::acknowledgment::{self, Acknowledgment, Finding, Room, SealedRoster};
 use septet_zone::{Claim, Seal, ZoneKey};
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -45,6 +45,8 @@ pub struct Voice {
     pub site: u8,
     pub key: SigningKey,
     pub roster: SealedRoster,
+    /// What it says is left of any quota.
+    pub room_bytes: i64,
 }
 
 impl Voice {
@@ -52,7 +54,7 @@ impl Voice {
     pub fn new(site: u8, incarnations: &[u8], height: u64) -> Self {
         let claim = Claim { height, time_ms: now_ms(), whole: true, ..Claim::default() };
         let key = identity(site, incarnations[usize::from(site) - 1]);
-        Self { site, key, roster: seal(incarnations, claim) }
+        Self { site, key, roster: seal(incarnations, claim), room_bytes: i64::MAX }
     }
 
     /// Its reply to `message`, framed for TCP.
@@ -61,7 +63,8 @@ impl Voice {
         let update = acknowledgment::digest(&update);
         let finding =
             Finding { zone_key: zone_key(), update, rcode: rcode.to_int(), extended_error };
-        let signature = finding.sign(self.site, &self.key);
+        let said = [(finding, Some(Room::of(self.room_bytes)))];
+        let signature = Finding::sign_all(&said, self.site, &self.key).remove(0);
         let signed = borsh::to_vec(&Acknowledgment { signature, roster: self.roster.clone() });
         let error = [&extended_error.to_be_bytes(), text.as_bytes()].concat();
         let mut options = Vec::new();

@@ -252,10 +252,16 @@ async fn no_site_is_shown_an_update_while_an_earlier_one_of_its_name_is_open() {
     let [first, second, third] = [(); 3].map(|()| sign(DEFAULT_LIFETIME));
     let other = Update::new(&origin()).delete_name(&name("pen.quill")).clone();
     let other = other.sign(&RegistrarKey::generate(name("r1.")), SystemTime::now(), FOREVER);
+    // Its outcome tells that the quota has room for all.
+    let opener = sign(DEFAULT_LIFETIME);
+    let opened = spawn_submit(&client, &opener);
+    let (mut stream, _) = listener.accept().await.unwrap();
+    assert_eq!(receive(&mut stream).await.unwrap(), opener.bytes());
+    stream.write_all(&reply(1, 4, opener.bytes(), SAVED)).await.unwrap();
+    opened.await.unwrap();
     let [_, abandoned, behind_it, _] =
         [&first, &second, &third, &other].map(|update| spawn_submit(&client, update));
 
-    let (mut stream, _) = listener.accept().await.unwrap();
     assert_eq!(receive(&mut stream).await.unwrap(), first.bytes());
     let next = receive(&mut stream).await.unwrap();
     assert!(next == other.bytes(), "a hostile site has both updates");
@@ -264,6 +270,61 @@ async fn no_site_is_shown_an_update_while_an_earlier_one_of_its_name_is_open() {
     abandoned.abort();
     let outcome = behind_it.await.unwrap();
     assert!(matches!(outcome, Outcome::Unknown { reason: Some(it), .. } if it.contains("earlier")));
+}
+
+/// It adds a name of its own. The sender must allow some 10 kB of its quota for that.
+pub fn growing(signer: &str, number: usize) -> SignedUpdate {
+    let text = format!("update add n{number}.quill. 60 NS {}example.\nsend\n", "a.".repeat(14));
+    let update = septet_client::script::parse(&text, &origin()).unwrap().remove(0);
+    update.sign(&RegistrarKey::generate(name(signer)), SystemTime::now(), DEFAULT_LIFETIME)
+}
+
+/// Site 1 is hostile, and says that there is `lie` where 2 and 3 say `room_bytes`. It is the first to
+/// answer. Gives how many of 12 updates it is shown in each round.
+async fn rounds_at_a_quota(room_bytes: i64, lie: i64) -> Vec<usize> {
+    let sites = [listen().await, listen().await, listen().await];
+    let ports = sites.iter().map(|it| it.1).chain([DEAD]);
+    let client = Client::with_patience(&cluster(ports), FOREVER);
+    let updates = Vec::from_iter((0..12).map(|number| growing("r1.", number)));
+    let mut outcomes = updates.iter().map(|it| spawn_submit(&client, it)).collect::<Vec<_>>();
+    let mut streams = join_all(sites.iter().map(async |it| it.0.accept().await.unwrap().0)).await;
+    let (mut rounds, mut seen) = (Vec::new(), std::collections::BTreeSet::new());
+    while !outcomes.is_empty() {
+        // All that another registrar's update has before it on the connection was sent earlier.
+        let marker = growing(&format!("marker{}.", rounds.len()), 100 + rounds.len());
+        let _marker = spawn_submit(&client, &marker);
+        let mut shown = Vec::new();
+        for stream in &mut streams {
+            while let Some(it) = receive(stream).await.filter(|it| it != marker.bytes()) {
+                shown.extend(seen.insert(it.clone()).then_some(it));
+            }
+        }
+        for (stream, site) in streams.iter_mut().zip(1..) {
+            let room_bytes = if site == 1 { lie } else { room_bytes };
+            let voice = Voice { room_bytes, ..Voice::new(site, &[1; 4], 1) };
+            let replies = Vec::from_iter(shown.iter().flat_map(|it| voice.reply(it, SAVED)));
+            stream.write_all(&replies).await.unwrap();
+            tokio::task::yield_now().await;
+        }
+        for outcome in outcomes.drain(..shown.len()) {
+            assert_eq!(outcome.await.unwrap(), Outcome::Saved { sites: vec![2, 3] });
+        }
+        tokio::task::yield_now().await;
+        rounds.push(shown.len());
+    }
+    rounds
+}
+
+#[tokio::test]
+async fn no_site_is_shown_two_open_updates_that_may_not_both_fit_their_quota() {
+    assert_eq!(rounds_at_a_quota(20_000, i64::MAX).await, [1; 12], "a hostile site has both");
+    let rounds = rounds_at_a_quota(70_000, i64::MAX).await;
+    assert!(rounds[0] == 1 && rounds[1] > 1 && rounds.iter().all(|it| *it <= 6), "{rounds:?}");
+}
+
+#[tokio::test]
+async fn a_hostile_site_cannot_make_a_quota_seem_full() {
+    assert_eq!(rounds_at_a_quota(1 << 29, 0).await, [1, 11]);
 }
 
 #[test]

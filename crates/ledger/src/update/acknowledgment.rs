@@ -11,8 +11,36 @@ use septet_zone::{Name, Seal, ZoneKey, answer::Query, proof::roster_digest, trie
 /// the range for local use (RFC 6891 section 9).
 pub const OPTION: u16 = 65_302;
 
-/// One signature covers at most 2 to this power findings, so that a reply fits into 1232 bytes.
+/// So that a reply fits into 1232 bytes. One of them may be a [`Room`].
 const MAX_PATH_HASHES: usize = 10;
+
+/// The room that is left in a registrar's quota, rounded down so far that sites agree on it.
+///
+/// It is signed as the sibling of a finding's leaf, so whoever checks a receipt need not know of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Room(u8);
+
+impl Room {
+    /// No hash begins like this.
+    const LABEL: &[u8; 31] = b"septet 1 room left in the quota";
+    /// Less counts as none. More is not told, and is over what a registrar's share lets wait.
+    const POWERS: (u32, u32) = (15, 27);
+
+    /// For so many bytes.
+    pub fn of(left_bytes: i64) -> Self {
+        let power = left_bytes.checked_ilog2().filter(|it| *it >= Self::POWERS.0);
+        Self(power.map_or(0, |it| it.min(Self::POWERS.1) as u8))
+    }
+
+    /// At least so many are left.
+    pub fn bytes(self) -> i64 {
+        if self.0 == 0 { 0 } else { 1 << u32::from(self.0).min(Self::POWERS.1) }
+    }
+
+    fn sibling(self) -> Hash {
+        std::array::from_fn(|k| *Self::LABEL.get(k).unwrap_or(&self.0))
+    }
+}
 
 /// What a replica says of an update.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
@@ -37,15 +65,22 @@ impl Finding {
 
     /// The signature of `site` on this finding alone.
     pub fn sign(&self, site: Site, voting_key: &SigningKey) -> TreeSignature {
-        Self::sign_all(&[*self], site, voting_key).pop().expect("there is one for each")
+        Self::sign_all(&[(*self, None)], site, voting_key).pop().expect("there is one for each")
     }
 
     /// The signature of `site` on each of `findings`, for one Ed25519 signature in all, or for one
-    /// in each thousand.
-    pub fn sign_all(findings: &[Self], site: Site, voting_key: &SigningKey) -> Vec<TreeSignature> {
+    /// in each 512.
+    pub fn sign_all(
+        findings: &[(Self, Option<Room>)],
+        site: Site,
+        voting_key: &SigningKey,
+    ) -> Vec<TreeSignature> {
         let mut signatures = Vec::with_capacity(findings.len());
-        for findings in findings.chunks(1 << MAX_PATH_HASHES) {
-            let mut levels = vec![Vec::from_iter(findings.iter().map(Self::leaf))];
+        for findings in findings.chunks(1 << (MAX_PATH_HASHES - 1)) {
+            let with_room = |(finding, room): &(Self, Option<Room>)| {
+                room.map(Room::sibling).into_iter().fold(finding.leaf(), parent)
+            };
+            let mut levels = vec![Vec::from_iter(findings.iter().map(with_room))];
             while let Some(level) = levels.last().filter(|level| level.len() > 1) {
                 let parents = level.chunks(2).map(|pair| pair.iter().copied().reduce(parent));
                 levels.push(parents.flatten().collect());
@@ -54,7 +89,9 @@ impl Finding {
             let signature = voting_key.sign(&signed_bytes(site, root)).to_bytes();
             signatures.extend((0..findings.len()).map(|leaf| {
                 let siblings = (0..).zip(&levels).map(|(up, level)| level.get((leaf >> up) ^ 1));
-                TreeSignature { signature, path: siblings.flatten().copied().collect() }
+                let room = findings[leaf].1.map(Room::sibling);
+                let path = room.into_iter().chain(siblings.flatten().copied()).collect();
+                TreeSignature { signature, path }
             }));
         }
         signatures
@@ -92,6 +129,13 @@ pub struct TreeSignature {
     pub signature: [u8; 64],
     /// The siblings, from the leaf up.
     pub path: Vec<Hash>,
+}
+
+impl TreeSignature {
+    /// What the site says of the quota, in a version that has the update's outcome.
+    pub fn room(&self) -> Option<Room> {
+        self.path.first()?.strip_prefix(Room::LABEL).map(|power| Room(power[0]))
+    }
 }
 
 /// The lesser child comes first, so a path need not say on which side each sibling is.

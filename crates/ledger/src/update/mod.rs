@@ -21,5 +21,5 @@ mod wire;
 
 pub(crate) use allowance::{Allowance, held_bytes, records_bytes};
 pub use refusal::Refusal;
-pub use request::{Request, UpdateId, Verified};
+pub use request::{Request, UpdateId, Verified, growth_claim};
 pub use sig0::{key_tag, sign};

@@ -154,6 +154,28 @@ impl Request {
     }
 }
 
+/// The signer, if it has a SIG(0), and [`Request::most_growth_bytes`] of an update that may also bear a
+/// TSIG, or no signature yet.
+pub fn growth_claim(message: &[u8], origin: &Name) -> Result<(Option<Name>, i64), Refusal> {
+    let mut reader = Reader::from_ref(message);
+    let counts = read_header(&mut reader)?;
+    ParsedName::skip(&mut reader)?;
+    reader.advance(4)?;
+    let (_, labels) = cost::cost_us(message, reader.pos(), counts, message.len(), origin)?;
+    for _ in 0..usize::from(counts.prcount()) + usize::from(counts.upcount()) {
+        Fields::after_name(&mut reader)?;
+    }
+    let mut signer = None;
+    for _ in 0..counts.adcount() {
+        let start = reader.pos();
+        if Fields::after_name(&mut reader)?.rtype == Rtype::SIG {
+            signer = Some(Sig0::parse(&message[start..reader.pos()])?.signer);
+            break;
+        }
+    }
+    Ok((signer, allowance::most_growth_bytes(message.len(), labels)))
+}
+
 /// An update that was signed with the key it was checked against.
 #[derive(Clone, Debug)]
 pub struct Verified {

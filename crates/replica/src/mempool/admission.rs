@@ -21,6 +21,7 @@ use septet_ledger::{
     update::{Refusal, Request, Verified, acknowledgment},
 };
 use septet_server::Prospect;
+use septet_zone::Owner;
 use std::sync::Arc;
 use tokio::sync::oneshot;
 
@@ -55,6 +56,7 @@ impl Intake {
             give_up_ms: now_ms + OUTCOME_WAIT_MS,
             wants_signature: enclosed.is_some(),
             is_first: false,
+            owner: None,
             sender,
         };
         let update = Unchecked { bytes: enclosed.unwrap_or(bytes), waiter: Some(waiter) };
@@ -90,8 +92,7 @@ impl Intake {
             return Prospect::Decided;
         }
         exposed.account(request.signer()).map_or(Prospect::HARMLESS, |Account { owner, .. }| {
-            let quota_bytes = i64::from(exposed.quota(owner).growth_mib) << 20;
-            let left_bytes = quota_bytes - exposed.usage(owner).growth_bytes;
+            let left_bytes = exposed.room_bytes(owner);
             Prospect::Open { most_bytes: request.most_growth_bytes(), left_bytes }
         })
     }
@@ -139,6 +140,7 @@ impl Intake {
             let all = updates.into_iter().zip(fingerprints).zip(checked);
             let enter = |((Unchecked { mut waiter, .. }, fingerprint), checked): (_, Checked)| {
                 let enter = |(update, owner)| {
+                    waiter.iter_mut().for_each(|it| it.owner = Some(Owner(owner)));
                     pool.add(Pending::new(update, fingerprint, owner), &mut waiter, now)
                 };
                 let answer = checked.and_then(enter).err()?;

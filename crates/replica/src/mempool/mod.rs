@@ -33,7 +33,7 @@ use response::{Answer, Unknown, is_for_stranger, verdict};
 use septet_ledger::{
     Executed, Notice, Site, State, Tenure,
     operators::{Action, Mandate},
-    update::acknowledgment,
+    update::acknowledgment::{self, Room},
 };
 use septet_zone::trie::Hash;
 use std::{
@@ -109,9 +109,16 @@ impl Intake {
     fn reply(&self, answers: Vec<(Waiter, Fingerprint, Answer)>) {
         let mut verdicts = Vec::from_iter(answers.iter().map(|(.., answer)| verdict(*answer)));
         let may_sign = |answer| !is_for_stranger(answer) || self.notary.has_time_for_stranger();
+        // It is at least as new as the version that has given the answers.
+        let exposed = self.exposed();
+        let room = |waiter: &Waiter, answer| {
+            let owner = waiter.owner.filter(|_| !is_for_stranger(answer))?;
+            Some(Room::of(exposed.as_ref()?.room_bytes(owner)))
+        };
         let to_sign =
             answers.iter().zip(&mut verdicts).filter_map(|((waiter, update, answer), verdict)| {
-                (waiter.wants_signature && may_sign(*answer)).then_some((*update, verdict))
+                (waiter.wants_signature && may_sign(*answer))
+                    .then(|| (*update, room(waiter, *answer), verdict))
             });
         self.notary.sign(to_sign.collect());
         for ((waiter, _, answer), mut verdict) in answers.into_iter().zip(verdicts) {

@@ -98,6 +98,8 @@ pub struct Waiter {
     pub wants_signature: bool,
     /// Its update is in the pool, and no other client brought it before.
     pub is_first: bool,
+    /// Its update's registrar, once the signature has been checked.
+    pub owner: Option<septet_zone::Owner>,
     pub sender: oneshot::Sender<Reply>,
 }
 

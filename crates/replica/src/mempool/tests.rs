@@ -30,6 +30,7 @@ fn waiter(wants_signature: bool) -> Waiter {
         give_up_ms: u64::MAX,
         wants_signature,
         is_first: false,
+        owner: None,
         sender: oneshot::channel().0,
     }
 }

@@ -65,7 +65,7 @@ async fn known_bug_45_idle_connections_displace_one_of_their_own_address() {
 }
 
 /// As a replica does, it rests after each forgery on a connection.
-/// The updates of `pair.` are saved only two at a time, and those of `ahead.` get no verdict.
+/// The updates of `pair.`, but its opener, are saved only two at a time, and those of `ahead.` get no verdict.
 /// Those of `backdater.` date from before its key, and so count as forgeries.
 async fn serve(site: u8, mut stream: TcpStream, _open: Arc<()>) -> Option<()> {
     let mut single = None;
@@ -74,7 +74,7 @@ async fn serve(site: u8, mut stream: TcpStream, _open: Arc<()>) -> Option<()> {
         if has_label(&message, "ahead") {
             continue;
         }
-        if message.windows(5).any(|bytes| bytes == b"\x04pair") {
+        if has_label(&message, "\x04pair") && !has_label(&message, "opener") {
             let Some(first) = single.take() else {
                 single = Some(message);
                 continue;
@@ -161,6 +161,17 @@ fn signed_as(signer: &str, author: &str) -> Vec<u8> {
     signed_with(signer, author, 1)
 }
 
+/// The first update of `pair.` on a connection, whose outcome tells that its quota has room for two.
+fn opener() -> Vec<u8> {
+    let update = [
+        &b"\0\0\x28\0\0\x01\0\0\0\x01\0\0\x05quill\0\0\x06\0\x01"[..],
+        b"\x06opener\xc0\x0c\0\xff\0\xff\0\0\0\0\0\0",
+    ];
+    let now_s = (now_ms() / 1_000) as u32;
+    let validity = Validity { inception: now_s - 60, expiration: now_s + 120 };
+    septet_ledger::update::sign(update.concat(), &name("pair."), &key_of("pair."), validity)
+}
+
 /// It adds so many records. That of `ahead.` is dated a minute ahead.
 fn signed_with(signer: &str, author: &str, records: usize) -> Vec<u8> {
     let mut update = MessageBuilder::new_vec().question();
@@ -211,6 +222,7 @@ async fn has_room_after_replays(over_tcp: bool, knows_keys: bool) -> bool {
     }
     let mut stream = connect(&guard, 1).await;
     assert_eq!(exchange_on(&mut stream, &signed_by("r2.")).await.header().rcode(), Rcode::NOERROR);
+    exchange_on(&mut stream, &opener()).await;
     stream.write_all(&framed(&signed_by("pair."))).await.unwrap();
     exchange_on(&mut stream, &signed_by("pair.")).await.header().rcode() == Rcode::NOERROR
 }
@@ -270,6 +282,7 @@ async fn a_registrar_without_connections_of_its_own_can_have_two_updates_under_w
     let updates = Vec::from_iter(REGISTRARS[..16].iter().map(|it| signed_by(it)));
     futures::future::join_all(updates.iter().map(|it| exchange(&guard, it))).await;
     let mut stream = connect(&guard, 1).await;
+    exchange_on(&mut stream, &opener()).await;
     stream.write_all(&framed(&signed_by("pair."))).await.unwrap();
     let reply = exchange_on(&mut stream, &signed_by("pair.")).await;
     assert_eq!(reply.header().rcode(), Rcode::NOERROR);

@@ -4,7 +4,7 @@ use super::{ALL, stage::*};
 use crate::{
     cluster, name, origin,
     signing::{Answer, SAVED, Voice, framed, zone_key},
-    submit::{receive, sign},
+    submit::{growing, receive, sign},
 };
 use bytes::Bytes;
 use domain::{
@@ -65,6 +65,14 @@ fn keyed_guard(stage: &Stage, key: &Path, tsig_key: Option<TsigKey>) -> Guard {
     Guard::start(Config { key, tsig_key, ..config(stage.ports().collect(), Mode::Fresh) }).unwrap()
 }
 
+/// The guard's file, and the client's key.
+fn tsig_key(folder: &Path) -> (std::path::PathBuf, Key) {
+    let file = folder.join("tsig");
+    let text = format!("key local {{ algorithm hmac-sha256; secret {}; }};", "A".repeat(44));
+    std::fs::write(&file, text).unwrap();
+    (file, Key::new(Algorithm::Sha256, &[0; 33], "local".parse().unwrap(), None, None).unwrap())
+}
+
 async fn send(socket: &UdpSocket, guard: &Guard, message: &[u8]) -> Rcode {
     let mut reply = [0; 1232];
     socket.send_to(message, guard.address()).await.unwrap();
@@ -77,10 +85,7 @@ async fn a_copy_of_a_tsig_message_is_the_same_update_at_a_guard_that_has_forgott
     let (stage, folder) = (Stage::new(&ALL), tempfile::tempdir().unwrap());
     let updates = decide(&stage, |_| SAVED);
     let key = RegistrarKey::generate(name("r1.")).save(&folder).unwrap();
-    let tsig_file = folder.path().join("tsig");
-    let text = format!("key local {{ algorithm hmac-sha256; secret {}; }};", "A".repeat(44));
-    std::fs::write(&tsig_file, text).unwrap();
-    let tsig = Key::new(Algorithm::Sha256, &[0; 33], "local".parse().unwrap(), None, None).unwrap();
+    let (tsig_file, tsig) = tsig_key(folder.path());
     let signed_at_s = u64::from(Time48::now());
     let signed = |late_s| {
         let mut message = update(7, "ink.quill.", Class::IN);
@@ -190,18 +195,85 @@ async fn a_retransmission_shares_an_outcome_that_is_still_open() {
     }
 }
 
-/// Only site 1 runs at first, so nothing has an outcome until it has seen the last update.
+fn has_label(update: &[u8], label: &[u8; 4]) -> bool {
+    update.windows(4).any(|it| it == label)
+}
+
+const UNDECIDED: Answer = (Rcode::SERVFAIL, 0, "no quorum");
+
+/// Sends one update of each kind after an outcome that has told `room_bytes`, if any. Gives how many the
+/// sites are shown before one of another registrar, and before they decide any.
+async fn shown_at_a_quota(room_bytes: Option<i64>) -> usize {
+    let (stage, folder) = (Stage::new(&ALL), tempfile::tempdir().unwrap());
+    let (seen, may_decide) =
+        (Arc::new(Mutex::new(HashSet::new())), Arc::new(AtomicBool::new(false)));
+    for site in ALL {
+        let (seen, may_decide) = (seen.clone(), may_decide.clone());
+        let room_bytes = room_bytes.filter(|_| site > 2).unwrap_or(i64::MAX);
+        stage.play(site, move |_, message| {
+            let update = acknowledgment::asked_for(&Bytes::copy_from_slice(message));
+            let update = update.filter(|_| message[2] == 0x28)?;
+            let is_aside = has_label(&update, b"\x03nib") || has_label(&update, b"\x03n99");
+            seen.lock().unwrap().extend((!is_aside).then_some(update));
+            let answer = if is_aside || may_decide.load(Relaxed) { SAVED } else { UNDECIDED };
+            let voice = Voice { room_bytes, ..Voice::new(site, &FIRST, 1) };
+            Some(voice.reply(message, answer).split_off(2))
+        });
+    }
+    let key = RegistrarKey::generate(name("r1.")).save(&folder).unwrap();
+    let (tsig_file, tsig) = tsig_key(folder.path());
+    let with_tsig = |mut message: MessageWithoutTsig| {
+        ClientTransaction::request(&tsig, &mut message, Time48::now()).unwrap();
+        message.finish()
+    };
+    let guard = keyed_guard(&stage, &key, TsigKey::load(&tsig_file).ok());
+    let mut stream = connect(&guard, 1).await;
+    // The address gets connections of its own, on which the marker waits for no other update.
+    exchange_on(&mut stream, growing("r2.", 99).bytes()).await;
+    if room_bytes.is_some() {
+        let opener = with_tsig(update(1, "nib.quill.", Class::IN));
+        assert_eq!(exchange_on(&mut stream, &opener).await.header().rcode(), Rcode::NOERROR);
+    }
+    let messages = [
+        with_tsig(update(2, "ink.quill.", Class::NONE)),
+        with_tsig(update(3, "pen.quill.", Class::IN)),
+        growing("r1.", 1).bytes().to_vec(),
+    ];
+    stream.write_all(&messages.map(|it| framed(&it)).concat()).await.unwrap();
+    let marker = exchange_on(&mut stream, growing("r2.", 99).bytes()).await;
+    assert_eq!(marker.header().rcode(), Rcode::NOERROR);
+    let expected = if room_bytes == Some(1 << 29) { 3 } else { 1 };
+    until("the first are shown", async || seen.lock().unwrap().len() >= expected).await;
+    let shown = seen.lock().unwrap().len();
+    may_decide.store(true, Relaxed);
+    for _ in 0..3 {
+        assert_eq!(receive(&mut stream).await.unwrap()[3] & 0xf, 0);
+    }
+    shown
+}
+
+#[tokio::test]
+async fn no_site_is_shown_two_open_updates_of_a_connection_that_may_not_both_fit_their_quota() {
+    assert_eq!(shown_at_a_quota(None).await, 1, "a hostile site has the first updates");
+    assert_eq!(shown_at_a_quota(Some(1_000)).await, 1, "a hostile site has both");
+    assert_eq!(shown_at_a_quota(Some(1 << 29)).await, 3);
+}
+
+/// After a first update, which tells that the quota has room, nothing has an outcome until a site has
+/// seen the last.
 #[tokio::test]
 async fn no_site_is_shown_an_update_while_an_earlier_one_of_its_name_and_connection_is_open() {
-    let (mut stage, folder) = (Stage::new(&[1]), tempfile::tempdir().unwrap());
+    let (stage, folder) = (Stage::new(&ALL), tempfile::tempdir().unwrap());
     static HAS_SEEN_LAST: AtomicBool = AtomicBool::new(false);
+    static MAY_DECIDE: AtomicBool = AtomicBool::new(false);
     let updates = decide(&stage, |update| {
-        HAS_SEEN_LAST.fetch_or(update.windows(4).any(|it| it == b"\x03pen"), Relaxed);
-        SAVED
+        HAS_SEEN_LAST.fetch_or(has_label(update, b"\x03pen"), Relaxed);
+        if has_label(update, b"\x03nib") || MAY_DECIDE.load(Relaxed) { SAVED } else { UNDECIDED }
     });
     let key = RegistrarKey::generate(name("r1.")).save(&folder).unwrap();
     let guard = keyed_guard(&stage, &key, None);
     let mut stream = connect(&guard, 1).await;
+    exchange_on(&mut stream, update(9, "nib.quill.", Class::IN).as_slice()).await;
     let messages =
         [("ink.quill.", Class::IN), ("ink.quill.", Class::NONE), ("pen.quill.", Class::IN)];
     for ((owner, class), id) in messages.into_iter().zip(1..) {
@@ -209,13 +281,14 @@ async fn no_site_is_shown_an_update_while_an_earlier_one_of_its_name_and_connect
         stream.write_u16(message.len() as u16).await.unwrap();
         stream.write_all(&message).await.unwrap();
     }
-    until("site 1 has the last update", async || HAS_SEEN_LAST.load(Relaxed)).await;
-    assert_eq!(updates(), 2, "a hostile site has both updates");
-    (2..=3).for_each(|site| stage.run(site, (site, 1)));
+    until("a site has the last update", async || HAS_SEEN_LAST.load(Relaxed)).await;
+    until("a site has the first update", async || updates() > 2).await;
+    assert_eq!(updates(), 1 + 2, "a hostile site has both updates");
+    MAY_DECIDE.store(true, Relaxed);
     for _ in messages {
         assert_eq!(receive(&mut stream).await.unwrap()[3] & 0xf, 0);
     }
-    assert_eq!(updates(), 3);
+    assert_eq!(updates(), 1 + 3);
 }
 
 /// The first has expired, and so gets SERVFAIL before the guard has read the second.

@@ -112,6 +112,26 @@ fn a_suspension_and_a_quota_stop_one_registrar_and_only_what_is_remembered_is_fi
 }
 
 #[test]
+fn each_outcome_tells_the_room_in_its_registrars_quota() {
+    let cluster = cluster();
+    let (shell, runtime) = (Shell::of(&cluster), tokio::runtime::Runtime::new().unwrap());
+    let client = runtime.block_on(async { Client::new(cluster.description()) });
+    let room = |registrar, lines: &str| {
+        let update = sign(&cluster, &cluster.key_file(registrar), lines, 0);
+        let (_, receipt) =
+            runtime.block_on(client.submit_for_receipt(&update, Instant::now() + PATIENCE));
+        let receipt = receipt.unwrap();
+        receipt.verify(&cluster.description().zone_key().unwrap()).unwrap();
+        receipt.signatures.values().next().unwrap().room().map(|it| it.bytes())
+    };
+    assert_eq!(room("r1", &add("a")), Some(128 << 20));
+    order(&shell, "set-quota r1 --growth-mib 1");
+    assert_eq!(room("r1", &add("b")), Some(512 << 10));
+    order(&shell, "set-quota r1 --growth-mib 0");
+    assert_eq!([room("r1", &add("c")), room("r2", &add("d"))], [Some(0), Some(128 << 20)]);
+}
+
+#[test]
 fn keys_come_and_go_and_no_verdict_changes() {
     let cluster = cluster();
     let (shell, old_key) = (Shell::of(&cluster), cluster.key_file("r1"));

@@ -1,0 +1,130 @@
+//! The part of the [`Sequencer`](crate::Sequencer) that keeps order near a quota.
+//!
+//! Updates that may not all fit get verdicts that depend on their order, whatever their names.
+//! **Rule:** an update waits until it is known to fit beside all earlier ones, or those have their
+//! outcomes. Nothing is known to fit before a site has said how much room is left.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::UNIX_EPOCH;
+
+use septet_zone::Name;
+
+use crate::sequencer::End;
+
+/// What an update may take of a quota.
+#[derive(Clone, Debug)]
+pub struct Claim {
+    /// Whose quota it is. All claims without a name count against one.
+    pub signer: Option<Name>,
+    /// What it can add at most.
+    pub most_bytes: i64,
+    /// The Unix time after which it cannot take effect, if that is known.
+    pub expiry_s: Option<u32>,
+}
+
+/// One update, by its number in the sender's order.
+pub(crate) struct Ticket {
+    pub number: u64,
+    /// Its expiry and a hash of its bytes, which are the same when it comes again.
+    pub id: (u32, u64),
+    pub most_bytes: i64,
+}
+
+/// The claims of one sender on one quota. Sums run from its first update.
+#[derive(Default)]
+pub(crate) struct Account {
+    claimed_bytes: i64,
+    /// Of the updates that can take no more effect.
+    settled_bytes: i64,
+    /// The sum up to which claims fit, and the number of the update with which that was learned.
+    limit: Option<(i64, u64)>,
+    open: BTreeSet<u64>,
+    /// The open ones that wait, each with the sum up to its own claim.
+    held: BTreeMap<u64, (i64, (u32, u64), End)>,
+    /// The others, each with what was settled before it was sent.
+    sent: BTreeMap<u64, i64>,
+    /// The numbers and claims of those that were sent, and ended without an outcome.
+    unknown: BTreeMap<(u32, u64), (u64, i64)>,
+    /// The sender may have sent more before it learned of those.
+    is_remote: bool,
+}
+
+impl Account {
+    pub fn new(is_remote: bool) -> Self {
+        Self { is_remote, ..Self::default() }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.limit.is_none() && self.open.is_empty() && self.unknown.is_empty()
+    }
+
+    /// Gives whether the update may be sent, once that is known. `left_bytes` is the room after all
+    /// updates that have left with an outcome.
+    pub fn enter(&mut self, ticket: &Ticket, left_bytes: Option<i64>) -> End {
+        let is_past = |s: u32| UNIX_EPOCH.elapsed().is_ok_and(|now| now.as_secs() > s.into());
+        while let Some(&id) = self.unknown.keys().next().filter(|id| is_past(id.0)) {
+            self.forget(id);
+        }
+        if let Some(left_bytes) = left_bytes {
+            self.limit = Some((self.settled_bytes.saturating_add(left_bytes), ticket.number));
+        }
+        let turn = End::default();
+        self.claimed_bytes += ticket.most_bytes;
+        self.open.insert(ticket.number);
+        self.held.insert(ticket.number, (self.claimed_bytes, ticket.id, turn.clone()));
+        self.advance();
+        turn
+    }
+
+    /// Takes the room that was left in some version which has the outcome of this update. That has
+    /// all that was settled before the update was sent, unless it had been sent before.
+    pub fn hear(&mut self, ticket: &Ticket, left_bytes: i64) {
+        let is_news = self.limit.is_none_or(|(_, number)| number < ticket.number)
+            && !self.unknown.contains_key(&ticket.id);
+        if let Some(settled_bytes) = self.sent.get(&ticket.number).filter(|_| is_news) {
+            self.limit = Some((settled_bytes + left_bytes, ticket.number));
+        }
+    }
+
+    /// Only the first call for an update counts.
+    pub fn leave(&mut self, &Ticket { number, id, most_bytes }: &Ticket, has_outcome: bool) {
+        if !self.open.remove(&number) {
+            return;
+        }
+        let was_sent = self.sent.remove(&number).is_some();
+        if has_outcome {
+            self.forget(id);
+        } else {
+            let behind = self.held.split_off(&number);
+            behind.into_values().for_each(|(.., turn)| drop(turn.set(false)));
+        }
+        if was_sent && !has_outcome && !self.unknown.contains_key(&id) {
+            self.unknown.insert(id, (number, most_bytes));
+        } else {
+            self.settled_bytes += most_bytes;
+        }
+        self.advance();
+    }
+
+    /// For an update that may have ended without an outcome, and can now take no more effect.
+    pub fn forget(&mut self, id: (u32, u64)) {
+        self.settled_bytes += self.unknown.remove(&id).map_or(0, |(_, most_bytes)| most_bytes);
+    }
+
+    fn advance(&mut self) {
+        while let Some(next) = self.held.first_entry() {
+            let (number, &(sum_bytes, id, _)) = (*next.key(), next.get());
+            let fits = self.limit.is_some_and(|(limit_bytes, _)| sum_bytes <= limit_bytes);
+            if !fits && self.open.first() != Some(&number) {
+                return;
+            }
+            let first_number = self.unknown.get(&id).map_or(number, |it| it.0);
+            let passes_one = || self.unknown.values().any(|it| it.0 < first_number);
+            let may_go = fits || !(self.is_remote && passes_one());
+            let _ = next.remove().2.set(may_go);
+            if may_go {
+                self.sent.insert(number, self.settled_bytes);
+            }
+        }
+    }
+}
