@@ -1,6 +1,6 @@
 # Bug 127: the serial fell at survivors that had withdrawn for a rescue
 
-**Both cases that showed are fixed, and so is that of a survivor which misses a renewal. One that is not told of later data remains.**
+**Both cases that showed are fixed, and so are those of a survivor which misses a renewal or is not told of later data. One that is also cut off remains.**
 
 **How it showed.** In two of three runs of `rescue` in [the promise check](promise-check.md), where four sites are lost under load.
 
@@ -34,8 +34,20 @@ The two runs of the promise check were not repeated. Attempts on the second fix 
 **Attempts on the first fix** found that, and bugs [177](bug-177-copied-version.md), [178](bug-178-survivor-beside-its-successor.md) and [179](bug-179-survivor-denies-saved-updates.md), all by running.
 By reading, a note of the coming serial that the disk had damaged counted as none. Now an estate that cannot be read withholds the serial.
 
-**What remains.** The serial rises when the others take in a late testimony, and when they found a cluster. A survivor that is not told goes on showing its own
-(`known_bug_127_a_survivor_that_is_not_told_of_a_later_estate_shows_the_earlier_serial`). It is told by `rescue settle` and by `rescue erase`.
+**A survivor that is not told.** The serial rises when the others take in a late testimony, and when they found a cluster. A survivor at which neither `rescue settle` nor `rescue erase` was run went on showing its own serial and data.
 
-No rule at that survivor can close this. Any three others can go on without it, and if it is cut off it sees just what it would if they had done nothing. So it must show its serial in both cases, or never.
-Never would leave every unsigned delegation dark for BIND throughout a rescue. Asking the others would shorten the time for a survivor that is in reach, and has not been tried.
+Now it asks (`septet/src/rescue/news.rs`). Each survivor offers the latest seal that it knows of on its third peer port, and asks the others five times a second. One that has dealt also asks the new sites.
+It believes only the zone key's signature, and no seal that was made before its own testimony's, which would be of a history that was rolled back. While it knows of a serial above its estate's and its version's, it refuses all queries.
+A survivor offers a seal for a second before it shows that serial, and asks for as long after its start. So one in reach has stopped before another shows the later estate. A new cluster does not wait, which leaves 200 ms and a round trip, or twice that for a survivor that has not dealt.
+
+`a_survivor_that_is_not_told_of_a_later_estate_does_not_show_the_earlier_serial` was the expected failure. It and `three_survivors_renew_the_signatures_and_found_the_cluster_again` were seen to fail when survivors ignored what they heard,
+and `a_survivor_believes_no_later_seal_that_the_zone_key_has_not_signed` when they checked no signature. All run on real processes.
+
+That costs a second at each start and at each later estate. The survivors stop as soon as the new cluster serves, so its addresses must be at the parent by then.
+And whoever holds the seal of saved updates that the rescue has lost, or of a successor that was given up, can make all survivors refuse. `serve_stale` ends those refusals.
+
+**What remains.** A survivor that hears no honest site which knows goes on as before (`known_bug_127_a_survivor_that_is_cut_off_from_a_later_estate_shows_the_earlier_serial`). It forgets what it has heard at a restart, since its process may write no file.
+By reading, it also ignores later seals if the date of its own testimony was ahead of theirs.
+
+No rule at a survivor that is cut off can close this. Any three others can go on without it, and it sees just what it would if they had done nothing. So it must show its serial in both cases, or never.
+Never would leave every unsigned delegation dark for BIND throughout a rescue.

@@ -11,5 +11,6 @@ It logged that the file was no newer, and went on showing the older serial and d
 
 **Cost.** A hostile survivor that holds such a version of a lost history can now cause those refusals without waiting for a restart.
 
-**An attempt to break it,** by reading only, found one limit. Until the survivor has settled again, a copy of its own estate's renewal displaces the later one.
-It then shows the earlier serial again, as one that was never told does in [bug 127](bug-127-serial-falls-at-a-rescue.md).
+**An attempt to break it,** by reading only, found one limit. Until the survivor has settled again, a copy of its own estate's renewal displaced the later one, and it showed the earlier serial again.
+`a_copy_of_an_earlier_renewal_does_not_displace_a_later_one` then showed that on real processes. Now no copy displaces a renewal with a higher serial, unless that was sealed before the site's own testimony, and so in a history that was rolled back.
+The copy still overwrites the file, so after a restart the survivor depends on [asking the others](bug-127-serial-falls-at-a-rescue.md).

@@ -6,9 +6,10 @@
 //! shown a higher one than its testimony has, but none above the estate's.
 //!
 //! Rule: it refuses what the estate has changed since its version, as a site does in an outage.
-//! If it cannot find out what that is, it refuses all.
+//! If it cannot find out what that is, it refuses all. So it does if [others have gone on](super::news).
 
 use super::{
+    news::{self, News},
     survivor::{ESTATE, Survivor, is_later},
     testimony,
 };
@@ -42,6 +43,8 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         warn!("{error:#}; the last addresses that worked are tried");
         Listeners::bind(&Config::last_good(folder).ok_or(error)?)
     })?;
+    let advice = "the other survivors cannot learn from this one that they are behind";
+    let for_news = news::bind(&survivor).inspect_err(|error| warn!("{error:#}; {advice}")).ok();
     // Loading may outlast systemd's patience, and a confined process cannot reach its socket.
     septet_warden::systemd::ready(&format!("site {} has withdrawn, and only serves", config.id));
     // Rule: this process faces strangers, beside a share that no refresh will ever make worthless.
@@ -62,28 +65,43 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         let is_named = |key: &&Arc<SigningKey>| Some(key.verifying_key().to_bytes()) == named;
         let served = septet_replica::served(&survivor.cluster, &version);
         let voting_key = voting_keys.iter().find(is_named).cloned();
-        Held { version, served, is_renewed, voting_key, doubts: None, equals: None }
+        Held {
+            version,
+            served,
+            is_renewed,
+            voting_key,
+            doubts: None,
+            estate_serial: None,
+            equals: None,
+        }
     };
-    let show = |held: &Held, files: &Files| exposed.publish(held.view(files, config.serve_stale));
     let mut held = match renewed {
         Some(version) => hold(version, true),
         None => hold(survivor.testified_version()?, false),
     };
+    let runtime = tokio::runtime::Runtime::new()?;
+    let _inside = runtime.enter();
+    let news = News::start(&survivor, &held.version, for_news, exposed.clone())?;
+    let show = |held: &Held, files: &Files| {
+        // A testimony that no estate has taken in is no news.
+        let is_news = held.is_renewed || held.is_of_estate(files);
+        let view = held.view(files, config.serve_stale);
+        news.publish(view, held.version.seal(), held.estate_serial, is_news);
+    };
     let judge = |held: &mut Held, files: &Files| {
         let advice = "it cannot tell what it lacks until `rescue settle` is run again";
-        let doubts = held.find_doubts(&survivor, files);
+        let doubts = held.find_doubts(&survivor, files, &news);
         held.doubts = doubts.inspect_err(|error| warn!("{error:#}; {advice}")).ok();
     };
     judge(&mut held, &seen);
     tls.set(held.voting_key.clone());
     show(&held, &seen);
 
-    let runtime = tokio::runtime::Runtime::new()?;
-    let _inside = runtime.enter();
     let updates = NoUpdates("this site has left its cluster, and takes no updates");
     let _server = septet_server::serve_with(options, dns, exposed.clone(), Arc::new(updates))?;
     loop {
         thread::sleep(POLL_INTERVAL);
+        news.set_successors(&survivor);
         let last = std::mem::replace(&mut seen, Files::of(&survivor));
         if last == seen {
             continue;
@@ -98,7 +116,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
             Some(Ok(version)) if version.seal() != held.version.seal() => {
                 let mut new = hold(version, true);
                 judge(&mut new, &seen);
-                if new.replaces(&held, &seen) {
+                if new.replaces(&held, &seen, &news) {
                     held = new;
                     tls.set(held.voting_key.clone());
                     show(&held, &seen);
@@ -145,6 +163,8 @@ struct Held {
     voting_key: Option<Arc<SigningKey>>,
     /// What has changed since, unless that could not be read.
     doubts: Option<Fences>,
+    /// That of the estate in which it has found its doubts.
+    estate_serial: Option<u32>,
     /// The last block of an estate that was found to have just these records and this serial.
     equals: Option<[u8; 32]>,
 }
@@ -157,17 +177,21 @@ impl Held {
     }
 
     /// A testimony that was given up with `--drop-own` may be higher than any renewal. And the others
-    /// may have renewed a later estate than this site's.
-    fn replaces(&self, old: &Self, files: &Files) -> bool {
+    /// may have renewed a later estate than this site's, which no copy of an earlier one takes back.
+    fn replaces(&self, old: &Self, files: &Files, news: &News) -> bool {
         let rank = |it: &Self| (it.is_of_estate(files), it.is_renewed, it.version.height());
         let (new_seal, old_seal) = (self.version.seal(), old.version.seal());
-        rank(self) > rank(old)
+        let goes_back = old.is_renewed && news.counts(old_seal) && is_later(old_seal, new_seal);
+        (rank(self) > rank(old) && !goes_back)
             || (is_later(new_seal, old_seal) && new_seal.claim.height > old_seal.claim.height)
     }
 
     /// Until it has settled an estate, it goes by its own last blocks.
-    fn find_doubts(&mut self, survivor: &Survivor, files: &Files) -> Result<Fences> {
+    fn find_doubts(&mut self, survivor: &Survivor, files: &Files, news: &News) -> Result<Fences> {
+        news.add_survivors(&self.version.state().affairs.roster);
+        self.estate_serial = None;
         if self.is_of_estate(files) {
+            self.estate_serial = Some(self.version.seal().claim.serial);
             return Ok(Fences::default());
         }
         let is_settled = survivor.path(ESTATE).try_exists()?;
@@ -176,6 +200,8 @@ impl Held {
             (false, true) => testimony::own_estate(survivor, &survivor.testified_version()?)?,
             (false, false) => testimony::own_estate(survivor, &self.version)?,
         };
+        news.add_survivors(&estate.state().affairs.roster);
+        self.estate_serial = Some(estate.serial());
         let facts = differences(&self.version.state().zone, &estate.state().zone);
         if is_settled && facts.is_empty() && estate.serial() == self.version.seal().claim.serial {
             self.equals = Some(estate.state().progress.digest);

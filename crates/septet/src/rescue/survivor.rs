@@ -156,16 +156,18 @@ impl Survivor {
         let path = self.version_file();
         let (seal, rest) = bundle::open::<Seal>(&path, VERSION)?;
         let version = self.verified(&path, seal, rest)?;
-        let is_behind_testimony = || {
-            let own = bundle::open::<Testimony>(&self.path(TESTIMONY), TESTIMONY);
-            own.is_ok_and(|(own, _)| is_later(&own.summary.seal, version.seal()))
-        };
+        let is_behind_testimony =
+            || self.testified_seal().is_some_and(|own| is_later(&own, version.seal()));
         ensure!(
             self.estate_digest() == Some(version.state().progress.digest) || !is_behind_testimony(),
             "{} is no renewal of this site's estate, and is older than its testimony",
             path.display()
         );
         Ok(version)
+    }
+
+    pub fn testified_seal(&self) -> Option<Seal> {
+        Some(bundle::open::<Testimony>(&self.path(TESTIMONY), TESTIMONY).ok()?.0.summary.seal)
     }
 
     /// The version that it had when it withdrew.
@@ -190,7 +192,12 @@ impl Survivor {
     }
 
     pub fn has_dealt(&self) -> Result<bool> {
-        Ok(!self.used()?.dealt_to.is_empty())
+        Ok(!self.dealt_to()?.is_empty())
+    }
+
+    /// The sites of the new cluster, if it has dealt to one.
+    pub fn dealt_to(&self) -> Result<Vec<SiteCard>> {
+        Ok(self.used()?.dealt_to)
     }
 
     pub fn set_version(&self, version: &Version) -> Result<()> {

@@ -8,7 +8,10 @@ use septet_lab::{
     zone::Zone,
 };
 use septet_ledger::{Block, Summary};
-use std::{net::TcpStream, thread};
+use std::{
+    net::{TcpListener, TcpStream},
+    thread,
+};
 
 /// Withdraws all sites. Only 3 and 4 hold the last update, since 1 and 2 have lost it from their
 /// disks. So the testimonies of 1 and 2 give one estate, and those of 3 and 4 a later one.
@@ -225,12 +228,73 @@ fn a_survivor_that_has_settled_a_later_estate_shows_no_serial_of_the_earlier_one
 }
 
 #[test]
-#[should_panic(expected = "the serial has fallen")]
-fn known_bug_127_a_survivor_that_is_not_told_of_a_later_estate_shows_the_earlier_serial() {
-    let (cluster, _shell, _servers) = renew_a_later_estate(&[1, 3]);
+fn a_survivor_that_is_not_told_of_a_later_estate_does_not_show_the_earlier_serial() {
+    let (cluster, shell, mut servers) = renew_a_later_estate(&[1, 3]);
     let serial = |site| cluster.first_reply(site, "quill.", Rtype::SOA).serial();
     let later = serial(1).unwrap();
     assert!(serial(2).is_none_or(|it| it >= later), "the serial has fallen");
+    let rcode = |name| cluster.first_reply(2, name, Rtype::DS).rcode;
+    assert_eq!(rcode("last.quill."), Rcode::SERVFAIL, "it denies a saved update");
+    servers.pop();
+    servers.push(shell.at(2).spawn("site run --dir $DIR"));
+    assert_eq!(rcode("last.quill."), Rcode::SERVFAIL, "it denies it after a restart");
+
+    shell.at(2).succeed(&(settle([1, 2]) + " testimony-3"));
+    wait_until("it serves again", || rcode("first.quill.") == Rcode::NOERROR);
+}
+
+/// No other survivor runs, which is all that one sees when it is cut off.
+#[test]
+#[should_panic(expected = "the serial has fallen")]
+fn known_bug_127_a_survivor_that_is_cut_off_from_a_later_estate_shows_the_earlier_serial() {
+    let (cluster, shell, servers) = renew_a_later_estate(&[1, 3]);
+    let serial = |site| cluster.first_reply(site, "quill.", Rtype::SOA).serial();
+    let later = serial(1).unwrap();
+    drop(servers);
+    let _server = shell.at(2).spawn("site run --dir $DIR");
+    assert!(serial(2).is_none_or(|it| it >= later), "the serial has fallen");
+}
+
+#[test]
+fn a_survivor_believes_no_later_seal_that_the_zone_key_has_not_signed() {
+    let (cluster, shell) = survivors();
+    let _server = shell.at(3).spawn("site run --dir $DIR");
+    [3, 4].iter().for_each(|site| drop(shell.at(*site).succeed(&settle([3, 4]))));
+    let serial = renew(&shell, [3, 4], "renewal.json");
+    wait_until("it shows it", || cluster.serial(3) == Some(serial));
+    let file = fs::read(cluster.site_dir(3).join("rescue/version")).unwrap();
+    let mut seal = septet_zone::Seal::deserialize(&mut &file[VERSION_LINE.len()..]).unwrap();
+    seal.claim.serial += 1;
+    let hostile = TcpListener::bind(cluster.genesis().sites[0].link_address(1)).unwrap();
+    for stream in hostile.incoming().take(3) {
+        borsh::to_writer(stream.unwrap(), &seal).unwrap();
+    }
+    assert_eq!(cluster.first_reply(3, "quill.", Rtype::SOA).serial(), Some(serial));
+}
+
+/// Site 2 hears no other survivor, so only the copies tell it anything.
+#[test]
+fn a_copy_of_an_earlier_renewal_does_not_displace_a_later_one() {
+    let (cluster, shell, servers) = renew_a_later_estate(&[1, 3]);
+    drop(servers);
+    shell.copy("site-2/rescue/version", "earlier");
+    let _server = shell.at(2).spawn("site run --dir $DIR 2>stderr");
+    let give = |file| {
+        shell.copy(file, "copy");
+        fs::rename(shell.folder.join("copy"), cluster.site_dir(2).join("rescue/version")).unwrap();
+    };
+    let rcode = |name| cluster.first_reply(2, name, Rtype::DS).rcode;
+    assert_eq!(rcode("last.quill."), Rcode::NXDOMAIN);
+    give("site-3/rescue/version");
+    let is_later =
+        || ["first.quill.", "last.quill."].map(rcode) == [Rcode::NOERROR, Rcode::SERVFAIL];
+    wait_until("it has the later one", is_later);
+    give("earlier");
+    wait_until("it has read the earlier one", || {
+        assert!(is_later(), "it has gone back");
+        fs::read_to_string(shell.folder.join("stderr")).unwrap().contains("no newer")
+    });
+    assert_shows_no_serial(&cluster, 2);
 }
 
 #[test]

@@ -218,6 +218,9 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     let servers: Vec<_> = new.replicas.iter().map(|replica| replica.dns_address()).collect();
     let founded = standing(servers[0]).unwrap();
     assert!(founded.0 > renewed.0 && founded.1 > renewed.1, "{founded:?} after {renewed:?}");
+    wait_until("the survivors have learned of it untold", || {
+        !survivors.iter().any(|it| serves(*it))
+    });
     assert_eq!(fs::read_dir(shell.folder.join("seen")).unwrap().count(), 1);
     assert!(status("new-cluster.json").contains("\"rollback\": null"), "a re-founding is no fork");
     let (approve, deal) = (step(REFOUND, "operator approve"), step(REFOUND, "rescue deal"));
