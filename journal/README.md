@@ -275,7 +275,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 181](bug-181-late-refusals.md): full sites stopped the log again if blocks were a little late (open for blocks that take over 6 s).
 - [Bug 182](bug-182-lost-seal-keeps-a-site-from-voting.md): a seal of a lost history kept a restored site from voting.
 - [Bug 183](bug-183-memory-of-many-siblings.md): a pledge still took memory by the square, for many blocks of one height.
-- [Bug 185](bug-185-backdated-updates-at-a-guard.md): one registrar could hold up the others at a guard (open beyond 16 registrars).
+- [Bug 185](bug-185-backdated-updates-at-a-guard.md): one registrar could hold up the others at a guard.
 - [Bug 186](bug-186-boast-outlives-its-key.md): a boast under an old key counted at a guard.
 - [Bug 187](bug-187-shared-seal-set-back.md): one guard could make another forget a roster.
 - [Bug 188](bug-188-no-thread-to-watch.md): a thief that took all threads could again stop its warden.

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 const MAX_SPANS: usize = 8;
 
 /// Spans of Unix times, each with its first and its last, in ascending order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Spans([Option<(u32, u32)>; MAX_SPANS]);
 
 impl Spans {

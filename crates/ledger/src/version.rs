@@ -162,10 +162,12 @@ impl State {
         keys.filter_map(|key| ProvenLeaf::of(&self.books, key)).collect()
     }
 
-    /// Each registrar's present key, behind the [hash](crate::account_key) of its signer's name.
-    pub fn registrars_keys(&self) -> Vec<(Key, [u8; 32])> {
+    /// Each registrar's present key and the [dates before it](crate::Account::postdates), behind the
+    /// [hash](crate::account_key) of its signer's name.
+    pub fn registrars_keys(&self) -> Vec<(Key, ([u8; 32], crate::Spans))> {
         let entries = || self.books.iter_from(&books::REGISTRARS);
-        let keys = books::accounts(entries()).map(|account| account.registrar.public_key);
+        let keys =
+            books::accounts(entries()).map(|it| (it.registrar.public_key, it.dates_before_key));
         entries().map(|(signer, _)| *signer).zip(keys).collect()
     }
 

@@ -134,8 +134,8 @@ impl Relay {
             Some(Transport::Udp) => &self.over_udp,
             Some(Transport::Tcp) => &self.over_tcp,
         };
-        // Not after a good verdict: a site takes a registrar's update for a forgery too, if it dates
-        // from before the key.
+        // Not after a good verdict: a site takes a registrar's update for a forgery too, if its key has
+        // just been replaced.
         if source.transport().is_none() {
             self.befriend(source);
         }

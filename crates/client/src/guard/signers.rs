@@ -6,7 +6,7 @@
 use super::relay::lock;
 use crate::{Cluster, http};
 use septet_ledger::{
-    account_key,
+    Spans, account_key,
     update::{Request, UpdateId},
 };
 use septet_zone::trie::Key;
@@ -25,15 +25,17 @@ use tokio::{
 /// An update that no known key has signed has the sites asked, but not more often than this.
 const REFRESH_GAP: Duration = Duration::from_secs(10);
 /// Room for some 50,000 registrars.
-const MAX_LIST_BYTES: u64 = 3 << 20;
+const MAX_LIST_BYTES: u64 = 7 << 20;
 /// So many genuine updates are remembered at least, and twice as many at most.
 const REMEMBERED: usize = 1 << 17;
 
 pub(super) type PublicKey = [u8; 32];
+/// A key, and the dates before it. A site takes what is valid at one of those for a forgery.
+type Listed = (PublicKey, Spans);
 
 #[derive(Default)]
 pub(super) struct Signers {
-    keys: Mutex<HashMap<Key, PublicKey>>,
+    keys: Mutex<HashMap<Key, Listed>>,
     /// Those of `keys` for which the sites have since said NOTAUTH.
     refused: Mutex<HashSet<PublicKey>>,
     is_in_doubt: Notify,
@@ -55,10 +57,10 @@ impl Signers {
     }
 
     /// Only a key that was refused is dropped, so sites that are silent or list too few do no harm.
-    fn renew(&self, listed: Vec<(Key, PublicKey)>) {
+    fn renew(&self, listed: Vec<(Key, Listed)>) {
         let refused = mem::take(&mut *lock(&self.refused));
         let keys = &mut *lock(&self.keys);
-        keys.retain(|_, key| !refused.contains(key));
+        keys.retain(|_, (key, _)| !refused.contains(key));
         keys.extend(listed);
     }
 
@@ -75,7 +77,8 @@ impl Signers {
     /// The key that has signed `request`, the first time that it comes. Anyone can send a copy, and
     /// must not do so at the registrar's cost.
     pub fn author(&self, request: &Request) -> Option<PublicKey> {
-        let key = lock(&self.keys).get(&account_key(request.signer())).copied();
+        let listed = lock(&self.keys).get(&account_key(request.signer())).copied();
+        let key = listed.filter(|(_, before)| !request.is_valid_within(before)).map(|it| it.0);
         let Some(key) = key.filter(|key| request.clone().verify(key).is_ok()) else {
             self.is_in_doubt.notify_one();
             return None;
@@ -88,10 +91,10 @@ impl Signers {
     }
 }
 
-fn listed_keys(cluster: &Cluster) -> Vec<(Key, PublicKey)> {
+fn listed_keys(cluster: &Cluster) -> Vec<(Key, Listed)> {
     let mut votes = HashMap::<_, usize>::new();
     for list in http::get_all(cluster, "/keys", MAX_LIST_BYTES).into_iter().flatten() {
-        let entries: Vec<(Key, PublicKey)> = borsh::from_slice(&list).unwrap_or_default();
+        let entries: Vec<(Key, Listed)> = borsh::from_slice(&list).unwrap_or_default();
         for entry in HashMap::<_, _>::from_iter(entries) {
             *votes.entry(entry).or_default() += 1;
         }

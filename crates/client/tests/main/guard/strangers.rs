@@ -109,7 +109,13 @@ fn key_of(signer: &str) -> SigningKey {
 async fn list_keys(site: u8, mut stream: TcpStream, is_first: bool) -> Option<()> {
     let entry = |signer| {
         let key = key_of(if site <= 2 { "forger." } else { signer });
-        (septet_ledger::account_key(&name(signer)), key.verifying_key().to_bytes())
+        let mut dates_before_key = [None; 8];
+        dates_before_key[0] = (signer == "backdater.").then_some((0_u32, u32::MAX));
+        (
+            septet_ledger::account_key(&name(signer)),
+            key.verifying_key().to_bytes(),
+            dates_before_key,
+        )
     };
     let listed = REGISTRARS.len() - usize::from(!is_first && site > 2);
     let body = borsh::to_vec(&REGISTRARS.map(entry)[..listed].repeat(3)).unwrap();
@@ -267,8 +273,7 @@ async fn a_registrar_whose_updates_date_from_before_its_key_holds_up_no_other() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "the update has waited for every forgery")]
-async fn known_bug_185_beside_16_other_registrars_one_holds_up_another() {
+async fn nor_does_it_beside_16_other_registrars() {
     let guard = relaying_guard(true).await;
     // These keep their connections for ten seconds.
     let updates = Vec::from_iter(REGISTRARS[..16].iter().map(|it| signed_by(it)));
