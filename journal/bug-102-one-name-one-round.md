@@ -6,7 +6,7 @@
 At a site the rest of that connection waits too. No other sender does, and no verdict is wrong.
 A racer that keeps sending faster than one attempt a round falls ever further behind: [bug 122](bug-122-held-behind-a-resend.md) did that to all racers, and took 16 s.
 
-The same holds for updates of any names on one connection to a site, once they may not all fit the quota. Of 4,400 that were sent together against a quota of 1 MiB, the last had its verdict after 16 s on a busy machine.
+The same holds for updates of any names of one sender, once they may not all fit the quota. Of 4,400 that were sent together to a site against a quota of 1 MiB, the last had its verdict after 16 s on a busy machine.
 
 **Cause.** A hostile site that has two of them can reverse them, so each is held back until the one before has its outcome. The race tests do not show it, since their registrars send unordered.
 

@@ -10,7 +10,7 @@ Now a connection has one queue, and an update that is passed on takes along its 
 **The cause with a hostile site.** Nothing in a signed update says what came before it, and the site had both.
 
 **The fix.** It does not get both. An update is shown to no site that may be hostile until the earlier ones that it *overlaps* have their outcomes. Two updates overlap if a name in one is at or below a name in the other, prerequisites included.
-An address that is added overlaps its whole delegation, since that has room for only 52. And at a site, an update that may not fit its registrar's quota, beside the connection's other open ones, overlaps all.
+An address that is added overlaps its whole delegation, since that has room for only 52. And an update that may not fit its registrar's quota, beside the sender's other open ones, waits for all of those.
 One module, `server/src/sequencer.rs`, applies that rule at each place that the sender can trust:
 
 - **The client library**, for all updates of one `Client`. `septet update` has always waited for each outcome.
@@ -26,15 +26,29 @@ Site 7 connects to the others as a client and sends B, before the sender's own m
 Such a sender must wait for the first outcome, or go through a guard. `known_bug_31_a_hostile_leader_can_reverse_two_updates_that_are_under_way_together` and `known_bug_31_a_hostile_site_need_not_lead_to_reverse_two_updates` show it, as does `known_bug_31_a_hostile_site_can_pose_as_a_sender_that_asks_for_signed_verdicts`.
 
 **What else is left.** Updates that do not overlap can still change places, and one can take effect while an earlier one has no outcome. They give the same zone and the same verdicts in any order, with two exceptions.
-A guard and the client library do not know how full a quota is, so there a hostile site can choose which update it refuses. And an update that reads 256 kB of large delegations can be refused or not for a few bytes of another's.
-`known_bug_31_an_update_that_needs_the_quota_of_another_name_does_not_wait_for_it` shows the first exception.
+One is the quota, below. And an update that reads 256 kB of large delegations can be refused or not for a few bytes of another's.
 
 **The quota.** No knowledge of it is enough, even at a site. Let A and B be open together, with room for both when they were sent. Then another connection of the registrar, or an order of the operators, leaves room for one.
 A hostile site shows only B, which the others cannot tell from a B that was sent alone, and so B takes the room. Only holding all updates back prevents that, which allows a connection seven a second at 25 ms, where 2,000 are promised.
 `known_bug_31_a_hostile_leader_chooses_the_update_that_fits_a_quota_which_has_just_filled` shows it.
 
 We tried giving no verdict at a full quota, as when the [pool](bug-32-pool-of-quotas.md) is used up. B still took the room in that test, and a registrar lost the final refusal that it is promised, so that was dropped.
-One thing is left to try, for a quota that only this sender changes: a signed word in each verdict on the room that is left, by which a guard and the client library could follow the sites' rule. It needs a new format of receipts, and was not built.
+
+**The quota at a guard and in the client library.** They did not know how full a quota is, so a hostile site chose which update it refused even if nothing else changed it.
+Now each site [signs the room that is left](../docs/receipts.md#the-room-in-the-quota) with each outcome, rounded down to a power of two, and an outcome takes f + 1 sites that agree on that too. So hostile sites can make the room seem neither larger nor smaller.
+The sender counts against it all that was open or yet to come when that update was sent. Before the first outcome nothing is known to fit. `server/src/quota_order.rs` has the rule, for the sites too.
+They had stopped counting an update once it had SERVFAIL, though it could still take effect. Now it counts until it has an outcome, and in a `Client` at most until it expires.
+
+These tests failed with the rule switched off: `an_update_that_needs_the_quota_of_another_name_waits_for_it`, which was the expected failure, `updates_that_are_shown_together_all_fit_in_any_order`, which plays random schedules,
+and `no_site_is_shown_two_open_updates_...` for the client and for the guard. `an_update_that_may_not_fit_beside_those_without_an_outcome_does_not_pass_them` failed with the sites' old count,
+`a_hostile_site_cannot_make_a_quota_seem_full` when sites did not have to agree on the room, and `each_outcome_tells_the_room_in_its_registrars_quota`, on real processes, when they signed none.
+
+It costs a registrar's first updates on a connection one more round, and near the quota each takes a round. If the first has no outcome, those behind it get none either. Sites that are at different versions can disagree on a room of under 128 MiB,
+and the outcome then waits for further sites, or 750 ms for a second asking. A reply is 32 bytes longer, and one signature covers 512 outcomes, and not 1,024. Receipts keep their format. Whoever has a copy of an update learns the rounded room.
+
+By reading, one way round it is left. An update that was saved long ago and is sent again can get its outcome from two hostile sites and one that lags, with the room of that time.
+The sender ignores the room if it has itself seen that update end without an outcome, but cannot know every update that was sent before. `known_bug_31_an_update_that_was_saved_before_can_tell_the_room_of_its_time` shows it.
+Sites could tell the room only while they hold a lease. That was not built.
 
 **The tests.** For honest sites: `a_connections_updates_keep_their_order_when_its_first_is_saved` and `gossip_lets_no_update_pass_an_earlier_one_of_its_registrar`.
 For hostile ones: `no_peer_is_shown_an_update_while_...` in the server, and `no_site_is_shown_an_update_while_...` for the client and for the guard. Each failed without its fix, and a reviewer has seen those three fail again.
@@ -42,4 +56,4 @@ For hostile ones: `no_peer_is_shown_an_update_while_...` in the server, and `no_
 
 **The cost.** Updates that overlap take one round of ordering each, which is 20 to 30 ms between near sites and about 150 ms at 25 ms. The 2 s count from an update's turn, which is [bug 102](bug-102-one-name-one-round.md). At a site the rest of the connection waits behind it.
 A site allows some 13 kB of the quota for each ordinary update that is open, so a connection slows to one update a round as its quota fills. Below a label such as `co`, glue that is added without its NS waits for all others below that label.
-`own-order.py` sends chains of 1,000 such updates, and each now takes a minute on a busy machine. Three of its 120 rounds were run, and kept their order, as they did again after the review. No format has changed.
+`own-order.py` sends chains of 1,000 such updates, and each now takes a minute on a busy machine. Three of its 120 rounds were run, and kept their order, as they did again after the review.
