@@ -42,6 +42,7 @@ They had stopped counting an update once it had SERVFAIL, though it could still 
 These tests failed with the rule switched off: `an_update_that_needs_the_quota_of_another_name_waits_for_it`, which was the expected failure, `updates_that_are_shown_together_all_fit_in_any_order`, which plays random schedules,
 and `no_site_is_shown_two_open_updates_...` for the client and for the guard. `an_update_that_may_not_fit_beside_those_without_an_outcome_does_not_pass_them` failed with the sites' old count,
 `a_hostile_site_cannot_make_a_quota_seem_full` when sites did not have to agree on the room, and `each_outcome_tells_the_room_in_its_registrars_quota`, on real processes, when they signed none.
+On real and honest sites, a guard was sent 600 updates together against a quota of 1 MiB. The first 437 were saved and the rest refused, in 17 s on a busy machine. One more round of `own-order.py` kept its order.
 
 It costs a registrar's first updates on a connection one more round, and near the quota each takes a round. If the first has no outcome, those behind it get none either. Sites that are at different versions can disagree on a room of under 128 MiB,
 and the outcome then waits for further sites, or 750 ms for a second asking. A reply is 32 bytes longer, and one signature covers 512 outcomes, and not 1,024. Receipts keep their format. Whoever has a copy of an update learns the rounded room.
