@@ -112,6 +112,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [review-changes](review-changes.md): the later changes, and each test that changed with them.
 - [review-of-tests](review-of-tests.md): each test that changed with short leases and fair shares, and five that had become weaker. Later, the attackers that a new defence had blunted.
 - [review-of-changed-tests](review-of-changed-tests.md): whether the tests that the fixes below changed are as strict as before.
+- [reproducers](reproducers.md): the scripts that first showed bugs 1 to 59, run again.
 - [promise-check](promise-check.md): every promise, checked again on real processes after the fixes below.
 
 ## Bugs

@@ -14,3 +14,5 @@ only after every eighth retry. But one that does not vote hears of no block.
 **Cost.** Such a replica sends eight times as many of these small requests.
 
 **Tried against the fix,** by reading: a source that says it lacks the steps, or hands them out one at a time. It can cause no fetch, and no longer wait than before.
+
+**By running,** only the first seed and the three after it were played again, at 0f9596c, and they pass. No attack of its own was run.

@@ -44,6 +44,9 @@ Nothing failed in those runs. The one finding came in the trial of 15 seconds be
 At f29949c, after the peers' messages and the leases had changed, `peer`, `leases`, `block` and `query` ran for 20 minutes more, on one
 core each: 11.8, 1.0, 0.7 and 49.7 million executions, and no failure.
 
+At 0f9596c all thirteen targets ran for 20 minutes, but together on two busy cores, and with a limit of 60 s for one input in place of 10 s. That made 36 million executions,
+from 79,000 for `leases` to 12.8 million for `receipt`, and no failure.
+
 ## Would they find anything?
 
 So few findings are a reason to doubt the targets. We planted eleven bugs in one build, one for
