@@ -25,7 +25,7 @@ pub struct Block {
     pub uptime_ms: u64,
     /// Names the boot from which that uptime counts. Uptimes of two boots are not compared.
     pub boot_id: u32,
-    /// Shows a stall, if the log has no uptime of its leader to compare with.
+    /// Shows a stall that its date hides.
     pub witness: Option<Witness>,
     /// Who proposed it.
     pub leader: Site,
@@ -44,15 +44,43 @@ pub struct Block {
     pub mandates: Vec<Mandate>,
 }
 
-/// A reckoned date that a replica has seen in the log, carried on by its own uptime.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+/// The dates that a replica has seen in the log, carried on by its own uptime.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Witness {
     /// The date that people had last given then. The next one voids this.
     pub given_ms: u64,
-    /// The date that it saw.
+    /// The reckoned date that it saw.
     pub seen_ms: u64,
     /// The date that has surely been reached since.
     pub date_ms: u64,
+    /// The same for the steady time.
+    pub steady_ms: u64,
+    /// The same for the date by which the log judged expiry.
+    pub latest: Sighting,
+}
+
+/// The later of the log's date and the presumed one, as a replica has seen it. It may hold a step
+/// forward, so it goes back by whatever the log refutes afterwards.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Sighting {
+    /// The sum of all that the log had refuted then.
+    pub refuted_ms: u64,
+    /// The date that it saw.
+    pub seen_ms: u64,
+    /// That date, carried on.
+    pub date_ms: u64,
+}
+
+impl Sighting {
+    /// What is left of it when the log has refuted `refuted_ms` in all.
+    pub(crate) fn after(self, refuted_ms: u64) -> Self {
+        let since_ms = refuted_ms.saturating_sub(self.refuted_ms);
+        Self {
+            refuted_ms: self.refuted_ms + since_ms,
+            seen_ms: self.seen_ms.saturating_sub(since_ms),
+            date_ms: self.date_ms.saturating_sub(since_ms),
+        }
+    }
 }
 
 impl Block {

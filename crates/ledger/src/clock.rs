@@ -6,7 +6,7 @@
 //! `journal/wrong-dates.md` has the reasons.
 
 use crate::{
-    Block, Reckoning, Settings, Site, Spans, Witness,
+    Block, Reckoning, Settings, Sighting, Site, Spans, Witness,
     operators::Mandate,
     reckoning::{Evidence, MAX_JITTER_MS},
 };
@@ -51,6 +51,18 @@ pub struct Clock {
     earlier_dates: Spans,
     /// By site, for those that have led.
     readings: [Option<Reading>; MAX_SITES],
+    /// How far the date by which expiry is judged has gone back in all, as jumps were refuted.
+    refuted_ms: u64,
+    /// By site, for those whose last block had one.
+    testimonies: [Option<Testimony>; MAX_SITES],
+}
+
+/// A leader's word that it is later than the date by which the log judges expiry.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Testimony {
+    sighting: Sighting,
+    /// A quorum has since voted for a block that the site had to refuse for that.
+    is_overruled: bool,
 }
 
 /// What one site's last block said of its uptime.
@@ -159,7 +171,7 @@ impl Clock {
             steady_ms > self.most_steady_ms(own)
         };
         // Where boots have no names, that uptime may be another machine's.
-        let has_missed = own.boot_id != 0 && self.has_missed_stall(own);
+        let has_missed = own.boot_id != 0 && self.has_reckoned_without_stall(own);
         match has_missed && self.last_word(own).is_some_and(is_beyond) {
             true => DateRange::TooEarly,
             false => self.range_of(own.time_ms),
@@ -195,17 +207,83 @@ impl Clock {
     ///
     /// Rule: until f + 1 sites have shown such a stall, nothing is executed or signed by the date.
     pub fn has_missed_stall(&self, block: &Block) -> bool {
+        self.has_reckoned_without_stall(block) || self.later_sighting(block).is_some()
+    }
+
+    /// Whether the reckoned date lacks such a stall. One that is shorter than a jump which is still in
+    /// question does not show in this.
+    fn has_reckoned_without_stall(&self, block: &Block) -> bool {
         self.last_word(block).is_some_and(|last| self.misses(last.claimed_ms(block), block))
     }
 
-    /// What a replica can witness that sees this clock now, and that had witnessed `earlier` when its
-    /// uptime was less by `elapsed_ms`.
-    pub fn witness(&self, earlier: Witness, elapsed_ms: u64) -> Witness {
-        let carried_ms = earlier.date_ms + Reckoning::passed_ms([0, elapsed_ms]);
-        let date_ms = if earlier.given_ms == self.given_ms { carried_ms } else { 0 };
-        match self.reckoning.date_ms {
-            seen_ms if seen_ms < date_ms => Witness { date_ms, ..earlier },
-            seen_ms => Witness { given_ms: self.given_ms, seen_ms, date_ms: seen_ms },
+    /// What the replica of `site` can witness that sees this clock now, and that had witnessed `earlier`.
+    /// `uptimes_ms` are of then and now.
+    pub fn witness(&self, site: Site, earlier: Witness, uptimes_ms: [u64; 2]) -> Witness {
+        let (reckoned_ms, latest_ms) = (self.reckoning.date_ms, self.reckoning.latest_ms());
+        let latest = Sighting { refuted_ms: self.refuted_ms, seen_ms: latest_ms, date_ms: latest_ms };
+        let Self { given_ms, steady_ms, .. } = *self;
+        let mut witness =
+            Witness { given_ms, seen_ms: reckoned_ms, date_ms: reckoned_ms, steady_ms, latest };
+        if earlier.given_ms == self.given_ms {
+            let passed_ms = Reckoning::passed_ms(uptimes_ms);
+            witness.steady_ms = steady_ms.max(earlier.steady_ms + passed_ms);
+            if earlier.date_ms + passed_ms > reckoned_ms {
+                (witness.seen_ms, witness.date_ms) = (earlier.seen_ms, earlier.date_ms + passed_ms);
+            }
+            // It gives way as a reading does that it [insists](Self::insist) on.
+            let carried = Sighting { date_ms: earlier.latest.date_ms + passed_ms, ..earlier.latest };
+            let carried @ Sighting { seen_ms, date_ms, .. } = carried.after(self.refuted_ms);
+            let is_overruled = self
+                .testimony(site)
+                .is_some_and(|it| it.is_overruled && it.sighting.seen_ms == seen_ms);
+            if Reckoning::by_slowest_uptime([seen_ms, date_ms]) > latest_ms && !is_overruled {
+                witness.latest = carried;
+            }
+        }
+        witness
+    }
+
+    /// What is left of the one in `block`.
+    fn sighting(&self, block: &Block) -> Option<Sighting> {
+        let witness = block.witness.filter(|it| it.given_ms == self.given_ms)?;
+        Some(witness.latest.after(self.refuted_ms))
+    }
+
+    /// The same, if it is later than the date by which `block` would judge expiry.
+    fn later_sighting(&self, block: &Block) -> Option<Sighting> {
+        self.sighting(block).filter(|it| {
+            it.date_ms > self.reckoning.latest_ms() + MAX_JITTER_MS && self.misses(it.date_ms, block)
+        })
+    }
+
+    fn testimony(&self, site: Site) -> Option<Testimony> {
+        *self.testimonies.get(usize::from(site).checked_sub(1)?)?
+    }
+
+    fn testify(&mut self, site: Site, sighting: Option<Sighting>) {
+        if let Some(slot) = self.testimonies.get_mut(usize::from(site).wrapping_sub(1)) {
+            *slot = sighting.map(|sighting| Testimony { sighting, is_overruled: false });
+        }
+    }
+
+    /// Rule: the date by which expiry is judged keeps up with the uptimes, whatever it rests on. If
+    /// f + 1 sites have carried it further, that is presumed as a jump is, and can be refuted as one.
+    /// It was `before_ms` before `block`.
+    fn hear_witnesses(&mut self, block: &Block, before_ms: u64, faults: usize) {
+        let latest_ms = self.reckoning.latest_ms();
+        // Leaders can move the date to and fro by less than that as often as they like.
+        if before_ms > latest_ms + MAX_JITTER_MS {
+            self.refuted_ms += before_ms - latest_ms;
+        }
+        let mut later_ms = Vec::new();
+        for Testimony { sighting, is_overruled } in self.testimonies.iter_mut().flatten() {
+            *sighting = sighting.after(self.refuted_ms);
+            *is_overruled |= !block.is_idle() && sighting.date_ms > latest_ms + MAX_JITTER_MS;
+            later_ms.extend(Some(sighting.date_ms).filter(|ms| *ms > latest_ms));
+        }
+        later_ms.sort_unstable();
+        if let Some(date_ms) = later_ms.into_iter().nth_back(faults) {
+            self.reckoning.presume(date_ms);
         }
     }
 
@@ -214,12 +292,12 @@ impl Clock {
     fn last_word(&self, block: &Block) -> Option<Reading> {
         let is_sound = |last: &Reading| !last.is_void && last.boot_id == block.boot_id;
         self.reading(block.leader).filter(is_sound).or_else(|| {
-            let Witness { given_ms, seen_ms, date_ms } = block.witness?;
+            let Witness { given_ms, seen_ms, date_ms, steady_ms, .. } = block.witness?;
             (given_ms == self.given_ms && self.misses(date_ms, block)).then(|| Reading {
                 uptime_ms: block.uptime_ms,
                 boot_id: block.boot_id,
                 is_void: false,
-                steady_ms: self.steady_ms.saturating_add(date_ms - self.reckoning.date_ms),
+                steady_ms,
                 date_ms,
                 reckoned_ms: date_ms,
                 agreed_ms: seen_ms,
@@ -257,9 +335,13 @@ impl Clock {
             self.confirmed_ms = date_ms;
             self.set_date(date_ms);
         } else {
-            let last = self.last_word(block);
+            let (last, latest_ms) = (self.last_word(block), self.reckoning.latest_ms());
+            self.testify(block.leader, self.later_sighting(block));
             let carried_ms = self.reading(block.leader).and_then(|last| last.carried_ms(block));
-            self.read_uptime(last, block, self.reckoning.borne_out_ms(date_ms, carried_ms));
+            // A site that was rebooted must not come to refute a stall that it has witnessed since.
+            let sighted = self.sighting(block).filter(|_| carried_ms.is_none());
+            let own_ms = self.reckoning.borne_out_ms(date_ms, carried_ms);
+            self.read_uptime(last, block, own_ms.max(sighted.map_or(0, |it| it.date_ms)));
             // Not from the parent's date, or leaders could add to it by going back and forth.
             let by_date = self.steady_ms + date_ms.saturating_sub(self.expected_ms);
             let steady_ms = self.reached(faults, |it| it.steady_ms).unwrap_or(by_date);
@@ -272,6 +354,7 @@ impl Clock {
                 steady_ms: [self.steady_ms, self.steady_ms + elapsed_ms],
             };
             self.reckon(&evidence, faults);
+            self.hear_witnesses(block, latest_ms, faults);
             self.insist(last, block);
             self.pass(elapsed_ms, date_ms);
         }
@@ -308,6 +391,7 @@ impl Clock {
     /// Rule: what a replaced replica said of its uptime is void, or an attacker who moves from site
     /// to site could collect f + 1 false readings.
     pub(crate) fn forget_uptime(&mut self, site: Site) {
+        self.testify(site, None);
         let (steady_ms, date_ms) = (self.steady_ms, self.reckoning.date_ms);
         if let Some(Some(reading)) = self.reading_of(site) {
             *reading = Reading { is_void: true, steady_ms, date_ms, ..*reading };
@@ -342,7 +426,7 @@ impl Clock {
             if said_ms <= most_ms {
                 steady_ms = steady_ms.max(said_ms);
                 let passed_ms = Reckoning::passed_ms([before_ms, block.uptime_ms]);
-                date_ms = date_ms.max(last.date_ms + passed_ms);
+                date_ms = date_ms.max(last.date_ms.saturating_add(passed_ms));
             }
         }
         let (uptime_ms, boot_id) = (block.uptime_ms, block.boot_id);
@@ -372,9 +456,14 @@ impl Clock {
         let is_believed = self.reckoning.advance(evidence, faults);
         let Some(most_ms) = self.reckoning.most_own_ms(evidence.log_ms) else { return };
         let (date_ms, [_, steady_ms]) = (self.reckoning.date_ms, evidence.steady_ms);
-        for reading in self.readings.iter_mut().flatten() {
-            // A site that was rebooted during a step has taken that step for time.
-            reading.own_ms = reading.own_ms.min(most_ms);
+        // One site may be alone in having shown a stall yet. If it lies, the witnesses make up for that.
+        let steady_ms = self.reached(0, |it| it.steady_ms).unwrap_or(0).max(steady_ms);
+        for (reading, testimony) in self.readings.iter_mut().zip(self.testimonies) {
+            let Some(reading) = reading else { continue };
+            // A site that was rebooted during a step has taken that step for time. But it must not
+            // come to refute a stall that it has shown.
+            let shown_ms = testimony.map_or(0, |it| it.sighting.date_ms);
+            reading.own_ms = reading.own_ms.min(most_ms.max(shown_ms));
             if is_believed {
                 // Its own date has proved true, so its uptime counts on from that. Unless the log
                 // has stood still since: the end of a step may hide in that.
@@ -908,9 +997,9 @@ mod tests {
         let mut sites = Sites::new();
         (1..=2).for_each(|site| sites.clock.forget_uptime(site));
         sites.boot_ids[3] += 1;
-        let seen = sites.clock.witness(Witness::default(), 0);
+        let seen = sites.clock.witness(1, Witness::default(), [0, 0]);
         sites.true_ms += HOUR_MS as u64;
-        let witness = Some(sites.clock.witness(seen, HOUR_MS as u64));
+        let witness = Some(sites.clock.witness(1, seen, [0, HOUR_MS as u64]));
         let blocks = [1, 2, 3].map(|site| Block { witness, ..sites.block_of(site, -HOUR_MS) });
 
         let mut ordered = sites.clock;
@@ -942,8 +1031,7 @@ mod tests {
 
     /// The date does not jump at the cut, and no site that was rebooted leads before the step back.
     #[test]
-    #[should_panic(expected = "what has expired takes effect")]
-    fn known_bug_100_a_step_back_hides_a_power_cut_that_has_just_ended_a_step_of_its_length() {
+    fn a_step_back_hides_no_power_cut_that_has_just_ended_a_step_of_its_length() {
         let mut sites = Sites::new();
         sites.run(1, HOUR_MS);
         sites.cut_power(HOUR_MS as u64, 5);
@@ -956,15 +1044,14 @@ mod tests {
     /// After a power cut some sites lead, with right clocks. Then the log stands still, and the clocks
     /// are stepped back by as much. No site lies, and none is rebooted or restarted in that stall.
     #[test]
-    #[should_panic(expected = "what has expired takes effect after 4 blocks")]
-    fn known_bug_215_a_step_back_hides_a_stall_that_begins_before_a_power_cut_is_believed() {
+    fn a_step_back_hides_no_stall_that_begins_before_a_power_cut_is_believed() {
         for leaders in [5, 4] {
             let mut sites = Sites::new();
             sites.cut_power(2 * HOUR_MS as u64, 7);
             (1..=leaders).for_each(|site| sites.lead(site, 0));
-            let seen = sites.clock.witness(Witness::default(), 0);
+            let seen = sites.clock.witness(1, Witness::default(), [0, 0]);
             sites.true_ms += HOUR_MS as u64;
-            let witness = Some(sites.clock.witness(seen, HOUR_MS as u64));
+            let witness = Some(sites.clock.witness(1, seen, [0, HOUR_MS as u64]));
             let block_of = |site| Block { witness, ..sites.block_of(site, -HOUR_MS) };
             if (1..=7).filter(|site| !sites.clock.has_missed_stall(&block_of(*site))).count() >= 5 {
                 sites.append(Block { sign_more: true, ..block_of(7) });
@@ -998,7 +1085,8 @@ mod tests {
                     };
                     let Clock { given_ms, reckoning: Reckoning { date_ms, .. }, .. } = sites.clock;
                     let (seen_ms, date_ms) = (beside(date_ms), beside(date_ms));
-                    block.witness = Some(Witness { given_ms, seen_ms, date_ms });
+                    let latest = Sighting { refuted_ms: beside(0), seen_ms, date_ms };
+                    block.witness = Some(Witness { given_ms, seen_ms, date_ms, steady_ms: beside(0), latest });
                     (block.uptime_ms, block.boot_id) = (beside(0), draw(2) as u32);
                 }
                 sites.clock.advance_and_check(&block, 2);
@@ -1006,6 +1094,145 @@ mod tests {
                 assert!(!(1..=5).any(knows), "seed {seed}: updates wait");
                 let off_ms = sites.clock.presumed_ms().abs_diff(sites.true_ms);
                 assert!(off_ms <= MAX_JITTER_MS && !sites.is_ahead(), "seed {seed}: {off_ms}");
+            }
+        }
+    }
+
+    /// Seven sites, of which the honest 1 to 5 keep witnesses and vote as `replica/src/dates.rs` has it.
+    #[derive(Default)]
+    struct Witnessing {
+        sites: Sites,
+        /// By site, with the uptime then. It outlasts a restart.
+        witnessed: [(Witness, u64); 8],
+        /// Sites whose replicas are down.
+        down: Vec<Site>,
+        error_ms: i64,
+    }
+
+    impl Witnessing {
+        fn own_block(&mut self, site: Site) -> Block {
+            let block = self.sites.block_of(site, self.error_ms);
+            let (witness, at_ms) = &mut self.witnessed[usize::from(site)];
+            *witness = self.sites.clock.witness(site, *witness, [*at_ms, block.uptime_ms]);
+            *at_ms = block.uptime_ms;
+            Block { witness: Some(*witness), ..block }
+        }
+
+        fn up(&self) -> Vec<Site> {
+            (1..=5).filter(|site| !self.down.contains(site)).collect()
+        }
+
+        /// Tells whether `block` gets five votes, of which sites 6 and 7 give `hostile`.
+        fn propose(&mut self, block: Block, hostile: usize) -> bool {
+            let (clock, up) = (self.sites.clock, self.up());
+            let is_harmless = block.is_idle() && clock.has_missed_stall(&block);
+            let votes = |it: &&Site| !clock.has_missed_stall(&self.own_block(**it)) || is_harmless;
+            let is_final = up.iter().filter(votes).count() + hostile >= 5;
+            if is_final {
+                self.sites.append(block);
+                up.into_iter().for_each(|site| drop(self.own_block(site)));
+            }
+            is_final
+        }
+    }
+
+    /// Steps both ways, stalls, power cuts, restarts and handovers follow each other within a few blocks,
+    /// and some stalls and cuts end a step of their own length. Sites 6 and 7 say what they like. Only
+    /// what remains of bug 100 is spared: if the clocks are behind, three honest sites have seen the date.
+    #[test]
+    fn no_mix_of_steps_stalls_restarts_and_power_cuts_revives_anything() {
+        for seed in 0..100_000 {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            let mut draw = |below: u64| rng.next_u64() % below;
+            let mut all = Witnessing { sites: Sites::unfounded(), ..Witnessing::default() };
+            for leader in (1..=7).chain(1..=7) {
+                assert!(all.propose(all.sites.block_of(leader, 0), 0));
+            }
+            let (lie, in_turn, mut leader) = (draw(5), draw(2) == 0, 7);
+            let (mut slack_ms, mut has_just_executed) = (2 * MAX_JITTER_MS, true);
+            // By site: it has seen the true date in this boot, and it has seen all that happened.
+            let (mut has_seen, mut has_seen_all) = ([true; 6], [true; 6]);
+            let (count, mut least_step_ms) =
+                (|it: [bool; 6]| it[1..].iter().filter(|it| **it).count(), None);
+            for fault in 0..=6 {
+                let size_ms = match u64::try_from(all.error_ms) {
+                    Ok(step_ms @ 1..) if draw(2) == 0 => step_ms,
+                    _ => 60_000 + [draw(200_000), draw(2 * HOUR_MS as u64)][draw(2) as usize],
+                };
+                let mut turns = [0, draw(5), draw(20)][draw(3) as usize];
+                let (kind, site) = (draw(9), 1 + draw(5) as usize);
+                match kind {
+                    _ if fault == 6 => (all.error_ms, all.down, turns) = (0, vec![], 42),
+                    0..=3 => {
+                        let rebooted = [5, site, 0, 0][kind as usize];
+                        all.sites.cut_power(size_ms, rebooted);
+                        for at in 1..=rebooted {
+                            (all.witnessed[at], has_seen[at], has_seen_all[at]) = Default::default();
+                        }
+                        all.error_ms -= [0, all.error_ms, size_ms as i64][draw(3) as usize];
+                        slack_ms += size_ms / 20;
+                    }
+                    4 if has_just_executed && !all.down.contains(&(site as Site)) => {
+                        all.sites.clock.forget_uptime(site as Site);
+                        (all.witnessed[site], has_seen_all[site]) = Default::default();
+                        all.own_block(site as Site);
+                    }
+                    4 | 5 => {
+                        all.down = Vec::from_iter((0..draw(3)).map(|_| 1 + draw(5) as Site));
+                        all.down.iter().for_each(|site| has_seen_all[usize::from(*site)] = false);
+                    }
+                    _ => all.error_ms = size_ms as i64 * (draw(3) as i64 - 1),
+                }
+                if count(has_seen) < 3 {
+                    all.error_ms = all.error_ms.max(0);
+                }
+                if let Ok(step_ms @ 1..) = u64::try_from(all.error_ms) {
+                    least_step_ms = Some(step_ms.min(least_step_ms.unwrap_or(step_ms)));
+                }
+                // Bugs 26 and 27: too few may have seen a step forward for what it was.
+                let may_need_order =
+                    least_step_ms.is_some_and(|ms| ms < slack_ms || count(has_seen_all) < 3);
+                has_just_executed = false;
+
+                for turn in 0..turns {
+                    all.sites.true_ms += 300;
+                    leader = if in_turn || fault == 6 { leader % 7 } else { draw(7) as Site } + 1;
+                    if all.down.contains(&leader) {
+                        continue;
+                    }
+                    let mut block = all.own_block(leader);
+                    block.sign_more = !all.sites.clock.has_missed_stall(&block);
+                    if leader >= 6 && lie < 4 {
+                        let (at, sites) = (usize::from(leader), &mut all.sites);
+                        match if lie == 3 { draw(3) } else { lie } {
+                            0 => sites.boot_ids[at] += 1,
+                            1 => sites.booted_ms[at] = sites.true_ms,
+                            _ => sites.booted_ms[at] -= draw(5 * HOUR_MS as u64),
+                        }
+                        let mut witness = block.witness.filter(|_| draw(2) == 0);
+                        if let Some(Witness { date_ms, steady_ms, latest, .. }) = &mut witness {
+                            for ms in [date_ms, steady_ms, &mut latest.date_ms] {
+                                *ms += draw(5 * HOUR_MS as u64);
+                            }
+                        }
+                        let sign_more = draw(2) == 0;
+                        block = Block { sign_more, witness, ..sites.block_of(leader, all.error_ms) };
+                    }
+                    let hostile_votes = if fault == 6 && !may_need_order { 0 } else { 2 };
+                    let is_idle = block.is_idle();
+                    let is_final = all.propose(block, hostile_votes);
+                    has_just_executed = is_final && !is_idle;
+                    if has_just_executed || (is_final && all.error_ms >= 0) {
+                        all.up().into_iter().for_each(|site| has_seen[usize::from(site)] = true);
+                    }
+                    let Sites { clock, true_ms, .. } = all.sites;
+                    let is_late = clock.reckoning.latest_ms() + slack_ms < true_ms;
+                    assert!(!(has_just_executed && is_late), "seed {seed}: what has expired takes effect");
+                    if fault == 6 && turn >= 35 && leader <= 5 && !may_need_order {
+                        let is_ahead = clock.presumed_ms() > true_ms + slack_ms;
+                        assert!(has_just_executed && !is_ahead, "seed {seed}: updates wait");
+                    }
+                }
             }
         }
     }

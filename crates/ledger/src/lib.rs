@@ -41,7 +41,7 @@ pub mod update;
 mod version;
 
 pub use affairs::{Affairs, OpenResharing, Period};
-pub use block::{Block, BlockLimits, Finalized, Flaw, Witness};
+pub use block::{Block, BlockLimits, Finalized, Flaw, Sighting, Witness};
 pub use books::{Account, Outcome, Progress, account_key};
 pub use charter::Charter;
 pub use clock::{CONFIRMATION_SLACK_MS, Clock, DateRange, MAX_CLOCK_SKEW_MS, MAX_DATE_STEP_MS};

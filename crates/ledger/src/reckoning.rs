@@ -32,6 +32,8 @@ pub struct Reckoning {
     unproven_ms: u64,
     /// The steady time of the last jump.
     jumped_at_ms: u64,
+    /// The date of the last block.
+    last_ms: u64,
     inquiry: Option<Inquiry>,
 }
 
@@ -41,8 +43,8 @@ pub struct Reckoning {
 struct Inquiry {
     /// The latest date of a block that was not refuted by the last jump, carried on through any step back.
     peak_ms: u64,
-    /// That of the last block.
-    last_ms: u64,
+    /// As much of it as was taken for a step before.
+    step_ms: u64,
     /// How far each site's own date fell short of the peak, if it has led since the last jump.
     shortfalls_ms: [Option<u64>; MAX_SITES],
     /// The shortfall that f + 1 sites have shown, and so an honest one.
@@ -66,7 +68,8 @@ pub(crate) struct Evidence {
 impl Reckoning {
     /// For a block whose date is true, to within the skew that voters allow.
     pub(crate) fn at(date_ms: u64) -> Self {
-        Self { date_ms, earliest_ms: date_ms.saturating_sub(MAX_CLOCK_SKEW_MS), ..Self::default() }
+        let earliest_ms = date_ms.saturating_sub(MAX_CLOCK_SKEW_MS);
+        Self { date_ms, earliest_ms, last_ms: date_ms, ..Self::default() }
     }
 
     /// The time that has surely passed between two readings of an uptime.
@@ -112,6 +115,21 @@ impl Reckoning {
         self.date_ms.max(self.inquiry.map_or(0, |it| it.peak_ms - it.refuted_ms))
     }
 
+    /// The date by which the last block judged expiry.
+    pub(crate) fn latest_ms(&self) -> u64 {
+        self.presumed_ms().max(self.last_ms)
+    }
+
+    /// Presumes `peak_ms`, and asks all sites anew.
+    pub(crate) fn presume(&mut self, peak_ms: u64) {
+        self.inquiry = Some(Inquiry { peak_ms, step_ms: self.step_ms(), ..Inquiry::default() });
+    }
+
+    /// The step forward that was refuted, and that an inquiry may have brought up again.
+    fn step_ms(&self) -> u64 {
+        (self.lead_ms.max(0) as u64).max(self.inquiry.map_or(0, |it| it.step_ms))
+    }
+
     /// Whether a jump that is still in question holds up the updates of a block of `log_ms`.
     pub(crate) fn awaits_uptimes(&self, log_ms: u64) -> bool {
         self.presumed_ms() > self.date_ms.max(log_ms + MAX_JITTER_MS)
@@ -120,7 +138,7 @@ impl Reckoning {
     /// As [`Self::presumed_ms`], but a step that was refuted stays out of it. One leader that feigns a
     /// reboot brings that step into the presumed date again.
     pub(crate) fn counted_ms(&self) -> u64 {
-        self.date_ms.max(self.presumed_ms().saturating_add_signed(-self.lead_ms.max(0)))
+        self.date_ms.max(self.presumed_ms().saturating_sub(self.step_ms()))
     }
 
     /// The reckoned date without the last week's power cuts, from which the clocks may have come
@@ -180,20 +198,23 @@ impl Reckoning {
         faults: usize,
     ) -> Option<u64> {
         let Evidence { leader, log_ms, carried_ms, steady_ms, .. } = *evidence;
+        // Rule: when the date jumps either way, no earlier word stands. A stall may hide in the jump,
+        // and a power cut may have made the date true that now goes back.
+        let has_moved = log_ms.abs_diff(self.last_ms) > MAX_JITTER_MS;
+        let would_fall = self.latest_ms() > log_ms.max(self.date_ms) + MAX_JITTER_MS;
+        if has_moved && (would_fall || self.inquiry.is_some()) {
+            self.presume(self.latest_ms());
+        }
+        self.last_ms = log_ms;
         // A power cut that ends a step forward need not show as a jump.
         if has_jumped || (self.lead_ms > 0 && carried_ms.is_none()) {
             self.inquiry.get_or_insert_default();
         }
         let mut inquiry = self.inquiry?;
-        // What was refuted stays so. But a stall may hide in any jump, so a site's word stands only
-        // if the date has come back to it.
-        if log_ms.abs_diff(inquiry.last_ms) > MAX_JITTER_MS {
-            let Inquiry { peak_ms, last_ms, refuted_ms, .. } = inquiry;
-            let stands = |ms: &u64| log_ms < last_ms && log_ms <= peak_ms - ms + MAX_JITTER_MS;
-            inquiry.peak_ms -= refuted_ms;
-            for shortfall_ms in &mut inquiry.shortfalls_ms {
-                *shortfall_ms = shortfall_ms.filter(stands).map(|ms| ms.saturating_sub(refuted_ms));
-            }
+        // Nor does a word against a date that the leader's reboot may have made true since.
+        if carried_ms.is_none() {
+            let is_against = |ms: &mut u64| inquiry.peak_ms - *ms + MAX_JITTER_MS < log_ms;
+            inquiry.shortfalls_ms.iter_mut().for_each(|it| _ = it.take_if(is_against));
         }
         // Two liars can keep it open for as long as an honest site does not lead. A leap of the
         // steady time is left out, since it may be the very stall that the peak has shown.
@@ -201,7 +222,7 @@ impl Reckoning {
         if log_ms + MAX_JITTER_MS < inquiry.peak_ms && passed_ms <= MAX_JITTER_MS {
             inquiry.peak_ms += passed_ms;
         }
-        (inquiry.peak_ms, inquiry.last_ms) = (inquiry.peak_ms.max(log_ms), log_ms);
+        inquiry.peak_ms = inquiry.peak_ms.max(log_ms);
         let shortfall_ms =
             inquiry.peak_ms.saturating_sub(self.borne_out_ms(inquiry.peak_ms, carried_ms));
         *inquiry.shortfalls_ms.get_mut(usize::from(leader).checked_sub(1)?)? = Some(shortfall_ms);

@@ -85,8 +85,10 @@ pub struct Dates {
     pub quorum: DateQuorum,
     /// The date of the last block that was seen to be new, and the uptime then.
     last_new_block: Mutex<Option<(u64, u64)>>,
-    /// The reckoned date that this run carries on by its uptime, and that uptime.
+    /// The log's dates that this run carries on by its uptime, and that uptime.
     witnessed: Mutex<(Witness, u64)>,
+    /// The same of an earlier run, until this one has come to the date that people had given then.
+    recalled: Mutex<Option<(Witness, u64)>>,
     /// The uptime at the last warning about a refused date.
     warned_at_ms: Mutex<Option<u64>>,
 }
@@ -117,7 +119,7 @@ impl Shared {
         self.accepts_date(block, parent_ms)
     }
 
-    fn boot_id(&self) -> u32 {
+    pub fn boot_id(&self) -> u32 {
         self.dates.boot_id.get().copied().unwrap_or_default()
     }
 
@@ -138,21 +140,31 @@ impl Shared {
     /// An empty one, as this replica would make it now.
     fn own_block(&self, time_ms: u64) -> Block {
         let (leader, uptime_ms, boot_id) = (self.site, self.uptime_ms(), self.boot_id());
-        let witness = Some(self.witness()).filter(|it| it.date_ms > time_ms + MAX_CLOCK_SKEW_MS);
+        let is_later = |it: &Witness| it.date_ms.max(it.latest.date_ms) > time_ms + MAX_CLOCK_SKEW_MS;
+        let witness = Some(self.witness().0).filter(is_later);
         Block { leader, time_ms, uptime_ms, boot_id, witness, ..Block::default() }
     }
 
-    /// Looks at the log's clock. What it saw there is no later than the date then, however old the
-    /// block was, and rests on no word of this site's earlier replicas.
-    fn witness(&self) -> Witness {
-        let clock = self.head.with(|head| head.progress.clock);
+    /// Looks at the log's clock. What it saw there is no later than the log's date then, however old
+    /// the block was, and rests on no word of this site's earlier incarnations.
+    fn witness(&self) -> (Witness, u64) {
         let mut witnessed = self.dates.witnessed.lock();
-        let ((earlier, at_ms), now_ms) = (*witnessed, self.uptime_ms());
-        let witness = clock.witness(earlier, now_ms.saturating_sub(at_ms));
-        if witness.date_ms == witness.seen_ms {
-            *witnessed = (witness, now_ms);
-        }
-        witness
+        let (clock, now_ms) = (self.head.with(|head| head.progress.clock), self.uptime_ms());
+        let look = |(earlier, at_ms)| clock.witness(self.site, earlier, [at_ms, now_ms]);
+        let is_due = |it: &mut (Witness, u64)| it.0.given_ms == look(*it).given_ms;
+        *witnessed = (look(self.dates.recalled.lock().take_if(is_due).unwrap_or(*witnessed)), now_ms);
+        *witnessed
+    }
+
+    /// Takes over what an earlier run of this incarnation had witnessed at an uptime of this boot.
+    pub fn recall(&self, witness: Witness, at_ms: u64) {
+        *self.dates.recalled.lock() = Some((witness, at_ms));
+    }
+
+    /// What the next run is to [recall](Self::recall), unless that of the last run may be better.
+    pub fn witness_to_keep(&self) -> Option<(Witness, u64)> {
+        let (is_caught_up, witnessed) = (self.caught_up.get(), self.witness());
+        (is_caught_up || self.dates.recalled.lock().is_none()).then_some(witnessed)
     }
 
     /// Whether this replica may vote for the date of `block`.
@@ -301,6 +313,7 @@ pub async fn watch(ctx: impl Runtime, shared: &Shared) {
     let (mut height, mut moved_at_ms, mut logged) = (0, None, None);
     while !shared.caught_up.get() {
         shared.keep_vigil();
+        shared.witness();
         ctx.sleep(WATCH_PERIOD).await;
     }
     loop {
@@ -331,6 +344,7 @@ pub async fn watch(ctx: impl Runtime, shared: &Shared) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::process::witness::WitnessFile;
     use septet_ledger::testing::Log;
     use std::{sync::Arc, time::UNIX_EPOCH};
 
@@ -481,28 +495,65 @@ mod tests {
 
     /// The same, but its replica is restarted at the end of that hour. Its machine runs all the while.
     #[test]
-    #[should_panic(expected = "it votes for what has expired")]
-    fn known_bug_100_a_replica_that_is_restarted_before_it_has_led_forgets_a_stall() {
+    fn a_replica_that_is_restarted_before_it_has_led_remembers_a_stall() {
         const STALL_MS: u64 = 3_600_000;
-        let uptime = Duration::from_millis(DAY_MS + STALL_MS);
-        let [ran, restarted] = [0, 0].map(|size| crate::Replica::for_test_at(size, uptime).shared);
+        let folder = tempfile::tempdir().unwrap();
         let mut log = Log::new(1, 1);
-        log.time_ms = ran.date_ms();
+        log.time_ms = crate::Replica::for_test(0).shared.date_ms();
         log.make_key();
         for leader in 1..=6 {
             log.append(|it| (it.leader, it.sign_more) = (leader, true));
         }
-        for shared in [&ran, &restarted] {
+        let votes_in_a_run = |boot_id: u32, stall_ms: u64| {
+            let uptime = Duration::from_millis(DAY_MS + stall_ms);
+            let shared = crate::Replica::for_test_at(0, uptime).shared;
+            shared.dates.boot_id.get_or_init(|| boot_id);
+            let mut file = WitnessFile::open(folder.path(), &shared).unwrap();
+            file.update(&shared);
+            shared.head.set(crate::shared::Head::of(log.state()));
+            file.update(&shared);
+            let time_ms = shared.date_ms();
+            let block = Block { leader: 1, time_ms, sign_more: true, ..Block::default() };
+            shared.accepts_date(&block, log.time_ms)
+        };
+        assert!(votes_in_a_run(1, 0));
+        for _ in 0..2 {
+            assert!(!votes_in_a_run(1, STALL_MS), "it votes for what has expired");
+        }
+        assert!(votes_in_a_run(2, 2 * STALL_MS), "it counts on from the uptime of another boot");
+
+        let path = folder.path().join("witness");
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[24] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+        assert!(votes_in_a_run(2, 3 * STALL_MS), "it believes a damaged file");
+    }
+
+    /// After a power cut of two hours, four sites have led. The log then stands still for an hour, and
+    /// the wall clocks are stepped back by as much.
+    #[test]
+    fn a_site_knows_of_a_stall_that_begins_before_a_power_cut_is_believed() {
+        for stall_ms in [0, 3_600_000] {
+            let (shared, mut log) = (crate::Replica::for_test_at(0, UPTIME).shared, Log::new(1, 1));
+            log.time_ms = shared.date_ms() - 7_200_000;
+            log.make_key();
+            (1..=7).for_each(|leader| _ = log.append(|it| it.leader = leader));
+            log.time_ms = shared.date_ms();
+            for leader in 1..=4 {
+                log.append(|it| (it.leader, it.boot_id, it.sign_more) = (leader, 1, true));
+            }
             shared.head.set(crate::shared::Head::of(log.state()));
             shared.dates.boot_id.get_or_init(|| 1);
             shared.witness();
-        }
-        ran.dates.witnessed.lock().1 -= STALL_MS;
+            shared.dates.witnessed.lock().1 -= stall_ms;
 
-        let block =
-            Block { leader: 1, time_ms: ran.date_ms(), sign_more: true, ..Block::default() };
-        assert!(!ran.accepts_date(&block, log.time_ms), "the first run has witnessed nothing");
-        assert!(!restarted.accepts_date(&block, log.time_ms), "it votes for what has expired");
+            let time_ms = shared.date_ms();
+            let block = Block { leader: 1, time_ms, sign_more: true, ..Block::default() };
+            assert_eq!(shared.accepts_date(&block, log.time_ms), stall_ms == 0);
+            let mut own = Block { leader: shared.site, ..block };
+            assert!(shared.stamp(&mut own, log.time_ms));
+            assert_eq!(own.is_idle(), stall_ms > 0);
+        }
     }
 
     /// The clocks were stepped back, and the log has stood still for the two hours since.
