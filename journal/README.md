@@ -287,7 +287,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 190](bug-190-stall-given-up.md): sites gave a stall up before the others could show it.
 - [Bug 191](bug-191-seals-put-off-for-good.md): two leaders could put the next seal off until the log stopped for good.
 - [Bug 192](bug-192-refused-after-a-confirmation.md): a valid update was refused if a long stop ended just after a wrong date.
-- [Bug 215](bug-215-stall-before-a-cut-is-believed.md): a step back hides a stall that begins before a power cut is believed.
+- [Bug 215](bug-215-stall-before-a-cut-is-believed.md): a step back hid a stall that began before a power cut was believed.
+- [Bug 230](bug-230-stall-counted-twice.md): two leaders could have a witnessed stall counted twice.
+- [Bug 231](bug-231-stale-word-puts-the-date-ahead.md): a word from before a stall could put the reckoned date ahead.
 - [Bug 205](bug-205-cold-order-outlives-its-recovery.md): an order for a cold recovery that came to nothing erased a history later.
 - [Bug 206](bug-206-rollback-overtakes-a-cold-recovery.md): a cold recovery erased a history without `--erase-fork`.
 - [Bug 207](bug-207-warm-candidate-takes-a-cold-order.md): a warm candidate took an operator's order for a cold recovery.

@@ -37,7 +37,21 @@ A reader who did not write them ran a search of the log's clock and the voters' 
 | Power cuts, with right clocks | No site withheld its vote, and the date stayed right. `no_uptime_or_witness_of_two_leaders_overflows_or_moves_the_date` keeps a part of this. |
 | Steps back | Nothing that had expired took effect. |
 | Steps both ways | The same. One run ended ahead, after steps that were under 30 s apart in size. |
-| Steps both ways, and power cuts | 495 runs showed [bug 215](bug-215-stall-before-a-cut-is-believed.md). Three more gave effect to what had expired, and the one that was read is the last case below. In 7,164 the date ended ahead, and the two that were read had a step forward one block after a cut. |
+| Steps both ways, and power cuts | 495 runs showed [bug 215](bug-215-stall-before-a-cut-is-believed.md). Three more gave effect to what had expired, and the one that was read is the last of the fixed cases below. In 7,164 the date ended ahead, and the two that were read had a step forward one block after a cut. |
+
+## The last cases that could be fixed
+
+**A replica that was restarted before it had led forgot a stall,** since a witness lasted for one run. It is now kept in the file `witness` in the incarnation's data folder, with the boot's id and a checksum.
+No other incarnation reads that file, so a thief can leave nothing to its successor. `a_replica_that_is_restarted_before_it_has_led_remembers_a_stall` was an expected failure, and also tries another boot and a damaged file.
+That costs a thread, and up to four writes of 100 bytes a second that are never flushed. A site whose boot has no id, or that cannot make the file, still forgets. So do the simulator's replicas.
+
+**A step or a stall came before a power cut was believed.** That is [bug 215](bug-215-stall-before-a-cut-is-believed.md).
+
+**A stall or power cut ended a step forward of its own length,** so that the date did not jump, and the clocks were stepped back before an honest site had led. The log had seen nothing but a step, and kept to the old refutation.
+Now no word stands once the date has jumped either way. The date that goes back is presumed, until three sites have refuted it again. That replaces the rule for which words stand.
+`a_step_back_hides_no_power_cut_that_has_just_ended_a_step_of_its_length` was an expected failure, and fails without this. `a_step_back_just_after_a_power_cut_that_has_ended_a_step_gives_no_effect_to_what_has_expired` has it with an update.
+The odometer leaves that step out meanwhile (`the_odometer_leaves_out_a_step_forward_that_is_asked_about_again_and_nothing_else`).
+The cost is that after every step forward, and not only after a short one, updates get SERVFAIL until three sites have led. If fewer than three can refute it, as when three were rebooted and two lie, they wait for an order.
 
 ## What remains
 
@@ -45,10 +59,7 @@ A reader who did not write them ran a search of the log's clock and the voters' 
 So no fix is possible, unless two hostile sites may stop updates after any reboot of three others. `known_bug_100_two_liars_hide_a_stall_in_a_step_back_if_three_sites_are_rebooted_in_it` shows it.
 The same holds for a step at the very moment of a power cut, which is [bug 27](bug-27-expired-takes-effect.md#what-remains).
 
-A witness lasts only for one run of a replica. So a site also counts as rebooted if it has not led since its handover or reboot, and its replica is then restarted during the stall. The witness could be kept on disk or by the warden, which was not built.
-`known_bug_100_a_replica_that_is_restarted_before_it_has_led_forgets_a_stall` shows it.
-
-**A step or a stall comes before a power cut is believed.** That is [bug 215](bug-215-stall-before-a-cut-is-believed.md).
-
-**A stall or power cut ends a step forward of its own length,** to within 30 s, so that the date does not jump. If the clocks are stepped back before an honest site's reboot or uptime has shown that, the log has seen nothing but a step.
-Its date was right for those blocks only by chance, and to presume it would hold updates up after every step forward. `known_bug_100_a_step_back_hides_a_power_cut_that_has_just_ended_a_step_of_its_length` shows it.
+**The three may have had right clocks for a while,** if the step came after their reboots and before they had seen a block. So it was tried, on the log's clock and the voters' rule, to let a rebooted site witness its own wall clock.
+After a power cut of all sites, one clock was an hour ahead at the start and was then set right. Beside two silent sites none of 500 turns executed anything. Beside two liars the reckoned date ended an hour ahead, where only an order helps.
+No rule can do better. That site hears four others deny its date. Either two silent ones are hostile and its clock was wrong, or they are slow and share its date, and two of the four lie.
+It must vote in the one case, unless two hostile sites may stop updates for good whenever one clock has started ahead, and it must not in the other. A date that five sites share needs no such rule: once they can compare dates they can also make a block of it.

@@ -9,4 +9,4 @@ Two hostile sites need only one honest route that is 31 ms longer than the table
 
 **Fix.** The usual wait is four round trips, so it grows by four times the stretch, up to 1.2 s. There is no cost.
 
-**Test.** `routes_that_have_grown_a_little_let_queries_wait_only_a_little_longer` plays that scene, and requires less than 700 ms.
+**Test.** `routes_that_have_grown_a_little_let_queries_wait_only_a_little_longer` plays that scene, and requires less than 700 ms. It was seen to fail with the old rule, which gave 1,200 ms.

@@ -1,16 +1,32 @@
-# Bug 215: a step back hides a stall that begins before a power cut is believed
+# Bug 215: a step back hid a stall that began before a power cut was believed
 
-**Open.** It takes a power cut, a second stall and a step back, and no hostile site.
-
-**How it showed.** In a random search that was written to break the fixes of [bug 100](bug-100-steps-beside-stalls.md#attempts-to-break-the-fixes), which had no longer listed this case.
+**How it showed.** In a random search that was written to break the fixes of [bug 100](bug-100-steps-beside-stalls.md#attempts-to-break-the-fixes).
 All sites return from a cut of two hours with right clocks, and four of them lead. The log then stands still for an hour, and the clocks are stepped back by as much.
-No site knows of that stall, and the next block gives effect to what has expired in it. By reading, two hostile sites can keep the cut in doubt for as long as one honest site does not lead.
+No site knew of that stall, and the next block gave effect to what had expired in it. That took no hostile site.
 
-**The cause.** Until five sites have borne a cut out, it is only presumed. Readings and witnesses count on from the reckoned date, which is still that from before the cut. So a stall that is shorter than the cut does not show.
+**The cause.** Until five sites have borne a cut out, it is only presumed. Readings and witnesses counted on from the reckoned date, which is still that from before the cut. So a stall that was shorter than the cut did not show.
+A first attempt let them count on from the presumed date. Three sites then sufficed to have a step forward believed.
 
-**What was tried.** A rebooted site's reading counted on from its block's date, and a witness from the presumed one. But then three sites suffice to have a step forward believed, and the tests of that rule failed.
-A fix must let f + 1 sites raise the presumed date and not the reckoned one, and keep the inquiry open until they have led. It would change the formats of the clock and the witness, and was not built.
+**The fix** is one rule: **the date by which expiry is judged keeps up with the uptimes, whatever it rests on.** That date is the later of the log's date and the presumed one.
+
+- Each replica carries it on by its uptime, in its witness. If the log falls over 30 s short of that, the replica proposes only empty blocks, and votes only for empty ones whose leader says so too.
+- What three sites have reached is presumed, as a jump is. One of them is honest, so two cannot hold updates up. It is believed only when five bear it out, so three cannot pass a step off as time.
+- Whatever the log refutes is taken off every witness. So a step forward leaves nothing in them.
+
+The older rule for the reckoned date stays beside it, since it needs no witness and nothing can refute it.
+
+**What the search added.** A site that was rebooted counts what it has witnessed into its own date, and the end of an inquiry does not take that from it. It would else refute the stall that it has just shown.
+And a rebooted leader voids all earlier words against its block's date, which a power cut may have made true since.
+
+**The tests.** `a_step_back_hides_no_stall_that_begins_before_a_power_cut_is_believed` is the case that first showed it, and was an expected failure. `a_site_knows_of_a_stall_that_begins_before_a_power_cut_is_believed` has a replica's votes.
+`no_mix_of_steps_stalls_restarts_and_power_cuts_revives_anything` draws 100,000 runs of six faults beside two liars. It spares only [what remains of bug 100](bug-100-steps-beside-stalls.md#what-remains), and in three runs of five it also requires that updates go on afterwards without the liars' votes.
+It was seen to fail without the rule, without each of the three additions, and without the fixes of bugs [230](bug-230-stall-counted-twice.md) and [231](bug-231-stale-word-puts-the-date-ahead.md). It passed 600,000 runs once.
+`a_hidden_stall_that_is_barely_a_jump_holds_updates_up_for_three_blocks` was seen to fail if a leader's word lapses 30 s before the log has reached it. All but the second play the log's clock and the voters' rule, and not whole replicas.
+
+**The cost.**
+
+- The clock and the witness have other formats, as part of format 6. The clock is 26 bytes longer, and 25 more for each site that shows a stall. A witness is 32 bytes longer.
+- If a step forward ends during a stall, the witnesses are ahead until the log has presumed and refuted that. Updates wait for about six blocks.
+- If fewer than three honest sites have witnessed such a step, they withhold their votes until a quorum goes on without them. Beside two faults that is the [cost of bug 190](bug-190-stall-given-up.md): their machines must be rebooted.
 
 **A step forward** before three honest sites have led after a cut is believed with it, and updates then wait for an order. The log sees the same if five clocks have come back ahead, which is [bug 26](bug-26-valid-update-refused.md#what-remains).
-
-**The test.** `known_bug_215_a_step_back_hides_a_stall_that_begins_before_a_power_cut_is_believed`. It first shows that five blocks are enough. It plays the log's clock and the voters' rule, and not whole replicas.

@@ -50,7 +50,7 @@ cuts, stalls and steps beside two liars. The voters' part is in `after_a_stall_t
 - If the clocks come back ahead from a power cut, and are then set right, the log sees just what it sees in a step back. Updates then get SERVFAIL until the operators order `take-date-back`, as status tells them to,
   or until the true date has caught up. The same holds if five machines are rebooted together during a step forward, or three beside two liars, or if the clocks move ahead during a stall by less than a 32nd of it.
   The simulator's operators give that order in just these cases. With right clocks nothing waits.
-- After a step forward of one or two blocks, updates wait until three sites have led.
+- After a step forward, updates wait until three sites have led.
 - `septet operator propose take-date-back` needs to reach three sites. Approving it needs no network.
 - The order, the clock in the books and the status report have other formats.
 

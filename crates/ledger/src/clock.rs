@@ -1041,6 +1041,23 @@ mod tests {
         assert!(sites.reckons_right(), "what has expired takes effect");
     }
 
+    /// Orders to take the date back age by it. A power cut of two hours comes before the inquiry has ended.
+    #[test]
+    fn the_odometer_leaves_out_a_step_forward_that_is_asked_about_again_and_nothing_else() {
+        for leaders in 1..=4 {
+            let mut sites = Sites::new();
+            let is_right = |it: &Sites| it.clock.odometer_s().abs_diff(it.true_ms / 1000) < 30;
+            sites.run(1, HOUR_MS);
+            (1..=leaders).for_each(|site| sites.lead(site, 0));
+            assert!(is_right(&sites), "a new order is void");
+            sites.cut_power(2 * HOUR_MS as u64, 7);
+            for error_ms in [0, -HOUR_MS] {
+                sites.lead(7, error_ms);
+                assert!(is_right(&sites), "an order that has expired takes effect");
+            }
+        }
+    }
+
     /// After a power cut some sites lead, with right clocks. Then the log stands still, and the clocks
     /// are stepped back by as much. No site lies, and none is rebooted or restarted in that stall.
     #[test]
@@ -1133,6 +1150,22 @@ mod tests {
                 up.into_iter().for_each(|site| drop(self.own_block(site)));
             }
             is_final
+        }
+    }
+
+    /// The first site's word has aged by two blocks when the third gives its own.
+    #[test]
+    fn a_hidden_stall_that_is_barely_a_jump_holds_updates_up_for_three_blocks() {
+        let mut all = Witnessing { sites: Sites::new(), ..Witnessing::default() };
+        all.sites.cut_power(HOUR_MS as u64, 7);
+        assert!(all.propose(all.sites.block_of(1, 0), 0));
+        all.sites.true_ms += 32_000;
+        all.error_ms = -32_000;
+        for leader in 1..=4 {
+            all.sites.true_ms += 2_000;
+            let block = all.own_block(leader);
+            assert_eq!(all.sites.clock.has_missed_stall(&block), leader < 4, "updates wait");
+            assert!(all.propose(block, 0));
         }
     }
 

@@ -41,7 +41,8 @@ pub struct Reckoning {
 /// have refuted all that is beyond what n - f bear out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Inquiry {
-    /// The latest date of a block that was not refuted by the last jump, carried on through any step back.
+    /// The latest date of a block, or of f + 1 witnesses, that was not refuted by the last jump. It is
+    /// carried on through any step back.
     peak_ms: u64,
     /// As much of it as was taken for a step before.
     step_ms: u64,
@@ -127,7 +128,8 @@ impl Reckoning {
 
     /// The step forward that was refuted, and that an inquiry may have brought up again.
     fn step_ms(&self) -> u64 {
-        (self.lead_ms.max(0) as u64).max(self.inquiry.map_or(0, |it| it.step_ms))
+        let again_ms = self.inquiry.map_or(0, |it| it.step_ms.saturating_sub(it.refuted_ms));
+        (self.lead_ms.max(0) as u64).max(again_ms.min(self.latest_ms() - self.last_ms))
     }
 
     /// Whether a jump that is still in question holds up the updates of a block of `log_ms`.
