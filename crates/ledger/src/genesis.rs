@@ -105,7 +105,7 @@ fn current_format() -> u32 {
 
 impl Genesis {
     /// The version of this file, and of the protocols that follow from it.
-    pub const FORMAT: u32 = 5;
+    pub const FORMAT: u32 = 6;
 
     /// Names the cluster. Every signature and handshake between its sites is bound to it.
     pub fn digest(&self) -> [u8; 32] {
@@ -114,7 +114,7 @@ impl Genesis {
 
     /// Checks what no type can.
     pub fn check(&self) -> Result<(), InvalidGenesis> {
-        ensure(self.format == Self::FORMAT, "its format is not 5: use the release that wrote it")?;
+        ensure(self.format == Self::FORMAT, "its format is not 6: use the release that wrote it")?;
         self.check_sites()?;
         self.check_registrars()?;
         self.check_operators()?;
