@@ -220,7 +220,8 @@ impl Clock {
     /// `uptimes_ms` are of then and now.
     pub fn witness(&self, site: Site, earlier: Witness, uptimes_ms: [u64; 2]) -> Witness {
         let (reckoned_ms, latest_ms) = (self.reckoning.date_ms, self.reckoning.latest_ms());
-        let latest = Sighting { refuted_ms: self.refuted_ms, seen_ms: latest_ms, date_ms: latest_ms };
+        let latest =
+            Sighting { refuted_ms: self.refuted_ms, seen_ms: latest_ms, date_ms: latest_ms };
         let Self { given_ms, steady_ms, .. } = *self;
         let mut witness =
             Witness { given_ms, seen_ms: reckoned_ms, date_ms: reckoned_ms, steady_ms, latest };
@@ -231,7 +232,8 @@ impl Clock {
                 (witness.seen_ms, witness.date_ms) = (earlier.seen_ms, earlier.date_ms + passed_ms);
             }
             // It gives way as a reading does that it [insists](Self::insist) on.
-            let carried = Sighting { date_ms: earlier.latest.date_ms + passed_ms, ..earlier.latest };
+            let carried =
+                Sighting { date_ms: earlier.latest.date_ms + passed_ms, ..earlier.latest };
             let carried @ Sighting { seen_ms, date_ms, .. } = carried.after(self.refuted_ms);
             let is_overruled = self
                 .testimony(site)
@@ -252,7 +254,8 @@ impl Clock {
     /// The same, if it is later than the date by which `block` would judge expiry.
     fn later_sighting(&self, block: &Block) -> Option<Sighting> {
         self.sighting(block).filter(|it| {
-            it.date_ms > self.reckoning.latest_ms() + MAX_JITTER_MS && self.misses(it.date_ms, block)
+            it.date_ms > self.reckoning.latest_ms() + MAX_JITTER_MS
+                && self.misses(it.date_ms, block)
         })
     }
 
@@ -293,7 +296,7 @@ impl Clock {
         let is_sound = |last: &Reading| !last.is_void && last.boot_id == block.boot_id;
         self.reading(block.leader).filter(is_sound).or_else(|| {
             let Witness { given_ms, seen_ms, date_ms, steady_ms, .. } = block.witness?;
-            (given_ms == self.given_ms && self.misses(date_ms, block)).then(|| Reading {
+            (given_ms == self.given_ms && self.misses(date_ms, block)).then_some(Reading {
                 uptime_ms: block.uptime_ms,
                 boot_id: block.boot_id,
                 is_void: false,
@@ -1103,7 +1106,8 @@ mod tests {
                     let Clock { given_ms, reckoning: Reckoning { date_ms, .. }, .. } = sites.clock;
                     let (seen_ms, date_ms) = (beside(date_ms), beside(date_ms));
                     let latest = Sighting { refuted_ms: beside(0), seen_ms, date_ms };
-                    block.witness = Some(Witness { given_ms, seen_ms, date_ms, steady_ms: beside(0), latest });
+                    block.witness =
+                        Some(Witness { given_ms, seen_ms, date_ms, steady_ms: beside(0), latest });
                     (block.uptime_ms, block.boot_id) = (beside(0), draw(2) as u32);
                 }
                 sites.clock.advance_and_check(&block, 2);
@@ -1200,7 +1204,8 @@ mod tests {
                         let rebooted = [5, site, 0, 0][kind as usize];
                         all.sites.cut_power(size_ms, rebooted);
                         for at in 1..=rebooted {
-                            (all.witnessed[at], has_seen[at], has_seen_all[at]) = Default::default();
+                            (all.witnessed[at], has_seen[at], has_seen_all[at]) =
+                                Default::default();
                         }
                         all.error_ms -= [0, all.error_ms, size_ms as i64][draw(3) as usize];
                         slack_ms += size_ms / 20;
@@ -1249,7 +1254,8 @@ mod tests {
                             }
                         }
                         let sign_more = draw(2) == 0;
-                        block = Block { sign_more, witness, ..sites.block_of(leader, all.error_ms) };
+                        block =
+                            Block { sign_more, witness, ..sites.block_of(leader, all.error_ms) };
                     }
                     let hostile_votes = if fault == 6 && !may_need_order { 0 } else { 2 };
                     let is_idle = block.is_idle();
@@ -1260,7 +1266,10 @@ mod tests {
                     }
                     let Sites { clock, true_ms, .. } = all.sites;
                     let is_late = clock.reckoning.latest_ms() + slack_ms < true_ms;
-                    assert!(!(has_just_executed && is_late), "seed {seed}: what has expired takes effect");
+                    assert!(
+                        !(has_just_executed && is_late),
+                        "seed {seed}: what has expired takes effect"
+                    );
                     if fault == 6 && turn >= 35 && leader <= 5 && !may_need_order {
                         let is_ahead = clock.presumed_ms() > true_ms + slack_ms;
                         assert!(has_just_executed && !is_ahead, "seed {seed}: updates wait");

@@ -140,7 +140,8 @@ impl Shared {
     /// An empty one, as this replica would make it now.
     fn own_block(&self, time_ms: u64) -> Block {
         let (leader, uptime_ms, boot_id) = (self.site, self.uptime_ms(), self.boot_id());
-        let is_later = |it: &Witness| it.date_ms.max(it.latest.date_ms) > time_ms + MAX_CLOCK_SKEW_MS;
+        let is_later =
+            |it: &Witness| it.date_ms.max(it.latest.date_ms) > time_ms + MAX_CLOCK_SKEW_MS;
         let witness = Some(self.witness().0).filter(is_later);
         Block { leader, time_ms, uptime_ms, boot_id, witness, ..Block::default() }
     }
@@ -152,7 +153,8 @@ impl Shared {
         let (clock, now_ms) = (self.head.with(|head| head.progress.clock), self.uptime_ms());
         let look = |(earlier, at_ms)| clock.witness(self.site, earlier, [at_ms, now_ms]);
         let is_due = |it: &mut (Witness, u64)| it.0.given_ms == look(*it).given_ms;
-        *witnessed = (look(self.dates.recalled.lock().take_if(is_due).unwrap_or(*witnessed)), now_ms);
+        *witnessed =
+            (look(self.dates.recalled.lock().take_if(is_due).unwrap_or(*witnessed)), now_ms);
         *witnessed
     }
 

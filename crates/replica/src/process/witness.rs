@@ -22,7 +22,8 @@ impl WitnessFile {
     /// Gives `shared` what an earlier run has left in `folder`, if that is whole and of this boot.
     pub fn open(folder: &Path, shared: &Shared) -> std::io::Result<Self> {
         let path = folder.join("witness");
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         let mut bytes = encode(&Record::default());
         if file.read_exact_at(&mut bytes, 0).is_ok()
             && let Ok((record, _)) = borsh::from_slice::<(Record, [u8; 32])>(&bytes)
