@@ -72,5 +72,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "cf9a0661482c5ba0269473f5ba8d6b40");
+    assert_eq!(&digest.to_hex()[..32], "279a769ddab06625e66740ab543ef07b");
 }
