@@ -171,7 +171,7 @@ impl Shared {
             _ if !self.caught_up.get() || self.fetched.lock().is_some() => {
                 Some(CannotVote::CatchingUp)
             }
-            _ if !self.is_in_force() => Some(CannotVote::NotInRoster),
+            _ if !self.is_in(&self.known_head().affairs.roster) => Some(CannotVote::NotInRoster),
             _ => self.date_objection().or((!self.may_vote.get()).then_some(CannotVote::CatchingUp)),
         }
     }

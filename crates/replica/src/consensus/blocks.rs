@@ -218,6 +218,14 @@ impl Blocks {
         });
     }
 
+    /// Fetches a block and its ancestors above the height `known`, unless they are more than `most`.
+    ///
+    /// Rule: it keeps none. Peers that hear of a kept block take this replica for one of its voters.
+    pub async fn borrow(&self, clock: &impl Clock, digest: Hash, known: &Progress, most: u64) -> Vec<Arc<Held>> {
+        let is_near = |held: &Arc<Held>| held.block.height <= known.height + most;
+        self.chain(clock, digest, (known.height, known.digest), is_near).await
+    }
+
     /// The block of the earlier runs' last vote to finalize, unless `sealed` is known to cover it.
     ///
     /// Rule: a journal whose end is damaged looks like one that a crash has torn. Only the vote tells.
@@ -398,29 +406,33 @@ impl Blocks {
                 clock.sleep(self.shared.timing.exchange).await;
                 newer_than(Some(stale)).await
             };
+            let keep = |held: &Arc<Held>| {
+                self.keep(held);
+                true
+            };
             select! {
-                chain = self.chain(clock, stale.1, known) => return (latest, chain),
+                chain = self.chain(clock, stale.1, known, keep) => return (latest, chain),
                 newer = superseded => latest = newer,
             }
         }
     }
 
-    /// The finalized block `digest` and its ancestors, as far as they come after `known`.
+    /// The finalized block `digest` and its ancestors, as far as they come after `known` and are `taken`.
     async fn chain(
         &self,
         clock: &impl Clock,
         mut digest: Hash,
         known: (u64, Hash),
+        taken: impl Fn(&Arc<Held>) -> bool,
     ) -> Vec<Arc<Held>> {
         let mut chain: Vec<Arc<Held>> = Vec::new();
         while digest != known.1 {
             let missing = chain.last().map_or(0, |child| child.block.height - known.0 - 1);
             let ancestors = missing.saturating_sub(1).min(MAX_ANCESTORS as u64) as u8;
             let held = self.obtain_with(clock, digest, ancestors, Duration::ZERO).await;
-            if held.block.height <= known.0 {
+            if held.block.height <= known.0 || !taken(&held) {
                 break;
             }
-            self.keep(&held);
             digest = held.block.parent;
             chain.push(held);
         }

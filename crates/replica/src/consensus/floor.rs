@@ -8,7 +8,7 @@
 //! votes for no block that would undo it. Its machine may have been restored with its memory.
 
 use super::{Scheme, StoredVotes};
-use crate::{Runtime, links::public_key, shared::Shared, watched::Watched};
+use crate::{Runtime, links::public_key, shared::{Head, Shared}, watched::Watched};
 use bytes::Bytes;
 use commonware_codec::{Decode, Encode};
 use commonware_consensus::{
@@ -24,11 +24,11 @@ use commonware_p2p::{Message, Receiver};
 use commonware_parallel::Sequential;
 use commonware_utils::sync::Mutex;
 use rand_core::CryptoRng;
-use septet_ledger::Progress;
+use septet_ledger::{Cluster, Progress};
 use septet_zone::trie::Hash;
 use std::{cmp::Reverse, collections::BTreeMap, fmt, num::NonZeroUsize, sync::Arc};
 
-type Finalization = types::Finalization<Scheme, Digest>;
+pub(super) type Finalization = types::Finalization<Scheme, Digest>;
 
 /// The block that ends an epoch may have no seal yet when the next epoch has begun.
 const EPOCHS: usize = 2;
@@ -38,6 +38,8 @@ const EPOCHS: usize = 2;
 pub struct Finalizations {
     /// The newest that it knows, in each of the last epochs.
     own: Mutex<BTreeMap<u64, Finalization>>,
+    /// The same, of those that it has verified without an engine. No engine starts from these.
+    observed: Mutex<BTreeMap<u64, Finalization>>,
     /// They can be verified only by the roster of their epoch, which it may not have yet.
     shown: Mutex<Vec<Finalization>>,
     /// The newest of those that has been verified.
@@ -49,13 +51,41 @@ pub struct Finalizations {
 impl Finalizations {
     /// Notes one that its engine has verified.
     pub fn note(&self, new: Finalization) {
-        let (mut own, epoch) = (self.own.lock(), new.epoch().get());
-        if own.get(&epoch).is_none_or(|old| old.view() < new.view()) {
-            own.insert(epoch, new);
-        }
-        if own.len() > EPOCHS {
-            own.pop_first();
-        }
+        keep_newest(&mut self.own.lock(), new);
+    }
+
+    /// Notes one that was verified without an engine.
+    pub(super) fn observe(&self, new: Finalization) {
+        keep_newest(&mut self.observed.lock(), new);
+    }
+
+    /// Notes a peer's [`Self::proof`], and returns true, if it is genuine and of the epoch of `head`.
+    pub fn take_proof(
+        &self,
+        rng: &mut impl CryptoRng,
+        cluster: &Cluster,
+        head: &Head,
+        proof: Bytes,
+    ) -> bool {
+        let scheme = Scheme::verifier(&cluster.id, &head.affairs.roster);
+        let proof = Finalization::decode_cfg(proof, &cluster.genesis.sites.len()).ok();
+        let proof = proof.filter(|it| it.epoch().get() == head.progress.epoch);
+        proof.filter(|it| it.verify(rng, &scheme, &Sequential)).map(|it| self.observe(it)).is_some()
+    }
+
+    fn newest(&self, epoch: u64) -> Option<Finalization> {
+        let known = [&self.own, &self.observed].map(|it| it.lock().get(&epoch).cloned());
+        known.into_iter().flatten().max_by_key(|it| it.view())
+    }
+
+    /// The newest block of `epoch` that it can prove to be final.
+    pub fn last_block(&self, epoch: u64) -> Option<Hash> {
+        self.newest(epoch).map(|it| it.proposal.payload.0)
+    }
+
+    /// The proof of that, for a peer.
+    pub fn proof(&self, epoch: u64) -> Option<Bytes> {
+        self.newest(epoch).map(|it| it.encode())
     }
 
     /// Notes those of its earlier runs, the last of which was in about `epoch`.
@@ -130,6 +160,16 @@ impl Finalizations {
             *proven = proven.take().into_iter().chain(genuine).max_by_key(|it| it.round());
             of_epoch(proven, epoch).cloned()
         })
+    }
+}
+
+fn keep_newest(by_epoch: &mut BTreeMap<u64, Finalization>, new: Finalization) {
+    let epoch = new.epoch().get();
+    if by_epoch.get(&epoch).is_none_or(|old| old.view() < new.view()) {
+        by_epoch.insert(epoch, new);
+    }
+    if by_epoch.len() > EPOCHS {
+        by_epoch.pop_first();
     }
 }
 

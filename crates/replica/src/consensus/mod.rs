@@ -179,7 +179,7 @@ impl<E: Runtime> Order<E> {
         let scheme = Scheme::verifier(&shared.cluster.id, &affairs.roster);
         self.ctx.child("observer").spawn(move |ctx| async move {
             select! {
-                _ = Observer::new(ctx, scheme, epoch).run(votes.1, proofs.1, &blocks) => {},
+                _ = Observer::new(ctx, scheme, epoch).run(votes.1, proofs.1, (&blocks, &shared.finalizations)) => {},
                 _ = shared.head.until(|head| head.progress.epoch > epoch) => {},
             }
         });

@@ -4,10 +4,10 @@
 //! not only once that block is sealed. With two hostile sites the next epoch needs its vote. A
 //! replaced incarnation goes on fencing in time, so its last queries are answered unmarked.
 
-use super::{Blocks, Scheme};
+use super::{Blocks, Finalizations, Scheme, floor::Finalization};
 use crate::shared::Identity;
 use commonware_codec::{Decode, DecodeExt};
-use commonware_consensus::simplex::types::{Attributable, Certificate, Proposal, Vote};
+use commonware_consensus::simplex::types::{Attributable, Certificate, Finalize, Proposal, Vote};
 use commonware_cryptography::{
     certificate::{Scheme as _, Verifier as _},
     sha256::Digest,
@@ -15,7 +15,7 @@ use commonware_cryptography::{
 use commonware_macros::select;
 use commonware_p2p::Receiver;
 use commonware_parallel::Sequential;
-use commonware_utils::{N3f1, Participant, ordered::Quorum as _};
+use commonware_utils::{N3f1, Participant, iter::NonEmpty, ordered::Quorum as _};
 use rand_core::CryptoRng;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -29,7 +29,7 @@ pub struct Observer<R> {
     scheme: Scheme,
     epoch: u64,
     finalized_view: u64,
-    votes: BTreeMap<Participant, VecDeque<Proposal<Digest>>>,
+    votes: BTreeMap<Participant, VecDeque<Finalize<Scheme, Digest>>>,
     /// They have sent a forgery. This is the thread that votes, so nothing more of theirs is verified.
     forgers: BTreeSet<Identity>,
 }
@@ -47,8 +47,8 @@ impl<R: CryptoRng> Observer<R> {
         }
     }
 
-    /// Tells `blocks` of each finalization, until the links close.
-    pub async fn run(mut self, mut votes: impl Receiver, mut proofs: impl Receiver, to: &Blocks) {
+    /// Passes each finalization on, until the links close.
+    pub async fn run(mut self, mut votes: impl Receiver, mut proofs: impl Receiver, (blocks, finalizations): (&Blocks, &Finalizations)) {
         let limits = self.scheme.certificate_codec_config();
         loop {
             let finalized = select! {
@@ -62,37 +62,43 @@ impl<R: CryptoRng> Observer<R> {
                     certificate.ok().and_then(|it| self.on_certificate(from[..].try_into().ok()?, it))
                 },
             };
-            if let Some(Proposal { round, payload, .. }) = finalized {
+            if let Some(proof) = finalized {
+                let Proposal { round, payload, .. } = proof.proposal;
+                finalizations.observe(proof);
                 self.finalized_view = round.view().get();
-                to.finalize(self.epoch, self.finalized_view, payload.0);
+                blocks.finalize(self.epoch, self.finalized_view, payload.0);
             }
         }
     }
 
-    /// Returns the proposal that this vote finalizes, if any.
-    fn on_vote(&mut self, from: Identity, vote: Vote<Scheme, Digest>) -> Option<Proposal<Digest>> {
+    /// Returns the finalization that this vote completes, if any.
+    fn on_vote(&mut self, from: Identity, vote: Vote<Scheme, Digest>) -> Option<Finalization> {
         let Vote::Finalize(vote) = vote else { return None };
         let verify = |rng: &mut R, scheme: &Scheme| vote.verify(rng, scheme, &Sequential);
         if !self.is_news(&vote.proposal) || !self.is_genuine(from, verify) {
             return None;
         }
         let of_voter = self.votes.entry(vote.signer()).or_default();
-        if !of_voter.contains(&vote.proposal) {
+        let is_same = |it: &Finalize<Scheme, Digest>| it.proposal == vote.proposal;
+        if !of_voter.iter().any(is_same) {
             of_voter.truncate(MAX_VOTES - 1);
-            of_voter.push_front(vote.proposal.clone());
+            of_voter.push_front(vote.clone());
         }
-        let voters = self.votes.values().filter(|votes| votes.contains(&vote.proposal)).count();
-        (voters >= self.scheme.participants().quorum::<N3f1>() as usize).then_some(vote.proposal)
+        let same = Vec::from_iter(self.votes.values().flatten().filter(|it| is_same(it)));
+        if same.len() < self.scheme.participants().quorum::<N3f1>() as usize {
+            return None;
+        }
+        Finalization::from_finalizes(&self.scheme, NonEmpty::try_new(same.into_iter())?, &Sequential).ok()
     }
 
     fn on_certificate(
         &mut self,
         from: Identity,
         proof: Certificate<Scheme, Digest>,
-    ) -> Option<Proposal<Digest>> {
+    ) -> Option<Finalization> {
         let Certificate::Finalization(proof) = proof else { return None };
         let verify = |rng: &mut R, scheme: &Scheme| proof.verify(rng, scheme, &Sequential);
-        (self.is_news(&proof.proposal) && self.is_genuine(from, verify)).then_some(proof.proposal)
+        (self.is_news(&proof.proposal) && self.is_genuine(from, verify)).then_some(proof)
     }
 
     fn is_genuine(&mut self, from: Identity, verify: impl FnOnce(&mut R, &Scheme) -> bool) -> bool {
@@ -109,12 +115,8 @@ impl<R: CryptoRng> Observer<R> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use commonware_consensus::{
-        simplex::types::{Finalization, Finalize},
-        types::{Epoch, Round, View},
-    };
+    use commonware_consensus::types::{Epoch, Round, View};
     use commonware_cryptography::{Signer as _, ed25519::PrivateKey};
-    use commonware_utils::iter::NonEmpty;
     use septet_ledger::{Roster, Site, testing::Log};
     use std::sync::Arc;
 

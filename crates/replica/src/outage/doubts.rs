@@ -50,6 +50,9 @@ pub struct Change {
 /// seals, and must not execute all that backlog again for each new block.
 pub(super) type Rehearsed = BTreeMap<Hash, Outcome>;
 
+/// Blocks above the seal that are proven final, and that were fetched only to be listed.
+pub(super) type Borrowed = BTreeMap<Hash, Arc<Held>>;
+
 /// What one block has come to.
 pub(super) struct Outcome {
     pub progress: Progress,
@@ -81,12 +84,13 @@ pub(super) struct Branches {
 
 impl Branches {
     /// `head` is the last block that was executed, if it is above `sealed`, and `epoch` follows that.
-    pub fn of(blocks: &Blocks, sealed: &Version, head: Option<Hash>, epoch: u64) -> Self {
+    pub fn of(blocks: &Blocks, borrowed: &Borrowed, sealed: &Version, head: Option<Hash>, epoch: u64) -> Self {
         // In this order, since a new vote takes the place of the last one.
         let last_voted = blocks.last_voted_above(&sealed.state().progress);
         let mut certified = blocks.certified_above(sealed.height());
-        certified.extend(last_voted);
-        Self::among(|digest| blocks.get(digest), certified, sealed.height(), head, epoch)
+        certified.extend(last_voted.iter().chain(borrowed.keys()));
+        let get = |digest: &Hash| blocks.get(digest).or_else(|| borrowed.get(digest).cloned());
+        Self::among(get, certified, sealed.height(), head, epoch)
     }
 
     fn among(

@@ -18,6 +18,8 @@ pub struct Question {
     pub to: Identity,
     /// The asker's. An incarnation that is in force in a later epoch answers in that one's place.
     pub epoch: u64,
+    /// If that epoch has ended, the asker would rather have [the proof](Answer::HandedOver).
+    pub wants_proof: bool,
     /// Rule: a pledge counts from when it was asked for, so an old one must not pass for it.
     nonce: [u8; 16],
     /// The digest of the doubts that the asker has from it, which need not be sent again.
@@ -34,6 +36,8 @@ pub enum Answer {
     Abstains,
     /// Its signature over the nonce and the digest of its doubts, and those unless they are known.
     Pledges([u8; 64], Option<Bytes>),
+    /// A handover that has no seal yet has ended the asker's epoch, as this finalization shows.
+    HandedOver(Bytes),
 }
 
 impl Answer {
@@ -74,7 +78,8 @@ pub struct Witness {
 impl Witness {
     /// `nonce` is drawn afresh.
     pub fn question(&self, to: Identity, epoch: u64, nonce: [u8; 16]) -> Question {
-        Question { to, epoch, nonce, known: self.known.as_ref().map(|known| known.0) }
+        let known = self.known.as_ref().map(|known| known.0);
+        Question { to, epoch, wants_proof: false, nonce, known }
     }
 
     /// Checks an answer. A pledge lasts `until` a lease after the question was sent. It may also be
@@ -91,7 +96,7 @@ impl Witness {
             Some(Answer::Pledges(signature, doubts)) => self
                 .check(question, successors, signature, doubts)
                 .map_or(Word::Abstains, |doubts| Word::Pledges(until, doubts)),
-            Some(Answer::Abstains) => Word::Abstains,
+            Some(Answer::Abstains | Answer::HandedOver(_)) => Word::Abstains,
             None => Word::Nothing,
         }
     }

@@ -2,7 +2,7 @@
 
 use super::{
     Answer, Conclusion, Doubts, Inquiry, Pledges, Position, Question, Witness, Word,
-    doubts::{Branches, Rehearsed},
+    doubts::{Borrowed, Branches, MAX_BLOCKS, Outcome, Rehearsed},
     message::Encoded,
 };
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
 };
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use septet_ledger::{CannotVote, Progress, Site, SiteCard, Version};
 use septet_server::View;
 use septet_zone::{Claim, trie::Hash};
@@ -29,6 +29,9 @@ pub struct Standing {
     /// See [`Replica::has_gone_back`].
     has_gone_back: Mutex<bool>,
     pledges: Mutex<Pledges>,
+    borrowed: Mutex<Borrowed>,
+    /// After the last handover that it has [found to be final](Replica::final_handover).
+    handover: Watched<Option<Head>>,
     /// With whether no view has it yet.
     conclusion: Watched<(Conclusion, bool)>,
 }
@@ -91,10 +94,22 @@ impl Standing {
 }
 
 impl Shared {
+    /// Its head, or what follows a handover that it knows to be final and has yet to execute.
+    pub fn known_head(&self) -> Head {
+        let (head, handover) = (self.head.get(), self.outage.handover.get());
+        handover.filter(|it| it.progress.epoch > head.progress.epoch).unwrap_or(head)
+    }
+
     /// Nothing, if the question is not for this incarnation, or if that [is faulty](Self::is_faulty).
     pub fn answer(&self, question: &Question) -> Option<Answer> {
-        let (epoch, is_in_force) =
-            self.head.with(|head| (head.progress.epoch, self.is_in(&head.affairs.roster)));
+        let Head { progress: Progress { epoch, .. }, affairs, .. } = self.known_head();
+        let is_in_force = self.is_in(&affairs.roster);
+        if question.wants_proof
+            && (self.stored_epoch()..epoch).contains(&question.epoch)
+            && let Some(proof) = self.finalizations.proof(question.epoch)
+        {
+            return Some(Answer::HandedOver(proof));
+        }
         let is_meant =
             if epoch > question.epoch { is_in_force } else { question.to == self.identity };
         match is_meant.then(|| self.pledge())? {
@@ -141,9 +156,14 @@ fn successors_after(head: &Head, own: Option<&Own>) -> BTreeSet<(Site, Identity)
 
 /// What the tasks of one epoch have in common.
 struct Hearing {
-    epoch: u64,
+    /// At its beginning.
+    head: Head,
     inquiry: Mutex<Inquiry>,
     is_heard: Watched<bool>,
+    /// The newest final block, when a peer last proved that the epoch has ended.
+    shown: Mutex<Option<Hash>>,
+    /// The final blocks that its doubts should list, and do not.
+    wanted: Watched<Vec<Hash>>,
     /// The incarnations that a handover which this site has missed may have put in force.
     successors: Mutex<BTreeSet<(Site, Identity)>>,
 }
@@ -155,13 +175,14 @@ impl Replica {
         shared.stored.until(|it| it.as_ref().is_some_and(|it| it.seal().claim.whole)).await;
         loop {
             standing.is_unsure.until(|is_unsure| *is_unsure).await;
-            let Head { progress: Progress { epoch, .. }, affairs, .. } = shared.head.get();
+            let head = shared.known_head();
+            let (epoch, roster) = (head.progress.epoch, head.affairs.roster.clone());
             let (cluster, now) = (shared.cluster.clone(), shared.meter.now());
-            let inquiry = Mutex::new(Inquiry::new(cluster, self.policy, &affairs.roster, now));
-            let (is_heard, successors) = Default::default();
-            let hearing = &Hearing { epoch, inquiry, is_heard, successors };
+            let inquiry = Mutex::new(Inquiry::new(cluster, self.policy, &roster, now));
+            let (is_heard, shown, wanted, successors) = Default::default();
+            let hearing = &Hearing { head, inquiry, is_heard, shown, wanted, successors };
             let others =
-                affairs.roster.sites.iter().filter(|it| it.member.identity != shared.identity);
+                roster.sites.iter().filter(|it| it.member.identity != shared.identity);
             let asking = join_all(others.map(|card| self.ask(&ctx, card, hearing)));
             let deliberating = async {
                 loop {
@@ -170,14 +191,17 @@ impl Replica {
                         _ = self.deliberate(&ctx, hearing) => {},
                     }
                     standing.withdraw();
+                    hearing.wanted.set(Vec::new());
                     standing.is_unsure.until(|is_unsure| *is_unsure).await;
                     hearing.inquiry.lock().tally.begin_again(shared.meter.now());
                 }
             };
+            let is_later = |head: &Head| head.progress.epoch > epoch;
             select! {
                 // Rule: a replaced incarnation's pledge does not bind its successor.
-                _ = shared.head.until(|head| head.progress.epoch != epoch) => {},
-                _ = join(deliberating, asking) => {},
+                _ = shared.head.until(is_later) => {},
+                _ = standing.handover.until(|it| it.as_ref().is_some_and(is_later)) => {},
+                _ = join3(deliberating, asking, self.borrow_what_is_wanted(&ctx, hearing)) => {},
             }
             standing.withdraw();
         }
@@ -206,18 +230,29 @@ impl Replica {
         let (shared, mut witness, mut dice) =
             (&self.shared, Witness::default(), ctx.child("nonce"));
         let new_source = || Source::new(ctx.child("source"), shared.clone(), site);
-        let mut source = new_source();
+        let (mut source, mut wants_proof) = (new_source(), true);
         loop {
             let mut nonce = [0; 16];
             rand_core::Rng::fill_bytes(&mut dice, &mut nonce);
-            let (question, asked_at) =
-                (witness.question(to, hearing.epoch, nonce), shared.meter.now());
+            let mut question = witness.question(to, hearing.head.progress.epoch, nonce);
+            question.wants_proof = wants_proof;
+            let asked_at = shared.meter.now();
             hearing.inquiry.lock().tally.note_question(site, asked_at);
             let reply =
                 source.ask_either_port(|| Request::Pledge(question), shared.timing.silence).await;
             let answer = match reply {
                 // Its heights and serials are those of another history.
                 Ok(Reply::Pledge(Answer::Pledges(..))) if shared.is_forked_peer(site, &to) => None,
+                Ok(Reply::Pledge(Answer::HandedOver(proof))) if wants_proof => {
+                    let Shared { cluster, finalizations, .. } = &**shared;
+                    if !shared.is_forked_peer(site, &to)
+                        && finalizations.take_proof(&mut dice, cluster, &hearing.head, proof)
+                    {
+                        *hearing.shown.lock() = finalizations.last_block(question.epoch);
+                    }
+                    wants_proof = false;
+                    continue;
+                }
                 Ok(Reply::Pledge(answer)) => Some(answer),
                 _ => None,
             };
@@ -237,18 +272,66 @@ impl Replica {
         }
     }
 
+    /// Never ends. A block that it cannot get leaves its pledge as it is.
+    async fn borrow_what_is_wanted(&self, ctx: &impl Runtime, hearing: &Hearing) {
+        let borrow = |digest: Hash| async move {
+            let (sealed, (blocks, _)) = (self.shared.sealed.get()?.state().progress, self.blocks.get()?);
+            let chain = blocks.borrow(ctx, digest, &sealed, MAX_BLOCKS as u64).await;
+            self.shared.outage.borrowed.lock().extend(chain.into_iter().map(|it| (it.digest, it)));
+            Some(())
+        };
+        loop {
+            let wanted = hearing.wanted.get();
+            let has_changed = || hearing.wanted.until(|it| *it != wanted);
+            select! {
+                _ = has_changed() => {},
+                _ = join_all(wanted.iter().copied().map(borrow)) => has_changed().await,
+            }
+        }
+    }
+
+    /// What follows the block that ends the epoch of `head`, if it has that and proof that it is final.
+    ///
+    /// Rule: it goes by such a handover without executing it. A replica that has been restarted
+    /// executes nothing until a quorum has answered, and its earlier run may have released the block.
+    fn final_handover(&self, own: &Own, head: &Head) -> Option<Head> {
+        let (blocks, _) = self.blocks.get()?;
+        let borrowed = self.shared.outage.borrowed.lock();
+        let get = |digest: &Hash| blocks.get(digest).or_else(|| borrowed.get(digest).cloned());
+        let last = get(&self.shared.finalizations.last_block(head.progress.epoch)?);
+        let Outcome { progress, affairs, .. } =
+            std::iter::successors(last, |held| get(&held.block.parent))
+                .take_while(|held| held.block.height > head.progress.height)
+                .find_map(|held| own.rehearsed.get(&held.digest))?;
+        let after = || Head { progress: *progress, affairs: affairs.clone(), ..*head };
+        (progress.epoch > head.progress.epoch).then(after)
+    }
+
     /// Keeps its own pledge ready, and draws the conclusion from each word that comes.
     async fn deliberate(&self, ctx: &impl Runtime, hearing: &Hearing) {
-        let Hearing { epoch, inquiry, is_heard, successors } = hearing;
+        let Hearing { inquiry, is_heard, successors, .. } = hearing;
+        let epoch = hearing.head.progress.epoch;
         let (shared, mut own) = (&self.shared, None);
         loop {
             let sealed =
                 shared.sealed.get().or(shared.stored.get()).expect("it has waited for one");
-            let (head, began) = (shared.head.get(), shared.meter.now());
+            let (head, began) = (shared.known_head(), shared.meter.now());
             // Rule: a site that hears f + 1 others vouch gives no pledge. It only lags.
             let lags = inquiry.lock().tally.do_others_vouch(began);
             let missing = if lags { None } else { self.reconsider(&mut own, &sealed, &head) };
             let own = own.as_ref().filter(|_| !lags);
+            if let Some(after) = own.and_then(|own| self.final_handover(own, &head)) {
+                tracing::info!(epoch = after.progress.epoch, "a handover is final, and not executed");
+                shared.outage.handover.set(Some(after));
+                // That ends this hearing.
+                return std::future::pending().await;
+            }
+            let lists = |digest: &Hash| own.is_some_and(|own| own.rehearsed.contains_key(digest));
+            let mut wanted = Vec::from_iter(*hearing.shown.lock());
+            wanted.retain(|digest| own.is_some() && !lists(digest));
+            if wanted != hearing.wanted.get() {
+                hearing.wanted.set(wanted);
+            }
             let offer =
                 own.filter(|_| missing.is_none() && self.may_pledge(&head)).map(|own| Offer {
                     height: head.progress.height,
@@ -272,7 +355,7 @@ impl Replica {
             inquiry.lock().tally.note_executed(if is_complete { head.progress.height } else { 0 });
             let Claim { height, serial, .. } = shared.seal_ahead().unwrap_or(sealed.seal().claim);
             inquiry.lock().tally.note_seal(height, serial);
-            let conclusion = inquiry.lock().conclude(&sealed, *epoch, doubts, now);
+            let conclusion = inquiry.lock().conclude(&sealed, epoch, doubts, now);
             shared.outage.conclude(conclusion);
             // Executing blocks again must not take the time that a busy replica lacks already.
             ctx.sleep(shared.meter.now() - began).await;
@@ -298,7 +381,10 @@ impl Replica {
     ) -> Option<Hash> {
         let (blocks, _) = self.blocks.get()?;
         let executed = (head.progress.height > sealed.height()).then_some(head.progress.digest);
-        let branches = Branches::of(blocks, sealed, executed, head.progress.epoch);
+        let mut borrowed = self.shared.outage.borrowed.lock();
+        borrowed.retain(|_, held| held.block.height > sealed.height());
+        let branches = Branches::of(blocks, &borrowed, sealed, executed, head.progress.epoch);
+        drop(borrowed);
         let digests: Vec<_> = branches.blocks.keys().map(|(_, digest)| *digest).collect();
         let position = Position::of(sealed, head.progress.epoch);
         if own.as_ref().is_none_or(|own| (own.doubts.position, &own.blocks) != (position, &digests))
