@@ -8,7 +8,7 @@
 //! Rule: two seals of one history always agree, whatever the leaders and the clocks did. Time only
 //! decides which pauses are listed. The comparison itself reads no clock.
 
-use crate::{State, Version, books};
+use crate::{Progress, State, Version, books};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
     Name, Seal, ZoneKey,
@@ -110,13 +110,14 @@ impl SealedPauses {
     }
 }
 
-/// All that it takes to check a version's pauses with the zone key alone.
+/// All that it takes to check a version's pauses, and which block made it, with the zone key alone.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PausesProof {
     seal: Seal,
     /// Of the zone and of the metadata.
     roots: [Hash; 2],
     entry: ProvenLeaf,
+    progress: ProvenLeaf,
 }
 
 impl PausesProof {
@@ -125,7 +126,8 @@ impl PausesProof {
         let state = version.state();
         let entry = ProvenLeaf::of(&state.books, &Pauses::KEY)?;
         let roots = [state.zone.root(), state.books.root()];
-        Some(Self { seal: version.seal().clone(), roots, entry })
+        let progress = ProvenLeaf::of(&state.books, &books::PROGRESS)?;
+        Some(Self { seal: version.seal().clone(), roots, entry, progress })
     }
 
     /// The height of its version, if it is genuine.
@@ -135,10 +137,18 @@ impl PausesProof {
 
     /// None unless `key` sealed it.
     pub fn verify(self, origin: &Name, key: &ZoneKey) -> Option<SealedPauses> {
-        let Self { seal, roots: [zone, metadata], entry } = self;
+        let Self { seal, roots: [zone, metadata], entry, .. } = self;
         let is_sealed = seal.claim.root == seal::root(&zone, &metadata) && seal.verify(origin, key);
         let pauses = Pauses::proven_by(&entry, &metadata).filter(|_| is_sealed)?;
         Some(SealedPauses { seal, pauses })
+    }
+
+    /// The same, with the digest of the version's block.
+    pub fn verify_with_block(self, origin: &Name, key: &ZoneKey) -> Option<(SealedPauses, Hash)> {
+        let ProvenLeaf { value, path, .. } = &self.progress;
+        let is_proven = path.root(&books::PROGRESS, value) == self.roots[1];
+        let progress: Progress = is_proven.then(|| borsh::from_slice(value).ok())??;
+        Some((self.verify(origin, key)?, progress.digest))
     }
 }
 

@@ -1,14 +1,20 @@
-//! An outage that begins when a handover is final and has no seal, and in which survivors restart.
+//! Outages that begin while the survivors lack the seal of a final block, and in which they restart.
 
 use super::{
     Outcome, Plot, Promise, Violation, clients,
-    faults::crash,
+    faults::{crash, take_over},
     machine::Crash,
     world::{TICK, World},
 };
 use septet_ledger::{Site, Version};
-use septet_replica::Lane;
-use std::{sync::{Arc, atomic::Ordering::Relaxed}, time::Duration};
+use septet_replica::{
+    Lane,
+    wire::{BatchId, SigningMessage},
+};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 const RECOVERING: Site = 3;
 const SURVIVORS: [Site; 3] = [1, 2, RECOVERING];
@@ -29,7 +35,7 @@ pub const NEW: u64 = 8;
 /// Site 1 is cut off from before the recovery until then, and can fetch no version afterwards.
 pub const MISSED: u64 = 16;
 
-/// The seed is a sum of the constants above.
+/// The block is a handover. The seed is a sum of the constants above.
 pub fn outage(seed: u64) -> Outcome {
     super::play(seed, Plot::Story(|world| Box::pin(tell(world))), None, None)
 }
@@ -38,15 +44,10 @@ async fn tell(world: &World) -> Result<(), Violation> {
     let has = |flag| world.seed & flag != 0;
     let processes = |site| Vec::from_iter(world.warden(site).processes().cloned());
     let away = has(MISSED).then_some(1);
-    let cut_until = |until| {
-        for (one, other) in away.into_iter().flat_map(|one| world.sites().map(move |it| (one, it))) {
-            world.network.link(one, other, |link| link.cut_until = until);
-            world.network.link(other, one, |link| link.cut_until = until);
-        }
-    };
+    let cut_off = |until| away.into_iter().for_each(|site| cut_until(world, site, until));
     let present = || world.sites().filter(|site| Some(*site) != away).flat_map(processes);
     clients::wait_until_all_is_well(world).await?;
-    cut_until(world.time.now() + 10 * OUTAGE);
+    cut_off(world.time.now() + 10 * OUTAGE);
     world.warden(RECOVERING).recover(false);
     // Shares are dealt only in a resharing whose beginning is sealed.
     let has_begun = |version: Arc<Version>| version.state().affairs.open.is_some();
@@ -79,10 +80,67 @@ async fn tell(world: &World) -> Result<(), Violation> {
     }
     world.time.sleep(SETTLING).await;
     present().for_each(|it| it.tap.withholds_versions.store(away.is_some(), Relaxed));
-    cut_until(world.time.now());
+    cut_off(world.time.now());
+    expect_light(world, &SURVIVORS, began).await?;
+    if world.warden(RECOVERING).incarnation().number == 1 {
+        tracing::info!("the handover has had no seal");
+    }
+    Ok(())
+}
+
+/// Only a hostile site has the seal, and it withholds the version. The four honest survivors all
+/// restart, and two of them lack the block.
+pub fn withheld(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(tell_withheld(world))), None, None)
+}
+
+async fn tell_withheld(world: &World) -> Result<(), Violation> {
+    const HOSTILE: Site = 4;
+    let (behind, survivors, down) = ([3, 7], [1, 2, 3, 7], [5, 6]);
+    let replica = |site| world.warden(site).replica().expect("it runs").clone();
+    let height = |site| replica(site).replica.status().height;
+    let lead =
+        || height(HOSTILE).saturating_sub(survivors.map(height).into_iter().fold(0, u64::max));
+    clients::wait_until_all_is_well(world).await?;
+    take_over(world, HOSTILE, Default::default());
+    replica(HOSTILE).tap.withholds_versions.store(true, Relaxed);
+    behind.into_iter().for_each(|site| cut_until(world, site, world.time.now() + 10 * OUTAGE));
+    world.time.sleep(SETTLING).await;
+    let is_share =
+        |it: SigningMessage| it.batch.part == BatchId::SEAL_PART && it.packet.round() == 2;
+    for site in world.sites() {
+        replica(site).tap.lose(Some(Arc::new(move |lane, to, bytes| {
+            lane == Lane::Signing
+                && to.site != HOSTILE
+                && borsh::from_slice(bytes).is_ok_and(is_share)
+        })));
+    }
+    world.time.sleep(SETTLING).await;
+    world.wait_for("a seal that no other site has", || lead() > 1).await?;
+
+    let began = world.time.now();
+    replica(HOSTILE).tap.lose(Some(Arc::new(|_, _, _| true)));
+    down.into_iter().for_each(|site| crash(world, site, Crash::Kill, began + 2 * OUTAGE));
+    survivors.into_iter().for_each(|site| crash(world, site, Crash::Kill, began + SETTLING));
+    world.time.sleep(SETTLING).await;
+    behind.into_iter().for_each(|site| cut_until(world, site, world.time.now()));
+    expect_light(world, &survivors, began).await?;
+    if lead() > 0 {
+        tracing::info!("the version has been withheld");
+    }
+    Ok(())
+}
+
+fn cut_until(world: &World, site: Site, until: Duration) {
+    for (from, to) in world.sites().flat_map(|other| [(site, other), (other, site)]) {
+        world.network.link(from, to, |link| link.cut_until = until);
+    }
+}
+
+async fn expect_light(world: &World, survivors: &[Site], began: Duration) -> Result<(), Violation> {
     world.time.sleep(DARKNESS_LIMIT).await;
     while world.time.now() < began + OUTAGE {
-        for site in SURVIVORS {
+        for &site in survivors {
             let view = world.warden(site).answering().map(|it| it.replica.exposed().view());
             if view.is_none_or(|view| view.outage.is_none()) {
                 let problem = format!("site {site} refuses");
@@ -90,9 +148,6 @@ async fn tell(world: &World) -> Result<(), Violation> {
             }
         }
         world.time.sleep(TICK).await;
-    }
-    if world.warden(RECOVERING).incarnation().number == 1 {
-        tracing::info!("the handover has had no seal");
     }
     Ok(())
 }

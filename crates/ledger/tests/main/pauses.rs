@@ -80,7 +80,10 @@ fn no_changed_byte_makes_a_proof_of_other_pauses() {
         let mut changed = bytes.clone();
         changed[at] ^= 1;
         let proof = borsh::from_slice::<PausesProof>(&changed).ok();
-        let verified = proof.and_then(|proof| proof.verify(&log.cluster.origin, &version.key()));
+        let (origin, key) = (&log.cluster.origin, &version.key());
+        let block = proof.clone().and_then(|proof| proof.verify_with_block(origin, key));
+        assert!(block.is_none_or(|it| it.1 == version.state().progress.digest), "byte {at}");
+        let verified = proof.and_then(|proof| proof.verify(origin, key));
         assert!(verified.is_none_or(|verified| verified == genuine), "byte {at}");
     }
 }

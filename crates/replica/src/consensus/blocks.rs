@@ -221,7 +221,13 @@ impl Blocks {
     /// Fetches a block and its ancestors above the height `known`, unless they are more than `most`.
     ///
     /// Rule: it keeps none. Peers that hear of a kept block take this replica for one of its voters.
-    pub async fn borrow(&self, clock: &impl Clock, digest: Hash, known: &Progress, most: u64) -> Vec<Arc<Held>> {
+    pub async fn borrow(
+        &self,
+        clock: &impl Clock,
+        digest: Hash,
+        known: &Progress,
+        most: u64,
+    ) -> Vec<Arc<Held>> {
         let is_near = |held: &Arc<Held>| held.block.height <= known.height + most;
         self.chain(clock, digest, (known.height, known.digest), is_near).await
     }

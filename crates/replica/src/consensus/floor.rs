@@ -8,7 +8,12 @@
 //! votes for no block that would undo it. Its machine may have been restored with its memory.
 
 use super::{Scheme, StoredVotes};
-use crate::{Runtime, links::public_key, shared::{Head, Shared}, watched::Watched};
+use crate::{
+    Runtime,
+    links::public_key,
+    shared::{Head, Shared},
+    watched::Watched,
+};
 use bytes::Bytes;
 use commonware_codec::{Decode, Encode};
 use commonware_consensus::{

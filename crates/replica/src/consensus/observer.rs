@@ -48,7 +48,12 @@ impl<R: CryptoRng> Observer<R> {
     }
 
     /// Passes each finalization on, until the links close.
-    pub async fn run(mut self, mut votes: impl Receiver, mut proofs: impl Receiver, (blocks, finalizations): (&Blocks, &Finalizations)) {
+    pub async fn run(
+        mut self,
+        mut votes: impl Receiver,
+        mut proofs: impl Receiver,
+        (blocks, finalizations): (&Blocks, &Finalizations),
+    ) {
         let limits = self.scheme.certificate_codec_config();
         loop {
             let finalized = select! {
@@ -88,7 +93,12 @@ impl<R: CryptoRng> Observer<R> {
         if same.len() < self.scheme.participants().quorum::<N3f1>() as usize {
             return None;
         }
-        Finalization::from_finalizes(&self.scheme, NonEmpty::try_new(same.into_iter())?, &Sequential).ok()
+        Finalization::from_finalizes(
+            &self.scheme,
+            NonEmpty::try_new(same.into_iter())?,
+            &Sequential,
+        )
+        .ok()
     }
 
     fn on_certificate(

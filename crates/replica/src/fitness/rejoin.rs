@@ -27,6 +27,7 @@ use commonware_runtime::Error;
 use commonware_utils::sync::Mutex;
 use ed25519_dalek::{Signature, Signer, VerifyingKey};
 use septet_ledger::{ProblemKind, Site, handover::LOST_VOTES};
+use septet_zone::trie::Hash;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// A log that has grown by so many blocks has a quorum without this replica.
@@ -54,6 +55,8 @@ pub struct Rejoining {
     is_waiting: bool,
     /// Its disk may have gone back, and it has yet to hear its peers and to fetch what they show.
     pub may_lack_saved_updates: bool,
+    /// Unless this is empty, all that it may lack are the versions of these blocks, whose seals it has seen.
+    pub lacks_only: Vec<Hash>,
     /// A peer has shown a mark that it had forgotten, or a version that a quorum may have.
     pub(super) is_contradicted: bool,
     /// The latest view that it has voted to nullify.
@@ -63,6 +66,12 @@ pub struct Rejoining {
 }
 
 impl Rejoining {
+    /// Whether it may lack saved updates besides those of the blocks that it `lists`.
+    pub fn may_lack_more_than(&self, lists: impl Fn(&Hash) -> bool) -> bool {
+        self.may_lack_saved_updates
+            && (self.lacks_only.is_empty() || !self.lacks_only.iter().all(lists))
+    }
+
     /// The disk has failed, and that has ended its check. Only what was found until then counts.
     pub fn end_check(&mut self) {
         self.may_lack_saved_updates &= self.is_waiting || self.is_contradicted;
@@ -145,8 +154,9 @@ pub(super) async fn wait(
         loop {
             ctx.sleep(shared.timing.retry).await;
             // To catch up with a peer that stands still is not to see the log move.
-            let (shown, heard) =
-                marks.with(|it| (it.proven_heights(shared).max().unwrap_or(0), it.unsealed.len()));
+            let (shown, heard) = marks.with(|it| {
+                (it.proven(shared).map(|it| it.0).max().unwrap_or(0), it.unsealed.len())
+            });
             if shared.sealed.height() > at_start.max(shown) + MOVING_BLOCKS {
                 let finding = "its disk has gone back, and the others can admit a new incarnation";
                 return Err(anyhow::anyhow!(finding).context(Unfit));

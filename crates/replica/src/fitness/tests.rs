@@ -788,11 +788,11 @@ fn a_replica_that_has_lost_votes_gives_no_pledge_before_it_has_every_peers_versi
         shared.caught_up.set(true);
         let blocks = crate::consensus::Blocks::open(ctx.child("blocks"), shared.clone(), outbox);
         assert!(replica.blocks.set((blocks.await.unwrap().0.into(), 0)).is_ok());
-        assert!(replica.may_pledge(&shared.head.get()));
+        assert!(replica.may_pledge(&shared.head.get(), |_| false));
         rejoin::convict(&ctx, anyhow::anyhow!("its disk has gone back")).await;
         let pledges = || async {
             ctx.sleep(Duration::from_secs(1)).await;
-            replica.may_pledge(&shared.head.get())
+            replica.may_pledge(&shared.head.get(), |_| false)
         };
         let scene = async {
             for site in 1..=5 {
@@ -942,8 +942,7 @@ fn a_seal_of_a_lost_history_keeps_a_replica_from_voting_only_until_it_has_taken_
 /// After a power cut sites 5 and 6 stay down. Hostile site 4 shows a seal and withholds its version.
 /// The block was finalized by those three and by sites 1 and 2.
 #[test]
-#[should_panic(expected = "four honest survivors give no pledge")]
-fn known_bug_132_a_withheld_seal_does_not_darken_an_outage_after_a_power_cut() {
+fn a_replica_that_lacks_a_withheld_version_pledges_once_it_lists_its_block() {
     let [old, new] = versions();
     with_replica(|ctx, shared, keyring| async move {
         shared.sealed.set(Some(old.clone()));
@@ -953,7 +952,11 @@ fn known_bug_132_a_withheld_seal_does_not_darken_an_outage_after_a_power_cut() {
             play(&ctx, site, peer_with(&shared, version, block)).await;
         }
         assert!(start(&ctx, &shared, &keyring).await.is_none());
-        let pledges = !shared.rejoining.lock().may_lack_saved_updates;
-        assert!(pledges, "four honest survivors give no pledge");
+        let pledges_with = |listed: &Version| {
+            !shared.rejoining.lock().may_lack_more_than(|it| *it == listed.state().progress.digest)
+        };
+        assert!(pledges_with(&new), "four honest survivors give no pledge");
+        assert!(!pledges_with(&old), "it pledges without the saved updates");
+        assert!(!shared.may_vote.get());
     });
 }

@@ -84,7 +84,13 @@ pub(super) struct Branches {
 
 impl Branches {
     /// `head` is the last block that was executed, if it is above `sealed`, and `epoch` follows that.
-    pub fn of(blocks: &Blocks, borrowed: &Borrowed, sealed: &Version, head: Option<Hash>, epoch: u64) -> Self {
+    pub fn of(
+        blocks: &Blocks,
+        borrowed: &Borrowed,
+        sealed: &Version,
+        head: Option<Hash>,
+        epoch: u64,
+    ) -> Self {
         // In this order, since a new vote takes the place of the last one.
         let last_voted = blocks.last_voted_above(&sealed.state().progress);
         let mut certified = blocks.certified_above(sealed.height());

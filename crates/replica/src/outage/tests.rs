@@ -3,18 +3,25 @@
 use super::*;
 use crate::{
     Replica,
-    consensus::{Blocks, Held, store_vote_to_finalize},
+    consensus::{Blocks, Held, Scheme, store_vote_to_finalize},
     encode,
     links::Outbox,
     shared::Head,
     store::Writer,
     sync::{self, Reply, Request, Source},
 };
+use commonware_consensus::{
+    simplex::types::{Finalization, Finalize, Proposal},
+    types::{Epoch, Round, View as ViewNumber},
+};
+use commonware_cryptography::{Signer as _, ed25519::PrivateKey, sha256::Digest};
 use commonware_macros::select;
+use commonware_parallel::Sequential;
 use commonware_runtime::{
     Clock, Listener, Network, Runner as _, Supervisor,
     deterministic::{Context, Runner},
 };
+use commonware_utils::iter::NonEmpty;
 use ed25519_dalek::SigningKey;
 use septet_ledger::{
     Notice, PausesProof, SiteCard, Statement, Version, operators::Action, testing::Log,
@@ -172,4 +179,36 @@ fn a_replica_gives_no_pledge_without_the_last_block_that_it_has_voted_to_finaliz
     for (sealed, kept) in [(2, 0..0), (3, 1..2), (3, 2..3)] {
         assert_eq!(doubted_after_damage(sealed, kept), Some(0));
     }
+}
+
+/// Whether a replica pledges that starts from before a handover, whose roster does not name it.
+fn pledges_after_restart(has_finalization: bool) -> bool {
+    let mut log = Log::serving(1, 0);
+    log.open_refresh(7);
+    let (before, first_block) = (newest(&log), log.blocks.len());
+    log.finish_resharing();
+    let blocks = Vec::from_iter(log.blocks[first_block..].iter().map(|it| it.block().clone()));
+    let handover = blocks.iter().rfind(|it| it.epoch == before.state().progress.epoch).unwrap();
+    let round = Round::new(Epoch::new(handover.epoch), ViewNumber::new(1));
+    let proposal = Proposal::new(round, ViewNumber::zero(), Digest(handover.digest()));
+    let roster = &before.state().affairs.roster;
+    let scheme = |site| Scheme::signer(&[0; 32], roster, site, PrivateKey::from_seed(1).into());
+    let votes = [1, 2, 3, 4, 5].map(|it| Finalize::sign(&scheme(it).unwrap(), proposal.clone()));
+    let votes = NonEmpty::try_new(votes.iter().flatten()).unwrap();
+    let proof = Finalization::from_finalizes(&scheme(1).unwrap(), votes, &Sequential).unwrap();
+    let records = Vec::from_iter(blocks.iter().map(encode));
+    Runner::default().start(|ctx| async move {
+        Writer::create(&ctx, "blocks", 0).await.unwrap().append(&records).await.unwrap();
+        let replica = start(&ctx, &before).await;
+        if has_finalization {
+            replica.shared.finalizations.note(proof);
+        }
+        stance(&ctx, &replica).await.0.is_some()
+    })
+}
+
+/// Its earlier run may have released the handover, and its successor then releases what it likes.
+#[test]
+fn a_restart_does_not_make_a_replica_pledge_that_has_been_replaced() {
+    assert_eq!([false, true].map(pledges_after_restart), [true, false]);
 }

@@ -181,8 +181,7 @@ impl Replica {
             let inquiry = Mutex::new(Inquiry::new(cluster, self.policy, &roster, now));
             let (is_heard, shown, wanted, successors) = Default::default();
             let hearing = &Hearing { head, inquiry, is_heard, shown, wanted, successors };
-            let others =
-                roster.sites.iter().filter(|it| it.member.identity != shared.identity);
+            let others = roster.sites.iter().filter(|it| it.member.identity != shared.identity);
             let asking = join_all(others.map(|card| self.ask(&ctx, card, hearing)));
             let deliberating = async {
                 loop {
@@ -275,7 +274,8 @@ impl Replica {
     /// Never ends. A block that it cannot get leaves its pledge as it is.
     async fn borrow_what_is_wanted(&self, ctx: &impl Runtime, hearing: &Hearing) {
         let borrow = |digest: Hash| async move {
-            let (sealed, (blocks, _)) = (self.shared.sealed.get()?.state().progress, self.blocks.get()?);
+            let (sealed, (blocks, _)) =
+                (self.shared.sealed.get()?.state().progress, self.blocks.get()?);
             let chain = blocks.borrow(ctx, digest, &sealed, MAX_BLOCKS as u64).await;
             self.shared.outage.borrowed.lock().extend(chain.into_iter().map(|it| (it.digest, it)));
             Some(())
@@ -290,17 +290,16 @@ impl Replica {
         }
     }
 
-    /// What follows the block that ends the epoch of `head`, if it has that and proof that it is final.
+    /// What follows the final block `last`, if it has that block, and the epoch of `head` has ended by then.
     ///
     /// Rule: it goes by such a handover without executing it. A replica that has been restarted
     /// executes nothing until a quorum has answered, and its earlier run may have released the block.
-    fn final_handover(&self, own: &Own, head: &Head) -> Option<Head> {
+    fn final_handover(&self, own: &Own, head: &Head, last: &Hash) -> Option<Head> {
         let (blocks, _) = self.blocks.get()?;
         let borrowed = self.shared.outage.borrowed.lock();
         let get = |digest: &Hash| blocks.get(digest).or_else(|| borrowed.get(digest).cloned());
-        let last = get(&self.shared.finalizations.last_block(head.progress.epoch)?);
         let Outcome { progress, affairs, .. } =
-            std::iter::successors(last, |held| get(&held.block.parent))
+            std::iter::successors(get(last), |held| get(&held.block.parent))
                 .take_while(|held| held.block.height > head.progress.height)
                 .find_map(|held| own.rehearsed.get(&held.digest))?;
         let after = || Head { progress: *progress, affairs: affairs.clone(), ..*head };
@@ -320,26 +319,35 @@ impl Replica {
             let lags = inquiry.lock().tally.do_others_vouch(began);
             let missing = if lags { None } else { self.reconsider(&mut own, &sealed, &head) };
             let own = own.as_ref().filter(|_| !lags);
-            if let Some(after) = own.and_then(|own| self.final_handover(own, &head)) {
-                tracing::info!(epoch = after.progress.epoch, "a handover is final, and not executed");
+            let withheld = shared.rejoining.lock().lacks_only.clone();
+            let last = shared.finalizations.last_block(head.progress.epoch);
+            let mut proven = withheld.iter().chain(&last);
+            if let Some(after) = proven.find_map(|last| self.final_handover(own?, &head, last)) {
+                tracing::info!(
+                    epoch = after.progress.epoch,
+                    "a handover is final, and not executed"
+                );
                 shared.outage.handover.set(Some(after));
                 // That ends this hearing.
                 return std::future::pending().await;
             }
-            let lists = |digest: &Hash| own.is_some_and(|own| own.rehearsed.contains_key(digest));
-            let mut wanted = Vec::from_iter(*hearing.shown.lock());
-            wanted.retain(|digest| own.is_some() && !lists(digest));
+            let is_listed = |it: &Hash| own.is_some_and(|own| own.rehearsed.contains_key(it));
+            let lists = |it: &Hash| withheld.contains(it) && is_listed(it);
+            let mut wanted = Vec::from_iter(withheld.iter().copied().chain(*hearing.shown.lock()));
+            wanted.retain(|it| own.is_some() && !is_listed(it));
             if wanted != hearing.wanted.get() {
                 hearing.wanted.set(wanted);
             }
             let offer =
-                own.filter(|_| missing.is_none() && self.may_pledge(&head)).map(|own| Offer {
-                    height: head.progress.height,
-                    doubts: own.encoded.clone(),
-                    keyring: self.keyring.clone(),
+                own.filter(|_| missing.is_none() && self.may_pledge(&head, lists)).map(|own| {
+                    Offer {
+                        height: head.progress.height,
+                        doubts: own.encoded.clone(),
+                        keyring: self.keyring.clone(),
+                    }
                 });
             *shared.outage.offer.lock() = offer;
-            *shared.outage.has_gone_back.lock() = self.has_gone_back();
+            *shared.outage.has_gone_back.lock() = self.has_gone_back(lists);
             *successors.lock() = successors_after(&head, own);
             let (doubts, now) = (own.map(|own| &own.doubts), shared.meter.now());
             if shared.is_in(&head.affairs.roster) {
@@ -402,15 +410,16 @@ impl Replica {
         branches.missing
     }
 
-    pub(crate) fn may_pledge(&self, head: &Head) -> bool {
-        self.shared.is_in(&head.affairs.roster) && !self.has_gone_back()
+    pub(crate) fn may_pledge(&self, head: &Head, lists: impl Fn(&Hash) -> bool) -> bool {
+        self.shared.is_in(&head.affairs.roster) && !self.has_gone_back(lists)
     }
 
     /// Rule: a disk that is known to have gone back may have lost the very block that matters.
-    fn has_gone_back(&self) -> bool {
+    /// `lists` says which blocks its doubts cover.
+    fn has_gone_back(&self, lists: impl Fn(&Hash) -> bool) -> bool {
         let shared = &self.shared;
         self.blocks.get().is_none_or(|(_, stored)| shared.sealed.height() < *stored)
-            || shared.rejoining.lock().may_lack_saved_updates
+            || shared.rejoining.lock().may_lack_more_than(lists)
             || (shared.disk_fault.get() == Some(CannotVote::LostVersions)
                 && !shared.has_lost_files.get())
             || shared.is_forked()
