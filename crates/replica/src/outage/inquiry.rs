@@ -89,6 +89,7 @@ pub struct Pledged {
 struct Pledge<'a>(Site, Duration, &'a Arc<Doubts>);
 
 /// The words of all sites, this one among them.
+#[derive(Clone)]
 pub struct Tally {
     timing: Timing,
     /// The identities that this site takes to be in force.
@@ -130,6 +131,17 @@ impl Tally {
     /// For a site that has vouched meanwhile, and has gone on asking only those that owe an answer.
     pub fn begin_again(&mut self, now: Duration) {
         (self.begun_at, self.words) = (now, BTreeMap::new());
+    }
+
+    /// For a site that has asked the roster of `earlier` before. Rule: an absence lasts only if it has
+    /// asked without a break, and not for a new incarnation, which may be on another machine.
+    pub fn go_on_from(&mut self, earlier: &Self) {
+        if self.begun_at > earlier.listened.1 + 2 * self.timing.renewal {
+            return;
+        }
+        (self.listened, self.unanswered) = (earlier.listened, earlier.unanswered.clone());
+        let at = |site: &Site| usize::from(*site) - 1;
+        self.unanswered.retain(|site, _| self.roster[at(site)] == earlier.roster[at(site)]);
     }
 
     /// The site's own doubts cover all that is final up to `height`.

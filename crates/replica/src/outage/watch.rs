@@ -1,7 +1,7 @@
 //! A replica's part: while it cannot vouch, it asks for pledges, and has one ready for others.
 
 use super::{
-    Answer, Conclusion, Doubts, Inquiry, Pledges, Position, Question, Witness, Word,
+    Answer, Conclusion, Doubts, Inquiry, Pledges, Position, Question, Tally, Witness, Word,
     doubts::{Borrowed, Branches, MAX_BLOCKS, Outcome, Rehearsed},
     message::Encoded,
 };
@@ -173,12 +173,15 @@ impl Replica {
     pub(crate) async fn watch_for_outage(&self, ctx: impl Runtime) {
         let (shared, standing) = (&self.shared, &self.shared.outage);
         shared.stored.until(|it| it.as_ref().is_some_and(|it| it.seal().claim.whole)).await;
+        let mut earlier: Option<Tally> = None;
         loop {
             standing.is_unsure.until(|is_unsure| *is_unsure).await;
             let head = shared.known_head();
             let (epoch, roster) = (head.progress.epoch, head.affairs.roster.clone());
             let (cluster, now) = (shared.cluster.clone(), shared.meter.now());
-            let inquiry = Mutex::new(Inquiry::new(cluster, self.policy, &roster, now));
+            let mut inquiry = Inquiry::new(cluster, self.policy, &roster, now);
+            earlier.iter().for_each(|earlier| inquiry.tally.go_on_from(earlier));
+            let inquiry = Mutex::new(inquiry);
             let (is_heard, shown, wanted, successors) = Default::default();
             let hearing = &Hearing { head, inquiry, is_heard, shown, wanted, successors };
             let others = roster.sites.iter().filter(|it| it.member.identity != shared.identity);
@@ -203,6 +206,7 @@ impl Replica {
                 _ = join3(deliberating, asking, self.borrow_what_is_wanted(&ctx, hearing)) => {},
             }
             standing.withdraw();
+            earlier = Some(hearing.inquiry.lock().tally.clone());
         }
     }
 

@@ -577,6 +577,23 @@ fn a_site_is_absent_only_after_two_seconds_in_which_the_asker_ran() {
 }
 
 #[test]
+fn an_absence_outlasts_the_handover_of_another_site_and_no_break() {
+    let timing = Timing::new(&Default::default());
+    let mut earlier = Tally::new(timing, roster(), Duration::ZERO);
+    until_ms(2_000).for_each(|now| (4..=7).for_each(|site| earlier.note_question(site, now)));
+    let serves = |replaced: &[usize], at_ms| {
+        let (now, mut roster) = (Duration::from_millis(at_ms), roster());
+        replaced.iter().for_each(|site| roster[site - 1][0] = 0xff);
+        let mut tally = Tally::new(timing, roster, now);
+        tally.go_on_from(&earlier);
+        (1..=3).for_each(|site| tally.hear(site, pledge(9, &[]), now));
+        matches!(tally.find(at(9), now), Finding::Outage(..))
+    };
+    assert!(serves(&[3], 2_000));
+    assert!(!serves(&[5, 6, 7], 2_000) && !serves(&[3], 2_200));
+}
+
+#[test]
 fn a_site_that_abstains_or_whose_pledge_has_run_out_clears_nothing() {
     let beside = |word: &Word, count| {
         served_on(&[vec![pledge(9, &[]); 3], vec![word.clone(); count]].concat(), 9)
