@@ -189,7 +189,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 63](bug-63-unstored-version-counted-as-stored.md): an outage could make a guard report a false rollback.
 - [Bug 64, in part](bug-64-early-seal-raises-a-guards-floor.md): an early seal ends a guard's answers for the rest of an outage.
 - [Bug 65](bug-65-time-counted-twice.md): two hostile leaders could put the reckoned date ahead while all clocks were right.
-- [Bug 66](bug-66-dark-after-a-missed-handover.md): a site that has missed an unsealed handover is dark in an outage.
+- [Bug 66](bug-66-dark-after-a-missed-handover.md): a site that had missed an unsealed handover was dark in an outage.
 - [Bug 67](bug-67-void-blocks-end-the-pledges.md): void blocks ended all pledges in a long outage.
 - [Bug 68](bug-68-first-voting-key-stays-in-memory.md): an erased voting key stays in a replica's memory.
 - [Bug 69](bug-69-silent-sites.md): two silent sites kept a thief in place.
@@ -238,7 +238,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 127](bug-127-serial-falls-at-a-rescue.md): the serial fell at survivors that had withdrawn for a rescue.
 - [Bug 130](bug-130-seal-of-a-lost-history.md): one hostile site could darken a cluster that had been rolled back.
 - [Bug 131](bug-131-pledge-from-a-bad-disk.md): a site pledged from a disk that it could have known to lack a block.
-- [Bug 132](bug-132-withheld-seal-after-a-power-cut.md): one hostile site can darken an outage that follows a power cut.
+- [Bug 132](bug-132-withheld-seal-after-a-power-cut.md): one hostile site could darken an outage that followed a power cut.
 - [Bug 133](bug-133-memory-of-long-chains.md): working out a pledge took memory by the square of the blocks.
 - [Bug 138](bug-138-power-cut-hidden.md): two leaders could pass a power cut off as a step.
 - [Bug 139](bug-139-step-back-of-over-a-day.md): a step back of over a day gave effect to what expired while the log waited.
@@ -293,10 +293,11 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 205](bug-205-cold-order-outlives-its-recovery.md): an order for a cold recovery that came to nothing erased a history later.
 - [Bug 206](bug-206-rollback-overtakes-a-cold-recovery.md): a cold recovery erased a history without `--erase-fork`.
 - [Bug 207](bug-207-warm-candidate-takes-a-cold-order.md): a warm candidate took an operator's order for a cold recovery.
-- [Bug 210](bug-210-restart-in-an-unsealed-handover.md): a site that restarts during its unsealed handover can refuse in an outage (open).
+- [Bug 210](bug-210-restart-in-an-unsealed-handover.md): a site that restarted during its unsealed handover could refuse in an outage.
 - [Bug 220](bug-220-two-power-cuts-tear-both-seals.md): two power cuts in a row could tear both seals of a folder.
 - [Bug 221](bug-221-cold-order-passes-to-the-next-recovery.md): an order to erase a fork passed to the next recovery.
 - [Bug 222](bug-222-cold-recovery-hangs-on-an-unreadable-seal.md): a cold recovery waited for good on a seal that could not be read.
+- [Bug 240](bug-240-restart-forgets-a-handover.md): a restart could make a replica pledge that had been replaced.
 - [Bug 255](bug-255-guard-erases-anothers-history.md): one guard could make another miss a rollback.
 - [Bug 256](bug-256-two-guards-write-at-once.md): of two guards that wrote at the same moment, the one that knew less could win.
 - [Bug 257](bug-257-unreadable-seal-lowers-the-bar.md): a passing read error got a candidate a ticket without the site's history.

@@ -1,12 +1,27 @@
-# Bug 210: a site that restarts during its unsealed handover can refuse in an outage
+# Bug 210: a site that restarted during its unsealed handover could refuse in an outage
 
-**Open.** It takes more than f faults, and no answer is wrong.
+It took more than f faults, and no answer was wrong.
 
 **How it showed.** `new_seeds_keep_every_promise` drew the seed 3086339572, which has four sites. Site 4's handover was final and not sealed when a partition left it only site 1 in reach. Both served marked answers for 16 s.
-Then its warden restarted the old replica, since the recovery was held up, and after that the candidate. From then on site 4 refused, until the check ended the run 3 s later.
+Then its warden restarted the old replica, since the recovery was held up, and after that the candidate. From then on site 4 refused.
 
-**Cause.** By the log, neither process voted or reached the new epoch again. The rest is by reading. A replica starts its engine only when a quorum has answered its mark, so neither learns again that the handover is final.
-Site 1 knows of it, so its pledge does not count with that of the old incarnation ([bug 66](bug-66-dark-after-a-missed-handover.md)). The new one gives none, since by its own state it is not in force. Site 4 then lacks one pledge.
+**Cause.** A replica starts its engine only when a quorum has answered its mark, so neither process learned again that the handover was final.
+Site 1 knew of it, so its pledge did not count with that of the old incarnation. The new one gave none, since by its own state it was not in force.
 
-**Test.** `known_bug_210_a_site_that_restarts_during_its_unsealed_handover_serves_in_an_outage` replays that seed, and so depends on its schedule. No fix was tried.
-Until there is one, `new_seeds_keep_every_promise` can draw such a seed again. How often was not measured.
+**Fix.** The rule for counting pledges is unchanged. What was missing is that the survivors agree on the roster.
+
+- **In an outage a replica goes by any handover that is proven final, whether or not it has executed it.** The proof is a finalization, from its own vote journal or from a peer. The roster comes from the copy of the ledger on which it works out its doubts.
+- A replica that knows of an unsealed handover answers the first question from the earlier epoch with that finalization. An observer makes one from the votes that it counts.
+- The asker fetches the blocks that it lacks, and holds them in memory only. Until it has them all it pledges as before.
+- A site that is absent stays so when the roster changes, unless it is the one replaced. Otherwise the survivors would refuse for 2 s more.
+
+Executing the block was rejected. The replica would then start no engine for the old epoch, which its peers may need, and would sign before its disk had been checked.
+
+**Tests.** `a_site_that_restarts_during_its_unsealed_handover_serves_in_an_outage` plays the scene in the simulator, and restarts the old replica, its successor and two other survivors in all combinations. Ten of the 16 failed without the fix.
+`an_absence_outlasts_the_handover_of_another_site_and_no_break` covers the last point. The simulator's demand that three survivors serve used to leave out a site whose replica had been replaced, and now counts it if its successor is sound.
+The seed was run again with the first three points. It came to the same scene at the same instant, and passed. It is now among the fixed seeds.
+
+**Tried against it,** by reading. A false proof costs the asker one verification for each site and epoch. A true one whose blocks are withheld changes nothing. One from a site with another history is ignored.
+The reading also found [bug 240](bug-240-restart-forgets-a-handover.md).
+
+**Cost.** A question has one byte more, and there is a new answer, so the transfer protocol has changed. The first pledge from a later epoch comes one round trip later. A replica may hold up to 512 more blocks in memory for each proof.

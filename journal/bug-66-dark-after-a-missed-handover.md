@@ -16,6 +16,12 @@ in its state or in a block of its journal.
 
 **Cost.** A question has 8 bytes more, and a list of doubts 228.
 
-**What remains.** A site that has missed the ticket too cannot check the new incarnation's pledge, and is dark if it needs that one
-(`known_bug_66_a_site_that_has_missed_a_whole_recovery_counts_the_successors_pledge`). The successor could show its ticket, but that was rejected: every identity that was ever stolen
+## A site that had missed the ticket too
+
+It could not check the new incarnation's pledge, and was dark if it needed that one and could fetch no version. The successor could show its ticket, but that was rejected: every identity that was ever stolen
 since would then count at a site that is cut off, which trades a refusal for a wrong answer.
+
+**Fix.** That of [bug 210](bug-210-restart-in-an-unsealed-handover.md). A peer shows it the finalization that ended its epoch, it fetches the blocks, and those name the successor. That takes five votes of the roster that it knows, so a stolen ticket is of no use.
+
+**Test.** `a_site_that_has_missed_a_whole_recovery_counts_the_successors_pledge`, in the simulator. Site 1 is cut off for the whole recovery and can fetch no version. Of the 16 combinations of restarts, 14 failed without the fix, and as many while an absence did not outlast the handover.
+It replaces an expected failure which required that an unknown key count. That such a key must not count is now part of `a_successor_pledges_for_its_site_to_one_that_has_seen_its_ticket`.

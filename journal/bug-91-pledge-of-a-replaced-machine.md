@@ -14,4 +14,7 @@ As with rosters, each claim gives a set of pledges of its own, so an invented mo
 **Cost.** A list of doubts has one field more, which changes the transfer protocol.
 
 **What remains.** If an outage begins while such a resharing is open, and the old machine is one of only three survivors, they refuse (`known_bug_91_a_machine_that_is_being_replaced_counts_among_three_survivors`).
-They could count it once the new machine is absent too. That was not tried.
+
+Counting it once the new machine is absent too would give stale answers with no hostile site. Let sites 1 and 2 and the old machine be cut off from the rest just after site 1 has voted for the block that ends the move.
+The new machine and the other four then save updates. The three hear exactly what they would if those five had crashed, so no rule serves in the one case and refuses in the other.
+Before any of the three has cast that vote they could serve, if a pledge also held the vote back. That would shorten the window, and was not built.
