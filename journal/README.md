@@ -114,6 +114,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [review-of-changed-tests](review-of-changed-tests.md): whether the tests that the fixes below changed are as strict as before.
 - [reproducers](reproducers.md): the scripts that first showed bugs 1 to 59, run again.
 - [promise-check](promise-check.md): every promise, checked again on real processes after the fixes below.
+- [promise-check-runs](promise-check-runs.md): its earlier series, run by run.
 
 ## Bugs
 
@@ -304,3 +305,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 258](bug-258-error-passes-for-absence.md): a survivor took a note that it could not read for absent.
 - [Bug 259](bug-259-warm-recovery-hangs-on-an-unreadable-seal.md): a warm recovery waited in silence on a seal that could not be read.
 - [Bug 260](bug-260-dear-gossip-on-busy-cores.md): on busy cores, dear gossip could again stop ordering.
+- [Bug 270](bug-270-restarted-survivor-withdraws-its-pledge.md): a site that was restarted in an outage withdraws its pledge for a moment (open).
+- [Bug 271](bug-271-guard-gives-up-on-far-sites.md): between continents, a guard gives up before the sites answer (open).

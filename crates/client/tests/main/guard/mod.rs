@@ -321,6 +321,25 @@ async fn a_query_waits_while_all_sites_change_their_keys() {
     assert_nobody_accused(&guard);
 }
 
+/// Between continents a site may hold a question for 1.6 s, and a guard may have to ask twice.
+#[tokio::test]
+#[should_panic(expected = "the guard gives up before the sites answer")]
+async fn known_bug_271_a_guard_outwaits_far_sites() {
+    let stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    for site in 1..=3 {
+        let fences = Fences::of(&[Fact::Records(nsec3::hash(name("ink.quill.").as_slice()))]);
+        stage.show(site, View { fenced: 11, fences, ..leased(version(10, 10)) });
+    }
+    let release = async {
+        tokio::time::sleep(2 * Duration::from_millis(1_600)).await;
+        (1..=3).for_each(|site| stage.show(site, leased(version(11, 11))));
+    };
+    let (held, ()) = tokio::join!(ink(&guard), release);
+    assert_ne!(held, Failed, "the guard gives up before the sites answer");
+    assert_eq!(held, Fresh(11));
+}
+
 #[tokio::test]
 async fn stolen_identities_count_until_they_are_replaced_and_no_longer() {
     let mut stage = Stage::new(&ALL);
