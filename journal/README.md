@@ -261,12 +261,13 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 158](bug-158-benched-sites-cannot-refute.md): after a step of the clocks, updates waited for benched sites.
 - [Bug 159](bug-159-accomplice-outlasts-the-thief.md): a thief's accomplice could get the zone after the thief was put out.
 - [Bug 160](bug-160-vote-waits-for-a-poll.md): a restarted site did not vote for eight retries.
-- [Bug 161](bug-161-handover-to-a-restarted-candidate.md): beside two faults, a handover to a restarted candidate lets all leases lapse (open).
+- [Bug 161](bug-161-handover-to-a-restarted-candidate.md): beside two faults, a handover to a restarted candidate lets all leases lapse.
 - [Bug 162](bug-162-restart-forgets-the-roster.md): a guard that was restarted trusted an earlier roster again.
 - [Bug 163](bug-163-guard-keeps-a-removed-key.md): a key that the operators had removed could hold up other registrars at a guard.
 - [Bug 166](bug-166-paused-survivors.md): wardens paused the survivors of an outage without need.
 - [Bug 170](bug-170-proposal-of-a-refused-date.md): a leader proposed a date that it would not vote for.
-- [Bug 171](bug-171-slow-disk-refuses-everything.md): a site with a slower disk than the others refuses every query (open).
+- [Bug 171](bug-171-slow-disk-refuses-everything.md): a site with a slower disk than the others refuses every query.
+- [Bug 245](bug-245-backlog-of-a-slow-disk.md): updates wait for the backlog of a site with a slow disk.
 - [Bug 172](bug-172-dark-handover-on-full-disks.md): a site whose handover met full disks everywhere refused for the whole outage.
 - [Bug 173](bug-173-refusal-as-a-held-up-replica-restarts.md): in an outage, a site refused a query as its old replica was restarted (open).
 - [Bug 176](bug-176-denials-without-soa.md): BIND and PowerDNS reject denials that have no SOA (open).

@@ -98,7 +98,7 @@ predecessor granted and the successor released, then by rule 3 the grant had end
 held for that earlier release, so the holder has fenced the handover, and by rule 1 does not count that grant.
 
 So a candidate can grant from its first link on, and the holders have its grants in hand when they need them. That holds only for a run that
-began before its incarnation had a ticket. After a restart the old rule applies, since an earlier run may have granted or released.
+began before its incarnation had a ticket. After a restart it first fences a block that was proposed since, and waits out its own earlier grants ([bug 161](bug-161-handover-to-a-restarted-candidate.md)).
 
 The second half of rule 3 takes the warden's word that the predecessor has ended. When a site moves, the new machine's warden knows
 of no predecessor, and says so at once. An old machine that did not hear of the handover then went on granting to one side of a partition,

@@ -294,7 +294,7 @@ impl Replica {
     }
 
     /// Tells it that no earlier run or incarnation of its site is running any more. After a restart
-    /// it neither grants leases nor releases versions until then.
+    /// it releases no version until then, unless a quorum has released its handover.
     pub fn alone(&self) {
         self.freshness.alone();
     }

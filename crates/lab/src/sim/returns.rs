@@ -154,6 +154,30 @@ async fn tell_slow_disk(world: &World) -> Result<(), Violation> {
     Ok(())
 }
 
+/// Site 3 has had a slow disk for half a minute when two others die, so that its votes are needed.
+pub fn slow_disk_is_needed(seed: u64, delays: Delays) -> Outcome {
+    play(seed, delays, |world| Box::pin(tell_slow_disk_is_needed(world)))
+}
+
+async fn tell_slow_disk_is_needed(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    world.checkers.borrow_mut().live.defers_lateness = true;
+    world.warden(3).machine.condition.lock().flush = SECOND / 20..SECOND / 10;
+    world.time.sleep(30 * SECOND).await;
+    let (began, end) = (world.time.now(), world.time.now() + 600 * SECOND);
+    [6, 7].into_iter().for_each(|site| faults::crash(world, site, Crash::Kill, end));
+    let height = || world.checkers.borrow().durable.acknowledged_height();
+    // The votes of the dead may yet finalize a block or two.
+    let before = height() + 2;
+    world.wait_for("an update", || height() > before).await?;
+    let waited = world.time.now() - began;
+    tracing::info!(?waited, "updates go on");
+    if waited > 10 * SECOND {
+        tracing::info!("updates wait for its backlog");
+    }
+    Ok(())
+}
+
 /// Site 1's candidate has a ticket, and is restarted when all disks have just filled up. Its
 /// predecessor has stored more by then. The other sites have handed over before.
 pub fn candidate_on_a_full_disk(seed: u64, delays: Delays) -> Outcome {

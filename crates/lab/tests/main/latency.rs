@@ -185,24 +185,30 @@ fn known_bug_123_a_far_site_with_an_old_disk_refuses_nothing_from_5_s_after_its_
 }
 
 #[test]
-#[should_panic(expected = "its handover is not smooth")]
-fn known_bug_126_a_site_whose_clock_differs_refuses_no_query_at_its_handover() {
+fn a_site_whose_clock_differs_refuses_no_query_at_its_handover() {
     let refuses = |seed| {
         let outcome = sim::returns::handover_beside_wrong_clocks(seed, apart(25));
         assert!(!outcome.tally.contains_key("it refuses beforehand"));
         shows(outcome, "it refuses at its handover")
     };
     assert!(!refuses(0), "the control");
-    assert!(!refuses(1), "its handover is not smooth");
+    assert!(![1, 3, 5].into_iter().any(refuses), "its handover is not smooth");
 }
 
 #[test]
-#[should_panic(expected = "its slow disk makes it refuse")]
-fn known_bug_171_a_site_with_a_slow_disk_refuses_no_query() {
+fn a_site_with_a_slow_disk_refuses_no_query() {
     let event = "it refuses beside faster disks";
     let refuses = |seed| shows(sim::returns::beside_faster_disks(seed, apart(25)), event);
     assert!(!refuses(0), "the control");
     assert!(![1, 3, 5].into_iter().any(refuses), "its slow disk makes it refuse");
+}
+
+#[test]
+fn a_site_with_a_slow_disk_has_no_long_backlog_of_views_when_its_vote_is_needed() {
+    for seed in 0..2 {
+        let outcome = sim::returns::slow_disk_is_needed(seed, apart(10));
+        assert!(!shows(outcome, "updates wait for its backlog"), "seed {seed}");
+    }
 }
 
 /// The genesis has 25 ms. A query that waits for no update waits only if its site has no lease.

@@ -54,7 +54,7 @@ pub struct Finalizations {
 }
 
 impl Finalizations {
-    /// Notes one that its engine has verified.
+    /// Notes one that it has verified.
     pub fn note(&self, new: Finalization) {
         keep_newest(&mut self.own.lock(), new);
     }

@@ -60,10 +60,10 @@ use commonware_utils::{NZUsize, NonZeroDuration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use leaders::Leaders;
 use monitor::LeaderMonitor;
-use observer::Observer;
+use observer::{Observer, Shortcut};
 use septet_ledger::{Affairs, Progress};
 use simplex::{Alarm, EngineRuntime, TolerantBlocker};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
 use timer::ViewTimer;
 use vote_journal::{Sections, VoteJournal};
 
@@ -72,6 +72,9 @@ type EpochChannels<E> = [(SubSender<Sender<E>>, SubReceiver<PublicKey>); 3];
 
 /// Vote journals of so many epochs before the stored one are looked for and removed at start.
 const STALE_JOURNALS: u64 = 8;
+/// Each message in the voter's mailbox can cost a flush. Those beyond so many wait in a queue that
+/// drops what a later finalization covers, so an engine on a slow disk trails by few views.
+const MAILBOX_SIZE: NonZeroUsize = NZUsize!(8);
 
 pub struct Order<E: Runtime> {
     pub ctx: E,
@@ -236,7 +239,9 @@ impl<E: Runtime> Order<E> {
             },
         );
         let floor = self.shared.finalizations.floor(&mut ctx.child("floor"), progress, &scheme);
-        let (inner, shared) = (certificates.1, self.shared.clone());
+        let observer = Observer::new(ctx.child("shortcut"), scheme.clone(), epoch);
+        let (blocks, shared) = (self.blocks.clone(), self.shared.clone());
+        let inner = Shortcut { inner: certificates.1, observer, blocks, shared: shared.clone() };
         let certificates = (certificates.0, Reminder { inner, shared, epoch, view: 0 });
         let config = Config {
             scheme,
@@ -248,7 +253,7 @@ impl<E: Runtime> Order<E> {
             track_historical_votes: false,
             strategy: Sequential,
             partition: journal_of(epoch),
-            mailbox_size: NZUsize!(1024),
+            mailbox_size: MAILBOX_SIZE,
             epoch: Epoch::new(epoch),
             floor,
             replay_buffer: vote_journal::BUFFER_BYTES,

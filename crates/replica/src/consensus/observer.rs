@@ -1,27 +1,81 @@
-//! Follows the finalizations of an epoch in which this incarnation has no vote.
+//! Follows the finalizations of an epoch in which this incarnation has no vote, or its engine trails.
 //!
 //! A candidate then executes the block that puts it in force at the same time as the voters, and
 //! not only once that block is sealed. With two hostile sites the next epoch needs its vote. A
 //! replaced incarnation goes on fencing in time, so its last queries are answered unmarked.
 
 use super::{Blocks, Finalizations, Scheme, floor::Finalization};
-use crate::shared::Identity;
+use crate::shared::{Identity, Shared};
 use commonware_codec::{Decode, DecodeExt};
 use commonware_consensus::simplex::types::{Attributable, Certificate, Finalize, Proposal, Vote};
 use commonware_cryptography::{
     certificate::{Scheme as _, Verifier as _},
+    ed25519::PublicKey,
     sha256::Digest,
 };
 use commonware_macros::select;
-use commonware_p2p::Receiver;
+use commonware_p2p::{Message, Receiver};
 use commonware_parallel::Sequential;
 use commonware_utils::{N3f1, Participant, iter::NonEmpty, ordered::Quorum as _};
 use rand_core::CryptoRng;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    fmt,
+    num::NonZeroUsize,
+    sync::Arc,
+};
 
 /// Finalize votes that are kept from each voter. One that is further ahead of the others has
 /// usually sent a certificate too.
 const MAX_VOTES: usize = 4;
+
+/// An engine's channel for certificates, which tells [`Blocks`] of each finalization first.
+///
+/// The engine flushes its journal for each certificate before it reports it or takes the next. So
+/// on a slow disk it falls behind its peers, and the replica could not fence what their grants need.
+/// A block is final whatever this disk holds, and the engine's own votes still wait for their flush.
+pub struct Shortcut<C, R> {
+    pub inner: C,
+    pub observer: Observer<R>,
+    pub blocks: Arc<Blocks>,
+    pub shared: Arc<Shared>,
+}
+
+impl<C, R> Receiver for Shortcut<C, R>
+where
+    C: Receiver<PublicKey = PublicKey>,
+    R: CryptoRng + Send + 'static,
+{
+    type Error = C::Error;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> Result<Message<PublicKey>, C::Error> {
+        let (peer, bytes) = self.inner.recv().await?;
+        let Self { observer, blocks, shared, .. } = self;
+        // An engine that keeps up has counted the votes by now, and nothing is verified twice.
+        observer.finalized_view = blocks.finalized_view(observer.epoch);
+        let limits = observer.scheme.certificate_codec_config();
+        if let Ok(certificate) = Certificate::decode_cfg(bytes.clone(), &limits)
+            && let Ok(from) = peer[..].try_into()
+            && let Some(proof) = observer.on_certificate(from, certificate)
+        {
+            let Proposal { round, payload, .. } = proof.proposal;
+            shared.finalizations.note(proof);
+            blocks.finalize(observer.epoch, round.view().get(), payload.0);
+        }
+        Ok((peer, bytes))
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        self.inner.capacity()
+    }
+}
+
+impl<C: fmt::Debug, R> fmt::Debug for Shortcut<C, R> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.inner.fmt(f)
+    }
+}
 
 /// Counts votes as well as certificates, which come one network delay later.
 pub struct Observer<R> {
@@ -128,7 +182,6 @@ mod tests {
     use commonware_consensus::types::{Epoch, Round, View};
     use commonware_cryptography::{Signer as _, ed25519::PrivateKey};
     use septet_ledger::{Roster, Site, testing::Log};
-    use std::sync::Arc;
 
     #[test]
     fn a_replica_that_has_rejoined_only_nullifies_where_it_may_have_voted_before() {

@@ -69,7 +69,12 @@ struct News {
     offered: Vec<Signed>,
     /// It has executed a block, and so learns of new versions as soon as its peers do.
     follows_blocks: bool,
-    /// A random number that no block can hold unless it was proposed after this run's start.
+    /// A random number that no block can hold unless it was proposed after this run's start. Only a
+    /// restarted replica draws it, and only while its predecessor may be running.
+    early_hello: Option<Run>,
+    /// It has executed a block with that, or with `hello`.
+    is_start_confirmed: bool,
+    /// The same for a block that was proposed after [`Freshness::alone`].
     hello: Option<Run>,
     greeted: bool,
     seal_age: SealAge,
@@ -112,8 +117,12 @@ impl Freshness {
             news.seal_age.executed(block, digest);
             news.follows_blocks = true;
         });
-        if self.0.with(|news| news.hello.is_some_and(|hello| block.hellos.contains(&hello))) {
-            self.tell(|news| news.greeted = true);
+        let holds = |hello: Option<Run>| hello.is_some_and(|hello| block.hellos.contains(&hello));
+        let (is_early, greets) = self.0.with(|news| (holds(news.early_hello), holds(news.hello)));
+        if is_early || greets {
+            self.tell(|news| {
+                (news.is_start_confirmed, news.greeted) = (true, news.greeted || greets)
+            });
         }
     }
 
@@ -180,11 +189,12 @@ impl Exposer {
         };
         let mut leases =
             Leases::new(me, random(&mut ctx), shared.cluster.quorum(), timing, on_disk);
-        if self.is_first_run {
-            leases.on_first_run();
+        match self.is_first_run {
+            true => leases.on_first_run(),
+            false => leases.on_restart((self.uptime)()),
         }
         let mut unexposed = Unexposed::new(timing);
-        let (mut renew_at, mut has_said_hello) = (Duration::ZERO, false);
+        let (mut renew_at, mut said_hello) = (Duration::ZERO, None);
         loop {
             let (is_surrendering, hello) = self.read_news(&mut ctx, &mut leases, &mut unexposed);
             let now = (self.uptime)();
@@ -198,8 +208,8 @@ impl Exposer {
                 leases.stretch_by(shared.round_trips.lock().growth(shared.site, &timing, faults));
             }
             // The first goes out at once: with f sites down, all leases hang on its return.
-            if let Some(hello) = hello.filter(|_| is_renewing || !has_said_hello) {
-                has_said_hello = true;
+            if let Some(hello) = hello.filter(|it| is_renewing || said_hello != Some(*it)) {
+                said_hello = Some(hello);
                 self.intake.hello(shared.site, hello);
                 self.gossip.broadcast(&Gossip::Hello(hello));
             }
@@ -276,7 +286,7 @@ impl Exposer {
             }
             news.offered.drain(..).for_each(|version| unexposed.unsealed.offer(version));
             // Rule: the block that confirms the start is fenced before any grant is given.
-            let needed = match news.greeted && !leases.is_granting() {
+            let needed = match news.is_start_confirmed && !leases.is_granting() {
                 true => u64::MAX,
                 false => news.signed.max(leases.needed_fence(now)),
             };
@@ -289,7 +299,7 @@ impl Exposer {
                 leases.on_alone(now);
                 news.hello = Some(random(ctx));
             }
-            if news.greeted {
+            if news.is_start_confirmed {
                 leases.on_start_confirmed();
             }
             // A candidate that follows only sealed versions would hold up every release.
@@ -302,9 +312,14 @@ impl Exposer {
             if let Some(sealed) = &sealed {
                 news.seal_age.sealed(&sealed.state().progress, date_ms, now);
             }
-            let nonce = match news.greeted {
-                true => news.seal_age.nonce_to_send(now, || random(ctx)),
-                false => news.hello,
+            // A candidate must have all that it needs for a lease, and for grants, by its handover.
+            let nonce = match () {
+                _ if news.alone && !news.greeted => news.hello,
+                _ if !news.follows_blocks => None,
+                _ if !leases.is_granting() => {
+                    Some(*news.early_hello.get_or_insert_with(|| random(ctx)))
+                }
+                _ => news.seal_age.nonce_to_send(now, || random(ctx)),
             };
             (news.surrendering, nonce)
         })

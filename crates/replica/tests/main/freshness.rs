@@ -39,6 +39,7 @@ enum Mutant {
     ExposeDiskAtStart,
     NoStartBlock,
     RestartIsFirstRun,
+    NoWaitForOwnGrants,
     PredecessorStillCounts,
     SuccessorCountsEarly,
     PredecessorReleasesOn,
@@ -78,8 +79,9 @@ struct Replica {
     fenced: u64,
     released: u64,
     exposed: u64,
-    /// The first version whose block was proposed after the site's earlier runs had ended.
+    /// The first version whose block was proposed after this run's start.
     start_block: u64,
+    is_alone: bool,
     waiting: Vec<Query>,
 }
 
@@ -212,7 +214,8 @@ impl World {
             fenced: on_disk,
             released: 0,
             exposed: if self.is(Mutant::ExposeDiskAtStart) { on_disk } else { 0 },
-            start_block: if self.is(Mutant::NoStartBlock) { 0 } else { u64::MAX },
+            start_block: if self.is(Mutant::NoStartBlock) { 0 } else { self.touched.len() as u64 },
+            is_alone: false,
             waiting: Vec::new(),
         }
     }
@@ -226,7 +229,7 @@ impl World {
             }
             _ => now,
         });
-        replica.start_block = replica.start_block.min(self.touched.len() as u64);
+        replica.is_alone = true;
     }
 
     fn plan_step(&mut self, replicas: &mut Replicas) {
@@ -301,6 +304,9 @@ impl World {
                 let lost = if self.dice.random_ratio(1, 3) { 5 } else { 0 };
                 let Replica { me, fenced, .. } = replicas[who].take().unwrap();
                 let mut replica = self.start(me, fenced.saturating_sub(lost));
+                let now = self.now.mul_f64(replica.rate);
+                let waits = !self.is(Mutant::NoWaitForOwnGrants);
+                replica.leases.on_restart(if waits { now } else { Duration::ZERO });
                 let other = replicas[(who + HONEST) % PLACES].as_ref();
                 if other.is_none_or(|other| other.me.identity[1] > me.identity[1]) {
                     self.tell_alone(&mut replica);
@@ -341,7 +347,7 @@ impl World {
                 let fence = self.fence(me, height, height == replica.fenced + 1);
                 replica.leases.fence(Fence { is_contended: self.dice.random(), ..fence }, clock);
                 replica.fenced = height;
-                if self.is(Mutant::SuccessorReleasesAtOnce) && replica.start_block == u64::MAX {
+                if self.is(Mutant::SuccessorReleasesAtOnce) && !replica.is_alone {
                     replica.leases.on_alone(Duration::ZERO);
                 }
             }
@@ -360,8 +366,7 @@ impl World {
         }
         replica.leases.settle(clock);
         for (to, message) in replica.leases.take_messages() {
-            let is_early =
-                message.released.records > replica.released && replica.start_block == u64::MAX;
+            let is_early = message.released.records > replica.released && !replica.is_alone;
             self.early_releases += u64::from(is_early);
             replica.released = message.released.records;
             self.send(who, me, to, message);
@@ -490,6 +495,7 @@ fn a_restarted_replica_waits_out_the_longest_grant_of_its_last_run() {
     old.renew([peer(2, 0).identity], now);
     let length = Duration::from_micros(old.take_messages()[0].1.grant.unwrap().length_us);
     assert!(length > timing.longest_lease());
+    new.on_restart(now);
     new.on_alone(now);
     new.settle(now + length);
     assert!(new.take_messages().iter().all(|(_, message)| message.released == Heights::default()));
@@ -518,6 +524,7 @@ fn every_clause_is_needed() {
     let mutants = [
         NoReleaseQuorum, QuorumOfFour, NoFloor, FloorIsWhatWasReleased, NoWaitAfterStart, NoRunName,
         LeaseFromReceipt, NoHold, ExposeDiskAtStart, NoStartBlock, RestartIsFirstRun,
+        NoWaitForOwnGrants,
         PredecessorStillCounts, SuccessorCountsEarly, PredecessorReleasesOn, FetchedVersionIsNext,
         SuccessorReleasesAtOnce, ConditionOmitsAHolder, AcknowledgeWhenPublished, NoNsec3Floor,
         DeferredIsReportedFenced, ConditionIncludesDeferred,

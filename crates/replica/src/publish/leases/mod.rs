@@ -75,8 +75,8 @@ pub struct Leases {
     agreed: Heights,
     /// What peers were last told: fenced and released.
     told: (Heights, Heights),
-    /// This run began before its incarnation had a ticket, so no earlier run has said anything.
-    is_first_run: bool,
+    /// Grants that earlier runs of this incarnation gave end by then.
+    own_forgotten_until: Option<Duration>,
     /// The first version that names it, of those that this run has fenced.
     named_at: Option<u64>,
     /// Grants that this site gave before this run end by then.
@@ -124,7 +124,7 @@ impl Leases {
             ceiling: u64::MAX,
             agreed: Heights::default(),
             told: Default::default(),
-            is_first_run: false,
+            own_forgotten_until: None,
             forgotten_until: None,
             is_granting: false,
             is_asking: false,
@@ -140,15 +140,22 @@ impl Leases {
     /// For a run that began before its incarnation had a ticket. It grants at once, so that the
     /// holders have its grants in hand when they stop counting its predecessor's.
     pub fn on_first_run(&mut self) {
-        (self.is_first_run, self.is_granting) = (true, true);
+        (self.own_forgotten_until, self.is_granting) = (Some(Duration::ZERO), true);
     }
 
-    /// Rule: once the site's earlier runs have ended, a replica releases nothing for one lease...
+    /// For any other run. It need not wait for its predecessor's end either, only for its own grants'.
+    pub fn on_restart(&mut self, now: Duration) {
+        self.own_forgotten_until.get_or_insert(now + with_drift(self.timing.longest_grant()));
+    }
+
+    /// Rule: once the site's earlier runs have ended, a replica releases nothing for one lease,
+    /// unless a quorum has released its handover and its own earlier grants have expired.
     pub fn on_alone(&mut self, now: Duration) {
         self.forgotten_until.get_or_insert(now + with_drift(self.timing.longest_grant()));
     }
 
-    /// ...and grants nothing until it has fenced a block proposed since, as it now has.
+    /// Rule: a restarted replica grants nothing until it has fenced a block proposed since its
+    /// start, as it now has.
     pub fn on_start_confirmed(&mut self) {
         if !std::mem::replace(&mut self.is_granting, true) {
             self.deferred = Deferred::default();
@@ -357,9 +364,9 @@ impl Leases {
 
     /// Whether no holder can be counting a grant of this site that this run does not know of.
     fn may_release(&self, now: Duration) -> bool {
-        let is_alone = self.forgotten_until.is_some_and(|until| until <= now);
+        let is_past = |until: Option<Duration>| until.is_some_and(|until| until <= now);
         let is_handed_over = self.named_at.is_some_and(|height| height <= self.agreed.records);
-        is_alone || (self.is_first_run && is_handed_over)
+        is_past(self.forgotten_until) || (is_past(self.own_forgotten_until) && is_handed_over)
     }
 
     fn releasable(&self) -> Heights {
@@ -401,6 +408,7 @@ impl Leases {
             self.peers.values().filter_map(|peer| peer.given.holds_until(self.releasable()));
         given
             .chain(self.forgotten_until)
+            .chain(self.own_forgotten_until)
             .chain(self.deferral_ends())
             .filter(|until| *until > now)
             .min()
