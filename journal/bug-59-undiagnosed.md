@@ -8,4 +8,6 @@
 | The searching attacker's move `inflate 2000` took [9.9 GB in the simulator](searching-attacker.md), and cost honest leaders views | **Not seen again**, though the plan itself is lost. At `44bc4b9`, two sites that inflate every block to 2 MB take the seven simulated sites and their disks from 0.35 GB to 1.27, 1.32 and 1.44 GB in 4, 8 and 16 s. No view is lost, at 25 or 100 ms, and the slowest update takes as long as without the move |
 | A guard had gaps as two sites went deaf (seed 8329442 of [the independent check](independent-check.md)) | **Not seen again.** That seed passed at `cf62b47`, with no gap in 194,357 answers. [Bug 34](bug-34-guard-at-handover.md) may have been the cause |
 | A storm of updates had [5,947 late outcomes](failing-disks.md#a-fifth-site-that-is-heard-but-far-behind) | The checker had not been told of the storm's faults, which took up to seven sites, so it counted the updates that had to wait. It is not proven that this explains all |
-| Recoveries of `grind` sites never reached `done`, two proofs took 1.8 s during a transfer, and a replica grew from 81 to 106 MB | Not reached |
+| Of 23 recoveries at two sites that always played `grind`, only four reached `done`, and one took 127 s (seed 207 of [the independent check](independent-check.md)) | **Explained, by reading.** A recovery is done when a block holds the successor's nonce. A `grind` replica sends its gossip only to its accomplice, and both lose their turns as leaders, for 60 s, then 120 s, and so on. So the hostile successor held up its own confirmation. Its handover was on time |
+| Two proofs from Sydney took 1.8 s, where 1.7 are allowed, during [a transfer of 6 GB](separate-machines.md) | Not diagnosed. That run needs seven machines, and was not repeated |
+| A replica that was never replaced grew from 81 to 106 MB in 480 epochs | Not diagnosed, and not run again. That is 52 kB for each epoch. A replica that is replaced every ten minutes sees about seven epochs |

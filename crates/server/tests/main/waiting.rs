@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::net::Shutdown;
+use std::sync::{Arc, Barrier};
 use std::thread;
 use std::time::Duration;
 
 use domain::base::iana::{Rcode, Rtype};
-use septet_server::{Limits, Sockets, View, uptime};
+use septet_server::{Edge, Limits, Options, Sockets, View, uptime};
+use septet_zone::answer::Transport;
 use septet_zone::proof::Wants;
 
 use crate::fixture::*;
@@ -240,4 +242,36 @@ fn no_datagram_is_lost_while_servers_take_turns() {
         wait_until("the server has stopped", || stopping.is_finished());
     }
     client.join().unwrap();
+}
+
+/// Stands for the scheduler: at the message with id 1, the thread that reads loses its core.
+struct Preemption(Barrier);
+
+impl Edge for Preemption {
+    fn intercept(&self, message: &[u8], _: Transport, _: &Arc<View>) -> Option<Vec<u8>> {
+        (id_and_rcode(message).0 == 1).then(|| {
+            self.0.wait();
+            self.0.wait();
+            Vec::new()
+        })
+    }
+}
+
+/// The limit is that of the seconds after an outage. The promise is 500 ms, and 100 ms for the way.
+#[test]
+#[should_panic(expected = "the reply is late")]
+fn known_bug_124_the_time_for_which_a_query_lay_unread_counts_towards_its_wait() {
+    let (edge, ms) = (Arc::new(Preemption(Barrier::new(2))), Duration::from_millis);
+    let options = Options { edge: Some(edge.clone()), ..Options::default() };
+    let server = Fixture::with(options, bind_in_order());
+    server.exposed.publish(View { wait_limit: ms(300), ..without_lease() });
+    let client = Udp::to(server.address);
+    client.send(&still(1));
+    edge.0.wait();
+    let sent_at = uptime();
+    client.send(&still(2));
+    thread::sleep(ms(400));
+    edge.0.wait();
+    assert_eq!(id_and_rcode(&client.receive()), (2, Rcode::SERVFAIL));
+    assert!(uptime() - sent_at <= ms(600), "the reply is late");
 }
