@@ -12,3 +12,7 @@ About 250 updates that were sent in the second before that epoch were saved toge
 It has no expected failure, since the simulator did not show it. There the same two sites were cut off for 20 s on the map, and site 7's recovery was asked for up to 4 s before the cut ended. In 30 seeds no update waited for over 1 s.
 Those runs had the fix of bug 160, but only a few updates a second, from clients near every site, and computing is free in them.
 Six more runs had 300 updates a second from beside site 2, with the recovery asked for 0.1 to 2.1 s before the cut ended. No update took over 1.35 s.
+
+Nine more runs on the map had 30 to 300 updates a second, and links that carried only 16 KiB in each delay to the returning sites. In eight of them two other sites had been benched before, as in `world`, so that the returning ones still led.
+The slowest update took 1.73 s, when the epoch began 0.4 s after the cut had ended, and at most 1.45 s otherwise. So the moment matters, but none broke the bound.
+By reading, a new epoch's timer knows of no site that is behind, so it waits for such a leader in full once that is heard again. That is a suspect, and no more.
