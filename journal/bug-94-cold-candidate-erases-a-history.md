@@ -12,7 +12,7 @@ died while they loaded, so its warden began a cold one. That joined the other hi
 - The kept seal was up to a second old. If the snapshots were taken after it, it was in both histories.
 - Nothing was compared after the ticket, although the old replica may store more until the handover.
 
-**Fix.** The seal now lies in the folder that it describes, and the warden keeps no record. A replica flushes the seal of each version to `seal-0` or `seal-1`, in turn, before that version counts as stored.
+**Fix.** The seal now lies in the folder that it describes, and the warden keeps no record on disk. A replica flushes the seal of each version to `seal-0` or `seal-1`, in turn, before that version counts as stored.
 One rule holds for every successor, warm or cold: **it gets a ticket, and the earlier data folders are deleted for it, only when it has shown a seal that agrees with the seals in those folders and is no lower.**
 If they disagree, the warden notes the fork. Only [what an operator has given up](bug-221-cold-order-passes-to-the-next-recovery.md) with `--erase-fork` is exempt.
 

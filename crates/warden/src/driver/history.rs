@@ -6,6 +6,10 @@
 //!
 //! The rule is the same for warm and cold candidates, and so needs no memory of how a folder began.
 //! A thief can write what it likes into its own, but only genuine seals count.
+//!
+//! After a rollback, those of the lost history are genuine too. Rule: a folder never changes its history
+//! while the site is up. So from when a replica is established, the warden *follows* the seals that it
+//! shows, and takes one of another history in its folder for a thief's.
 
 use super::Warden;
 use crate::{
@@ -90,7 +94,11 @@ impl Warden {
         let earlier = numbers.range(..number).copied().filter(|it| !self.cleaner.is_removing(*it));
         let kept_in = |number| {
             let seals = seals_in(&self.folder, number, self.releases.cluster());
-            seals.filter(move |seal| !self.given_up.covers(number, seal))
+            let followed = self.followed.as_ref().filter(move |it| it.0 == number);
+            let is_planted = move |seal: &_| followed.is_some_and(|it| !it.1.agrees_with(seal));
+            seals.filter(move |seal| {
+                !self.given_up.covers(number, seal) && !seal.as_ref().is_ok_and(is_planted)
+            })
         };
         earlier.flat_map(kept_in).collect()
     }
@@ -113,12 +121,16 @@ impl Warden {
                 return false;
             }
         };
-        let shown = self.children.get(&number).filter(|_| !kept.is_empty());
-        let Some(shown) = shown.and_then(|it| verify(&it.shown_seal, self.releases.cluster()))
-        else {
-            return kept.is_empty();
+        // It speaks for its folder also if the seals there are destroyed.
+        let followed = self.followed.as_ref().filter(|(of, seal)| {
+            *of < number
+                && self.folder.data_of(*of).exists()
+                && !self.given_up.covers(*of, &Ok(seal.clone()))
+        });
+        let Some(shown) = self.shown_by(number) else {
+            return kept.is_empty() && followed.is_none();
         };
-        let agrees = kept.iter().all(|seal| seal.agrees_with(&shown));
+        let agrees = kept.iter().chain(followed.map(|it| &it.1)).all(|it| it.agrees_with(&shown));
         if !agrees {
             if self.forget_cold_order() {
                 self.fail_calls(
@@ -129,6 +141,32 @@ impl Warden {
             self.on_fork();
         }
         agrees && kept.iter().all(|seal| shown.height() >= seal.height().min(height))
+    }
+
+    fn shown_by(&self, number: u64) -> Option<SealedPauses> {
+        verify(&self.children.get(&number)?.shown_seal, self.releases.cluster())
+    }
+
+    /// Takes the seal that incarnation `number` has shown, if that goes on from the one that is followed.
+    pub(super) fn follow_history(&mut self, number: u64) {
+        let Some((_, last)) = self.followed.as_ref().filter(|it| it.0 == number) else { return };
+        let goes_on = |it: &SealedPauses| it.height() > last.height() && it.agrees_with(last);
+        if let Some(shown) = self.shown_by(number).filter(goes_on) {
+            self.followed = Some((number, shown));
+        }
+    }
+
+    /// Incarnation `number` has shown two seals that disagree, which anyone can after a rollback.
+    ///
+    /// Rule: a warden that follows its site's history leaves it to a cold candidate to show whether the
+    /// peers have another. Any other warden must believe the proof, since the folder's seals may be lost.
+    pub(super) fn on_proof_of_fork(&mut self, number: u64) {
+        if self.followed.is_none() {
+            self.on_fork();
+        } else if number != self.machine.active() {
+            warn!("incarnation {number} has found a fork, so a cold candidate looks at the peers");
+            self.step(Event::Recover { cold: true });
+        }
     }
 
     /// Acts on the reports of incarnation `number` that had to wait. False if one still has to.
@@ -149,6 +187,9 @@ impl Warden {
             self.on_ready(number, keys);
         }
         if is_established && number == self.machine.active() {
+            if self.followed.as_ref().is_none_or(|it| it.0 != number) {
+                self.followed = self.shown_by(number).map(|seal| (number, seal));
+            }
             self.on_established();
             self.step(Event::Report(number, machine::Report::Established));
         }
@@ -162,7 +203,7 @@ impl Warden {
     }
 
     /// The site may hold the only copy of a history.
-    pub(super) fn on_fork(&mut self) {
+    fn on_fork(&mut self) {
         if self.holds_fork.is_none() {
             self.set_holds_fork(Some(true));
             self.end_cold_candidate();

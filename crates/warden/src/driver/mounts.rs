@@ -195,7 +195,7 @@ impl Warden {
         let why = &format!("{cause} while the warden ran");
         warn!("{why}, so it starts again from the folders that are there now");
         self.children.clear();
-        self.vigil = super::new_vigil();
+        (self.vigil, self.followed) = (super::new_vigil(), None);
         self.folder.remove_pid_files();
         self.fail_calls(why);
         self.forget_cold_order();

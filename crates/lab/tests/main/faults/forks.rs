@@ -967,10 +967,70 @@ fn a_thief_with_the_proof_of_a_fork_cannot_undo_an_operators_cold_recovery() {
     assert!(cold.wait().unwrap().success());
 }
 
-/// Site 1 has the history that goes on. Its warden then begins no cold candidate by itself.
+/// Orders a plain recovery of site 1, and says whether that ends before its warden notes a fork.
+fn is_replaced(cluster: &Cluster) -> bool {
+    let mut order = cluster.site_command("recover", 1).stderr(Stdio::null()).spawn().unwrap();
+    let is_noted = || cluster.site_dir(1).join("warden/forked").exists();
+    wait_until("it ends or waits", || order.try_wait().unwrap().is_some() || is_noted());
+    let is_noted = is_noted();
+    if is_noted {
+        order.kill().unwrap();
+    }
+    order.wait().unwrap().success() && !is_noted && !cluster.site_dir(1).join("data/1").exists()
+}
+
+/// The thief's files are the site's own from the lost history. All four sites run, and it stores no more.
+fn plant_as_thief(files: &str) -> Cluster {
+    let cluster = roll_back(&[1, 2, 3, 4]);
+    cluster.replica(1).unwrap().signal(nix::sys::signal::SIGSTOP).unwrap();
+    let script =
+        format!("cd data/1; rm -r {files}; cd ../../data.aside/1; cp -a {files} ../../data/1");
+    shell(&cluster, 1, &script);
+    cluster
+}
+
 #[test]
-#[should_panic(expected = "the warden takes its site for the forked one")]
-fn known_bug_111_a_thief_shows_its_warden_the_fork_of_another_site() {
+fn a_thief_that_plants_the_seals_of_a_lost_history_is_replaced() {
+    assert!(is_replaced(&plant_as_thief("seal-*")));
+}
+
+/// A warm candidate loads that history, and would never ask for a ticket.
+#[test]
+fn a_thief_that_plants_all_of_a_lost_history_is_replaced() {
+    assert!(is_replaced(&plant_as_thief("seal-* images steps")));
+}
+
+/// To the warden this is a site to which an operator has given its earlier folder back.
+#[test]
+#[should_panic(expected = "it stays")]
+fn known_bug_111_a_thief_whose_seals_are_planted_before_the_site_starts_is_replaced() {
+    let cluster = roll_back(&[1, 2, 3, 4]);
+    cluster.stop(1);
+    shell(&cluster, 1, "cp data.aside/1/seal-* data/1");
+    assert!(is_replaced(&cluster), "it stays");
+}
+
+/// Site 4 is paused while the others are restored, and its seals are destroyed. Its warden has run all along.
+#[test]
+fn a_site_that_is_really_forked_keeps_its_history_from_the_cold_candidate_that_finds_out() {
+    let (cluster, height) = restore_after(&[1, 2, 3], |cluster| {
+        cluster.replica(4).unwrap().signal(nix::sys::signal::SIGSTOP).unwrap();
+        (1..=3).for_each(|site| cluster.stop(site));
+    });
+    shell(&cluster, 4, "rm data/1/seal-*");
+    (1..=3).for_each(|site| cluster.start(site));
+    add(&cluster, NEWER);
+    wait_until("the new history is longer", || status(&cluster, 1).height > height + 20);
+    let mut order = cluster.site_command("recover", 4).stderr(Stdio::null()).spawn().unwrap();
+    expect_folder_kept(&cluster, "data/1");
+    assert!(!cluster.log(4).contains("ticket signed"));
+    order.kill().and_then(|()| order.wait()).unwrap();
+    expect_cold_recovery(&cluster);
+}
+
+/// Site 1 has the history that goes on. A warden that believed it would begin no cold candidate by itself.
+#[test]
+fn a_thief_that_shows_its_warden_the_fork_of_another_site_is_not_believed() {
     let (cluster, forked) = fork_with_proof();
     report_as_thief(&cluster, 1, &[forked]);
     let is_believed = cluster.site_dir(1).join("warden/forked").exists();
