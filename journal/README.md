@@ -269,7 +269,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 171](bug-171-slow-disk-refuses-everything.md): a site with a slower disk than the others refuses every query.
 - [Bug 245](bug-245-backlog-of-a-slow-disk.md): updates wait for the backlog of a site with a slow disk.
 - [Bug 172](bug-172-dark-handover-on-full-disks.md): a site whose handover met full disks everywhere refused for the whole outage.
-- [Bug 173](bug-173-refusal-as-a-held-up-replica-restarts.md): in an outage, a site refused a query as its old replica was restarted (open).
+- [Bug 173](bug-173-refusal-as-a-held-up-replica-restarts.md): in an outage, a site refused a query as its old replica was restarted (partly fixed).
 - [Bug 176](bug-176-denials-without-soa.md): BIND and PowerDNS reject denials that have no SOA (open).
 - [Bug 177](bug-177-copied-version.md): a survivor judged a copied version by its seal and its height alone.
 - [Bug 178](bug-178-survivor-beside-its-successor.md): a survivor went on answering beside the cluster that had replaced it.

@@ -1,12 +1,26 @@
 # Bug 173: in an outage, a site refused a query as its old replica was restarted
 
-**Open.** It takes more than two faults, and no answer is wrong. It breaks D9 and D41 of [the list of promises](../docs/promise-list.md), and Rule 4 of [the promise check](promise-check.md).
+**Partly fixed.** It takes more than two faults, and no answer is wrong. It breaks D9 and D41 of [the list of promises](../docs/promise-list.md), and Rule 4 of [the promise check](promise-check.md).
 
 **How it showed.** In `septet-check run --disasters --guard --seed 9440312` at e660ed6, writes failed at all seven sites, just after six had begun a recovery. Twenty seconds later five wardens restarted their old replicas within about a second, since the recoveries were held up.
 Site 5 refused a query 0.26 s after its own restart, with "this site cannot tell whether its data is current". The other six and the guard answered it. That was the only violation in the run, among 31,262 queries in outages.
 In that fifth of a second site 5 refused three or four queries more than each of the others, and in the 2.6 s that followed just as many as they. The cores were shared with other work.
 
-**Cause.** It was not established. The candidate stands in while the old replica restarts, and may have had no pledges yet, as [bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md) says of a process that begins to stand in. The peers whose pledges it needed were restarting too.
-The run was before the fix of [bug 172](bug-172-dark-handover-on-full-disks.md), and nothing shows whether that fix covers it.
+**Cause.** A warden restarts the replica of a held-up recovery if [its vote is missed](bug-49-fifth-vote.md), and it took the vote for missed whenever at least four other sites answered and stood still.
+When all disks fail, that holds at every site. Recoveries that have begun together then restart their replicas together. A candidate gives no pledge, and a site counts as absent only [after 2 s](bug-120-refusals-when-an-outage-begins.md),
+so three restarts leave too few pledges. With a large zone the refusals would last for a whole load. A run with `--disasters full-disks --seed 9440324` showed it again: four wardens within 0.31 s, and refusals at all seven sites.
 
-**Test.** Only that run has shown it. It has no expected failure yet, and no fix was tried.
+**Fix.** A vote counts as missed only if just four other sites answer. If more do and the log stands still, they have a cause of their own, which no restart here can mend.
+
+**Tests.** lab: `replicas_are_not_restarted_together_in_an_outage_in_which_all_sites_answer`, on real processes, was seen to fail without the fix. septet: `no_vote_is_missed_while_a_quorum_of_other_sites_stands_still` tests the rule alone.
+With the fix, that run with full disks had no restart, and no such refusal after its first 1.5 s. It still failed, by the refusals that are described last, and by two late answers on three busy cores.
+
+**Cost.** If three sites answer and withhold their votes, or two do beside one that is down, each is restarted when its recovery is overdue, and not 20 s after the ticket. That takes three faults.
+
+**Open.** With just five sites running, each may be the one whose vote is missed, and an overdue recovery [restarts its replica in any case](bug-69-silent-sites.md). Recoveries that have begun together can then still restart three replicas at once.
+`known_bug_173_five_sites_refuse_no_query_when_three_restart_their_held_up_replicas` shows it in the simulator. Turns begin a seventh of a period apart, so it takes operators or a common cause.
+To stagger the restarts would help only a zone that loads within the gap, and was not built.
+
+**The other refusals in `septet-check --disasters`.** Those that come about 20 s into a disaster are this bug. Those in its first seconds are not: no warden had restarted anything in the two runs whose logs we kept.
+The disks do not fail at one moment. In four runs the sites gave their last unmarked answers from 0.2 s to 4 s after the disks were filled, and a site whose disk has failed refuses for as long as others vouch.
+Those whose disks failed first refuse longest, probably until they have fetched the last versions. The refusals ended within 0.7 s of the last unmarked answer. The check allows 1 s from the filling. No site had to be found absent, as far as the logs show, so this is a relative of bug 120 and not its 2 s. It was not fixed.

@@ -5,7 +5,7 @@
 **Cause.** The warden acted first and looked afterwards. Its scout took a log that moved at three other sites for one that could do without this site, and a candidate without room needed no scout at all.
 
 **Fix.** One rule now covers every suspension, loan and restart until the recovery is overdue: the warden acts only when a scout has seen that the log does not depend on the replica's running on. A scout watches throughout a slow recovery.
-The replica is suspended only when five other sites show new seals. It is restarted only then, or when four other sites have answered every call for 10 s and have sealed nothing, as when it withholds the fifth vote.
+The replica is suspended only when five other sites show new seals. It is restarted only then, or when four other sites, [and no more](bug-173-refusal-as-a-held-up-replica-restarts.md), have answered every call for 10 s and have sealed nothing, as when it withholds the fifth vote.
 So it is not restarted in an outage, which may end at any moment, nor in the first 10 s after one.
 
 **Tests.** warden: `no_replica_is_suspended_until_a_scout_has_seen_that_its_vote_is_spare` and `a_replica_whose_vote_is_needed_runs_on_until_...` fail without the rule, and `a_replica_is_not_restarted_just_as_its_quorum_returns` failed as a known bug at `53f28cc`.

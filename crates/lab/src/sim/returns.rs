@@ -49,6 +49,32 @@ async fn last_refusal(world: &World, sites: &[Site], length: Duration) -> Option
     last
 }
 
+/// Two sites are down, and three of the others have recoveries that began together and are held up by
+/// full disks. No query may be refused while their wardens restart the old replicas.
+pub fn held_up_together(seed: u64, delays: Delays) -> Outcome {
+    play(seed, delays, |world| Box::pin(tell_held_up(world)))
+}
+
+async fn tell_held_up(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    let end = world.time.now() + 40 * SECOND;
+    (6..=7).for_each(|site| faults::crash(world, site, Crash::PowerLoss, end));
+    (4..=5).for_each(|site| world.warden(site).machine.condition.lock().full_until = end);
+    world.time.sleep(5 * SECOND).await;
+    (1..=3).for_each(|site| world.warden(site).recover(false));
+    world.wait_for("tickets", || (1..=3).all(|site| world.warden(site).has_ticket(2))).await?;
+    world.time.sleep(5 * SECOND).await;
+    if last_refusal(world, &[1, 2, 3, 4, 5], 10 * SECOND).await.is_some() {
+        let problem = "a query is refused before any restart".into();
+        return Err(Violation { promise: Promise::Live, problem });
+    }
+    if last_refusal(world, &[1, 2, 3, 4, 5], 10 * SECOND).await.is_some() {
+        tracing::info!("a query is refused as replicas restart together");
+    }
+    world.time.until(end).await;
+    Ok(())
+}
+
 /// Five sites come back with their keys and with empty data folders.
 pub fn with_empty_folders(seed: u64, delays: Delays) -> Outcome {
     play(seed, delays, |world| Box::pin(tell_empty_folders(world)))

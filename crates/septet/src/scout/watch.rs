@@ -120,6 +120,14 @@ impl Seen {
         self.standing_for(STANDSTILL, now) >= faults
     }
 
+    /// Whether just one site is lacking for a quorum, and the log has stood still for long.
+    ///
+    /// Rule: if more sites answer, they stand still for a cause of their own. Each would take its own
+    /// vote for the missing one, and their restarts would leave too few to pledge in the outage.
+    fn is_missed(&self, now: Duration, quorum: usize) -> bool {
+        [MISSED_AFTER, Duration::ZERO].iter().all(|it| self.standing_for(*it, now) + 1 == quorum)
+    }
+
     fn finding(&mut self, now: Duration, faults: usize, quorum: usize) -> Option<Report> {
         while let Some(&(_, height)) = self.rises.front().filter(|it| it.0 + STANDSTILL <= now) {
             self.old_height = height.max(self.old_height);
@@ -127,7 +135,7 @@ impl Seen {
         }
         let is_new = |height: &Option<u64>| *height > Some(self.old_height);
         match self.heights.chunks(2).filter(|ports| ports.iter().any(is_new)).count() {
-            _ if self.standing_for(MISSED_AFTER, now) + 1 >= quorum => Some(Report::VoteIsMissed),
+            _ if self.is_missed(now, quorum) => Some(Report::VoteIsMissed),
             _ if now >= STANDSTILL && self.rising(now) <= faults => Some(Report::LogStands),
             moving if moving >= quorum => Some(Report::VoteIsSpare),
             moving => (moving > faults).then_some(Report::VoteIsNeeded),
@@ -225,5 +233,16 @@ mod tests {
         );
         assert_eq!(after(70..71, 4, 9), (Some(Report::VoteIsMissed), true));
         assert_eq!(after(71..72, 4, 10), (Some(Report::VoteIsNeeded), false));
+    }
+
+    #[test]
+    fn no_vote_is_missed_while_a_quorum_of_other_sites_stands_still() {
+        let mut seen = Seen::new(6);
+        for second in 0..30 {
+            let now = Duration::from_secs(second);
+            // Two of them begin to answer later.
+            (0..12).for_each(|port| seen.note(now, port, (port < 8 || second > 2).then_some(9)));
+            assert_ne!(seen.finding(now, 2, 5), Some(Report::VoteIsMissed), "after {second} s");
+        }
     }
 }

@@ -41,6 +41,39 @@ fn warden_of(cluster: &Cluster, site: Site) -> String {
     status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim().into()
 }
 
+/// Two recoveries wait with their tickets, and the disks of the other two sites fail. All four answer
+/// each other, and restarts would leave too few to pledge.
+#[test]
+fn replicas_are_not_restarted_together_in_an_outage_in_which_all_sites_answer() {
+    let cluster = small_cluster().sites(4).start();
+    cluster.save("r1", "update add saved.quill. 3600 NS ns.example.");
+    let pids = || [1, 2].map(|site| cluster.replica(site).map(|it| it.pid()));
+    let before = pids();
+    for site in [3, 4] {
+        limit_file_size(&cluster, site, 0);
+    }
+    for site in [3, 4] {
+        let is_failing = || status(&cluster, site).cannot_vote == Some(CannotVote::DiskFailing);
+        wait_until("the replica finds its disk failing", is_failing);
+    }
+    let recover =
+        |site| cluster.site_command("recover", site).stderr(std::process::Stdio::null()).spawn();
+    let orders = [1, 2].map(|site| recover(site).unwrap());
+    wait_until("both have tickets", || (1..=2).all(|it| cluster.log(it).contains("ticket signed")));
+    // A scout's first finding can come too late for the first time that the warden looks.
+    thread::sleep(2 * septet_warden::machine::HANDOVER_TIMEOUT + Duration::from_secs(3));
+    assert_eq!(pids(), before, "a replica whose pledge is needed was restarted");
+    assert!(cluster.query(1, "quill.", Rtype::DNSKEY).marked);
+    for site in [3, 4] {
+        cluster.stop(site);
+        cluster.start(site);
+    }
+    for mut order in orders {
+        wait_until("the recovery has ended", || order.try_wait().unwrap().is_some());
+        assert!(order.wait().unwrap().success());
+    }
+}
+
 /// No process that this warden starts from now on can write a byte.
 fn forbid_writes(warden: &str) {
     let limit = [&format!("--pid={warden}"), "--fsize=0:"];
