@@ -6,10 +6,26 @@ The other three saved no further update, also after all were stopped and they we
 **Cause.** A restored cluster goes on in the same epoch, with the same voting keys, so a certificate of the lost history is valid in the new one. The engines leap to its view, write it to their journals, and build only on its block.
 No block of that chain follows the executed one, so none is executed. A replica that starts [takes such a finalization](bug-23-restored-quorum.md) from a peer too, unless that peer also shows its seal.
 
-**Open.** No fix was tried. An engine must take a certificate before it has the blocks that would show which history it is of. A cure ends the epoch at a rollback, and binds each later vote to the block that began its epoch.
-That changes the protocol.
+The danger lasted for as long as the sites had keys that the snapshots held. A replica makes those three periods ahead, so it outlasted three recoveries.
 
-The danger ends when the new history has passed the lost one's last view, or has left the epochs whose keys the snapshots held. A replica makes its keys three periods ahead, and each recovery begins a period.
-What ends a stall was not tried. Another restore, with the hostile site kept down, should do so, at the price of the updates since the first.
+**Fix, of that part.** A vote is now bound to the block that began its epoch, and not to the genesis alone. The first epoch that begins after a rollback begins with another block than in the lost history.
+So the danger ends with the first recovery of any site. With the default period one is due within 86 s, and an operator can order one at once.
 
-**Test.** replica: `known_bug_96_a_finalization_of_a_lost_history_does_not_stop_the_log` plays the peers of a replica that starts.
+**Test.** replica: `a_finalization_of_a_lost_history_does_not_count_once_an_epoch_has_ended`, which was seen to fail without the fix.
+The first case was run again on four real sites, with one recovery in each history. Without the fix the log stopped in three runs of six, and with it in none of six.
+The old certificate fitted only if the new identities happened to sort like the old ones, so that scene is not among the tests.
+
+**Cost.** From the second epoch on, votes and certificates are signed differently. That is part of format 6.
+
+**Open: the epoch of the snapshots.** `known_bug_96_a_finalization_of_a_lost_history_does_not_stop_the_log` plays the peers of a replica that starts.
+
+As the restored sites start, no fix is possible. They are shown a genuine finalization whose blocks they lack. It may come from a sound site that is slow to hand those over, and then they [must not go on](bug-23-restored-quorum.md).
+A hostile site looks the same for as long as it likes. Another restore, with that site kept down until a recovery has ended, should end the stall. That was not tried.
+
+For the time between the first new block and the first recovery we worked through three cures, and built none.
+
+| Cure | Why it was not built |
+|---|---|
+| End the epoch with the first block after a long pause | Marks and stored finalizations rely on a replica being at most one epoch beyond its stored version. Only a resharing, which needs a seal, ensures that |
+| Open a resharing after a long pause, without a ticket | It would use up a period of the keys with which [three restored sites rejoin](bug-24-three-old-disks.md), before their candidates have tickets. That would need a rescue where none is needed now |
+| Take a certificate only from three peers | Two hostile sites can complete a certificate for one honest site alone. That one goes on, and the other four could never follow |

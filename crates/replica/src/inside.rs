@@ -78,9 +78,9 @@ impl Inside {
 
     /// Signs its votes, unless it has left the roster.
     pub fn voter(&self) -> Option<Scheme> {
-        let (roster, site) = (self.head().1.roster, self.shared.site);
-        let key = self.keyring.voting_key(&roster.card(site)?.member.voting_key).ok()?;
-        Scheme::signer(&self.shared.cluster.id, &roster, site, key)
+        let ((progress, affairs), site) = (self.head(), self.shared.site);
+        let key = self.keyring.voting_key(&affairs.roster.card(site)?.member.voting_key).ok()?;
+        Scheme::signer(&progress.anchor, &affairs.roster, site, key)
     }
 
     /// Its cluster.

@@ -14,7 +14,7 @@ use commonware_consensus::simplex::types::Artifact;
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
 use commonware_parallel::Sequential;
 use commonware_runtime::Runner as _;
-use septet_ledger::{Block, Cluster, Roster, Site, Version, rescue::Tip};
+use septet_ledger::{Block, Cluster, Progress, Roster, Site, Version, rescue::Tip};
 use std::{fs, path::Path, sync::Arc};
 
 type Entry = Artifact<Scheme, Digest>;
@@ -77,9 +77,9 @@ impl Remains {
     }
 }
 
-/// The blocks that those of `certificates` name which a quorum of `roster` signed in `epoch`.
-pub fn tips(cluster: &Cluster, certificates: &[Bytes], epoch: u64, roster: &Roster) -> Vec<Tip> {
-    let scheme = Scheme::verifier(&cluster.id, roster);
+/// The blocks that those of `certificates` name which a quorum of `roster` signed in the epoch of `start`.
+pub fn tips(certificates: &[Bytes], start: &Progress, roster: &Roster) -> Vec<Tip> {
+    let scheme = Scheme::verifier(&start.anchor, roster);
     let tip = |bytes: &Bytes| {
         let rng = &mut rand::rng();
         let (proposal, is_final) =
@@ -93,7 +93,7 @@ pub fn tips(cluster: &Cluster, certificates: &[Bytes], epoch: u64, roster: &Rost
                 _ => return None,
             };
         let tip = Tip { view: proposal.round.view().get(), is_final, digest: proposal.payload.0 };
-        (proposal.round.epoch().get() == epoch).then_some(tip)
+        (proposal.round.epoch().get() == start.epoch).then_some(tip)
     };
     certificates.iter().filter_map(tip).collect()
 }

@@ -125,6 +125,7 @@ impl Replica {
         anyhow::ensure!(cluster.group.contains(site), "the genesis file has no site {site}");
         let keyring = Arc::new(Keyring::open(vault).or_unfit()?);
         let affairs = Affairs::at_genesis(&cluster);
+        let progress = Progress { anchor: cluster.id, ..Progress::default() };
         let card = affairs.roster.card(site).expect("checked above").clone();
         let shared = Arc::new(Shared {
             site,
@@ -135,7 +136,7 @@ impl Replica {
             date,
             dates: Default::default(),
             conduct,
-            head: Watched::new(Head { progress: Progress::default(), affairs, version_height: 0 }),
+            head: Watched::new(Head { progress, affairs, version_height: 0 }),
             notarized: Watched::default(),
             sealed: Watched::default(),
             stored: Watched::default(),

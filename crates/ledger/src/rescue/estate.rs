@@ -46,14 +46,14 @@ impl Estate {
         cluster: Arc<Cluster>,
         base: &Version,
         blocks: &BTreeMap<Hash, Arc<Block>>,
-        tips: impl Fn(u64, &Roster) -> Vec<Tip>,
+        tips: impl Fn(&Progress, &Roster) -> Vec<Tip>,
     ) -> (Self, bool) {
         let mut state = base.state().clone();
         let mut ledger = Ledger::new(cluster.clone(), &state);
         loop {
             let start = *ledger.progress();
             let (chain, is_short) =
-                best_chain(&start, blocks, tips(start.epoch, &ledger.affairs().roster));
+                best_chain(&start, blocks, tips(&start, &ledger.affairs().roster));
             for finalized in chain {
                 if let Some(executed) = ledger.execute(&finalized, |_| None) {
                     let blanks = vec![BLANK; executed.zone.messages().len()];

@@ -21,8 +21,8 @@ fn blocks_after(log: &Log, base: &Version) -> Vec<Certified> {
 fn settle(log: &Log, base: &Version, certified: &[Certified], lost: &[u64]) -> (Estate, bool) {
     let held = certified.iter().filter(|(_, view, _)| !lost.contains(view));
     let blocks = held.map(|(block, ..)| (block.digest(), Arc::new(block.clone()))).collect();
-    Estate::settle(log.cluster.clone(), base, &blocks, |epoch, _| {
-        let of_epoch = certified.iter().filter(|(block, ..)| block.epoch == epoch);
+    Estate::settle(log.cluster.clone(), base, &blocks, |start, _| {
+        let of_epoch = certified.iter().filter(|(block, ..)| block.epoch == start.epoch);
         of_epoch
             .map(|&(ref block, view, is_final)| Tip { view, is_final, digest: block.digest() })
             .collect()

@@ -72,7 +72,7 @@ impl Finalizations {
         head: &Head,
         proof: Bytes,
     ) -> bool {
-        let scheme = Scheme::verifier(&cluster.id, &head.affairs.roster);
+        let scheme = Scheme::verifier(&head.progress.anchor, &head.affairs.roster);
         let proof = Finalization::decode_cfg(proof, &cluster.genesis.sites.len()).ok();
         let proof = proof.filter(|it| it.epoch().get() == head.progress.epoch);
         proof.filter(|it| it.verify(rng, &scheme, &Sequential)).map(|it| self.observe(it)).is_some()
@@ -138,7 +138,7 @@ impl Finalizations {
     /// Takes what the peers have shown into account in the engine that runs.
     pub fn prove_for_head(&self, rng: &mut impl CryptoRng, shared: &Shared) {
         let head = shared.head.get();
-        let scheme = Scheme::verifier(&shared.cluster.id, &head.affairs.roster);
+        let scheme = Scheme::verifier(&head.progress.anchor, &head.affairs.roster);
         self.prove(rng, head.progress.epoch, &scheme);
     }
 

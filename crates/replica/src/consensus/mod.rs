@@ -128,7 +128,7 @@ impl<E: Runtime> Order<E> {
                     let engine = self.engine(state, scheme, &backoff, &monitor, sections, channels);
                     engines.insert(epoch, (engine, alarm));
                 } else {
-                    self.observe(epoch, &affairs, channels);
+                    self.observe(&progress, &affairs, channels);
                 }
             }
             // An engine takes a moment to end, and may yet find its journal gone. So its alarm
@@ -176,10 +176,11 @@ impl<E: Runtime> Order<E> {
         Ok(Sections::new(self.ctx.child("sections"), journal.await?, alarm.clone()))
     }
 
-    /// Follows `epoch` without a vote, until it has ended.
-    fn observe(&self, epoch: u64, affairs: &Affairs, [votes, proofs, _]: EpochChannels<E>) {
+    /// Follows the epoch of `progress` without a vote, until it has ended.
+    fn observe(&self, progress: &Progress, affairs: &Affairs, channels: EpochChannels<E>) {
+        let (epoch, [votes, proofs, _]) = (progress.epoch, channels);
         let (shared, blocks) = (self.shared.clone(), self.blocks.clone());
-        let scheme = Scheme::verifier(&shared.cluster.id, &affairs.roster);
+        let scheme = Scheme::verifier(&progress.anchor, &affairs.roster);
         self.ctx.child("observer").spawn(move |ctx| async move {
             select! {
                 _ = Observer::new(ctx, scheme, epoch).run(votes.1, proofs.1, (&blocks, &shared.finalizations)) => {},
@@ -194,15 +195,15 @@ impl<E: Runtime> Order<E> {
         &Progress { epoch, anchor, .. }: &Progress,
         Affairs { roster, .. }: &Affairs,
     ) -> anyhow::Result<Option<Scheme>> {
-        let Shared { cluster, site, identity, .. } = &*self.shared;
+        let Shared { site, identity, .. } = &*self.shared;
         let Some(card) = roster.card(*site).filter(|card| card.member.identity == *identity) else {
             return Ok(None);
         };
         match self.keyring.voting_key(&card.member.voting_key) {
             Ok(key) => {
-                let anchor = self.blocks.get(&anchor).map(|it| (it.block.epoch, it.block.view));
-                let rejoined = self.shared.rejoining.lock().view_in(epoch, anchor)?;
-                let scheme = Scheme::signer(&cluster.id, roster, *site, key);
+                let began = self.blocks.get(&anchor).map(|it| (it.block.epoch, it.block.view));
+                let rejoined = self.shared.rejoining.lock().view_in(epoch, began)?;
+                let scheme = Scheme::signer(&anchor, roster, *site, key);
                 Ok(scheme.map(|scheme| scheme.rejoined_in(rejoined)))
             }
             // The epoch has ended since the caller looked, and its key is erased.

@@ -4,6 +4,9 @@
 //! Ed25519 scheme also signs votes with that key. But identities outlive key periods, so an
 //! attacker who moves could collect five of one roster, and finalize false blocks for a replica
 //! that is cut off. Voting keys are erased with the shares, so it never has more than f of them.
+//!
+//! Rule: a vote is bound to the *anchor* of its epoch: the block that began it, or the genesis. A cluster
+//! that is rolled back uses the same epochs and voting keys again, but begins each with another block.
 
 use crate::links::public_key;
 use commonware_consensus::{
@@ -44,25 +47,25 @@ pub struct Scheme {
 }
 
 impl Scheme {
-    /// Verifies the votes of `roster`, in the cluster whose genesis digest is `cluster`.
-    pub fn verifier(cluster: &Hash, roster: &Roster) -> Self {
+    /// Verifies the votes of `roster`, in the epoch that begins with `anchor`.
+    pub fn verifier(anchor: &Hash, roster: &Roster) -> Self {
         let keys = roster.sites.iter().map(|card| &card.member);
         let mut keys: Vec<_> =
             keys.map(|it| (public_key(&it.identity), public_key(&it.voting_key))).collect();
         keys.sort();
         let (identities, voting_keys): (Vec<_>, _) = keys.into_iter().unzip();
-        let identities = Generic::verifier(cluster, Set::from_iter_dedup(identities));
+        let identities = Generic::verifier(anchor, Set::from_iter_dedup(identities));
         Self { identities, voting_keys, signer: None, rejoined_view: None }
     }
 
     /// Also votes for `site` with `key`. Gives nothing if the roster has no such site.
     pub fn signer(
-        cluster: &Hash,
+        anchor: &Hash,
         roster: &Roster,
         site: Site,
         key: Arc<PrivateKey>,
     ) -> Option<Self> {
-        let scheme = Self::verifier(cluster, roster);
+        let scheme = Self::verifier(anchor, roster);
         let identity = public_key(&roster.card(site)?.member.identity);
         let me = scheme.identities.participants.index(&identity)?;
         Some(Self { signer: Some((me, key)), ..scheme })

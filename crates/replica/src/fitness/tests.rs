@@ -404,16 +404,26 @@ fn with_voting_keys(shared: &Shared) -> Roster {
 
 /// The finalization of `view` in epoch 0, by sites 3 to 7 with the keys of `signers`.
 fn finalization(shared: &Shared, view: u64, signers: [Site; 5]) -> Finalization<Scheme, Digest> {
-    let (cluster, roster) = (&shared.cluster.id, &with_voting_keys(shared));
-    let round = Round::new(Epoch::new(0), View::new(view));
+    finalization_in(shared, (0, &shared.cluster.id), view, signers)
+}
+
+/// The same in the `epoch` that begins with `anchor`.
+fn finalization_in(
+    shared: &Shared,
+    (epoch, anchor): (u64, &[u8; 32]),
+    view: u64,
+    signers: [Site; 5],
+) -> Finalization<Scheme, Digest> {
+    let roster = &with_voting_keys(shared);
+    let round = Round::new(Epoch::new(epoch), View::new(view));
     let vote = |(site, signer): (Site, Site)| {
         let key = PrivateKey::from_seed(signer.into());
-        let scheme = Scheme::signer(cluster, roster, site, key.into()).unwrap();
+        let scheme = Scheme::signer(anchor, roster, site, key.into()).unwrap();
         Finalize::sign(&scheme, Proposal::new(round, View::zero(), Digest([1; 32]))).unwrap()
     };
     let votes = Vec::from_iter((3..).zip(signers).map(vote));
     let votes = NonEmpty::try_new(votes.iter()).unwrap();
-    Finalization::from_finalizes(&Scheme::verifier(cluster, roster), votes, &Sequential).unwrap()
+    Finalization::from_finalizes(&Scheme::verifier(anchor, roster), votes, &Sequential).unwrap()
 }
 
 /// Five sites go back by less than the age of a mark. Site 5 has the version that they have lost,
@@ -469,6 +479,24 @@ fn known_bug_96_a_finalization_of_a_lost_history_does_not_stop_the_log() {
         shared.finalizations.floor(&mut ctx, &shared.head.get().progress, &scheme);
         let goes_on = goes_on_from(&ctx, &shared, 10).await;
         assert!(goes_on, "it goes on only from a block of the lost history");
+    });
+}
+
+/// Both histories have gone on to epoch 1 since the snapshots, with the keys that those hold.
+#[test]
+fn a_finalization_of_a_lost_history_does_not_count_once_an_epoch_has_ended() {
+    with_replica(|mut ctx, shared, _| async move {
+        let (roster, [own, lost]) = (with_voting_keys(&shared), [[1; 32], [2; 32]]);
+        shared.head.with(|head| {
+            head.affairs.roster = roster.into();
+            (head.progress.epoch, head.progress.anchor) = (1, own);
+        });
+        for (anchor, view) in [(own, 10), (lost, 20)] {
+            let shown = finalization_in(&shared, (1, &anchor), view, [3, 4, 5, 6, 7]);
+            shared.finalizations.hear(vec![commonware_codec::Encode::encode(&shown)], 7);
+        }
+        shared.finalizations.prove_for_head(&mut ctx, &shared);
+        assert_eq!([9, 10].map(|parent| shared.finalizations.is_undone(1, parent)), [true, false]);
     });
 }
 

@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ed25519_dalek::{Signature, VerifyingKey};
 use septet_ledger::{
-    Block, Cluster, Roster, Site, SiteCard, Summary, Version,
+    Block, Cluster, Progress, Roster, Site, SiteCard, Summary, Version,
     rescue::{Estate, Tip},
 };
 use septet_replica::remains;
@@ -85,8 +85,8 @@ impl Evidence {
 
     /// As [`Estate::settle`], with the certificates that `counts` picks.
     fn settle(&self, counts: impl Fn(&Tip) -> bool) -> (Estate, bool) {
-        let tips = |epoch, roster: &Roster| {
-            let tips = remains::tips(&self.cluster, &self.certificates, epoch, roster);
+        let tips = |start: &Progress, roster: &Roster| {
+            let tips = remains::tips(&self.certificates, start, roster);
             tips.into_iter().filter(&counts).collect()
         };
         Estate::settle(self.cluster.clone(), &self.base, &self.blocks, tips)
@@ -219,7 +219,8 @@ mod tests {
         let blocks = log.blocks.iter().map(|it| (it.block().digest(), it.block().clone().into()));
         let last = log.blocks.last().unwrap().block();
         let tip = Tip { view: 1, is_final: true, digest: last.digest() };
-        let tips = |epoch, _: &Roster| Vec::from_iter((epoch == last.epoch).then_some(tip));
+        let tips =
+            |at: &Progress, _: &Roster| Vec::from_iter((at.epoch == last.epoch).then_some(tip));
         let (moved, _) = Estate::settle(log.cluster.clone(), &base, &blocks.collect(), tips);
         for (key, holder) in [(testing::site_key(1), old.member), (new_key, member)] {
             let file = tempfile::NamedTempFile::new().unwrap();
