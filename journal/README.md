@@ -306,5 +306,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 258](bug-258-error-passes-for-absence.md): a survivor took a note that it could not read for absent.
 - [Bug 259](bug-259-warm-recovery-hangs-on-an-unreadable-seal.md): a warm recovery waited in silence on a seal that could not be read.
 - [Bug 260](bug-260-dear-gossip-on-busy-cores.md): on busy cores, dear gossip could again stop ordering.
+- [Bug 261](bug-261-stranger-locks-a-guard.md): any user of a guard's machine could silence it.
+- [Bug 262](bug-262-guard-forgets-after-a-read-error.md): a passing read error made a guard forget what it had seen.
+- [Bug 263](bug-263-join-after-a-read-error.md): after a read error, `site join` took a site that had run for a new one.
 - [Bug 270](bug-270-restarted-survivor-withdraws-its-pledge.md): a site that was restarted in an outage withdraws its pledge for a moment (open).
 - [Bug 271](bug-271-guard-gives-up-on-far-sites.md): between continents, a guard gives up before the sites answer (open).

@@ -15,4 +15,4 @@ If it has taken them all at a handover, and keeps its socket locked, the warden 
 
 **Tried against the fix, by running.** On real processes, `strace` refused a warden all threads from the first, the second and so on up to the twelfth that it asked for in a recovery. It never hung, and in seven runs it killed the replicas as above.
 But in eleven it then ended with a panic, at another thread that it could not start. Its replicas end with it, which frees their threads, and the site served again each time that the warden was restarted, as the service does after 2 s.
-That is left as it is: it takes a site that runs as root, and it ends the thief's process.
+That is left as it is: it takes a site that runs as root, and it ends the thief's process. A warden that went on without those threads could start no candidate, and the thief would stay.

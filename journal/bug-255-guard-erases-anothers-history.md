@@ -11,4 +11,6 @@ The cluster is restored to version 5. The first guard rightly takes the new hist
 **Test.** client: `a_guard_that_has_missed_a_lost_history_does_not_make_another_forget_it`, which is the case that first showed it, and was seen to fail without the fix.
 
 **Cost.** The guard that was cut off saves no seal until the rollback is accepted, and reports it too after its own restart. If the file holds a later version of the lost history than a report has named,
-`--accept-rollback` is ignored once, and the next report names the right height. No format has changed. Nobody but its author has tried to break the fix.
+`--accept-rollback` is ignored once, and the next report names the right height. No format has changed.
+
+**Tried against the fix,** by running. A file that could not be read was still written over, which is [bug 262](bug-262-guard-forgets-after-a-read-error.md). Reading the rule for two guards and an accepted rollback found nothing more.

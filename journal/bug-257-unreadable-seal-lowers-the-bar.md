@@ -9,4 +9,7 @@ The peers were restored from snapshots and have yet to fork. The candidate got i
 
 **Test.** lab: `a_seal_that_cannot_be_read_as_a_candidate_starts_gets_it_no_ticket_for_a_lower_one`, which is the case that first showed it, and was seen to fail without the fix.
 
-**Cost.** None that we know of. Nobody but its author has tried to break the fix.
+**Cost.** None that we know of.
+
+**Tried against the fix,** by running. A thief in a replica's sandbox tried to make its seal unreadable, by a file lease, `chmod`, `ioctl`, a device, a pipe and both kinds of link. The filter refused each call, and the thief was replaced.
+By reading, an error in listing `data/` also leaves the height unknown, and no ticket is signed meanwhile.

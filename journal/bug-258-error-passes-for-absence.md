@@ -13,6 +13,8 @@
 **Tests.** lab: `a_site_that_cannot_tell_whether_it_has_withdrawn_runs_no_replica`, `a_survivor_that_cannot_tell_whether_a_new_cluster_serves_refuses` and `a_survivor_that_cannot_tell_what_it_has_signed_settles_no_estate`.
 They are the cases that first showed it, and all were seen to fail without the fix.
 
-**Cost.** A site that gets an error for `warden/withdrawn` does not start, even if it never withdrew. Nobody but its author has tried to break the fix.
+**Cost.** A site that gets an error for `warden/withdrawn` does not start, even if it never withdrew.
 
 **Left as they are.** `warden/forked` is read in the old way, since the seals protect a history without it. So are `zone.key`, `roster.sealed` and the last good settings, for which no harm was found by reading.
+
+**Tried against the fix,** by reading the other uses of `Path::exists` in the warden and the commands, and running one. That one is [bug 263](bug-263-join-after-a-read-error.md).

@@ -9,4 +9,6 @@
 
 **Test.** lab: `a_warm_recovery_says_that_it_waits_for_a_seal_that_cannot_be_read`. It plays the case that first showed it, but only that case was run without the fix.
 
-**Cost.** A passing error fails a warm command too. A recovery that no command waits for gives the reason only in `site.log`, and is reported once it is overdue. Nobody but its author has tried to break the fix.
+**Cost.** A passing error fails a warm command too. A recovery that no command waits for gives the reason only in `site.log`, and is reported once it is overdue.
+
+**Tried against the fix,** by running. A thief could not make the read fail, and so could not fail an operator's command: see [bug 257](bug-257-unreadable-seal-lowers-the-bar.md).

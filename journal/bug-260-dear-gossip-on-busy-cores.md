@@ -15,4 +15,5 @@ Without the fix ordering waited for a date, and none of 225 updates was saved in
 Even before the wrong date those cores needed up to 4.2 s: the 2 s need the cores for the load.
 
 **Cost.** On busy cores a peer that has used up its ration waits longer for its next turn. That was not measured. No format has changed, and the simulator, where computing takes no time, runs as before.
-Nobody but its author has tried to break the fix.
+
+**Tried against the fix,** by reading only. A peer whose message makes the thread wait puts off all debts alike, its own too, and by no more than the time that has passed. So neither that nor a pause moves it ahead of another peer. Nothing was found.

@@ -22,3 +22,8 @@ No test shows the slow backlog itself.
 
 **At a handover.** `each_of_five_is_replaced_while_two_are_silent` fails for the same cause when it is short of cores: in two of six copies that ran together on three busy cores, where each step of a resharing took half a second.
 With two sites silent every lease needs all of the other five. The warden took 0.8 to 0.9 s to pass the site on, in which the old replica and its peers had no lease, and 74 and 679 queries got SERVFAIL. None went without a reply.
+
+**Beside two liars the log can stand still.** The scenario `stale-and-forged` saved nothing after its first 25 s on two cores that other work shared. Run again there, it saved nothing for about a minute, and then went on by itself.
+Without the liars the median update took 9 s on those cores, and the slowest 20 s. In a third run all processes were held to one core for a minute, of which the clients and guards took over half. No version was stored after the first few seconds.
+With four cores, which were shared too, the next update was saved after 17 s, and all 38 checks of safety held, among them that each update gets an outcome. So the stall ends with the lack of cores.
+Why liars deepen it was not measured: ordering had lengthened its timeouts several times, and hostile leaders can use those up. No deterministic test shows this stall.

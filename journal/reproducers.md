@@ -1,6 +1,6 @@
 # The first reproducers, run again
 
-Bugs 1 to 59 were first shown on `91a8ce8`, by scripts that are not part of this repository. **Every run below is of `0f9596c`**, once unless it says otherwise.
+Bugs 1 to 59 were first shown on `91a8ce8`, by scripts that are not part of this repository. **Every run in the first table is of `0f9596c`**, once unless it says otherwise.
 Mostly three clusters shared two cores of a machine that was itself overloaded, so a late answer proves little here. *Held* means that the script set its scene and did not find its bug.
 A script can also hold because its scene no longer fits, and the notes say where that was seen.
 
@@ -25,7 +25,7 @@ A script can also hold because its scene no longer fits, and the notes say where
 | 18 | `held-back.py` | yes | Held |
 | 19 | `reserve-outlasts-outage.py`, `reserve-takes-all.py` | yes | Held |
 | 20 | `probe-name-clash.py` | in part | Held, but it finds no file to aim its kill at |
-| 20 | `probe-folder-silences.py` | **no** | Its control site did not answer within 10 s, nor when an unmarked answer would have done. The cause was not looked for |
+| 20 | `probe-folder-silences.py` | **no** | Its control site did not answer within 10 s, nor when an unmarked answer would have done. The cause is given below |
 | 21 | `power-cut-quota.py`, `outcomes-after-power-cut.py` | yes | Held |
 | 22 | `septet-lab sim --seed 1 --measure --delay-ms 100 --loss 1 --updates 20 --seconds 20` | yes | Held: 1.38 s at most |
 | 23 | `restore-snapshot.py` | yes | **The saved name is lost**, as the known issue says, and status reports the rollback |
@@ -46,7 +46,7 @@ A script can also hold because its scene no longer fits, and the notes say where
 | 37 | `scripts.py`, `import-alters.py` | yes | Held |
 | 39 | `skew-status.py`, `status-other-key.py`, `false-theft-alarm.py` | yes | Held |
 | 39 | `status-false-fault` | yes | **Failed twice**: status was critical in 13 of 34 looks, and then in 2 of 57. Sites were really refusing queries on those cores, so this does not show that status was wrong |
-| 40 | `stale-and-forged` | yes | **The bug showed**, as the known issue says. On two full cores no update was saved after the first 25 s, which was not diagnosed and may be [bug 70](bug-70-dark-under-overload.md). In a second run, on four, the log went on |
+| 40 | `stale-and-forged` | yes | **The bug showed**, as the known issue says. On two full cores no update was saved after the first 25 s, which is [bug 70](bug-70-dark-under-overload.md). In a second run, on four, the log went on |
 | 43 | `septet-lab sim --seed 133295` | unknown | It passes, but may no longer draw the same faults |
 | 44 | `waiting-copies.py`, `pinned-memory.py` | yes | Held |
 | 44 | `waiting-memory.py` | at the second run | Held. In the first the cores were too busy for its control |
@@ -61,6 +61,24 @@ A script can also hold because its scene no longer fits, and the notes say where
 | 55 | `preload.py` | at the second run | Held. In the first a recovery did not end in time |
 
 The names without `.py` are scenarios under load, which judge every promise and count only their bug's. Nearly all broke promises of time on those cores.
+
+## Those that failed or had no verdict, once more
+
+These ran on a build with the fixes of bugs 255 to 260, on two or four cores that other work shared. Where a script no longer fits, a copy was changed as the row says. None showed a new bug.
+
+| Bug | Reproducer | At fault | Result |
+|--:|---|---|---|
+| 11 | `refusal-of-saved-update.py` | The script | Not run again. The changed copy above had held |
+| 16 | `forged-pauses.py` | The script | The fix is that the guard refuses those questions itself. A copy that goes on regardless held: no rollback was reported, also after a restart |
+| 20 | `probe-folder-silences.py` | The script | It expects marked answers from read-only sites while five others save updates, where the rules now ask for SERVFAIL. With two more sites killed, both answered marked, and the site under test was never restarted |
+| 27 | `after-until.py` | The script | It tests words that the command no longer says. 13 of 16 updates that were in flight showed after the outage, as bug 27 explains. Three that a copy sent during the outage, and that expired in it, never took effect |
+| 31 | `own-order.py` | The script's length | Each update of a chain now takes a round of its own ([bug 102](bug-102-one-name-one-round.md)). Two chains of 1,000, in place of 120, took 100 s and kept their order. This run had the later fix of bug 31 |
+| 34 | `guard-servfail` | The limit of 330 s, on too few cores | Held, unchanged, on four |
+| 39 | `status-false-fault` | Too few cores | Held, unchanged, on four |
+| 40 | `stale-and-forged` | Too few cores, which is [bug 70](bug-70-dark-under-overload.md) | Bug 40 showed, as it must. The stall came again, and ended by itself: bug 70's file has the runs. The run also counted 511 unmarked answers of a site "without a quorum". The rig had taken 6 s to stop that site, and all of them came before that |
+| 48 | `step-bomb.py` | The script | It waits for the source to be called a liar, which a step that is not tried no longer causes. A copy measured four false steps: each cost 0.74 s of CPU time at most, and the peak rose by 137 MB. Its limits are 1 s and 400 MB |
+| 50 | `full-disk-turn.py` | The script | It counts the refusals that the rules ask for. Of 12,000 queries 1,561 were refused, and none was lost |
+| 50 | `full-disk-turn` | Too few cores | Held, unchanged, on four |
 
 ## Not run
 

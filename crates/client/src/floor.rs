@@ -3,7 +3,7 @@
 //! Rule: the file is written before the answer goes out, which outlasts any end of the process.
 //! It is flushed once a second, and before an answer whose serial nothing else keeps from falling.
 
-use crate::FileError;
+use crate::{FileError, state_files};
 use std::{
     fs::{self, File},
     io,
@@ -22,6 +22,7 @@ pub(crate) struct Floor {
     /// None if it is kept only in memory.
     path: Option<PathBuf>,
     progress: Mutex<Progress>,
+    pub fault: Option<FileError>,
 }
 
 #[derive(Default)]
@@ -40,10 +41,12 @@ enum Change {
 }
 
 impl Floor {
-    /// A file that is missing or damaged counts as zero.
+    /// A file that is missing or damaged counts as zero. So does one that the disk fails to read, and
+    /// that is kept as its [`Self::fault`].
     pub fn open(path: PathBuf) -> Self {
-        let height = File::open(&path).map_or(0, |file| alone(&file, || read(&file))).into();
-        Self { height, path: Some(path), ..Self::default() }
+        let height = File::open(&path).and_then(|file| alone(&file, || read(&file)));
+        let fault = height.as_ref().err().and_then(|error| state_files::fault(&path, error));
+        Self { height: height.unwrap_or(0).into(), path: Some(path), fault, ..Self::default() }
     }
 
     pub fn height(&self) -> u64 {
@@ -111,7 +114,7 @@ impl Floor {
             None => progress.file.insert(create(path)?),
         };
         alone(file, || {
-            let height = if change == Change::Rise { height.max(read(file)) } else { height };
+            let height = if change == Change::Rise { height.max(read(file)?) } else { height };
             file.write_all_at([height, !height].map(u64::to_be_bytes).as_flattened(), 0)
         })?;
         (progress.unwritten, progress.is_unflushed) = (None, true);
@@ -126,7 +129,7 @@ impl Floor {
 fn create(path: &Path) -> io::Result<File> {
     let folder = path.parent().unwrap_or(path);
     fs::create_dir_all(folder)?;
-    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    let file = state_files::open_to_lock(path, File::options().read(true).write(true))?;
     File::open(folder)?.sync_all()?;
     Ok(file)
 }
@@ -140,11 +143,14 @@ fn alone<T>(file: &File, work: impl FnOnce() -> T) -> T {
 }
 
 /// The file holds the height and its complement.
-fn read(file: &File) -> u64 {
+fn read(file: &File) -> io::Result<u64> {
     let mut words = [[0; 8]; 2];
-    let is_read = file.read_exact_at(words.as_flattened_mut(), 0).is_ok();
+    match file.read_exact_at(words.as_flattened_mut(), 0) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(0),
+        read => read?,
+    }
     let [height, complement] = words.map(u64::from_be_bytes);
-    if is_read && height == !complement { height } else { 0 }
+    Ok(if height == !complement { height } else { 0 })
 }
 
 #[cfg(test)]

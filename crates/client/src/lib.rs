@@ -39,6 +39,7 @@ pub mod operators;
 mod receipt;
 mod rollback;
 pub mod script;
+mod state_files;
 mod tally;
 #[cfg(feature = "testing")]
 pub mod testing;

@@ -12,7 +12,7 @@
 //! Sites count together only if their seals have one roster. An attacker who moves has the old keys
 //! of many sites, but not of one key period.
 
-use crate::{Cluster, FileError, RECENT, floor::Floor, trust::age};
+use crate::{Cluster, FileError, RECENT, floor::Floor, state_files, trust::age};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{SealedPauses, Site};
 use septet_zone::{Claim, ZoneKey};
@@ -41,6 +41,8 @@ pub struct RollbackDetector {
     pub(crate) floor: Floor,
     /// The highest up to `floor` that f + 1 sites had exposed. Only liars may have those above it.
     pub(crate) exposed_floor: Floor,
+    /// Why the disk could not read the file at the start.
+    fault: Option<FileError>,
 }
 
 #[derive(Default)]
@@ -101,7 +103,7 @@ impl RollbackDetector {
         let threshold = cluster.threshold();
         let quorum = cluster.replicas.len() + 1 - threshold;
         let (state, floor, exposed_floor) = Default::default();
-        Self { threshold, quorum, state, file: None, floor, exposed_floor }
+        Self { threshold, quorum, state, file: None, floor, exposed_floor, fault: None }
     }
 
     /// Reads this cluster's file in `folder`. If that fails, the error is returned beside a
@@ -109,15 +111,20 @@ impl RollbackDetector {
     pub fn open(folder: &Path, cluster: &Cluster, key: &ZoneKey) -> (Self, Option<FileError>) {
         // The key outlives a re-founding and every change of address.
         let path = folder.join(format!("{}.seal", hex::encode(key.0)));
-        let (memory, error) = match Memory::read(&path) {
-            Ok(memory) => (memory, None),
-            Err(error) => (Memory::default(), Some(FileError::new(&path, error))),
-        };
+        let read = Memory::read(&path);
+        let fault = read.as_ref().err().and_then(|error| state_files::fault(&path, error));
+        let error = read.as_ref().err().map(|error| FileError::new(&path, error));
+        let memory = read.unwrap_or_default();
         let state = RwLock::new(State { memory: memory.clone(), ..State::default() });
         let [floor, exposed_floor] =
             ["floor", "exposed"].map(|extension| Floor::open(path.with_extension(extension)));
         let file = Some((path, memory.into()));
-        (Self { state, file, floor, exposed_floor, ..Self::in_memory(cluster) }, error)
+        (Self { state, file, floor, exposed_floor, fault, ..Self::in_memory(cluster) }, error)
+    }
+
+    /// Why it may have forgotten what its files still hold.
+    pub(crate) fn fault(&self) -> Option<&FileError> {
+        [&self.fault, &self.floor.fault, &self.exposed_floor.fault].into_iter().flatten().next()
     }
 
     /// Takes the newest seal of `site`, which has been verified.
@@ -291,9 +298,10 @@ impl Memory {
     fn add_to(&self, path: &Path, given_up: Option<&SealedPauses>) -> io::Result<()> {
         let folder = path.parent().unwrap_or(path);
         fs::create_dir_all(folder)?;
-        let folder = fs::File::open(folder)?;
-        let _unsupported = folder.lock();
-        let found = Self::read(path).unwrap_or_default();
+        let lock = path.with_extension("lock");
+        let lock = state_files::open_to_lock(&lock, fs::File::options().read(true))?;
+        let _unsupported = lock.lock();
+        let found = Self::read(path)?;
         let is_part_of = |it: &SealedPauses, history: &SealedPauses| {
             it.height() <= history.height() && it.agrees_with(history)
         };
@@ -310,7 +318,7 @@ impl Memory {
             _ => return Ok(()),
         };
         merged.write(path)?;
-        folder.sync_all()
+        fs::File::open(folder)?.sync_all()
     }
 
     fn read(path: &Path) -> io::Result<Self> {
@@ -318,22 +326,24 @@ impl Memory {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
             bytes => bytes?,
         };
-        match bytes.split_first_chunk() {
-            Some((sum, body)) if *sum == blake3::derive_key(CHECKSUM_CONTEXT, body) => {
-                borsh::from_slice(body)
-            }
-            _ => {
-                fs::rename(path, path.with_extension("damaged"))?;
-                Err(io::Error::other("its checksum is wrong, so it was renamed to *.damaged"))
-            }
+        let sound = bytes
+            .split_first_chunk()
+            .filter(|(sum, body)| **sum == blake3::derive_key(CHECKSUM_CONTEXT, body));
+        if let Some(memory) = sound.and_then(|(_, body)| borsh::from_slice(body).ok()) {
+            return Ok(memory);
         }
+        fs::rename(path, path.with_extension("damaged"))?;
+        let problem = "its checksum or its format is wrong, so it was renamed to *.damaged";
+        Err(io::Error::new(io::ErrorKind::InvalidData, problem))
     }
 
     /// Several users may share the file, so each writes under a temporary name of its own.
     fn write(&self, path: &Path) -> io::Result<()> {
         let (folder, body) = (path.parent().unwrap_or(path), borsh::to_vec(self)?);
         let readable = std::os::unix::fs::PermissionsExt::from_mode(0o644);
-        let mut file = tempfile::Builder::new().permissions(readable).tempfile_in(folder)?;
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        // Whatever the umask, since nobody replaces a file that it cannot read.
+        let _unsupported = file.as_file().set_permissions(readable);
         file.write_all(&[&blake3::derive_key(CHECKSUM_CONTEXT, &body)[..], &body].concat())?;
         file.as_file().sync_all()?;
         file.persist(path)?;

@@ -144,18 +144,23 @@ impl Guard {
             config;
         let no_key = |error| io::Error::other(format!("the cluster file's dnskey: {error}"));
         let trust = Trust::new(cluster.origin.clone(), cluster.zone_key().map_err(no_key)?);
+        let unread = |fault: &crate::FileError| {
+            io::Error::other(format!(
+                "{fault}. What it holds keeps the guard from going back to older answers or \
+                 repeating updates. If it cannot be mended, move it away"
+            ))
+        };
+        if let Some(fault) = rollbacks.fault() {
+            return Err(unread(fault));
+        }
+        let signed = Signed::open(rollbacks.path()).map_err(|fault| unread(&fault))?;
         rollbacks.floor.raise(rollbacks.stored_height());
         let core = Arc::new(Core {
             mode,
             serve_stale,
             verifier: Verifier::new(trust.origin.clone(), trust.key),
             sites: Sites::new(&cluster),
-            gateway: Gateway::new(
-                &cluster,
-                key,
-                tsig_key.is_some(),
-                Signed::open(rollbacks.path()),
-            ),
+            gateway: Gateway::new(&cluster, key, tsig_key.is_some(), signed),
             tsig_key,
             trust,
             rollbacks,

@@ -3,7 +3,7 @@
 //! Rule: the hash is written before the update is sent. It needs no flush: such a client is on this
 //! machine, and retransmits nothing after a loss of power.
 
-use crate::DEFAULT_LIFETIME;
+use crate::{DEFAULT_LIFETIME, FileError, state_files};
 use std::{
     collections::HashSet,
     fs::{self, File},
@@ -23,13 +23,17 @@ pub(super) struct Signed {
 
 impl Signed {
     /// `seal_file` is where the guard remembers its newest seal, if anywhere.
-    pub fn open(seal_file: Option<&Path>) -> Self {
+    pub fn open(seal_file: Option<&Path>) -> Result<Self, FileError> {
         let folder = seal_file.map(|path| path.with_extension("signed"));
         let mut hashes = HashSet::new();
-        for (_, path) in folder.iter().flat_map(|it| files(it)).filter(|it| is_recent(it.0)) {
-            hashes.extend(fs::read(path).unwrap_or_default().as_chunks().0);
+        if let Some(folder) = &folder {
+            let files = state_files::or_empty(folder, files(folder))?;
+            for (_, path) in files.into_iter().filter(|it| is_recent(it.0)) {
+                hashes.extend(state_files::or_empty(&path, fs::read(&path))?.as_chunks().0);
+            }
         }
-        Self { folder, inherited: Some((hashes, Instant::now() + DEFAULT_LIFETIME)), swept_in: 0 }
+        let inherited = Some((hashes, Instant::now() + DEFAULT_LIFETIME));
+        Ok(Self { folder, inherited, swept_in: 0 })
     }
 
     pub fn is_inherited(&mut self, hash: &[u8; 32]) -> bool {
@@ -40,7 +44,7 @@ impl Signed {
     pub fn note(&mut self, hash: &[u8; 32]) -> io::Result<()> {
         let (Some(folder), period) = (&self.folder, period()) else { return Ok(()) };
         if std::mem::replace(&mut self.swept_in, period) != period {
-            for (_, path) in files(folder).filter(|it| !is_recent(it.0)) {
+            for (_, path) in files(folder).into_iter().flatten().filter(|it| !is_recent(it.0)) {
                 let _tried_again_later = fs::remove_file(path);
             }
         }
@@ -59,7 +63,9 @@ fn is_recent(files_period: u64) -> bool {
 }
 
 /// Each with its period.
-fn files(folder: &Path) -> impl Iterator<Item = (u64, PathBuf)> + use<> {
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    entries.filter_map(|entry| Some((entry.file_name().to_str()?.parse().ok()?, entry.path())))
+fn files(folder: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+    let entries: Vec<_> = fs::read_dir(folder)?.collect::<io::Result<_>>()?;
+    let dated =
+        |entry: &fs::DirEntry| Some((entry.file_name().to_str()?.parse().ok()?, entry.path()));
+    Ok(entries.iter().filter_map(dated).collect())
 }

@@ -124,7 +124,11 @@ pub fn found(dealings: &[PathBuf], out: &Path) -> Result<()> {
 pub fn join(dir: &Path, genesis_file: &Path, estate_file: &Path) -> Result<()> {
     let folder = Folder::open(dir)?;
     let _lock = folder.lock()?;
-    ensure!(!folder.genesis_file().exists(), "{} has already joined a cluster", dir.display());
+    ensure!(
+        !files::exists(&folder.genesis_file())?,
+        "{} has already joined a cluster",
+        dir.display()
+    );
     site::ensure_never_ran(&folder)?;
     let cluster = genesis::load_cluster(genesis_file)?;
     let heritage = cluster.genesis.heritage.as_ref().context("that cluster is not re-founded")?;

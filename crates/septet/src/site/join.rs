@@ -2,11 +2,11 @@
 
 use super::init::FIRST_INCARNATION;
 use crate::{genesis, import, process::say};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use septet_ledger::{Genesis, SiteCard};
 use septet_warden::{Config, Folder, files};
 use septet_zone::Trie;
-use std::{fs, path::PathBuf};
+use std::{fs, io::ErrorKind, path::PathBuf};
 
 /// The public files from which a site starts.
 #[derive(Debug, clap::Args)]
@@ -30,7 +30,7 @@ pub(super) fn run(options: Options) -> Result<()> {
     let _lock = folder.lock()?;
     let (dir, genesis_file) = (options.dir.display(), options.genesis.display());
     ensure!(
-        !folder.genesis_file().exists(),
+        !files::exists(&folder.genesis_file())?,
         "{dir} has already joined a cluster: run it with `septet site run`"
     );
     ensure_never_ran(&folder)?;
@@ -60,9 +60,16 @@ pub(super) fn run(options: Options) -> Result<()> {
 /// again would put the first state in place of what it has saved since.
 pub(crate) fn ensure_never_ran(folder: &Folder) -> Result<()> {
     let first = FIRST_INCARNATION.to_string();
-    let mut secrets = fs::read_dir(folder.secrets_dir()).into_iter().flatten().flatten();
-    let mut data = fs::read_dir(folder.data_dir()).into_iter().flatten();
-    let has_stored = folder.zone_key_file().exists() && data.next().is_some();
+    let list = |dir: PathBuf| {
+        let entries = match fs::read_dir(&dir) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            entries => entries.and_then(Iterator::collect),
+        };
+        entries.with_context(|| format!("cannot list {}", dir.display()))
+    };
+    let mut secrets = list(folder.secrets_dir())?.into_iter();
+    let has_stored =
+        files::exists(&folder.zone_key_file())? && !list(folder.data_dir())?.is_empty();
     ensure!(
         !has_stored
             && secrets

@@ -29,7 +29,7 @@ pub struct Options {
 
 pub(super) fn run(Options { dir, genesis, cluster: cluster_file }: Options) -> Result<()> {
     let folder = Folder::open(&dir)?;
-    let is_new = !folder.genesis_file().exists();
+    let is_new = !files::exists(&folder.genesis_file())?;
     let cluster = match is_new {
         true => genesis::load_cluster(&genesis.context("a new machine needs --genesis")?)?,
         false => folder.cluster()?,

@@ -79,6 +79,7 @@ fn status_and_a_guard_find_a_rollback_even_after_the_cluster_has_grown_past_it()
     let unwritable = status(&machine, "--state-dir c/cluster.json");
     assert!(unwritable["advice"][0].as_str().unwrap().contains("could be missed"), "{unwritable}");
     let file = fs::read_dir(machine.path("state")).unwrap().next().unwrap().unwrap().path();
+    let file = file.with_extension("seal");
     let mut bytes = fs::read(&file).unwrap();
     bytes[40] ^= 1;
     fs::write(&file, bytes).unwrap();

@@ -190,3 +190,17 @@ fn no_command_writes_over_a_site_that_has_run_or_over_a_key() {
     fs::rename(cluster.dir().join("up.json"), cluster.dir().join("up.unfinished")).unwrap();
     shell.fail("up --dir . --zone none", "holds sites that have run");
 }
+
+/// A link to itself plays a file whose inode gives an I/O error.
+#[test]
+fn no_command_writes_over_a_site_of_which_it_cannot_tell_whether_it_has_run() {
+    let mut cluster = cluster();
+    let shell = Shell::of(&cluster);
+    cluster.terminate();
+    let [genesis, key] = ["genesis.json", "zone.key"].map(|it| cluster.site_dir(1).join(it));
+    fs::remove_file(genesis).unwrap();
+    fs::remove_file(&key).unwrap();
+    symlink(&key, &key).unwrap();
+    shell.fail("site join --dir site-1 --genesis genesis.json --zone any", "zone.key");
+    shell.fail("rescue join --dir site-1 --genesis genesis.json --estate any", "zone.key");
+}
