@@ -58,7 +58,8 @@ fn show(site: u8, height: u64, port: &TcpListener, meanwhile: impl Fn()) {
         let update = newest_digest(nonce.parse().unwrap(), &seal);
         let finding = Finding { zone_key: zone_key(), update, rcode: 0, extended_error: 0 };
         let signature = finding.sign(site, &key(site));
-        let body = (seal, [[0; 32], books().root()], entry, signature, roster());
+        // The second leaf proves the block, which status does not read.
+        let body = (seal, [[0; 32], books().root()], [&entry; 2], signature, roster());
         let body = format!("\"{}\"", hex::encode(borsh::to_vec(&body).unwrap()));
         meanwhile();
         write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
