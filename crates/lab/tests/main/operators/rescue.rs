@@ -221,7 +221,8 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     wait_until("the survivors have learned of it untold", || {
         !survivors.iter().any(|it| serves(*it))
     });
-    assert_eq!(fs::read_dir(shell.folder.join("seen")).unwrap().count(), 1);
+    let seen = fs::read_dir(shell.folder.join("seen")).unwrap().map(|it| it.unwrap().path());
+    assert_eq!(seen.filter(|it| it.extension().is_none_or(|it| it != "lock")).count(), 1);
     assert!(status("new-cluster.json").contains("\"rollback\": null"), "a re-founding is no fork");
     let (approve, deal) = (step(REFOUND, "operator approve"), step(REFOUND, "rescue deal"));
     let second = |command: &str| {
