@@ -311,3 +311,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 263](bug-263-join-after-a-read-error.md): after a read error, `site join` took a site that had run for a new one.
 - [Bug 270](bug-270-restarted-survivor-withdraws-its-pledge.md): a site that was restarted in an outage withdraws its pledge for a moment (open).
 - [Bug 271](bug-271-guard-gives-up-on-far-sites.md): between continents, a guard gives up before the sites answer (open).
+- [Bug 280](bug-280-dropped-testimony-hides-later-estates.md): a testimony that was given up hid a later estate from its survivor.

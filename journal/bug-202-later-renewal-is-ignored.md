@@ -14,3 +14,5 @@ It logged that the file was no newer, and went on showing the older serial and d
 **An attempt to break it,** by reading only, found one limit. Until the survivor has settled again, a copy of its own estate's renewal displaced the later one, and it showed the earlier serial again.
 `a_copy_of_an_earlier_renewal_does_not_displace_a_later_one` then showed that on real processes. Now no copy displaces a renewal with a higher serial, unless that was sealed before the site's own testimony, and so in a history that was rolled back.
 The copy still overwrites the file, so after a restart the survivor depends on [asking the others](bug-127-serial-falls-at-a-rescue.md).
+
+A second attempt, by reading only, tried copies of earlier, later and lost versions in each order, and found nothing more.

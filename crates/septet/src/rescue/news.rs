@@ -3,7 +3,7 @@
 //! Each survivor offers the latest seal that it knows of, on its third peer port. It keeps asking the
 //! others for theirs, and the sites that it has dealt to. Only the zone key's signature is believed.
 //!
-//! Rule: a survivor refuses all queries while it knows of a serial above its estate's and its version's,
+//! Rule: a survivor refuses all queries while it knows of a serial above its estate's and its renewal's,
 //! since it cannot tell what has changed.
 //!
 //! Rule: it offers a seal for [`NOTICE`] before it shows that serial.
@@ -126,9 +126,10 @@ impl News {
         let since = own.filter(|_| is_news).map_or(self.started, |(_, since)| since);
         thread::sleep(NOTICE.saturating_sub(since.elapsed()));
 
-        let seals = self.testified.iter().chain(Some(seal).filter(|it| self.counts(it)));
+        // Its testimony covers nothing beyond the estate: `--drop-own` may have given that up.
+        let renewed = (is_news && self.counts(seal)).then_some(seal.claim.serial);
         let known = &mut *self.known();
-        known.covered = seals.map(|it| it.claim.serial).chain(estate_serial).collect();
+        known.covered = renewed.into_iter().chain(estate_serial).collect();
         if !self.refuse_if_behind(known) {
             self.exposed.publish(view);
         }

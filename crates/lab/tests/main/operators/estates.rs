@@ -466,6 +466,27 @@ fn a_running_survivor_that_has_given_up_its_testimony_serves_the_renewal() {
     wait_until("it serves the renewal", || rescue::standing(cluster.dns_address(3)) == standing);
 }
 
+/// The later estate's serial is not above that of the testimony which site 3 has given up.
+#[test]
+fn a_survivor_that_has_given_up_its_testimony_still_learns_of_a_later_estate() {
+    let (cluster, shell) = survivors();
+    let _server = shell.at(3).spawn("site run --dir $DIR");
+    [1, 3].iter().for_each(|it| drop(shell.at(*it).succeed(&(settle([1, 2]) + " --drop-own"))));
+    let earlier = Some(renew(&shell, [1, 3], "renewal.json"));
+    wait_until("it serves the renewal", || cluster.serial(3) == earlier);
+    let _other = shell.at(4).spawn("site run --dir $DIR");
+    assert_shows_no_serial(&cluster, 4);
+    shell.at(4).succeed(&(settle([1, 2]) + " testimony-4"));
+    wait_until("the other shows a later serial", || cluster.serial(4) > earlier);
+    assert_eq!(
+        cluster.first_reply(3, "quill.", Rtype::SOA).serial(),
+        None,
+        "the serial has fallen"
+    );
+    let rcode = cluster.first_reply(3, "last.quill.", Rtype::DS).rcode;
+    assert_eq!(rcode, Rcode::SERVFAIL, "it denies a saved update");
+}
+
 #[test]
 fn survivors_that_have_signed_take_in_a_late_survivors_saved_updates() {
     let (cluster, shell) = survivors();
