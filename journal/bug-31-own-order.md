@@ -47,9 +47,15 @@ On real and honest sites, a guard was sent 600 updates together against a quota 
 It costs a registrar's first updates on a connection one more round, and near the quota each takes a round. If the first has no outcome, those behind it get none either. Sites that are at different versions can disagree on a room of under 128 MiB,
 and the outcome then waits for further sites, or 750 ms for a second asking. A reply is 32 bytes longer, and one signature covers 512 outcomes, and not 1,024. Receipts keep their format. Whoever has a copy of an update learns the rounded room.
 
-By reading, one way round it is left. An update that was saved long ago and is sent again can get its outcome from two hostile sites and one that lags, with the room of that time.
-The sender ignores the room if it has itself seen that update end without an outcome, but cannot know every update that was sent before. `known_bug_31_an_update_that_was_saved_before_can_tell_the_room_of_its_time` shows it.
-Sites could tell the room only while they hold a lease. That was not built.
+**An update that is sent again** could get its outcome from two hostile sites and one that lags, with the room of that time. The sender cannot know what was sent before its connection, and has no height to compare with.
+So a site now tells the room as it answers a query: only if its lease covers the time at which it was asked, and from its newest version. Without a lease it tells the outcome alone.
+`a_replica_that_lags_does_not_tell_the_room_of_its_time_with_an_old_outcome` and, on real processes, `sites_without_a_lease_tell_an_old_outcome_but_no_room` were seen to fail without that.
+They replace the expected failure, which handed the sender a room that no honest site signs any more.
+
+An outcome without a room leaves the sender with what it knew, so a new connection goes on one update at a time. And sites that differ in having a lease do not agree, as if their rooms differed.
+
+**Attempts on the signed room.** By running: eight senders kept a room crossing a power of two, with seven sites and then with two paused. All 3,038 updates were saved and had a room, the slowest in 0.3 s.
+By reading: a room cannot be added to an honest site's path or taken from it, a stranger's signers leave nothing behind at a guard but names that are counted, and no update waits for a later one. Nothing was found.
 
 **The tests.** For honest sites: `a_connections_updates_keep_their_order_when_its_first_is_saved` and `gossip_lets_no_update_pass_an_earlier_one_of_its_registrar`.
 For hostile ones: `no_peer_is_shown_an_update_while_...` in the server, and `no_site_is_shown_an_update_while_...` for the client and for the guard. Each failed without its fix, and a reviewer has seen those three fail again.

@@ -54,7 +54,7 @@ pub use outcomes::MAX_UPDATE_LIFETIME_S;
 pub use pauses::{ForkProof, Pauses, PausesProof, SealedPauses};
 pub use period_keys::{KeyQueue, PeriodKeys, UNUSED_PERIOD_KEYS};
 pub use problem::{CannotVote, Problem, ProblemKind};
-pub use quota::{Barred, Quota, Usage};
+pub use quota::{Barred, Quota, Rooms, Usage};
 pub use reckoning::Reckoning;
 pub use renewal::Renewal;
 pub use replacement::{Pending, Tenure};

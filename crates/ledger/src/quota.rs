@@ -221,6 +221,20 @@ pub enum Barred {
     TooManyOutcomes,
 }
 
+fn room_bytes<'a>(books: impl Fn(&Key) -> Option<&'a [u8]> + Copy, owner: Owner) -> i64 {
+    (i64::from(Quota::of(books, owner).growth_mib) << 20) - Usage::of(books, owner).growth_bytes
+}
+
+/// The room in each quota after a block, whose version may not be signed yet.
+pub struct Rooms(pub(crate) Overlay);
+
+impl Rooms {
+    /// See [`State::room_bytes`].
+    pub fn bytes(&self, owner: Owner) -> i64 {
+        room_bytes(|key| self.0.get(key), owner)
+    }
+}
+
 impl State {
     /// What `owner` has used.
     pub fn usage(&self, owner: Owner) -> Usage {
@@ -234,7 +248,7 @@ impl State {
 
     /// By how much the delegations of `owner` may still grow, whatever the pool leaves.
     pub fn room_bytes(&self, owner: Owner) -> i64 {
-        (i64::from(self.quota(owner).growth_mib) << 20) - self.usage(owner).growth_bytes
+        room_bytes(|key| self.books.get(key), owner)
     }
 
     /// Why the updates of `account` are not executed for now, if they are not.

@@ -76,8 +76,8 @@ impl Account {
         turn
     }
 
-    /// Takes the room that was left in some version which has the outcome of this update. That has
-    /// all that was settled before the update was sent, unless it had been sent before.
+    /// Takes the room that a site with a lease has told with the outcome of this update. It follows
+    /// all that was settled before the update was sent.
     pub fn hear(&mut self, ticket: &Ticket, left_bytes: i64) {
         let is_news = self.limit.is_none_or(|(_, number)| number < ticket.number)
             && !self.unknown.contains_key(&ticket.id);

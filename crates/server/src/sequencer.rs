@@ -427,20 +427,6 @@ pub(crate) mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a hostile site can have both")]
-    fn known_bug_31_an_update_that_was_saved_before_can_tell_the_room_of_its_time() {
-        let sequencer = Sequencer::default();
-        let enter = |name| claiming(&sequencer, "r1.", &deleting(&[name]));
-        enter("a").leave_with(true, Some(35));
-        enter("b").leave_with(true, Some(25));
-        enter("B").leave_with(true, Some(15));
-        // Two hostile sites, and one that lacks the last two.
-        enter("a").leave_with(true, Some(35));
-        let [c, d] = ["c", "d"].map(enter);
-        assert_eq!(turns([&c, &d]), [Some(true), None], "a hostile site can have both");
-    }
-
-    #[test]
     fn a_claim_ends_when_its_update_has_expired() {
         let sequencer = Sequencer::default();
         let claim = Claim { signer: "r1.".parse().ok(), most_bytes: 1_000, expiry_s: Some(1) };

@@ -175,6 +175,11 @@ impl Ledger {
         &self.affairs
     }
 
+    /// What is left of each quota.
+    pub fn rooms(&self) -> crate::Rooms {
+        crate::Rooms(self.books.clone())
+    }
+
     /// Drops the edits that `signed`, one of its own versions, now holds.
     pub fn rebase(&mut self, signed: &State) {
         self.zone.rebase(signed.zone.clone(), signed.height());

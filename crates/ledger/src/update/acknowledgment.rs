@@ -132,7 +132,7 @@ pub struct TreeSignature {
 }
 
 impl TreeSignature {
-    /// What the site says of the quota, in a version that has the update's outcome.
+    /// What the site says of the quota, if it held a lease when it was asked.
     pub fn room(&self) -> Option<Room> {
         self.path.first()?.strip_prefix(Room::LABEL).map(|power| Room(power[0]))
     }

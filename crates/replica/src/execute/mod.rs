@@ -178,6 +178,7 @@ impl<E: Runtime> Pipeline<E> {
         shared.meter.updates.inc_by(block.updates.len() as u64);
         if let Some(executed) = &executed {
             let fence = Fence::executed(self.ledger.progress(), self.ledger.affairs());
+            intake.note_rooms(self.ledger.rooms());
             freshness.fence(fence, Some(executed.zone.touched().to_vec()));
         }
         freshness.executed(block, held.digest);
@@ -294,9 +295,10 @@ impl<E: Runtime> Pipeline<E> {
         self.signing.retain(|waiting| waiting.executed.height() > height);
         self.sealing.retain(|waiting| waiting.0.state.height() > height);
         if self.ledger.progress().height < height {
-            self.stages.freshness.fence(Fence::fetched(sealed), touched());
             self.speculations = Speculations::default();
             self.ledger = Ledger::new(self.stages.shared.cluster.clone(), sealed);
+            self.stages.intake.note_rooms(self.ledger.rooms());
+            self.stages.freshness.fence(Fence::fetched(sealed), touched());
             self.stages.shared.head.set(Head::of(sealed));
         }
         if self.signed.height() < height {

@@ -31,7 +31,7 @@ use content::NOTICE_BYTES;
 use pool::{Pool, Waiter};
 use response::{Answer, Unknown, is_for_stranger, verdict};
 use septet_ledger::{
-    Executed, Notice, Site, State, Tenure,
+    Executed, Notice, Rooms, Site, State, Tenure,
     operators::{Action, Mandate},
     update::acknowledgment::{self, Room},
 };
@@ -80,12 +80,14 @@ pub struct Intake {
     /// Held while clients' updates are checked, so that they enter the pool in their order.
     checking: Mutex<()>,
     max_state_bytes: OnceLock<u64>,
+    /// Those of the newest version, and the time up to which its lease covers what was asked.
+    rooms: Mutex<(Option<Arc<Rooms>>, Duration)>,
 }
 
 impl Intake {
     pub fn new(shared: Arc<Shared>, notary: Arc<Notary>) -> Self {
-        let (pool, checking, max_state_bytes) = Default::default();
-        Self { shared, notary, pool, checking, max_state_bytes }
+        let (pool, checking, max_state_bytes, rooms) = Default::default();
+        Self { shared, notary, pool, checking, max_state_bytes, rooms }
     }
 
     /// From this size of the state on, the replica has no part in ordering updates.
@@ -104,21 +106,33 @@ impl Intake {
         self.state_percent() >= 100
     }
 
+    /// Call it for each version before that is fenced.
+    pub fn note_rooms(&self, rooms: Rooms) {
+        let _freed_outside_the_lock = self.rooms.lock().0.replace(Arc::new(rooms));
+    }
+
+    /// Whatever was acknowledged by `until`, anywhere, is in a version that this replica has fenced.
+    pub fn note_lease(&self, until: Duration) {
+        self.rooms.lock().1 = until;
+    }
+
+    /// Rule: the room is told only under a lease, and from the newest version. So it follows all that was
+    /// acknowledged before the sender asked, even if this update was saved long before.
+    fn room(&self, waiter: &Waiter, answer: Answer) -> Option<Room> {
+        let owner = waiter.owner.filter(|_| !is_for_stranger(answer))?;
+        let (rooms, lease_until) = self.rooms.lock().clone();
+        rooms.filter(|_| waiter.asked_at <= lease_until).map(|it| Room::of(it.bytes(owner)))
+    }
+
     /// Tells each sender its answer. Those who asked for a signature share one. A replica whose key is
     /// no longer in force sends them to another.
     fn reply(&self, answers: Vec<(Waiter, Fingerprint, Answer)>) {
         let mut verdicts = Vec::from_iter(answers.iter().map(|(.., answer)| verdict(*answer)));
         let may_sign = |answer| !is_for_stranger(answer) || self.notary.has_time_for_stranger();
-        // It is at least as new as the version that has given the answers.
-        let exposed = self.exposed();
-        let room = |waiter: &Waiter, answer| {
-            let owner = waiter.owner.filter(|_| !is_for_stranger(answer))?;
-            Some(Room::of(exposed.as_ref()?.room_bytes(owner)))
-        };
         let to_sign =
             answers.iter().zip(&mut verdicts).filter_map(|((waiter, update, answer), verdict)| {
                 (waiter.wants_signature && may_sign(*answer))
-                    .then(|| (*update, room(waiter, *answer), verdict))
+                    .then(|| (*update, self.room(waiter, *answer), verdict))
             });
         self.notary.sign(to_sign.collect());
         for ((waiter, _, answer), mut verdict) in answers.into_iter().zip(verdicts) {

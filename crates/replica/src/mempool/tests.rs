@@ -774,6 +774,27 @@ fn a_replica_that_cannot_sign_gives_no_verdict_to_a_sender_who_asks_for_a_signat
     assert_eq!(verdicts, [Err(Unknown::NotReady), Ok(Ok(()))].map(verdict));
 }
 
+/// Beside two hostile sites, its word would let a sender show them more updates than fit.
+#[test]
+fn a_replica_that_lags_does_not_tell_the_room_of_its_time_with_an_old_outcome() {
+    let (mut log, intake) = (Log::serving(1, 1), intake());
+    let rooms = |log: &Log| septet_ledger::Ledger::new(log.cluster.clone(), log.state()).rooms();
+    let resent = Waiter { owner: Some(Owner(1)), ..waiter(true) };
+    let told = || intake.room(&resent, Ok(Ok(()))).map(Room::bytes);
+    intake.note_rooms(rooms(&log));
+    intake.settle(Arc::new(log.state().clone()));
+    intake.note_lease(START - Duration::from_millis(1));
+    assert_eq!(told(), None, "the others may have filled the quota since its lease ended");
+    intake.note_lease(START);
+    assert_eq!(told(), Some(128 << 20));
+
+    let quota = septet_ledger::Quota { growth_mib: 0, ..septet_ledger::Quota::DEFAULT };
+    let mandate = log.mandate(Action::SetQuota { registrar: None, quota });
+    log.append(|block| block.mandates.push(mandate));
+    intake.note_rooms(rooms(&log));
+    assert_eq!(told(), Some(0), "the others may have acknowledged what it has only fenced");
+}
+
 #[test]
 fn the_sender_of_an_update_that_is_crowded_out_is_told_why_and_may_send_it_again() {
     let (mut log, intake) = (Log::serving(1, 1), intake());

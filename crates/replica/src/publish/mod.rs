@@ -218,6 +218,7 @@ impl Exposer {
             self.publish(&mut leases, &mut unexposed, &mut view, now);
             let released = leases.agreed().records.min(leases.agreed().nsec3);
             shared.released.set(released);
+            self.intake.note_lease(view.lease_until);
             self.acknowledge(released, &mut unexposed.unacknowledged);
             // Only now that queries see the fences may peers hear of them.
             let disk_is_slow = shared.slowness.lock().own_disk_is_slow;

@@ -131,6 +131,26 @@ fn each_outcome_tells_the_room_in_its_registrars_quota() {
     assert_eq!([room("r1", &add("c")), room("r2", &add("d"))], [Some(0), Some(128 << 20)]);
 }
 
+/// For all that they know, the others have gone on and filled the quota.
+#[test]
+fn sites_without_a_lease_tell_an_old_outcome_but_no_room() {
+    let (cluster, runtime) = (cluster(), tokio::runtime::Runtime::new().unwrap());
+    let update = sign(&cluster, &cluster.key_file("r1"), &add("a"), 0);
+    let room_told_by = |sites: [Site; 2]| {
+        let mut few = cluster.description().clone();
+        let others = few.replicas.iter_mut().filter(|it| !sites.contains(&it.id));
+        others.for_each(|it| it.dns_port = 1);
+        let deadline = Instant::now() + PATIENCE;
+        let submit = async { Client::new(&few).submit_for_receipt(&update, deadline).await };
+        let (outcome, receipt) = runtime.block_on(submit);
+        assert_eq!(outcome, Outcome::Saved { sites: sites.into() });
+        receipt.unwrap().signatures[&sites[0]].room()
+    };
+    wait_until("they tell the room", || room_told_by([1, 2]).is_some());
+    [3, 4].into_iter().for_each(|site| cluster.pause(site));
+    wait_until("their leases have ended", || room_told_by([1, 2]).is_none());
+}
+
 #[test]
 fn keys_come_and_go_and_no_verdict_changes() {
     let cluster = cluster();
