@@ -15,3 +15,6 @@ signed with its present key and dated from before that. Another registrar's firs
 **Cost.** The list at `/keys` has a new format, with 8 to 72 more bytes for each registrar. A key that was replaced may take one of the 16 places until the guard next fetches the keys.
 
 **An attempt to break it,** by reading only and before the second fix, found nothing else. Only a message with a listed key's signature takes a place, and the number of connections has the same bound as before.
+
+**An attempt on the second fix,** by reading only, found nothing. The guard and the sites apply the same test to the dates, and hostile sites alone can list none. Dates that are too few are corrected after the first NOTAUTH,
+and dates that are too many make the guard fetch the list again. 50,000 registrars with the longest entries fit the limit on its size.

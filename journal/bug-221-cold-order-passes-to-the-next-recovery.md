@@ -20,3 +20,6 @@ All else falls under [the usual rule](bug-94-cold-candidate-erases-a-history.md)
 **Its limits.** If the machine's clock is ahead, the order also covers what the old replica stores in that much time. It never covers a successor's folder.
 
 **Other orders,** by reading. A plain `--cold` exempts nothing. `--accept-rollback` names one height, and a confirmation of the date is used up by one leap. `serve_stale` is a setting, and stays until it is taken out.
+
+**An attempt to break it,** by reading only, found no loss beyond those limits. It tried a candidate that runs before the order, a second order, and errors in listing or reading the folders.
+If the lost history was dated ahead, a thief that hides its seals before each order and plants them afterwards can make each fail. It can do so only while its process runs.

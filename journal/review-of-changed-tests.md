@@ -343,3 +343,19 @@ A reader who wrote neither read them, and ran both tests.
 |---|---|
 | `the_pipe_of_a_dead_replica_does_not_speak_…` | Stricter. The seal is read once no process can write a higher one, so the lie would get a ticket if it were heard. The assertions are unchanged. |
 | `known_bug_127_a_survivor_that_is_not_told_…` | Stricter. Only a serial below the signer's gives the expected panic. A refusal, the later serial, or a signer without a serial now fails the test. |
+
+## The tests that changed with bugs 31, 127 and 185
+
+Their reviewer wrote none of the changes. It read them all, and ran them.
+
+| Test | Verdict |
+|---|---|
+| `known_bug_31_…_quota_of_another_name`, now an ordinary test | As strict: the second update must wait. The tests with a guard and a client show that each gives the claims. |
+| `known_bug_127_…_not_told_…`, now an ordinary test | Stricter: the same assertion, and a refusal before and after a restart. |
+| `known_bug_185_…`, now `nor_does_it_beside_16_other_registrars` | As strict: the same body. Its sites list the dates themselves, so it does not show that real ones do. |
+| The client's `no_site_is_shown_an_update_while_…` | As strict. After the opening update, only the rule of names holds the second back. |
+| The guard's `no_site_is_shown_an_update_while_…` | As strict: two of the three may be shown, and no more. It now counts what any site sees. |
+| Three tests with `pair.` in `strangers.rs` | As strict on two updates being under way together. They no longer require that of a connection's first two, which is a recorded cost of the fix. |
+| `an_update_that_may_not_fit_its_quota_keeps_its_order_…` | As strict on the bound, since three fit and no round has more. Its new neighbour shows an update that does not fit. |
+| Two tests in `receipts.rs`, and `three_survivors_renew_…` | Stricter: each has the old assertions, and two have one more. |
+| The three tests of bugs 104 and 181 in `sim/full.rs` | As strict on the log's progress: the same seed and bounds, and the loss of blocks ends 2 s before the cut. They no longer show that a full site loses its turns for proposing no updates, which they showed by luck. |
