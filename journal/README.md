@@ -292,6 +292,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 215](bug-215-stall-before-a-cut-is-believed.md): a step back hid a stall that began before a power cut was believed.
 - [Bug 230](bug-230-stall-counted-twice.md): two leaders could have a witnessed stall counted twice.
 - [Bug 231](bug-231-stale-word-puts-the-date-ahead.md): a word from before a stall could put the reckoned date ahead.
+- [Bug 232](bug-232-rebooted-site-refutes-a-stall.md): one site that was rebooted in a stall helped two liars to refute it.
+- [Bug 233](bug-233-witness-of-a-step-withholds-its-vote.md): a site that has seen a step forward end in a stall withholds its vote.
+- [Bug 234](bug-234-step-back-after-a-stall-puts-the-date-ahead.md): a step back just after a stall can put the reckoned date a little ahead.
 - [Bug 205](bug-205-cold-order-outlives-its-recovery.md): an order for a cold recovery that came to nothing erased a history later.
 - [Bug 206](bug-206-rollback-overtakes-a-cold-recovery.md): a cold recovery erased a history without `--erase-fork`.
 - [Bug 207](bug-207-warm-candidate-takes-a-cold-order.md): a warm candidate took an operator's order for a cold recovery.

@@ -27,6 +27,6 @@ It was seen to fail without the rule, without each of the three additions, and w
 
 - The clock and the witness have other formats, as part of format 6. The clock is 26 bytes longer, and 25 more for each site that shows a stall. A witness is 32 bytes longer.
 - If a step forward ends during a stall, the witnesses are ahead until the log has presumed and refuted that. Updates wait for about six blocks.
-- If fewer than three honest sites have witnessed such a step, they withhold their votes until a quorum goes on without them. Beside two faults that is the [cost of bug 190](bug-190-stall-given-up.md): their machines must be rebooted.
+- If fewer than three honest sites had witnessed such a step, they withheld their votes. That is [bug 233](bug-233-witness-of-a-step-withholds-its-vote.md), which remains for a site that was rebooted.
 
 **A step forward** before three honest sites have led after a cut is believed with it, and updates then wait for an order. The log sees the same if five clocks have come back ahead, which is [bug 26](bug-26-valid-update-refused.md#what-remains).

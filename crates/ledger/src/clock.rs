@@ -61,7 +61,8 @@ pub struct Clock {
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Testimony {
     sighting: Sighting,
-    /// A quorum has since voted for a block that the site had to refuse for that.
+    /// A quorum has since voted for a block that the site had to refuse for that, or the site's own
+    /// date refutes it.
     is_overruled: bool,
 }
 
@@ -84,6 +85,8 @@ struct Reading {
     is_overruled: bool,
     /// The date of that block, without the steps that this site's uptime has shown.
     own_ms: u64,
+    /// The site was rebooted and knows that the clocks are behind, but not by how much.
+    is_unsure: bool,
 }
 
 impl Reading {
@@ -92,9 +95,9 @@ impl Reading {
         block.uptime_ms.checked_sub(self.uptime_ms).filter(|_| self.boot_id == block.boot_id)
     }
 
-    /// Its site's own date at `block`, at the earliest and at the latest.
+    /// Its site's own date at `block`, at the earliest and at the latest, if it knows both.
     fn carried_ms(&self, block: &Block) -> Option<[u64; 2]> {
-        let elapsed_ms = self.elapsed_ms(block)?;
+        let elapsed_ms = self.elapsed_ms(block).filter(|_| !self.is_unsure)?;
         let [[own_ms, _], [earliest_ms, latest_ms]] =
             [self.own_ms, self.own_ms.max(self.date_ms)].map(|ms| Reckoning::carry(ms, elapsed_ms));
         // The reckoned date in a void reading is from later than its uptime.
@@ -259,13 +262,22 @@ impl Clock {
         })
     }
 
+    /// Rule: a site does not insist on a date that it would itself refute. It still says so once, since
+    /// a site that was rebooted gives that step up only when the log has presumed and refuted it.
+    fn testimony_in(&self, block: &Block, carried_ms: Option<[u64; 2]>) -> Option<Testimony> {
+        let sighting = self.later_sighting(block)?;
+        let own_ms = self.reckoning.borne_out_ms(sighting.date_ms, carried_ms);
+        let is_overruled = own_ms <= block.time_ms.max(self.reckoning.latest_ms()) + MAX_JITTER_MS;
+        Some(Testimony { sighting, is_overruled })
+    }
+
     fn testimony(&self, site: Site) -> Option<Testimony> {
         *self.testimonies.get(usize::from(site).checked_sub(1)?)?
     }
 
-    fn testify(&mut self, site: Site, sighting: Option<Sighting>) {
+    fn testify(&mut self, site: Site, testimony: Option<Testimony>) {
         if let Some(slot) = self.testimonies.get_mut(usize::from(site).wrapping_sub(1)) {
-            *slot = sighting.map(|sighting| Testimony { sighting, is_overruled: false });
+            *slot = testimony;
         }
     }
 
@@ -306,6 +318,7 @@ impl Clock {
                 agreed_ms: seen_ms,
                 is_overruled: false,
                 own_ms: date_ms,
+                is_unsure: false,
             })
         })
     }
@@ -339,12 +352,15 @@ impl Clock {
             self.set_date(date_ms);
         } else {
             let (last, latest_ms) = (self.last_word(block), self.reckoning.latest_ms());
-            self.testify(block.leader, self.later_sighting(block));
             let carried_ms = self.reading(block.leader).and_then(|last| last.carried_ms(block));
+            self.testify(block.leader, self.testimony_in(block, carried_ms));
             // A site that was rebooted must not come to refute a stall that it has witnessed since.
             let sighted = self.sighting(block).filter(|_| carried_ms.is_none());
+            let sighted_ms = sighted.map_or(0, |it| it.date_ms);
+            // Nor the part of it that came before the reboot, which others may show yet.
+            let is_unsure = block.is_idle() && sighted_ms > date_ms + MAX_JITTER_MS;
             let own_ms = self.reckoning.borne_out_ms(date_ms, carried_ms);
-            self.read_uptime(last, block, own_ms.max(sighted.map_or(0, |it| it.date_ms)));
+            self.read_uptime(last, block, own_ms.max(sighted_ms), is_unsure);
             // Not from the parent's date, or leaders could add to it by going back and forth.
             let by_date = self.steady_ms + date_ms.saturating_sub(self.expected_ms);
             let steady_ms = self.reached(faults, |it| it.steady_ms).unwrap_or(by_date);
@@ -419,7 +435,7 @@ impl Clock {
     }
 
     /// Carries the leader's reading on by its uptime.
-    fn read_uptime(&mut self, last: Option<Reading>, block: &Block, own_ms: u64) {
+    fn read_uptime(&mut self, last: Option<Reading>, block: &Block, own_ms: u64, is_unsure: bool) {
         let (mut steady_ms, mut date_ms) = (self.steady_ms, self.reckoning.date_ms);
         let most_ms = self.most_steady_ms(block);
         let reckoned_ms = date_ms;
@@ -444,6 +460,7 @@ impl Clock {
             agreed_ms: reckoned_ms,
             is_overruled,
             own_ms,
+            is_unsure,
         });
     }
 
@@ -1171,6 +1188,122 @@ mod tests {
             assert_eq!(all.sites.clock.has_missed_stall(&block), leader < 4, "updates wait");
             assert!(all.propose(block, 0));
         }
+    }
+
+    impl Witnessing {
+        /// All five have seen the last block.
+        fn new() -> Self {
+            let mut all = Self { sites: Sites::new(), ..Self::default() };
+            assert!(all.turn(1, 0));
+            all
+        }
+
+        /// An honest site's turn, beside so many `hostile` votes. Tells whether updates are executed.
+        fn turn(&mut self, leader: Site, hostile: usize) -> bool {
+            self.sites.true_ms += 300;
+            let block = self.own_block(leader);
+            let sign_more = !self.sites.clock.has_missed_stall(&block);
+            self.propose(Block { sign_more, ..block }, hostile) && sign_more
+        }
+
+        /// Its replica starts at once, and sees the log's clock.
+        fn reboot(&mut self, site: Site) {
+            let at = usize::from(site);
+            self.sites.booted_ms[at] = self.sites.true_ms;
+            self.sites.boot_ids[at] += 1;
+            self.witnessed[at] = Default::default();
+            self.own_block(site);
+        }
+
+        /// Whether all five execute valid updates after three rounds, while sites 6 and 7 are silent.
+        fn goes_on(&mut self) -> bool {
+            (1..=5).cycle().take(15).for_each(|site| _ = self.turn(site, 0));
+            (1..=5).all(|site| self.turn(site, 0))
+                && self.sites.clock.presumed_ms() <= self.sites.true_ms + MAX_JITTER_MS
+        }
+    }
+
+    /// After a power cut, which sites 6 and 7 deny, the log stands still for an hour and the clocks are
+    /// stepped back by as much. Site 1 is rebooted ten minutes before the end of that, and leads first.
+    #[test]
+    fn a_site_that_is_rebooted_in_a_stall_does_not_refute_the_part_that_it_has_missed() {
+        let mut all = Witnessing::new();
+        all.sites.cut_power(2 * HOUR_MS as u64, 5);
+        (1..=5).for_each(|site| all.reboot(site));
+        assert!(all.turn(2, 0));
+        all.sites.true_ms += 3_000_000;
+        all.reboot(1);
+        all.sites.true_ms += 600_000;
+        all.error_ms = -HOUR_MS;
+        all.sites.booted_ms[6..].iter_mut().for_each(|ms| *ms += 3 * HOUR_MS as u64);
+        let mut executed = 0;
+        for leader in (1..=7).cycle().take(28) {
+            let lie = Block { sign_more: true, ..all.sites.block_of(leader, all.error_ms) };
+            if if leader <= 5 { all.turn(leader, 2) } else { all.propose(lie, 2) } {
+                let latest_ms = all.sites.clock.reckoning.latest_ms() + HOUR_MS as u64 / 32;
+                assert!(latest_ms > all.sites.true_ms, "what has expired takes effect");
+                executed += 1;
+            }
+        }
+        assert!(executed > 21, "updates wait");
+    }
+
+    /// Some sites see the first block of a step forward at once. The others see it only after a stall,
+    /// in which the clocks are set right.
+    #[test]
+    fn updates_go_on_beside_two_faults_however_few_have_seen_a_step_that_ends_in_a_stall() {
+        for (witnesses, stall_ms) in (1..=5).flat_map(|it| [(it, 600_000), (it, 7_200_000)]) {
+            let mut all = Witnessing::new();
+            all.sites.lead(1, HOUR_MS);
+            (1..=witnesses).for_each(|site| drop(all.own_block(site)));
+            all.sites.true_ms += stall_ms;
+            assert!(all.goes_on(), "updates wait, if {witnesses} saw it {stall_ms} ms ago");
+        }
+    }
+
+    /// Three or more have seen it, and one of those was rebooted during the step.
+    #[test]
+    fn sites_that_know_a_step_for_what_it_was_help_a_rebooted_one_to_give_it_up() {
+        for (witnesses, hostile) in (3..=5).flat_map(|it| [(it, 0), (it, 2)]) {
+            let mut all = Witnessing::new();
+            all.sites.lead(1, HOUR_MS);
+            all.reboot(witnesses);
+            (1..=witnesses).for_each(|site| drop(all.own_block(site)));
+            all.sites.true_ms += 600_000;
+            (1..=5).for_each(|site| _ = all.turn(site, hostile));
+            assert!(all.goes_on(), "updates wait, if {witnesses} saw it");
+        }
+    }
+
+    /// Site 1 sees just the same if that block had the true date after a power cut, the clocks were
+    /// stepped back in the stall, and two of the four that deny it lie.
+    #[test]
+    #[should_panic(expected = "updates wait for a reboot")]
+    fn known_bug_233_a_rebooted_site_that_alone_has_seen_a_step_end_in_a_stall_withholds_its_vote() {
+        let mut all = Witnessing::new();
+        all.sites.lead(2, HOUR_MS);
+        all.reboot(1);
+        all.sites.true_ms += 600_000;
+        assert!(all.goes_on(), "updates wait for a reboot");
+    }
+
+    /// Two sites have shown a stall when the clocks are stepped back. Sites 6 and 7 let the steady time
+    /// take some of it in by leaps that are too short to be left out, and then bear out any date.
+    #[test]
+    #[should_panic(expected = "the reckoned date is ahead")]
+    fn known_bug_234_a_step_back_just_after_a_stall_lets_two_leaders_count_some_of_it_twice() {
+        let mut sites = Sites::new();
+        sites.true_ms += HOUR_MS as u64;
+        (1..=2).for_each(|site| sites.lead(site, 0));
+        for (site, shown_ms) in [(6, 25_000), (7, 50_000)] {
+            sites.booted_ms[usize::from(site)] += HOUR_MS as u64 - shown_ms;
+            sites.lead(site, -600_000);
+        }
+        sites.boot_ids[6..].fill(1);
+        [6, 7, 3, 4, 5].into_iter().for_each(|site| sites.lead(site, -600_000));
+        sites.run(1, 0);
+        let ahead_ms = sites.clock.reckoning.date_ms.saturating_sub(sites.true_ms);
+        assert!(ahead_ms <= MAX_JITTER_MS, "the reckoned date is ahead by {ahead_ms} ms");
     }
 
     /// Steps both ways, stalls, power cuts, restarts and handovers follow each other within a few blocks,
