@@ -295,6 +295,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 232](bug-232-rebooted-site-refutes-a-stall.md): one site that was rebooted in a stall helped two liars to refute it.
 - [Bug 233](bug-233-witness-of-a-step-withholds-its-vote.md): a site that has seen a step forward end in a stall withholds its vote.
 - [Bug 234](bug-234-step-back-after-a-stall-puts-the-date-ahead.md): a step back just after a stall can put the reckoned date a little ahead.
+- [Bug 285](bug-285-status-shows-a-skew-too-small.md): status could show a skew that was a whole unit too small.
 - [Bug 205](bug-205-cold-order-outlives-its-recovery.md): an order for a cold recovery that came to nothing erased a history later.
 - [Bug 206](bug-206-rollback-overtakes-a-cold-recovery.md): a cold recovery erased a history without `--erase-fork`.
 - [Bug 207](bug-207-warm-candidate-takes-a-cold-order.md): a warm candidate took an operator's order for a cold recovery.

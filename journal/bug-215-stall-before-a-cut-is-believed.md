@@ -30,3 +30,29 @@ It was seen to fail without the rule, without each of the three additions, and w
 - If fewer than three honest sites had witnessed such a step, they withheld their votes. That is [bug 233](bug-233-witness-of-a-step-withholds-its-vote.md), which remains for a site that was rebooted.
 
 **A step forward** before three honest sites have led after a cut is believed with it, and updates then wait for an order. The log sees the same if five clocks have come back ahead, which is [bug 26](bug-26-valid-update-refused.md#what-remains).
+
+## An attempt to break it
+
+A reader who wrote none of the fixes of bugs 100, 215, 230 and 231 ran a search of its own, on the log's clock and the voters' rule, with 100,000 runs of each kind.
+It adds reboots in the middle of a stall, sites that see a block late, uptimes that err by up to 1%, clocks that differ by seconds, and witnesses that are restored from a backup.
+Its two liars use the whole skew, forge every field of a witness, and vote or fall silent as they like.
+
+| Faults besides stalls, handovers and sites that are down | Result |
+|---|---|
+| Reboots, with right clocks | Nothing. Two liars neither stopped updates nor moved the date. |
+| Reboots and steps back, or steps both ways | What had expired took effect: [bug 232](bug-232-rebooted-site-refutes-a-stall.md). The date ended a little ahead: [bug 234](bug-234-step-back-after-a-stall-puts-the-date-ahead.md). |
+| Steps forward, or both ways | Updates waited: [bug 233](bug-233-witness-of-a-step-withholds-its-vote.md). In about one run of 4,000, some honest leaders still lose their turns a minute later, while others execute. |
+
+Nothing overflowed, and no signature started late, so bug 230 did not return. Two runs with two rebooted sites ended in need of an order, and the one that was looked at had a third replaced during the step.
+By reading, the clock is a function of the blocks alone, so a witness cannot make replicas diverge, and no date gives a verdict. One wrong clock gets no block finalized.
+
+**The file `witness`** was tried once on real processes, with two sites stopped so that the restarted replica's vote was needed. That a restart remembers a stall was not tried there, but only that the file is read.
+
+| The file | Result |
+|---|---|
+| As it was left, or an old copy | The next update was saved within 4 s. |
+| Torn, too short or too long | The same. |
+| A folder, a pipe, or a link to `/dev/full` or out of the data folder | The same, and nothing was written outside. |
+| An hour ahead, of another boot | The same. |
+| An hour ahead, forged for this boot | The site withheld its vote, until the other two were back and had overruled it. |
+| Forged with dates that overflow | The replica panicked, and its warden began a recovery. Its successor voted. That takes a thief in that incarnation, who can stop it anyway. |

@@ -359,3 +359,16 @@ Their reviewer wrote none of the changes. It read them all, and ran them.
 | `an_update_that_may_not_fit_its_quota_keeps_its_order_…` | As strict on the bound, since three fit and no round has more. Its new neighbour shows an update that does not fit. |
 | Two tests in `receipts.rs`, and `three_survivors_renew_…` | Stricter: each has the old assertions, and two have one more. |
 | The three tests of bugs 104 and 181 in `sim/full.rs` | As strict on the log's progress: the same seed and bounds, and the loss of blocks ends 2 s before the cut. They no longer show that a full site loses its turns for proposing no updates, which they showed by luck. |
+
+## The tests that the fixes of bugs 100 and 215 changed
+
+A reviewer who wrote none of those changes read them, and ran the ledger's.
+
+| Test | Verdict |
+|---|---|
+| Ten tests in `ledger/tests/main/dates.rs` that end a step forward (`end_step`) | **Looser, by two blocks.** They required the first block after the step to execute updates, and now require the third. They were changed because they failed with the fix. *Since made exact: the two blocks before must execute nothing.* |
+| `an_outage_that_the_steady_time_takes_in_by_two_leaps_…` | **Looser, by up to five blocks,** since three of its sites look rebooted. *Since made exact: the update must be saved by the block of the third site that was not, and no sooner.* |
+| The expected failures that became tests, and `a_whole_history_is_pinned` | As strict. |
+
+The log cannot keep the old bounds beside that fix. Up to the first block after the step, it sees the same in those tests as in `a_step_back_just_after_a_power_cut_that_has_ended_a_step_…`, where that block would give effect to what has expired.
+It takes three sites' words to tell the two apart, since two may lie. Only rebooted voters could tell sooner, and if they withheld their votes, two silent sites would stop updates. So the delay is a [cost of the fix](bug-100-steps-beside-stalls.md#the-last-cases-that-could-be-fixed).

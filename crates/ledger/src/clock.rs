@@ -1279,7 +1279,8 @@ mod tests {
     /// stepped back in the stall, and two of the four that deny it lie.
     #[test]
     #[should_panic(expected = "updates wait for a reboot")]
-    fn known_bug_233_a_rebooted_site_that_alone_has_seen_a_step_end_in_a_stall_withholds_its_vote() {
+    fn known_bug_233_a_rebooted_site_that_alone_has_seen_a_step_end_in_a_stall_withholds_its_vote()
+    {
         let mut all = Witnessing::new();
         all.sites.lead(2, HOUR_MS);
         all.reboot(1);

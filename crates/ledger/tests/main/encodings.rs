@@ -72,5 +72,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "279a769ddab06625e66740ab543ef07b");
+    assert_eq!(&digest.to_hex()[..32], "b09d1f762a4e7c32facb091bc97b768b");
 }

@@ -90,8 +90,14 @@ fn cells(row: &Row) -> [String; HEADING.len()] {
     ]
 }
 
+/// Rounded to the nearest unit that is shown, since two clocks are never read at the same moment.
 fn signed_span(seconds: i64) -> String {
-    format!("{}{}", if seconds < 0 { '-' } else { '+' }, span(seconds.unsigned_abs()))
+    let half_unit = match seconds.unsigned_abs() {
+        0..120 => 0,
+        120..7_200 => 30,
+        _ => 1_800,
+    };
+    format!("{}{}", if seconds < 0 { '-' } else { '+' }, span(seconds.unsigned_abs() + half_unit))
 }
 
 pub(super) fn span(seconds: u64) -> String {

@@ -72,6 +72,17 @@ fn a_site_whose_date_differs_from_the_others_is_a_fault_and_is_not_told_to_confi
     assert!(screen.contains("+15s") && !screen.contains("--confirm-date"), "{screen}");
 }
 
+/// A site reads its clock a moment after status has read its own.
+#[test]
+fn a_skew_is_rounded_to_the_nearest_unit_that_is_shown() {
+    for (skew_s, shown) in
+        [(119, "+119s"), (599, "+10m"), (10_799, "+3h"), (365 * DAY_S - 1, "+365d 0h")]
+    {
+        let screen = with(1, |report| report.date_ms = Some(1_000 * skew_s)).to_string();
+        assert!(screen.contains(shown), "{screen}");
+    }
+}
+
 #[test]
 fn clocks_that_are_each_near_the_median_and_far_from_each_other_leave_fewer_faults_to_spare() {
     let spread = |dates_s: [u64; 7]| {
