@@ -43,7 +43,7 @@ Its two liars use the whole skew, forge every field of a witness, and vote or fa
 | Reboots and steps back, or steps both ways | What had expired took effect: [bug 232](bug-232-rebooted-site-refutes-a-stall.md). The date ended a little ahead: [bug 234](bug-234-step-back-after-a-stall-puts-the-date-ahead.md). |
 | Steps forward, or both ways | Updates waited: [bug 233](bug-233-witness-of-a-step-withholds-its-vote.md). In about one run of 4,000, some honest leaders still lose their turns a minute later, while others execute. |
 
-Nothing overflowed, and no signature started late, so bug 230 did not return. Two runs with two rebooted sites ended in need of an order, and the one that was looked at had a third replaced during the step.
+Nothing overflowed, and no signature started late, so bug 230 did not return. Two runs with two rebooted sites ended in need of an order. In both a third was replaced during the step, just after a stall of its length, and bore it out. That is akin to [bug 26](bug-26-valid-update-refused.md#what-remains), and has no test yet.
 By reading, the clock is a function of the blocks alone, so a witness cannot make replicas diverge, and no date gives a verdict. One wrong clock gets no block finalized.
 
 **The file `witness`** was tried once on real processes, with two sites stopped so that the restarted replica's vote was needed. That a restart remembers a stall was not tried there, but only that the file is read.
