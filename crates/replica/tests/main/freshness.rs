@@ -499,6 +499,17 @@ fn a_restarted_replica_waits_out_the_longest_grant_of_its_last_run() {
     new.on_alone(now);
     new.settle(now + length);
     assert!(new.take_messages().iter().all(|(_, message)| message.released == Heights::default()));
+
+    // Nor does it help that a quorum has released its handover, until that grant has expired.
+    let mut new = Leases::new(me, [3; 16], 5, timing, fence);
+    new.on_restart(now);
+    let releases_at = |now| {
+        let released = Message { released: Heights::both(1), ..Message::default() };
+        (2..=7).for_each(|site| new.receive(peer(site, 0), released.clone(), now));
+        new.settle(now);
+        new.take_messages().iter().any(|(_, message)| message.released != Heights::default())
+    };
+    assert_eq!([now + length, now + 2 * length].map(releases_at), [false, true]);
 }
 
 #[test]
