@@ -10,4 +10,8 @@ But it sent that nonce only after its predecessor had ended and a block had conf
 
 **Fix.** A candidate sends the nonce as soon as it follows the blocks. The seals of its own resharing then cover it. The proof never depended on the predecessor.
 
-**Test.** `a_site_whose_clock_differs_refuses_no_query_at_its_handover`, in the simulator, failed without the fix. The scenario `clocks` was not run again.
+**Test.** `a_site_whose_clock_differs_refuses_no_query_at_its_handover`, in the simulator, failed without the fix.
+
+**Attempts to break it,** by a reviewer who did not write it. The scenario `clocks` was not run again, but the promise check's `handover-clocks` (seed 9440603) aims at this case on real processes.
+It has eight such handovers, four of them to restarted candidates. No answer was wrong, and no successor refused a query. **The run did not pass:** one predecessor refused 7 queries 1.3 s before its handover, 61 answers were late, and 4 queries were lost.
+Its three cores were overloaded, and the recorder itself was held up 137 times. That this was the cause has not been shown.

@@ -15,3 +15,11 @@ Its warden still deletes the old data only after a block that was proposed after
 
 **Tests.** `a_handover_to_a_restarted_candidate_beside_two_silent_sites_marks_no_answer` plays it at 80 ms, and failed without the fix. The hostile world of `replica/tests/main/freshness.rs` now restarts
 candidates under the new rule. It finds no stale answer, and catches the mutant `NoWaitForOwnGrants`. The rough seed was not run again, since schedules have shifted since.
+
+**Attempts to break it,** by a reviewer who did not write it. None found a stale answer. The runs on real processes had a light load, on three busy cores.
+
+- Run: the promise check's `restarted-candidate` (seed 9440601). Eight handovers at 80 ms beside two paused sites. The other five refused and marked none of 105,520 replies.
+- Run: `restarted-beside-liars` (9440604). Eight handovers beside two sites that grant and release everything, with a fifth cut off from all honest sites but the one that recovers.
+- Run: the simulator's `split.rs` with the successor restarted after its ticket and around its handover, in eight seeds. That scene was not kept: in four seeds it did not catch a restart that passes for a first run, which the model does.
+- Read: each row of the table in `leases/mod.rs`, the pledges of earlier runs and of the predecessor, and a move. A warden starts no run while an earlier one of that incarnation is ending.
+  A candidate and its predecessor share one place for a nonce at each leader, which can delay one of them, since both send again at each renewal.

@@ -30,3 +30,9 @@ A finalization that arrives before the engine has one is verified twice.
 
 **The case, run again** on real processes, on three cores. With 15 ms for all files, site 3 refused 1,407 of 1,409 queries before the fix, and none of 1,497 with it. In the table's third case it refused none of 1,408.
 That rescues and restarts need no finalization on the acknowledging site's disk was checked by reading, and by the simulator's check of each acknowledgment.
+
+**Attempts to break it,** by a reviewer who did not write it. None lost an update, but one found the older [bug 246](bug-246-five-sites-with-slow-disks.md).
+
+- Run: `power-cuts.py` (seed 9440600). All 3,032 saved updates and the key survived 36 cuts, among 117 handovers.
+- Run, in the simulator: up to three sites with flushes of 10 to 400 ms, a recovery, and a power cut at all sites within 0.33 s of its handover, or after 20 s without one, three times in each seed. Sixteen seeds had two hostile sites, and in eight two sites stayed away.
+- Read: whether anything needs a finalization on the disk of a site that has executed it. A rejoin goes by votes to nullify, a pledge by the blocks that were voted for, and a rescue by notarizations too, also across the end of an epoch.

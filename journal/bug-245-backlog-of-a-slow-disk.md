@@ -8,6 +8,12 @@
 
 **Fix.** The mailbox holds eight. Simplex keeps what does not fit in a queue from which a later finalization drops all that it covers. Updates then went on after 1.1 to 3.0 s, in three seeds. With 32 it was 6.2 s.
 
-**Cost.** The same setting bounds the peers' requests for certificates that wait at a site. One that finds no room is asked again.
+**Cost.** None is known. The peers' requests for certificates have a queue of their own, whose size this does not set.
 
-**Test.** `a_site_with_a_slow_disk_has_no_long_backlog_of_views_when_its_vote_is_needed` failed with the old size. The scene was not played on real processes.
+**Test.** `a_site_with_a_slow_disk_has_no_long_backlog_of_views_when_its_vote_is_needed` failed with the old size.
+
+**Attempts to break it,** by a reviewer who did not write it. The runs were on real processes, with a light load on three busy cores.
+
+- Run: the promise check's `slow-votes` (seed 9440602). The slow site refused no query, and when two others died the slowest update took 1.4 s.
+- Run: `slow-votes-hostile` (9440605 and 9440606), with two flooders. Nothing hung. The slowest updates took 4.7 and 2.4 s, and 0.8 s without the slow disk. The 2 s are not promised with slow disks, so `check-all` does not judge them there.
+- Read: the four mailboxes that have this size. No sender waits for room, so they cannot deadlock. They drop only duplicates, and what a later finalization or view has made useless. A peer's certificate enters only after it is verified.

@@ -372,3 +372,14 @@ A reviewer who wrote none of those changes read them, and ran the ledger's.
 
 The log cannot keep the old bounds beside that fix. Up to the first block after the step, it sees the same in those tests as in `a_step_back_just_after_a_power_cut_that_has_ended_a_step_…`, where that block would give effect to what has expired.
 It takes three sites' words to tell the two apart, since two may lie. Only rebooted voters could tell sooner, and if they withheld their votes, two silent sites would stop updates. So the delay is a [cost of the fix](bug-100-steps-beside-stalls.md#the-last-cases-that-could-be-fixed).
+
+## The tests that changed with bugs 126, 161, 171 and 245
+
+Their reviewer wrote none of the changes. It ran the model of freshness, and read the rest. Nobody else has read its addition.
+
+| Test | Verdict |
+|---|---|
+| The model in `freshness.rs` | As strict. A run may now grant after the first block since its start, which is the earliest that the code allows, so the world is harder. `is_alone` holds exactly when the old test did. All bounds are kept, and every earlier mutant is still caught. |
+| `a_restarted_replica_waits_out_the_longest_grant_of_its_last_run` | As strict, but it never reached the new wait, since no quorum had released anything. *It now also requires that wait of a replica whose handover is released, and a release after it.* |
+| The three expected failures that became ordinary tests | As strict for bug 171, and stricter by two seeds for bugs 126 and 161. |
+| The setup in `sim/full.rs`, for bugs 104 and 181 | As strict on the outcome. The two sites are still full, and benched for at least a minute of the log's time, before the third is cut off. The expected failure of bug 181 shows that the log can stop from that state. The scene no longer shows that being full is enough to lose one's turns, which nothing promises. |
