@@ -1,6 +1,6 @@
 # Bug 176: BIND and PowerDNS reject denials that have no SOA
 
-**Open.** No answer is wrong. It is the price of a serial that never falls, and was not known when that was chosen.
+**Fixed for most outages that leave four sites. For three, and early in a rescue, no fix exists.** No answer is wrong. It is the price of a serial that never falls.
 
 **How it showed.** A site or guard whose serial is in doubt leaves the SOA out of its denials: in most outages under load ([bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md)), and in a rescue
 ([bug 127](bug-127-serial-falls-at-a-rescue.md)). Only Unbound had been tried with that. These validating resolvers were put in front of a survivor, with a root and a child zone of their own:
@@ -11,7 +11,7 @@
 | BIND 9.18 | **SERVFAIL** | **SERVFAIL** | Denied |
 | PowerDNS Recursor 4.8 | Resolved | **SERVFAIL** | **SERVFAIL** |
 
-With the SOA, all three gave all three answers. Outages and guards use the same code for the denial, and were not tried.
+With the SOA, all three gave all three answers.
 
 **Cause.** BIND calls a NOERROR reply with NSEC3 records and no SOA an "invalid response". It needs that denial of the DS before it takes anything from an unsigned child. PowerDNS takes no denial without an SOA for one.
 
@@ -24,11 +24,63 @@ With the SOA, all three gave all three answers. Outages and guards use the same 
 | An empty authority section, with the proof in the additional one | No better, and Unbound fails too |
 | An unsigned SOA with a higher serial | BIND resolves, and Unbound and PowerDNS reject every denial |
 
-So it takes a signed SOA, and the only one at hand may have a lower serial than a client has seen. A fix would have to show no serial until five sites have stored its SOA, so that any three survivors hold the last one shown.
-That changes the protocol and delays every denial, and has not been tried.
+So it takes a signed SOA, and the sealed one may have a lower serial than a client has seen.
 
-**What has changed.** A right answer comes before an answer, so the default stays. `serve_stale` now also shows a serial that is in doubt, in an outage and in a rescue: before, nothing ended these refusals.
-With it the serial can fall. A guard has no such switch. And a survivor whose version has the estate's serial shows that as soon as it has settled.
+## The fix
 
-**Tests.** `known_bug_176_bind_cannot_resolve_an_unsigned_delegation_while_the_serial_is_in_doubt` uses `delv`, which has BIND's resolver. `bind_resolves_an_unsigned_delegation_from_a_survivor_that_is_told_to_serve`
-and `a_site_that_is_told_to_serve_shows_a_serial_that_is_in_doubt` were seen to fail without the change.
+A seal takes five sites. But round 1 for a version's records runs beside the votes on its block, and round 2 takes only three. So the survivors nearly always have the signed SOA of the last version
+that they have executed. They only did not know that it is the last, since each has voted for a block that may be final.
+
+A site has *halted* at a version if it has executed none above it, and fenced it longer ago than any grant or pledge lasts. Its pledge now says so.
+**Denials show the serial of a version at which four sites have halted, and as many as the outage needs.** Any five sites include one of them, so nothing higher has been
+released or sealed, and no lease yields anything lower. Any other four include one too. With two sites hostile or absent, three of those pledges are honest, as for any fact.
+`replica/src/outage/halt.rs` has the table. Like every pledge, one of a halt is worked out a moment before it is given, and the half second covers that.
+
+- The denial itself still comes from the sealed version. All that has changed since is in doubt and refused, so it is that of the later version to the byte.
+- A query for the SOA or the seal is answered if the sealed version has that serial, and is refused otherwise.
+- A restarted replica knows neither what it had executed nor the signature, and in a long outage the warden restarts every one. So the halt is noted on disk, and the note is removed before a later version is fenced or signed.
+  At first it was noted only where the serial had been in doubt. The simulator showed that a restart alone raises doubts, since all blocks in the journal then count.
+- A site sends the SOA with its proofs. A guard takes one that three sites give alike, and raises its floor to that version.
+
+## Why three sites cannot
+
+Split the sites into three and four. The three cannot tell that from the loss of the four, so suppose that both sides always give denials an SOA. A client can ask them in turn, so both must show the same serial.
+Now take a run in which an update is saved and its serial shown, and cut the links between the sides earlier and earlier, by one message at a time. Each step changes what only one side has heard.
+The other side shows the same serial as before, and therefore so do both. In the end the cut comes before the update was sent, and both show a serial that does not exist yet.
+
+That is the problem of the two generals, and needs no hostile site. So in some moment of every update's life one side must do without, whatever is stored or signed beforehand, and only a side with three can be chosen in every split.
+Under load some update is always at that moment. A survivor in a rescue that has not settled knows still less.
+
+| Also considered | |
+|---|---|
+| Show no serial until five sites have stored its SOA | Any three then have an SOA that is high enough, but the two sides can have different ones. And under load every denial would wait about five delays |
+| A serial that moves seldom | One serial would stand for several zones, and lack saved updates |
+
+## What remains
+
+- Three survivors (`known_bug_176_three_survivors_give_denials_an_soa`), and a rescue (`known_bug_176_bind_cannot_resolve_an_unsigned_delegation_while_the_serial_is_in_doubt`).
+- Four that got the lost sites' votes for a block, and none of their nonce points (`known_bug_176_four_survivors_that_cannot_sign_their_last_version_give_denials_an_soa`). Hostile sites can aim for that.
+  They could sign with FROST, or sites could release only what they have signed, which would add a delay to every update. Neither was built.
+- Four of which one was restarted before it had noted the halt, as after a power cut everywhere, or has a failed disk, or is hostile. The SOA is also missing while one of just four restarts, and while a handover is unsealed.
+- As with every fact, [three faults](bug-09-stale-answers-from-sites-that-are-cut-off.md#what-remains) of which one is a hostile site can feign a halt.
+
+`serve_stale` shows the sealed serial in all these cases, which can then fall. A guard has no such switch.
+
+## Tests
+
+- `bind_resolves_unsigned_delegations_from_four_survivors_and_their_guard_also_after_restarts` uses `delv`, which has BIND's resolver, on real processes.
+- In the simulator, with its check of the serial unchanged: `four_survivors_give_denials_the_soa_of_a_version_that_was_never_sealed`, and
+  `four_sites_give_denials_an_soa_whenever_an_outage_begins_and_after_restarts`, which also asks both sides of a split.
+- `a_denial_has_the_later_soa_that_three_sites_give_and_no_lower_one_afterwards`, for a guard beside two liars.
+- The model of outages has halts in all its scenes, two of them with liars. `a_halt_needs_a_majority_that_knows_what_it_has_released` catches two mutants: three sites suffice, and a restarted one counts at once.
+- `the_note_of_a_halt_outlasts_restarts_until_a_later_version_is_executed`.
+- For the switch: `bind_resolves_an_unsigned_delegation_from_a_survivor_that_is_told_to_serve` and `a_site_that_is_told_to_serve_shows_a_serial_that_is_in_doubt`.
+
+FAILS
+
+Three of seven real sites were also killed at random moments under load, thirty times, with 0 and 25 ms between sites. `delv` validated the denial of a DS every time, and all four showed the same serial.
+In 24 of those outages the serial was in doubt by the old rule, and in 14 it was that of a version without a seal. PowerDNS was not tried again.
+
+## Cost
+
+Pledges and the replies to a guard have a new field, which is part of format 6. Updates and queries outside an outage wait for nothing new. The first version after an outage waits for one file to be removed.

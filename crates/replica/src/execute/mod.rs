@@ -13,6 +13,7 @@ use crate::{
     encode,
     mempool::Intake,
     meter::Stage,
+    outage::HaltNote,
     publish::{Freshness, leases::Fence},
     secrets::Keyring,
     served::served,
@@ -52,6 +53,7 @@ pub struct Stages<E> {
     pub signer: Arc<Signer<E>>,
     pub history: Arc<History>,
     pub store: mpsc::Sender<ToStore>,
+    pub halt_note: HaltNote<E>,
 }
 
 pub struct Pipeline<E> {
@@ -112,15 +114,16 @@ impl<E: Runtime> Pipeline<E> {
                 },
                 block = only_if(has_room, blocks.recv()) => {
                     let (block, held) = block.context("ordering has stopped")?;
-                    self.execute(&block, &held)?;
+                    self.execute(&block, &held).await?;
                 },
                 fetched = fetched.recv() => match fetched.context("transfer has stopped")? {
-                    Fetched::Steps(steps, verdict) => _ = verdict.send(self.follow(steps).await),
-                    Fetched::Whole(version) => self.install(version).await,
+                    Fetched::Steps(steps, verdict) => _ = verdict.send(self.follow(steps).await?),
+                    Fetched::Whole(version) => self.install(version).await?,
                 },
                 held = only_if(has_room, shared.notarized.wait(|held| held.take_if(follows))) => {
                     self.rehearse(&held)?;
                 },
+                soa = shared.outage.halt.wanted() => self.stages.halt_note.write(soa).await,
             }
             self.advance().await;
         }
@@ -157,8 +160,8 @@ impl<E: Runtime> Pipeline<E> {
         Ok(share.map(|share| Signers { share, roster: roster.clone() }))
     }
 
-    fn execute(&mut self, finalized: &Finalized, held: &Held) -> anyhow::Result<()> {
-        let Stages { shared, intake, freshness, signer, .. } = &self.stages;
+    async fn execute(&mut self, finalized: &Finalized, held: &Held) -> anyhow::Result<()> {
+        let Stages { shared, intake, .. } = &self.stages;
         let (block, progress) = (finalized.block(), self.ledger.progress());
         if (block.parent, block.epoch) != (progress.digest, progress.epoch) {
             let is_void = block.epoch < progress.epoch && block.height > progress.height;
@@ -176,6 +179,10 @@ impl<E: Runtime> Pipeline<E> {
             }
         };
         shared.meter.updates.inc_by(block.updates.len() as u64);
+        if let Some(executed) = &executed {
+            self.stages.halt_note.pass(executed.height()).await?;
+        }
+        let Stages { shared, intake, freshness, signer, .. } = &self.stages;
         if let Some(executed) = &executed {
             let fence = Fence::executed(self.ledger.progress(), self.ledger.affairs());
             intake.note_rooms(self.ledger.rooms());
@@ -257,6 +264,7 @@ impl<E: Runtime> Pipeline<E> {
         let first = self.signing.pop_front_if(|first| first.executed.height() == height);
         let Some(Signing { executed, signers: Some(signers), .. }) = first else { return };
         self.stages.shared.meter.passed(Stage::Assembling, height);
+        *self.stages.shared.outage.halt.signed.lock() = Some(unsealed.signed());
         let signature = self.stages.signer.sign_seal(&unsealed, &signers);
         let finished = async move { Some(Finished::Seal { height, signature: signature.await? }) };
         self.batches.push(finished.boxed());
@@ -270,23 +278,26 @@ impl<E: Runtime> Pipeline<E> {
         self.sealing.push_back((unsealed, None));
     }
 
-    async fn follow(&mut self, steps: Vec<(Step, Arc<Version>)>) -> bool {
+    async fn follow(&mut self, steps: Vec<(Step, Arc<Version>)>) -> anyhow::Result<bool> {
         let height = self.sealed.height();
         for (step, version) in steps {
             if step.after == self.sealed.height() {
+                self.stages.halt_note.pass(version.height()).await?;
                 let before = self.sealed.zone.clone();
                 self.skip_to(version.state(), || Some(septet_zone::touched(&before, &step.zone)));
                 self.pass_on(version, Some(&step)).await;
             }
         }
-        self.sealed.height() > height
+        Ok(self.sealed.height() > height)
     }
 
-    async fn install(&mut self, version: Arc<Version>) {
+    async fn install(&mut self, version: Arc<Version>) -> anyhow::Result<()> {
         if version.height() > self.sealed.height() {
+            self.stages.halt_note.pass(version.height()).await?;
             self.skip_to(version.state(), || None);
             self.pass_on(version, None).await;
         }
+        Ok(())
     }
 
     /// Gives up the work that `sealed` makes needless.
@@ -325,6 +336,7 @@ impl<E: Runtime> Pipeline<E> {
         history.push(self.sealed.height(), &version, step.clone());
         self.sealed = version.state().clone();
         shared.sealed.set(Some(version.clone()));
+        shared.outage.halt.signed.lock().take_if(|it| it.claim.height <= version.height());
         // The store's own task reports its failure.
         let _ = store.send(ToStore { version, step }).await;
     }

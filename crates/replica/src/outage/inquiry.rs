@@ -5,7 +5,7 @@ use crate::{Policy, Timing, leases::with_drift, served, shared::Identity};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{Cluster, Roster, Site, Version};
 use septet_server::{Fences, Outage};
-use septet_zone::Fact;
+use septet_zone::{Fact, answer::LaterSoa};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -318,6 +318,14 @@ impl Pledged {
         (facts.into_iter().collect(), is_sure && self.is_serial_settled)
     }
 
+    /// Whether a majority of all `sites` has [halted](super::halt) at `height`, and as many as an
+    /// outage needs. Rule: three are too few, since the other four may have halted elsewhere.
+    pub fn have_halted_at(&self, height: u64, sites: usize) -> bool {
+        let halted =
+            |set: &Vec<Arc<Doubts>>| set.iter().filter(|it| it.halt == Some(height)).count();
+        self.sets.iter().any(|set| halted(set) >= self.needed.max(sites / 2 + 1))
+    }
+
     fn is_same_as(&self, other: &Self) -> bool {
         let pointers = |set: &Vec<Arc<Doubts>>| Vec::from_iter(set.iter().map(Arc::as_ptr));
         (self.needed, self.is_serial_settled) == (other.needed, other.is_serial_settled)
@@ -374,6 +382,8 @@ pub struct Inquiry {
     policy: Policy,
     /// Where the words go.
     pub tally: Tally,
+    /// The SOA of the version at which this site has halted, if it has signed that.
+    pub halt: Option<LaterSoa>,
     /// The last outage, with what it was worked out from, which seldom changes.
     last: Option<(Pledged, Option<Arc<Doubts>>, Outage)>,
     /// Until then the outage may have only just ended.
@@ -384,7 +394,7 @@ impl Inquiry {
     /// For a site that begins to ask the incarnations of `roster` now.
     pub fn new(cluster: Arc<Cluster>, policy: Policy, roster: &Roster, now: Duration) -> Self {
         let tally = Tally::new(Timing::new(&cluster.genesis.settings), roster.identities(), now);
-        Self { tally, cluster, policy, last: None, is_ending_until: Duration::ZERO }
+        Self { tally, halt: None, cluster, policy, last: None, is_ending_until: Duration::ZERO }
     }
 
     /// What may be served of `sealed`, by a site that has doubts of its `own` about that version.
@@ -415,6 +425,8 @@ impl Inquiry {
                 return Conclusion { outage: None, awaits_pledges: false };
             }
         };
+        let sites = self.tally.roster.len();
+        let later_soa = self.halt.filter(|soa| pledged.have_halted_at(soa.height, sites));
         self.last.take_if(|(old, old_own, outage)| {
             outage.version.height() != position.height
                 || old_own.as_ref().map(Arc::as_ptr) != own.map(Arc::as_ptr)
@@ -426,10 +438,15 @@ impl Inquiry {
             let (facts, is_sure) = pledged.weigh(position, own);
             // Without the SOA, BIND takes no denial of a DS, and so resolves no unsigned delegation.
             let is_serial_sure = is_sure || self.policy.serve_stale;
-            let outage = Outage { until, version, doubts: Fences::of(&facts), is_serial_sure };
+            let doubts = Fences::of(&facts);
+            let outage = Outage { doubts, is_serial_sure, ..Outage::lasting(version) };
             self.last = Some((pledged, own.cloned(), outage));
         }
-        let outage = self.last.as_ref().map(|(.., outage)| Outage { until, ..outage.clone() });
+        let outage = self.last.as_ref().map(|(.., outage)| {
+            let is_serial_sure =
+                outage.is_serial_sure || later_soa.is_some_and(|it| it.serial == position.serial);
+            Outage { until, is_serial_sure, later_soa, ..outage.clone() }
+        });
         Conclusion { awaits_pledges: outage.is_some(), outage }
     }
 }

@@ -24,6 +24,7 @@
 //! [`Pledges`] is the giver's side and [`Inquiry`] the holder's. Neither has a clock or a socket.
 
 mod doubts;
+mod halt;
 mod inquiry;
 mod message;
 mod pledges;
@@ -32,6 +33,7 @@ mod tests;
 mod watch;
 
 pub use doubts::{Change, Doubts};
+pub(crate) use halt::HaltNote;
 pub use inquiry::{Conclusion, Finding, Inquiry, Pledged, Position, Tally, Word};
 pub use message::{Answer, Encoded, Question, Witness};
 pub use pledges::Pledges;

@@ -3,6 +3,7 @@
 use super::{
     Answer, Conclusion, Doubts, Inquiry, Pledges, Position, Question, Tally, Witness, Word,
     doubts::{Borrowed, Branches, MAX_BLOCKS, Outcome, Rehearsed},
+    halt::Halt,
     message::Encoded,
 };
 use crate::{
@@ -28,7 +29,9 @@ pub struct Standing {
     offer: Mutex<Option<Offer>>,
     /// See [`Replica::has_gone_back`].
     has_gone_back: Mutex<bool>,
-    pledges: Mutex<Pledges>,
+    pub(super) pledges: Mutex<Pledges>,
+    /// Where it has halted.
+    pub halt: Halt,
     borrowed: Mutex<Borrowed>,
     /// After the last handover that it has [found to be final](Replica::final_handover).
     handover: Watched<Option<Head>>,
@@ -56,6 +59,11 @@ impl Standing {
     /// See [`Pledges::admit`].
     pub fn admit(&self, fenced: u64, now: Duration) -> u64 {
         self.pledges.lock().admit(fenced, now)
+    }
+
+    /// See [`Pledges::confirm_start`].
+    pub fn confirm_start(&self, now: Duration) {
+        self.pledges.lock().confirm_start(now);
     }
 
     /// Puts the latest conclusion into `view`. True if it is new.
@@ -321,7 +329,8 @@ impl Replica {
             let (head, began) = (shared.known_head(), shared.meter.now());
             // Rule: a site that hears f + 1 others vouch gives no pledge. It only lags.
             let lags = inquiry.lock().tally.do_others_vouch(began);
-            let missing = if lags { None } else { self.reconsider(&mut own, &sealed, &head) };
+            let halt = shared.halted_at(&sealed, &head).filter(|_| !lags);
+            let missing = if lags { None } else { self.reconsider(&mut own, &sealed, &head, halt) };
             let own = own.as_ref().filter(|_| !lags);
             let withheld = shared.rejoining.lock().lacks_only.clone();
             let last = shared.finalizations.last_block(head.progress.epoch);
@@ -367,7 +376,11 @@ impl Replica {
             inquiry.lock().tally.note_executed(if is_complete { head.progress.height } else { 0 });
             let Claim { height, serial, .. } = shared.seal_ahead().unwrap_or(sealed.seal().claim);
             inquiry.lock().tally.note_seal(height, serial);
+            inquiry.lock().halt = halt.and_then(|height| shared.soa_at(height, &sealed));
             let conclusion = inquiry.lock().conclude(&sealed, epoch, doubts, now);
+            if let Some(soa) = conclusion.outage.as_ref().and_then(|outage| outage.later_soa) {
+                shared.outage.halt.keep(soa);
+            }
             shared.outage.conclude(conclusion);
             // Executing blocks again must not take the time that a busy replica lacks already.
             ctx.sleep(shared.meter.now() - began).await;
@@ -390,6 +403,7 @@ impl Replica {
         own: &mut Option<Own>,
         sealed: &Arc<Version>,
         head: &Head,
+        halt: Option<u64>,
     ) -> Option<Hash> {
         let (blocks, _) = self.blocks.get()?;
         let executed = (head.progress.height > sealed.height()).then_some(head.progress.digest);
@@ -399,8 +413,9 @@ impl Replica {
         drop(borrowed);
         let digests: Vec<_> = branches.blocks.keys().map(|(_, digest)| *digest).collect();
         let position = Position::of(sealed, head.progress.epoch);
-        if own.as_ref().is_none_or(|own| (own.doubts.position, &own.blocks) != (position, &digests))
-        {
+        if own.as_ref().is_none_or(|own| {
+            (own.doubts.position, own.doubts.halt, &own.blocks) != (position, halt, &digests)
+        }) {
             let mut rehearsed = own.take().map(|own| own.rehearsed).unwrap_or_default();
             let changes = branches.changes(&self.shared.cluster, sealed, &mut rehearsed);
             // After a restart it may have yet to execute again the block that it has released.
@@ -408,7 +423,7 @@ impl Replica {
             let affairs = [&head.affairs].into_iter().chain(later.map(|it| &it.affairs));
             let leaving = affairs.filter_map(|it| it.moving()).map(|[old, _]| old).next();
             let roster = head.affairs.roster.identities();
-            let doubts = Arc::new(Doubts { position, roster, leaving, changes });
+            let doubts = Arc::new(Doubts { position, roster, leaving, halt, changes });
             *own = Some(Own { blocks: digests, rehearsed, encoded: Encoded::of(&doubts), doubts });
         }
         branches.missing
