@@ -34,12 +34,14 @@ that they have executed. They only did not know that it is the last, since each 
 A site has *halted* at a version if it has executed none above it, and fenced it longer ago than any grant or pledge lasts. Its pledge now says so.
 **Denials show the serial of a version at which four sites have halted, and as many as the outage needs.** Any five sites include one of them, so nothing higher has been
 released or sealed, and no lease yields anything lower. Any other four include one too. With two sites hostile or absent, three of those pledges are honest, as for any fact.
-`replica/src/outage/halt.rs` has the table. Like every pledge, one of a halt is worked out a moment before it is given, and the half second covers that.
+`replica/src/outage/halt.rs` has the table. Like every pledge, one of a halt is worked out a moment before it is given, and the wait covers that.
 
 - The denial itself still comes from the sealed version. All that has changed since is in doubt and refused, so it is that of the later version to the byte.
 - A query for the SOA or the seal is answered if the sealed version has that serial, and is refused otherwise.
 - A restarted replica knows neither what it had executed nor the signature, and in a long outage the warden restarts every one. So the halt is noted on disk, and the note is removed before a later version is fenced or signed.
   At first it was noted only where the serial had been in doubt. The simulator showed that a restart alone raises doubts, since all blocks in the journal then count.
+- With 250 ms between sites the SOA at first came and went, since queries wait for three pledges and the fourth had often just run out. A pledge now counts towards the four for a second longer,
+  and a site waits that much longer before it says that it has halted (`a_halt_outlasts_the_fourth_pledge_for_a_moment`).
 - A site sends the SOA with its proofs. A guard takes one that three sites give alike, and raises its floor to that version.
 
 ## Why three sites cannot
@@ -76,7 +78,7 @@ Under load some update is always at that moment. A survivor in a rescue that has
 - `the_note_of_a_halt_outlasts_restarts_until_a_later_version_is_executed`.
 - For the switch: `bind_resolves_an_unsigned_delegation_from_a_survivor_that_is_told_to_serve` and `a_site_that_is_told_to_serve_shows_a_serial_that_is_in_doubt`.
 
-FAILS
+The test with `delv` was seen to fail with the programs from before the fix, and the simulator's with restarts with the first rule for the note. The others were not run without the fix.
 
 Three of seven real sites were also killed at random moments under load, thirty times, with 0 and 25 ms between sites. `delv` validated the denial of a DS every time, and all four showed the same serial.
 In 24 of those outages the serial was in doubt by the old rule, and in 14 it was that of a version without a seal. PowerDNS was not tried again.

@@ -5,7 +5,8 @@
 //! of the last version that they have executed, and only need to know that it is the last.
 //!
 //! A site has *halted* at a version if it has executed none above it, and fenced it so long ago that no
-//! grant or pledge of a lower one lasts. Its pledge says so.
+//! grant or pledge of a lower one counts. Its pledge says so. Towards a majority that counts for
+//! [`Timing::silence`](crate::Timing::silence) beyond its end, since no query waits for the fourth site.
 //!
 //! **Rule:** a denial shows the serial of a version at which a majority of all sites have halted, and
 //! as many as the outage needs.
@@ -66,10 +67,10 @@ impl Halt {
 impl Shared {
     /// The height of the version at which it has halted, if it has.
     pub(super) fn halted_at(&self, sealed: &Version, head: &Head) -> Option<u64> {
-        let (longest_grant, now) = (self.timing.longest_grant(), self.meter.now());
+        let (wait, now) = (self.timing.longest_grant() + self.timing.silence, self.meter.now());
         // Rule: until its handover is sealed, its predecessor may count for another majority.
         let has_halted = head.progress.epoch == sealed.state().progress.epoch
-            && self.outage.pledges.lock().has_halted_at(head.version_height, longest_grant, now);
+            && self.outage.pledges.lock().has_halted_at(head.version_height, wait, now);
         let noted = self.outage.halt.noted.lock().map(|soa| soa.height);
         // With a failed disk it follows its peers in memory, past the note.
         let noted = noted.filter(|height| *height >= head.version_height.max(sealed.height()));

@@ -82,6 +82,8 @@ pub struct Pledged {
     sets: Vec<Vec<Arc<Doubts>>>,
     /// As many have had the site's serial for longer than any grant or pledge of a lower one lasts.
     is_serial_settled: bool,
+    /// For each set, the halts in its pledges, also in those that have only just run out.
+    halts: Vec<Vec<u64>>,
 }
 
 /// One site's pledge, and until when it lasts.
@@ -270,10 +272,14 @@ impl Tally {
         };
         // Every further pledge can only clear doubts, so those that end a little sooner count too.
         let until = end.min(now + self.timing.renewal);
+        let is_recent = |it: &&Pledge| it.1.saturating_add(self.timing.silence) >= until;
+        let halts_of =
+            |set: &Vec<Pledge>| set.iter().filter(is_recent).filter_map(|it| it.2.halt).collect();
+        let halts = sets.iter().map(halts_of).collect();
         sets.iter_mut().for_each(|set| set.retain(|pledge| pledge.1 >= until));
         let sets = sets.iter().filter(|set| set.len() >= needed).map(|set| doubts_of(set));
         let is_serial_settled = self.is_settled(own.serial, needed, now);
-        Finding::Outage(until, Pledged { needed, sets: sets.collect(), is_serial_settled })
+        Finding::Outage(until, Pledged { needed, sets: sets.collect(), is_serial_settled, halts })
     }
 
     /// For a site that is told to serve: it heeds only those that pledge or know better.
@@ -282,7 +288,7 @@ impl Tally {
         let least = if pledges.len() > self.faults { self.faults + 1 } else { 0 };
         let needed = (pledges.len() + knowing_better).saturating_sub(self.faults).max(least);
         let is_serial_settled = self.is_settled(own.serial, needed, now);
-        Pledged { needed, sets: vec![doubts_of(&pledges)], is_serial_settled }
+        Pledged { needed, sets: vec![doubts_of(&pledges)], is_serial_settled, halts: Vec::new() }
     }
 }
 
@@ -323,7 +329,9 @@ impl Pledged {
     pub fn have_halted_at(&self, height: u64, sites: usize) -> bool {
         let halted =
             |set: &Vec<Arc<Doubts>>| set.iter().filter(|it| it.halt == Some(height)).count();
-        self.sets.iter().any(|set| halted(set) >= self.needed.max(sites / 2 + 1))
+        let is_majority =
+            |set: &Vec<u64>| set.iter().filter(|it| **it == height).count() > sites / 2;
+        self.sets.iter().any(|set| halted(set) >= self.needed) && self.halts.iter().any(is_majority)
     }
 
     fn is_same_as(&self, other: &Self) -> bool {

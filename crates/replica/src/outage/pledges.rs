@@ -39,9 +39,9 @@ impl Pledges {
         self.admitted_at.get_or_insert(now);
     }
 
-    /// Whether it has released nothing above `height`, and no grant or pledge of a lower one lasts.
-    pub fn has_halted_at(&self, height: u64, longest_grant: Duration, now: Duration) -> bool {
-        self.admitted == height
-            && self.admitted_at.is_some_and(|at| at + with_drift(longest_grant) <= now)
+    /// Whether it has released nothing above `height`, and no grant or pledge of a lower one counts.
+    /// That takes `wait`.
+    pub fn has_halted_at(&self, height: u64, wait: Duration, now: Duration) -> bool {
+        self.admitted == height && self.admitted_at.is_some_and(|at| at + with_drift(wait) <= now)
     }
 }

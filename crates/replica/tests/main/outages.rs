@@ -407,7 +407,11 @@ impl World {
         };
         let mut own = doubts(at(sealed), (sealed + 1..=top).map(change).collect());
         let pledges = &self.replicas[who].pledges;
-        let has_halted = pledges.has_halted_at(executed, self.timing.longest_grant(), self.now);
+        let has_halted = pledges.has_halted_at(
+            executed,
+            self.timing.longest_grant() + self.timing.silence,
+            self.now,
+        );
         Arc::make_mut(&mut own).halt = has_halted.then_some(executed);
         let (now, mutant, replica) = (self.now, self.mutant, &mut self.replicas[who]);
         replica.acknowledged_before = replica.acknowledged;
@@ -561,6 +565,25 @@ fn a_halt_counts_only_once_no_grant_or_pledge_of_a_lower_version_lasts() {
         pledges.has_halted_at(8, lease, start + leases * lease)
     });
     assert_eq!(halts, [false, false, false, true]);
+}
+
+/// The outage goes on with three pledges while the fourth is being renewed.
+#[test]
+fn a_halt_outlasts_the_fourth_pledge_for_a_moment() {
+    let is_shown = |late_ms| {
+        let mut tally = Tally::new(Timing::new(&Default::default()), roster(), Duration::ZERO);
+        let doubts = Arc::new(Doubts { halt: Some(10), ..(*doubts(at(9), Vec::new())).clone() });
+        let now = Duration::from_secs(9);
+        for time in until_ms(9_000) {
+            (1..=SITES as u8).for_each(|site| tally.note_question(site, time));
+            for (site, until) in (1..).zip([now, now, now, now - Duration::from_millis(late_ms)]) {
+                tally.hear(site, Word::Pledges(until, doubts.clone()), time);
+            }
+        }
+        let Finding::Outage(_, pledged) = tally.find(at(9), now) else { panic!("no outage") };
+        pledged.have_halted_at(10, SITES)
+    };
+    assert_eq!([0, 200, 5_000].map(is_shown), [true, true, false]);
 }
 
 /// All seven answer, so five must agree, of which three are honest.

@@ -220,7 +220,11 @@ fn bind_resolves_unsigned_delegations_from_four_survivors_and_their_guard_also_a
             let what = format!("BIND takes a denial from {server}");
             wait_until(&what, || bind_takes_a_denial(&cluster, server));
         }
-        let shown = cluster.query(1, "quill.", Rtype::A).serial();
+        let mut shown = None;
+        wait_until("site 1 shows a serial", || {
+            shown = cluster.first_reply(1, "quill.", Rtype::A).serial();
+            shown.is_some()
+        });
         println!("serial {shown:?} is shown, and {:?} is sealed", status(&cluster, 1).serial);
         assert!(shown > before);
     }
