@@ -1,7 +1,12 @@
 //! Outages that begin at each moment of an update's life, and the SOA in the denials meanwhile.
 
 use super::{
-    Outcome, Plot, Violation, check::Promise, clients, faults::Blow, tap::Tap, workload::Question,
+    Outcome, Plot, Violation,
+    check::Promise,
+    clients,
+    faults::{Blow, take_over},
+    tap::Tap,
+    workload::Question,
     world::World,
 };
 use crate::{dns::Reply, zone::dice};
@@ -10,10 +15,17 @@ use domain::base::iana::Rcode;
 use rand::{RngExt, seq::SliceRandom};
 use septet_ledger::{Delays, Site};
 use septet_replica::{
-    Lane,
+    Lane, Peer,
+    outage::{Doubts, Position},
     wire::{BatchId, SigningMessage},
 };
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 const DELAY: Duration = Duration::from_millis(25);
 /// From one outage to the next it begins so much later after an update is sent.
@@ -21,6 +33,7 @@ const STEP: Duration = Duration::from_millis(25);
 const OUTAGES: u32 = 10;
 /// For the others to find three sites absent, or a restarted one present.
 const SETTLING: Duration = Duration::from_secs(4);
+const LIAR: Site = 7;
 
 /// Three sites lose their power, or with an odd seed are cut off from the four. In every other outage
 /// the four are then restarted, one by one.
@@ -78,23 +91,103 @@ async fn strike(world: &World) -> Result<(), Violation> {
 
 /// Four sites are lost between the signatures of a version's records and its seal.
 pub fn three_survivors() -> Outcome {
-    let plot = Plot::Story(|world| Box::pin(lose(world, 4, BatchId::SEAL_PART)));
+    let plot = Plot::Story(|world| Box::pin(lose(world, 4, BatchId::SEAL_PART, |_| {})));
     super::play(0, plot, None, None)
 }
 
 /// Three sites are lost at that moment.
 pub fn four_survivors() -> Outcome {
-    let plot = Plot::Story(|world| Box::pin(lose(world, 3, BatchId::SEAL_PART)));
+    let plot = Plot::Story(|world| Box::pin(lose(world, 3, BatchId::SEAL_PART, |_| {})));
     super::play(0, plot, None, None)
+}
+
+/// One of the four that are left is hostile, and pledges no halt.
+pub fn beside_a_liar() -> Outcome {
+    fn lie(world: &World) {
+        take_over(world, LIAR, [].into());
+        feign(world, LIAR, None);
+    }
+    let plot = Plot::Story(|world| Box::pin(lose(world, 3, BatchId::SEAL_PART, lie)));
+    super::play(0, plot, None, None)
+}
+
+/// One of the four that are left is restarted at once.
+pub fn restarted_early() -> Outcome {
+    fn restart(world: &World) {
+        world.warden(7).kill(true, world.time.now());
+    }
+    let plot = Plot::Story(|world| Box::pin(lose(world, 3, BatchId::SEAL_PART, restart)));
+    super::play(0, plot, None, None)
+}
+
+/// Three honest sites halt at one version, and three at the next. A hostile site makes four of each.
+pub fn two_halts(seed: u64) -> Outcome {
+    async fn tell(world: &World) -> Result<(), Violation> {
+        // The checkers cannot see that messages are lost, and would expect updates to be saved.
+        let excuse = async {
+            loop {
+                world.checkers.borrow_mut().live.disturb(&[]);
+                world.time.sleep(STEP).await;
+            }
+        };
+        select! {
+            ending = divide(world) => ending,
+            ending = excuse => ending,
+        }
+    }
+    let plot = Plot::Story(|world| Box::pin(tell(world)));
+    super::play_at(Some(Delays::uniform(DELAY)), seed, plot, None, None)
+}
+
+/// Sites 1 to 3 get no more messages from the others once those have seen a block notarized. Their
+/// transfer ports stay in reach, except that site 4 is cut off from them, which is the second fault.
+async fn divide(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    take_over(world, LIAR, [].into());
+    let (newest, last) = (Arc::new(AtomicU64::new(0)), Arc::new(AtomicU64::new(u64::MAX)));
+    for site in 4..=LIAR {
+        let (newest, last) = (newest.clone(), last.clone());
+        tap(world, site).lose(Some(Arc::new(move |lane, to: Peer, bytes: &[u8]| {
+            if let (Lane::Signing, Ok(it)) = (lane, borsh::from_slice::<SigningMessage>(bytes)) {
+                newest.fetch_max(it.batch.height, Relaxed);
+            }
+            to.site < 4 && newest.load(Relaxed) > last.load(Relaxed)
+        })));
+    }
+    world.time.sleep(SETTLING / 4).await;
+    last.store(newest.load(Relaxed), Relaxed);
+    world.time.sleep(SETTLING / 4).await;
+    let end = world.time.now() + 3 * SETTLING;
+    for (from, to) in (1..4).flat_map(|other| [(4, other), (other, 4)]) {
+        world.network.link(from, to, |link| link.cut_until = end);
+    }
+    world.time.sleep(SETTLING).await;
+    expect_soas(world, &[4], &[]).await?;
+    let [low, high] = [1, 4].map(|site| tap(world, site).committed_height());
+    if low < high {
+        tracing::info!("the honest sites have halted at two versions");
+    }
+    feign(world, 1, Some(low));
+    world.time.sleep(SETTLING / 2).await;
+    expect_soas(world, &[1, 2, 3], &[]).await
+}
+
+/// The liar pledges that it has the stored version of site `like`, and no doubts.
+fn feign(world: &World, like: Site, halt: Option<u64>) {
+    let version = world.warden(like).replica().and_then(|it| it.replica.stored());
+    let version = version.expect("it has served");
+    let position = Position::of(&version, version.state().progress.epoch);
+    let roster = version.state().affairs.roster.identities();
+    tap(world, LIAR).feign(&Doubts { position, roster, leaving: None, halt, changes: Vec::new() });
 }
 
 /// Three sites are lost between their votes for a block and round 1 of its records.
 pub fn unsigned() -> Outcome {
-    super::play(0, Plot::Story(|world| Box::pin(lose(world, 3, 0))), None, None)
+    super::play(0, Plot::Story(|world| Box::pin(lose(world, 3, 0, |_| {}))), None, None)
 }
 
 /// The first `count` sites get no batch out from `part` on, and then lose their power.
-async fn lose(world: &World, count: usize, part: u32) -> Result<(), Violation> {
+async fn lose(world: &World, count: usize, part: u32, then: fn(&World)) -> Result<(), Violation> {
     clients::wait_until_all_is_well(world).await?;
     let sites = Vec::from_iter(world.sites());
     let (lost, left) = sites.split_at(count);
@@ -108,6 +201,7 @@ async fn lose(world: &World, count: usize, part: u32) -> Result<(), Violation> {
     let (mut blow, end) =
         (Blow { world, dice: dice(world.seed, b'h', 1) }, world.time.now() + 2 * SETTLING);
     lost.iter().for_each(|site| blow.cut_power(*site, end));
+    then(world);
     world.time.sleep(SETTLING).await;
     expect_soas(world, left, left).await
 }

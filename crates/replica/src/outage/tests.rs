@@ -148,6 +148,23 @@ fn the_note_of_a_halt_outlasts_restarts_until_a_later_version_is_executed() {
     });
 }
 
+/// Its pledge then lets it release that handover, which it has yet to execute.
+#[test]
+fn a_site_that_goes_by_a_final_handover_pledges_no_halt_from_its_note() {
+    let log = Log::serving(1, 0);
+    let sealed = newest(&log);
+    let soa = crate::served(&log.cluster, &sealed).unwrap().snapshot.soa().unwrap();
+    Runner::default().start(|ctx| async move {
+        let (shared, mut head) = (Replica::for_test(0).shared.clone(), Head::of(sealed.state()));
+        shared.head.set(head.clone());
+        HaltNote::open(ctx.child("halt"), shared.clone()).await.unwrap().write(soa).await;
+        assert_eq!(shared.halted_at(&sealed, &head), Some(soa.height));
+        head.progress.epoch += 1;
+        head.progress.height += 1;
+        assert_eq!(shared.halted_at(&sealed, &head), None);
+    });
+}
+
 /// The liar shows it with the proof of another seal, or before the restored cluster has gone on.
 #[test]
 fn a_seal_of_a_lost_history_neither_darkens_an_outage_nor_expires_the_signatures() {

@@ -602,6 +602,27 @@ fn two_liars_complete_no_majority_of_halts_while_all_are_in_reach() {
     assert_eq!([4, 5].map(is_shown), [false, true]);
 }
 
+/// With one site absent another may be hostile, and pledge a different halt to the other three.
+#[test]
+fn four_halts_are_enough_only_with_two_sites_absent() {
+    let is_shown = |(present, halted): (u8, u8)| {
+        let mut tally = Tally::new(Timing::new(&Default::default()), roster(), Duration::ZERO);
+        for time in until_ms(9_000) {
+            (1..=SITES as u8).for_each(|site| tally.note_question(site, time));
+            for site in 1..=present {
+                let halt = Some(if site <= halted { 10 } else { 11 });
+                let doubts = Doubts { halt, ..(*doubts(at(9), Vec::new())).clone() };
+                tally.hear(site, Word::Pledges(Duration::MAX, doubts.into()), time);
+            }
+        }
+        let Finding::Outage(_, pledged) = tally.find(at(9), Duration::from_secs(9)) else {
+            panic!("no outage")
+        };
+        pledged.have_halted_at(10, SITES)
+    };
+    assert_eq!([(6, 4), (6, 5), (5, 3), (5, 4)].map(is_shown), [false, true, false, true]);
+}
+
 fn pledge(sealed: u64, facts: &[Fact]) -> Word {
     let change = Change { height: sealed + 1, serial: sealed as u32 + 1, facts: facts.to_vec() };
     let changes = if facts.is_empty() { Vec::new() } else { vec![change] };
