@@ -9,7 +9,8 @@
 //! [`Timing::silence`](crate::Timing::silence) beyond its end, since no query waits for the fourth site.
 //!
 //! **Rule:** a denial shows the serial of a version at which a majority of all sites have halted, and
-//! as many as the outage needs.
+//! as many as the outage needs. Unless f sites are absent some may be hostile, and the majority must be
+//! so large that it has an honest site in common with any other: five of seven.
 //!
 //! | No site shows | Because one of them is among |
 //! |---|---|
@@ -69,8 +70,11 @@ impl Shared {
     pub(super) fn halted_at(&self, sealed: &Version, head: &Head) -> Option<u64> {
         let (wait, now) = (self.timing.longest_grant() + self.timing.silence, self.meter.now());
         // Rule: until its handover is sealed, its predecessor may count for another majority.
-        let has_halted = head.progress.epoch == sealed.state().progress.epoch
-            && self.outage.pledges.lock().has_halted_at(head.version_height, wait, now);
+        // And a handover that is only known to be final is a later version, which it may release.
+        if head.progress.epoch != sealed.state().progress.epoch {
+            return None;
+        }
+        let has_halted = self.outage.pledges.lock().has_halted_at(head.version_height, wait, now);
         let noted = self.outage.halt.noted.lock().map(|soa| soa.height);
         // With a failed disk it follows its peers in memory, past the note.
         let noted = noted.filter(|height| *height >= head.version_height.max(sealed.height()));

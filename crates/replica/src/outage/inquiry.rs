@@ -84,6 +84,8 @@ pub struct Pledged {
     is_serial_settled: bool,
     /// For each set, the halts in its pledges, also in those that have only just run out.
     halts: Vec<Vec<u64>>,
+    /// So many may be hostile, beside those that are absent.
+    hostile: usize,
 }
 
 /// One site's pledge, and until when it lasts.
@@ -279,7 +281,8 @@ impl Tally {
         sets.iter_mut().for_each(|set| set.retain(|pledge| pledge.1 >= until));
         let sets = sets.iter().filter(|set| set.len() >= needed).map(|set| doubts_of(set));
         let is_serial_settled = self.is_settled(own.serial, needed, now);
-        Finding::Outage(until, Pledged { needed, sets: sets.collect(), is_serial_settled, halts })
+        let (sets, hostile) = (sets.collect(), needed - (self.faults + 1));
+        Finding::Outage(until, Pledged { needed, sets, is_serial_settled, halts, hostile })
     }
 
     /// For a site that is told to serve: it heeds only those that pledge or know better.
@@ -288,7 +291,8 @@ impl Tally {
         let least = if pledges.len() > self.faults { self.faults + 1 } else { 0 };
         let needed = (pledges.len() + knowing_better).saturating_sub(self.faults).max(least);
         let is_serial_settled = self.is_settled(own.serial, needed, now);
-        Pledged { needed, sets: vec![doubts_of(&pledges)], is_serial_settled, halts: Vec::new() }
+        let (sets, halts) = (vec![doubts_of(&pledges)], Vec::new());
+        Pledged { needed, sets, is_serial_settled, halts, hostile: self.faults }
     }
 }
 
@@ -325,12 +329,13 @@ impl Pledged {
     }
 
     /// Whether a majority of all `sites` has [halted](super::halt) at `height`, and as many as an
-    /// outage needs. Rule: three are too few, since the other four may have halted elsewhere.
+    /// outage needs. Rule: any two such majorities have an honest site in common.
     pub fn have_halted_at(&self, height: u64, sites: usize) -> bool {
         let halted =
             |set: &Vec<Arc<Doubts>>| set.iter().filter(|it| it.halt == Some(height)).count();
-        let is_majority =
-            |set: &Vec<u64>| set.iter().filter(|it| **it == height).count() > sites / 2;
+        let is_majority = |set: &Vec<u64>| {
+            set.iter().filter(|it| **it == height).count() > (sites + self.hostile) / 2
+        };
         self.sets.iter().any(|set| halted(set) >= self.needed) && self.halts.iter().any(is_majority)
     }
 
