@@ -33,7 +33,8 @@ that they have executed. They only did not know that it is the last, since each 
 
 A site has *halted* at a version if it has executed none above it, and fenced it longer ago than any grant or pledge lasts. Its pledge now says so.
 **Denials show the serial of a version at which four sites have halted, and as many as the outage needs.** Any five sites include one of them, so nothing higher has been
-released or sealed, and no lease yields anything lower. Any other four include one too. With two sites hostile or absent, three of those pledges are honest, as for any fact.
+released or sealed, and no lease yields anything lower. With two sites hostile or absent, three of those pledges are honest, as for any fact.
+Any other four include one too, but that could be a hostile one. So it takes [five unless two sites are absent](bug-226-two-majorities-of-halts.md).
 `replica/src/outage/halt.rs` has the table. Like every pledge, one of a halt is worked out a moment before it is given, and the wait covers that.
 
 - The denial itself still comes from the sealed version. All that has changed since is in doubt and refused, so it is that of the later version to the byte.
@@ -63,8 +64,10 @@ Under load some update is always at that moment. A survivor in a rescue that has
 - Three survivors (`known_bug_176_three_survivors_give_denials_an_soa`), and a rescue (`known_bug_176_bind_cannot_resolve_an_unsigned_delegation_while_the_serial_is_in_doubt`).
 - Four that got the lost sites' votes for a block, and none of their nonce points (`known_bug_176_four_survivors_that_cannot_sign_their_last_version_give_denials_an_soa`). Hostile sites can aim for that.
   They could sign with FROST, or sites could release only what they have signed, which would add a delay to every update. Neither was built.
-- Four of which one was restarted before it had noted the halt, as after a power cut everywhere, or has a failed disk, or is hostile. The SOA is also missing while one of just four restarts, and while a handover is unsealed.
+- Four of which one was restarted before it had noted the halt, as after a power cut everywhere (`known_bug_176_four_survivors_of_which_one_was_restarted_early_give_denials_an_soa`),
+  or has a failed disk, or is hostile (`known_bug_176_four_survivors_of_which_one_is_hostile_give_denials_an_soa`). The SOA is also missing while one of just four restarts, and while a handover is unsealed.
 - As with every fact, [three faults](bug-09-stale-answers-from-sites-that-are-cut-off.md#what-remains) of which one is a hostile site can feign a halt.
+  So a hostile site on both sides of a split into three and three can make the serial fall. Without halts, sites that had voted for the later version showed none.
 
 `serve_stale` shows the sealed serial in all these cases, which can then fall. A guard has no such switch.
 
@@ -82,6 +85,23 @@ The test with `delv` was seen to fail with the programs from before the fix, and
 
 Three of seven real sites were also killed at random moments under load, thirty times, with 0 and 25 ms between sites. `delv` validated the denial of a DS every time, and all four showed the same serial.
 In 24 of those outages the serial was in doubt by the old rule, and in 14 it was that of a version without a seal. PowerDNS was not tried again.
+
+## An attempt to break it
+
+An independent reviewer found three bugs, all fixed: [226](bug-226-two-majorities-of-halts.md) in the simulator, where the serial fell with two faults, [227](bug-227-noted-halt-beside-a-handover.md) in a unit test,
+and [228](bug-228-stray-beside-a-halt.md) on real processes. The following was only read, and nothing was found in it.
+
+| Tried | Why it fails |
+|---|---|
+| An SOA of a version that is not final, or a leaked share | Nothing new is signed. The SOA comes from round 2, which follows execution |
+| A power cut between the note's removal and the next version | The removal is flushed first, and its failure ends the replica |
+| A lower serial under an early grant (bug 161) | The grantor has executed a block from after its start, and so the version of the halt |
+| A borrowed block (bug 132) | It only adds doubts. A site that borrows has executed nothing more |
+| A forged SOA, or a stale denial under a true one, at a guard | Three sites must give the SOA alike. The denial is borne out as before, and reads the apex, so a changed SOA is in doubt |
+| A lower serial in a following rescue | The version is final, so one of any three honest survivors brings it into the estate |
+| An old note on a restored disk | That site is one of the faults, and the five that signed a later seal have no note |
+
+Not examined: a note that an operator leaves in place while five sites are rolled back to before it, and a hostile site beside a replaced replica that goes on running.
 
 ## Cost
 
