@@ -187,8 +187,8 @@ fn bind_takes_a_denial(cluster: &Cluster, server: SocketAddr) -> bool {
     unsigned.is_some_and(|it| delv(server, dnskey, &format!("{it} DS")).0 == Security::Secure)
 }
 
-/// Three sites are killed when the others have signed an update's records. Its seal takes two more
-/// delays. On busy cores the seal may win.
+/// Three sites are killed when all have executed an update. A delay later they would have sent what
+/// its seal needs of them. On busy cores the seal may win.
 #[test]
 fn bind_resolves_unsigned_delegations_from_four_survivors_and_their_guard_also_after_restarts() {
     let cluster = small_cluster().lab().args(["--delay-ms", "250"]).start();
@@ -196,18 +196,18 @@ fn bind_resolves_unsigned_delegations_from_four_survivors_and_their_guard_also_a
     save_secure(&cluster, "ink.quill.");
     wait_until_all_have_sealed(&cluster);
     let (before, lost) = (cluster.serial(1), [5, 6, 7].map(|it| cluster.replica(it).unwrap()));
-    let signed = |site| {
+    let executed = |site| {
         let metrics = String::from_utf8(page(&cluster, site, "/metrics").unwrap()).unwrap();
-        metrics.lines().find(|it| it.starts_with("septet_signatures_total")).unwrap().to_owned()
+        metrics.lines().find(|it| it.starts_with("septet_updates_total")).unwrap().to_owned()
     };
     let script = "update add last.quill. 60 NS ns.example.\nsend";
     let key = RegistrarKey::load(cluster.key_file("r1")).unwrap();
     let update = script::parse(script, &cluster.description().origin).unwrap().remove(0);
     let update = update.sign(&key, SystemTime::now(), 2 * PATIENCE);
-    let counts = [1, 2, 3, 4].map(|site| (site, signed(site)));
+    let counts = [1, 2, 3, 4, 5, 6, 7].map(|site| (site, executed(site)));
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     socket.send_to(update.bytes(), cluster.dns_address(1)).unwrap();
-    wait_until("it is signed", || counts.iter().all(|(site, count)| signed(*site) != *count));
+    wait_until("it is executed", || counts.iter().all(|(site, count)| executed(*site) != *count));
     lost.iter().for_each(|replica| replica.signal(nix::sys::signal::Signal::SIGSTOP).unwrap());
     (5..=7).for_each(|site| cluster.kill(site));
 
