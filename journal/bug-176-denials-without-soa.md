@@ -101,6 +101,8 @@ and [228](bug-228-stray-beside-a-halt.md) on real processes. The following was o
 | A lower serial in a following rescue | The version is final, so one of any three honest survivors brings it into the estate |
 | An old note on a restored disk | That site is one of the faults, and the five that signed a later seal have no note |
 
+The test with `delv` stopped its three sites so late that the seal won in four runs of four. It now stops them a delay earlier, and showed a serial above the sealed one in five runs of five, on busy cores.
+
 Not examined: a note that an operator leaves in place while five sites are rolled back to before it, and a hostile site beside a replaced replica that goes on running.
 
 ## Cost
