@@ -307,6 +307,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 220](bug-220-two-power-cuts-tear-both-seals.md): two power cuts in a row could tear both seals of a folder.
 - [Bug 221](bug-221-cold-order-passes-to-the-next-recovery.md): an order to erase a fork passed to the next recovery.
 - [Bug 222](bug-222-cold-recovery-hangs-on-an-unreadable-seal.md): a cold recovery waited for good on a seal that could not be read.
+- [Bug 236](bug-236-thief-in-a-candidate-feigns-a-fork.md): a thief in a candidate makes its warden note a fork (partly fixed).
+- [Bug 237](bug-237-fork-forgotten-at-a-stop.md): a warden forgot a fork when its site was stopped.
+- [Bug 238](bug-238-failed-disk-follows-slowly.md): the sites whose disks filled up first were a second late for the outage.
 - [Bug 240](bug-240-restart-forgets-a-handover.md): a restart could make a replica pledge that had been replaced.
 - [Bug 255](bug-255-guard-erases-anothers-history.md): one guard could make another miss a rollback.
 - [Bug 256](bug-256-two-guards-write-at-once.md): of two guards that wrote at the same moment, the one that knew less could win.

@@ -24,3 +24,14 @@ A history that is copied over the files of a site that is up, against [the runbo
 **Open.** A thief whose files are in place when the site is started still holds its replacement up, as `known_bug_111_a_thief_whose_seals_are_planted_before_the_site_starts_is_replaced` shows.
 By reading, so does one that breaks into a candidate with a ticket, or into a replica that is not yet established. It stays, as one of the two faults, until an operator answers the alert `recovery-overdue` with `septet site recover --cold --erase-fork`.
 At a start the warden sees just what it would see if an operator had put the site's earlier folder back, and a wrong guess deletes the only copy of saved updates. That is why it keeps the followed seal in memory only.
+
+## An attempt to break it
+
+| Attempt | How | Outcome |
+|---|---|---|
+| A candidate shows a seal of the lost history, in place of a proof | Run | The thief stayed: [bug 236](bug-236-thief-in-a-candidate-feigns-a-fork.md) |
+| A site is forked while it runs, is stopped, and loses its seal files | Run | Its history was erased: [bug 237](bug-237-fork-forgotten-at-a-stop.md) |
+| A forked replica with a damaged journal inherits the other history from the cold candidate's folder | Run | It did not, since that folder is deleted as the fork is noted. By reading, a damaged replica takes the highest version in any folder, so one that restarts in just that moment could |
+| A thief reports again that it is established, or shows a higher seal of the lost history | Read | Neither changes the followed seal |
+| A thief makes the warden stop following, by ending or by changing folders | Read | A replica that is to be restarted does not count as down, and it cannot exchange its folder |
+| A thief makes the folder's true seals pass for planted ones | Read | Only at a site that is really forked, whose files it could delete anyway |

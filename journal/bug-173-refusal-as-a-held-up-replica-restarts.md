@@ -23,4 +23,9 @@ To stagger the restarts would help only a zone that loads within the gap, and wa
 
 **The other refusals in `septet-check --disasters`.** Those that come about 20 s into a disaster are this bug. Those in its first seconds are not: no warden had restarted anything in the two runs whose logs we kept.
 The disks do not fail at one moment. In four runs the sites gave their last unmarked answers from 0.2 s to 4 s after the disks were filled, and a site whose disk has failed refuses for as long as others vouch.
-Those whose disks failed first refuse longest, probably until they have fetched the last versions. The refusals ended within 0.7 s of the last unmarked answer. The check allows 1 s from the filling. No site had to be found absent, as far as the logs show, so this is a relative of bug 120 and not its 2 s. It was not fixed.
+Those whose disks failed first refused longest, which was [bug 238](bug-238-failed-disk-follows-slowly.md).
+
+## An attempt to break it
+
+By reading only, and nothing was found. A stuck replica is still restarted when its recovery is overdue, since that does not ask for the scout's finding.
+To put the earlier restart off, a fifth site must answer and not vote, which beside the stuck one and a silent one makes the three faults of the cost above. In `full-disks` with seed 9440324, no warden restarted a replica in the outage.

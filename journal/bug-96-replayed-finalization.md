@@ -29,3 +29,11 @@ For the time between the first new block and the first recovery we worked throug
 | End the epoch with the first block after a long pause | Marks and stored finalizations rely on a replica being at most one epoch beyond its stored version. Only a resharing, which needs a seal, ensures that |
 | Open a resharing after a long pause, without a ticket | It would use up a period of the keys with which [three restored sites rejoin](bug-24-three-old-disks.md), before their candidates have tickets. That would need a rescue where none is needed now |
 | Take a certificate only from three peers | Two hostile sites can complete a certificate for one honest site alone. That one goes on, and the other four could never follow |
+
+## An attempt to break it
+
+By reading only, and nothing was found.
+
+- **Honest sites disagree on the anchor.** It is set only where the epoch is raised, and is sealed with it. So a site that fetches, rejoins or works out an unexecuted handover gets both from one source. Each maker and checker of a vote takes the roster from there too.
+- **A rescue or a refounding.** An estate checks each epoch's certificates by the anchor of the ledger that it has executed that far. A refounded cluster begins with its own genesis, as does a replica before it has loaded.
+- **Evidence of a rollback.** It consists of seals and marks, and neither is signed with the anchor.

@@ -383,3 +383,15 @@ Their reviewer wrote none of the changes. It ran the model of freshness, and rea
 | `a_restarted_replica_waits_out_the_longest_grant_of_its_last_run` | As strict, but it never reached the new wait, since no quorum had released anything. *It now also requires that wait of a replica whose handover is released, and a release after it.* |
 | The three expected failures that became ordinary tests | As strict for bug 171, and stricter by two seeds for bugs 126 and 161. |
 | The setup in `sim/full.rs`, for bugs 104 and 181 | As strict on the outcome. The two sites are still full, and benched for at least a minute of the log's time, before the third is cut off. The expected failure of bug 181 shows that the log can stop from that state. The scene no longer shows that being full is enough to lose one's turns, which nothing promises. |
+
+## The tests that changed with bugs 96, 111 and 221
+
+Their reviewer wrote none of the changes. It ran those of `forks.rs`, and read the rest.
+
+| Test | Verdict |
+|---|---|
+| `known_bug_111_a_thief_shows_…`, now `a_thief_that_shows_its_warden_the_fork_of_another_site_is_not_believed` | As strict: the scene and the assertion are unchanged. |
+| `nothing_else_that_a_thief_leaves_…` | As strict. It reads the same six folders, and an error is now an item, which fails it too. |
+| The ledger's `rescue.rs`, and `testimony.rs` | As strict. They pick the same blocks by the same epoch. |
+| The simulator's sleeper | As strict. It forges with the anchor of the very epoch that it attacks, so its certificate is as good as its keys, as before. |
+| `finalization` in the tests of `fitness` | As strict. It signs for epoch 0 and the genesis, as before. |

@@ -166,9 +166,26 @@ impl Folder {
     }
 
     pub(crate) fn set_holds_fork(&self, holds_fork: bool) {
-        let noted = match (self.holds_fork(), holds_fork) {
-            (false, true) => files::write(&self.fork_file(), ""),
-            (true, false) => fs::remove_file(self.fork_file()).map_err(Into::into),
+        Self::set_flag(&self.fork_file(), holds_fork);
+    }
+
+    /// Whether a warden has been shown such seals, and knew better while the site was up.
+    pub(crate) fn was_shown_fork(&self) -> bool {
+        self.shown_fork_file().exists()
+    }
+
+    pub(crate) fn set_was_shown_fork(&self, was_shown: bool) {
+        Self::set_flag(&self.shown_fork_file(), was_shown);
+    }
+
+    fn shown_fork_file(&self) -> PathBuf {
+        self.warden_dir().join("fork-shown")
+    }
+
+    fn set_flag(file: &Path, is_set: bool) {
+        let noted = match (file.exists(), is_set) {
+            (false, true) => files::write(file, ""),
+            (true, false) => fs::remove_file(file).map_err(Into::into),
             _ => Ok(()),
         };
         noted.unwrap_or_else(|error| warn!("{error:#}"));

@@ -75,6 +75,28 @@ async fn tell_held_up(world: &World) -> Result<(), Violation> {
     Ok(())
 }
 
+/// The disks of two sites fill up just before all others do. The two have missed the last versions, and
+/// must serve within the second that the promise check allows for an outage to begin.
+pub fn disks_fill_in_turn(seed: u64, delays: Delays) -> Outcome {
+    play(seed, delays, |world| Box::pin(tell_filling_in_turn(world)))
+}
+
+async fn tell_filling_in_turn(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    let (end, head_start) = (world.time.now() + 10 * SECOND, SECOND * 3 / 10);
+    let fill = |site| world.warden(site).machine.condition.lock().full_until = end;
+    (1..=2).for_each(fill);
+    world.time.sleep(head_start).await;
+    (3..=7).for_each(fill);
+    let last = last_refusal(world, &[1, 2, 3, 4, 5, 6, 7], 5 * SECOND).await;
+    if let Some(last) = last.map(|it| it + head_start).filter(|it| *it > SECOND) {
+        let problem = format!("a query is refused {last:?} after the first disks were full");
+        return Err(Violation { promise: Promise::Live, problem });
+    }
+    world.time.until(end).await;
+    Ok(())
+}
+
 /// Five sites come back with their keys and with empty data folders.
 pub fn with_empty_folders(seed: u64, delays: Delays) -> Outcome {
     play(seed, delays, |world| Box::pin(tell_empty_folders(world)))

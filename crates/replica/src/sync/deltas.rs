@@ -219,7 +219,10 @@ impl Follower {
                 (shared.sealed.height(), shared.head.with(|h| h.version_height));
             ctx.sleep(shared.timing.retry).await;
             // A replica that does not vote hears of no block, and its vote may wait for a version.
-            let votes = shared.is_in_force() && shared.caught_up.get() && shared.may_vote.get();
+            let votes = shared.is_in_force()
+                && shared.caught_up.get()
+                && shared.may_vote.get()
+                && shared.disk_fault.get().is_none();
             let expects_more = executed > height || !votes;
             if expects_more && shared.sealed.height() == height {
                 break;

@@ -14,7 +14,7 @@
 use super::Warden;
 use crate::{
     Folder,
-    machine::{self, Event},
+    machine::{self, Event, Stage},
 };
 use anyhow::{Context, Result};
 use nix::libc;
@@ -138,7 +138,13 @@ impl Warden {
                      updates: see docs/runbooks/rollback.md. To erase that history, add --erase-fork",
                 );
             }
-            self.on_fork();
+            // A warm candidate has read the thief's files, and may have been broken into that way.
+            let is_warm = self.machine.stage() == Some(Stage::CatchingUp(number))
+                && self.children.get(&number).is_some_and(|it| !it.is_cold);
+            match is_warm && self.holds_fork.is_none() {
+                true => self.on_proof_of_fork(number),
+                false => self.on_fork(),
+            }
         }
         agrees && kept.iter().all(|seal| shown.height() >= seal.height().min(height))
     }
@@ -160,13 +166,21 @@ impl Warden {
     ///
     /// Rule: a warden that follows its site's history leaves it to a cold candidate to show whether the
     /// peers have another. Any other warden must believe the proof, since the folder's seals may be lost.
+    /// So must this one when it follows no more, and the next.
     pub(super) fn on_proof_of_fork(&mut self, number: u64) {
         if self.followed.is_none() {
-            self.on_fork();
-        } else if number != self.machine.active() {
+            return self.on_fork();
+        }
+        self.folder.set_was_shown_fork(true);
+        if number != self.machine.active() {
             warn!("incarnation {number} has found a fork, so a cold candidate looks at the peers");
             self.step(Event::Recover { cold: true });
         }
+    }
+
+    /// Whether no candidate may be cold.
+    pub(super) fn may_hold_fork(&self) -> bool {
+        self.holds_fork.unwrap_or_else(|| self.followed.is_none() && self.folder.was_shown_fork())
     }
 
     /// Acts on the reports of incarnation `number` that had to wait. False if one still has to.

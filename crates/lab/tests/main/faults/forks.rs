@@ -1036,3 +1036,71 @@ fn a_thief_that_shows_its_warden_the_fork_of_another_site_is_not_believed() {
     let is_believed = cluster.site_dir(1).join("warden/forked").exists();
     assert!(!is_believed, "the warden takes its site for the forked one");
 }
+
+/// Breaks into a candidate of site 1, which reaches no peer and so has no ticket. The thief asks for one
+/// with a seal of the lost history, and is gone. Says whether the thief in the replica is then replaced.
+fn is_replaced_after_a_thief_in_its_candidate(is_cold: bool) -> bool {
+    use septet_ledger::{Candidacy, handover::StoredSeal};
+    let cluster = plant_as_thief("seal-* images steps");
+    let lost = fs::read(cluster.site_dir(1).join("data.aside/1/seal-0")).unwrap();
+    let about = septet_warden::Folder::new(cluster.site_dir(1)).cluster().unwrap();
+    let seal = StoredSeal::decode(&lost).unwrap().verify(&about).unwrap().seal.into();
+    let keys = Candidacy { member: about.genesis.sites[0].member, consent: [0; 64], seal };
+    let (charter, newer) = newest_seal(&cluster, 2);
+    let proof = [StoredSeal::decode(&lost).unwrap().proof, newer];
+    let forked = borsh::to_vec(&septet_ledger::ForkProof::between(charter, proof)).unwrap();
+    (2..=4).for_each(|site| cluster.pause(site));
+    let mut order = cluster.site_command("recover", 1).stderr(Stdio::null()).spawn().unwrap();
+    let mut thief = poll(PATIENCE, || cluster.candidate(1)).unwrap();
+    if is_cold {
+        let (warm, line) = (thief.pid(), serde_json::to_string(&Report::Forked(forked)).unwrap());
+        fs::write(format!("/proc/{warm}/fd/1"), line + "\n").unwrap();
+        thief = poll(PATIENCE, || cluster.candidate(1).filter(|it| it.pid() != warm)).unwrap();
+    }
+    let lies = [Report::History(lost), Report::Ready(keys)];
+    let lies = String::from_iter(lies.map(|it| serde_json::to_string(&it).unwrap() + "\n"));
+    fs::write(format!("/proc/{}/fd/1", thief.pid()), lies).unwrap();
+    wait_until("it is heard", || cluster.log(1).contains("may lack a part of this site's history"));
+    let _ended = thief.signal(nix::sys::signal::SIGKILL);
+    (2..=4).for_each(|site| cluster.resume(site));
+    let is_replaced = is_replaced(&cluster);
+    order.kill().and_then(|()| order.wait()).unwrap();
+    is_replaced
+}
+
+#[test]
+fn a_thief_in_a_warm_candidate_cannot_make_its_warden_note_a_fork() {
+    assert!(is_replaced_after_a_thief_in_its_candidate(false), "it stays");
+}
+
+/// To the warden this is a site that is really forked.
+#[test]
+#[should_panic(expected = "it stays")]
+fn known_bug_236_a_thief_in_a_cold_candidate_cannot_make_its_warden_note_a_fork() {
+    assert!(is_replaced_after_a_thief_in_its_candidate(true), "it stays");
+}
+
+/// Site 4 runs while the others are restored, and shows its warden the fork. It is then stopped, and
+/// its seals are destroyed. The warden suspects the disk of having killed the first candidate.
+#[test]
+fn a_fork_that_a_running_site_has_shown_is_not_forgotten_when_the_site_stops() {
+    let (cluster, height) = restore_after(&[1, 2, 3], |cluster| {
+        cluster.pause(4);
+        (1..=3).for_each(|site| cluster.stop(site));
+    });
+    (1..=3).for_each(|site| cluster.start(site));
+    add(&cluster, NEWER);
+    wait_until("the new history is longer", || status(&cluster, 1).height > height + 20);
+    cluster.resume(4);
+    expect_forked(&cluster, 4);
+    let [(charter, lost), (_, newer)] = [4, 1].map(|site| newest_seal(&cluster, site));
+    // Its replica reports the same, at a moment that the test cannot see.
+    let proof = septet_ledger::ForkProof::between(charter, [lost, newer]);
+    report_as_thief(&cluster, 4, &[Report::Forked(borsh::to_vec(&proof).unwrap())]);
+    cluster.stop(4);
+    shell(&cluster, 4, "rm data/1/seal-*");
+    let mut warm = cluster.site_command("recover", 4).stderr(Stdio::null()).spawn().unwrap();
+    kill_warm_candidates(&cluster);
+    expect_folder_kept(&cluster, "data/1");
+    warm.kill().and_then(|()| warm.wait()).unwrap();
+}

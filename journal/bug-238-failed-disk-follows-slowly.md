@@ -1,0 +1,21 @@
+# Bug 238: the sites whose disks filled up first were a second late for the outage
+
+**Fixed.** It takes more than two faults, and no answer was wrong. It broke Rule 4 of [the promise check](promise-check.md).
+
+**How it showed.** In `septet-check run --guard --disasters full-disks --seed 9440324`, site 1 refused two queries 1.5 s after all disks were filled.
+A site notices a full disk only when a write needs a new page. Sites 3, 1 and 2 began to refuse 0.25 s, 0.37 s and 0.55 s after the filling, and the log stopped with the third.
+Site 2 served again after 0.5 s. Sites 3 and 1 took 1.1 s and 1.2 s.
+
+**Cause.** Those two had missed the last versions, and a site refuses while three others are ahead of it. A replica whose disk has failed fetches versions into memory.
+But it asked for them at the pace of one that votes and so makes them itself: every eight pauses, which is 1 s with 25 ms between sites.
+
+**Fix.** It now asks at the pace of a replica that does not vote, after each pause that has brought no version.
+
+**Test.** simulation: `the_sites_whose_disks_fill_up_first_serve_within_a_second`. Without the fix one of its six seeds had a refusal after 1.14 s. With it, none has one after 0.43 s.
+
+**Cost.** While its disk fails and the log stands still, a replica asks each peer eight times a second, and no longer once.
+
+**The first case, again.** RERUN
+
+**What the check still assumes.** It takes the outage to have begun 1 s after the filling. But the log goes on until three sites have needed room, which has taken up to 4 s.
+Until then there is no outage, and a site whose disk has failed is right to refuse. The check counts those refusals all the same. It was not changed.
