@@ -15,7 +15,8 @@ But it asked for them at the pace of one that votes and so makes them itself: ev
 
 **Cost.** While its disk fails and the log stands still, a replica asks each peer eight times a second, and no longer once.
 
-**The first case, again.** RERUN
+**The first case, again.** It was run once with the fix, on three cores that were shared with builds, and it failed: the recorder itself was held up for up to 1.2 s, five queries were refused, and many answers and updates were late. None was wrong.
+The site that failed first stopped refusing no later than the others. But the log went on for 1.5 s after the filling, and the starved sites then took up to 2 s to find the outage. The case has yet to be run on quiet cores.
 
 **What the check still assumes.** It takes the outage to have begun 1 s after the filling. But the log goes on until three sites have needed room, which has taken up to 4 s.
 Until then there is no outage, and a site whose disk has failed is right to refuse. The check counts those refusals all the same. It was not changed.

@@ -243,6 +243,9 @@ fn a_zone_that_is_deleted_at_all_running_sites_is_stored_again_from_memory() {
 #[test]
 fn a_replica_whose_files_are_gone_is_not_restarted_while_its_candidates_fail() {
     let cluster = small_cluster().sites(4).start();
+    // The warden spares only a replica that it knows to have the zone, and writes this after that.
+    let approved = cluster.site_dir(4).join("warden/last-good-settings");
+    wait_until("its replica is established", || approved.exists());
     let (process, data) = (cluster.replica(4), cluster.site_dir(4).join("data"));
     cluster.pause(4);
     fs::remove_dir_all(&data).unwrap();
