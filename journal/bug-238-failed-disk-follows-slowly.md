@@ -15,8 +15,10 @@ But it asked for them at the pace of one that votes and so makes them itself: ev
 
 **Cost.** While its disk fails and the log stands still, a replica asks each peer eight times a second, and no longer once.
 
-**The first case, again.** It was run once with the fix, on three cores that were shared with builds, and it failed: the recorder itself was held up for up to 1.2 s, five queries were refused, and many answers and updates were late. None was wrong.
-The site that failed first stopped refusing no later than the others. But the log went on for 1.5 s after the filling, and the starved sites then took up to 2 s to find the outage. The case has yet to be run on quiet cores.
+**The first case, again.** It was run twice with the fix, on three cores that were shared with other work. Both runs failed on promises of time, and neither had a wrong answer.
+In the first, builds starved it. The log went on for 1.5 s after the filling, the sites took up to 2 s more to find the outage, five queries were refused, and much was late.
+In the second no refusal counted against it: the three sites that failed first served again within 0.05 s of each other, and before the rest. It failed by two marked answers 14 s after the disks had room again.
+Those were not diagnosed. The recorder itself was held up for up to 2.1 s in that run.
 
 **What the check still assumes.** It takes the outage to have begun 1 s after the filling. But the log goes on until three sites have needed room, which has taken up to 4 s.
 Until then there is no outage, and a site whose disk has failed is right to refuse. The check counts those refusals all the same. It was not changed.
