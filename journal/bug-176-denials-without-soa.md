@@ -67,7 +67,7 @@ Under load some update is always at that moment. A survivor in a rescue that has
 - Four of which one was restarted before it had noted the halt, as after a power cut everywhere (`known_bug_176_four_survivors_of_which_one_was_restarted_early_give_denials_an_soa`),
   or has a failed disk, or is hostile (`known_bug_176_four_survivors_of_which_one_is_hostile_give_denials_an_soa`). The SOA is also missing while one of just four restarts, and while a handover is unsealed.
 - As with every fact, [three faults](bug-09-stale-answers-from-sites-that-are-cut-off.md#what-remains) of which one is a hostile site can feign a halt.
-  So a hostile site on both sides of a split into three and three can make the serial fall. Without halts, sites that had voted for the later version showed none.
+  So a hostile site on both sides of a split into three and three can make the serial fall, which is [bug 229](bug-229-halts-across-a-split.md). Without halts, sites that had voted for the later version showed none.
 
 `serve_stale` shows the sealed serial in all these cases, which can then fall. A guard has no such switch.
 

@@ -122,26 +122,33 @@ pub fn restarted_early() -> Outcome {
 
 /// Three honest sites halt at one version, and three at the next. A hostile site makes four of each.
 pub fn two_halts(seed: u64) -> Outcome {
-    async fn tell(world: &World) -> Result<(), Violation> {
-        // The checkers cannot see that messages are lost, and would expect updates to be saved.
-        let excuse = async {
-            loop {
-                world.checkers.borrow_mut().live.disturb(&[]);
-                world.time.sleep(STEP).await;
-            }
-        };
-        select! {
-            ending = divide(world) => ending,
-            ending = excuse => ending,
-        }
-    }
-    let plot = Plot::Story(|world| Box::pin(tell(world)));
+    let plot = Plot::Story(|world| Box::pin(divide_excused(world, 4)));
     super::play_at(Some(Delays::uniform(DELAY)), seed, plot, None, None)
 }
 
+/// The same, but the two sides are wholly cut off from each other, which is four faults.
+pub fn two_halts_across_a_split(seed: u64) -> Outcome {
+    let plot = Plot::Story(|world| Box::pin(divide_excused(world, 6)));
+    super::play_at(Some(Delays::uniform(DELAY)), seed, plot, None, None)
+}
+
+async fn divide_excused(world: &World, last_cut_off: Site) -> Result<(), Violation> {
+    // The checkers cannot see that messages are lost, and would expect updates to be saved.
+    let excuse = async {
+        loop {
+            world.checkers.borrow_mut().live.disturb(&[]);
+            world.time.sleep(STEP).await;
+        }
+    };
+    select! {
+        ending = divide(world, last_cut_off) => ending,
+        ending = excuse => ending,
+    }
+}
+
 /// Sites 1 to 3 get no more messages from the others once those have seen a block notarized. Their
-/// transfer ports stay in reach, except that site 4 is cut off from them, which is the second fault.
-async fn divide(world: &World) -> Result<(), Violation> {
+/// transfer ports stay in reach, except that sites 4 to `last_cut_off` are cut off from them.
+async fn divide(world: &World, last_cut_off: Site) -> Result<(), Violation> {
     clients::wait_until_all_is_well(world).await?;
     take_over(world, LIAR, [].into());
     let (newest, last) = (Arc::new(AtomicU64::new(0)), Arc::new(AtomicU64::new(u64::MAX)));
@@ -158,8 +165,10 @@ async fn divide(world: &World) -> Result<(), Violation> {
     last.store(newest.load(Relaxed), Relaxed);
     world.time.sleep(SETTLING / 4).await;
     let end = world.time.now() + 3 * SETTLING;
-    for (from, to) in (1..4).flat_map(|other| [(4, other), (other, 4)]) {
-        world.network.link(from, to, |link| link.cut_until = end);
+    for far in 4..=last_cut_off {
+        for (from, to) in (1..4).flat_map(|near| [(far, near), (near, far)]) {
+            world.network.link(from, to, |link| link.cut_until = end);
+        }
     }
     world.time.sleep(SETTLING).await;
     expect_soas(world, &[4], &[]).await?;
