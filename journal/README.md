@@ -312,6 +312,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 237](bug-237-fork-forgotten-at-a-stop.md): a warden forgot a fork when its site was stopped.
 - [Bug 238](bug-238-failed-disk-follows-slowly.md): the sites whose disks filled up first were a second late for the outage.
 - [Bug 240](bug-240-restart-forgets-a-handover.md): a restart could make a replica pledge that had been replaced.
+- [Bug 241](bug-241-handover-of-a-lost-history.md): a handover of a lost history kept saved updates out of the pledges.
 - [Bug 255](bug-255-guard-erases-anothers-history.md): one guard could make another miss a rollback.
 - [Bug 256](bug-256-two-guards-write-at-once.md): of two guards that wrote at the same moment, the one that knew less could win.
 - [Bug 257](bug-257-unreadable-seal-lowers-the-bar.md): a passing read error got a candidate a ticket without the site's history.
@@ -321,6 +322,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 261](bug-261-stranger-locks-a-guard.md): any user of a guard's machine could silence it.
 - [Bug 262](bug-262-guard-forgets-after-a-read-error.md): a passing read error made a guard forget what it had seen.
 - [Bug 263](bug-263-join-after-a-read-error.md): after a read error, `site join` took a site that had run for a new one.
-- [Bug 270](bug-270-restarted-survivor-withdraws-its-pledge.md): a site that was restarted in an outage withdraws its pledge for a moment (open).
+- [Bug 270](bug-270-restarted-survivor-withdraws-its-pledge.md): a site that was restarted in an outage withdrew its pledge for a moment.
 - [Bug 271](bug-271-guard-gives-up-on-far-sites.md): between continents, a guard gives up before the sites answer (open).
 - [Bug 280](bug-280-dropped-testimony-hides-later-estates.md): a testimony that was given up hid a later estate from its survivor.

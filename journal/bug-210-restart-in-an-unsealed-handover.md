@@ -25,3 +25,16 @@ The seed was run again with the first three points. It came to the same scene at
 The reading also found [bug 240](bug-240-restart-forgets-a-handover.md).
 
 **Cost.** A question has one byte more, and there is a new answer, so the transfer protocol has changed. The first pledge from a later epoch comes one round trip later. A replica may hold up to 512 more blocks in memory for each proof.
+
+## An attempt to break it
+
+Another developer attacked it as two hostile sites with old keys, beside restarts and cuts.
+
+| Attack | How | Result |
+|---|---|---|
+| A genuine proof from a history that a rollback has lost | Run | It worked: [bug 241](bug-241-handover-of-a-lost-history.md) |
+| A power cut between the release of a handover and its storage | Run | It worked: the rest of [bug 240](bug-240-restart-forgets-a-handover.md) |
+| The same scenes in a later epoch, where [votes are bound to its first block](bug-96-replayed-finalization.md) | Run | They hold: `a_handover_is_proven_in_a_later_epoch_too`. Three of its four cases fail if a proof is checked against the genesis. Every other scheme is made with the epoch's anchor too, by reading |
+| Many proofs, or false ones | Read | One is verified for each site and hearing, and not on the thread that votes. A proof cannot restart the hearing unless it ends an epoch |
+| False or endless ancestors | Read | Each block is fetched by its digest, and none from more than 512 above the seal |
+| A proof under stolen keys of earlier periods | Read | It needs five votes of the roster of the asker's own epoch |

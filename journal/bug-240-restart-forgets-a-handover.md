@@ -10,4 +10,19 @@ The old replica and the other two sites pledge under the old roster. None of the
 
 **Test.** `a_restart_does_not_make_a_replica_pledge_that_has_been_replaced`. It failed without the fix.
 
-**Not covered.** A replica that has released a handover on the strength of a fetched version, and crashes before it has stored that, has no finalization to go by. That was not tried.
+## A release that left nothing on disk
+
+That fix needed the finalization and all blocks since the stored version. A replica also releases a version that it has fetched, or whose blocks it has yet to write, and a power cut then left it with neither.
+A test of one replica showed all three results: one that had been replaced pledged again, another pledged under the old roster, and a third no longer named the old machine of [a move](bug-91-pledge-of-a-replaced-machine.md).
+The stale answer was again not played.
+
+**Fix.** A replica releases a version that changes the roster, or opens or ends a move, only once it has written the roster and the move to the file `lineup` beside its secrets.
+A later run pledges under that lineup until its own log has got as far, and not at all if it is not in it. Safety no longer rests on the vote journal.
+
+Releasing only what is stored would be simpler. But the old replica is ended as soon as its successor has stored the handover, and beside two faults the quorum needs its release.
+
+**Tests.** `a_replica_that_has_released_its_own_handover_and_stored_nothing_pledges_no_more`, `a_replica_that_has_released_a_handover_and_stored_nothing_pledges_under_the_new_roster`,
+`a_replica_that_has_released_a_move_and_stored_nothing_names_the_old_machine` and `a_replica_that_cannot_note_a_handover_does_not_release_it` run the real pipeline. Each failed without the fix.
+
+**Cost.** At each handover every replica's pipeline waits for one more small file, with two flushes, after it has fenced the version and begun to sign. That was not timed. The file is part of format 6.
+If no survivor of such a power cut can prove the handover, the site that was replaced does not count among the three that an outage needs.

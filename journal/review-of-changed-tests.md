@@ -395,3 +395,15 @@ Their reviewer wrote none of the changes. It ran those of `forks.rs`, and read t
 | The ledger's `rescue.rs`, and `testimony.rs` | As strict. They pick the same blocks by the same epoch. |
 | The simulator's sleeper | As strict. It forges with the anchor of the very epoch that it attacks, so its certificate is as good as its keys, as before. |
 | `finalization` in the tests of `fitness` | As strict. It signs for epoch 0 and the genesis, as before. |
+
+## The tests that changed with bugs 66, 132 and 210
+
+Their reviewer wrote none of the changes, and read them. Nobody else has read its mend.
+
+| Test | Verdict |
+|---|---|
+| The simulator's `expect_light` | Stricter for a successor that has executed its handover. But **weaker in the very scene of bug 210:** a site whose old replica had only a proof of the handover was left out until its successor had executed that, which without a quorum it never does. *Since mended: the site counts as soon as the old replica's proof names a sound successor that runs.* A site without one is still left out, and rightly, since [it must not pledge](bug-240-restart-forgets-a-handover.md). |
+| `known_bug_210_…`, now a scene and a fixed seed | Stricter: 16 cases with the checker's 3 s. The seed could pass for nothing until the mend above. |
+| `known_bug_66_…`, now a scene | Right to replace. It required that a key count which the site cannot know, and the scene requires that the site serves. |
+| `known_bug_132_…`, now an ordinary test | It asks for a pledge only once the block is listed, which is less, but more would be unsafe. The scene in the simulator requires that the survivors serve. |
+| The other four | As strict: a new argument, a further assertion, and the format. |

@@ -98,6 +98,11 @@ impl Inside {
         self.shared.head.with(|head| (head.progress, head.affairs.clone()))
     }
 
+    /// As [`Self::head`], or after a handover that it knows to be final and has yet to execute.
+    pub fn known_affairs(&self) -> Affairs {
+        self.shared.known_head().affairs
+    }
+
     /// Its newest sealed version.
     pub fn sealed(&self) -> Option<Arc<Version>> {
         self.shared.sealed.get()

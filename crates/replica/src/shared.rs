@@ -268,12 +268,22 @@ impl crate::Replica {
     pub(crate) fn for_test_at(delegations: usize, uptime: std::time::Duration) -> Self {
         let folder = tempfile::tempdir().unwrap();
         crate::secrets::create(folder.path(), 1).unwrap();
+        let vault = Arc::new(crate::secrets::Folder::open(folder.path(), 1).unwrap());
+        Self::for_test_on(vault, delegations, uptime)
+    }
+
+    /// The same, with the secrets in `vault`.
+    pub(crate) fn for_test_on(
+        vault: Arc<dyn crate::secrets::Vault>,
+        delegations: usize,
+        uptime: std::time::Duration,
+    ) -> Self {
         let config = crate::Config {
             cluster: septet_ledger::testing::Log::new(1, delegations).cluster,
             site: 7,
             incarnation: 1,
             is_new: false,
-            vault: Arc::new(crate::secrets::Folder::open(folder.path(), 1).unwrap()),
+            vault,
             sources: Vec::new(),
             store_limits: Default::default(),
             room: crate::Room::unknown(),

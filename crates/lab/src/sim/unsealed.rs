@@ -34,6 +34,8 @@ pub const OLD: u64 = 4;
 pub const NEW: u64 = 8;
 /// Site 1 is cut off from before the recovery until then, and can fetch no version afterwards.
 pub const MISSED: u64 = 16;
+/// Site 2 has recovered before all that.
+pub const LATER: u64 = 32;
 
 /// The block is a handover. The seed is a sum of the constants above.
 pub fn outage(seed: u64) -> Outcome {
@@ -47,6 +49,11 @@ async fn tell(world: &World) -> Result<(), Violation> {
     let cut_off = |until| away.into_iter().for_each(|site| cut_until(world, site, until));
     let present = || world.sites().filter(|site| Some(*site) != away).flat_map(processes);
     clients::wait_until_all_is_well(world).await?;
+    if has(LATER) {
+        world.warden(2).recover(false);
+        world.wait_for("a recovery", || world.warden(2).incarnation().number == 2).await?;
+        clients::wait_until_all_is_well(world).await?;
+    }
     cut_off(world.time.now() + 10 * OUTAGE);
     world.warden(RECOVERING).recover(false);
     // Shares are dealt only in a resharing whose beginning is sealed.

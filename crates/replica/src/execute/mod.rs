@@ -13,7 +13,7 @@ use crate::{
     encode,
     mempool::Intake,
     meter::Stage,
-    outage::HaltNote,
+    outage::{HaltNote, Lineup},
     publish::{Freshness, leases::Fence},
     secrets::Keyring,
     served::served,
@@ -68,6 +68,8 @@ pub struct Pipeline<E> {
     /// The last version that is sealed, or the state at genesis.
     sealed: State,
     batches: FuturesUnordered<BoxFuture<'static, Option<Finished>>>,
+    /// That of a version which is fenced, and is not released until this is on disk.
+    unnoted: Option<Lineup>,
 }
 
 struct Signing {
@@ -96,6 +98,7 @@ impl<E: Runtime> Pipeline<E> {
             sealing: VecDeque::new(),
             sealed: state,
             batches: FuturesUnordered::new(),
+            unnoted: None,
         }
     }
 
@@ -124,6 +127,11 @@ impl<E: Runtime> Pipeline<E> {
                     self.rehearse(&held)?;
                 },
                 soa = shared.outage.halt.wanted() => self.stages.halt_note.write(soa).await,
+            }
+            if let Some(lineup) = self.unnoted.take() {
+                self.stages.keyring.note_lineup(lineup)?;
+                shared.outage.end_hold_for_lineup();
+                self.stages.freshness.resume();
             }
             self.advance().await;
         }
@@ -184,6 +192,8 @@ impl<E: Runtime> Pipeline<E> {
         }
         let Stages { shared, intake, freshness, signer, .. } = &self.stages;
         if let Some(executed) = &executed {
+            let lineup = Lineup::of(self.ledger.progress(), self.ledger.affairs());
+            shared.hold_for_lineup(lineup, &mut self.unnoted);
             let fence = Fence::executed(self.ledger.progress(), self.ledger.affairs());
             intake.note_rooms(self.ledger.rooms());
             freshness.fence(fence, Some(executed.zone.touched().to_vec()));
@@ -306,6 +316,8 @@ impl<E: Runtime> Pipeline<E> {
         self.signing.retain(|waiting| waiting.executed.height() > height);
         self.sealing.retain(|waiting| waiting.0.state.height() > height);
         if self.ledger.progress().height < height {
+            let lineup = Lineup::of(&sealed.progress, &sealed.affairs);
+            self.stages.shared.hold_for_lineup(lineup, &mut self.unnoted);
             self.speculations = Speculations::default();
             self.ledger = Ledger::new(self.stages.shared.cluster.clone(), sealed);
             self.stages.intake.note_rooms(self.ledger.rooms());

@@ -862,6 +862,43 @@ fn a_restored_quorum_gives_no_pledge_while_it_lacks_what_a_site_in_reach_has() {
     }
 }
 
+/// It pledges beside sites 1 to 3. Then site 4 makes a quorum, and site 5 follows.
+#[test]
+fn a_quorum_ends_the_pledges_of_a_replica_that_has_just_started_or_lacks_a_version() {
+    for (after_s, lacks) in [(1, false), (1, true), (4, false), (4, true)] {
+        let [old, new] = versions();
+        with_replica(|ctx, shared, keyring| async move {
+            shared.sealed.set(Some(old.clone()));
+            let pledges = || !shared.rejoining.lock().may_lack_saved_updates;
+            let answer = |site, version| {
+                let (ctx, peer) = (&ctx, peer_with(&shared, version, version));
+                async move {
+                    play(ctx, site, peer.clone()).await;
+                    while peer.peers_marks.0.lock().is_empty() {
+                        ctx.sleep(Duration::from_millis(1)).await;
+                    }
+                    ctx.sleep(Duration::from_millis(20)).await;
+                }
+            };
+            let scene = async {
+                futures::future::join_all([1, 2, 3].map(|site| answer(site, &old))).await;
+                ctx.sleep(Duration::from_secs(after_s)).await;
+                assert!(pledges());
+                let sound = if lacks { &new } else { &old };
+                answer(4, if after_s == 1 { &old } else { sound }).await;
+                assert_eq!(pledges(), after_s == 4 && !lacks, "{after_s} s, {lacks}");
+                answer(5, sound).await;
+                ctx.sleep(Duration::from_secs(1)).await;
+                assert_eq!(pledges(), !lacks, "{after_s} s");
+            };
+            select! {
+                _ = run(ctx.child("fitness"), shared.clone(), keyring.clone()) => panic!("it has ended"),
+                _ = scene => {},
+            }
+        });
+    }
+}
+
 /// Two sound sites are too few to count as ahead, so it fetches their version after it has "caught up".
 #[test]
 fn a_replica_that_has_lost_votes_does_not_take_its_own_catching_up_for_a_log_that_moves() {

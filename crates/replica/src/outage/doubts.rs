@@ -86,17 +86,18 @@ pub(super) struct Branches {
 
 impl Branches {
     /// `head` is the last block that was executed, if it is above `sealed`, and `epoch` follows that.
+    /// `proven` is that or a later one.
     pub fn of(
         blocks: &Blocks,
         borrowed: &Borrowed,
         sealed: &Version,
-        head: Option<Hash>,
+        [head, proven]: [Option<Hash>; 2],
         epoch: u64,
     ) -> Self {
         // In this order, since a new vote takes the place of the last one.
         let last_voted = blocks.last_voted_above(&sealed.state().progress);
         let mut certified = blocks.certified_above(sealed.height());
-        certified.extend(last_voted.iter().chain(borrowed.keys()));
+        certified.extend(last_voted.iter().chain(&proven).chain(borrowed.keys()));
         let get = |digest: &Hash| blocks.get(digest).or_else(|| borrowed.get(digest).cloned());
         Self::among(get, certified, sealed.height(), head, epoch)
     }

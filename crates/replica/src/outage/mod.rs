@@ -26,6 +26,7 @@
 mod doubts;
 mod halt;
 mod inquiry;
+mod lineup;
 mod message;
 mod pledges;
 #[cfg(test)]
@@ -35,6 +36,7 @@ mod watch;
 pub use doubts::{Change, Doubts};
 pub(crate) use halt::HaltNote;
 pub use inquiry::{Conclusion, Finding, Inquiry, Pledged, Position, Tally, Word};
+pub(crate) use lineup::Lineup;
 pub use message::{Answer, Encoded, Question, Witness};
 pub use pledges::Pledges;
 pub(crate) use watch::Standing;

@@ -12,6 +12,8 @@ pub struct Pledges {
     admitted_at: Option<Duration>,
     /// Until when nothing above each height may be released.
     holds: BTreeMap<u64, Duration>,
+    /// Nor is anything above this, since a later version's lineup is not on disk yet.
+    pub(super) last_noted: Option<u64>,
 }
 
 impl Pledges {
@@ -27,7 +29,7 @@ impl Pledges {
     /// How much of what is `fenced` may be released.
     pub fn admit(&mut self, fenced: u64, now: Duration) -> u64 {
         self.holds.retain(|_, until| *until > now);
-        let ceiling = self.holds.keys().fold(fenced, |ceiling, height| ceiling.min(*height));
+        let ceiling = self.holds.keys().copied().chain(self.last_noted).fold(fenced, u64::min);
         if ceiling > self.admitted {
             (self.admitted, self.admitted_at) = (ceiling, self.admitted_at.and(Some(now)));
         }

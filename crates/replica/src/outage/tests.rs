@@ -5,8 +5,11 @@ use crate::{
     Replica,
     consensus::{Blocks, Held, Scheme, store_vote_to_finalize},
     encode,
+    execute::{Fetched, Pipeline, Stages},
     links::Outbox,
-    shared::Head,
+    secrets::{self, Folder, Vault as _},
+    shared::{Head, Identity},
+    sign::Signer,
     store::Writer,
     sync::{self, Reply, Request, Source},
 };
@@ -24,10 +27,12 @@ use commonware_runtime::{
 use commonware_utils::iter::NonEmpty;
 use ed25519_dalek::SigningKey;
 use septet_ledger::{
-    Notice, PausesProof, SiteCard, Statement, Version, operators::Action, testing::Log,
+    Block, Finalized, Notice, PausesProof, SiteCard, Statement, Version, operators::Action,
+    testing::Log,
 };
 use septet_server::View;
-use std::{sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
+use tokio::sync::mpsc;
 
 const MOMENT: Duration = Duration::from_millis(100);
 
@@ -37,8 +42,11 @@ fn newest(log: &Log) -> Arc<Version> {
 
 /// Site 7 starts from `version` and the journals on this disk, and gets no lease.
 async fn start(ctx: &Context, version: &Arc<Version>) -> Replica {
-    let (replica, mut head) = (Replica::for_test(0), Head::of(version.state()));
-    let shared = &replica.shared;
+    start_as(Replica::for_test(0), ctx, version).await
+}
+
+async fn start_as(replica: Replica, ctx: &Context, version: &Arc<Version>) -> Replica {
+    let (shared, mut head) = (&replica.shared, Head::of(version.state()));
     Arc::make_mut(&mut head.affairs.roster).sites[6].member.identity = shared.identity;
     shared.finalizations.read(ctx, head.progress.epoch).await;
     shared.head.set(head);
@@ -181,11 +189,8 @@ fn a_seal_of_a_lost_history_neither_darkens_an_outage_nor_expires_the_signatures
     assert_eq!(harms, [(false, false); 2]);
 }
 
-/// After a restart only its journal of blocks may have the move.
-#[test]
-fn a_replica_that_knows_of_a_move_names_the_old_machine_in_its_pledge() {
-    let mut log = Log::serving(1, 0);
-    let (before, first_block) = (newest(&log), log.blocks.len());
+/// Begins to move site 3, and gives the identity on its old machine.
+fn open_move(log: &mut Log) -> Identity {
     let (old, key) =
         (log.affairs().roster.card(3).unwrap().clone(), SigningKey::from_bytes(&[73; 32]));
     let card = SiteCard { site_key: key.verifying_key().to_bytes(), ..old.clone() };
@@ -194,6 +199,15 @@ fn a_replica_that_knows_of_a_move_names_the_old_machine_in_its_pledge() {
     let ticket = Statement::Ticket(log.candidacy(3, member));
     log.post([Notice::sign(&log.cluster.id, 3, ticket, &key)]);
     log.idle(5_000);
+    old.member.identity
+}
+
+/// After a restart only its journal of blocks may have the move.
+#[test]
+fn a_replica_that_knows_of_a_move_names_the_old_machine_in_its_pledge() {
+    let mut log = Log::serving(1, 0);
+    let (before, first_block) = (newest(&log), log.blocks.len());
+    let old = open_move(&mut log);
     let blocks = Vec::from_iter(log.blocks[first_block..].iter().map(|it| encode(it.block())));
     let cases = [(&before, &[][..]), (&before, &blocks), (&newest(&log), &[])];
     let named = cases.map(|(version, records)| {
@@ -202,7 +216,7 @@ fn a_replica_that_knows_of_a_move_names_the_old_machine_in_its_pledge() {
             stance(&ctx, &start(&ctx, version).await).await.0.unwrap().leaving
         })
     });
-    assert_eq!(named, [None, Some(old.member.identity), Some(old.member.identity)]);
+    assert_eq!(named, [None, Some(old), Some(old)]);
 }
 
 /// How many versions a replica doubts, if it pledges. It has voted to finalize the second of three
@@ -233,6 +247,17 @@ fn a_replica_gives_no_pledge_without_the_last_block_that_it_has_voted_to_finaliz
     }
 }
 
+/// Its signatures are of no use, so it must be noted as verified.
+fn finalization(before: &Version, handover: &Block) -> Finalization<Scheme, Digest> {
+    let round = Round::new(Epoch::new(handover.epoch), ViewNumber::new(1));
+    let proposal = Proposal::new(round, ViewNumber::zero(), Digest(handover.digest()));
+    let roster = &before.state().affairs.roster;
+    let scheme = |site| Scheme::signer(&[0; 32], roster, site, PrivateKey::from_seed(1).into());
+    let votes = [1, 2, 3, 4, 5].map(|it| Finalize::sign(&scheme(it).unwrap(), proposal.clone()));
+    let votes = NonEmpty::try_new(votes.iter().flatten()).unwrap();
+    Finalization::from_finalizes(&scheme(1).unwrap(), votes, &Sequential).unwrap()
+}
+
 /// Whether a replica pledges that starts from before a handover, whose roster does not name it.
 fn pledges_after_restart(has_finalization: bool) -> bool {
     let mut log = Log::serving(1, 0);
@@ -241,13 +266,7 @@ fn pledges_after_restart(has_finalization: bool) -> bool {
     log.finish_resharing();
     let blocks = Vec::from_iter(log.blocks[first_block..].iter().map(|it| it.block().clone()));
     let handover = blocks.iter().rfind(|it| it.epoch == before.state().progress.epoch).unwrap();
-    let round = Round::new(Epoch::new(handover.epoch), ViewNumber::new(1));
-    let proposal = Proposal::new(round, ViewNumber::zero(), Digest(handover.digest()));
-    let roster = &before.state().affairs.roster;
-    let scheme = |site| Scheme::signer(&[0; 32], roster, site, PrivateKey::from_seed(1).into());
-    let votes = [1, 2, 3, 4, 5].map(|it| Finalize::sign(&scheme(it).unwrap(), proposal.clone()));
-    let votes = NonEmpty::try_new(votes.iter().flatten()).unwrap();
-    let proof = Finalization::from_finalizes(&scheme(1).unwrap(), votes, &Sequential).unwrap();
+    let proof = finalization(&before, handover);
     let records = Vec::from_iter(blocks.iter().map(encode));
     Runner::default().start(|ctx| async move {
         Writer::create(&ctx, "blocks", 0).await.unwrap().append(&records).await.unwrap();
@@ -263,4 +282,136 @@ fn pledges_after_restart(has_finalization: bool) -> bool {
 #[test]
 fn a_restart_does_not_make_a_replica_pledge_that_has_been_replaced() {
     assert_eq!([false, true].map(pledges_after_restart), [true, false]);
+}
+
+/// A run of the first incarnation of site 7, whose secrets are in `folder`.
+fn run_of_site_7(log: &Log, folder: &Path) -> Replica {
+    let vault = Folder::open(folder, 1).unwrap();
+    if !secrets::exist_in(&vault).unwrap() {
+        secrets::create(folder, 1).unwrap();
+        let identity = log.cluster.genesis.sites[6].member.identity;
+        vault.write("identity", log.keys.identities[&identity].as_bytes()).unwrap();
+        let period = log.versions[0].0.state().affairs.period.clone().unwrap();
+        let secret = &log.keys.one_time[&period.resharing.recipients[6].0];
+        let summands = period.resharing.receive(&period.dealings, 7, secret).unwrap();
+        vault.write(&format!("summands-{}", period.number), &summands.to_bytes()).unwrap();
+    }
+    Replica::for_test_on(Arc::new(vault), 0, Duration::ZERO)
+}
+
+/// It takes the last version of `log` after `before`, by its `block` or else from a peer, and stores
+/// neither. True if it may then release that version.
+fn releases(replica: Replica, log: &Log, before: &Arc<Version>, block: Option<&Finalized>) -> bool {
+    Runner::default().start(|ctx| async move {
+        let Replica { shared, intake, freshness, keyring, server, .. } =
+            start_as(replica, &ctx, before).await;
+        let signer = Signer::new(ctx.child("signer"), shared.clone(), Outbox::without_links());
+        let halt_note = HaltNote::open(ctx.child("halt"), shared.clone()).await.unwrap();
+        let ((store, _unstored), history) = (mpsc::channel(1), server.history.clone());
+        let (signer, outage, head) = (Arc::new(signer), &shared.outage, &shared.head);
+        let shared = shared.clone();
+        let stages =
+            Stages { shared, intake, freshness, keyring, signer, history, store, halt_note };
+        let ((order, blocks), (peer, fetched)) = (mpsc::channel(1), mpsc::channel(1));
+        assert!(match block {
+            Some(it) => order.try_send((it.clone(), Held::new(it.block().clone().into()))).is_ok(),
+            None => peer.try_send(Fetched::Whole(newest(log))).is_ok(),
+        });
+        let pipeline = Pipeline::new(ctx.child("pipeline"), stages, before.state().clone());
+        select! {
+            _ = pipeline.run(blocks, fetched) => {},
+            _ = ctx.sleep(MOMENT) => {},
+        }
+        assert_eq!(head.get().version_height, log.state().height());
+        outage.admit(log.state().height(), Duration::ZERO) > before.height()
+    })
+}
+
+/// What it pledges if the power fails just after it has released that version.
+fn pledge_after_power_cut(
+    log: &Log,
+    before: &Arc<Version>,
+    block: Option<&Finalized>,
+) -> Option<Arc<Doubts>> {
+    let folder = tempfile::tempdir().unwrap();
+    assert!(releases(run_of_site_7(log, folder.path()), log, before, block));
+    let replica = run_of_site_7(log, folder.path());
+    Runner::default()
+        .start(|ctx| async move { stance(&ctx, &start_as(replica, &ctx, before).await).await.0 })
+}
+
+/// A log that ends with the handover of `site`, and the version before that.
+fn handover_of(site: u8) -> (Log, Arc<Version>) {
+    let mut log = Log::serving(1, 0);
+    log.open_refresh(site);
+    log.finish_resharing();
+    let before = log.versions[log.versions.len() - 2].0.clone().into();
+    (log, before)
+}
+
+#[test]
+fn a_replica_that_has_released_its_own_handover_and_stored_nothing_pledges_no_more() {
+    let (log, before) = handover_of(7);
+    let pledges = [None, log.blocks.last()].map(|it| pledge_after_power_cut(&log, &before, it));
+    assert_eq!(pledges, [None, None]);
+}
+
+#[test]
+fn a_replica_that_has_released_a_handover_and_stored_nothing_pledges_under_the_new_roster() {
+    let (log, before) = handover_of(3);
+    let doubts = pledge_after_power_cut(&log, &before, None).unwrap();
+    let new = (log.state().progress.epoch, log.affairs().roster.identities());
+    assert_eq!((doubts.position.epoch, doubts.roster.clone()), new);
+}
+
+#[test]
+fn a_replica_that_has_released_a_move_and_stored_nothing_names_the_old_machine() {
+    let mut log = Log::serving(1, 0);
+    let before = newest(&log);
+    let old = open_move(&mut log);
+    assert_eq!(pledge_after_power_cut(&log, &before, None).unwrap().leaving, Some(old));
+}
+
+#[test]
+fn a_replica_that_cannot_note_a_handover_does_not_release_it() {
+    let ((log, before), folder) = (handover_of(3), tempfile::tempdir().unwrap());
+    let replica = run_of_site_7(&log, folder.path());
+    drop(folder);
+    assert!(!releases(replica, &log, &before, None));
+}
+
+/// All sites were restored to `first`, and a liar proves a handover of the history that was lost.
+/// The replica then votes for another block, and at last executes that.
+#[test]
+fn a_handover_of_a_lost_history_keeps_no_saved_update_out_of_a_pledge() {
+    let [mut lost, mut restored] = [(); 2].map(|()| Log::serving(1, 0));
+    let (first, first_block) = (newest(&lost), lost.blocks.len());
+    lost.open_refresh(3);
+    lost.finish_resharing();
+    restored.time_ms += 60_000;
+    let saved = restored.append(|block| block.sign_more = true).unwrap();
+    let held = Held::new(restored.blocks.last().unwrap().block().clone().into());
+    let of_lost = Vec::from_iter(lost.blocks[first_block..].iter().map(|it| it.block().clone()));
+    let proof = finalization(&first, of_lost.last().unwrap());
+    Runner::default().start(|ctx| async move {
+        let replica =
+            start_as(run_of_site_7(&lost, tempfile::tempdir().unwrap().path()), &ctx, &first).await;
+        let (shared, (blocks, _)) = (&replica.shared, replica.blocks.get().unwrap());
+        let borrowed = of_lost.into_iter().map(|it| Held::new(it.into())).map(|it| (it.digest, it));
+        shared.outage.borrowed.lock().extend(borrowed);
+        shared.finalizations.note(proof);
+        let pledge = async || stance(&ctx, &replica).await.0.unwrap();
+        let earlier = pledge().await;
+        assert_eq!(earlier.position.epoch, lost.state().progress.epoch);
+        blocks.certify(&held);
+        let voted = pledge().await;
+        shared.head.set(Head::of(restored.state()));
+        let executed = pledge().await;
+        let lists = |doubts: &Doubts| {
+            let is_new = |it: &&Change| !earlier.changes.contains(it);
+            doubts.changes.iter().filter(is_new).any(|it| it.height == saved.height())
+        };
+        assert_eq!([lists(&voted), lists(&executed)], [true; 2], "a saved update is denied");
+        assert_eq!(executed.roster, restored.affairs().roster.identities());
+    });
 }

@@ -1,7 +1,7 @@
 //! A replica's part: while it cannot vouch, it asks for pledges, and has one ready for others.
 
 use super::{
-    Answer, Conclusion, Doubts, Inquiry, Pledges, Position, Question, Tally, Witness, Word,
+    Answer, Conclusion, Doubts, Inquiry, Lineup, Pledges, Position, Question, Tally, Witness, Word,
     doubts::{Borrowed, Branches, MAX_BLOCKS, Outcome, Rehearsed},
     halt::Halt,
     message::Encoded,
@@ -32,11 +32,27 @@ pub struct Standing {
     pub(super) pledges: Mutex<Pledges>,
     /// Where it has halted.
     pub halt: Halt,
-    borrowed: Mutex<Borrowed>,
-    /// After the last handover that it has [found to be final](Replica::final_handover).
-    handover: Watched<Option<Head>>,
+    pub(super) borrowed: Mutex<Borrowed>,
+    /// The last that it has [found to be final](Replica::final_handover).
+    handover: Watched<Option<Handover>>,
     /// With whether no view has it yet.
     conclusion: Watched<(Conclusion, bool)>,
+}
+
+/// One that is proven final, and that was not executed when it was found.
+struct Handover {
+    after: Head,
+    /// The blocks before it, from the last one that had been executed.
+    ancestors: BTreeSet<Hash>,
+}
+
+impl Handover {
+    /// Rule: it counts only while the executed log leads to it. Its proof may be of a history that
+    /// a rollback has lost.
+    fn is_ahead_of(&self, executed: &Head) -> bool {
+        self.after.progress.epoch > executed.progress.epoch
+            && self.ancestors.contains(&executed.progress.digest)
+    }
 }
 
 /// What it is ready to pledge.
@@ -66,6 +82,11 @@ impl Standing {
         self.pledges.lock().confirm_start(now);
     }
 
+    /// The new [`Lineup`] is on disk.
+    pub fn end_hold_for_lineup(&self) {
+        self.pledges.lock().last_noted = None;
+    }
+
     /// Puts the latest conclusion into `view`. True if it is new.
     pub fn show(&self, view: &mut View) -> bool {
         self.conclusion.with(|(conclusion, is_new)| {
@@ -78,6 +99,14 @@ impl Standing {
     /// Waits for a conclusion that has not been shown.
     pub async fn news(&self) {
         self.conclusion.until(|(_, is_new)| *is_new).await;
+    }
+
+    /// What follows a final handover that is ahead of `executed`, or else that itself.
+    fn beyond(&self, executed: &Head) -> Head {
+        self.handover.with(|handover| {
+            let ahead = handover.as_ref().filter(|it| it.is_ahead_of(executed));
+            ahead.map_or(executed, |it| &it.after).clone()
+        })
     }
 
     /// It pledges no more, and serves on no pledge.
@@ -104,8 +133,18 @@ impl Standing {
 impl Shared {
     /// Its head, or what follows a handover that it knows to be final and has yet to execute.
     pub fn known_head(&self) -> Head {
-        let (head, handover) = (self.head.get(), self.outage.handover.get());
-        handover.filter(|it| it.progress.epoch > head.progress.epoch).unwrap_or(head)
+        self.outage.beyond(&self.head.get())
+    }
+
+    /// To be called before the version after its head is fenced. If that one's `lineup` is new, it is
+    /// put into `unnoted`, and nothing more is released [for now](Standing::end_hold_for_lineup).
+    pub(crate) fn hold_for_lineup(&self, lineup: Lineup, unnoted: &mut Option<Lineup>) {
+        let (old, height) =
+            self.head.with(|it| (Lineup::of(&it.progress, &it.affairs), it.version_height));
+        if !lineup.is_same_as(&old) {
+            self.outage.pledges.lock().last_noted.get_or_insert(height);
+            *unnoted = Some(lineup);
+        }
     }
 
     /// Nothing, if the question is not for this incarnation, or if that [is faulty](Self::is_faulty).
@@ -184,7 +223,9 @@ impl Replica {
         let mut earlier: Option<Tally> = None;
         loop {
             standing.is_unsure.until(|is_unsure| *is_unsure).await;
-            let head = shared.known_head();
+            let executed = shared.head.get();
+            standing.handover.with(|it| it.take_if(|it| !it.is_ahead_of(&executed)));
+            let head = standing.beyond(&executed);
             let (epoch, roster) = (head.progress.epoch, head.affairs.roster.clone());
             let (cluster, now) = (shared.cluster.clone(), shared.meter.now());
             let mut inquiry = Inquiry::new(cluster, self.policy, &roster, now);
@@ -206,10 +247,10 @@ impl Replica {
                     hearing.inquiry.lock().tally.begin_again(shared.meter.now());
                 }
             };
-            let is_later = |head: &Head| head.progress.epoch > epoch;
+            let is_later = |it: &Handover| it.after.progress.epoch > epoch;
             select! {
                 // Rule: a replaced incarnation's pledge does not bind its successor.
-                _ = shared.head.until(is_later) => {},
+                _ = shared.head.until(|head| standing.beyond(head).progress.epoch != epoch) => {},
                 _ = standing.handover.until(|it| it.as_ref().is_some_and(is_later)) => {},
                 _ = join3(deliberating, asking, self.borrow_what_is_wanted(&ctx, hearing)) => {},
             }
@@ -302,20 +343,22 @@ impl Replica {
         }
     }
 
-    /// What follows the final block `last`, if it has that block, and the epoch of `head` has ended by then.
+    /// The latest handover between `executed` and the final block `last`, if it has those blocks.
     ///
     /// Rule: it goes by such a handover without executing it. A replica that has been restarted
-    /// executes nothing until a quorum has answered, and its earlier run may have released the block.
-    fn final_handover(&self, own: &Own, head: &Head, last: &Hash) -> Option<Head> {
+    /// executes nothing until a quorum has answered, and its peers may have executed the block.
+    fn final_handover(&self, own: &Own, executed: &Head, last: &Hash) -> Option<Handover> {
         let (blocks, _) = self.blocks.get()?;
         let borrowed = self.shared.outage.borrowed.lock();
         let get = |digest: &Hash| blocks.get(digest).or_else(|| borrowed.get(digest).cloned());
-        let Outcome { progress, affairs, .. } =
-            std::iter::successors(get(last), |held| get(&held.block.parent))
-                .take_while(|held| held.block.height > head.progress.height)
-                .find_map(|held| own.rehearsed.get(&held.digest))?;
-        let after = || Head { progress: *progress, affairs: affairs.clone(), ..*head };
-        (progress.epoch > head.progress.epoch).then(after)
+        let mut chain = std::iter::successors(get(last), |held| get(&held.block.parent))
+            .take_while(|held| held.block.height > executed.progress.height)
+            .skip_while(|held| !own.rehearsed.contains_key(&held.digest))
+            .peekable();
+        let Outcome { progress, affairs, .. } = &own.rehearsed[&chain.peek()?.digest];
+        let after = Head { progress: *progress, affairs: affairs.clone(), ..*executed };
+        let handover = Handover { after, ancestors: chain.map(|it| it.block.parent).collect() };
+        handover.is_ahead_of(executed).then_some(handover)
     }
 
     /// Keeps its own pledge ready, and draws the conclusion from each word that comes.
@@ -326,21 +369,26 @@ impl Replica {
         loop {
             let sealed =
                 shared.sealed.get().or(shared.stored.get()).expect("it has waited for one");
-            let (head, began) = (shared.known_head(), shared.meter.now());
+            let (executed, began) = (shared.head.get(), shared.meter.now());
+            let head = shared.outage.beyond(&executed);
             // Rule: a site that hears f + 1 others vouch gives no pledge. It only lags.
             let lags = inquiry.lock().tally.do_others_vouch(began);
             let halt = shared.halted_at(&sealed, &head).filter(|_| !lags);
-            let missing = if lags { None } else { self.reconsider(&mut own, &sealed, &head, halt) };
+            let missing = if lags {
+                None
+            } else {
+                self.reconsider(&mut own, &sealed, [&executed, &head], halt)
+            };
             let own = own.as_ref().filter(|_| !lags);
             let withheld = shared.rejoining.lock().lacks_only.clone();
             let last = shared.finalizations.last_block(head.progress.epoch);
-            let mut proven = withheld.iter().chain(&last);
-            if let Some(after) = proven.find_map(|last| self.final_handover(own?, &head, last)) {
-                tracing::info!(
-                    epoch = after.progress.epoch,
-                    "a handover is final, and not executed"
-                );
-                shared.outage.handover.set(Some(after));
+            let proven = withheld.iter().chain(&last);
+            let mut handovers =
+                proven.filter_map(|last| self.final_handover(own?, &executed, last));
+            if let Some(found) = handovers.find(|it| it.after.progress.epoch > epoch) {
+                let epoch = found.after.progress.epoch;
+                tracing::info!(epoch, "a handover is final, and not executed");
+                shared.outage.handover.set(Some(found));
                 // That ends this hearing.
                 return std::future::pending().await;
             }
@@ -354,7 +402,7 @@ impl Replica {
             let offer =
                 own.filter(|_| missing.is_none() && self.may_pledge(&head, lists)).map(|own| {
                     Offer {
-                        height: head.progress.height,
+                        height: executed.progress.height,
                         doubts: own.encoded.clone(),
                         keyring: self.keyring.clone(),
                     }
@@ -398,39 +446,52 @@ impl Replica {
     }
 
     /// Brings its own doubts up to date. Returns a block for want of which they are incomplete.
+    /// `head` is the [known one](Shared::known_head).
     fn reconsider(
         &self,
         own: &mut Option<Own>,
         sealed: &Arc<Version>,
-        head: &Head,
+        [executed, head]: [&Head; 2],
         halt: Option<u64>,
     ) -> Option<Hash> {
         let (blocks, _) = self.blocks.get()?;
-        let executed = (head.progress.height > sealed.height()).then_some(head.progress.digest);
+        let unsealed =
+            |it: &Head| (it.progress.height > sealed.height()).then_some(it.progress.digest);
         let mut borrowed = self.shared.outage.borrowed.lock();
         borrowed.retain(|_, held| held.block.height > sealed.height());
-        let branches = Branches::of(blocks, &borrowed, sealed, executed, head.progress.epoch);
+        // Rule: a handover that it has not executed makes no block void that it has voted for.
+        let (heads, epoch) = ([executed, head].map(unsealed), executed.progress.epoch);
+        let branches = Branches::of(blocks, &borrowed, sealed, heads, epoch);
         drop(borrowed);
         let digests: Vec<_> = branches.blocks.keys().map(|(_, digest)| *digest).collect();
-        let position = Position::of(sealed, head.progress.epoch);
+        let lineup = self.lineup(head);
+        let position = Position::of(sealed, lineup.since.0);
         if own.as_ref().is_none_or(|own| {
             (own.doubts.position, own.doubts.halt, &own.blocks) != (position, halt, &digests)
         }) {
             let mut rehearsed = own.take().map(|own| own.rehearsed).unwrap_or_default();
             let changes = branches.changes(&self.shared.cluster, sealed, &mut rehearsed);
-            // After a restart it may have yet to execute again the block that it has released.
             let later = rehearsed.values().filter(|it| it.progress.height > head.progress.height);
-            let affairs = [&head.affairs].into_iter().chain(later.map(|it| &it.affairs));
-            let leaving = affairs.filter_map(|it| it.moving()).map(|[old, _]| old).next();
-            let roster = head.affairs.roster.identities();
+            let mut moves = later.filter_map(|it| it.affairs.moving());
+            let leaving = lineup.leaving.or_else(|| moves.next().map(|[old, _]| old));
+            let roster = lineup.roster;
             let doubts = Arc::new(Doubts { position, roster, leaving, halt, changes });
             *own = Some(Own { blocks: digests, rehearsed, encoded: Encoded::of(&doubts), doubts });
         }
         branches.missing
     }
 
+    /// That of `head`, unless an earlier run has noted a later one.
+    fn lineup(&self, head: &Head) -> Lineup {
+        let (noted, own) = (self.keyring.lineup(), Lineup::of(&head.progress, &head.affairs));
+        if noted.since > own.since { noted } else { own }
+    }
+
     pub(crate) fn may_pledge(&self, head: &Head, lists: impl Fn(&Hash) -> bool) -> bool {
-        self.shared.is_in(&head.affairs.roster) && !self.has_gone_back(lists)
+        let shared = &self.shared;
+        shared.is_in(&head.affairs.roster)
+            && self.lineup(head).roster.contains(&shared.identity)
+            && !self.has_gone_back(lists)
     }
 
     /// Rule: a disk that is known to have gone back may have lost the very block that matters.

@@ -103,6 +103,11 @@ impl Freshness {
         self.tell(|news| news.signed = news.signed.max(height));
     }
 
+    /// What held its releases back has ended.
+    pub fn resume(&self) {
+        self.tell(|_| {});
+    }
+
     /// `version` may be published before it is sealed.
     pub fn offer(&self, version: Signed) {
         self.tell(|news| {

@@ -13,6 +13,7 @@ pub use vault::{Folder, Vault};
 
 use crate::{
     fitness::{Mark, OrUnfit, PeersMarks, Unfit},
+    outage::Lineup,
     publish::leases::{Grant, Message},
 };
 use anyhow::Context as _;
@@ -32,6 +33,8 @@ const IDENTITY: &str = "identity";
 const SUMMANDS: &str = "summands-";
 /// Its own and its peers', and a seal. They are no secret, but must not go back with the data.
 const MARK: &str = "mark";
+/// The latest that it may have released. It is no secret either.
+const LINEUP: &str = "lineup";
 
 /// Makes a new incarnation's keys under `secrets_dir`, and gives their public halves.
 pub fn create(secrets_dir: &Path, incarnation: u64) -> anyhow::Result<Member> {
@@ -86,6 +89,7 @@ pub struct Keyring {
     pub(crate) peers_marks: Arc<PeersMarks>,
     /// So is the seal of its stored version, which it shows while it loads that version.
     pub(crate) stored_seal: Mutex<Option<PausesProof>>,
+    lineup: Mutex<Lineup>,
 }
 
 impl Keyring {
@@ -100,6 +104,12 @@ impl Keyring {
         let (_, marks, seal): (Mark, _, _) = kept.unwrap_or_default();
         let (peers_marks, stored_seal) =
             (Arc::new(PeersMarks(Mutex::new(marks))), Mutex::new(seal));
+        let lineup = match vault.list()?.iter().any(|name| name == LINEUP) {
+            true => {
+                borsh::from_slice(&vault.read(LINEUP)?).ok().context("the lineup is malformed")?
+            }
+            false => Lineup::default(),
+        };
         Ok(Self {
             identity,
             grant_keys,
@@ -109,6 +119,7 @@ impl Keyring {
             periods,
             peers_marks,
             stored_seal,
+            lineup: Mutex::new(lineup),
         })
     }
 
@@ -142,6 +153,20 @@ impl Keyring {
     pub(crate) fn set_mark(&self, mark: Mark) -> anyhow::Result<()> {
         let marks = crate::encode(&(mark, &*self.peers_marks.0.lock(), &*self.stored_seal.lock()));
         self.vault.write(MARK, &marks)
+    }
+
+    /// The latest that any of its runs has noted.
+    pub(crate) fn lineup(&self) -> Lineup {
+        self.lineup.lock().clone()
+    }
+
+    /// Stores it, unless an earlier run had got further.
+    pub(crate) fn note_lineup(&self, new: Lineup) -> anyhow::Result<()> {
+        if self.lineup().since < new.since {
+            self.vault.write(LINEUP, &crate::encode(&new))?;
+            *self.lineup.lock() = new;
+        }
+        Ok(())
     }
 
     /// The private half of one of its one-time keys.
