@@ -375,7 +375,7 @@ It takes three sites' words to tell the two apart, since two may lie. Only reboo
 
 ## The tests that changed with bugs 126, 161, 171 and 245
 
-Their reviewer wrote none of the changes. It ran the model of freshness, and read the rest. Nobody else has read its addition.
+Their reviewer wrote none of the changes. It ran the model of freshness, and read the rest. A second reviewer checked its addition, in the last row.
 
 | Test | Verdict |
 |---|---|
@@ -383,6 +383,7 @@ Their reviewer wrote none of the changes. It ran the model of freshness, and rea
 | `a_restarted_replica_waits_out_the_longest_grant_of_its_last_run` | As strict, but it never reached the new wait, since no quorum had released anything. *It now also requires that wait of a replica whose handover is released, and a release after it.* |
 | The three expected failures that became ordinary tests | As strict for bug 171, and stricter by two seeds for bugs 126 and 161. |
 | The setup in `sim/full.rs`, for bugs 104 and 181 | As strict on the outcome. The two sites are still full, and benched for at least a minute of the log's time, before the third is cut off. The expected failure of bug 181 shows that the log can stop from that state. The scene no longer shows that being full is enough to lose one's turns, which nothing promises. |
+| The addition to `a_restarted_replica_waits_out_…` | Stricter: it only appends a case, and the earlier assertions are unchanged. The test passes, and fails when `on_restart` is made to wait for nothing. Both were run. |
 
 ## The tests that changed with bugs 96, 111 and 221
 

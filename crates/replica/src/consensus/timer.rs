@@ -339,27 +339,31 @@ impl ViewTimer {
 mod tests {
     use super::*;
     use crate::{links::public_key, meter::Meter};
-    use commonware_runtime::{Runner, Supervisor, deterministic};
+    use commonware_runtime::{Runner, Spawner, Supervisor, deterministic};
     use commonware_utils::ordered::Set;
-    use septet_ledger::Affairs;
+    use septet_ledger::{Affairs, Site};
 
-    /// How long site 7 waits in `view`, 25 ms from all others, after `before`.
+    /// The timer of site 7, which is 25 ms from all others.
+    fn timer_on(ctx: &deterministic::Context) -> Arc<ViewTimer> {
+        let mut shared = Shared::for_test();
+        let (clock, start) = (ctx.child("meter"), ctx.current());
+        let uptime = Arc::new(move || clock.current().duration_since(start).unwrap());
+        Arc::get_mut(&mut shared).unwrap().meter = Meter::new(uptime);
+        let affairs = Affairs::at_genesis(&shared.cluster);
+        let members = Set::from_iter_dedup(affairs.roster.identities().iter().map(public_key));
+        let leaders = Leaders::new(&shared, 0, &affairs, &members);
+        Arc::new(ViewTimer::new(shared, leaders, Arc::new(Mutex::new(Backoff::new(7)))))
+    }
+
+    /// How long it waits in `view`, after `before`.
     fn wait_ms(view: u64, awaited: Awaited, before: impl FnOnce(&ViewTimer)) -> u128 {
         deterministic::Runner::default().start(|ctx| async move {
-            let mut shared = Shared::for_test();
-            let (clock, start) = (ctx.child("meter"), ctx.current());
-            let uptime = Arc::new(move || clock.current().duration_since(start).unwrap());
-            Arc::get_mut(&mut shared).unwrap().meter = Meter::new(uptime);
-            let affairs = Affairs::at_genesis(&shared.cluster);
-            let members = Set::from_iter_dedup(affairs.roster.identities().iter().map(public_key));
-            let leaders = Leaders::new(&shared, 0, &affairs, &members);
-            let backoff = Arc::new(Mutex::new(Backoff::new(7)));
-            let timer = Arc::new(ViewTimer::new(shared.clone(), leaders, backoff));
+            let timer = timer_on(&ctx);
             timer.first_view.get_or_init(|| view - 1);
             timer.view_ended(view - 1, true);
             before(&timer);
             timer.expiry(Arc::new(ctx), awaited).await;
-            shared.meter.now().as_millis() / 5 * 5
+            timer.shared.meter.now().as_millis() / 5 * 5
         })
     }
 
@@ -418,6 +422,48 @@ mod tests {
         };
         let ms = wait_ms(3, Awaited::Proposal, were_slow);
         assert!(ms <= 2_000, "the view lasts {ms} ms");
+    }
+
+    /// After how many seconds a view is first not given up, if each takes 1.2 s and only five sites
+    /// are heard. Those that are `flickering` take turns to seem slow for a moment, one in 4 s.
+    fn seconds_until_a_view_is_given_its_time(flickering: &'static [Site]) -> u64 {
+        deterministic::Runner::default().start(|ctx| async move {
+            let (timer, clock) = (timer_on(&ctx), Arc::new(ctx.child("views")));
+            let shared = timer.shared.clone();
+            ctx.child("leases").spawn(move |ctx| async move {
+                for tick in 0..usize::MAX {
+                    let slow = flickering.iter().cycle().nth(tick / 80).filter(|_| tick % 80 == 0);
+                    let heard = [2, 3, 4, 5, 7].map(|site| (site, slow == Some(&site)));
+                    shared.slowness.lock().note(&heard, 5, shared.meter.now());
+                    ctx.sleep(Duration::from_millis(50)).await;
+                }
+            });
+            for view in 1..100 {
+                let expiry = timer.expiry(clock.clone(), Awaited::Votes);
+                let timed = timer.timed();
+                let notarized = ctx.current() + Duration::from_millis(1_200);
+                commonware_macros::select! {
+                    _ = expiry => {},
+                    _ = ctx.sleep_until(notarized) => {},
+                }
+                // Nobody votes for a block in a pause.
+                if !timer.timed().has_expired && timed.pause.is_zero() {
+                    break;
+                }
+                ctx.sleep_until(notarized).await;
+                timer.view_ended(view, true);
+            }
+            timer.shared.meter.now().as_secs()
+        })
+    }
+
+    #[test]
+    #[should_panic(expected = "every view is given up for")]
+    fn known_bug_246_timeouts_grow_long_enough_although_sites_seem_slow_and_well_by_turns() {
+        let control = seconds_until_a_view_is_given_its_time(&[]);
+        assert!(control <= 20, "the control takes {control} s");
+        let seconds = seconds_until_a_view_is_given_its_time(&[2, 3, 5]);
+        assert!(seconds <= 20, "every view is given up for {seconds} s, not {control} s");
     }
 
     #[test]
