@@ -47,7 +47,7 @@ That costs a second at each start and at each later estate. The survivors stop a
 And whoever holds the seal of saved updates that the rescue has lost, or of a successor that was given up, can make all survivors refuse. `serve_stale` ends those refusals.
 
 **Attempts on the asking** found [bug 280](bug-280-dropped-testimony-hides-later-estates.md), by running. By reading, a stranger has no seal to offer but at a site's address, and a site that stalls ties up ten connections at most.
-Two more ways to refusals were found, also by reading. A survivor whose own testimony is older than a history that was rolled back believes that history's seals. And survivors pass on what they have heard, so restarting them in turn does not make them forget a seal.
+Two more ways to refusals were found, also by reading. A survivor whose own testimony is older than a history that was rolled back believes that history's seals (`known_bug_127_a_survivor_with_a_very_old_testimony_believes_a_lost_history`). And survivors pass on what they have heard, so restarting them in turn does not make them forget a seal.
 
 **What remains.** A survivor that hears no honest site which knows goes on as before (`known_bug_127_a_survivor_that_is_cut_off_from_a_later_estate_shows_the_earlier_serial`). It forgets what it has heard at a restart, since its process may write no file.
 By reading, it also ignores later seals if the date of its own testimony was ahead of theirs.

@@ -43,7 +43,7 @@ Its two liars use the whole skew, forge every field of a witness, and vote or fa
 | Reboots and steps back, or steps both ways | What had expired took effect: [bug 232](bug-232-rebooted-site-refutes-a-stall.md). The date ended a little ahead: [bug 234](bug-234-step-back-after-a-stall-puts-the-date-ahead.md). |
 | Steps forward, or both ways | Updates waited: [bug 233](bug-233-witness-of-a-step-withholds-its-vote.md). In about one run of 4,000, some honest leaders still lose their turns a minute later, while others execute. |
 
-Nothing overflowed, and no signature started late, so bug 230 did not return. Two runs with two rebooted sites ended in need of an order. In both a third was replaced during the step, just after a stall of its length, and bore it out. That is akin to [bug 26](bug-26-valid-update-refused.md#what-remains), and has no test yet.
+Nothing overflowed, and no signature started late, so bug 230 did not return. Two runs with two rebooted sites ended in need of an order. In both a third was replaced during the step, just after a stall of its length, and bore it out. That [remains](#what-remains).
 By reading, the clock is a function of the blocks alone, so a witness cannot make replicas diverge, and no date gives a verdict. One wrong clock gets no block finalized.
 
 **The file `witness`** was tried once on real processes, with two sites stopped so that the restarted replica's vote was needed. That a restart remembers a stall was not tried there, but only that the file is read.
@@ -56,3 +56,9 @@ By reading, the clock is a function of the blocks alone, so a witness cannot mak
 | An hour ahead, of another boot | The same. |
 | An hour ahead, forged for this boot | The site withheld its vote, until the other two were back and had overruled it. |
 | Forged with dates that overflow | The replica panicked, and its warden began a recovery. Its successor voted. That takes a thief in that incarnation, who can stop it anyway. |
+
+## What remains
+
+Two sites are rebooted in a stall, and the clocks are stepped forward by its length. Two liars bear that out, and so does a third site that has a handover before it leads.
+Its void reading has the uptime from before the stall and the date from after it, so it counts the stall twice. With five such words the step is believed, and once the clocks are set right, updates wait for `take-date-back`.
+Nothing that has expired takes effect. No fix was tried. `known_bug_215_a_site_that_is_replaced_after_a_stall_bears_out_a_step_of_its_length` plays the log's clock, and also shows that the step is refuted without the handover.

@@ -9,7 +9,9 @@ The others then show the whole stall. That site and two liars refute fifty minut
 **The fix.** A rebooted leader has no own date as long as its blocks are empty and its witness says that the clocks are behind. It counts as rebooted until then, and so refutes nothing.
 
 **The test.** `a_site_that_is_rebooted_in_a_stall_does_not_refute_the_part_that_it_has_missed` was seen to fail without the fix. With it the search found nothing that had expired take effect, in the same runs.
-Both play the log's clock and the voters' rule, and not whole replicas. Nobody else has tried to break this fix yet.
+Both play the log's clock and the voters' rule, and not whole replicas.
+
+**An attempt to break it** ran that search with shorter gaps between the faults, replicas that start late after a reboot, and steps of any part of a stall. It found [bug 290](bug-290-rebooted-site-refutes-a-stall-again.md).
 
 **The cost.** The clock is one byte longer for each site, as part of format 6. If three sites are rebooted during a step back, and the clocks go from there straight to a date that is ahead, that date can be believed.
 Updates then wait for an order, as in [bug 26](bug-26-valid-update-refused.md#what-remains).

@@ -11,7 +11,9 @@ It still says it once, so that three can have the date presumed and refuted for 
 
 **The tests.** `updates_go_on_beside_two_faults_however_few_have_seen_a_step_that_ends_in_a_stall` was seen to fail without the fix. `sites_that_know_a_step_for_what_it_was_help_a_rebooted_one_to_give_it_up` passes with and without it.
 In the search, runs that ended without updates fell from 23 to 2 of 200,000 without reboots, and from 88 to 13 of 100,000 with one or two. Five of the rest were read. In all of them the log or three sites had taken the step for time, or it was within what uptimes may err by in a long stall.
-Those are [bug 26](bug-26-valid-update-refused.md#what-remains) and the [cost of bug 190](bug-190-stall-given-up.md). All this plays the log's clock and the voters' rule, and not whole replicas. Nobody else has tried to break this fix yet.
+Those are [bug 26](bug-26-valid-update-refused.md#what-remains) and the [cost of bug 190](bug-190-stall-given-up.md). All this plays the log's clock and the voters' rule, and not whole replicas.
+
+**An attempt to break it,** by running a search with shorter gaps between the faults, found [bug 292](bug-292-overruled-site-misses-the-next-stall.md).
 
 ## What remains
 

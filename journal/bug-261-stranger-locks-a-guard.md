@@ -11,4 +11,5 @@ One that root makes is given to the folder's owner. A time limit on the wait wou
 **Test.** client: `a_stranger_who_locks_all_that_it_can_read_holds_no_guard_up`, which was seen to fail without the fix. Run again, the first case locked only the folder and the seal, and held nothing up.
 
 **Cost.** One more file. Floors that an earlier build has made keep their permissions. A guard that is stopped while it holds a lock still holds up the others in its folder.
-Nobody but its author has tried to break the fix.
+
+**An attempt to break it** found [bug 291](bug-291-lock-shuts-out-a-group.md), by running. By reading, a stranger can open no file that is locked, and no program waits for a lock on the seal or the folder.

@@ -12,4 +12,6 @@ A missing or damaged file, and a folder that the user may not read, are treated 
 **Tests.** client: `a_seal_that_cannot_be_read_is_not_written_over` and `a_guard_does_not_start_while_it_cannot_read_what_it_remembers`. Both were seen to fail without the fix, the second at its first file.
 Run again, the first case started no guard for any of the four, and the seal stayed. An error in reading a floor while the guard runs has no test.
 
-**Cost.** If the error lasts, the guard stays down until someone moves the file away. Nobody but its author has tried to break the fix.
+**Cost.** If the error lasts, the guard stays down until someone moves the file away.
+
+**An attempt to break it,** by reading only, tried an error at each read, at the start and later, and found no file that is then written over. A guard whose user has lost the right to read its floors still starts from zero, as the fix says.

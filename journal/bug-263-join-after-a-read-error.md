@@ -9,4 +9,6 @@
 
 **Test.** lab: `no_command_writes_over_a_site_of_which_it_cannot_tell_whether_it_has_run`, which is the case that first showed it, and was seen to fail without the fix.
 
-**Cost.** None that we know of. Nobody but its author has tried to break the fix.
+**Cost.** None that we know of.
+
+**An attempt to break it,** by reading only, tried an error in each listing and in each look for a file, and found nothing.

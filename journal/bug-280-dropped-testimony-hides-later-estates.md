@@ -10,3 +10,5 @@ Another then settled a later one, and showed its serial. The first was in reach 
 **Test.** `a_survivor_that_has_given_up_its_testimony_still_learns_of_a_later_estate` was seen to fail without the fix.
 
 **Cost.** A survivor that hears of the seal which it has given up now refuses all queries, as the others already did. `serve_stale` ends that.
+
+**An attempt to break it,** by reading only, tried a survivor that has not settled, a renewal that is later than the estate, and a seal that is heard while a view waits for its notice. It found nothing.

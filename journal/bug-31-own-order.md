@@ -56,6 +56,7 @@ An outcome without a room leaves the sender with what it knew, so a new connecti
 
 **Attempts on the signed room.** By running: eight senders kept a room crossing a power of two, with seven sites and then with two paused. All 3,038 updates were saved and had a room, the slowest in 0.3 s.
 By reading: a room cannot be added to an honest site's path or taken from it, a stranger's signers leave nothing behind at a guard but names that are counted, and no update waits for a later one. Nothing was found.
+Another reader tried the rule of the lease, by reading only: the room is noted before each of the two fences, the lease after them, and both are read under one lock. A replica that has just started tells none. Nothing was found.
 
 **The tests.** For honest sites: `a_connections_updates_keep_their_order_when_its_first_is_saved` and `gossip_lets_no_update_pass_an_earlier_one_of_its_registrar`.
 For hostile ones: `no_peer_is_shown_an_update_while_...` in the server, and `no_site_is_shown_an_update_while_...` for the client and for the guard. Each failed without its fix, and a reviewer has seen those three fail again.

@@ -408,3 +408,16 @@ Their reviewer wrote none of the changes, and read them. Nobody else has read it
 | `known_bug_66_…`, now a scene | Right to replace. It required that a key count which the site cannot know, and the scene requires that the site serves. |
 | `known_bug_132_…`, now an ordinary test | It asks for a pledge only once the block is listed, which is less, but more would be unsafe. The scene in the simulator requires that the survivors serve. |
 | The other four | As strict: a new argument, a further assertion, and the format. |
+
+## The tests that the fixes of bugs 31, 96, 232 and 261 changed
+
+A reviewer who wrote none of those changes read them.
+
+| Test | Verdict |
+|---|---|
+| `known_bug_31_an_update_that_was_saved_before_…`, which was removed | Rightly replaced. It handed the sender an old room, which no honest site signs now. The two new tests require that at the site, one of them on real processes. No single test plays the whole scene with two hostile sites. |
+| `end_step` and `an_outage_that_the_steady_time_takes_in_by_two_leaps_…` | Stricter than before they were made exact: each early block must now execute nothing. They remain looser than before the fix of bug 100, as said above. |
+| `a_whole_history_is_pinned` | As strict. Only the digest has changed, with the clock's new byte. |
+| `status_and_a_guard_find_a_rollback_even_after_…` | As strict: it damages the same file, and now names it. |
+| `someone_on_the_path_cannot_make_status_report_a_rollback` and `a_version_that_a_guard_sees_while_status_asks_…` | As strict: only the encoding of their stand-ins has changed, and no assertion. |
+| `three_survivors_renew_…` | As strict on there being one seal. It leaves out only the files that end in `.lock`. |

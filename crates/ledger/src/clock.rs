@@ -223,8 +223,11 @@ impl Clock {
     /// `uptimes_ms` are of then and now.
     pub fn witness(&self, site: Site, earlier: Witness, uptimes_ms: [u64; 2]) -> Witness {
         let (reckoned_ms, latest_ms) = (self.reckoning.date_ms, self.reckoning.latest_ms());
-        let latest =
-            Sighting { refuted_ms: self.refuted_ms, seen_ms: latest_ms, date_ms: latest_ms };
+        let overruled = self.testimony(site).filter(|it| it.is_overruled);
+        let is_overruled = |seen_ms| overruled.is_some_and(|it| it.sighting.seen_ms == seen_ms);
+        // A sighting is known by the date that it saw. A new one must not pass for the overruled one.
+        let seen_ms = latest_ms.saturating_sub(is_overruled(latest_ms).into());
+        let latest = Sighting { refuted_ms: self.refuted_ms, seen_ms, date_ms: latest_ms };
         let Self { given_ms, steady_ms, .. } = *self;
         let mut witness =
             Witness { given_ms, seen_ms: reckoned_ms, date_ms: reckoned_ms, steady_ms, latest };
@@ -238,10 +241,9 @@ impl Clock {
             let carried =
                 Sighting { date_ms: earlier.latest.date_ms + passed_ms, ..earlier.latest };
             let carried @ Sighting { seen_ms, date_ms, .. } = carried.after(self.refuted_ms);
-            let is_overruled = self
-                .testimony(site)
-                .is_some_and(|it| it.is_overruled && it.sighting.seen_ms == seen_ms);
-            if Reckoning::by_slowest_uptime([seen_ms, date_ms]) > latest_ms && !is_overruled {
+            if Reckoning::by_slowest_uptime([seen_ms, date_ms]) > latest_ms
+                && !is_overruled(seen_ms)
+            {
                 witness.latest = carried;
             }
         }
@@ -358,7 +360,9 @@ impl Clock {
             let sighted = self.sighting(block).filter(|_| carried_ms.is_none());
             let sighted_ms = sighted.map_or(0, |it| it.date_ms);
             // Nor the part of it that came before the reboot, which others may show yet.
-            let is_unsure = block.is_idle() && sighted_ms > date_ms + MAX_JITTER_MS;
+            let shows_stall = carried_ms.is_none() && self.has_missed_stall(block);
+            let is_unsure =
+                block.is_idle() && (shows_stall || sighted_ms > date_ms + MAX_JITTER_MS);
             let own_ms = self.reckoning.borne_out_ms(date_ms, carried_ms);
             self.read_uptime(last, block, own_ms.max(sighted_ms), is_unsure);
             // Not from the parent's date, or leaders could add to it by going back and forth.
@@ -1246,6 +1250,86 @@ mod tests {
             }
         }
         assert!(executed > 21, "updates wait");
+    }
+
+    /// Site 1 is rebooted in the middle of a stall, and the clocks are stepped back by about the part
+    /// that it has missed. Site 6's uptime has kept a power cut just before out of all readings.
+    #[test]
+    fn nor_does_it_if_the_clocks_are_stepped_back_by_about_that_part() {
+        for step_ms in (1_800_000..1_950_000).step_by(5_000) {
+            let mut all = Witnessing::new();
+            all.sites.cut_power(2 * HOUR_MS as u64, 5);
+            (1..=5).for_each(|site| all.reboot(site));
+            all.sites.booted_ms[6] -= 3 * HOUR_MS as u64;
+            assert!(all.propose(all.sites.block_of(6, 0), 2));
+            (1..=5).for_each(|site| _ = all.turn(site, 2));
+            all.sites.boot_ids[6..].fill(1);
+            (6..=7).for_each(|site| assert!(all.propose(all.sites.block_of(site, 0), 2)));
+            all.sites.true_ms += 1_800_000;
+            all.reboot(1);
+            all.sites.true_ms += 1_800_000;
+            all.error_ms = -step_ms;
+            all.sites.booted_ms[6..].iter_mut().for_each(|ms| *ms += HOUR_MS as u64);
+            let mut executed = 0;
+            for leader in [2, 1, 3, 4, 6, 7, 1, 5].into_iter().cycle().take(32) {
+                let lie = Block { sign_more: true, ..all.sites.block_of(leader, all.error_ms) };
+                if if leader <= 5 { all.turn(leader, 2) } else { all.propose(lie, 2) } {
+                    let latest_ms = all.sites.clock.reckoning.latest_ms() + HOUR_MS as u64 / 16;
+                    assert!(latest_ms > all.sites.true_ms, "what has expired takes effect");
+                    executed += 1;
+                }
+            }
+            assert!(executed > 24, "updates wait, after a step of {step_ms} ms");
+        }
+    }
+
+    /// A power cut is not yet believed when a step forward ends in a stall, and sites 1 and 2 give
+    /// their witnesses of it up. Site 4 is rebooted in the next stall, which a step back hides.
+    #[test]
+    fn a_site_that_has_given_up_its_witness_of_one_stall_still_witnesses_the_next() {
+        let mut all = Witnessing::new();
+        all.sites.cut_power(HOUR_MS as u64, 7);
+        (1..=5).for_each(|site| all.reboot(site));
+        assert!(all.turn(1, 2) && all.turn(2, 2));
+        all.error_ms = HOUR_MS;
+        assert!(all.turn(4, 2));
+        all.sites.true_ms += 600_000;
+        all.error_ms = 0;
+        (1..=2).for_each(|site| _ = all.turn(site, 2));
+        all.sites.true_ms += 3 * HOUR_MS as u64;
+        all.error_ms = -3 * HOUR_MS;
+        all.reboot(4);
+        let mut executed = 0;
+        for leader in [4, 1, 2, 3, 5].into_iter().cycle().take(20) {
+            if all.turn(leader, 2) {
+                let latest_ms = all.sites.clock.reckoning.latest_ms() + HOUR_MS as u64 / 8;
+                assert!(latest_ms > all.sites.true_ms, "what has expired takes effect");
+                executed += 1;
+            }
+        }
+        assert!(executed > 10, "updates wait");
+    }
+
+    /// The log stands still for an hour, in which sites 1 and 2 are rebooted and the clocks are stepped
+    /// forward by as much. Sites 6 and 7 bear that out. Site 5 has a handover before it leads, and then
+    /// counts the stall twice.
+    #[test]
+    #[should_panic(expected = "valid updates wait for an order")]
+    fn known_bug_215_a_site_that_is_replaced_after_a_stall_bears_out_a_step_of_its_length() {
+        let is_ahead = |is_replaced: bool| {
+            let mut sites = Sites::new();
+            sites.cut_power(HOUR_MS as u64, 2);
+            sites.booted_ms[6..].iter_mut().for_each(|ms| *ms -= HOUR_MS as u64);
+            [6, 7, 4].into_iter().for_each(|site| sites.lead(site, HOUR_MS));
+            if is_replaced {
+                sites.clock.forget_uptime(5);
+            }
+            [5, 6, 7, 1, 2, 3].into_iter().for_each(|site| sites.lead(site, HOUR_MS));
+            sites.run(1, 0);
+            sites.is_ahead()
+        };
+        assert!(!is_ahead(false), "it needs no handover");
+        assert!(!is_ahead(true), "valid updates wait for an order");
     }
 
     /// Some sites see the first block of a step forward at once. The others see it only after a stall,

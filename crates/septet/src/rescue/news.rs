@@ -238,3 +238,42 @@ async fn ask_successor(address: SocketAddr, origin: Name) -> Option<Seal> {
     let (txt, rrsig) = (records.next()?.ok()?, records.next()?.ok()?);
     Seal::parse(txt.data().data(), rrsig.data().data())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ed25519_dalek::{Signer, SigningKey};
+    use septet_ledger::testing::Log;
+    use septet_zone::{Claim, Validity};
+
+    /// The cluster was rolled back from serial 9 to serial 1, and the estate is of the history since.
+    #[test]
+    #[should_panic(expected = "it refuses all queries")]
+    fn known_bug_127_a_survivor_with_a_very_old_testimony_believes_a_lost_history() {
+        let origin = Log::new(1, 0).cluster.origin.clone();
+        let secret = SigningKey::from_bytes(&[7; 32]);
+        let key = ZoneKey(secret.verifying_key().to_bytes());
+        let [old, lost, estate] =
+            [(1, 1_000), (9, 2_000), (5, 3_000)].map(|(serial, inception)| {
+                let validity = Validity { inception, expiration: 10_000 };
+                let claim = Claim { serial, validity, whole: true, ..Claim::default() };
+                Seal { claim, signature: secret.sign(&claim.message(&origin, &key)).to_bytes() }
+            });
+        let refuses = |testified: &Seal| {
+            let news = News {
+                origin: origin.clone(),
+                key,
+                site: 1,
+                testified: Some(testified.clone()),
+                serve_stale: false,
+                exposed: Exposed::default(),
+                started: Instant::now(),
+                known: Known { covered: vec![estate.claim.serial], ..Known::default() }.into(),
+            };
+            news.hear(lost.clone());
+            news.is_behind(&news.known())
+        };
+        assert!(!refuses(&estate), "it needs no old testimony");
+        assert!(!refuses(&old), "it refuses all queries");
+    }
+}

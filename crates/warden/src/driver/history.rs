@@ -264,6 +264,23 @@ mod tests {
         assert_eq!((0..6).flat_map(|it| seals_in(&folder, it, &log.cluster)).count(), 0);
     }
 
+    /// A thief hides the seal before the order, and puts it back afterwards.
+    #[test]
+    #[should_panic(expected = "the order fails")]
+    fn known_bug_221_a_planted_seal_that_is_dated_ahead_undoes_an_order_to_erase_a_fork() {
+        let (dir, log) = (tempfile::tempdir().unwrap(), septet_ledger::testing::Log::serving(1, 0));
+        let (folder, lost) = (Folder::new(dir.path()), &log.versions.last().unwrap().0);
+        fs::create_dir_all(folder.data_of(1)).unwrap();
+        let sealed_ms = lost.seal().claim.time_ms;
+        let [later, earlier] = [sealed_ms + 1, sealed_ms - 3_600_000]
+            .map(|now_ms| GivenUp::all_in(&folder, &log.cluster, now_ms));
+        let seal = borsh::to_vec(&StoredSeal::of(lost).unwrap()).unwrap();
+        fs::write(folder.data_of(1).join(SEAL_FILES[0]), seal).unwrap();
+        let planted = seals_in(&folder, 1, &log.cluster).next().unwrap();
+        assert!(later.covers(1, &planted), "it needs no wrong date");
+        assert!(earlier.covers(1, &planted), "the order fails");
+    }
+
     #[test]
     fn a_wrong_date_neither_spares_what_was_given_up_nor_gives_up_a_later_folder() {
         let mut log = septet_ledger::testing::Log::serving(1, 0);
