@@ -1,7 +1,7 @@
 # The promises, checked again
 
 [The check](../experiments/promise-check/README.md) was run against [the 77 promises](../docs/promise-list.md) at commit 0f9596c, by someone who wrote none of Septet's code.
-It ran all of `check-all`, with its controls, and `power-cuts.py`, each once. The seeds were 9440400 to 9440453, but for the two that `check-all` fixes. **What came after 0f9596c was not checked.**
+It ran all of `check-all`, with its controls, and `power-cuts.py`, each once. The seeds were 9440400 to 9440453, but for the two that `check-all` fixes. **What came after 0f9596c was checked [only in part](#a-part-of-it-after-the-fixes).**
 
 **No verdict was wrong, and no honest site or guard gave a stale or forged answer. Saved updates were lost only in `rollback`, which restores all seven sites from copies.**
 The runs of `check` recorded 1,158,476 updates, 11,936,330 questions and 1,316 whole zones. There were two new bugs, and both are refusals.
@@ -206,6 +206,53 @@ The last column counts the broken tests of each kind, without those that are cho
 | 9440451 | `robbery` | 91, 29 | 0.40 | held |
 | 9440452 | `forgers` | 87, 45 | 1.41 | marked or refused 39, refused 39, rule 4 22, rule 4, at a change 103 |
 | 9440453 | `power-cuts.py` | | | held |
+
+## A part of it, after the fixes
+
+The scenarios closest to the later fixes were run with the seeds 9440500 to 9440524, each seed once, by someone who wrote none of the code. The judges were not changed.
+**No verdict was wrong, no honest site or guard gave a stale or forged answer, and saved updates were lost only in `rollback`.** The runs recorded 386,009 updates and 5,747,440 questions. There were three builds:
+
+- A was an unrecorded state shortly before 94b87ad. It was run by mistake, after a build had failed.
+- B was 94b87ad.
+- C was 1db5394 with the change of 77e3c2a. It has the fixes of bugs 176, 226 to 228, 240, 241 and 270, but not those of 236 to 238 or 290 to 292.
+
+The first nine runs went three at a time on 10 cores, beside compilers, at a machine load of 150 to 185. They had thousands of late answers, late updates and refusals, and some lost queries.
+In `split` the refusals went on for up to 13 s after four sites had returned, and in `liars` a transfer was cut off. The recorder itself stood still for up to 0.8 s, so these are put down to [bug 70](bug-70-dark-under-overload.md), which is a judgment and no proof.
+They are far worse than at 0f9596c, and no run compared the two builds under one load. All six scenarios were run on C with new seeds, two at a time and at a load of 45 to 75. Of all that, only eight late answers in `many` were left, which were not diagnosed.
+
+On C the other refusals came within about 2 s of a change in an outage, as with [bug 120](bug-120-refusals-when-an-outage-begins.md). In `stock`, Unbound again gave no answer in 10 s to one question, asked 2 s after the fourth site was lost,
+and one `nsupdate` got SERVFAIL at a handover. That is the new [bug 272](bug-272-update-open-at-a-handover.md). Hostile sites forged referrals and replayed answers in `liars`, as before ([bug 40](bug-40-forged-referrals-and-replays.md)).
+
+| Seed | Scenario | Build | Busy, % | Recorder's longest stop, ms | Result |
+|--:|---|---|--:|--:|---|
+| 9440500 | `rescue` | A | 100, 20 | 263 | late answers 589, late updates 3, marked or refused 76, rule 4 9, rule 4, at a change 353 |
+| 9440509 | `split` | A | 100, 24 | 392 | late answers 2,566, late updates 186, marked or refused 19, rule 4 319, rule 4, at a change 1,596 |
+| 9440505 | `liars` | A | 100, 29 | 819 | late answers 3,260, late updates 2,362, lost queries 3, marked or refused 558, other 1, rule 4, at a change 17 |
+| 9440513 | `rescue` | B | 99, 24 | 518 | late answers 744, marked or refused 477, other 1, rule 4 2, rule 4, at a change 385 |
+| 9440515 | `split` | B | 99, 28 | 514 | late answers 2,924, late updates 918, marked or refused 5,377, other 33, rule 4 1,187, rule 4, at a change 1,965 |
+| 9440506 | `power-far` | B | 98, 31 | 297 | late answers 505, marked or refused 61, rule 4, at a change 548 |
+| 9440514 | `liars` | B | 100, 30 | 726 | late answers 4,555, late updates 3,528, marked or refused 286, other 2, rule 4 7, rule 4, at a change 19 |
+| 9440501 | `clocks` | B | 99, 26 | 551 | late answers 10,776, late updates 2,941, lost queries 4, marked or refused 6,509, other 16, rule 4 425, rule 4, at a change 60 |
+| 9440510 | `many` | B | 99, 31 | 614 | late answers 6,014, late updates 1,198, lost queries 57, marked or refused 7,042, other 29, rule 4 135, rule 4, at a change 873 |
+| 9440507 | `registrars` | B | 94, 38 | 87 | held |
+| 9440511 | `orders` | B | 94, 27 | 65 | held |
+| 9440502 | `three-left` | B | 95, 20 | 116 | rule 4, at a change 491 |
+| 9440516 | `split` | C | 70, 37 | 97 | rule 4, at a change 1,645 |
+| 9440517 | `still` | C | 63, 20 | 0 | rule 4 12, rule 4, at a change 7,753 |
+| 9440508 | `power-cuts.py`, 8 rounds | C | | | held |
+| 9440518 | `many` | C | 67, 46 | 285 | late answers 8, rule 4, at a change 1,051 |
+| 9440519 | `liars` | C | 80, 47 | 69 | held |
+| 9440522 | `long-outage` | C | 76, 37 | 61 | rule 4 4, rule 4, at a change 1,427 |
+| 9440512 | `forgers` | C | 92, 47 | 74 | rule 4 7, rule 4, at a change 30 |
+| 9440520 | `clocks` | C | 86, 45 | 107 | held |
+| 9440523 | `power-far` | C | 80, 42 | 160 | held |
+| 9440503 | `guard-handover` | C | 74, 38 | 94 | held |
+| 9440504 | `rollback` | C | | | held |
+| 9440521 | `rescue` | C | 63, 33 | 55 | rule 4, at a change 425 |
+| 9440524 | `stock` | C | 63, 27 | 120 | other 2, rule 4 13, rule 4, at a change 754 |
+
+Not run were all other scenarios, among them those on the map, with old disks alone, with a thief or with flooders, and `septet-check`, in which bugs 173 and 270 had shown. Nor were the controls, but for that of `power-cuts.py`.
+No scenario aims at the order of updates near a quota, or at a clock step during a stall, and none asks BIND or PowerDNS.
 
 ## Earlier series
 
