@@ -329,3 +329,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 290](bug-290-rebooted-site-refutes-a-stall-again.md): a site that was rebooted in a stall could still help two liars to refute it.
 - [Bug 291](bug-291-lock-shuts-out-a-group.md): in a state folder that a group shares, only the first user could save a seal.
 - [Bug 292](bug-292-overruled-site-misses-the-next-stall.md): a site whose witness was overruled did not witness the next stall.
+- [Bug 295](bug-295-needless-rejoin.md): a replica with an old disk voted again, though the others were a quorum.

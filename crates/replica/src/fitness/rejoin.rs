@@ -184,7 +184,7 @@ pub(super) async fn wait(
     Ok(())
 }
 
-/// The view in which it may rejoin, by the Rule above.
+/// The view in which it may rejoin, by the Rule above. A quorum that has given a view up goes on.
 fn stuck_in(shared: &Shared, standings: &[Standing]) -> Option<Round> {
     let given_up = standings.iter().filter_map(|standing| match standing {
         Standing::HasLostVotes => None,
@@ -192,7 +192,7 @@ fn stuck_in(shared: &Shared, standings: &[Standing]) -> Option<Round> {
     });
     let (rounds, epoch) = (Vec::from_iter(given_up), shared.head.with(|it| it.progress.epoch));
     let is_known = standings.len() == shared.peers().count()
-        && rounds.len() >= 2 * shared.cluster.faults()
+        && (2 * shared.cluster.faults()..shared.cluster.quorum()).contains(&rounds.len())
         && rounds.iter().all(|round| *round == rounds[0] && round.0 == epoch);
     is_known.then(|| rounds[0])
 }
@@ -218,5 +218,14 @@ mod tests {
         assert_eq!(stuck(&[at(9), at(9), at(9), at(9), lost]), None);
         assert_eq!(stuck(&[at(9), at(9), at(9), at(10), lost, lost]), None);
         assert_eq!(stuck(&[HasGivenUp((1, 9)); 6]), None);
+        let later = HasGivenUp((1, 9));
+        assert_eq!(stuck(&[later, later, later, later, lost, lost]), None);
+    }
+
+    #[test]
+    fn it_does_not_rejoin_a_quorum_that_has_just_given_a_view_up() {
+        let (shared, at) = (Shared::for_test(), HasGivenUp((0, 9)));
+        assert_eq!(stuck_in(&shared, &[at; 6]), None);
+        assert_eq!(stuck_in(&shared, &[at, at, at, at, at, HasLostVotes]), None);
     }
 }
