@@ -681,8 +681,8 @@ fn it_also_waits_for_the_version_that_such_a_site_is_loading() {
     }
 }
 
-/// Gives this replica a disk that is known to have lost votes, and six peers that have given up
-/// view 9 of epoch 0. What a hostile one says is just what a sound one says.
+/// Gives this replica a disk that is known to have lost votes, and six peers. Two have lost theirs
+/// too, and four have given up view 9 of epoch 0. What a hostile one says is just what a sound one says.
 async fn stand_still(ctx: &Context, shared: &Arc<Shared>) -> Vec<Arc<Shared>> {
     rejoin::convict(ctx, anyhow::anyhow!("its disk has gone back")).await;
     shared.caught_up.set(true);
@@ -697,6 +697,7 @@ async fn stand_still(ctx: &Context, shared: &Arc<Shared>) -> Vec<Arc<Shared>> {
             });
         }
         peer.rejoining.lock().given_up = Some((0, 9));
+        peer.rejoining.lock().is_waiting = site > 4;
         *peer.journaled_view.lock() = (0, 9);
         peers.push(peer.clone());
         let address = peer.head.get().affairs.roster.card(site).unwrap().transfer_address(1);
