@@ -9,7 +9,7 @@ and the question can reach them all in that moment. The argument for the rule's 
 
 **Fix.** It does not rejoin if those that have given the view up are a quorum, since their votes end that view.
 
-**Test.** `it_does_not_rejoin_a_quorum_that_has_just_given_a_view_up`. `an_old_disk` is unchanged, and meets that moment only by chance. Nobody else has tried to break the fix.
+**Test.** `it_does_not_rejoin_a_quorum_that_has_just_given_a_view_up` was seen to fail without the fix. `an_old_disk` is unchanged, and meets that moment only by chance. Nobody else has tried to break the fix.
 Three tests in `fitness/tests.rs` had a replica rejoin beside six peers that had given up, which is this bug, and failed with the fix. Two of those peers have now lost their votes too. Their assertions are unchanged, and nobody has reviewed that change.
 
 **Cost.** A hostile site can keep a replica from rejoining by saying that it has given up, and withholding its vote. It could do the same by silence before.
