@@ -330,3 +330,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 291](bug-291-lock-shuts-out-a-group.md): in a state folder that a group shares, only the first user could save a seal.
 - [Bug 292](bug-292-overruled-site-misses-the-next-stall.md): a site whose witness was overruled did not witness the next stall.
 - [Bug 295](bug-295-needless-rejoin.md): a replica with an old disk voted again, though the others were a quorum.
+- [Bug 300](bug-300-failure-reported-after-its-cause.md): `site recover` reported a failure whose cause had ended.
+- [Bug 301](bug-301-secrets-out-of-reach-are-never-erased.md): secrets that were out of reach at a handover were not erased.

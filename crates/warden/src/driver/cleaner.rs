@@ -3,7 +3,10 @@
 //! Their replica may have been hostile, and may have put anything in them. So no link is followed,
 //! only plain files are opened, and neither the stack nor the open files grow with their depth.
 
-use super::{inventory::Inode, shrink::Shrinker};
+use super::{
+    inventory::{Inode, Inventory},
+    shrink::Shrinker,
+};
 use crate::{Folder, files};
 use anyhow::{Context, Result};
 use nix::{
@@ -18,7 +21,7 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind, Read},
     os::{fd::OwnedFd, unix::fs::MetadataExt},
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, OnceLock},
     thread,
     time::Duration,
@@ -37,16 +40,15 @@ const FOLDER: OFlag = UNFOLLOWED.union(OFlag::O_DIRECTORY);
 pub(super) enum Job {
     EraseSecrets(u64),
     DeleteData(u64),
-    /// Say that all since the last such job has been tried.
+    /// Say that all since the last such job has been tried, and all that had failed once more.
     Announce(u64),
 }
 
 impl Job {
-    /// The folder that is now where this job removes one.
-    fn target(self, folder: &Folder) -> Option<Inode> {
+    fn path(self, folder: &Folder) -> Option<PathBuf> {
         match self {
-            Self::EraseSecrets(number) => Inode::at(&folder.secrets_of(number)),
-            Self::DeleteData(number) => Inode::at(&folder.data_of(number)),
+            Self::EraseSecrets(number) => Some(folder.secrets_of(number)),
+            Self::DeleteData(number) => Some(folder.data_of(number)),
             Self::Announce(_) => None,
         }
     }
@@ -64,12 +66,21 @@ pub(super) struct Cleaner {
 
 struct Task {
     job: Job,
+    /// The folder that the warden knows under the job's number. It may be out of reach just now.
+    meant: Option<Inode>,
+    /// Held during an attempt.
+    busy: Mutex<()>,
     tried: OnceLock<()>,
     done: OnceLock<()>,
     error: Mutex<Option<String>>,
 }
 
 impl Task {
+    fn new(job: Job, meant: Option<Inode>) -> Arc<Self> {
+        let (busy, tried, done, error) = Default::default();
+        Arc::new(Self { job, meant, busy, tried, done, error })
+    }
+
     fn removes(&self, number: u64) -> bool {
         [Job::EraseSecrets(number), Job::DeleteData(number)].contains(&self.job)
             && self.done.get().is_none()
@@ -79,17 +90,27 @@ impl Task {
         self.error.lock().expect("a panic ends the process")
     }
 
-    fn repeat_until_done(&self, attempt: impl Fn() -> Result<()>) {
-        while let Err(error) = attempt() {
-            let text = format!("{error:#}");
-            if self.error().replace(text.clone()).as_ref() != Some(&text) {
-                tracing::warn!("{text}");
-            }
-            let _ = self.tried.set(());
-            thread::sleep(RETRY_INTERVAL);
+    /// Tries the job, unless it is done. Returns whether it is done now.
+    fn attempt(&self, folder: &Folder, shrinker: &Shrinker) -> bool {
+        let _busy = self.busy.lock().expect("a panic ends the process");
+        let Some(path) = self.job.path(folder).filter(|_| self.done.get().is_none()) else {
+            return true;
+        };
+        let removed = match self.job {
+            // While the job waited, another folder may have been put in the place of its own.
+            _ if Inode::at(&path).is_some_and(|found| Some(found) != self.meant) => Ok(()),
+            Job::EraseSecrets(_) => erase_secrets(&path),
+            _ => delete_data(&path, shrinker),
+        };
+        let error = removed.err().map(|error| format!("{error:#}"));
+        let before = std::mem::replace(&mut *self.error(), error.clone());
+        match &error {
+            Some(text) if error != before => tracing::warn!("{text}"),
+            Some(_) => {}
+            None => drop(self.done.set(())),
         }
-        *self.error() = None;
-        let _ = (self.done.set(()), self.tried.set(()));
+        let _ = self.tried.set(());
+        error.is_none()
     }
 }
 
@@ -101,11 +122,10 @@ impl Cleaner {
 
     /// Rule: a job waits only for those of the same incarnation, since a hostile one can leave
     /// folders that take any time to remove.
-    pub fn add(&mut self, job: Job) {
+    pub fn add(&mut self, job: Job, inventory: &Inventory) {
         self.tasks.retain(|task| task.done.get().is_none());
         self.unannounced.retain(|task| task.done.get().is_none());
-        let (tried, done, error) = Default::default();
-        let task = Arc::new(Task { job, tried, done, error });
+        let task = Task::new(job, job.path(&self.folder).and_then(|it| inventory.inode_of(&it)));
         let earlier = match job {
             Job::Announce(_) => std::mem::take(&mut self.unannounced),
             Job::EraseSecrets(number) | Job::DeleteData(number) => {
@@ -117,19 +137,19 @@ impl Cleaner {
         };
         let (folder, shrinker, announce) =
             (self.folder.clone(), self.shrinker.clone(), self.announce.clone());
-        let meant = job.target(&folder);
+        let pending = self.tasks.clone();
         thread::spawn(move || {
             earlier.iter().for_each(|task: &Arc<Task>| *task.tried.wait());
-            task.repeat_until_done(|| match job {
-                // While the job waited, another folder may have been put in the place of its own.
-                _ if job.target(&folder).is_some_and(|found| Some(found) != meant) => Ok(()),
-                Job::EraseSecrets(n) => erase_secrets(&folder.secrets_of(n)),
-                Job::DeleteData(n) => delete_data(&folder.data_of(n), &shrinker),
-                Job::Announce(n) => {
-                    announce(n);
-                    Ok(())
+            if let Job::Announce(number) = job {
+                // Rule: an operator is not told of a failure whose cause may have ended since.
+                for failed in pending.iter().filter(|it| it.error().is_some()) {
+                    failed.attempt(&folder, &shrinker);
                 }
-            });
+                return announce(number);
+            }
+            while !task.attempt(&folder, &shrinker) {
+                thread::sleep(RETRY_INTERVAL);
+            }
         });
     }
 
@@ -264,7 +284,9 @@ mod tests {
     fn run(folder: &Folder, job: Job) -> Option<Problem> {
         let (done, announced) = mpsc::channel();
         let mut cleaner = Cleaner::new(folder.clone(), move |number| done.send(number).unwrap());
-        [job, Job::Announce(9)].into_iter().for_each(|job| cleaner.add(job));
+        [job, Job::Announce(9)]
+            .into_iter()
+            .for_each(|job| cleaner.add(job, &Inventory::take(folder)));
         assert_eq!(announced.recv(), Ok(9));
         cleaner.problem()
     }
@@ -307,10 +329,9 @@ mod tests {
         fs::create_dir_all(folder.secrets_of(2)).unwrap();
         let (done, announced) = mpsc::channel();
         let mut cleaner = Cleaner::new(folder.clone(), move |number| done.send(number).unwrap());
-        let (job, (tried, done, error)) = (Job::EraseSecrets(1), Default::default());
-        cleaner.tasks.push(Arc::new(Task { job, tried, done, error }));
+        cleaner.tasks.push(Task::new(Job::EraseSecrets(1), None));
         let jobs = [Job::DeleteData(1), Job::Announce(2), Job::EraseSecrets(2), Job::Announce(3)];
-        jobs.into_iter().for_each(|job| cleaner.add(job));
+        jobs.into_iter().for_each(|job| cleaner.add(job, &Inventory::take(&folder)));
         assert_eq!(announced.recv(), Ok(3));
         assert!(!folder.secrets_of(2).exists() && cleaner.is_removing(1));
     }
@@ -321,15 +342,49 @@ mod tests {
         let folder = Folder::new(dir.path());
         fs::create_dir_all(folder.secrets_of(1)).unwrap();
         let mut cleaner = Cleaner::new(folder.clone(), drop);
-        let (job, (tried, done, error)) = (Job::DeleteData(1), Default::default());
-        let slow = Arc::new(Task { job, tried, done, error });
+        let slow = Task::new(Job::DeleteData(1), None);
         cleaner.tasks.push(slow.clone());
-        cleaner.add(Job::EraseSecrets(1));
+        cleaner.add(Job::EraseSecrets(1), &Inventory::take(&folder));
         fs::rename(folder.secrets_dir(), dir.path().join("aside")).unwrap();
         fs::create_dir_all(folder.secrets_of(1)).unwrap();
         slow.tried.set(()).unwrap();
         cleaner.tasks[1].done.wait();
         assert!(folder.secrets_of(1).exists());
+    }
+
+    /// Has a job fail while `secrets/` is out of reach, and ends that. Returns the problem that
+    /// the next announcement comes with, and whether the secrets are there then.
+    fn after_an_obstacle(has_secrets: bool) -> (Option<Problem>, bool) {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, aside) = (Folder::new(dir.path()), dir.path().join("aside"));
+        fs::create_dir_all(folder.secrets_of(if has_secrets { 1 } else { 2 })).unwrap();
+        let (inventory, (done, announced)) = (Inventory::take(&folder), mpsc::channel());
+        let mut cleaner = Cleaner::new(folder.clone(), move |number| done.send(number).unwrap());
+        // This stops root too, as a wrong mode would not.
+        fs::rename(folder.secrets_dir(), &aside).unwrap();
+        fs::write(folder.secrets_dir(), "").unwrap();
+        cleaner.add(Job::EraseSecrets(1), &inventory);
+        cleaner.add(Job::Announce(2), &inventory);
+        assert_eq!(announced.recv(), Ok(2));
+        assert!(cleaner.problem().is_some());
+        let task = cleaner.tasks[0].clone();
+        let no_attempt_between_the_steps = task.busy.lock().unwrap();
+        fs::remove_file(folder.secrets_dir()).unwrap();
+        fs::rename(&aside, folder.secrets_dir()).unwrap();
+        drop(no_attempt_between_the_steps);
+        cleaner.add(Job::Announce(3), &inventory);
+        assert_eq!(announced.recv(), Ok(3));
+        (cleaner.problem(), folder.secrets_of(1).exists())
+    }
+
+    #[test]
+    fn a_failure_whose_cause_has_ended_is_not_announced() {
+        assert_eq!(after_an_obstacle(false).0, None);
+    }
+
+    #[test]
+    fn secrets_that_were_out_of_reach_at_the_handover_are_erased_later() {
+        assert_eq!(after_an_obstacle(true), (None, false));
     }
 
     #[test]

@@ -69,6 +69,10 @@ impl Inventory {
         }
     }
 
+    pub fn inode_of(&self, path: &Path) -> Option<Inode> {
+        self.known.get(path).copied()
+    }
+
     pub fn knows(&self, number: u64) -> bool {
         self.paths(number).iter().any(|path| self.known.contains_key(path))
     }
