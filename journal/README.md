@@ -271,11 +271,11 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 246](bug-246-five-sites-with-slow-disks.md): five sites with slow disks hardly finalize a block.
 - [Bug 172](bug-172-dark-handover-on-full-disks.md): a site whose handover met full disks everywhere refused for the whole outage.
 - [Bug 173](bug-173-refusal-as-a-held-up-replica-restarts.md): in an outage, a site refused a query as its old replica was restarted (partly fixed).
-- [Bug 176](bug-176-denials-without-soa.md): BIND and PowerDNS reject denials that have no SOA (fixed for most outages with four survivors, impossible for three).
+- [Bug 176](bug-176-denials-without-soa.md): BIND and PowerDNS reject denials that have no SOA (open: the fix for four survivors was undone).
 - [Bug 226](bug-226-two-majorities-of-halts.md): one hostile site completed two majorities of halts, and the serial fell.
 - [Bug 227](bug-227-noted-halt-beside-a-handover.md): a restarted site pledged its noted halt although it could release a later handover.
 - [Bug 228](bug-228-stray-beside-a-halt.md): a stray file in `halt/` kept a replica from starting.
-- [Bug 229](bug-229-halts-across-a-split.md): a hostile site on both sides of a split can make the serial fall (open).
+- [Bug 229](bug-229-halts-across-a-split.md): a hostile site on both sides of a split could make the serial fall, so the fix of bug 176 was undone.
 - [Bug 177](bug-177-copied-version.md): a survivor judged a copied version by its seal and its height alone.
 - [Bug 178](bug-178-survivor-beside-its-successor.md): a survivor went on answering beside the cluster that had replaced it.
 - [Bug 179](bug-179-survivor-denies-saved-updates.md): a survivor denied saved updates that it knew of.

@@ -34,7 +34,7 @@ that a saved update needs, and so lists it or holds it back. That argument uses 
 | A pledge lasts as long as a lease, and queries wait for the next | It then holds up a release no longer than a dead holder's grant does, and a restarted replica's silence covers it. Jitter costs time, and no refusal |
 | A pledge allows the release of all that it lists | "I release nothing more" would keep three stalled sites stalled for good |
 | Blocks are executed, and not only read for names | A registrar could otherwise darken any name in the next outage, by sending updates for it that are refused. Each is executed once, and one with a date that no voter could accept is passed over |
-| While the serial is in doubt, a denial goes without its SOA | The old serial would break P3, and under load the serial is in doubt in almost every outage. Refusing would fail the DS query of every unsigned delegation. Four sites [now have an SOA to give](bug-176-denials-without-soa.md) |
+| While the serial is in doubt, a denial goes without its SOA | The old serial would break P3, and under load the serial is in doubt in almost every outage. Refusing would fail the DS query of every unsigned delegation. [Some resolvers reject such a denial](bug-176-denials-without-soa.md) |
 | The serial is shown once as many pledges have had it sealed [for half a second](bug-90-serial-falls-after-an-outage-shows-it.md) | One of any five sites has then fenced it, and its earlier grants have run out, so no lease yields a lower one. Whether it was released is forgotten in a crash |
 
 ## A feigned outage

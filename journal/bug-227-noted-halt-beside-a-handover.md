@@ -1,13 +1,13 @@
 # Bug 227: a restarted site pledged its noted halt although it could release a later handover
 
-**Fixed.** It was found by reading the fix of [bug 176](bug-176-denials-without-soa.md) together with that of bug 210, before the first was merged.
+**Fixed, and halts have since been [removed altogether](bug-229-halts-across-a-split.md).** It was found by reading the fix of [bug 176](bug-176-denials-without-soa.md) together with that of bug 210, before the first was merged.
 
 **How it showed.** In a unit test. A replica that had the note of a halt, and went by a later handover which it knew to be final, still said that it had halted. No serial was made to fall with that.
 
 **Cause.** Its pledge then allows the release of all blocks up to the handover. So the halt was no longer held by the pledge that told of it. The rule that nobody halts beside an unsealed handover was not applied to the note.
 
-**Fix.** It now applies to both.
+**Fix.** At first the rule was applied to both. Now there is no note, and no pledge tells of a halt.
 
-**Test.** `a_site_that_goes_by_a_final_handover_pledges_no_halt_from_its_note` was seen to fail without the fix.
+**Test.** A unit test of the note was seen to fail without the first fix, and has gone with the note. The simulator checks in all its scenes, also those with handovers in an outage, that no serial falls.
 
-**Cost.** Such a site gives denials no SOA until the handover is sealed.
+**Cost.** That of bug 229.

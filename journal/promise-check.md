@@ -214,7 +214,7 @@ The scenarios closest to the later fixes were run with the seeds 9440500 to 9440
 
 - A was an unrecorded state shortly before 94b87ad. It was run by mistake, after a build had failed.
 - B was 94b87ad.
-- C was 1db5394 with the change of 77e3c2a. It has the fixes of bugs 176, 226 to 228, 240, 241 and 270, but not those of 236 to 238 or 290 to 292.
+- C was 1db5394 with the change of 77e3c2a. It has the fixes of bugs 176, 226 to 228, 240, 241 and 270, but not those of 236 to 238 or 290 to 292. The fix of 176 was [undone](bug-229-halts-across-a-split.md) later.
 
 The first nine runs went three at a time on 10 cores, beside compilers, at a machine load of 150 to 185. They had thousands of late answers, late updates and refusals, and some lost queries.
 In `split` the refusals went on for up to 13 s after four sites had returned, and in `liars` a transfer was cut off. The recorder itself stood still for up to 0.8 s, so these are put down to [bug 70](bug-70-dark-under-overload.md), which is a judgment and no proof.

@@ -8,7 +8,7 @@ use crate::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use septet_ledger::Block;
-use septet_server::{Edge, Served, View};
+use septet_server::{Edge, View};
 use septet_threshold::Share;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
@@ -50,9 +50,6 @@ pub trait Conduct: Send + Sync + 'static {
     fn pledge(&self, _question: &Question) -> Option<Answer> {
         None
     }
-
-    /// Learns of a version that is not sealed, and whose SOA may be shown in an outage.
-    fn halt(&self, _version: &Arc<Served>) {}
 
     /// May change a reply on the transfer port. With none, the connection is left to idle.
     fn transfer(&self, reply: Reply) -> Option<Reply> {

@@ -493,7 +493,6 @@ impl Replica {
             PrivateKey::decode(commonware_codec::Copying(&keyring.identity().as_bytes()[..]))?;
         let (links, linking) = links::start(ctx.child("links"), shared, key, link_address);
 
-        let halt_note = crate::outage::HaltNote::open(ctx.child("halt"), shared.clone()).await?;
         let (blocks, block_journal) =
             Blocks::open(ctx.child("blocks"), shared.clone(), links.blocks.0).await?;
         for name in block_journal.damaged_segments() {
@@ -535,7 +534,6 @@ impl Replica {
             signer: signer.clone(),
             history: history.clone(),
             store: to_store,
-            halt_note,
         };
         let resharer = Resharer::new(
             ctx.child("reshare"),

@@ -21,9 +21,7 @@ use std::time::Duration;
 
 use domain::base::Header;
 use domain::base::iana::{ExtendedErrorCode, OptRcode};
-use septet_zone::answer::{
-    Kind, LaterSoa, Leaves, Query, Reply, Shows, TCP_REPLY_BYTES, Transport,
-};
+use septet_zone::answer::{Kind, Leaves, Query, Reply, Shows, TCP_REPLY_BYTES, Transport};
 use septet_zone::proof::{Body, OUTAGE_WITHOUT_SERIAL, Reading, Wants, Witness};
 use septet_zone::trie::Key;
 use septet_zone::{Fact, Snapshot};
@@ -39,12 +37,10 @@ const IN_DOUBT: &str = "a change to this answer may have been saved before the o
 
 /// What a reply says of its own freshness.
 #[derive(Clone, Copy, PartialEq)]
-enum Mark<'a> {
+enum Mark {
     None,
     Stale,
-    Outage,
-    /// An outage in which the version's own serial is not shown.
-    OutageWithoutSerial(Option<&'a LaterSoa>),
+    Outage { is_serial_sure: bool },
 }
 
 /// What becomes of a message.
@@ -226,13 +222,9 @@ impl View {
     pub(crate) fn unvouched(&self, out: &mut Out, arrived: Duration) -> usize {
         out.newest_seal_s = self.newest_seal_s;
         let outage = self.outage_at(arrived);
-        if let Some(Outage { version, doubts, is_serial_sure, later_soa, .. }) = outage {
-            let mark = match is_serial_sure {
-                true => Mark::Outage,
-                false => Mark::OutageWithoutSerial(later_soa.as_ref()),
-            };
-            let answer = out.answer(version, Some(doubts), mark);
-            if !answer.read_fenced && (*is_serial_sure || answer.shows != Shows::Version) {
+        if let Some(&Outage { ref version, ref doubts, is_serial_sure, .. }) = outage {
+            let answer = out.answer(version, Some(doubts), Mark::Outage { is_serial_sure });
+            if !answer.read_fenced && (is_serial_sure || answer.shows != Shows::Version) {
                 return answer.length;
             }
         }
@@ -322,7 +314,7 @@ impl<'a> Out<'a> {
             let length = self.fail(OptRcode::SERVFAIL, None);
             return Answer { length, read_fenced: false, shows: Shows::Leaves };
         };
-        let length = match encode(&reading, from, wants, mark) {
+        let length = match encode(&reading, from, wants) {
             Some(evidence) => {
                 let mut reply = self.reply(mark);
                 reply.set_evidence(&evidence);
@@ -342,20 +334,22 @@ impl<'a> Out<'a> {
     }
 
     #[inline]
-    fn reply<'r>(&'r mut self, mark: Mark<'r>) -> Reply<'r> {
+    fn reply(&mut self, mark: Mark) -> Reply<'_> {
         let mut reply = Reply::new(self.query, self.transport, self.buffer);
         reply.set_options(self.options);
         reply.set_newest_seal_time(self.newest_seal_s);
         if mark != Mark::None {
             let text = match mark {
-                Mark::OutageWithoutSerial(_) if self.query.ask().is_some() => OUTAGE_WITHOUT_SERIAL,
-                Mark::Outage | Mark::OutageWithoutSerial(_) => OUTAGE,
+                Mark::Outage { is_serial_sure: false } if self.query.ask().is_some() => {
+                    OUTAGE_WITHOUT_SERIAL
+                }
+                Mark::Outage { .. } => OUTAGE,
                 _ => "",
             };
             reply.set_extended_error(ExtendedErrorCode::STALE_ANSWER.to_int(), text);
         }
-        if let Mark::OutageWithoutSerial(later) = mark {
-            reply.withhold_own_soa(later);
+        if mark == (Mark::Outage { is_serial_sure: false }) {
+            reply.omit_negative_soa();
         }
         reply
     }
@@ -372,7 +366,7 @@ impl<'a> Out<'a> {
 }
 
 /// None if it is too large even for TCP.
-fn encode(reading: &Reading, from: &Served, wants: Wants, mark: Mark) -> Option<Vec<u8>> {
+fn encode(reading: &Reading, from: &Served, wants: Wants) -> Option<Vec<u8>> {
     // The rest of a reply, with the longest question.
     const ROOM_BYTES: usize = TCP_REPLY_BYTES - 512;
     if reading.size_bytes() > ROOM_BYTES {
@@ -385,12 +379,7 @@ fn encode(reading: &Reading, from: &Served, wants: Wants, mark: Mark) -> Option<
         Wants::ProofAndPauses => Body::ProofAndPauses(prove(&from.roster)?, from.pauses.clone()?),
         Wants::Digest => Body::Digest(Witness { height: from.height(), digest: reading.digest() }),
     };
-    let bytes = Some(body.encode()).filter(|bytes| bytes.len() <= ROOM_BYTES)?;
-    Some(if let Mark::OutageWithoutSerial(Some(soa)) = mark {
-        body.encode_with(soa)
-    } else {
-        bytes
-    })
+    Some(body.encode()).filter(|bytes| bytes.len() <= ROOM_BYTES)
 }
 
 /// A snapshot's leaves, noting whether the answer depends on a fenced fact.

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use nix::time::{ClockId, clock_gettime};
 use septet_zone::Snapshot;
-use septet_zone::answer::LaterSoa;
 use septet_zone::proof::ProvenLeaf;
 use septet_zone::trie::Hash;
 
@@ -66,17 +65,14 @@ pub struct Outage {
     /// What a saved update may have changed since. An answer that reads any of it is refused.
     pub doubts: Fences,
     /// No client has seen a higher serial, or will see a lower one. Otherwise an answer that shows
-    /// the version is refused, and a denial goes without its SOA, or with the following.
+    /// the version is refused, and a denial goes without its SOA.
     pub is_serial_sure: bool,
-    /// The SOA of this or a later version, whose serial is sure. `doubts` has all changes up to that.
-    pub later_soa: Option<LaterSoa>,
 }
 
 impl Outage {
     /// Serves all of `version`, for good.
     pub fn lasting(version: Arc<Served>) -> Outage {
-        let (doubts, later_soa) = Default::default();
-        Outage { until: Duration::MAX, version, doubts, is_serial_sure: true, later_soa }
+        Outage { until: Duration::MAX, version, doubts: Fences::default(), is_serial_sure: true }
     }
 }
 

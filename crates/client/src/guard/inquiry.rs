@@ -16,7 +16,6 @@
 //! that knows of an outage counts as well. Any other marked reply is only a source of proofs.
 //! If the words do not bear out the serial in a denial, that goes without its SOA, as at a site.
 //! So it does if it is from below the floor, which two liars with an early seal can have raised.
-//! If f+1 sites give the same SOA of a later version, the denial has that, and counts as that version.
 //!
 //! Rule: no answer is marked while f+1 sites may yet vouch for one, until the query's time is up.
 //! So being quick gains a liar nothing.
@@ -25,7 +24,7 @@ use super::{Lie, hearing::Testimony, line::Stint, sites::Sites};
 use crate::trust::Vouched;
 use septet_ledger::Site;
 use septet_zone::{
-    answer::{LaterSoa, Shows},
+    answer::Shows,
     proof::{Ask, Proven, VotingKey, Wants, Witness},
 };
 
@@ -49,8 +48,6 @@ struct Source {
     any: Words,
     /// Those of `any` that cover the serial.
     sure: Words,
-    /// What came with the last word.
-    later_soa: Option<LaterSoa>,
     tells_of_outage: bool,
 }
 
@@ -68,8 +65,7 @@ impl Source {
     }
 
     fn forget_words(&mut self) {
-        (self.fresh, self.any, self.sure, self.later_soa, self.tells_of_outage) =
-            Default::default();
+        (self.fresh, self.any, self.sure, self.tells_of_outage) = Default::default();
     }
 
     fn ask(&mut self, wants: Wants, min_height: u64) -> Option<(Site, Ask)> {
@@ -104,10 +100,8 @@ impl Words {
 pub(super) struct Finding {
     pub proof: Proven,
     pub marked: bool,
-    /// It is a denial whose own serial is not to be shown.
+    /// It is a denial whose serial is in doubt.
     pub omits_soa: bool,
-    /// What takes the place of its SOA.
-    pub later_soa: Option<LaterSoa>,
     /// The version that the answer counts as.
     pub height: u64,
     /// The highest up to that which f+1 sites say they have exposed.
@@ -246,10 +240,8 @@ impl<'a> Inquiry<'a> {
         source.owes = None;
         source.was_asked_for_proof |= testimony.is_none();
         let testimony = testimony.unwrap_or_default();
-        let (
-            is_fresh,
-            Testimony { word, proof, low_proof, is_marked, doubts_serial, later_soa, .. },
-        ) = (testimony.is_fresh(), testimony);
+        let (is_fresh, Testimony { word, proof, low_proof, is_marked, doubts_serial, .. }) =
+            (testimony.is_fresh(), testimony);
         self.proofs.extend(proof.map(|proof| (proof, is_fresh)));
         self.low_proofs.extend(low_proof.filter(|proof| proof.shows() != Shows::Version));
         source.is_out |= word.is_none() || is_marked;
@@ -259,7 +251,6 @@ impl<'a> Inquiry<'a> {
                 source.voting_key = voting_key;
             }
             source.any.add(word);
-            source.later_soa = later_soa;
             if !doubts_serial {
                 source.sure.add(word);
             }
@@ -302,34 +293,8 @@ impl<'a> Inquiry<'a> {
         let index = self.proofs.iter().position(|(proof, _)| {
             self.count_new_enough(proof, roster, |source| source.any) >= self.threshold
                 && self.count_exposed(proof, roster, |source| source.any) >= self.threshold
-        });
-        match index {
-            Some(index) => Some(self.finding(index, true, roster)),
-            // Once that SOA has raised the floor, no higher proof is to be waited for.
-            None => self.later_soa(roster).and_then(|_| self.without_serial(roster)),
-        }
-    }
-
-    /// The one that f+1 sites give, unless a higher serial may have been passed on.
-    fn later_soa(&self, roster: &Vouched) -> Option<LaterSoa> {
-        let given = || self.speakers(roster).filter_map(|source| source.later_soa);
-        let is_borne_out =
-            |soa: &LaterSoa| given().filter(|it| it == soa).count() >= self.threshold;
-        given().find(|soa| soa.height >= self.floor && is_borne_out(soa))
-    }
-
-    /// Whether the replies that are outstanding may bear out a later SOA that a site has given.
-    pub fn awaits_later_soa(&self, roster: &Vouched) -> bool {
-        self.speakers(roster).any(|source| source.later_soa.is_some())
-            && self.later_soa(roster).is_none()
-            && self.awaited().next().is_some()
-    }
-
-    /// Gives a denial that lacks its SOA a later one, if there is one.
-    fn with_later_soa(&self, finding: Finding, roster: &Vouched) -> Finding {
-        let fits = |soa: &LaterSoa| finding.omits_soa && soa.height > height(&finding.proof);
-        let later_soa = self.later_soa(roster).filter(fits);
-        Finding { later_soa, height: later_soa.map_or(finding.height, |it| it.height), ..finding }
+        })?;
+        Some(self.finding(index, true, roster))
     }
 
     /// The marked answer when no more is to be heard: the lowest version that f+1 sites find new
@@ -354,9 +319,7 @@ impl<'a> Inquiry<'a> {
         let proof = self.low_proofs.swap_remove(index);
         let (omits_soa, height) =
             (proof.shows() == Shows::Denial, self.exposed_by_enough(height(&proof), roster));
-        let (marked, later_soa, exposed_height) = (true, None, height);
-        let finding = Finding { proof, marked, omits_soa, later_soa, height, exposed_height };
-        Some(self.with_later_soa(finding, roster))
+        Some(Finding { proof, marked: true, omits_soa, height, exposed_height: height })
     }
 
     /// Only words under keys of `roster` count.
@@ -396,9 +359,7 @@ impl<'a> Inquiry<'a> {
             _ if marked => self.first_with_serial_of(&proof),
             _ => height(&proof),
         };
-        let (later_soa, exposed_height) = (None, exposed.min(height));
-        let finding = Finding { proof, marked, omits_soa, later_soa, height, exposed_height };
-        self.with_later_soa(finding, roster)
+        Finding { proof, marked, omits_soa, height, exposed_height: exposed.min(height) }
     }
 
     /// The lowest version in hand that has this serial. Only liars may have a later one.

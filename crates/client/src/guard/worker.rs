@@ -177,7 +177,7 @@ impl Worker {
             None => Answered::Failed,
         };
         self.answers[kind as usize].fetch_add(1, Ordering::Relaxed);
-        let Some(Finding { proof, marked, omits_soa, later_soa, .. }) = finding else {
+        let Some(Finding { proof, marked, omits_soa, .. }) = finding else {
             let reason = (ExtendedErrorCode::NO_REACHABLE_AUTHORITY, "too few sites vouch for it");
             return failure(query, OptRcode::SERVFAIL, Some(reason));
         };
@@ -188,7 +188,7 @@ impl Worker {
             reply.set_extended_error(ExtendedErrorCode::STALE_ANSWER.to_int(), "");
         }
         if omits_soa {
-            reply.withhold_own_soa(later_soa.as_ref());
+            reply.omit_negative_soa();
         }
         let newest = self.core.trust.newest().map(|roster| roster.sealed.seal.claim);
         let newer = newest.filter(|claim| claim.height > proof.seal().claim.height);
@@ -258,11 +258,7 @@ impl Worker {
     ) -> Option<Finding> {
         let (hopeful, is_any_away) = self.hopes(inquiry, roster);
         let (is_hopeless, serve_stale) = (hopeful < roster.threshold(), self.core.serve_stale);
-        let awaits_soa = !is_hedged && inquiry.awaits_later_soa(roster);
-        if is_hopeless
-            && !awaits_soa
-            && let Some(finding) = inquiry.in_outage(roster)
-        {
+        if is_hopeless && let Some(finding) = inquiry.in_outage(roster) {
             return Some(finding);
         }
         let has_heard_all = inquiry.awaited().next().is_none() && (is_hopeless || !is_any_away);

@@ -13,7 +13,7 @@ use crate::{
     encode,
     mempool::Intake,
     meter::Stage,
-    outage::{HaltNote, Lineup},
+    outage::Lineup,
     publish::{Freshness, leases::Fence},
     secrets::Keyring,
     served::served,
@@ -53,7 +53,6 @@ pub struct Stages<E> {
     pub signer: Arc<Signer<E>>,
     pub history: Arc<History>,
     pub store: mpsc::Sender<ToStore>,
-    pub halt_note: HaltNote<E>,
 }
 
 pub struct Pipeline<E> {
@@ -117,16 +116,15 @@ impl<E: Runtime> Pipeline<E> {
                 },
                 block = only_if(has_room, blocks.recv()) => {
                     let (block, held) = block.context("ordering has stopped")?;
-                    self.execute(&block, &held).await?;
+                    self.execute(&block, &held)?;
                 },
                 fetched = fetched.recv() => match fetched.context("transfer has stopped")? {
-                    Fetched::Steps(steps, verdict) => _ = verdict.send(self.follow(steps).await?),
-                    Fetched::Whole(version) => self.install(version).await?,
+                    Fetched::Steps(steps, verdict) => _ = verdict.send(self.follow(steps).await),
+                    Fetched::Whole(version) => self.install(version).await,
                 },
                 held = only_if(has_room, shared.notarized.wait(|held| held.take_if(follows))) => {
                     self.rehearse(&held)?;
                 },
-                soa = shared.outage.halt.wanted() => self.stages.halt_note.write(soa).await,
             }
             if let Some(lineup) = self.unnoted.take() {
                 self.stages.keyring.note_lineup(lineup)?;
@@ -168,8 +166,8 @@ impl<E: Runtime> Pipeline<E> {
         Ok(share.map(|share| Signers { share, roster: roster.clone() }))
     }
 
-    async fn execute(&mut self, finalized: &Finalized, held: &Held) -> anyhow::Result<()> {
-        let Stages { shared, intake, .. } = &self.stages;
+    fn execute(&mut self, finalized: &Finalized, held: &Held) -> anyhow::Result<()> {
+        let Stages { shared, intake, freshness, signer, .. } = &self.stages;
         let (block, progress) = (finalized.block(), self.ledger.progress());
         if (block.parent, block.epoch) != (progress.digest, progress.epoch) {
             let is_void = block.epoch < progress.epoch && block.height > progress.height;
@@ -187,10 +185,6 @@ impl<E: Runtime> Pipeline<E> {
             }
         };
         shared.meter.updates.inc_by(block.updates.len() as u64);
-        if let Some(executed) = &executed {
-            self.stages.halt_note.pass(executed.height()).await?;
-        }
-        let Stages { shared, intake, freshness, signer, .. } = &self.stages;
         if let Some(executed) = &executed {
             let lineup = Lineup::of(self.ledger.progress(), self.ledger.affairs());
             shared.hold_for_lineup(lineup, &mut self.unnoted);
@@ -274,7 +268,6 @@ impl<E: Runtime> Pipeline<E> {
         let first = self.signing.pop_front_if(|first| first.executed.height() == height);
         let Some(Signing { executed, signers: Some(signers), .. }) = first else { return };
         self.stages.shared.meter.passed(Stage::Assembling, height);
-        *self.stages.shared.outage.halt.signed.lock() = Some(unsealed.signed());
         let signature = self.stages.signer.sign_seal(&unsealed, &signers);
         let finished = async move { Some(Finished::Seal { height, signature: signature.await? }) };
         self.batches.push(finished.boxed());
@@ -288,26 +281,23 @@ impl<E: Runtime> Pipeline<E> {
         self.sealing.push_back((unsealed, None));
     }
 
-    async fn follow(&mut self, steps: Vec<(Step, Arc<Version>)>) -> anyhow::Result<bool> {
+    async fn follow(&mut self, steps: Vec<(Step, Arc<Version>)>) -> bool {
         let height = self.sealed.height();
         for (step, version) in steps {
             if step.after == self.sealed.height() {
-                self.stages.halt_note.pass(version.height()).await?;
                 let before = self.sealed.zone.clone();
                 self.skip_to(version.state(), || Some(septet_zone::touched(&before, &step.zone)));
                 self.pass_on(version, Some(&step)).await;
             }
         }
-        Ok(self.sealed.height() > height)
+        self.sealed.height() > height
     }
 
-    async fn install(&mut self, version: Arc<Version>) -> anyhow::Result<()> {
+    async fn install(&mut self, version: Arc<Version>) {
         if version.height() > self.sealed.height() {
-            self.stages.halt_note.pass(version.height()).await?;
             self.skip_to(version.state(), || None);
             self.pass_on(version, None).await;
         }
-        Ok(())
     }
 
     /// Gives up the work that `sealed` makes needless.
@@ -348,7 +338,6 @@ impl<E: Runtime> Pipeline<E> {
         history.push(self.sealed.height(), &version, step.clone());
         self.sealed = version.state().clone();
         shared.sealed.set(Some(version.clone()));
-        shared.outage.halt.signed.lock().take_if(|it| it.claim.height <= version.height());
         // The store's own task reports its failure.
         let _ = store.send(ToStore { version, step }).await;
     }

@@ -31,8 +31,6 @@ pub struct Doubts {
     pub roster: Vec<Identity>,
     /// The incarnation whose site an open resharing moves to another machine.
     pub leaving: Option<Identity>,
-    /// The height of the version at which the site has [halted](super::halt), if it has.
-    pub halt: Option<u64>,
     /// The versions that may follow it.
     pub changes: Vec<Change>,
 }

@@ -5,7 +5,7 @@ use crate::{Policy, Timing, leases::with_drift, served, shared::Identity};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{Cluster, Roster, Site, Version};
 use septet_server::{Fences, Outage};
-use septet_zone::{Fact, answer::LaterSoa};
+use septet_zone::Fact;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -82,10 +82,6 @@ pub struct Pledged {
     sets: Vec<Vec<Arc<Doubts>>>,
     /// As many have had the site's serial for longer than any grant or pledge of a lower one lasts.
     is_serial_settled: bool,
-    /// For each set, the halts in its pledges, also in those that have only just run out.
-    halts: Vec<Vec<u64>>,
-    /// So many may be hostile, beside those that are absent.
-    hostile: usize,
 }
 
 /// One site's pledge, and until when it lasts.
@@ -274,15 +270,10 @@ impl Tally {
         };
         // Every further pledge can only clear doubts, so those that end a little sooner count too.
         let until = end.min(now + self.timing.renewal);
-        let is_recent = |it: &&Pledge| it.1.saturating_add(self.timing.silence) >= until;
-        let halts_of =
-            |set: &Vec<Pledge>| set.iter().filter(is_recent).filter_map(|it| it.2.halt).collect();
-        let halts = sets.iter().map(halts_of).collect();
         sets.iter_mut().for_each(|set| set.retain(|pledge| pledge.1 >= until));
         let sets = sets.iter().filter(|set| set.len() >= needed).map(|set| doubts_of(set));
         let is_serial_settled = self.is_settled(own.serial, needed, now);
-        let (sets, hostile) = (sets.collect(), needed - (self.faults + 1));
-        Finding::Outage(until, Pledged { needed, sets, is_serial_settled, halts, hostile })
+        Finding::Outage(until, Pledged { needed, sets: sets.collect(), is_serial_settled })
     }
 
     /// For a site that is told to serve: it heeds only those that pledge or know better.
@@ -291,8 +282,7 @@ impl Tally {
         let least = if pledges.len() > self.faults { self.faults + 1 } else { 0 };
         let needed = (pledges.len() + knowing_better).saturating_sub(self.faults).max(least);
         let is_serial_settled = self.is_settled(own.serial, needed, now);
-        let (sets, halts) = (vec![doubts_of(&pledges)], Vec::new());
-        Pledged { needed, sets, is_serial_settled, halts, hostile: self.faults }
+        Pledged { needed, sets: vec![doubts_of(&pledges)], is_serial_settled }
     }
 }
 
@@ -326,17 +316,6 @@ impl Pledged {
         let is_agreed = |set: &Vec<_>| set.iter().filter(|it| agrees(it)).count() >= self.needed;
         let is_sure = own.is_none_or(agrees) && self.sets.iter().any(is_agreed);
         (facts.into_iter().collect(), is_sure && self.is_serial_settled)
-    }
-
-    /// Whether a majority of all `sites` has [halted](super::halt) at `height`, and as many as an
-    /// outage needs. Rule: any two such majorities have an honest site in common.
-    pub fn have_halted_at(&self, height: u64, sites: usize) -> bool {
-        let halted =
-            |set: &Vec<Arc<Doubts>>| set.iter().filter(|it| it.halt == Some(height)).count();
-        let is_majority = |set: &Vec<u64>| {
-            set.iter().filter(|it| **it == height).count() > (sites + self.hostile) / 2
-        };
-        self.sets.iter().any(|set| halted(set) >= self.needed) && self.halts.iter().any(is_majority)
     }
 
     fn is_same_as(&self, other: &Self) -> bool {
@@ -395,8 +374,6 @@ pub struct Inquiry {
     policy: Policy,
     /// Where the words go.
     pub tally: Tally,
-    /// The SOA of the version at which this site has halted, if it has signed that.
-    pub halt: Option<LaterSoa>,
     /// The last outage, with what it was worked out from, which seldom changes.
     last: Option<(Pledged, Option<Arc<Doubts>>, Outage)>,
     /// Until then the outage may have only just ended.
@@ -407,7 +384,7 @@ impl Inquiry {
     /// For a site that begins to ask the incarnations of `roster` now.
     pub fn new(cluster: Arc<Cluster>, policy: Policy, roster: &Roster, now: Duration) -> Self {
         let tally = Tally::new(Timing::new(&cluster.genesis.settings), roster.identities(), now);
-        Self { tally, halt: None, cluster, policy, last: None, is_ending_until: Duration::ZERO }
+        Self { tally, cluster, policy, last: None, is_ending_until: Duration::ZERO }
     }
 
     /// What may be served of `sealed`, by a site that has doubts of its `own` about that version.
@@ -438,8 +415,6 @@ impl Inquiry {
                 return Conclusion { outage: None, awaits_pledges: false };
             }
         };
-        let sites = self.tally.roster.len();
-        let later_soa = self.halt.filter(|soa| pledged.have_halted_at(soa.height, sites));
         self.last.take_if(|(old, old_own, outage)| {
             outage.version.height() != position.height
                 || old_own.as_ref().map(Arc::as_ptr) != own.map(Arc::as_ptr)
@@ -451,15 +426,10 @@ impl Inquiry {
             let (facts, is_sure) = pledged.weigh(position, own);
             // Without the SOA, BIND takes no denial of a DS, and so resolves no unsigned delegation.
             let is_serial_sure = is_sure || self.policy.serve_stale;
-            let doubts = Fences::of(&facts);
-            let outage = Outage { doubts, is_serial_sure, ..Outage::lasting(version) };
+            let outage = Outage { until, version, doubts: Fences::of(&facts), is_serial_sure };
             self.last = Some((pledged, own.cloned(), outage));
         }
-        let outage = self.last.as_ref().map(|(.., outage)| {
-            let is_serial_sure =
-                outage.is_serial_sure || later_soa.is_some_and(|it| it.serial == position.serial);
-            Outage { until, is_serial_sure, later_soa, ..outage.clone() }
-        });
+        let outage = self.last.as_ref().map(|(.., outage)| Outage { until, ..outage.clone() });
         Conclusion { awaits_pledges: outage.is_some(), outage }
     }
 }

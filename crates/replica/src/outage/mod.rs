@@ -24,7 +24,6 @@
 //! [`Pledges`] is the giver's side and [`Inquiry`] the holder's. Neither has a clock or a socket.
 
 mod doubts;
-mod halt;
 mod inquiry;
 mod lineup;
 mod message;
@@ -34,7 +33,6 @@ mod tests;
 mod watch;
 
 pub use doubts::{Change, Doubts};
-pub(crate) use halt::HaltNote;
 pub use inquiry::{Conclusion, Finding, Inquiry, Pledged, Position, Tally, Word};
 pub(crate) use lineup::Lineup;
 pub use message::{Answer, Encoded, Question, Witness};

@@ -8,8 +8,6 @@ use std::{collections::BTreeMap, time::Duration};
 pub struct Pledges {
     /// The most that the leases have been allowed to release.
     admitted: u64,
-    /// Since when, in a run that has executed all that earlier ones may have released.
-    admitted_at: Option<Duration>,
     /// Until when nothing above each height may be released.
     holds: BTreeMap<u64, Duration>,
     /// Nor is anything above this, since a later version's lineup is not on disk yet.
@@ -30,20 +28,7 @@ impl Pledges {
     pub fn admit(&mut self, fenced: u64, now: Duration) -> u64 {
         self.holds.retain(|_, until| *until > now);
         let ceiling = self.holds.keys().copied().chain(self.last_noted).fold(fenced, u64::min);
-        if ceiling > self.admitted {
-            (self.admitted, self.admitted_at) = (ceiling, self.admitted_at.and(Some(now)));
-        }
+        self.admitted = self.admitted.max(ceiling);
         ceiling
-    }
-
-    /// The replica has executed a block that was proposed since its start.
-    pub fn confirm_start(&mut self, now: Duration) {
-        self.admitted_at.get_or_insert(now);
-    }
-
-    /// Whether it has released nothing above `height`, and no grant or pledge of a lower one counts.
-    /// That takes `wait`.
-    pub fn has_halted_at(&self, height: u64, wait: Duration, now: Duration) -> bool {
-        self.admitted == height && self.admitted_at.is_some_and(|at| at + with_drift(wait) <= now)
     }
 }

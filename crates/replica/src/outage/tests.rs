@@ -115,62 +115,10 @@ fn a_site_that_is_told_to_serve_shows_a_serial_that_is_in_doubt() {
     let (version, policy) = (newest(&log), crate::Policy { serve_stale: true });
     let (position, roster) = (Position::of(&version, 0), &version.state().affairs.roster);
     let next = Change { height: position.height + 1, serial: position.serial + 1, facts: vec![] };
-    let own = Arc::new(Doubts {
-        position,
-        roster: vec![],
-        leaving: None,
-        halt: None,
-        changes: vec![next],
-    });
+    let own = Arc::new(Doubts { position, roster: vec![], leaving: None, changes: vec![next] });
     let mut inquiry = Inquiry::new(log.cluster.clone(), policy, roster, Duration::ZERO);
     let conclusion = inquiry.conclude(&version, 0, Some(&own), Duration::from_secs(10));
     assert!(conclusion.outage.unwrap().is_serial_sure);
-}
-
-/// Each run executes versions up to a height, and tells at which one it has halted.
-#[test]
-fn the_note_of_a_halt_outlasts_restarts_until_a_later_version_is_executed() {
-    let mut log = Log::serving(1, 0);
-    let sealed = newest(&log);
-    log.idle(5_000).unwrap();
-    let last = newest(&log);
-    let soa = crate::served(&log.cluster, &last).unwrap().snapshot.soa().unwrap();
-    Runner::default().start(|ctx| async move {
-        let run = async |version: &Version| {
-            let shared = Replica::for_test(0).shared.clone();
-            shared.head.set(Head::of(version.state()));
-            (HaltNote::open(ctx.child("halt"), shared.clone()).await.unwrap(), shared)
-        };
-        let halt_after_restart = async || {
-            let (_, shared) = run(&sealed).await;
-            let height = shared.halted_at(&sealed, &shared.head.get())?;
-            shared.soa_at(height, &sealed)
-        };
-        run(&sealed).await.0.write(soa).await;
-        assert_eq!(halt_after_restart().await, None, "it is not where the pipeline stands");
-        run(&last).await.0.write(soa).await;
-        run(&sealed).await.0.pass(soa.height).await.unwrap();
-        assert_eq!(halt_after_restart().await, Some(soa));
-        run(&sealed).await.0.pass(soa.height + 1).await.unwrap();
-        assert_eq!(halt_after_restart().await, None);
-    });
-}
-
-/// Its pledge then lets it release that handover, which it has yet to execute.
-#[test]
-fn a_site_that_goes_by_a_final_handover_pledges_no_halt_from_its_note() {
-    let log = Log::serving(1, 0);
-    let sealed = newest(&log);
-    let soa = crate::served(&log.cluster, &sealed).unwrap().snapshot.soa().unwrap();
-    Runner::default().start(|ctx| async move {
-        let (shared, mut head) = (Replica::for_test(0).shared.clone(), Head::of(sealed.state()));
-        shared.head.set(head.clone());
-        HaltNote::open(ctx.child("halt"), shared.clone()).await.unwrap().write(soa).await;
-        assert_eq!(shared.halted_at(&sealed, &head), Some(soa.height));
-        head.progress.epoch += 1;
-        head.progress.height += 1;
-        assert_eq!(shared.halted_at(&sealed, &head), None);
-    });
 }
 
 /// The liar shows it with the proof of another seal, or before the restored cluster has gone on.
@@ -306,12 +254,10 @@ fn releases(replica: Replica, log: &Log, before: &Arc<Version>, block: Option<&F
         let Replica { shared, intake, freshness, keyring, server, .. } =
             start_as(replica, &ctx, before).await;
         let signer = Signer::new(ctx.child("signer"), shared.clone(), Outbox::without_links());
-        let halt_note = HaltNote::open(ctx.child("halt"), shared.clone()).await.unwrap();
         let ((store, _unstored), history) = (mpsc::channel(1), server.history.clone());
         let (signer, outage, head) = (Arc::new(signer), &shared.outage, &shared.head);
         let shared = shared.clone();
-        let stages =
-            Stages { shared, intake, freshness, keyring, signer, history, store, halt_note };
+        let stages = Stages { shared, intake, freshness, keyring, signer, history, store };
         let ((order, blocks), (peer, fetched)) = (mpsc::channel(1), mpsc::channel(1));
         assert!(match block {
             Some(it) => order.try_send((it.clone(), Held::new(it.block().clone().into()))).is_ok(),

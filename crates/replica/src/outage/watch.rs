@@ -3,7 +3,6 @@
 use super::{
     Answer, Conclusion, Doubts, Inquiry, Lineup, Pledges, Position, Question, Tally, Witness, Word,
     doubts::{Borrowed, Branches, MAX_BLOCKS, Outcome, Rehearsed},
-    halt::Halt,
     message::Encoded,
 };
 use crate::{
@@ -29,9 +28,7 @@ pub struct Standing {
     offer: Mutex<Option<Offer>>,
     /// See [`Replica::has_gone_back`].
     has_gone_back: Mutex<bool>,
-    pub(super) pledges: Mutex<Pledges>,
-    /// Where it has halted.
-    pub halt: Halt,
+    pledges: Mutex<Pledges>,
     pub(super) borrowed: Mutex<Borrowed>,
     /// The last that it has [found to be final](Replica::final_handover).
     handover: Watched<Option<Handover>>,
@@ -75,11 +72,6 @@ impl Standing {
     /// See [`Pledges::admit`].
     pub fn admit(&self, fenced: u64, now: Duration) -> u64 {
         self.pledges.lock().admit(fenced, now)
-    }
-
-    /// See [`Pledges::confirm_start`].
-    pub fn confirm_start(&self, now: Duration) {
-        self.pledges.lock().confirm_start(now);
     }
 
     /// The new [`Lineup`] is on disk.
@@ -373,12 +365,8 @@ impl Replica {
             let head = shared.outage.beyond(&executed);
             // Rule: a site that hears f + 1 others vouch gives no pledge. It only lags.
             let lags = inquiry.lock().tally.do_others_vouch(began);
-            let halt = shared.halted_at(&sealed, &head).filter(|_| !lags);
-            let missing = if lags {
-                None
-            } else {
-                self.reconsider(&mut own, &sealed, [&executed, &head], halt)
-            };
+            let missing =
+                if lags { None } else { self.reconsider(&mut own, &sealed, [&executed, &head]) };
             let own = own.as_ref().filter(|_| !lags);
             let withheld = shared.rejoining.lock().lacks_only.clone();
             let last = shared.finalizations.last_block(head.progress.epoch);
@@ -424,11 +412,7 @@ impl Replica {
             inquiry.lock().tally.note_executed(if is_complete { head.progress.height } else { 0 });
             let Claim { height, serial, .. } = shared.seal_ahead().unwrap_or(sealed.seal().claim);
             inquiry.lock().tally.note_seal(height, serial);
-            inquiry.lock().halt = halt.and_then(|height| shared.soa_at(height, &sealed));
             let conclusion = inquiry.lock().conclude(&sealed, epoch, doubts, now);
-            if let Some(soa) = conclusion.outage.as_ref().and_then(|outage| outage.later_soa) {
-                shared.outage.halt.keep(soa);
-            }
             shared.outage.conclude(conclusion);
             // Executing blocks again must not take the time that a busy replica lacks already.
             ctx.sleep(shared.meter.now() - began).await;
@@ -452,7 +436,6 @@ impl Replica {
         own: &mut Option<Own>,
         sealed: &Arc<Version>,
         [executed, head]: [&Head; 2],
-        halt: Option<u64>,
     ) -> Option<Hash> {
         let (blocks, _) = self.blocks.get()?;
         let unsealed =
@@ -466,16 +449,15 @@ impl Replica {
         let digests: Vec<_> = branches.blocks.keys().map(|(_, digest)| *digest).collect();
         let lineup = self.lineup(head);
         let position = Position::of(sealed, lineup.since.0);
-        if own.as_ref().is_none_or(|own| {
-            (own.doubts.position, own.doubts.halt, &own.blocks) != (position, halt, &digests)
-        }) {
+        if own.as_ref().is_none_or(|own| (own.doubts.position, &own.blocks) != (position, &digests))
+        {
             let mut rehearsed = own.take().map(|own| own.rehearsed).unwrap_or_default();
             let changes = branches.changes(&self.shared.cluster, sealed, &mut rehearsed);
             let later = rehearsed.values().filter(|it| it.progress.height > head.progress.height);
             let mut moves = later.filter_map(|it| it.affairs.moving());
             let leaving = lineup.leaving.or_else(|| moves.next().map(|[old, _]| old));
             let roster = lineup.roster;
-            let doubts = Arc::new(Doubts { position, roster, leaving, halt, changes });
+            let doubts = Arc::new(Doubts { position, roster, leaving, changes });
             *own = Some(Own { blocks: digests, rehearsed, encoded: Encoded::of(&doubts), doubts });
         }
         branches.missing

@@ -16,10 +16,7 @@ pub fn rename(data: &Path) {
     for partition in entries(data) {
         let name = partition.file_name().to_string_lossy().into_owned();
         let holds_versions = ["images", "steps"].contains(&&name[..]);
-        if !holds_versions
-            && !["blocks", "halt"].contains(&&name[..])
-            && !name.starts_with("votes-")
-        {
+        if !holds_versions && name != "blocks" && !name.starts_with("votes-") {
             continue;
         }
         for entry in entries(&partition.path()) {

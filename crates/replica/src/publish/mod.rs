@@ -307,7 +307,6 @@ impl Exposer {
             }
             if news.is_start_confirmed {
                 leases.on_start_confirmed();
-                self.shared.outage.confirm_start(now);
             }
             // A candidate that follows only sealed versions would hold up every release.
             if is_in_force || news.follows_blocks {

@@ -24,7 +24,7 @@ pub(crate) use prune::unlink;
 pub use records::FROM_DISK;
 #[cfg(test)]
 pub(crate) use records::open as open_records;
-pub(crate) use records::{Flaw, Reader, Writer, list};
+pub(crate) use records::{Flaw, Reader, Writer};
 pub use room::{NoRoom, Room, image_bytes};
 pub use seals::Seals;
 pub use source::{DataFolder, FolderOnDisk, ReadOnlyFile};

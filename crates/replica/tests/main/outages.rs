@@ -53,8 +53,6 @@ enum Mutant {
     NoOwnDoubts,
     AbstentionIsSilence,
     HalfThePatience,
-    ThreeHaveHalted,
-    HaltAfterRestart,
 }
 
 enum Event {
@@ -72,8 +70,6 @@ struct Replica {
     offer: Option<(u64, Arc<Doubts>)>,
     /// Until when it serves which version, what it refuses, and whether it shows the serial.
     outage: Option<(Duration, u64, Vec<Fact>, bool)>,
-    /// The serial that its denials show in that outage, since a majority has halted there.
-    halt: Option<u64>,
     /// What it had acknowledged when it worked that out.
     acknowledged_before: u64,
     executed: u64,
@@ -109,8 +105,6 @@ struct World {
     /// The highest serial that a site has shown in an outage, and how often one has been lower since.
     shown_serial: u64,
     fallen_serials: u64,
-    /// Looks at a site whose denials have a serial only because of a halt.
-    halts: u64,
 }
 
 fn peer(index: usize) -> Peer {
@@ -122,7 +116,7 @@ fn roster() -> Vec<[u8; 32]> {
 }
 
 fn doubts(position: Position, changes: Vec<Change>) -> Arc<Doubts> {
-    Doubts { position, roster: roster(), leaving: None, halt: None, changes }.into()
+    Doubts { position, roster: roster(), leaving: None, changes }.into()
 }
 
 fn fence(height: u64) -> Fence {
@@ -154,7 +148,6 @@ impl World {
             stale_answers: 0,
             shown_serial: 0,
             fallen_serials: 0,
-            halts: 0,
         };
         world.timing.absence = match (scene, mutant) {
             (Scene::Crashes | Scene::Beyond, _) | (_, Some(Mutant::NoPatience)) => Duration::ZERO,
@@ -199,7 +192,6 @@ impl World {
             tally: None,
             offer: None,
             outage: None,
-            halt: None,
             acknowledged_before: 0,
             executed: sealed,
             start_block: self.touched.len() as u64,
@@ -337,9 +329,6 @@ impl World {
         if replica.executed >= replica.start_block {
             replica.leases.on_start_confirmed();
         }
-        if replica.leases.is_granting() || self.mutant == Some(Mutant::HaltAfterRestart) {
-            replica.pledges.confirm_start(now);
-        }
         let ceiling = replica.pledges.admit(replica.executed, now);
         replica.leases.limit_releases(if holds { ceiling } else { u64::MAX });
         replica.leases.settle(now);
@@ -405,14 +394,7 @@ impl World {
             serial: height as u32,
             facts: vec![Fact::Records([self.touched[height as usize]; 20])],
         };
-        let mut own = doubts(at(sealed), (sealed + 1..=top).map(change).collect());
-        let pledges = &self.replicas[who].pledges;
-        let has_halted = pledges.has_halted_at(
-            executed,
-            self.timing.longest_grant() + self.timing.silence,
-            self.now,
-        );
-        Arc::make_mut(&mut own).halt = has_halted.then_some(executed);
+        let own = doubts(at(sealed), (sealed + 1..=top).map(change).collect());
         let (now, mutant, replica) = (self.now, self.mutant, &mut self.replicas[who]);
         replica.acknowledged_before = replica.acknowledged;
         let lags = replica.tally.as_ref().unwrap().do_others_vouch(now);
@@ -427,8 +409,6 @@ impl World {
         let Finding::Outage(until, pledged) = tally.find(at(sealed), now) else {
             return replica.outage = None;
         };
-        let sites = if mutant == Some(Mutant::ThreeHaveHalted) { QUORUM } else { SITES };
-        replica.halt = own.halt.filter(|height| pledged.have_halted_at(*height, sites));
         let own = Some(&own).filter(|_| mutant != Some(Mutant::NoOwnDoubts));
         let (facts, is_sure) = pledged.weigh(at(sealed), own);
         replica.outage =
@@ -437,9 +417,8 @@ impl World {
 
     /// A site with a lease waits for what it has fenced, and then shows that.
     fn judge_serials(&mut self) {
-        let in_outage = self.replicas.iter().filter_map(|it| Some((it.outage.as_ref()?, it.halt)));
-        let in_outage = in_outage.filter(|it| self.now <= it.0.0);
-        let in_outage = in_outage.filter_map(|(it, halt)| it.3.then_some(it.1).or(halt));
+        let in_outage = self.replicas.iter().filter_map(|it| it.outage.as_ref());
+        let in_outage = in_outage.filter(|it| self.now <= it.0 && it.3).map(|it| it.1);
         let leased = self.replicas.iter().filter(|it| self.now <= it.leases.lease_until());
         let lowest = in_outage.clone().chain(leased.map(|it| it.leases.fenced().records)).min();
         self.fallen_serials += u64::from(lowest.is_some_and(|it| it < self.shown_serial));
@@ -457,9 +436,6 @@ impl World {
             let is_served =
                 |height: u64| !doubts.contains(&Fact::Records([self.touched[height as usize]; 20]));
             let is_stale = (version + 1..=due).any(|height| *shows_serial || is_served(height));
-            let halt = replica.halt.filter(|_| !*shows_serial);
-            let is_stale = is_stale || halt.is_some_and(|serial| serial < due);
-            self.halts += u64::from(halt.is_some());
             self.answers += 1;
             self.refusals += u64::from(due > *version);
             self.stale_answers += u64::from(is_stale);
@@ -542,85 +518,6 @@ fn every_clause_of_the_rule_for_outages_is_needed() {
     let caught = mutants.map(catches);
     println!("caught at these seeds: {caught:?}");
     assert!(caught.iter().all(|(_, seed)| seed.is_some()), "{caught:?}");
-}
-
-#[test]
-fn a_halt_needs_a_majority_that_knows_what_it_has_released() {
-    let halts = (0..100).map(|seed| World::play(seed, Scene::Crashes, None).halts).sum::<u64>();
-    let is_caught = |world: World| world.stale_answers + world.fallen_serials > 0;
-    let caught = [Mutant::ThreeHaveHalted, Mutant::HaltAfterRestart].map(|mutant| {
-        (0..1_000).find(|seed| is_caught(World::play(*seed, Scene::Crashes, Some(mutant))))
-    });
-    println!("{halts} looks at a halt, and the mutants are caught at {caught:?}");
-    assert!(halts >= 100 && caught.iter().all(Option::is_some));
-}
-
-#[test]
-fn a_halt_counts_only_once_no_grant_or_pledge_of_a_lower_version_lasts() {
-    let (mut pledges, [start, lease]) = (Pledges::default(), [100, 1].map(Duration::from_secs));
-    pledges.confirm_start(start);
-    assert!(pledges.give(7, lease, start));
-    let halts = [1, 2, 3, 4].map(|leases| {
-        pledges.admit(8, start + leases * lease);
-        pledges.has_halted_at(8, lease, start + leases * lease)
-    });
-    assert_eq!(halts, [false, false, false, true]);
-}
-
-/// The outage goes on with three pledges while the fourth is being renewed.
-#[test]
-fn a_halt_outlasts_the_fourth_pledge_for_a_moment() {
-    let is_shown = |late_ms| {
-        let mut tally = Tally::new(Timing::new(&Default::default()), roster(), Duration::ZERO);
-        let doubts = Arc::new(Doubts { halt: Some(10), ..(*doubts(at(9), Vec::new())).clone() });
-        let now = Duration::from_secs(9);
-        for time in until_ms(9_000) {
-            (1..=SITES as u8).for_each(|site| tally.note_question(site, time));
-            for (site, until) in (1..).zip([now, now, now, now - Duration::from_millis(late_ms)]) {
-                tally.hear(site, Word::Pledges(until, doubts.clone()), time);
-            }
-        }
-        let Finding::Outage(_, pledged) = tally.find(at(9), now) else { panic!("no outage") };
-        pledged.have_halted_at(10, SITES)
-    };
-    assert_eq!([0, 200, 5_000].map(is_shown), [true, true, false]);
-}
-
-/// All seven answer, so five must agree, of which three are honest.
-#[test]
-fn two_liars_complete_no_majority_of_halts_while_all_are_in_reach() {
-    let is_shown = |halted: usize| {
-        let mut tally = Tally::new(Timing::new(&Default::default()), roster(), STEP);
-        for site in 1..=SITES {
-            let halt = Some(if site <= halted { 10 } else { 11 });
-            let doubts = Doubts { halt, ..(*doubts(at(9), Vec::new())).clone() };
-            tally.hear(site as u8, Word::Pledges(Duration::MAX, doubts.into()), STEP);
-        }
-        let Finding::Outage(_, pledged) = tally.find(at(9), STEP) else { panic!("no outage") };
-        pledged.have_halted_at(10, SITES)
-    };
-    assert_eq!([4, 5].map(is_shown), [false, true]);
-}
-
-/// With one site absent another may be hostile, and pledge a different halt to the other three.
-#[test]
-fn four_halts_are_enough_only_with_two_sites_absent() {
-    let is_shown = |(present, halted): (u8, u8)| {
-        let mut tally = Tally::new(Timing::new(&Default::default()), roster(), Duration::ZERO);
-        for time in until_ms(9_000) {
-            (1..=SITES as u8).for_each(|site| tally.note_question(site, time));
-            for site in 1..=present {
-                let halt = Some(if site <= halted { 10 } else { 11 });
-                let doubts = Doubts { halt, ..(*doubts(at(9), Vec::new())).clone() };
-                tally.hear(site, Word::Pledges(Duration::MAX, doubts.into()), time);
-            }
-        }
-        let Finding::Outage(_, pledged) = tally.find(at(9), Duration::from_secs(9)) else {
-            panic!("no outage")
-        };
-        pledged.have_halted_at(10, SITES)
-    };
-    assert_eq!([(6, 4), (6, 5), (5, 3), (5, 4)].map(is_shown), [false, true, false, true]);
 }
 
 fn pledge(sealed: u64, facts: &[Fact]) -> Word {

@@ -226,16 +226,6 @@ fn in_an_outage_all_is_served_that_is_not_in_doubt() {
     let evidence = at_once(&unsure, &asking(Wants::Digest, 0, &denied)).unwrap();
     assert_eq!(reason(&evidence), Some((3, b"outage without serial".to_vec())));
 
-    // With the SOA of a later version, a denial is that version's to the byte.
-    let later_soa = version(2).snapshot.soa();
-    let halted = with(Outage { is_serial_sure: false, later_soa, ..sure.clone() });
-    let mut no_data = query(1, "quill.", Rtype::A);
-    let flags = no_data.len() - 4;
-    no_data[flags] |= 0x80;
-    let of_later = at_once(&with(Outage::lasting(version(2))), &no_data);
-    assert!(at_once(&halted, &no_data) == of_later && of_later != at_once(&in_outage(), &no_data));
-    refused(&at_once(&halted, &soa).unwrap());
-
     let ended = with(Outage { until: ARRIVED - INSTANT, ..sure.clone() });
     refused(&at_once(&ended, &still(1)).unwrap());
     let mut wait = Wait::new(ARRIVED);

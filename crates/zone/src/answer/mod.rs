@@ -7,7 +7,6 @@
 //!
 //! Where the RFCs leave a choice, answers are those of Knot DNS.
 
-mod later_soa;
 mod lookup;
 mod query;
 mod reply;
@@ -15,7 +14,6 @@ mod sections;
 mod snapshot;
 mod wire;
 
-pub use self::later_soa::LaterSoa;
 pub use self::lookup::Leaves;
 pub(crate) use self::lookup::above_deepest_leaf;
 pub use self::query::{Edns, Kind, Query};

@@ -2,7 +2,6 @@
 
 use domain::base::iana::{Opcode, OptRcode, OptionCode, Rtype};
 
-use super::LaterSoa;
 use super::query::Query;
 use super::wire::{Mark, Wire};
 use super::{FLAG_AA, FLAG_CD, FLAG_QR, FLAG_RD, FLAG_TC, HEADER_BYTES, OPCODE_MASK, ZONEVERSION};
@@ -70,7 +69,6 @@ pub struct Reply<'a> {
     options: &'a [u8],
     shows: Shows,
     pub(super) omits_negative_soa: bool,
-    pub(super) later_soa: Option<&'a LaterSoa>,
     /// The time of the newest seal that the server knows, if it has said.
     pub(super) newest_seal_s: Option<u32>,
 }
@@ -118,7 +116,6 @@ impl<'a> Reply<'a> {
             options: &[],
             shows: Shows::Leaves,
             omits_negative_soa: false,
-            later_soa: None,
             newest_seal_s: None,
         }
     }
@@ -174,11 +171,8 @@ impl<'a> Reply<'a> {
 
     /// A denial then has no SOA, and so shows no serial. Resolvers need not cache it (RFC 2308 §2.1
     /// and §2.2, type 3). BIND rejects one of a type that has NSEC3 records: see bug 176.
-    ///
-    /// With a `later` SOA it has that one. The caller knows that nothing else which the denial reads
-    /// has changed up to that version.
-    pub fn withhold_own_soa(&mut self, later: Option<&'a LaterSoa>) {
-        (self.omits_negative_soa, self.later_soa) = (later.is_none(), later);
+    pub fn omit_negative_soa(&mut self) {
+        self.omits_negative_soa = true;
     }
 
     /// What the answer so far tells.

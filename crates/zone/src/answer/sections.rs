@@ -7,7 +7,6 @@
 use bytes::Bytes;
 use domain::base::iana::{Class, ExtendedErrorCode, OptRcode, Rtype};
 
-use super::LaterSoa;
 use super::lookup::{Apex, Entry, Found, Leaves, Lookup};
 use super::reply::{Reply, Section, Shows};
 use super::wire::{is_within, name_at};
@@ -18,8 +17,6 @@ use crate::{Name, nsec3};
 
 /// How many hosts of one RRset are looked up for their addresses. It bounds the work of a query.
 const MAX_HOSTS: usize = 32;
-/// The serial and the four times, with which an SOA ends.
-const SOA_NUMBERS_BYTES: usize = 20;
 
 /// All that answering needs of one version, besides its leaves.
 #[derive(Clone, Debug)]
@@ -230,72 +227,29 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
     /// Returns the TTL that it used.
     fn put_negative_soa(&mut self) -> Option<u32> {
         let (soa, ttl) = self.soa()?;
-        if self.reply.omits_negative_soa {
-            return Some(ttl);
-        }
-        self.reply.show(Shows::Denial);
-        match self.reply.later_soa {
-            Some(later) => self.put_later_soa(&soa, later, ttl),
-            None => self.put_rrset(Section::Authority, self.lookup.origin, &soa, ttl),
+        if !self.reply.omits_negative_soa {
+            self.reply.show(Shows::Denial);
+            self.put_rrset(Section::Authority, self.lookup.origin, &soa, ttl);
         }
         Some(ttl)
     }
 
-    #[cold]
-    fn put_later_soa(&mut self, soa: &RrsetView<'a>, later: &LaterSoa, ttl: u32) {
-        let (section, origin) = (Section::Authority, self.lookup.origin);
-        self.put_records(section, origin, soa, ttl);
-        if self.reply.fits() {
-            let wire = &mut self.reply.wire;
-            wire.put_at(wire.length() - SOA_NUMBERS_BYTES, &later.serial.to_be_bytes());
-        }
-        if self.dnssec {
-            let signature = Signature { validity: later.validity, bytes: later.signature };
-            self.put_signature(section, origin, soa, ttl, signature);
-        }
-    }
-
     fn put_rrset(&mut self, section: Section, name: &'a [u8], rrset: &RrsetView<'a>, ttl: u32) {
-        if self.put_records(section, name, rrset, ttl) && self.dnssec {
-            self.put_rrsig(section, name, rrset, ttl);
-        }
-    }
-
-    /// False if it has given up for lack of room.
-    #[inline]
-    fn put_records(
-        &mut self,
-        section: Section,
-        name: &'a [u8],
-        rrset: &RrsetView<'a>,
-        ttl: u32,
-    ) -> bool {
         for rdata in rrset.rdatas() {
             if !self.reply.fits() {
-                return false;
+                return;
             }
             self.reply.wire.put_name(name);
             self.reply.wire.put_fields(rrset.rtype, ttl, |wire| wire.put_rdata(rrset.rtype, rdata));
             self.reply.count(section);
         }
-        true
-    }
-
-    fn put_rrsig(&mut self, section: Section, name: &'a [u8], rrset: &RrsetView, ttl: u32) {
-        if let Some(signature) = rrset.signature() {
-            self.put_signature(section, name, rrset, ttl, signature);
+        if self.dnssec {
+            self.put_rrsig(section, name, rrset, ttl);
         }
     }
 
-    #[inline]
-    fn put_signature(
-        &mut self,
-        section: Section,
-        name: &'a [u8],
-        rrset: &RrsetView,
-        ttl: u32,
-        Signature { validity, bytes }: Signature,
-    ) {
+    fn put_rrsig(&mut self, section: Section, name: &'a [u8], rrset: &RrsetView, ttl: u32) {
+        let Some(Signature { validity, bytes }) = rrset.signature() else { return };
         self.has_expired |= validity.has_expired_by(self.now_s);
         let labels = label_count(name);
         let header = validity.rrsig_header(rrset.rtype, labels, rrset.ttl, self.zone.key_tag);

@@ -1,11 +1,8 @@
 //! One sealed version of the zone, as query threads see it.
 
-use domain::base::Rtype;
-
 use super::lookup::one_label_longer;
-use super::{Answerer, LaterSoa, Leaves, Query, Reply};
+use super::{Answerer, Leaves, Query, Reply};
 use crate::key::ZoneKey;
-use crate::leaf::{Leaf, Signature};
 use crate::seal::Seal;
 use crate::trie::{Key, PREFETCH_KEYS, Trie};
 use crate::{Name, nsec3};
@@ -49,13 +46,6 @@ impl Snapshot {
     /// This version's seal.
     pub fn seal(&self) -> &Seal {
         &self.seal
-    }
-
-    /// Its SOA, for the denials of an earlier version.
-    pub fn soa(&self) -> Option<LaterSoa> {
-        let soa = Leaf::new(&self.apex.as_ref()?.1).rrset(Rtype::SOA)?;
-        let (Signature { validity, bytes }, claim) = (soa.signature()?, self.seal.claim);
-        Some(LaterSoa { height: claim.height, serial: claim.serial, validity, signature: bytes })
     }
 
     /// For answering through other [`Leaves`] that wrap this snapshot's.

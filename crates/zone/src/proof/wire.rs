@@ -7,7 +7,7 @@ use domain::base::iana::{ExtendedErrorCode, OptionCode, Rtype};
 
 use super::{ProofError, VotingKey};
 use crate::Seal;
-use crate::answer::{FLAG_TC, LaterSoa, Query, TCP_REPLY_BYTES, UDP_REPLY_BYTES, ZONEVERSION};
+use crate::answer::{FLAG_TC, Query, TCP_REPLY_BYTES, UDP_REPLY_BYTES, ZONEVERSION};
 use crate::trie::{Hash, Key, Path, Trie, read_at_most};
 
 /// From the range for local use (RFC 6891 §9).
@@ -76,8 +76,6 @@ pub struct Evidence {
     pub in_outage: bool,
     /// It would leave the SOA out of a denial, since a higher serial may have been saved.
     pub doubts_serial: bool,
-    /// It would put this SOA in its place. That follows the body in the option's data.
-    pub later_soa: Option<LaterSoa>,
     /// The option's data.
     pub body: Body,
 }
@@ -151,15 +149,8 @@ impl Evidence {
         let doubts_serial = mark == Some(OUTAGE_WITHOUT_SERIAL.as_bytes());
         let (marked, in_outage) = (mark.is_some(), doubts_serial || mark == Some(b"outage"));
         let data = options().find(|(code, _)| *code == OPTION_CODE);
-        let read = |mut data: &[u8]| {
-            let body = Body::deserialize(&mut data).ok()?;
-            let later_soa = match data {
-                [] => None,
-                _ => Some(borsh::from_slice(data).ok().filter(|_| doubts_serial)?),
-            };
-            Some(Evidence { marked, in_outage, doubts_serial, later_soa, body })
-        };
-        data.and_then(|(_, data)| read(data)).ok_or(ProofError::Malformed)
+        let body = data.and_then(|(_, data)| borsh::from_slice(data).ok());
+        Ok(Evidence { marked, in_outage, doubts_serial, body: body.ok_or(ProofError::Malformed)? })
     }
 }
 
@@ -167,11 +158,6 @@ impl Body {
     /// For [`Reply::set_evidence`](crate::answer::Reply::set_evidence).
     pub fn encode(&self) -> Vec<u8> {
         borsh::to_vec(self).expect("a vector takes any input")
-    }
-
-    /// The same, for a reply with an [`Evidence::later_soa`].
-    pub fn encode_with(&self, soa: &LaterSoa) -> Vec<u8> {
-        borsh::to_vec(&(self, soa)).expect("a vector takes any input")
     }
 }
 

@@ -20,45 +20,6 @@ pub fn in_outage(version: Served, is_serial_sure: bool) -> View {
     View { outage: Some(outage), fallback, cut_off: true, ..View::default() }
 }
 
-/// A site that has sealed version 10, and gives denials the SOA of the version at `height`.
-fn halted_at(height: u64) -> View {
-    let (view, later_soa) = (in_outage(version(10, 10), false), version(height, 10).snapshot.soa());
-    View { outage: view.outage.clone().map(|it| Outage { later_soa, ..it }), ..view }
-}
-
-/// The serial in a denial.
-async fn denied_at(guard: &Guard) -> Option<u32> {
-    let reply = exchange(guard, &question("none.quill.", Rtype::NS)).await;
-    assert_eq!(reply.header().rcode(), Rcode::NXDOMAIN);
-    let mut soas = reply.authority().unwrap().limit_to::<domain::rdata::Soa<_>>();
-    soas.next().map(|soa| soa.unwrap().data().serial().into_int())
-}
-
-#[tokio::test]
-async fn a_denial_has_the_later_soa_that_three_sites_give_and_no_lower_one_afterwards() {
-    for mode in [Mode::Fresh, NEAREST] {
-        let stage = Stage::new(&[1, 2, 3, 4, 5]);
-        let show = |heights: [u64; 5]| {
-            (1..).zip(heights).for_each(|(site, height)| stage.show(site, halted_at(height)));
-        };
-        show([99, 99, 12, 12, 11]);
-        let guard = stage.guard(mode, &[1, 2, 3, 4, 5]).await;
-        assert_eq!(denied_at(&guard).await, None);
-        show([99, 99, 12, 12, 12]);
-        until("it has the SOA", async || {
-            denied_at(&guard).await.inspect(|it| assert_eq!(*it, 12)).is_some()
-        })
-        .await;
-        assert_eq!((ink(&guard).await, serial(&guard).await), (Marked(10), Failed));
-        until("it has it again", async || denied_at(&guard).await == Some(12)).await;
-
-        show([11; 5]);
-        assert_eq!(denied_at(&guard).await, None);
-        (1..=5).for_each(|site| stage.show(site, in_outage(version(10, 10), true)));
-        assert_eq!((denied_at(&guard).await, serial(&guard).await), (None, Failed));
-    }
-}
-
 #[tokio::test]
 async fn marked_data_is_not_passed_on_at_the_word_of_two_sites() {
     let case = async |mode| {

@@ -4,14 +4,11 @@ use super::*;
 use septet_client::{RegistrarKey, script};
 use septet_lab::{
     Rcode,
-    cluster::{Guard, PATIENCE},
+    cluster::PATIENCE,
     dns::Reply,
-    outside::{Security, Unbound, delv},
+    outside::{Security, Unbound},
 };
-use std::{
-    net::{SocketAddr, UdpSocket},
-    time::SystemTime,
-};
+use std::{net::UdpSocket, time::SystemTime};
 
 fn send(cluster: &Cluster, site: Site, update: &[u8]) -> Rcode {
     let (socket, mut reply) = (UdpSocket::bind("127.0.0.1:0").unwrap(), [0; 1232]);
@@ -173,66 +170,6 @@ fn sites_that_have_acknowledged_an_update_do_not_deny_it_after_a_crash() {
     assert_eq!(resolve(&cluster, &left, "ink.quill."), (Security::Secure, 1));
     // This denial has no SOA while the serial is in doubt.
     assert_eq!(resolve(&cluster, &left, "nothing.quill."), (Security::Secure, 0));
-}
-
-/// Whether BIND takes the word of `server` that an unsigned delegation has no DS. It needs that before
-/// it takes any answer from below one. The NSEC3 records of a few delegations may be in doubt.
-fn bind_takes_a_denial(cluster: &Cluster, server: SocketAddr) -> bool {
-    let (zone, dnskey) = (Zone::new(200), &cluster.description().dnskey);
-    let is_denied = |name: &String| {
-        let reply = cluster.ask(1, name, Rtype::DS);
-        reply.is_ok_and(|it| it.rcode == Rcode::NOERROR && it.answer.is_empty())
-    };
-    let unsigned = (0..zone.size).map(|index| zone.name(index)).find(is_denied);
-    unsigned.is_some_and(|it| delv(server, dnskey, &format!("{it} DS")).0 == Security::Secure)
-}
-
-/// Three sites are killed when all have executed an update. A delay later they would have sent what
-/// its seal needs of them. On busy cores the seal may win.
-#[test]
-fn bind_resolves_unsigned_delegations_from_four_survivors_and_their_guard_also_after_restarts() {
-    let cluster = small_cluster().lab().args(["--delay-ms", "250"]).start();
-    let guard = Guard::start(&cluster, &["--workers", "1"]).unwrap();
-    save_secure(&cluster, "ink.quill.");
-    wait_until_all_have_sealed(&cluster);
-    let (before, lost) = (cluster.serial(1), [5, 6, 7].map(|it| cluster.replica(it).unwrap()));
-    let executed = |site| {
-        let metrics = String::from_utf8(page(&cluster, site, "/metrics").unwrap()).unwrap();
-        metrics.lines().find(|it| it.starts_with("septet_updates_total")).unwrap().to_owned()
-    };
-    let script = "update add last.quill. 60 NS ns.example.\nsend";
-    let key = RegistrarKey::load(cluster.key_file("r1")).unwrap();
-    let update = script::parse(script, &cluster.description().origin).unwrap().remove(0);
-    let update = update.sign(&key, SystemTime::now(), 2 * PATIENCE);
-    let counts = [1, 2, 3, 4, 5, 6, 7].map(|site| (site, executed(site)));
-    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-    socket.send_to(update.bytes(), cluster.dns_address(1)).unwrap();
-    wait_until("it is executed", || counts.iter().all(|(site, count)| executed(*site) != *count));
-    lost.iter().for_each(|replica| replica.signal(nix::sys::signal::Signal::SIGSTOP).unwrap());
-    (5..=7).for_each(|site| cluster.kill(site));
-
-    for restarted in [None, Some(1..=4)] {
-        for site in restarted.into_iter().flatten() {
-            cluster.kill(site);
-            cluster.start(site);
-        }
-        for server in (1..=4).map(|site| cluster.dns_address(site)).chain([guard.address()]) {
-            let what = format!("BIND takes a denial from {server}");
-            wait_until(&what, || bind_takes_a_denial(&cluster, server));
-        }
-        let mut shown = None;
-        wait_until("site 1 shows a serial", || {
-            shown = cluster.first_reply(1, "quill.", Rtype::A).serial();
-            shown.is_some()
-        });
-        println!("serial {shown:?} is shown, and {:?} is sealed", status(&cluster, 1).serial);
-        assert!(shown > before);
-    }
-    (5..=7).for_each(|site| cluster.start(site));
-    save_secure(&cluster, "later.quill.");
-    wait_until("the notes are gone", || {
-        (1..=4).all(|site| files(&data_folder(&cluster, site, "halt")).is_empty())
-    });
 }
 
 /// One message takes longer than a whole view may.

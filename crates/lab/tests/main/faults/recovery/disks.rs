@@ -114,20 +114,6 @@ fn odd_file_names_do_no_harm_and_do_not_outlive_their_incarnation() {
     load.audit(&cluster);
 }
 
-#[test]
-fn a_stray_file_beside_the_note_of_a_halt_does_no_harm() {
-    let cluster = small_cluster().sites(4).start();
-    cluster.stop(SITE);
-    let halt = data_folder(&cluster, SITE, "halt");
-    fs::create_dir_all(&halt).unwrap();
-    fs::write(halt.join("0000000000000000.bak"), "").unwrap();
-    cluster.start(SITE);
-    wait_until_serving(&cluster, SITE);
-    let log = cluster.log(SITE);
-    assert!(!log.contains("cannot list halt"), "{log}");
-    assert_eq!(incarnation(&cluster, SITE), 1);
-}
-
 /// Simplex panics on damage that passes its checksums.
 #[test]
 fn a_replica_that_panics_before_it_has_voted() {

@@ -38,18 +38,24 @@ const LIAR: Site = 7;
 /// Three sites lose their power, or with an odd seed are cut off from the four. In every other outage
 /// the four are then restarted, one by one.
 pub fn outages(seed: u64) -> Outcome {
-    let plot = Plot::Story(|world| Box::pin(tell(world)));
+    let plot = Plot::Story(|world| Box::pin(tell(world, false)));
     super::play_at(Some(Delays::uniform(DELAY)), seed, plot, None, None)
 }
 
-async fn tell(world: &World) -> Result<(), Violation> {
+/// The same, and the four must give denials an SOA if they have signed their last version's records.
+pub fn outages_with_soas(seed: u64) -> Outcome {
+    let plot = Plot::Story(|world| Box::pin(tell(world, true)));
+    super::play_at(Some(Delays::uniform(DELAY)), seed, plot, None, None)
+}
+
+async fn tell(world: &World, needs_soas: bool) -> Result<(), Violation> {
     select! {
-        ending = strike(world) => ending,
+        ending = strike(world, needs_soas) => ending,
         violation = clients::ask_steadily(world, Question::Ds(0)) => Err(violation),
     }
 }
 
-async fn strike(world: &World) -> Result<(), Violation> {
+async fn strike(world: &World, needs_soas: bool) -> Result<(), Violation> {
     let mut blow = Blow { world, dice: dice(world.seed, b'h', 0) };
     for outage in 0..OUTAGES {
         clients::wait_until_all_is_well(world).await?;
@@ -74,7 +80,7 @@ async fn strike(world: &World) -> Result<(), Violation> {
         world.time.sleep(SETTLING).await;
         // That is what `unsigned` shows.
         let is_signed = |it: &Site| tap(world, *it).unsigned_height().is_none();
-        let sure = if four.iter().all(is_signed) { four } else { &[] };
+        let sure = if needs_soas && four.iter().all(is_signed) { four } else { &[] };
         expect_soas(world, &sites, sure).await?;
         for site in restarts {
             world.warden(*site).kill(true, world.time.now());
@@ -101,11 +107,11 @@ pub fn four_survivors() -> Outcome {
     super::play(0, plot, None, None)
 }
 
-/// One of the four that are left is hostile, and pledges no halt.
+/// One of the four that are left is hostile, and pledges that it has no doubts.
 pub fn beside_a_liar() -> Outcome {
     fn lie(world: &World) {
         take_over(world, LIAR, [].into());
-        feign(world, LIAR, None);
+        feign(world, LIAR);
     }
     let plot = Plot::Story(|world| Box::pin(lose(world, 3, BatchId::SEAL_PART, lie)));
     super::play(0, plot, None, None)
@@ -120,14 +126,14 @@ pub fn restarted_early() -> Outcome {
     super::play(0, plot, None, None)
 }
 
-/// Three honest sites halt at one version, and three at the next. A hostile site makes four of each.
-pub fn two_halts(seed: u64) -> Outcome {
+/// Three honest sites stop at one version, and three at the next. A hostile site sides with each in turn.
+pub fn two_versions(seed: u64) -> Outcome {
     let plot = Plot::Story(|world| Box::pin(divide_excused(world, 4)));
     super::play_at(Some(Delays::uniform(DELAY)), seed, plot, None, None)
 }
 
 /// The same, but the two sides are wholly cut off from each other, which is four faults.
-pub fn two_halts_across_a_split(seed: u64) -> Outcome {
+pub fn two_versions_across_a_split(seed: u64) -> Outcome {
     let plot = Plot::Story(|world| Box::pin(divide_excused(world, 6)));
     super::play_at(Some(Delays::uniform(DELAY)), seed, plot, None, None)
 }
@@ -174,20 +180,20 @@ async fn divide(world: &World, last_cut_off: Site) -> Result<(), Violation> {
     expect_soas(world, &[4], &[]).await?;
     let [low, high] = [1, 4].map(|site| tap(world, site).committed_height());
     if low < high {
-        tracing::info!("the honest sites have halted at two versions");
+        tracing::info!("the honest sites have stopped at two versions");
     }
-    feign(world, 1, Some(low));
+    feign(world, 1);
     world.time.sleep(SETTLING / 2).await;
     expect_soas(world, &[1, 2, 3], &[]).await
 }
 
 /// The liar pledges that it has the stored version of site `like`, and no doubts.
-fn feign(world: &World, like: Site, halt: Option<u64>) {
+fn feign(world: &World, like: Site) {
     let version = world.warden(like).replica().and_then(|it| it.replica.stored());
     let version = version.expect("it has served");
     let position = Position::of(&version, version.state().progress.epoch);
     let roster = version.state().affairs.roster.identities();
-    tap(world, LIAR).feign(&Doubts { position, roster, leaving: None, halt, changes: Vec::new() });
+    tap(world, LIAR).feign(&Doubts { position, roster, leaving: None, changes: Vec::new() });
 }
 
 /// Three sites are lost between their votes for a block and round 1 of its records.
@@ -228,17 +234,13 @@ async fn expect_soas(world: &World, sites: &[Site], sure: &[Site]) -> Result<(),
         else {
             continue;
         };
-        let sealed = world.warden(site).replica().and_then(|it| it.replica.stored());
         match denial.serial() {
             None if sure.contains(&site) => {
                 let problem = format!("site {site}: a denial has no SOA");
                 return Err(Violation { promise: Promise::Live, problem });
             }
             None => tracing::info!("a denial has no SOA"),
-            serial if serial > sealed.map(|it| it.seal().claim.serial) => {
-                tracing::info!("a denial has the SOA of a version that is not sealed");
-            }
-            _ => tracing::info!("a denial has the SOA of a sealed version"),
+            Some(_) => tracing::info!("a denial has an SOA"),
         }
     }
     Ok(())
