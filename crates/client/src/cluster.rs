@@ -20,6 +20,9 @@ pub struct Cluster {
     pub dnskey: String,
     /// One for each site.
     pub replicas: Vec<ReplicaEntry>,
+    /// How long a site may hold a query, which grows with the distances. A guard goes by it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub query_wait_ms: Option<u64>,
     /// The registrars whose keys are on this machine.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub registrars: Vec<RegistrarEntry>,

@@ -13,6 +13,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use septet_client::Cluster;
 use septet_ledger::{Genesis, Roster, operators::Mandate};
+use septet_replica::Timing;
 use septet_warden::files;
 use std::{
     path::PathBuf,
@@ -100,6 +101,7 @@ pub(crate) fn without_key(genesis: &Genesis) -> Result<Cluster> {
         origin: import::parse_name(&genesis.origin)?,
         dnskey: String::new(),
         replicas: genesis.sites.iter().map(entry).collect(),
+        query_wait_ms: Some(Timing::new(&genesis.settings).query_wait.as_millis() as u64),
         registrars: Vec::new(),
     })
 }

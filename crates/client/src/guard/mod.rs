@@ -82,6 +82,8 @@ struct Sender {
 struct Core {
     mode: Mode,
     serve_stale: bool,
+    /// How long a site may hold a question. Zero if the cluster file does not say.
+    query_wait: Duration,
     trust: Trust,
     verifier: Verifier,
     sites: Sites,
@@ -158,6 +160,7 @@ impl Guard {
         let core = Arc::new(Core {
             mode,
             serve_stale,
+            query_wait: Duration::from_millis(cluster.query_wait_ms.unwrap_or(0)),
             verifier: Verifier::new(trust.origin.clone(), trust.key),
             sites: Sites::new(&cluster),
             gateway: Gateway::new(&cluster, key, tsig_key.is_some(), signed),

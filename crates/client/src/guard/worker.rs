@@ -31,6 +31,11 @@ use tokio::{
 /// After this a query gets a marked answer or SERVFAIL. Hostile sites cannot hold up an honest
 /// one's answer for so long, and a resolver is still listening.
 const DEADLINE: Duration = Duration::from_millis(1_500);
+/// Far sites hold a question for longer. While f+1 may yet vouch, a query has time for so many such
+/// waits, which by default is the same as [`DEADLINE`].
+const WAITS: u32 = 3;
+/// No resolver listens for longer.
+const LAST_DEADLINE: Duration = Duration::from_secs(5);
 /// More sites are asked after twice the usual round trip and this much.
 const HEDGE_SLACK: Duration = Duration::from_millis(5);
 const MAX_HEDGE_GAP: Duration = Duration::from_millis(250);
@@ -275,7 +280,8 @@ impl Worker {
         let mut hedge_gap = self.admit_sites(&mut inquiry, &roster);
         let (ear, mut replies) = mpsc::unbounded_channel();
         let (mut hedge_at, mut laggards) = (began + hedge_gap, None::<Vec<Site>>);
-        let (deadline, mut is_hedged) = (began + DEADLINE, false);
+        let (mut deadline, mut is_hedged) = (began + DEADLINE, false);
+        let last_deadline = began + (WAITS * core.query_wait).min(LAST_DEADLINE);
         loop {
             let roster = core.trust.newest()?;
             if let Some(finding) = inquiry.fresh(&roster) {
@@ -298,8 +304,12 @@ impl Worker {
                 continue;
             }
             if is_hedged && Instant::now() >= deadline {
-                let finding = inquiry.in_outage(&roster);
-                return finding.or_else(|| inquiry.fall_back(&roster, core.serve_stale));
+                if deadline >= last_deadline || self.hopes(&inquiry, &roster).0 < roster.threshold()
+                {
+                    let finding = inquiry.in_outage(&roster);
+                    return finding.or_else(|| inquiry.fall_back(&roster, core.serve_stale));
+                }
+                deadline = last_deadline.min(Instant::now() + MAX_HEDGE_GAP);
             }
             if (is_idle || is_hedged || inquiry.has_been_refused())
                 && let Some(finding) = self.settle_for_less(&mut inquiry, &roster, is_hedged)

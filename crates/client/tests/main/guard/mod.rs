@@ -323,10 +323,9 @@ async fn a_query_waits_while_all_sites_change_their_keys() {
 
 /// Between continents a site may hold a question for 1.6 s, and a guard may have to ask twice.
 #[tokio::test]
-#[should_panic(expected = "the guard gives up before the sites answer")]
-async fn known_bug_271_a_guard_outwaits_far_sites() {
+async fn a_guard_outwaits_far_sites() {
     let stage = Stage::new(&[1, 2, 3]);
-    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    let guard = stage.far_guard(&[1, 2, 3]).await;
     for site in 1..=3 {
         let fences = Fences::of(&[Fact::Records(nsec3::hash(name("ink.quill.").as_slice()))]);
         stage.show(site, View { fenced: 11, fences, ..leased(version(10, 10)) });
@@ -338,6 +337,19 @@ async fn known_bug_271_a_guard_outwaits_far_sites() {
     let (held, ()) = tokio::join!(ink(&guard), release);
     assert_ne!(held, Failed, "the guard gives up before the sites answer");
     assert_eq!(held, Fresh(11));
+}
+
+#[tokio::test]
+async fn a_guard_that_is_cut_off_from_far_sites_waits_no_longer() {
+    let mut stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.far_guard(&[1, 2, 3]).await;
+    stage.stop(3);
+    until("it is out of reach", async || guard.in_reach() == [1, 2]).await;
+    tokio::select! {
+        biased;
+        seen = ink(&guard) => assert_eq!(seen, Failed),
+        () = tokio::time::sleep(Duration::from_millis(4_500)) => panic!("it still waits"),
+    }
 }
 
 #[tokio::test]

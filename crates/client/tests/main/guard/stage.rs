@@ -196,6 +196,15 @@ impl Stage {
         guard
     }
 
+    /// A `fresh` guard whose cluster file has the sites as far apart as those of `world.csv`.
+    pub async fn far_guard(&self, in_reach: &[u8]) -> Guard {
+        let mut config = config(self.ports().collect(), Mode::Fresh);
+        config.cluster.query_wait_ms = Some(1_612);
+        let guard = Guard::start(config).unwrap();
+        until("the sites are in reach", async || guard.in_reach() == in_reach).await;
+        guard
+    }
+
     pub fn ports(&self) -> impl Iterator<Item = u16> {
         self.sites.iter().map(|site| site.0.tcp[0].local_addr().unwrap().port())
     }
