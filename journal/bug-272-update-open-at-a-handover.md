@@ -1,11 +1,27 @@
 # Bug 272: an update that is open at its only site's handover gets SERVFAIL
 
-**Open.** No verdict is wrong, since SERVFAIL says that the outcome is unknown. For a sender that asks one site and does not send again, it breaks B11 and B18 of [the list of promises](../docs/promise-list.md).
+**Partly open.** No verdict is wrong, since SERVFAIL says that the outcome is unknown. For a sender that asks one site and does not send again, it breaks B11 and B18 of [the list of promises](../docs/promise-list.md).
 
 **How it showed.** In the scenario `stock` of [the promise check](promise-check.md), with seed 9440524, 25 ms between the sites and no fault, a stock `nsupdate` got SERVFAIL from site 1.
 That site handed over within 0.1 s of it. The update had taken effect. The other 34 got NOERROR.
 
-**Cause.** This is from the timing and from reading, since `nsupdate` does not show the reason. A replica that retires gives open updates 80 ms (`UPDATE_GRACE`), and then answers SERVFAIL, on the ground that their senders have other sites.
+**Cause.** A replica that retired gave open updates 80 ms (`UPDATE_GRACE`), and then answered SERVFAIL, on the ground that their senders have other sites.
 An update takes longer than that between distant sites. `septet update`, the client library and a guard ask all sites, and send again. `nsupdate` does neither, and running it again signs a second update.
 
-No fix was tried, and there is no test yet. A longer grace would keep the old replica's process alive for longer, and its successor waits for it to end.
+**Fix.** A replica that knows its successor to be in force gives open updates as long as it gives queries: 8 D + 300 ms. It goes on following the sealed versions, and acknowledges by the usual rule.
+The warden's limit has not changed, so a thief stays no longer. The replica erases its shares and period keys by itself when it has stored the handover, and does not wait for its end to do so.
+One that is only stopped or restarted keeps the 80 ms, since its site may be answering nothing meanwhile.
+
+**Test.** lab: `updates_that_are_sent_to_one_site_have_their_outcomes_at_its_handover` keeps six `nsupdate`s going at one site, over UDP and TCP, while it hands over. Without the fix all six got SERVFAIL, in both of two runs. With it the test passed 13 times in 13.
+`stock` was run again with seed 9440524, and all 35 `nsupdate`s worked. That run had three cores, 99% busy, and broke promises of time and of service in its outages, but none of safety.
+
+**Cost.** Under load the old process ends when its updates have their outcomes, up to 0.42 s later at the default settings. If it has failed to erase its shares, the warden does so that much later.
+It holds its leases for as long. In the simulator, with every old replica staying for the whole time, the slowest update at a handover took up to 16 ms longer at 25 ms between sites, and 160 ms longer at 100 ms beside two hostile sites. No answer was marked.
+
+**Tried against the fix,** by running. An update that asks for a signed verdict still gets SERVFAIL from the old replica, whose key is no longer in force. That is as designed: its sender asks all sites.
+
+## What remains
+
+An update that takes longer than a query may, as beside two hostile leaders (16 D + 395 ms), is still cut short. So is one at a replica that lags, and has not heard of its successor.
+To wait for those, the warden would have to let every old replica stay longer, and so every thief. The old replica could instead pass its open updates and their connections to its successor, which was not tried: it would give a thief a way to speak to the clean process.
+`known_bug_272_a_replaced_replica_outwaits_an_update_that_hostile_leaders_hold_up` compares the two times. It plays no scene.

@@ -163,6 +163,12 @@ impl Shared {
         self.head.with(|head| self.is_in(&head.affairs.roster))
     }
 
+    /// Whether a later incarnation of its site is in force.
+    pub fn has_successor(&self) -> bool {
+        let is_later = |card: &SiteCard| card.member.incarnation > self.incarnation;
+        self.head.with(|head| head.affairs.roster.card(self.site).is_some_and(is_later))
+    }
+
     /// Why this replica takes no part in consensus at the moment, if it takes none.
     pub fn cannot_vote(&self) -> Option<CannotVote> {
         match () {

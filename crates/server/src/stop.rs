@@ -21,7 +21,7 @@ const LOOK_AGAIN: Duration = Duration::from_millis(2);
 /// How long what a stopping server has read may take to finish as usual.
 #[derive(Clone, Copy)]
 pub struct Grace {
-    /// An update that is cut short loses nothing: its sender has other sites, and can ask again.
+    /// An update that is cut short gets SERVFAIL, and may take effect all the same.
     pub updates: Duration,
     /// A query that is cut short is answered marked. While one waits, updates may too.
     pub queries: Duration,

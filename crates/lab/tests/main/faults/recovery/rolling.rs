@@ -4,12 +4,13 @@ use super::*;
 use septet_lab::{
     Rcode,
     dns::{Reply, Summary, push_query},
+    outside,
 };
 use std::{
     net::UdpSocket,
     sync::{
         Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -114,6 +115,40 @@ fn each_of_five_is_replaced_while_two_are_silent() {
     cluster.resume(7);
     prove_needed(&cluster, &load, 7);
     load.audit(&cluster);
+}
+
+/// Each takes longer than a replica without a successor would wait, and several are open at any
+/// moment. The slack leaves time for a busy machine.
+#[test]
+fn updates_that_are_sent_to_one_site_have_their_outcomes_at_its_handover() {
+    let far = ["--delay-ms", "50", "--site-delay", "50ms", "--slack", "2s"];
+    let cluster = small_cluster().sites(4).lab().args(far).start();
+    let (sent, stop) = (AtomicUsize::new(0), AtomicBool::new(false));
+    let send = |over_tcp: bool| {
+        let mut command = Command::new("nsupdate");
+        command.args(over_tcp.then_some("-v")).args(["-t", "180", "-u", "30"]);
+        command.arg("-k").arg(cluster.key_file("r1"));
+        let (port, number) = (cluster.dns_address(1).port(), sent.fetch_add(1, Relaxed));
+        let update = format!("update add once-{number}.quill. 60 NS ns.example.");
+        outside::run(
+            &mut command,
+            &format!("server 127.0.0.1 {port}\nzone quill.\n{update}\nsend\n"),
+        )
+    };
+    wait_until("site 1 takes updates", || send(true).code == Some(0));
+    let failures: Vec<_> = thread::scope(|scope| {
+        let registrar = |over_tcp| {
+            let runs = std::iter::from_fn(|| (!stop.load(Relaxed)).then(|| send(over_tcp)));
+            Vec::from_iter(runs.filter(|run| run.code != Some(0)))
+        };
+        let registrars =
+            [true, false, true, false, true, false].map(|it| scope.spawn(move || registrar(it)));
+        let recovery = scope.spawn(|| cluster.recover(1)).join();
+        stop.store(true, Relaxed);
+        recovery.unwrap();
+        registrars.into_iter().flat_map(|it| it.join().unwrap()).collect()
+    });
+    assert!(failures.is_empty(), "{failures:?}");
 }
 
 /// A paused replica does nothing that its warden asks, and tells it nothing.
