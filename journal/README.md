@@ -323,8 +323,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 262](bug-262-guard-forgets-after-a-read-error.md): a passing read error made a guard forget what it had seen.
 - [Bug 263](bug-263-join-after-a-read-error.md): after a read error, `site join` took a site that had run for a new one.
 - [Bug 270](bug-270-restarted-survivor-withdraws-its-pledge.md): a site that was restarted in an outage withdrew its pledge for a moment.
-- [Bug 271](bug-271-guard-gives-up-on-far-sites.md): between continents, a guard gives up before the sites answer (open).
-- [Bug 272](bug-272-update-open-at-a-handover.md): an update that is open at its only site's handover gets SERVFAIL (open).
+- [Bug 271](bug-271-guard-gives-up-on-far-sites.md): between continents, a guard gave up before the sites answered.
+- [Bug 272](bug-272-update-open-at-a-handover.md): an update that is open at its only site's handover gets SERVFAIL (partly open).
 - [Bug 280](bug-280-dropped-testimony-hides-later-estates.md): a testimony that was given up hid a later estate from its survivor.
 - [Bug 290](bug-290-rebooted-site-refutes-a-stall-again.md): a site that was rebooted in a stall could still help two liars to refute it.
 - [Bug 291](bug-291-lock-shuts-out-a-group.md): in a state folder that a group shares, only the first user could save a seal.

@@ -7,12 +7,19 @@ About 250 updates that were sent in the second before that epoch were saved toge
 
 **Cause.** It was not established. The new epoch needed about 2 s for its first saved version. The two returning sites were heard again from 0.3 s after the cut, but were behind for 2 s more, so they may have been waited for as signers.
 
-**Test.** Two runs have shown it. In the second, at e660ed6 with seed 9440315, site 7 handed over 1.3 s after the cut, and ten updates took up to 2.03 s. In the one between them, after the fix of [bug 160](bug-160-vote-waits-for-a-poll.md), no update was late at that point (9440056).
+**Runs.** Two runs have shown it. In the second, at e660ed6 with seed 9440315, site 7 handed over 1.3 s after the cut, and ten updates took up to 2.03 s. In the one between them, after the fix of [bug 160](bug-160-vote-waits-for-a-poll.md), no update was late at that point (9440056).
 
-It has no expected failure, since the simulator did not show it. There the same two sites were cut off for 20 s on the map, and site 7's recovery was asked for up to 4 s before the cut ended. In 30 seeds no update waited for over 1 s.
+At first the simulator did not show it. There the same two sites were cut off for 20 s on the map, and site 7's recovery was asked for up to 4 s before the cut ended. In 30 seeds no update waited for over 1 s.
 Those runs had the fix of bug 160, but only a few updates a second, from clients near every site, and computing is free in them.
 Six more runs had 300 updates a second from beside site 2, with the recovery asked for 0.1 to 2.1 s before the cut ended. No update took over 1.35 s.
 
 Nine more runs on the map had 30 to 300 updates a second, and links that carried only 16 KiB in each delay to the returning sites. In eight of them two other sites had been benched before, as in `world`, so that the returning ones still led.
 The slowest update took 1.73 s, when the epoch began 0.4 s after the cut had ended, and at most 1.45 s otherwise. So the moment matters, but none broke the bound.
 By reading, a new epoch's timer knows of no site that is behind, so it waits for such a leader in full once that is heard again. That is a suspect, and no more.
+
+**Test.** `known_bug_125_a_handover_as_two_far_sites_return_keeps_no_update_beyond_two_seconds` plays the faults of `world` in the simulator: sites 1 and 2 are down and lose their turns, sites 3 and 4 are cut off, and site 7 hands over as they return.
+The returning sites' flushes take 75 to 150 ms. That stands for their catching up, which costs no time there, and it is an assumption about the real runs.
+In 48 runs with flushes of up to 100 to 300 ms, a quarter of them on slower links too, 14 had a late update, and the slowest took 2.26 s. With quick flushes none took over 1.34 s, and the test has that as its control.
+
+One of three runs with slow flushes and no handover was late too, at 2.09 s. So the handover is not needed, and the likely cause is that of [bug 54](bug-54-two-faults-far-apart.md): on the map, two leaders that are heard but slow cost more than the 2 s leave.
+No fix was tried.

@@ -4,12 +4,14 @@ use super::{
     Outcome, Plot, Promise, Violation, clients, dates,
     faults::{self, Blow},
     machine::Crash,
+    measure::{self, Trial},
     workload::ORIGIN,
     world::World,
 };
 use crate::{
     Rcode, Rtype,
     dns::{self, Reply},
+    hostile::Plan,
     zone::dice,
 };
 use futures::{StreamExt, future::LocalBoxFuture, stream};
@@ -158,6 +160,36 @@ async fn tell_amid_handovers(world: &World) -> Result<(), Violation> {
     };
     futures::join!(handovers, asking);
     Ok(())
+}
+
+/// Sites 1 and 2 have lost their turns, and site 7 hands over as sites 3 and 4 return from a cut.
+/// Slow flushes stand for their work of catching up, which would take no time here. Seed 0 has none.
+pub fn handover_after_a_cut(seed: u64, delays: Delays) -> Outcome {
+    play(seed, delays, |world| Box::pin(tell_handover_after_a_cut(world)))
+}
+
+async fn tell_handover_after_a_cut(world: &World) -> Result<(), Violation> {
+    measure::prepare(world).await?;
+    let back = world.time.now() + 25 * SECOND;
+    [1, 2].into_iter().for_each(|site| faults::crash(world, site, Crash::Kill, back));
+    world.time.until(back + 12 * SECOND).await;
+    let (gone, end) = ([3, 4], world.time.now() + 20 * SECOND);
+    for (one, other) in world.sites().flat_map(|one| world.sites().map(move |other| (one, other))) {
+        if one != other && (gone.contains(&one) || gone.contains(&other)) {
+            world.network.link(one, other, |link| link.cut_until = end);
+        }
+    }
+    world.time.until(end - 5 * SECOND).await;
+    let beside = async {
+        world.time.sleep(SECOND).await;
+        world.warden(7).recover(false);
+        world.time.until(end).await;
+        for site in gone.into_iter().filter(|_| world.seed > 0) {
+            world.warden(site).machine.condition.lock().flush = SECOND * 3 / 40..SECOND * 3 / 20;
+        }
+    };
+    let (trial, plan) = (Trial { updates: 20, seconds: 10, ..Trial::default() }, Plan::default());
+    futures::join!(measure::time_load(world, &trial, &plan), beside).0
 }
 
 /// Site 7 hands over. With an odd seed the clocks of five others are 20 hours behind.
