@@ -121,7 +121,7 @@ fn each_of_five_is_replaced_while_two_are_silent() {
 /// moment. The slack leaves time for a busy machine.
 #[test]
 fn updates_that_are_sent_to_one_site_have_their_outcomes_at_its_handover() {
-    let far = ["--delay-ms", "50", "--site-delay", "50ms", "--slack", "2s"];
+    let far = ["--delay-ms", "100", "--site-delay", "100ms", "--slack", "2s"];
     let cluster = small_cluster().sites(4).lab().args(far).start();
     let (sent, stop) = (AtomicUsize::new(0), AtomicBool::new(false));
     let send = |over_tcp: bool| {
