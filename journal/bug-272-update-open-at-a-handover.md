@@ -12,7 +12,7 @@ An update takes longer than that between distant sites. `septet update`, the cli
 The warden's limit has not changed, so a thief stays no longer. The replica erases its shares and period keys by itself when it has stored the handover, and does not wait for its end to do so.
 One that is only stopped or restarted keeps the 80 ms, since its site may be answering nothing meanwhile.
 
-**Test.** lab: `updates_that_are_sent_to_one_site_have_their_outcomes_at_its_handover` keeps six `nsupdate`s going at one site, over UDP and TCP, while it hands over. Without the fix all six got SERVFAIL, in both of two runs. With it the test passed 13 times in 13.
+**Test.** lab: `updates_that_are_sent_to_one_site_have_their_outcomes_at_its_handover` keeps six `nsupdate`s going at one site, over UDP and TCP, while it hands over. Without the fix all six got SERVFAIL, in both of two runs at 50 ms between sites. With it the test passed 13 times there, and 12 times on overloaded cores at the 100 ms that it now has.
 `stock` was run again with seed 9440524, and all 35 `nsupdate`s worked. That run had three cores, 99% busy, and broke promises of time and of service in its outages, but none of safety.
 
 **Cost.** Under load the old process ends when its updates have their outcomes, up to 0.42 s later at the default settings. If it has failed to erase its shares, the warden does so that much later.
