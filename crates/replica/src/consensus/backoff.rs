@@ -2,8 +2,8 @@
 //!
 //! The rule: a view gets twice the overrun that f + 1 different leaders have shown in the last lap
 //! of views. Hostile leaders alone are too few to raise that. A view that times out counts as having
-//! overrun all that it was given, so the addition doubles until views succeed. It is gone a lap
-//! after the cause is.
+//! overrun at least all that it was given, so the addition doubles until views succeed, and grows
+//! faster if they really take longer. It is gone a lap after the cause is.
 
 use crate::timing::MAX_OVERRUN;
 use septet_ledger::Site;

@@ -4,8 +4,8 @@
 //! views. Leases give the round trips, which also cover a peer that is short of processor time. And
 //! while its timeouts are lengthened, each replica times small writes to its disk, and tells its peers.
 //!
-//! **Rule:** a slowness has ended when a site that was slow has been well for a while, and so has a
-//! quorum. That counts a few times for each site between finalizations, since a hostile one can feign it.
+//! **Rule:** a slowness has ended when a site that was slow for a while has been well for a while, and so
+//! has a quorum. That counts a few times for each site between finalizations, since a hostile one can feign it.
 
 use super::{backoff::Backoff, returns::MAX_RETURNS};
 use crate::{Runtime, shared::Shared, store};
@@ -17,6 +17,8 @@ use std::{collections::BTreeMap, pin::pin, time::Duration};
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// Longer than a probe takes to find a disk slow.
 const WELL_FOR: Duration = Duration::from_millis(300);
+/// A shorter slowness has not made timeouts long. It may be a glimpse of one that goes on.
+const SLOW_FOR: Duration = Duration::from_millis(900);
 /// The view that a slowness has spoilt may end only after it, and lengthen the timeouts then.
 const NEWS_FOR: Duration = Duration::from_secs(1);
 
@@ -25,8 +27,8 @@ const NEWS_FOR: Duration = Duration::from_secs(1);
 pub struct Slowness {
     /// This replica's last probe was slow, or the present one is.
     pub own_disk_is_slow: bool,
-    /// When each site was last slow, on the replica's uptime, unless it has since been found well.
-    slow_at: BTreeMap<Site, Duration>,
+    /// When each site was first and last slow, on the replica's uptime, unless it has since been found well.
+    slow: BTreeMap<Site, (Duration, Duration)>,
     counted: Vec<Site>,
     news_until: Duration,
 }
@@ -34,15 +36,18 @@ pub struct Slowness {
 impl Slowness {
     /// `heard` are the sites that are heard now, this one too, each with whether it is slow.
     pub fn note(&mut self, heard: &[(Site, bool)], quorum: usize, now: Duration) {
-        self.slow_at.extend(heard.iter().filter(|it| it.1).map(|(site, _)| (*site, now)));
-        let is_well = |site: &Site| self.slow_at.get(site).is_none_or(|at| *at + WELL_FOR <= now);
+        for (site, _) in heard.iter().filter(|it| it.1) {
+            self.slow.entry(*site).or_insert((now, now)).1 = now;
+        }
+        let is_well = |site: &Site| self.slow.get(site).is_none_or(|it| it.1 + WELL_FOR <= now);
         let well = Vec::from_iter(heard.iter().map(|(site, _)| *site).filter(is_well));
         if well.len() < quorum {
             return;
         }
         for site in well {
             let times = self.counted.iter().filter(|earlier| **earlier == site).count();
-            if self.slow_at.remove(&site).is_some() && times < MAX_RETURNS {
+            let spell = self.slow.remove(&site);
+            if spell.is_some_and(|(first, last)| first + SLOW_FOR <= last) && times < MAX_RETURNS {
                 self.counted.push(site);
                 self.news_until = now + NEWS_FOR;
             }

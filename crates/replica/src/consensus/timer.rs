@@ -114,16 +114,25 @@ impl ViewTimer {
             if !has_block && timed.has_updates && timed.is_refused {
                 *self.refused_view.lock() = view;
             }
-            let overrun = match timed.has_expired {
-                true => timed.extra.min(self.extra()) + self.shared.timing.slack,
-                false => self.shared.meter.now().saturating_sub(timed.votes_due).min(timed.extra),
-            };
+            let overrun = self.overrun(&timed);
             let mut backoff = self.backoff.lock();
             if has_block && self.shared.meter.now() <= timed.votes_due {
                 backoff.limit(self.shared.timing.overrun_once_on_time());
             }
             backoff.record(timed.leader.site, overrun);
         }
+    }
+
+    /// What a view that ends now counts for in the back-off: the time that it really took too long.
+    ///
+    /// The limit keeps the first step as short as what a view on time leaves. So disks are being
+    /// probed before timeouts get long, and the end of their slowness is seen.
+    fn overrun(&self, timed: &Timed) -> Duration {
+        let Shared { timing, meter, .. } = &*self.shared;
+        let extra = timed.extra.min(self.extra());
+        let least = if timed.has_expired { extra + timing.slack } else { Duration::ZERO };
+        let most = 2 * extra + timing.overrun_once_on_time();
+        meter.now().saturating_sub(timed.votes_due + timed.pause).clamp(least, most)
     }
 
     /// The block of `view` is final, which also ends that view.
@@ -424,9 +433,9 @@ mod tests {
         assert!(ms <= 2_000, "the view lasts {ms} ms");
     }
 
-    /// After how many seconds a view is first not given up, if each takes 1.2 s and only five sites
-    /// are heard. Those that are `flickering` take turns to seem slow for a moment, one in 4 s.
-    fn seconds_until_a_view_is_given_its_time(flickering: &'static [Site]) -> u64 {
+    /// The most seconds for which all views are given up, of two minutes in which each takes 1.2 s and
+    /// only five sites are heard. Those that are `flickering` take turns to seem slow for a moment, one in 4 s.
+    fn most_seconds_without_a_finalization(flickering: &'static [Site]) -> u64 {
         deterministic::Runner::default().start(|ctx| async move {
             let (timer, clock) = (timer_on(&ctx), Arc::new(ctx.child("views")));
             let shared = timer.shared.clone();
@@ -438,6 +447,7 @@ mod tests {
                     ctx.sleep(Duration::from_millis(50)).await;
                 }
             });
+            let (mut finalized_at, mut longest) = (Duration::ZERO, Duration::ZERO);
             for view in 1..100 {
                 let expiry = timer.expiry(clock.clone(), Awaited::Votes);
                 let timed = timer.timed();
@@ -447,23 +457,54 @@ mod tests {
                     _ = ctx.sleep_until(notarized) => {},
                 }
                 // Nobody votes for a block in a pause.
-                if !timer.timed().has_expired && timed.pause.is_zero() {
-                    break;
-                }
+                let is_final = !timer.timed().has_expired && timed.pause.is_zero();
                 ctx.sleep_until(notarized).await;
                 timer.view_ended(view, true);
+                longest = longest.max(timer.shared.meter.now() - finalized_at);
+                if is_final {
+                    timer.view_finalized(view);
+                    finalized_at = timer.shared.meter.now();
+                }
             }
-            timer.shared.meter.now().as_secs()
+            longest.as_secs()
         })
     }
 
     #[test]
-    #[should_panic(expected = "every view is given up for")]
-    fn known_bug_246_timeouts_grow_long_enough_although_sites_seem_slow_and_well_by_turns() {
-        let control = seconds_until_a_view_is_given_its_time(&[]);
-        assert!(control <= 20, "the control takes {control} s");
-        let seconds = seconds_until_a_view_is_given_its_time(&[2, 3, 5]);
-        assert!(seconds <= 20, "every view is given up for {seconds} s, not {control} s");
+    fn timeouts_grow_long_enough_within_a_lap_of_slow_views() {
+        let seconds = most_seconds_without_a_finalization(&[]);
+        assert!(seconds < 10, "every view is given up for {seconds} s");
+    }
+
+    #[test]
+    fn timeouts_grow_long_enough_although_sites_seem_slow_and_well_by_turns() {
+        let seconds = most_seconds_without_a_finalization(&[2, 3, 5]);
+        assert!(seconds < 10, "every view is given up for {seconds} s");
+    }
+
+    /// The most that the back-off adds during these `views`. Each `is_stalled` for a minute, or is on time.
+    fn most_extra_ms(views: u64, is_stalled: fn(u64, Site) -> bool) -> u128 {
+        deterministic::Runner::default().start(|ctx| async move {
+            let (timer, clock) = (timer_on(&ctx), Arc::new(ctx.child("views")));
+            let mut most = Duration::ZERO;
+            for view in 1..=views {
+                if is_stalled(view, timer.timed().leader.site) {
+                    timer.expiry(clock.clone(), Awaited::Votes).await;
+                    ctx.sleep(Duration::from_secs(60)).await;
+                }
+                timer.view_ended(view, true);
+                most = most.max(timer.extra());
+            }
+            most.as_millis()
+        })
+    }
+
+    #[test]
+    fn neither_two_leaders_nor_one_stall_beside_them_make_timeouts_long() {
+        assert_eq!(most_extra_ms(50, |_, leader| leader >= 6), 0);
+        assert_eq!(most_extra_ms(50, |view, leader| leader >= 6 || view == 19), 420);
+        assert_eq!(most_extra_ms(50, |view, leader| leader >= 6 || view == 22), 420);
+        assert_eq!(most_extra_ms(5, |_, _| true), 420);
     }
 
     #[test]
