@@ -268,7 +268,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 170](bug-170-proposal-of-a-refused-date.md): a leader proposed a date that it would not vote for.
 - [Bug 171](bug-171-slow-disk-refuses-everything.md): a site with a slower disk than the others refuses every query.
 - [Bug 245](bug-245-backlog-of-a-slow-disk.md): updates wait for the backlog of a site with a slow disk.
-- [Bug 246](bug-246-five-sites-with-slow-disks.md): five sites with slow disks hardly finalize a block.
+- [Bug 246](bug-246-five-sites-with-slow-disks.md): five sites with slow disks hardly finalized a block.
 - [Bug 172](bug-172-dark-handover-on-full-disks.md): a site whose handover met full disks everywhere refused for the whole outage.
 - [Bug 173](bug-173-refusal-as-a-held-up-replica-restarts.md): in an outage, a site refused a query as its old replica was restarted (partly fixed).
 - [Bug 176](bug-176-denials-without-soa.md): BIND and PowerDNS reject denials that have no SOA (open: the fix for four survivors was undone).

@@ -18,7 +18,7 @@ A view whose leader is hostile shows nothing about the others. And the [pauses](
 
 - **Votes count as presence** (`consensus/attendance.rs`). A site that votes in a current view, after a whole lap without such a vote, has returned. Nothing is added to the timeout of a view that f + 1 sites have given up.
 - **Slowness is measured beside the views** (`consensus/slowness.rs`). Leases give the round trips. While its timeouts are lengthened, a replica times a small write ten times a second, and says in its lease messages
-  whether that is slow. When a site that was slow has been well for 300 ms, and so has a quorum, the back-off is taken back. As with returns, that counts four times for each site between finalizations.
+  whether that is slow. When a site that was slow [for 0.9 s](bug-246-five-sites-with-slow-disks.md) has been well for 300 ms, and so has a quorum, the back-off is taken back. As with returns, that counts four times for each site between finalizations.
 - **A pause is the 2 s less the bound for an update** (`consensus/throttle.rs`), about 1 s at the default delays, and comes in every fourth view. It grows only after 4,096 views.
 - **A stalled transfer connection is made anew with its link** (`sync/client.rs`). It used to be waited for until its limit of 5 s, and a site that had missed a seal refused queries meanwhile.
 - **A replica does not wait for steps that f + 1 sources lack** (`sync/deltas.rs`), but fetches a whole version. Between continents it waited for over 5 s.
@@ -39,7 +39,7 @@ The shorter wait for steps is in `a_follower_fetches_the_version_at_once_when_f_
 - **After about twenty minutes of an attack with more than two faults, pauses grow again,** up to ten minutes, and run their course if no site was absent or if one has returned four times in vain. Restarting the sites ends a pause.
   No timer can mend that. An attacker who controls the network can leave every probe alone and spoil only real views, so nothing but a view shows that it has gone. The 2 s would need a view every second for as long as the attack lasts,
   and Simplex keeps each until one is finalized. It would take an engine that can drop views. `known_bug_43_a_pause_outlasts_an_attack_of_an_hour_in_which_no_site_was_away` shows it.
-- **One view can last 12 s** after a slowness that neither round trips nor disks show, such as links too thin for the blocks, if its leader is hostile or dies after naming its block. The same holds if one site has been slow and well four times
+- **One view can last 12 s** after a slowness that neither round trips nor disks show for 0.9 s, such as links too thin for the blocks, if its leader is hostile or dies after naming its block. The same holds if one site has been slow and well four times
   with no finalization. Probes of bandwidth were not tried. `known_bug_43_a_leader_can_use_up_a_long_timeout_whose_unseen_cause_has_gone` shows it.
 
 ## The cost
