@@ -26,6 +26,11 @@ fn run_script(shell: &Shell, script: &str) {
 
 /// All sites are down during the `interlude`, which comes before the last update.
 fn survivors_after(interlude: impl FnOnce(&mut Cluster, &Shell)) -> (Cluster, Shell) {
+    survivors_with(interlude, 0)
+}
+
+/// Sites 1 and 2 also lack so many `further` updates, each of which has its own serial.
+fn survivors_with(interlude: impl FnOnce(&mut Cluster, &Shell), further: u32) -> (Cluster, Shell) {
     let builder = Cluster::builder().zone(&Zone::new(20)).sites(4).no_restart();
     let mut cluster = builder.args(["--refresh", "off"]).start();
     let shell = Shell::of(&cluster);
@@ -35,6 +40,7 @@ fn survivors_after(interlude: impl FnOnce(&mut Cluster, &Shell)) -> (Cluster, Sh
     interlude(&mut cluster, &shell);
     run("for n in 1 2; do cp -a site-$n/data old-$n; done");
     cluster.up_again();
+    (0..further).for_each(|number| _ = cluster.save("r1", &add(&format!("further{number}"))));
     store_everywhere(&cluster, "last");
     cluster.kill_all();
     run("for n in 1 2; do rm -r site-$n/data; mv old-$n site-$n/data; done");
@@ -241,6 +247,56 @@ fn a_survivor_that_is_not_told_of_a_later_estate_does_not_show_the_earlier_seria
 
     shell.at(2).succeed(&(settle([1, 2]) + " testimony-3"));
     wait_until("it serves again", || rcode("first.quill.") == Rcode::NOERROR);
+}
+
+/// The later estate is renewed by a date from before the last seals of the cluster.
+#[test]
+fn a_survivor_learns_of_a_later_estate_whatever_the_date_of_its_seal() {
+    let (cluster, shell) = survivors();
+    let _servers = [1, 2].map(|site| shell.at(site).spawn("site run --dir $DIR"));
+    let rcode = || cluster.first_reply(2, "last.quill.", Rtype::DS).rcode;
+    assert_eq!(rcode(), Rcode::NXDOMAIN);
+    [1, 3].iter().for_each(|site| drop(shell.at(*site).succeed(&settle([1, 3]))));
+    let behind = shell.with("FAKETIME", "-600");
+    let behind =
+        dates::faketime().iter().fold(behind, |it, (name, value)| it.with(name, value.display()));
+    let later = Some(renew(&behind, [1, 3], "renewal.json"));
+    wait_until("a signer shows the later serial", || cluster.serial(1) == later);
+    assert_eq!(rcode(), Rcode::SERVFAIL, "it denies a saved update");
+}
+
+/// Site 3 turns up too late, and its testimony has many serials that the estate lacks.
+#[test]
+fn a_survivor_that_is_ahead_of_the_estate_learns_of_the_new_cluster() {
+    let ((cluster, shell), ports) = (survivors_with(|_, _| {}, 20), Ports::reserve().unwrap());
+    for site in 1..=4 {
+        let init = "site init $N --dir new-$N --host $HOST --administrator";
+        shell.at(site).init(&format!("{init} administrators/site-$N.administrator"), site, &ports);
+    }
+    [1, 2].iter().for_each(|site| drop(shell.at(*site).succeed(&settle([1, 2]))));
+    let propose = "rescue propose-founding --dir $DIR --cards new-*/card.json --out founding.json";
+    shell.at(1).succeed(propose);
+    let approve = "operator approve founding.json --key $KEY";
+    ["o1", "o2"].iter().for_each(|operator| shell.approve(approve, operator));
+    shell.approve_for_sites(approve, &[1, 2]);
+    let deal = "rescue deal --dir $DIR founding.json --out dealing-$N.json";
+    [1, 2].iter().for_each(|site| drop(shell.at(*site).succeed(deal)));
+    shell.succeed("rescue found dealing-*.json --out new-genesis.json");
+    let join = "rescue join --dir new-$N --genesis new-genesis.json --estate site-1/rescue/estate";
+    let _wardens = [1, 2, 3, 4].map(|site| {
+        shell.at(site).succeed(join);
+        shell.at(site).spawn("site run --dir new-$N --refresh off")
+    });
+    shell.succeed("cluster-file --genesis new-genesis.json --out new-cluster.json");
+    let _dealer = shell.at(1).spawn("site run --dir $DIR");
+    shell.wait_until_all_serve("new-cluster.json");
+    let (code, printed) = shell.update("new-cluster.json", &cluster.key_file("r1"), &add("new"));
+    assert_eq!(code, Some(0), "{printed}");
+    let rcode = |site| cluster.first_reply(site, "new.quill.", Rtype::DS).rcode;
+    wait_until("the dealer has learned of the new cluster", || rcode(1) == Rcode::SERVFAIL);
+
+    let _late = shell.at(3).spawn("site run --dir $DIR");
+    assert_eq!(rcode(3), Rcode::SERVFAIL, "it denies a saved update");
 }
 
 /// No other survivor runs, which is all that one sees when it is cut off.
