@@ -109,8 +109,8 @@ impl News {
         }
     }
 
-    /// A seal that was made before its testimony's can have a higher serial only in a history that was
-    /// rolled back.
+    /// Whether a version with a higher serial than its testimony may be relied on. One that is dated
+    /// before that may be of a history that was rolled back.
     pub fn counts(&self, seal: &Seal) -> bool {
         let made_s = |seal: &Seal| seal.claim.validity.inception;
         seal.claim.whole && self.testified.as_ref().is_none_or(|own| made_s(seal) >= made_s(own))
@@ -135,10 +135,11 @@ impl News {
         }
     }
 
+    /// Rule: a seal's date does not matter. An early one may be of a lost history, or of a wrong clock.
     fn hear(&self, seal: Seal) {
         let known = &mut *self.known();
         let is_new = known.latest.as_ref().is_none_or(|(latest, _)| is_later(&seal, latest));
-        if is_new && self.counts(&seal) && seal.verify(&self.origin, &self.key) {
+        if is_new && seal.claim.whole && seal.verify(&self.origin, &self.key) {
             let was_behind = self.is_behind(known);
             known.latest = Some((seal, Instant::now()));
             if !was_behind && !known.covered.is_empty() {
@@ -246,34 +247,41 @@ mod tests {
     use septet_ledger::testing::Log;
     use septet_zone::{Claim, Validity};
 
-    /// The cluster was rolled back from serial 9 to serial 1, and the estate is of the history since.
-    #[test]
-    #[should_panic(expected = "it refuses all queries")]
-    fn known_bug_127_a_survivor_with_a_very_old_testimony_believes_a_lost_history() {
+    /// Whether a survivor whose estate has serial 5 refuses once it has heard of serial 9. The seals
+    /// of its testimony and of that serial bear these dates.
+    fn refuses(testified_s: u32, heard_s: u32) -> bool {
         let origin = Log::new(1, 0).cluster.origin.clone();
         let secret = SigningKey::from_bytes(&[7; 32]);
         let key = ZoneKey(secret.verifying_key().to_bytes());
-        let [old, lost, estate] =
-            [(1, 1_000), (9, 2_000), (5, 3_000)].map(|(serial, inception)| {
-                let validity = Validity { inception, expiration: 10_000 };
-                let claim = Claim { serial, validity, whole: true, ..Claim::default() };
-                Seal { claim, signature: secret.sign(&claim.message(&origin, &key)).to_bytes() }
-            });
-        let refuses = |testified: &Seal| {
-            let news = News {
-                origin: origin.clone(),
-                key,
-                site: 1,
-                testified: Some(testified.clone()),
-                serve_stale: false,
-                exposed: Exposed::default(),
-                started: Instant::now(),
-                known: Known { covered: vec![estate.claim.serial], ..Known::default() }.into(),
-            };
-            news.hear(lost.clone());
-            news.is_behind(&news.known())
+        let [testified, heard] = [(5, testified_s), (9, heard_s)].map(|(serial, inception)| {
+            let validity = Validity { inception, expiration: 10_000 };
+            let claim = Claim { serial, validity, whole: true, ..Claim::default() };
+            Seal { claim, signature: secret.sign(&claim.message(&origin, &key)).to_bytes() }
+        });
+        let news = News {
+            origin,
+            key,
+            site: 1,
+            testified: Some(testified),
+            serve_stale: false,
+            exposed: Exposed::default(),
+            started: Instant::now(),
+            known: Known { covered: vec![5], ..Known::default() }.into(),
         };
-        assert!(!refuses(&estate), "it needs no old testimony");
-        assert!(!refuses(&old), "it refuses all queries");
+        news.hear(heard);
+        news.is_behind(&news.known())
+    }
+
+    /// The clocks were ahead when its testimony was sealed, and have been set right.
+    #[test]
+    fn a_testimony_that_is_dated_ahead_hides_no_later_estate() {
+        assert!(refuses(9_000, 3_000), "it denies saved updates");
+    }
+
+    /// The cluster was rolled back from serial 9, and the estate is of the history since.
+    #[test]
+    #[should_panic(expected = "it refuses all queries")]
+    fn known_bug_127_a_survivor_believes_a_lost_history() {
+        assert!(!refuses(3_000, 2_000), "it refuses all queries");
     }
 }
