@@ -87,6 +87,8 @@ The third fault can also be a crash, while a second honest site is behind too (`
 would hear the same. Heeding a single objection would let one hostile site keep the zone dark through every outage, as long as an objection is only a word.
 A seal cannot be invented, so [a site that has seen one far above its own refuses](bug-93-stale-answers-while-catching-up.md). It cannot heed every seal, since a liar may withhold the version of a recent one.
 Nor would that end the bug: the two objections can be up to 2 s late, and so be from before the update.
+One liar is enough if two sites have crashed (`known_bug_09_one_liar_and_two_crashes_deceive_two_sites_that_are_behind`). The simulator showed that in 8 of 20 seeds, in one of them 1.7 s after the link to a site that was ahead had come back.
+Since [bug 132](bug-132-withheld-seal-after-a-power-cut.md) a site can list the blocks of a withheld version, so it could heed every seal that comes with an objection. That would leave only the late objections. It needs a proof in each answer, and was not built.
 
 No rule ends it and keeps the promise that survivors serve. Take a site that hears four pledges, nothing from a fifth site, and from the last two only answers that are a second old and show no newer seal.
 In one run two of the pledges are lies, and their givers have just saved an update with the other three. In the other run the four are honest, the fifth is dead, and the last two are hostile, and can go on like that for good.

@@ -37,7 +37,7 @@ By reading, a note of the coming serial that the disk had damaged counted as non
 **A survivor that is not told.** The serial rises when the others take in a late testimony, and when they found a cluster. A survivor at which neither `rescue settle` nor `rescue erase` was run went on showing its own serial and data.
 
 Now it asks (`septet/src/rescue/news.rs`). Each survivor offers the latest seal that it knows of on its third peer port, and asks the others five times a second. One that has dealt also asks the new sites.
-It believes only the zone key's signature, and no seal that was made before its own testimony's, which would be of a history that was rolled back. While it knows of a serial above its estate's and its renewal's, it refuses all queries.
+It believes only the zone key's signature, [whatever the seal's date](bug-360-early-date-hides-a-later-estate.md). While it knows of a serial above its estate's and its renewal's, it refuses all queries.
 A survivor offers a seal for a second before it shows that serial, and asks for as long after its start. So one in reach has stopped before another shows the later estate. A new cluster does not wait, which leaves 200 ms and a round trip, or twice that for a survivor that has not dealt.
 
 `a_survivor_that_is_not_told_of_a_later_estate_does_not_show_the_earlier_serial` was the expected failure. It and `three_survivors_renew_the_signatures_and_found_the_cluster_again` were seen to fail when survivors ignored what they heard,
@@ -47,10 +47,9 @@ That costs a second at each start and at each later estate. The survivors stop a
 And whoever holds the seal of saved updates that the rescue has lost, or of a successor that was given up, can make all survivors refuse. `serve_stale` ends those refusals.
 
 **Attempts on the asking** found [bug 280](bug-280-dropped-testimony-hides-later-estates.md), by running. By reading, a stranger has no seal to offer but at a site's address, and a site that stalls ties up ten connections at most.
-Two more ways to refusals were found, also by reading. A survivor whose own testimony is older than a history that was rolled back believes that history's seals (`known_bug_127_a_survivor_with_a_very_old_testimony_believes_a_lost_history`). And survivors pass on what they have heard, so restarting them in turn does not make them forget a seal.
+Two more ways to refusals were found, also by reading. A survivor believes the seals of a history that was rolled back (`known_bug_127_a_survivor_believes_a_lost_history`). And survivors pass on what they have heard, so restarting them in turn does not make them forget a seal.
 
 **What remains.** A survivor that hears no honest site which knows goes on as before (`known_bug_127_a_survivor_that_is_cut_off_from_a_later_estate_shows_the_earlier_serial`). It forgets what it has heard at a restart, since its process may write no file.
-By reading, it also ignores later seals if the date of its own testimony was ahead of theirs.
 
 No rule at a survivor that is cut off can close this. Any three others can go on without it, and it sees just what it would if they had done nothing. So it must show its serial in both cases, or never.
 Never would leave every unsigned delegation dark for BIND throughout a rescue.

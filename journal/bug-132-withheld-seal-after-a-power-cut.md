@@ -24,3 +24,5 @@ The first case is now `a_replica_that_lacks_a_withheld_version_pledges_once_it_l
 **An attempt to break it,** by another developer, found nothing, and was by reading only. The digest is proven under the same root as the seal's pauses, so a liar cannot name another block.
 A block counts as listed only if it has been executed on a copy, from the replica's own version on. The pledge keeps that version's serial, and lists the later ones, so none is shown that may have been passed.
 A liar gets one seal for each of its first answers, and each costs at most 512 borrowed blocks.
+
+**By running,** about 80 seeds of the simulator had withheld versions beside false pledges, power cuts, or five restored disks. They found [bug 362](bug-362-pledge-without-the-last-final-block.md), and another case of [bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md#what-remains).

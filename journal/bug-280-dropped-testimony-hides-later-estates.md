@@ -12,3 +12,5 @@ Another then settled a later one, and showed its serial. The first was in reach 
 **Cost.** A survivor that hears of the seal which it has given up now refuses all queries, as the others already did. `serve_stale` ends that.
 
 **An attempt to break it,** by reading only, tried a survivor that has not settled, a renewal that is later than the estate, and a seal that is heard while a view waits for its notice. It found nothing.
+
+**By running,** on real processes, a wrong clock found [bug 360](bug-360-early-date-hides-a-later-estate.md), and a late survivor [bug 361](bug-361-late-survivor-overlooks-its-successor.md).

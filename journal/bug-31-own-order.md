@@ -65,3 +65,5 @@ For hostile ones: `no_peer_is_shown_an_update_while_...` in the server, and `no_
 **The cost.** Updates that overlap take one round of ordering each, which is 20 to 30 ms between near sites and about 150 ms at 25 ms. The 2 s count from an update's turn, which is [bug 102](bug-102-one-name-one-round.md). At a site the rest of the connection waits behind it.
 A site allows some 13 kB of the quota for each ordinary update that is open, so a connection slows to one update a round as its quota fills. Below a label such as `co`, glue that is added without its NS waits for all others below that label.
 `own-order.py` sends chains of 1,000 such updates, and each now takes a minute on a busy machine. Three of its 120 rounds were run, and kept their order, as they did again after the review.
+
+**A further attempt,** by running, executed 4,000 random pairs of updates that the sequencer lets go together, in both orders, on delegations at the limit for glue. No verdict and no growth differed, and no growth exceeded its claim. The rule of the lease was again only read, and nothing was found.

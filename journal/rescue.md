@@ -23,7 +23,7 @@ A site withdraws for good before it testifies, even for a mere renewal. We consi
 letting the old cluster resume. But it would go on from the estate's height and serial, which the renewal
 has by then given to other content. The cost is that operators must decide that the others are lost.
 
-The estate never changes once it has been signed. Each renewal or founding adds a rising step to its height, and a founding to its serial too,
+The estate never changes once it has been signed. Each renewal or founding adds a rising step to its height, and a founding to its serial too, with [a lead of 2²⁴](bug-361-late-survivor-overlooks-its-successor.md),
 so a survivor that sat one out still holds the same estate as the others.
 
 ## Survivors that disagree

@@ -142,6 +142,13 @@ impl Finalizations {
         self.prove(rng, head.progress.epoch, &scheme);
     }
 
+    /// The block of the newest genuine one of its head's epoch that a peer has shown.
+    pub fn shown_block(&self, rng: &mut impl CryptoRng, shared: &Shared) -> Option<Hash> {
+        self.prove_for_head(rng, shared);
+        let epoch = shared.head.with(|head| head.progress.epoch);
+        self.proven.with(|proven| of_epoch(proven, epoch).map(|it| it.proposal.payload.0))
+    }
+
     /// Whether a block of `epoch` whose parent is from view `parent` would undo a finalized one.
     pub fn is_undone(&self, epoch: u64, parent: u64) -> bool {
         self.proven

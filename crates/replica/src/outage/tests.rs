@@ -232,6 +232,44 @@ fn a_restart_does_not_make_a_replica_pledge_that_has_been_replaced() {
     assert_eq!([false, true].map(pledges_after_restart), [true, false]);
 }
 
+/// Whether a replica pledges that waits for the next version, and has so many blocks from that one on.
+/// A peer has shown that the block `final_at` so many above its seal is final.
+fn pledges_while_it_waits(blocks_held: usize, final_at: usize) -> bool {
+    let mut log = Log::serving(1, 0);
+    let (own, sealed_at) = (newest(&log), log.blocks.len() - 1);
+    (0..2).for_each(|_| drop(log.append(|block| block.sign_more = true)));
+    let blocks = Vec::from_iter(log.blocks[sealed_at..].iter().map(|it| it.block().clone()));
+    let records = Vec::from_iter(blocks[1..=blocks_held].iter().map(encode));
+    Runner::default().start(|ctx| async move {
+        Writer::create(&ctx, "blocks", 0).await.unwrap().append(&records).await.unwrap();
+        let replica = start(&ctx, &own).await;
+        let (shared, key) = (&replica.shared, |site: u8| PrivateKey::from_seed(site.into()));
+        let mut head = shared.head.get();
+        for card in &mut Arc::make_mut(&mut head.affairs.roster).sites {
+            card.member.voting_key.copy_from_slice(key(card.id).public_key().as_ref());
+        }
+        shared.head.set(head.clone());
+        let round = Round::new(Epoch::new(head.progress.epoch), ViewNumber::new(1));
+        let proposal = Proposal::new(round, ViewNumber::zero(), Digest(blocks[final_at].digest()));
+        let (anchor, roster) = (&head.progress.anchor, &head.affairs.roster);
+        let scheme = |site| Scheme::signer(anchor, roster, site, key(site).into()).unwrap();
+        let votes = [1, 2, 3, 4, 5].map(|it| Finalize::sign(&scheme(it), proposal.clone()));
+        let votes = NonEmpty::try_new(votes.iter().flatten()).unwrap();
+        let proof = Finalization::from_finalizes(&scheme(1), votes, &Sequential).unwrap();
+        shared.finalizations.hear(vec![commonware_codec::Encode::encode(&proof)], 7);
+        shared.rejoining.lock().may_lack_saved_updates = true;
+        shared.rejoining.lock().lacks_only = vec![blocks[1].digest()];
+        stance(&ctx, &replica).await.0.is_some()
+    })
+}
+
+/// Five such replicas, whose disks have gone back, would outvote the two that have the last block.
+#[test]
+fn a_replica_that_waits_for_a_version_pledges_only_with_the_final_blocks_beyond_it() {
+    assert!([(1, 0), (1, 1), (2, 2)].iter().all(|it| pledges_while_it_waits(it.0, it.1)));
+    assert!(!pledges_while_it_waits(1, 2), "it pledges without a saved update");
+}
+
 /// A run of the first incarnation of site 7, whose secrets are in `folder`.
 fn run_of_site_7(log: &Log, folder: &Path) -> Replica {
     let vault = Folder::open(folder, 1).unwrap();

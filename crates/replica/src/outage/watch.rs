@@ -30,6 +30,8 @@ pub struct Standing {
     has_gone_back: Mutex<bool>,
     pledges: Mutex<Pledges>,
     pub(super) borrowed: Mutex<Borrowed>,
+    /// The blocks that it has wanted, and has found to be no higher than its seal.
+    passed: Mutex<BTreeSet<Hash>>,
     /// The last that it has [found to be final](Replica::final_handover).
     handover: Watched<Option<Handover>>,
     /// With whether no view has it yet.
@@ -321,6 +323,9 @@ impl Replica {
         let borrow = |digest: Hash| async move {
             let (sealed, (blocks, _)) =
                 (self.shared.sealed.get()?.state().progress, self.blocks.get()?);
+            if blocks.obtain(ctx, digest, Duration::ZERO).await.block.height <= sealed.height {
+                self.shared.outage.passed.lock().insert(digest);
+            }
             let chain = blocks.borrow(ctx, digest, &sealed, MAX_BLOCKS as u64).await;
             self.shared.outage.borrowed.lock().extend(chain.into_iter().map(|it| (it.digest, it)));
             Some(())
@@ -333,6 +338,23 @@ impl Replica {
                 _ = join_all(wanted.iter().copied().map(borrow)) => has_changed().await,
             }
         }
+    }
+
+    /// The blocks that it must list, if it is to pledge without versions that its peers have shown.
+    ///
+    /// Rule: the newest that a peer has proven final is among them. Updates are saved before they are
+    /// sealed, so a restored quorum would otherwise outvote the sites that have the last of them.
+    fn withheld(&self, ctx: &impl Runtime, sealed: &Version) -> Vec<Hash> {
+        let shared = &self.shared;
+        let mut blocks = shared.rejoining.lock().lacks_only.clone();
+        if !blocks.is_empty() {
+            let is_above = |it: &Hash| {
+                *it != sealed.state().progress.digest && !shared.outage.passed.lock().contains(it)
+            };
+            let last = shared.finalizations.shown_block(&mut ctx.child("floor"), shared);
+            blocks.extend(last.filter(is_above));
+        }
+        blocks
     }
 
     /// The latest handover between `executed` and the final block `last`, if it has those blocks.
@@ -368,7 +390,7 @@ impl Replica {
             let missing =
                 if lags { None } else { self.reconsider(&mut own, &sealed, [&executed, &head]) };
             let own = own.as_ref().filter(|_| !lags);
-            let withheld = shared.rejoining.lock().lacks_only.clone();
+            let withheld = self.withheld(ctx, &sealed);
             let last = shared.finalizations.last_block(head.progress.epoch);
             let proven = withheld.iter().chain(&last);
             let mut handovers =
@@ -381,7 +403,7 @@ impl Replica {
                 return std::future::pending().await;
             }
             let is_listed = |it: &Hash| own.is_some_and(|own| own.rehearsed.contains_key(it));
-            let lists = |it: &Hash| withheld.contains(it) && is_listed(it);
+            let lists = |it: &Hash| withheld.contains(it) && withheld.iter().all(is_listed);
             let mut wanted = Vec::from_iter(withheld.iter().copied().chain(*hearing.shown.lock()));
             wanted.retain(|it| own.is_some() && !is_listed(it));
             if wanted != hearing.wanted.get() {

@@ -616,7 +616,15 @@ fn known_bug_09_two_liars_and_a_crash_deceive_two_sites_that_are_behind() {
     assert_eq!(served_on(&words, 9), None, "it denies a saved update");
 }
 
-/// The same, but sites 1 and 2 were away for long, and are fetching a version whose seal they have seen.
+/// The same with one liar, site 3, if two of the four that have saved the update have crashed.
+#[test]
+#[should_panic(expected = "it denies a saved update")]
+fn known_bug_09_one_liar_and_two_crashes_deceive_two_sites_that_are_behind() {
+    let words = [vec![pledge(9, &[]); 3], vec![pledge(10, &[]); 2]].concat();
+    assert_eq!(served_on(&words, 9), None, "it denies a saved update");
+}
+
+/// As with two liars, but sites 1 and 2 were away for long, and are fetching a version whose seal they have seen.
 #[test]
 fn no_pledges_make_a_site_serve_that_has_seen_a_seal_far_above_its_own() {
     let serves = |height, serial| {
