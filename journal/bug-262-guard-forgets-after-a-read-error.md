@@ -15,3 +15,5 @@ Run again, the first case started no guard for any of the four, and the seal sta
 **Cost.** If the error lasts, the guard stays down until someone moves the file away.
 
 **An attempt to break it,** by reading only, tried an error at each read, at the start and later, and found no file that is then written over. A guard whose user has lost the right to read its floors still starts from zero, as the fix says.
+
+A second reader, also without running it, noted that a guard answers while its floor can be neither read nor written. If it is ended before the disk recovers, it starts from the older floor.
