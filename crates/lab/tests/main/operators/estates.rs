@@ -40,7 +40,7 @@ fn survivors_with(interlude: impl FnOnce(&mut Cluster, &Shell), further: u32) ->
     interlude(&mut cluster, &shell);
     run("for n in 1 2; do cp -a site-$n/data old-$n; done");
     cluster.up_again();
-    (0..further).for_each(|number| _ = cluster.save("r1", &add(&format!("further{number}"))));
+    (0..further).for_each(|number| cluster.save("r1", &add(&format!("further{number}"))));
     store_everywhere(&cluster, "last");
     cluster.kill_all();
     run("for n in 1 2; do rm -r site-$n/data; mv old-$n site-$n/data; done");
