@@ -14,7 +14,7 @@
 //! No silent site is passed over, since f hostile sites and the lost votes could be most of a quorum
 //! with it. So this is safe unless the hostile and the lost sites are a whole quorum, which takes all f
 //! hostile ones, since no more than f + 1 may be lost. Such a quorum may have gone on alone, so it
-//! never rejoins if one of its own marks says that it has.
+//! never rejoins if one of its own marks says that it has, and ends if it is shown such a mark later.
 //! `septet-model rejoin` checks this argument.
 
 use super::{Mark, Marks, Unfit};
@@ -34,7 +34,7 @@ use std::{collections::BTreeMap, sync::Arc};
 const MOVING_BLOCKS: u64 = 32;
 
 /// An epoch, and a view of it.
-type Round = (u64, u64);
+pub(super) type Round = (u64, u64);
 pub type Nonce = [u8; 16];
 
 /// Where a site stands.
@@ -131,12 +131,12 @@ pub(super) async fn convict(ctx: &impl Runtime, finding: anyhow::Error) -> anyho
     finding
 }
 
-/// Returns when it may vote again. Fails if the others go on without it, and so can replace it.
+/// Returns the view in which it may vote again. Fails if the others go on without it, and so can replace it.
 pub(super) async fn wait(
     ctx: &impl Runtime,
     shared: &Arc<Shared>,
     marks: &Watched<Marks>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Round> {
     let text = "its disk has gone back, and it waits to hear whether the others need its vote";
     shared.problems.raise(ProblemKind::Unfit, text);
     *shared.rejoining.lock() =
@@ -181,7 +181,7 @@ pub(super) async fn wait(
     *shared.rejoining.lock() = Rejoining { rejoined: Some(round), ..Default::default() };
     shared.has_rejoined.set(true);
     shared.problems.clear(ProblemKind::Unfit);
-    Ok(())
+    Ok(round)
 }
 
 /// The view in which it may rejoin, by the Rule above. A quorum that has given a view up goes on.
@@ -198,7 +198,7 @@ fn stuck_in(shared: &Shared, standings: &[Standing]) -> Option<Round> {
 }
 
 /// Whether `mark` leaves it possible that no quorum has gone on without those that stand still.
-fn fits(mark: Mark, (epoch, view): Round) -> bool {
+pub(super) fn fits(mark: Mark, (epoch, view): Round) -> bool {
     (mark.epoch, mark.view) <= (epoch, view.saturating_add(1))
         || mark.epoch == epoch + 1 && mark.view <= 1
 }

@@ -785,6 +785,25 @@ fn a_replica_that_has_rejoined_does_not_vote_in_an_epoch_that_may_have_begun_bef
     }
 }
 
+/// It has rejoined in view 9, and its machine is then restored with its memory. A peer has a mark of the
+/// votes that it has cast since. Or that peer is hostile, and has kept back a mark of the lost votes.
+#[test]
+fn a_replica_that_has_rejoined_is_convicted_by_a_mark_beyond_its_rejoin() {
+    for (view, is_of_this_run) in [(10, false), (11, true), (11, false)] {
+        with_replica(|ctx, shared, keyring| async move {
+            let peers = stand_still(&ctx, &shared).await;
+            let restore = async {
+                shared.may_vote.until(|may_vote| *may_vote).await;
+                let run = peers[0].peers_marks.0.lock()[&7].run + u64::from(!is_of_this_run);
+                let mark = Mark { epoch: 0, view, height: 0 };
+                Recollection::of(&peers[0], SignedMark::new(mark, run, &shared, keyring.identity()));
+            };
+            let (failure, ()) = futures::join!(start(&ctx, &shared, &keyring), restore);
+            assert_eq!(failure.is_some_and(|it| it.is::<Unfit>()), view > 10, "view {view}");
+        });
+    }
+}
+
 /// It restarts from a version of epoch 0, and replays that epoch's last vote to nullify.
 #[test]
 fn a_site_that_has_voted_in_the_next_epoch_does_not_say_that_it_stands_in_this_one() {
