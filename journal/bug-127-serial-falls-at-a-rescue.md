@@ -53,3 +53,6 @@ Two more ways to refusals were found, also by reading. A survivor believes the s
 
 No rule at a survivor that is cut off can close this. Any three others can go on without it, and it sees just what it would if they had done nothing. So it must show its serial in both cases, or never.
 Never would leave every unsigned delegation dark for BIND throughout a rescue.
+
+**The refusals for a lost history,** by reading. A survivor could also ignore seals that were made before its estate's. But if the estate's seal is dated ahead, a new cluster's seals look the same, and the survivor would go on showing older data.
+That would trade a refusal for a wrong answer, and was not built.

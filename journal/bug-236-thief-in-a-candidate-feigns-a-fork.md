@@ -16,3 +16,5 @@ The warden wrote `warden/forked` and kept every later candidate warm. Each of th
 **Open.** A thief in a cold candidate can still do it, as `known_bug_236_a_thief_in_a_cold_candidate_cannot_make_its_warden_note_a_fork` shows. The warden then sees just what it sees at a site that is really forked.
 It could begin a cold candidate at each turn all the same. That was not built: a forked site would then fetch the other history again and again, and [a damaged replica could inherit it](bug-111-replayed-fork.md#an-attempt-to-break-it).
 The alert `recovery-overdue` fires, and `septet site recover --cold --erase-fork` puts the thief out.
+
+**An attempt to break it,** by reading only, found nothing new. A warm candidate's seal that disagrees still gets it no ticket, and a warden that follows no history still notes the fork at once.

@@ -12,4 +12,7 @@ A thief gains nothing by it that it could not gain by showing its proof again.
 
 **Test.** lab: `a_fork_that_a_running_site_has_shown_is_not_forgotten_when_the_site_stops` is the first case, and was seen to fail without the fix.
 
-**Cost.** One more empty file. Nobody else has tried to break this fix.
+**Cost.** One more empty file.
+
+**An attempt to break it,** by reading only, found two limits, which were not run. The note is not written if the disk takes no writes. And it only keeps new candidates warm:
+one that had fetched the other history before the stop can load that from its own folder. Both matter only if the site's seal files are destroyed too, which is [a limit of the rule](bug-94-cold-candidate-erases-a-history.md).

@@ -22,3 +22,5 @@ Those were not diagnosed. The recorder itself was held up for up to 2.1 s in tha
 
 **What the check still assumes.** It takes the outage to have begun 1 s after the filling. But the log goes on until three sites have needed room, which has taken up to 4 s.
 Until then there is no outage, and a site whose disk has failed is right to refuse. The check counts those refusals all the same. It was not changed.
+
+**An attempt to break it,** by reading only, found nothing. The fix changes only how often a replica asks, and not which versions it takes or when it serves.

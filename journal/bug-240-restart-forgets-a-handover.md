@@ -26,3 +26,6 @@ Releasing only what is stored would be simpler. But the old replica is ended as 
 
 **Cost.** At each handover every replica's pipeline waits for one more small file, with two flushes, after it has fenced the version and begun to sign. That was not timed. The file is part of format 6.
 If no survivor of such a power cut can prove the handover, the site that was replaced does not count among the three that an outage needs.
+
+**An attempt to break it,** by reading only, tried a power cut while the file is written, a write that fails, a version that is fetched in place of executed, and a restart from a stored version that was never noted. Each holds.
+A lineup of a history that was rolled back would outrank an earlier one of the new history, but only at a site that has released the lost handover and yet follows the new history. That was not run.

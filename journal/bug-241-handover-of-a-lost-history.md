@@ -15,3 +15,5 @@ Until that history's next handover, their pledges listed none of its blocks. In 
 **Cost.** The void blocks of [bug 67](bug-67-void-blocks-end-the-pledges.md) count towards the limit of 512 until the handover is executed, as they did before the fix of bug 210.
 
 **Not covered,** by reading. A site that has executed nothing since the rollback, and is cut off, cannot tell that such a proof is of a lost history. Its engine could be misled in the same way: [bug 96](bug-96-replayed-finalization.md).
+
+**An attempt to break it,** by reading only, found nothing. A proven handover stops counting as soon as the executed block is not among its ancestors, and until then it only adds to a pledge.

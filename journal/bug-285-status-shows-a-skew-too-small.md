@@ -10,3 +10,5 @@
 
 **Another failure under that load.** In one of those rounds, `the_apex_is_valid_from_the_first_seal_…` got SERVFAIL from a site that could not tell whether its data was current. Its reply took 343 ms, and some sixty processes shared the three cores.
 That looks like the refusals of [bug 70](bug-70-dark-under-overload.md), but the site's log was not kept. The test is unchanged.
+
+**An attempt to break it,** by reading only, found nothing. A skew that is rounded up across the boundary between two units is shown in the larger one.

@@ -11,3 +11,5 @@ So the site's block showed a stall to the voters, who let it pass. But the fix o
 **The test.** `nor_does_it_if_the_clocks_are_stepped_back_by_about_that_part` was seen to fail without the fix, and the run that first showed it now passes. Both play the log's clock and the voters' rule, and not whole replicas.
 
 **The cost.** That of bug 232, in a few more cases. No format has changed. Only its author has tried to break the fix, by running the search further. That found [bug 292](bug-292-overruled-site-misses-the-next-stall.md).
+
+**A second reader** went through the change and found nothing, but did not repeat the search.

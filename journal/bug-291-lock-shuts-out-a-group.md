@@ -10,4 +10,6 @@ The second could not open the lock, said that a rollback could be missed, and ne
 **Test.** client: `all_who_can_write_to_the_folder_can_open_a_lock_and_nobody_else` has the modes, and was seen to fail without the fix under a umask of 022. The change of group needs two users, and has no test.
 Run again, the first case saved the later seal.
 
-**Cost.** None that we know of. Nobody but its author has tried to break the fix.
+**Cost.** None that we know of.
+
+**An attempt to break it,** by reading only, found nothing lasting. No stranger can open the lock between its making and its mode, since it begins with 0600. A member of the group who comes in that moment is refused once.

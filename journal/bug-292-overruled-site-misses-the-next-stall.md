@@ -12,3 +12,5 @@ Those three and two liars then give effect to what has expired.
 
 **The cost.** After a second stall such a site says its witness once more before it votes for updates. No format has changed.
 Only its author has tried to break the fix. With both fixes, nothing that had expired took effect in 1,500,000 runs with steps both ways, or in as many with steps back. The search of bug 215 ended as it did before them, with the same counts of each failure.
+
+**A second reader** went through the change and found nothing, but did not repeat the search.

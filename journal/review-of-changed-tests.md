@@ -421,3 +421,14 @@ A reviewer who wrote none of those changes read them.
 | `status_and_a_guard_find_a_rollback_even_after_…` | As strict: it damages the same file, and now names it. |
 | `someone_on_the_path_cannot_make_status_report_a_rollback` and `a_version_that_a_guard_sees_while_status_asks_…` | As strict: only the encoding of their stand-ins has changed, and no assertion. |
 | `three_survivors_renew_…` | As strict on there being one seal. It leaves out only the files that end in `.lock`. |
+
+## The tests that changed with bug 295, and two earlier changes
+
+A reviewer who wrote none of those changes read them.
+
+| Test | Verdict |
+|---|---|
+| `stand_still`, the fixture of three tests of the rejoin | As strict. The old scene was the bug. In the new one the replica still rejoins unless a mark or an epoch forbids it, and two of the tests require that it does, so no refusal passes for nothing. The expected failure of bug 24 now has the three restored sites of its name. |
+| The case of a later epoch in `it_rejoins_only_when_…` | As strict. Six standings are now refused for their number alone, and the added line with four keeps the epoch under test. |
+| `a_replica_whose_files_are_gone_is_not_restarted_while_its_candidates_fail` | As strict on what it names: the assertions are unchanged, and the wait fails the test if the file never comes. It no longer meets, by chance, a replica that loses its files before it has reported the zone. The warden does not spare that one. |
+| The mend of `expect_light` | Stricter. Every site that counted before still does, since a successor whose own roster names it is still enough, and one that only the old replica's proof names now counts too. The limits are unchanged. |

@@ -51,7 +51,13 @@ async fn tell(world: &World, silences: &[Duration]) -> Result<(), Violation> {
             let version = replica(VICTIM).replica.stored().expect("it has served");
             let position = Position::of(&version, version.state().progress.epoch);
             let roster = version.state().affairs.roster.identities();
-            let doubts = Doubts { position, roster, leaving: None, changes: Vec::new() };
+            let doubts = Doubts {
+                position,
+                roster,
+                leaving: None,
+                has_lost_votes: false,
+                changes: Vec::new(),
+            };
             LIARS.into_iter().for_each(|site| replica(site).tap.feign(&doubts));
             world.time.sleep(LOOK_AGAIN).await;
         }

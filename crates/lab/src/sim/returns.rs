@@ -127,6 +127,33 @@ async fn tell_empty_folders(world: &World) -> Result<(), Violation> {
     Ok(())
 }
 
+/// Five sites lose power just as an update is acknowledged, and come back with old data folders. Only
+/// the other two still have its block, which may have no seal.
+pub fn with_old_folders(seed: u64, delays: Delays) -> Outcome {
+    play(seed, delays, |world| Box::pin(tell_old_folders(world)))
+}
+
+async fn tell_old_folders(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    let backups = [3, 4, 5, 6, 7].map(|it| (it, world.warden(it).machine.disk.backup("data/1")));
+    world.time.sleep(3 * SECOND).await;
+    let acknowledged = || world.checkers.borrow().saved.acknowledged;
+    let before = acknowledged();
+    world.wait_for("an update", || acknowledged() != before).await?;
+    for (site, backup) in backups {
+        faults::crash(world, site, Crash::PowerLoss, world.time.now() + SECOND);
+        world.checkers.borrow_mut().deletions.forget(site);
+        world.warden(site).note_damage(false);
+        world.warden(site).machine.disk.restore("data/1", backup);
+    }
+    world.time.sleep(4 * SECOND).await;
+    if last_refusal(world, &[1, 2, 3, 4, 5, 6, 7], SECOND).await.is_some() {
+        let problem = "the zone stays dark".into();
+        return Err(Violation { promise: Promise::Live, problem });
+    }
+    Ok(())
+}
+
 /// Sites 1 and 2 are down while the others hand over. With an odd seed site 1 has an old disk.
 pub fn amid_handovers(seed: u64, delays: Delays) -> Outcome {
     play(seed, delays, |world| Box::pin(tell_amid_handovers(world)))

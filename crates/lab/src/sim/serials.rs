@@ -193,7 +193,13 @@ fn feign(world: &World, like: Site) {
     let version = version.expect("it has served");
     let position = Position::of(&version, version.state().progress.epoch);
     let roster = version.state().affairs.roster.identities();
-    tap(world, LIAR).feign(&Doubts { position, roster, leaving: None, changes: Vec::new() });
+    tap(world, LIAR).feign(&Doubts {
+        position,
+        roster,
+        leaving: None,
+        has_lost_votes: false,
+        changes: Vec::new(),
+    });
 }
 
 /// Three sites are lost between their votes for a block and round 1 of its records.

@@ -4,6 +4,7 @@ use super::{
     Outcome, Plot, Promise, Violation, clients,
     faults::{crash, take_over},
     machine::Crash,
+    process::Process,
     world::{TICK, World},
 };
 use septet_ledger::{Site, Version};
@@ -12,6 +13,7 @@ use septet_replica::{
     wire::{BatchId, SigningMessage},
 };
 use std::{
+    rc::Rc,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -136,6 +138,42 @@ async fn tell_withheld(world: &World) -> Result<(), Violation> {
         tracing::info!("the version has been withheld");
     }
     Ok(())
+}
+
+/// Three sites lose power when a handover is final and has no seal. With an odd seed they come back
+/// with old data folders.
+pub fn beside_old_disks(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(tell_old_disks(world))), None, None)
+}
+
+async fn tell_old_disks(world: &World) -> Result<(), Violation> {
+    let all = || world.sites().flat_map(|it| Vec::from_iter(world.warden(it).processes().cloned()));
+    clients::wait_until_all_is_well(world).await?;
+    let backups = [5, 6, 7].map(|site| (site, world.warden(site).machine.disk.backup("data/1")));
+    world.time.sleep(Duration::from_secs(2)).await;
+    world.warden(RECOVERING).recover(false);
+    let has_begun = |version: Arc<Version>| version.state().affairs.open.is_some();
+    let have_all = || all().all(|it| it.replica.stored().is_some_and(has_begun));
+    world.wait_for("a resharing", have_all).await?;
+    all().for_each(|it| it.tap.lose(Some(Arc::new(|lane, _, _| lane == Lane::Signing))));
+    let epoch = |it: Rc<Process>| it.tap.hostile.inside().expect("it has loaded").head().0.epoch;
+    let is_final = || {
+        world.checkers.borrow_mut().live.disturb(&[]);
+        all().all(|it| epoch(it) == 1)
+    };
+    world.wait_for("the handover's block", is_final).await?;
+
+    for (site, backup) in backups {
+        crash(world, site, Crash::PowerLoss, world.time.now() + SETTLING);
+        if world.seed % 2 == 1 {
+            world.checkers.borrow_mut().deletions.forget(site);
+            world.warden(site).note_damage(false);
+            world.warden(site).machine.disk.restore("data/1", backup);
+        }
+    }
+    all().for_each(|it| it.tap.lose(None));
+    world.checkers.borrow_mut().live.defers_lateness = true;
+    clients::wait_until_all_is_well(world).await
 }
 
 fn cut_until(world: &World, site: Site, until: Duration) {

@@ -66,6 +66,11 @@ pub struct Rejoining {
 }
 
 impl Rejoining {
+    /// Whether it waits to rejoin, or has rejoined in an epoch that has yet to end.
+    pub fn has_lost_votes(&self) -> bool {
+        self.is_waiting || self.rejoined.is_some()
+    }
+
     /// Whether it may lack saved updates besides those of the blocks that it `lists`.
     pub fn may_lack_more_than(&self, lists: impl Fn(&Hash) -> bool) -> bool {
         self.may_lack_saved_updates

@@ -796,7 +796,10 @@ fn a_replica_that_has_rejoined_is_convicted_by_a_mark_beyond_its_rejoin() {
                 shared.may_vote.until(|may_vote| *may_vote).await;
                 let run = peers[0].peers_marks.0.lock()[&7].run + u64::from(!is_of_this_run);
                 let mark = Mark { epoch: 0, view, height: 0 };
-                Recollection::of(&peers[0], SignedMark::new(mark, run, &shared, keyring.identity()));
+                Recollection::of(
+                    &peers[0],
+                    SignedMark::new(mark, run, &shared, keyring.identity()),
+                );
             };
             let (failure, ()) = futures::join!(start(&ctx, &shared, &keyring), restore);
             assert_eq!(failure.is_some_and(|it| it.is::<Unfit>()), view > 10, "view {view}");

@@ -31,6 +31,8 @@ pub struct Doubts {
     pub roster: Vec<Identity>,
     /// The incarnation whose site an open resharing moves to another machine.
     pub leaving: Option<Identity>,
+    /// Its disk is known to have gone back, so it may have voted for blocks that it does not list.
+    pub has_lost_votes: bool,
     /// The versions that may follow it.
     pub changes: Vec<Change>,
 }

@@ -236,7 +236,7 @@ impl Tally {
 
     /// For a site at `own`.
     pub fn find(&self, own: Position, now: Duration) -> Finding {
-        let (knowing_better, pledges) = self.sort(own, now);
+        let (knowing_better, mut pledges) = self.sort(own, now);
         if knowing_better > self.faults {
             return Finding::OthersKnowBetter;
         }
@@ -249,7 +249,12 @@ impl Tally {
         // Rule: a site that is slow, abstains or says anything else may know of a saved update.
         let is_absent = |since: &&Duration| self.listened.0 >= **since + self.timing.absence;
         let present = self.roster.len() - self.unanswered.values().filter(is_absent).count();
-        let needed = present.saturating_sub(self.faults).max(self.faults + 1);
+        // Rule: a site that has lost votes counts as absent. If that leaves too few for an outage, it
+        // counts, but then no site that is present is outvoted.
+        let sound = present.saturating_sub(pledges.iter().filter(|it| it.2.has_lost_votes).count());
+        pledges.retain(|it| !it.2.has_lost_votes || sound <= self.faults);
+        let needed = if sound > self.faults { sound - self.faults } else { present };
+        let needed = needed.max(self.faults + 1);
         let end_of = |set: &Vec<Pledge>| {
             let mut ends = Vec::from_iter(set.iter().map(|pledge| pledge.1));
             ends.sort_unstable();

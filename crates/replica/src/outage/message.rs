@@ -133,6 +133,7 @@ mod tests {
                 position: Position { height, serial: 1, epoch: 0 },
                 roster: Vec::new(),
                 leaving: None,
+                has_lost_votes: false,
                 changes: Vec::new(),
             })
         };
@@ -166,8 +167,13 @@ mod tests {
         let key = |seed| SigningKey::from_bytes(&[seed; 32]);
         let [to, successor] = [1, 2].map(|seed| key(seed).verifying_key().to_bytes());
         let position = Position { height: 5, serial: 1, epoch: 1 };
-        let doubts =
-            Doubts { position, roster: vec![successor], leaving: None, changes: Vec::new() };
+        let doubts = Doubts {
+            position,
+            roster: vec![successor],
+            leaving: None,
+            has_lost_votes: false,
+            changes: Vec::new(),
+        };
         let question = Witness::default().question(to, 0, [1; 16]);
         let answer = Some(Encoded::of(&doubts).pledge(&question, &key(signer)));
         let successors = Vec::from_iter(knows_ticket.then_some(successor));

@@ -10,7 +10,8 @@
 //! in no doubt, and that all but f of the sites present do. A site is present until it has been asked
 //! in vain for [`Timing::absence`](crate::Timing::absence), whatever else it says and however late.
 //!
-//! With at most f sites that lie or are absent, f + 1 honest pledges are then among those.
+//! With at most f sites that lie or are absent, f + 1 honest pledges are then among those. A site that knows
+//! that it has lost votes counts as absent. If at most f others are present, all sites present must agree.
 //!
 //! | A saved update | Is in the doubts of one of any f + 1 honest sites, because |
 //! |---|---|

@@ -115,7 +115,13 @@ fn a_site_that_is_told_to_serve_shows_a_serial_that_is_in_doubt() {
     let (version, policy) = (newest(&log), crate::Policy { serve_stale: true });
     let (position, roster) = (Position::of(&version, 0), &version.state().affairs.roster);
     let next = Change { height: position.height + 1, serial: position.serial + 1, facts: vec![] };
-    let own = Arc::new(Doubts { position, roster: vec![], leaving: None, changes: vec![next] });
+    let own = Arc::new(Doubts {
+        position,
+        roster: vec![],
+        leaving: None,
+        has_lost_votes: false,
+        changes: vec![next],
+    });
     let mut inquiry = Inquiry::new(log.cluster.clone(), policy, roster, Duration::ZERO);
     let conclusion = inquiry.conclude(&version, 0, Some(&own), Duration::from_secs(10));
     assert!(conclusion.outage.unwrap().is_serial_sure);

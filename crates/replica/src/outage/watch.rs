@@ -471,15 +471,18 @@ impl Replica {
         let digests: Vec<_> = branches.blocks.keys().map(|(_, digest)| *digest).collect();
         let lineup = self.lineup(head);
         let position = Position::of(sealed, lineup.since.0);
-        if own.as_ref().is_none_or(|own| (own.doubts.position, &own.blocks) != (position, &digests))
-        {
+        let has_lost_votes = self.shared.rejoining.lock().has_lost_votes();
+        if own.as_ref().is_none_or(|own| {
+            (own.doubts.position, &own.blocks) != (position, &digests)
+                || own.doubts.has_lost_votes != has_lost_votes
+        }) {
             let mut rehearsed = own.take().map(|own| own.rehearsed).unwrap_or_default();
             let changes = branches.changes(&self.shared.cluster, sealed, &mut rehearsed);
             let later = rehearsed.values().filter(|it| it.progress.height > head.progress.height);
             let mut moves = later.filter_map(|it| it.affairs.moving());
             let leaving = lineup.leaving.or_else(|| moves.next().map(|[old, _]| old));
             let roster = lineup.roster;
-            let doubts = Arc::new(Doubts { position, roster, leaving, changes });
+            let doubts = Arc::new(Doubts { position, roster, leaving, has_lost_votes, changes });
             *own = Some(Own { blocks: digests, rehearsed, encoded: Encoded::of(&doubts), doubts });
         }
         branches.missing

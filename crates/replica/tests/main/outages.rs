@@ -116,7 +116,7 @@ fn roster() -> Vec<[u8; 32]> {
 }
 
 fn doubts(position: Position, changes: Vec<Change>) -> Arc<Doubts> {
-    Doubts { position, roster: roster(), leaving: None, changes }.into()
+    Doubts { position, roster: roster(), leaving: None, has_lost_votes: false, changes }.into()
 }
 
 fn fence(height: u64) -> Fence {
@@ -709,6 +709,27 @@ fn three_pledges_do_not_outvote_three_sites_that_know_of_a_saved_update() {
     }
     // One that lacks only the seal knows by itself what to refuse.
     assert!(beside(&[&ahead; 4], 10).is_some());
+}
+
+/// Only sites that have not lost votes still have the block of a saved update.
+#[test]
+fn sites_that_have_lost_votes_outvote_no_other_and_darken_no_outage() {
+    let saved = Fact::Records([1; 20]);
+    let as_lost = |word: Word| {
+        let Word::Pledges(until, doubts) = word else { unreachable!() };
+        Word::Pledges(until, Doubts { has_lost_votes: true, ..(*doubts).clone() }.into())
+    };
+    let [clear, doubting] = [pledge(9, &[]), pledge(9, &[saved])];
+    let [lost, lie] = [&clear, &doubting].map(|word| as_lost(word.clone()));
+    let on = |words: &[&Word]| served_on(&Vec::from_iter(words.iter().copied().cloned()), 9);
+    let all_but_it = Some((vec![saved], false));
+    assert_eq!(on(&[&lost, &lost, &lost, &lost, &lost, &clear, &doubting]), all_but_it);
+    assert_eq!(on(&[&lost, &lost, &lost, &lost, &clear, &clear, &doubting]), all_but_it);
+    assert_eq!(on(&[&lost, &lost, &lost, &clear, &clear, &doubting, &doubting]), all_but_it);
+    assert_eq!(on(&[&lost, &lost, &lost, &lost, &lost, &clear, &Word::Abstains]), None);
+    assert_eq!(on(&[&lost, &lost, &lost, &lost, &lost, &clear, &clear]), EVERYTHING);
+    assert_eq!(on(&[&lost, &clear, &clear]), EVERYTHING);
+    assert_eq!(on(&[&clear, &clear, &clear, &lie, &lie]), EVERYTHING);
 }
 
 /// Two liars send new lists twenty times a second, and no pledge is renewed while those are weighed.
