@@ -332,6 +332,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 295](bug-295-needless-rejoin.md): a replica with an old disk voted again, though the others were a quorum.
 - [Bug 300](bug-300-failure-reported-after-its-cause.md): `site recover` reported a failure whose cause had ended.
 - [Bug 301](bug-301-secrets-out-of-reach-are-never-erased.md): secrets that were out of reach at a handover were not erased.
+- [Bug 320](bug-320-recovery-failed-for-its-predecessor.md): `site recover` failed on account of the replica that it was to replace.
+- [Bug 321](bug-321-read-only-share-is-not-overwritten.md): a share that was read-only was removed without being overwritten.
+- [Bug 322](bug-322-secrets-behind-a-link.md): secrets behind a link were taken for erased.
 - [Bug 350](bug-350-rejoined-replica-is-never-convicted.md): a replica that had rejoined was convicted by no mark.
 - [Bug 351](bug-351-old-disks-outvote-a-sound-site.md): sites with old disks denied a saved update whose block sound sites had.
 - [Bug 352](bug-352-no-rejoin-in-an-unsealed-handover.md): three old disks never rejoin while a handover has no seal.

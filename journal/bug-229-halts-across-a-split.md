@@ -19,3 +19,11 @@ At `e6f5600`, where it was an expected failure, it was seen to fail at seed 2 wi
 
 **Cost.** Bug 176 is open again for four survivors. It needs no attacker: in 24 of 30 losses of three sites under load the serial was in doubt, and BIND then resolves no unsigned delegation until the outage ends.
 Pledges and replies to a guard lose a field, within format 6. A folder `halt/` that an earlier commit has left in a data folder is not read.
+
+## An attempt to break it
+
+- **Read.** The guard, the server, the zone and the model of outages are again exactly as before `a86b3ff`. The later fixes of bugs 240, 241 and 270 are intact, and no manual still describes halts.
+- **Run.** The tests of the rescue pass.
+- **Run.** One hostile site and a partition can still make the serial fall, if the split is two and four: the four save updates with its help, and it feigns an outage to the two.
+  That is three faults, and belongs to [bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md#what-remains), but the README named only cases with two hostile sites. It now names this one.
+  So undoing the fix has closed one of two ways that such an attacker had, and the other cannot be closed while three survivors serve.

@@ -12,3 +12,10 @@ The command then failed with "incarnation 12 has taken over, but cannot remove d
 **Test.** `a_failure_whose_cause_has_ended_is_not_announced` was seen to fail without the fix. The test that first showed the bug is unchanged.
 
 **Cost.** `site recover` waits for that attempt. Reading the same code showed [bug 301](bug-301-secrets-out-of-reach-are-never-erased.md).
+
+## An attempt to break it
+
+- **Run.** The mode of `data/` was put right just after a second candidate had failed, ten times. Without the fix the command failed twice, with this bug's error, and with it never.
+- **Run.** The test that first showed the bug passed 30 of 30 runs without the fix, so it seldom meets this race. With the fix it failed twice in 30, by another: [bug 320](bug-320-recovery-failed-for-its-predecessor.md).
+- **Read.** A removal that has failed once, and whose next attempt is slow, now holds up every `site recover` until that attempt ends, and not only the first. Recoveries themselves go on.
+- **Read.** If only the last flush of a removal fails, the next attempt finds nothing and succeeds. The secrets have been overwritten and flushed by then, and a later warden removes a folder that a power cut brings back.

@@ -12,3 +12,17 @@ as after a wrong `chmod`, the warden reported that it could not remove the old s
 **Test.** `secrets_that_were_out_of_reach_at_the_handover_are_erased_later` was seen to fail without the fix.
 
 **Cost.** None.
+
+## An attempt to break it
+
+These were run on real processes, with a warden that obeys modes.
+
+| What was done to `secrets/1` | Outcome |
+|---|---|
+| Mode 0 at the handover, put right later | `site recover` fails and says why. The folder is then erased, and the next command succeeds. |
+| After a failed removal it is moved aside, and another folder is put in its place | Both are spared. |
+| Another folder is mounted inside it | The command fails and says why. The mounted files are spared, and the rest goes once they are unmounted. |
+| It is a link | [Bug 322](bug-322-secrets-behind-a-link.md) |
+
+Reading found [bug 321](bug-321-read-only-share-is-not-overwritten.md). It found nothing for a thief, who can change no mode, make no link, and not replace its own folder.
+A folder that an administrator takes away or covers with a mount while its removal waits, and brings back later, counts as put in place. It stays until the warden next starts over.

@@ -432,3 +432,17 @@ A reviewer who wrote none of those changes read them.
 | The case of a later epoch in `it_rejoins_only_when_…` | As strict. Six standings are now refused for their number alone, and the added line with four keeps the epoch under test. |
 | `a_replica_whose_files_are_gone_is_not_restarted_while_its_candidates_fail` | As strict on what it names: the assertions are unchanged, and the wait fails the test if the file never comes. It no longer meets, by chance, a replica that loses its files before it has reported the zone. The warden does not spare that one. |
 | The mend of `expect_light` | Stricter. Every site that counted before still does, since a successor whose own roster names it is still enough, and one that only the old replica's proof names now counts too. The limits are unchanged. |
+
+## The tests that changed when the fix of bug 176 was undone
+
+A reviewer who wrote none of those changes read `699c170`, and ran the simulator's tests that it changed.
+
+| Test | Verdict |
+|---|---|
+| `known_bug_229_…`, now an ordinary test | Stricter: the same scene and 40 seeds, and the scene must come about. |
+| `one_hostile_site_completes_no_two_majorities_of_halts` (bug 226), now `a_hostile_site_between_two_last_versions_…` | Stricter on the serial: all 40 seeds are checked, where it stopped at the first that suited. It no longer requires a later SOA, which is bug 176. |
+| `four_survivors_give_denials_the_soa_…` and `four_sites_give_denials_an_soa_whenever_…` | **Now expected failures,** which is the recorded cost of the undoing. The two `no_serial_falls_whenever_…` keep every other check of the second one's scene, on four fixed seeds. |
+| `bind_resolves_unsigned_delegations_from_four_survivors_…`, removed | **It has no successor on real processes,** and cannot pass while bug 176 is open. The simulator shows the missing SOA of four survivors, and another expected failure shows that BIND needs it. |
+| The tests of bugs 227 and 228, `the_note_of_a_halt_…`, and the five tests and two mutants of halts in the model | Rightly removed with the code that they tested. The model is exactly as before `a86b3ff`, and still checks that no serial falls. |
+| The guard's `a_denial_has_the_later_soa_…`, and the later SOA in `in_an_outage_all_is_served_…` | The same: both files are exactly as before `a86b3ff`. |
+| Two earlier changes that nobody had reviewed: `9e8bbe6` stopped three sites sooner in the test with BIND, and `1db5394` played further seeds until one suited | Moot. The first test is gone, and the second has fixed seeds that are all checked. |

@@ -1,7 +1,8 @@
 //! An attack on freshness with a feigned outage.
 //!
 //! Two hostile sites tell the victim nothing of new versions, and pledge that nothing has changed
-//! since its own. Meanwhile its links to the four honest sites carry nothing.
+//! since its own. Meanwhile its links to the four honest sites carry nothing. One hostile site
+//! can do the same to two victims.
 
 use super::{Outcome, Plot, Violation, clients, faults::take_over, world::World};
 use crate::hostile::Attack;
@@ -15,8 +16,10 @@ use std::{
     time::Duration,
 };
 
-const VICTIM: Site = 1;
-const LIARS: [Site; 2] = [6, 7];
+/// The victims, and the hostile sites.
+type Cast = (&'static [Site], &'static [Site]);
+const TWO_LIARS: Cast = (&[1], &[6, 7]);
+const ONE_LIAR: Cast = (&[1, 2], &[7]);
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 /// Less than it takes a site to count as absent.
 const STALL: Duration = Duration::from_millis(1_700);
@@ -24,31 +27,44 @@ const CUT: Duration = Duration::from_secs(6);
 
 /// The links only stall, three times. That is no third fault.
 pub fn during_stalls(seed: u64) -> Outcome {
-    super::play(seed, Plot::Story(|world| Box::pin(tell(world, &[STALL; 3]))), None, None)
+    super::play(
+        seed,
+        Plot::Story(|world| Box::pin(tell(world, TWO_LIARS, &[STALL; 3]))),
+        None,
+        None,
+    )
 }
 
 /// The victim is cut off, which is a third fault.
 pub fn during_a_cut(seed: u64) -> Outcome {
-    super::play(seed, Plot::Story(|world| Box::pin(tell(world, &[CUT]))), None, None)
+    super::play(seed, Plot::Story(|world| Box::pin(tell(world, TWO_LIARS, &[CUT]))), None, None)
 }
 
-async fn tell(world: &World, silences: &[Duration]) -> Result<(), Violation> {
+/// Two victims are cut off together with one hostile site, which is three faults too.
+pub fn during_a_cut_of_two(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(tell(world, ONE_LIAR, &[CUT]))), None, None)
+}
+
+async fn tell(world: &World, cast: Cast, silences: &[Duration]) -> Result<(), Violation> {
+    let (victims, liars) = cast;
     clients::wait_until_all_is_well(world).await?;
     let replica = |site| world.warden(site).replica().expect("it runs").clone();
-    for site in LIARS {
+    for &site in liars {
         take_over(world, site, [Attack::FalseLease].into());
-        replica(site).tap.lose(Some(Arc::new(|_, to: Peer, _: &[u8]| to.site == VICTIM)));
+        replica(site)
+            .tap
+            .lose(Some(Arc::new(move |_, to: Peer, _: &[u8]| victims.contains(&to.site))));
         replica(site).tap.withholds_versions.store(true, Relaxed);
     }
     for silence in silences {
         let (end, saved) = (world.time.now() + *silence, world.progress.saved[0].get());
-        for other in world.sites().filter(|site| *site != VICTIM && !LIARS.contains(site)) {
-            for (from, to) in [(VICTIM, other), (other, VICTIM)] {
+        for other in world.sites().filter(|site| !victims.contains(site) && !liars.contains(site)) {
+            for (from, to) in victims.iter().flat_map(|it| [(*it, other), (other, *it)]) {
                 world.network.link(from, to, |link| link.cut_until = end);
             }
         }
         while world.time.now() < end {
-            let version = replica(VICTIM).replica.stored().expect("it has served");
+            let version = replica(victims[0]).replica.stored().expect("it has served");
             let position = Position::of(&version, version.state().progress.epoch);
             let roster = version.state().affairs.roster.identities();
             let doubts = Doubts {
@@ -58,13 +74,13 @@ async fn tell(world: &World, silences: &[Duration]) -> Result<(), Violation> {
                 has_lost_votes: false,
                 changes: Vec::new(),
             };
-            LIARS.into_iter().for_each(|site| replica(site).tap.feign(&doubts));
+            liars.iter().for_each(|site| replica(*site).tap.feign(&doubts));
             world.time.sleep(LOOK_AGAIN).await;
         }
         if world.progress.saved[0].get() > saved {
             tracing::info!("an update is saved behind the victim's back");
         }
-        let has_lease = || replica(VICTIM).replica.status().has_lease;
+        let has_lease = || replica(victims[0]).replica.status().has_lease;
         world.wait_for("the victim's lease", has_lease).await?;
         world.time.sleep(STALL).await;
     }

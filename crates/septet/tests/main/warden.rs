@@ -161,6 +161,28 @@ fn a_replica_that_could_not_start_again_is_not_ended_for_a_recovery() {
     assert!(recover.wait().success());
 }
 
+/// A replica that has only just started makes that report. The test writes it to the replica's pipe.
+#[test]
+fn a_recovery_is_not_failed_for_the_replica_that_it_replaces() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let wrappers = match machine.shell("id -u").trim() {
+        "0" => "setpriv --bounding-set=-dac_override,-dac_read_search",
+        _ => "",
+    };
+    let up = machine.spawn_under(wrappers, &format!("up --dir c --sites 4 --port {}", ports.base));
+    wait_for("`ready`", || up.stdout().starts_with("ready").then_some(()));
+    machine.shell("chmod 0 c/site-1/data");
+    let mut recover = machine.spawn("site recover 1 --dir c");
+    let logged = |words| machine.read("c/site-1/site.log").matches(words).count();
+    wait_for("a candidate to fail", || (logged("given up for another") > 0).then_some(()));
+    let (waits, report) = (logged("and waits"), serde_json::to_string(&Report::Established));
+    let pipe = format!("/proc/{}/fd/1", machine.pid_in("c/site-1/replica.pid").unwrap());
+    fs::write(pipe, report.unwrap() + "\n").unwrap();
+    wait_for("the report to be heard", || (logged("and waits") > waits).then_some(()));
+    machine.shell("chmod 700 c/site-1/data");
+    assert!(recover.wait().success());
+}
+
 /// The test writes to the replica's pipe, as whoever has broken into it could.
 #[test]
 fn a_false_alarm_ends_with_the_replica_that_raised_it() {

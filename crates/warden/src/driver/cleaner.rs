@@ -8,11 +8,12 @@ use super::{
     shrink::Shrinker,
 };
 use crate::{Folder, files};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nix::{
     errno::Errno,
-    fcntl::{OFlag, open, openat},
-    sys::stat::{FchmodatFlags, Mode, fchmodat},
+    fcntl::{AtFlags, OFlag, open, openat},
+    libc::{S_IFMT, S_IFREG, S_IWUSR},
+    sys::stat::{FchmodatFlags, Mode, fchmodat, fstatat},
     unistd::{UnlinkatFlags, unlinkat},
 };
 use septet_ledger::{Problem, ProblemKind};
@@ -169,6 +170,12 @@ impl Cleaner {
 }
 
 fn erase_secrets(path: &Path) -> Result<()> {
+    // Only an administrator can have made it, and what it leads to is not the warden's.
+    ensure!(
+        !path.is_symlink(),
+        "{} is a link: erase the secrets behind it yourself, and then remove it",
+        path.display()
+    );
     let mut budget = 0..MAX_SECRETS;
     remove(path, |file| budget.next().map_or(Ok(()), |_| overwrite(file)))
 }
@@ -260,6 +267,11 @@ fn remove_entries(
 
 /// A file with a second name is left out: it could be any file, the site key included.
 fn open_plain(folder: &OwnedFd, name: &CStr) -> Option<File> {
+    let about = fstatat(folder, name, AtFlags::AT_SYMLINK_NOFOLLOW).ok()?;
+    let is_plain = about.st_mode & S_IFMT == S_IFREG && about.st_nlink <= 1;
+    if is_plain && about.st_mode & S_IWUSR == 0 {
+        let _not_ours = fchmodat(folder, name, Mode::S_IWUSR, FchmodatFlags::FollowSymlink);
+    }
     let file = File::from(openat(folder, name, OFlag::O_WRONLY | UNFOLLOWED, Mode::empty()).ok()?);
     file.metadata().is_ok_and(|about| about.is_file() && about.nlink() <= 1).then_some(file)
 }
@@ -416,6 +428,37 @@ mod tests {
         assert!(fs::remove_dir_all(&top).is_err());
         remove(&top, overwrite).unwrap();
         assert!(!top.exists());
+    }
+
+    #[test]
+    fn secrets_behind_a_link_are_not_said_to_be_erased() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, moved) = (Folder::new(dir.path()), dir.path().join("moved"));
+        [&folder.secrets_dir(), &moved].iter().for_each(|it| fs::create_dir(it).unwrap());
+        fs::write(moved.join("share"), "secret").unwrap();
+        symlink(&moved, folder.secrets_of(1)).unwrap();
+        assert!(run(&folder, Job::EraseSecrets(1)).is_some_and(|it| it.text.contains("is a link")));
+        assert_eq!(fs::read(moved.join("share")).unwrap(), b"secret");
+    }
+
+    /// Root may write to any file, so the test's thread gives that right up.
+    #[test]
+    fn a_secret_that_is_read_only_is_overwritten_too() {
+        use std::{io::Write, os::unix::fs::OpenOptionsExt};
+        nix::unistd::setfsuid(65534.into());
+        let dir = tempfile::tempdir().unwrap();
+        let (top, bait) = (dir.path().join("1"), dir.path().join("key"));
+        let make = |path: &Path| {
+            let file = File::options().write(true).create_new(true).mode(0o400).open(path);
+            file.unwrap().write_all(b"secret").unwrap();
+            File::open(path).unwrap()
+        };
+        make(&bait);
+        trap(&top, &bait);
+        let still_open = make(&top.join("share"));
+        erase_secrets(&top).unwrap();
+        assert_eq!(io::read_to_string(still_open).unwrap(), "\0".repeat(6));
+        assert_eq!(fs::metadata(&bait).unwrap().mode() & 0o777, 0o400);
     }
 
     /// A recursive removal overflows its thread's stack here, or runs out of descriptors.

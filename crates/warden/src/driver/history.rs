@@ -16,7 +16,7 @@ use crate::{
     Folder,
     machine::{self, Event, Stage},
 };
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use nix::libc;
 use septet_ledger::{
     Cluster, SealedPauses,
@@ -114,10 +114,15 @@ impl Warden {
             Ok(kept) => kept,
             Err(error) => {
                 warn!("{error:#}");
-                self.fail_calls(&format!(
-                    "{error:#}. The site may have the only copy of saved updates, so the recovery \
-                     waits. To erase its disk all the same, add --erase-fork to a cold recovery"
-                ));
+                // Rule: the replica that an operator wants replaced does not hold that recovery up.
+                let is_candidate = number != self.machine.active();
+                let held_up = self.calls.extract_if(.., |it| is_candidate || it.0 < number);
+                for (_, call) in held_up {
+                    call.reply(Err(anyhow!(
+                        "{error:#}. The site may have the only copy of saved updates, so the recovery \
+                         waits. To erase its disk all the same, add --erase-fork to a cold recovery"
+                    )));
+                }
                 return false;
             }
         };
