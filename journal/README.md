@@ -335,6 +335,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 320](bug-320-recovery-failed-for-its-predecessor.md): `site recover` failed on account of the replica that it was to replace.
 - [Bug 321](bug-321-read-only-share-is-not-overwritten.md): a share that was read-only was removed without being overwritten.
 - [Bug 322](bug-322-secrets-behind-a-link.md): secrets behind a link were taken for erased.
+- [Bug 340](bug-340-far-guard-waits-longer.md): between continents, a guard can take 4.8 s to give up (open).
 - [Bug 350](bug-350-rejoined-replica-is-never-convicted.md): a replica that had rejoined was convicted by no mark.
 - [Bug 351](bug-351-old-disks-outvote-a-sound-site.md): sites with old disks denied a saved update whose block sound sites had.
 - [Bug 352](bug-352-no-rejoin-in-an-unsealed-handover.md): three old disks never rejoin while a handover has no seal.

@@ -21,3 +21,10 @@ The run of `world-far` was not repeated: it needs ten cores, and showed the bug 
 The field is optional, and `format` stays 1. A cluster file that was written without it must be written again to get the fix.
 
 **Tried against the fix,** by reading. Two hostile sites that keep stalling are too few to extend the wait without an honest one. Nothing but the deadline has changed, so what an answer needs is the same.
+
+**A second attack,** by someone who did not write the fix.
+
+- By running: two sites that stall beside one honest site prolong the wait, which is now [bug 340](bug-340-far-guard-waits-longer.md). Beside three or four survivors of an outage they do not.
+- By running, on real processes: with `query_wait_ms` null, 0, 1, 1612, 2^63 and 2^64 - 1, a guard answered with seven, four and three sites, and gave SERVFAIL after 1.5 s with two. 2^64, -1, 1.5 and a string get an error that names the file.
+- By reading: the floor for `--max-age` is fixed when the query comes, and keys are checked against the newest roster in each round. So the age at the reply can grow by the longer wait, but not the age at the query.
+- By reading: only `up` and `cluster-file` write the file, both with the value from the genesis. Rescues and orders do not compare it. A guard that keeps its file across a rescue keeps the old wait, which costs only time.

@@ -8,9 +8,9 @@ That site handed over within 0.1 s of it. The update had taken effect. The other
 **Cause.** A replica that retired gave open updates 80 ms (`UPDATE_GRACE`), and then answered SERVFAIL, on the ground that their senders have other sites.
 An update takes longer than that between distant sites. `septet update`, the client library and a guard ask all sites, and send again. `nsupdate` does neither, and running it again signs a second update.
 
-**Fix.** A replica that knows its successor to be in force gives open updates as long as it gives queries: 8 D + 300 ms. It goes on following the sealed versions, and acknowledges by the usual rule.
+**Fix.** A replica that knows of its successor gives open updates as long as it gives queries: 8 D + 300 ms. It goes on following the sealed versions, and acknowledges by the usual rule.
 The warden's limit has not changed, so a thief stays no longer. The replica erases its shares and period keys by itself when it has stored the handover, and does not wait for its end to do so.
-One that is only stopped or restarted keeps the 80 ms, since its site may be answering nothing meanwhile.
+One that has no successor keeps the 80 ms, since its site may be answering nothing meanwhile.
 
 **Test.** lab: `updates_that_are_sent_to_one_site_have_their_outcomes_at_its_handover` keeps six `nsupdate`s going at one site, over UDP and TCP, while it hands over. Without the fix all six got SERVFAIL, in both of two runs at 50 ms between sites. With it the test passed 13 times there, and 12 times on overloaded cores at the 100 ms that it now has.
 `stock` was run again with seed 9440524, and all 35 `nsupdate`s worked. That run had three cores, 99% busy, and broke promises of time and of service in its outages, but none of safety.
@@ -20,8 +20,18 @@ It holds its leases for as long. In the simulator, with every old replica stayin
 
 **Tried against the fix,** by running. An update that asks for a signed verdict still gets SERVFAIL from the old replica, whose key is no longer in force. That is as designed: its sender asks all sites.
 
+**A second attack,** by someone who did not write the fix.
+
+- By running: an old replica that was paused from 0.5 s after the ticket until its successor was in force had not executed the handover when it was told to retire. It kept the 80 ms, and an update got SERVFAIL. A lag of a few delays could so have failed the test above by chance.
+  **Now the successor's ticket is enough,** which comes a whole resharing earlier. `a_replica_that_has_executed_only_the_ticket_knows_of_its_successor` fails without that. RERUN
+  The cost is that a replica that is stopped or restarted while a ticket is open can take up to 0.42 s longer to end, at the default settings. The warden's limit is the same.
+- By running, with the default slack and three busy cores: no update failed in four handovers at 25 ms between sites. At 100 ms, all six open ones failed in one of four, with no fault. They had taken 1.2 s.
+  With the test's slack the slowest of about 50 took 1.4 s, and a site waits 4 s for an outcome. So the test needs a stall of over 2 s to fail.
+- By running: a client that keeps an idle connection open holds the old replica for 0.16 s. By reading: one that sends slowly or does not read can now keep it until the warden's limit, so that its leases run out and are not given back. A thief could do that before.
+- By reading: a replica that retires reads no new query, and those that wait have no more time than before. It acknowledges only what a quorum has released, and the warden ends it and erases its secrets within the same limit.
+
 ## What remains
 
-An update that takes longer than a query may, as beside two hostile leaders (16 D + 395 ms), is still cut short. So is one at a replica that lags, and has not heard of its successor.
+An update that takes longer than a query may, as beside two hostile leaders (16 D + 395 ms), is still cut short. That happens on busy machines that are far apart too, and at a replica that lags so far that it has not heard of the ticket.
 To wait for those, the warden would have to let every old replica stay longer, and so every thief. The old replica could instead pass its open updates and their connections to its successor, which was not tried: it would give a thief a way to speak to the clean process.
 `known_bug_272_a_replaced_replica_outwaits_an_update_that_hostile_leaders_hold_up` compares the two times. It plays no scene.

@@ -446,3 +446,12 @@ A reviewer who wrote none of those changes read `699c170`, and ran the simulator
 | The tests of bugs 227 and 228, `the_note_of_a_halt_…`, and the five tests and two mutants of halts in the model | Rightly removed with the code that they tested. The model is exactly as before `a86b3ff`, and still checks that no serial falls. |
 | The guard's `a_denial_has_the_later_soa_…`, and the later SOA in `in_an_outage_all_is_served_…` | The same: both files are exactly as before `a86b3ff`. |
 | Two earlier changes that nobody had reviewed: `9e8bbe6` stopped three sites sooner in the test with BIND, and `1db5394` played further seeds until one suited | Moot. The first test is gone, and the second has fixed seeds that are all checked. |
+
+## The tests that the fixes of bugs 271 and 272 changed
+
+A reviewer who wrote none of those changes read them.
+
+| Test | Verdict |
+|---|---|
+| `known_bug_271_…`, now `a_guard_outwaits_far_sites` | As strict: the same scene, hold and assertions. Its guard is now told the distances, as `septet cluster-file` tells a real one. No test checks the value that this writes. By hand it was 500 at the default settings. |
+| Four others that build a cluster file | As strict: they only leave the new field empty. |

@@ -163,10 +163,13 @@ impl Shared {
         self.head.with(|head| self.is_in(&head.affairs.roster))
     }
 
-    /// Whether a later incarnation of its site is in force.
+    /// Whether the log has a later incarnation of its site. A ticket counts, since the successor may
+    /// be in force before this replica has executed the handover.
     pub fn has_successor(&self) -> bool {
-        let is_later = |card: &SiteCard| card.member.incarnation > self.incarnation;
-        self.head.with(|head| head.affairs.roster.card(self.site).is_some_and(is_later))
+        let affairs = self.head.with(|head| head.affairs.clone());
+        affairs
+            .incarnations()
+            .any(|(site, it)| site == self.site && it.incarnation > self.incarnation)
     }
 
     /// Why this replica takes no part in consensus at the moment, if it takes none.

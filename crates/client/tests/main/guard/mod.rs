@@ -352,6 +352,35 @@ async fn a_guard_that_is_cut_off_from_far_sites_waits_no_longer() {
     }
 }
 
+/// Sites 1 and 2 serve the guard's probes, and never reply about the name.
+async fn ink_beside_two_that_stall(stage: &Stage, in_reach: &[u8], limit_ms: u64) -> Seen {
+    let guard = stage.far_guard(in_reach).await;
+    for site in 1..=2 {
+        let fences = Fences::of(&[Fact::Records(nsec3::hash(name("ink.quill.").as_slice()))]);
+        stage.show(site, View { fenced: 11, fences, ..leased(version(10, 10)) });
+    }
+    tokio::time::timeout(Duration::from_millis(limit_ms), ink(&guard))
+        .await
+        .expect("it still waits")
+}
+
+#[tokio::test]
+async fn two_far_sites_that_stall_do_not_prolong_the_wait_in_an_outage() {
+    for in_reach in [&ALL[..5], &ALL[..6]] {
+        let stage = Stage::new(in_reach);
+        for &site in &in_reach[2..] {
+            stage.play(site, answering(version(10, 10), outage::OUTAGE, |_| {}));
+        }
+        assert_eq!(ink_beside_two_that_stall(&stage, in_reach, 4_500).await, Marked(10));
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "it still waits")]
+async fn known_bug_340_two_far_sites_that_stall_beside_one_honest_site_cost_a_query_only_1_5_s() {
+    ink_beside_two_that_stall(&Stage::new(&[1, 2, 3]), &[1, 2, 3], 2_000).await;
+}
+
 #[tokio::test]
 async fn stolen_identities_count_until_they_are_replaced_and_no_longer() {
     let mut stage = Stage::new(&ALL);
