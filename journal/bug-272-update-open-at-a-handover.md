@@ -23,7 +23,7 @@ It holds its leases for as long. In the simulator, with every old replica stayin
 **A second attack,** by someone who did not write the fix.
 
 - By running: an old replica that was paused from 0.5 s after the ticket until its successor was in force had not executed the handover when it was told to retire. It kept the 80 ms, and an update got SERVFAIL. A lag of a few delays could so have failed the test above by chance.
-  **Now the successor's ticket is enough,** which comes a whole resharing earlier. `a_replica_that_has_executed_only_the_ticket_knows_of_its_successor` fails without that. RERUN
+  **Now the successor's ticket is enough,** which comes a whole resharing earlier. `a_replica_that_has_executed_only_the_ticket_knows_of_its_successor` fails without that. The paused scene failed in two of seven runs before, and in none of six after. The test above then passed ten times.
   The cost is that a replica that is stopped or restarted while a ticket is open can take up to 0.42 s longer to end, at the default settings. The warden's limit is the same.
 - By running, with the default slack and three busy cores: no update failed in four handovers at 25 ms between sites. At 100 ms, all six open ones failed in one of four, with no fault. They had taken 1.2 s.
   With the test's slack the slowest of about 50 took 1.4 s, and a site waits 4 s for an outcome. So the test needs a stall of over 2 s to fail.
