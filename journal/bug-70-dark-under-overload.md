@@ -27,3 +27,10 @@ With two sites silent every lease needs all of the other five. The warden took 0
 Without the liars the median update took 9 s on those cores, and the slowest 20 s. In a third run all processes were held to one core for a minute, of which the clients and guards took over half. No version was stored after the first few seconds.
 With four cores, which were shared too, the next update was saved after 17 s, and all 38 checks of safety held, among them that each update gets an outcome. So the stall ends with the lack of cores.
 Why liars deepen it was not measured: ordering had lengthened its timeouts several times, and hostile leaders can use those up. No deterministic test shows this stall.
+
+**Other tests that it fails.** With some twenty tests at once on eight cores, beside compilers, three more tests failed for lack of cores. None has failed with cores to spare.
+
+- `the_apex_is_valid_from_the_first_seal_...` got SERVFAIL for the SOA. Each version of an urgent renewal changes that, so a query for it waits until a whole batch is signed, and just after a start it may wait only 300 ms.
+  The longest waits were 200 to 385 ms on the busy cores, and at most 71 ms with priority on them.
+- `a_flood_in_every_lane_...` waited in vain for the flooders to be suspected. They got through 6 rounds a second, which is no flood, and did not reach round 2,000, whose messages are too long. With priority the test takes 6 s.
+- `survivors_answer_every_query_...` got SERVFAIL while a replica took over 5 s to start. The one that answered meanwhile logged that it knew of no outage any more, as it does when its pledges lapse.

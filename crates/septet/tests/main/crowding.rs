@@ -89,7 +89,7 @@ fn a_replica_that_keeps_its_site_from_hearing_any_peer_is_paused_for_the_scout()
     let (ports, machine) = (Ports::claim(), Machine::new());
     let mut up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
     up.stop(Signal::SIGTERM);
-    machine.shell("cd c/site-1; rm -r warden/first-seal data/1/*; mkfifo data/1/stamp");
+    machine.shell("cd c/site-1; rm -rf warden/first-seal data/1/*; mkfifo data/1/stamp");
     let wardens =
         [2, 3, 4].map(|site| machine.spawn(&format!("site run --dir c/site-{site} --refresh off")));
     for site in 2..=4 {

@@ -53,6 +53,7 @@ fn the_pipe_of_a_dead_replica_does_not_speak_for_a_candidate_with_its_process_id
     let (ports, machine) = (Ports::claim(), Machine::new());
     let mut up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
     let lie = line_of(&ready_with_other_keys(&machine, &ports, 2));
+    wait_for("both seals", || machine.path("c/site-1/data/1/seal-1").exists().then_some(()));
     up.stop(Signal::SIGTERM);
     let namespace = "env -u SEPTET_PARENT unshare --map-root-user --pid --kill-child --mount-proc";
     let running = machine.spawn_under(namespace, "site run --dir c/site-1 --refresh off");

@@ -36,7 +36,7 @@ impl SmallDisk {
         let options = format!("--dir c --sites 4 --port {}", ports.base);
         machine.up(&format!("{options} --refresh off")).stop(Signal::SIGTERM);
         // The site's turns are then counted from its next start.
-        fs::remove_file(machine.path("c/site-1/warden/first-seal")).unwrap();
+        machine.shell("rm -f c/site-1/warden/first-seal");
         let script = format!(
             "D=c/site-1/{folder}; cp -a $D old
             mount -t tmpfs -o size={megabytes}m,nr_inodes=2000 none $D; cp -a old/. $D; exec \"$@\""

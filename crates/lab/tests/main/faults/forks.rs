@@ -22,6 +22,11 @@ fn shell(cluster: &Cluster, site: Site, script: &str) {
     assert!(command.status().unwrap().success());
 }
 
+/// Takes the secrets of this incarnation of site 4, and kills its replica. That renames files meanwhile.
+fn kill_for_good(cluster: &Cluster, number: u64) {
+    shell(cluster, 4, &format!("rm -rf secrets/{number}/*; kill -9 $(cat replica.pid) || true"));
+}
+
 /// Exchanges the site's data and secrets with those that are set aside.
 fn swap(cluster: &Cluster, site: Site) {
     let script = "for it in data secrets; do mv $it old; mv $it.aside $it; mv old $it.aside; done";
@@ -682,7 +687,7 @@ fn an_order_to_erase_a_fork_does_not_pass_to_the_next_recovery() {
         wait_until("it has stored idle versions", || status(cluster, 4).height > height + 5);
         (1..=3).for_each(|site| cluster.stop(site));
         // So no replica is left that could stop the restored sites.
-        shell(cluster, 4, "rm -r secrets/2/*; kill -9 $(cat replica.pid) || true");
+        kill_for_good(cluster, 2);
         next = Some((port.unwrap(), warm));
     });
     let (port, mut warm) = next.unwrap();
@@ -746,7 +751,7 @@ fn an_order_to_erase_a_fork_spares_a_successor_that_is_never_established() {
         warden.signal(SIGCONT).unwrap();
         wait_until("it has taken over", || cluster.log(4).contains("recovery: handed over"));
         // So no replica is left that could stop the restored sites.
-        shell(cluster, 4, "rm -r secrets/2/*; kill -9 $(cat replica.pid) || true");
+        kill_for_good(cluster, 2);
         assert!(cluster.site_dir(4).join("data/1").exists(), "it was established");
         next = Some((port.unwrap(), [cold, warm]));
     });
@@ -771,7 +776,7 @@ fn an_order_to_erase_a_fork_spares_what_the_old_replica_stores_after_it() {
         wait_for_later_seals(cluster, "data/1");
         (1..=3).for_each(|site| cluster.stop(site));
         // It cannot start again, and so does not stop the restored sites.
-        shell(cluster, 4, "rm -r secrets/1/*; kill -9 $(cat replica.pid) || true");
+        kill_for_good(cluster, 1);
     });
     let (port, cold) = order.unwrap();
     (1..=3).for_each(|site| cluster.start(site));

@@ -380,9 +380,11 @@ fn a_survivor_that_is_given_the_renewal_of_a_later_estate_stops_showing_its_own(
     });
     assert_shows_no_serial(&cluster, 2);
 
+    let later = cluster.first_reply(1, "quill.", Rtype::SOA).serial().unwrap();
     shell.at(2).succeed(&(settle([1, 2]) + " testimony-3"));
-    wait_until("it shows the later serial", || cluster.serial(2) == cluster.serial(1));
-    assert_eq!(rcode("last.quill.", Rtype::DS), Rcode::NOERROR);
+    wait_until("it shows the later serial", || cluster.serial(2) == Some(later));
+    // It drops its doubts in the next view, a moment later.
+    assert_eq!(cluster.query(2, "last.quill.", Rtype::DS).rcode, Rcode::NOERROR);
 }
 
 /// Site 1 has settled an estate with a name that its version lacks, and then its disk does `harm`.

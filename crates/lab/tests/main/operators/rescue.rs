@@ -216,7 +216,7 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     let mut wardens = refound(&shell, &ports);
     let new = shell.wait_until_all_serve("new-cluster.json");
     let servers: Vec<_> = new.replicas.iter().map(|replica| replica.dns_address()).collect();
-    let founded = standing(servers[0]).unwrap();
+    let founded = septet_lab::cluster::poll(PATIENCE, || standing(servers[0])).unwrap();
     assert!(founded.0 > renewed.0 && founded.1 > renewed.1, "{founded:?} after {renewed:?}");
     wait_until("the survivors have learned of it untold", || {
         !survivors.iter().any(|it| serves(*it))
