@@ -33,4 +33,4 @@ Why liars deepen it was not measured: ordering had lengthened its timeouts sever
 - `the_apex_is_valid_from_the_first_seal_...` got SERVFAIL for the SOA. Each version of an urgent renewal changes that, so a query for it waits until a whole batch is signed, and just after a start it may wait only 300 ms.
   The longest waits were 200 to 385 ms on the busy cores, and at most 71 ms with priority on them.
 - `a_flood_in_every_lane_...` waited in vain for the flooders to be suspected. They got through 6 rounds a second, which is no flood, and did not reach round 2,000, whose messages are too long. With priority the test takes 6 s.
-- `survivors_answer_every_query_...` got SERVFAIL while a replica took over 5 s to start. The one that answered meanwhile logged that it knew of no outage any more, as it does when its pledges lapse.
+- `survivors_answer_every_query_...` got SERVFAIL twice in its two minutes of outage. Once the replica that answered logged that it knew of no outage any more, as it does when its pledges lapse. The other log shows no cause.

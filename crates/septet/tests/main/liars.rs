@@ -67,7 +67,9 @@ fn the_pipe_of_a_dead_replica_does_not_speak_for_a_candidate_with_its_process_id
     let (mut pipe, dead_id) = (pipe.unwrap(), inner_id(hostile));
     signal(hostile, Signal::SIGKILL);
     let next = wait_for("a restart", || process_of(running.pid(), 1).filter(|it| *it != hostile));
-    signal(next, Signal::SIGSTOP);
+    crate::harness::stop_all_threads(next);
+    // Threads take process ids too. The warden replies only when it has started those for `next`.
+    machine.succeed("site start 1 --dir c");
     let lie = line_of(&seal_in(&machine, "c/site-1/data/1")) + &lie;
     machine.shell(&format!(
         "nsenter -t {next} --user --pid --preserve-credentials \

@@ -235,9 +235,13 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     let abandon = second(&deal) + " --abandon";
     shell.at(5).fail(&abandon, "dealt to before is running");
     wardens.drain(4..);
-    let listens =
-        |site: &septet_client::ReplicaEntry| TcpStream::connect(site.http_address()).is_ok();
-    wait_until("three sites have ended", || !new.replicas[4..].iter().any(listens));
+    // A process that ends closes its ports one by one, and the command asks this one.
+    let listens = |site| {
+        let file = shell.folder.join(format!("new-{site}/card.json"));
+        let card: septet_ledger::SiteCard = septet_warden::files::read_json(&file).unwrap();
+        TcpStream::connect(card.transfer_address(1)).is_ok()
+    };
+    wait_until("three sites have ended", || !(5..=7).any(listens));
     shell.at(5).fail(&second(&deal), "give it up with --abandon");
     shell.at(5).succeed(&abandon);
     wardens.extend((5..=7).map(|k| shell.spawn(&format!("site run --dir new-{k} --refresh off"))));
