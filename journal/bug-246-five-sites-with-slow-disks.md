@@ -47,8 +47,18 @@ With all files of the three sites slow, the first two updates took over 10 s in 
 **Cost.** Timeouts get long after fewer views. And the end of a slowness that only showed in spells of under 0.9 s no longer takes them back.
 Both widen what is open of bug 43: after a slowness that probes and round trips do not show, a hostile leader can use one long timeout.
 
-**Attempts to break it,** so far only by its author.
+**Attempts to break it.** By its author:
 
 - Run: `neither_two_leaders_nor_one_stall_beside_them_make_timeouts_long`. Two leaders whose views last a minute add nothing. With one such view of a third leader they add 420 ms, where it was 120.
 - Run: the simulator's tests of bugs 43, 54, 171 and 245, and those with a bound of 2 s, all unchanged.
 - Read: a throttle's pause is not counted as overrun. A site that feigns a slowness needs 0.9 s for it, and has no more turns than before.
+
+By another, as two hostile leaders, in the simulator. With two faults and sound links no update took over 2 s.
+
+- Run: `sim --search`, 55 plans at the default delay, and 125 at 100 ms from `worst.txt`. The slowest updates took 644 and 1,928 ms. That is a short search, of eight core-minutes.
+- Run: `sim --measure`, 34 pairs of runs with the fix and with a build from before it (`e6f5600`). Leaders were slow, withheld or equivocated, beside pauses, slow disks, handovers, longer routes or 1% loss.
+  The slowest update took 1,608 ms with either build.
+- Run: the same with two sites as `slow-leader,withhold`, and `--delay-ms 80 --loss 1 --updates 20 --seconds 15`, in seeds 11 to 30. Loss is a further fault, for which the 2 s are not promised.
+  An update took over 2 s in five seeds before the fix, and in seven with it: 14, 15 and 29 are new, and 22 is gone. The mean of the slowest fell from 2,016 to 1,949 ms, and the worst from 2,900 to 2,535 ms. So these runs show no trend.
+  With that loss on the map of `world.csv`, one seed took 2.4 s with either build.
+- Read: it still takes a third leader's overrun to add anything. But after one long stall of such a view, each of two hostile leaders can use 300 ms more than before, for a lap. At a delay of 100 ms the bound has no room for that. No run was aimed at it.

@@ -455,3 +455,17 @@ A reviewer who wrote none of those changes read them.
 |---|---|
 | `known_bug_271_…`, now `a_guard_outwaits_far_sites` | As strict: the same scene, hold and assertions. Its guard is now told the distances, as `septet cluster-file` tells a real one. No test checks the value that this writes. By hand it was 500 at the default settings. |
 | Four others that build a cluster file | As strict: they only leave the new field empty. |
+
+## The races mended in `ea8d2ae` and `3f37d10`, and the tests of bug 246
+
+A reviewer who wrote none of those changes read them, and the logs of the first two rows' failures. It tightened those two tests, and ran each ten times. Nobody else has read its mends.
+
+| Test | Verdict |
+|---|---|
+| `a_survivor_that_is_given_the_renewal_…` | The test was wrong. The server shows the serial one view before it drops its doubts, and no document promises both at once. The mend was looser: it passed over SERVFAIL for 5 s. *Since tightened: any serial shown must be the later one, the query for the name may not be lost, a refusal must be empty, and the answer must have the DS.* **It remains looser in time, by 1 s.** No document gives a bound, and nothing outside the server shows its second view but the answer itself. |
+| `three_survivors_renew_…`, the new cluster's first answer | Probably the test was wrong: a site's status does not promise that it has a lease at the next query. That is not proven, since the one failure, under overload, did not keep the reply. The mend was much looser: it passed over lost queries and any reply without the record, NXDOMAIN too, for 180 s. *Since tightened: each query must get a reply within 1 s, as at first, and that must be right or an empty SERVFAIL.* **It remains looser in time:** refusals may last the 5 s that [a site has after a fault](../docs/promises.md). |
+| `three_survivors_renew_…`, the wait for three sites to end | As strict, and the test was wrong. It watched another port than the command asks, and the command rightly refused while that was open. |
+| Three `an_order_to_erase_a_fork_…` | As strict in their assertions, and the test was wrong: its own `rm` raced with a rename. With `-f` it would no longer notice a wrong path. |
+| `the_pipe_of_a_dead_replica_…`, two waits | As strict. Both only set the scene, and the test still requires that the candidate has the dead replica's process id. |
+| `crowding.rs` and `starvation.rs` | As strict. The scenes need `first-seal` to be absent, whether or not it had been written. |
+| `known_bug_246_…`, now two `timeouts_grow_long_enough_…` | Stricter: the same scene and its control, with under 10 s in place of 20 s, for every gap and not only the first. A run with no finalization fails. Their sites seem slow for one sample, so they say nothing of spells of 0.9 s or more. |

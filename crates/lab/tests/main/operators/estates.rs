@@ -11,6 +11,7 @@ use septet_ledger::{Block, Summary};
 use std::{
     net::{TcpListener, TcpStream},
     thread,
+    time::{Duration, Instant},
 };
 
 /// Withdraws all sites. Only 3 and 4 hold the last update, since 1 and 2 have lost it from their
@@ -382,9 +383,13 @@ fn a_survivor_that_is_given_the_renewal_of_a_later_estate_stops_showing_its_own(
 
     let later = cluster.first_reply(1, "quill.", Rtype::SOA).serial().unwrap();
     shell.at(2).succeed(&(settle([1, 2]) + " testimony-3"));
-    wait_until("it shows the later serial", || cluster.serial(2) == Some(later));
-    // It drops its doubts in the next view, a moment later.
-    assert_eq!(cluster.query(2, "last.quill.", Rtype::DS).rcode, Rcode::NOERROR);
+    wait_until("it shows the later serial", || {
+        cluster.serial(2).inspect(|serial| assert_eq!(*serial, later)).is_some()
+    });
+    // It drops its doubts in the next view, which waits for nothing but its log.
+    let deadline = Instant::now() + Duration::from_secs(1);
+    let reply = rescue::answer_by(deadline, cluster.dns_address(2), "last.quill.", Rtype::DS);
+    assert_eq!((reply.rcode, reply.records(Rtype::DS).count()), (Rcode::NOERROR, 1));
 }
 
 /// Site 1 has settled an estate with a name that its version lacks, and then its disk does `harm`.

@@ -21,10 +21,33 @@ fn now_s() -> u64 {
 /// The height in the seal and the serial that a server shows.
 pub(super) fn standing(server: SocketAddr) -> Option<(u64, u32)> {
     let ask = |name, rtype| dns::ask(server, name, rtype, Duration::from_secs(1)).ok();
-    let seal = ask("_seal.quill.", Rtype::TXT)?;
+    Some((height(&ask("_seal.quill.", Rtype::TXT)?)?, ask("quill.", Rtype::SOA)?.serial()?))
+}
+
+fn height(seal: &dns::Reply) -> Option<u64> {
     let text = String::from_utf8_lossy(&seal.records(Rtype::TXT).next()?.rdata).into_owned();
     let digits = text.split_once("height=")?.1.split(|c: char| !c.is_ascii_digit()).next()?;
-    Some((digits.parse().ok()?, ask("quill.", Rtype::SOA)?.serial()?))
+    digits.parse().ok()
+}
+
+/// The first reply that is not a bare SERVFAIL. No query may be lost, and none refused after `deadline`.
+#[track_caller]
+pub(super) fn answer_by(
+    deadline: Instant,
+    server: SocketAddr,
+    name: &str,
+    rtype: Rtype,
+) -> dns::Reply {
+    loop {
+        let is_late = Instant::now() > deadline;
+        let reply = dns::ask(server, name, rtype, Duration::from_secs(1)).unwrap();
+        if reply.rcode != Rcode::SERVFAIL {
+            return reply;
+        }
+        assert!(reply.answer.is_empty() && reply.authority.is_empty(), "{reply:?}");
+        assert!(!is_late, "{name} {rtype} is still refused");
+        thread::sleep(Duration::from_millis(20));
+    }
 }
 
 /// Whether it answers with the zone's key, signed and marked. A survivor shows no serial before its renewal.
@@ -216,7 +239,12 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     let mut wardens = refound(&shell, &ports);
     let new = shell.wait_until_all_serve("new-cluster.json");
     let servers: Vec<_> = new.replicas.iter().map(|replica| replica.dns_address()).collect();
-    let founded = septet_lab::cluster::poll(PATIENCE, || standing(servers[0])).unwrap();
+    // A site that has just started has 5 s (docs/promises.md), and refuses whenever it lacks a lease.
+    let deadline = Instant::now() + Duration::from_secs(5);
+    let ask = |name, rtype| answer_by(deadline, servers[0], name, rtype);
+    let (seal, soa) = (ask("_seal.quill.", Rtype::TXT), ask("quill.", Rtype::SOA));
+    assert_eq!([seal.rcode, soa.rcode], [Rcode::NOERROR; 2]);
+    let founded = (height(&seal).unwrap(), soa.serial().unwrap());
     assert!(founded.0 > renewed.0 && founded.1 > renewed.1, "{founded:?} after {renewed:?}");
     wait_until("the survivors have learned of it untold", || {
         !survivors.iter().any(|it| serves(*it))
