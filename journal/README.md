@@ -342,3 +342,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 360](bug-360-early-date-hides-a-later-estate.md): an early date hid a later estate from a survivor.
 - [Bug 361](bug-361-late-survivor-overlooks-its-successor.md): a survivor that was ahead of the estate overlooked the new cluster.
 - [Bug 362](bug-362-pledge-without-the-last-final-block.md): a replica that waited for a version pledged without the final blocks beyond it.
+- [Bug 363](bug-363-rejoined-sites-are-not-heard.md): sites that had rejoined were not heard when they listed an update.

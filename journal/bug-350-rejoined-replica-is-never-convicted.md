@@ -12,4 +12,6 @@ It also went on if a peer showed only after the rejoin a mark that would have fo
 
 **Test.** `a_replica_that_has_rejoined_is_convicted_by_a_mark_beyond_its_rejoin` was seen to fail without the fix.
 
-**Cost.** None that we know of. As at any replica, the mark can take [half a second](bug-23-restored-quorum.md) to come. Nobody else has tried to break the fix.
+**Cost.** None that we know of. As at any replica, the mark can take [half a second](bug-23-restored-quorum.md) to come.
+
+**An attempt to break it,** by reading only, found nothing. The marks that it excuses are just those that the rejoin allows, and the replica's own later marks are of its own run, and do not count.

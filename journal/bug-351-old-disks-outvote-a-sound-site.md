@@ -18,4 +18,5 @@ A hostile site that says so falsely gains nothing over being silent, or over ple
 It could do that before only by withholding its answer to the marks.
 
 **Its limits.** If every site that has the block is absent, the others still deny the update, as in [bug 23](bug-23-restored-quorum.md). So does a site that is told to serve stale data.
-Nobody else has tried to break the fix.
+
+**An attempt to break it** found [bug 363](bug-363-rejoined-sites-are-not-heard.md), by running the rule alone. The pledge of a site that has lost votes is no longer left out: the rule must now hold both with and without it.

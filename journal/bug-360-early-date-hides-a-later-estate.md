@@ -12,4 +12,6 @@ A third was in reach, and went on denying a saved update. A testimony that is da
 **Tests.** `a_survivor_learns_of_a_later_estate_whatever_the_date_of_its_seal` is the first case, and was seen to fail without the fix. `a_testimony_that_is_dated_ahead_hides_no_later_estate` tests the rule alone, and asserts the opposite of what an earlier test did.
 
 **Cost.** In a cluster that was once rolled back, whoever has a seal of the lost history with a higher serial can now make every survivor refuse, and not only one with a very old testimony. `serve_stale` ends that.
-Nobody else has tried to break the fix.
+
+**An attempt to break it,** by reading only, found nothing beyond that cost. The date still decides whether a copied renewal counts as covered, and whether an earlier one may displace it.
+With an early date both end in a refusal, since the survivor has by then heard the higher seal.

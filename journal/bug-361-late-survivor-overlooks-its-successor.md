@@ -13,4 +13,14 @@ That survivor heard the new cluster's seal from a dealer, and went on denying wh
 
 **Cost.** The serial leaps, so one that was written as a date no longer reads as one. The first state of a new cluster has changed, which is part of format 6: a founding that an earlier commit proposed must be proposed again.
 
-**Its limit.** The lead covers a testimony that is up to 16 million serials ahead of the estate. Nobody else has tried to break the fix.
+**Its limit.** The lead covers a testimony that is up to 16 million serials ahead of the estate.
+
+**Attempts to break it** found nothing.
+
+- By running, on real processes: four sites were rescued twice in a row, each time with a renewal and a founding. The first serials were 2³¹ − 8, 2³² − 6, and one that the first founding takes to just past 2³².
+  No serial fell by RFC 1982, every saved update was served, and the survivors refused once their successor served.
+- By running: the promise check's `rescue`, at its light load, with seed 9440600 at bca1992. No answer was wrong, no serial fell and no update was lost, at a site or a guard. 469 queries were refused against rule 4,
+  all in the 2.1 s after the loss ([bug 120](bug-120-refusals-when-an-outage-begins.md)).
+- By reading: a secondary's serial is compared by RFC 1982, and one that the new cluster never had gets the whole zone. A guard goes by heights, which the fix has not changed. No document still describes the old serial.
+
+The lead is the same for each founding on one estate. So, as before, a second founding after `--abandon` can begin below serials that the first has shown.

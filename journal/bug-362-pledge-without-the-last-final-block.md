@@ -11,4 +11,9 @@ The five listed the blocks up to the newest seal, pledged, and denied an update 
 
 **Test.** `a_replica_that_waits_for_a_version_pledges_only_with_the_final_blocks_beyond_it` was seen to fail without the fix. The first case was one seed of a random search, and was not played again: the schedules had shifted.
 
-**Cost.** Its pledge waits for those blocks too. One of any three honest survivors has them, unless the finalization is of [a lost history](bug-96-replayed-finalization.md). Nobody else has tried to break the fix.
+**Cost.** Its pledge waits for those blocks too. One of any three honest survivors has them, unless the finalization is of [a lost history](bug-96-replayed-finalization.md).
+
+**An attempt to break it,** by reading only, found two limits. Neither has been reproduced.
+
+- The old epoch can finalize a child of its handover's block. That is void, and is never listed. So a replica that waits for a version, and is shown that finalization, seems to give no pledge until the version comes. That would be a refusal.
+- The rule covers only finalizations of the epoch that the replica has executed. One that has gone back to before a handover does not wait for the next epoch's unsealed blocks.

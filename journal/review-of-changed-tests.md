@@ -469,3 +469,11 @@ A reviewer who wrote none of those changes read them, and the logs of the first 
 | `the_pipe_of_a_dead_replica_…`, two waits | As strict. Both only set the scene, and the test still requires that the candidate has the dead replica's process id. |
 | `crowding.rs` and `starvation.rs` | As strict. The scenes need `first-seal` to be absent, whether or not it had been written. |
 | `known_bug_246_…`, now two `timeouts_grow_long_enough_…` | Stricter: the same scene and its control, with under 10 s in place of 20 s, for every gap and not only the first. A run with no finalization fails. Their sites seem slow for one sample, so they say nothing of spells of 0.9 s or more. |
+
+## The test that changed with bug 360
+
+A reviewer who did not write the change read it.
+
+| Test | Verdict |
+|---|---|
+| `known_bug_127_a_survivor_with_a_very_old_testimony_…`, now `known_bug_127_a_survivor_believes_a_lost_history` | Rightly replaced. Its control required that a higher seal with an early date be ignored, which is the wrong answer of bug 360: the survivor cannot tell the two cases apart. The control's very inputs are now the expected failure, and the README's row has widened to match. The old failing case, a seal dated after the testimony, is refused as before, and is no longer in this test. `a_survivor_that_is_not_told_of_a_later_estate_…` covers it. |

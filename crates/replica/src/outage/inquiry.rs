@@ -78,6 +78,8 @@ pub enum Finding {
 pub struct Pledged {
     /// So many must leave a fact in no doubt.
     needed: usize,
+    /// So many of those must not have lost votes.
+    needed_sound: usize,
     /// They must all be of one of these sets. There are several only if they differ on a handover.
     sets: Vec<Vec<Arc<Doubts>>>,
     /// As many have had the site's serial for longer than any grant or pledge of a lower one lasts.
@@ -236,7 +238,7 @@ impl Tally {
 
     /// For a site at `own`.
     pub fn find(&self, own: Position, now: Duration) -> Finding {
-        let (knowing_better, mut pledges) = self.sort(own, now);
+        let (knowing_better, pledges) = self.sort(own, now);
         if knowing_better > self.faults {
             return Finding::OthersKnowBetter;
         }
@@ -249,16 +251,23 @@ impl Tally {
         // Rule: a site that is slow, abstains or says anything else may know of a saved update.
         let is_absent = |since: &&Duration| self.listened.0 >= **since + self.timing.absence;
         let present = self.roster.len() - self.unanswered.values().filter(is_absent).count();
-        // Rule: a site that has lost votes counts as absent. If that leaves too few for an outage, it
-        // counts, but then no site that is present is outvoted.
+        // Rule: the pledges must be enough both with and without the sites that have lost votes. If
+        // too few are left without them, no site that is present is outvoted.
         let sound = present.saturating_sub(pledges.iter().filter(|it| it.2.has_lost_votes).count());
-        pledges.retain(|it| !it.2.has_lost_votes || sound <= self.faults);
-        let needed = if sound > self.faults { sound - self.faults } else { present };
-        let needed = needed.max(self.faults + 1);
+        let all_but_f = |sites: usize| sites.saturating_sub(self.faults).max(self.faults + 1);
+        let (needed, needed_sound) = match sound > self.faults {
+            true => (all_but_f(present), all_but_f(sound)),
+            false => (present.max(self.faults + 1), 0),
+        };
         let end_of = |set: &Vec<Pledge>| {
             let mut ends = Vec::from_iter(set.iter().map(|pledge| pledge.1));
             ends.sort_unstable();
-            ends.into_iter().nth_back(needed - 1)
+            let is_enough = |end: &Duration| {
+                let lasting = || set.iter().filter(|pledge| pledge.1 >= *end);
+                lasting().count() >= needed
+                    && lasting().filter(|it| !it.2.has_lost_votes).count() >= needed_sound
+            };
+            ends.into_iter().rfind(is_enough)
         };
         let mut sets = self.by_roster(own.epoch, &pledges);
         let Some(end) = sets.iter().filter_map(end_of).max() else {
@@ -276,9 +285,10 @@ impl Tally {
         // Every further pledge can only clear doubts, so those that end a little sooner count too.
         let until = end.min(now + self.timing.renewal);
         sets.iter_mut().for_each(|set| set.retain(|pledge| pledge.1 >= until));
-        let sets = sets.iter().filter(|set| set.len() >= needed).map(|set| doubts_of(set));
+        let sets = sets.iter().filter(|set| end_of(set).is_some()).map(|set| doubts_of(set));
         let is_serial_settled = self.is_settled(own.serial, needed, now);
-        Finding::Outage(until, Pledged { needed, sets: sets.collect(), is_serial_settled })
+        let pledged = Pledged { needed, needed_sound, sets: sets.collect(), is_serial_settled };
+        Finding::Outage(until, pledged)
     }
 
     /// For a site that is told to serve: it heeds only those that pledge or know better.
@@ -287,7 +297,7 @@ impl Tally {
         let least = if pledges.len() > self.faults { self.faults + 1 } else { 0 };
         let needed = (pledges.len() + knowing_better).saturating_sub(self.faults).max(least);
         let is_serial_settled = self.is_settled(own.serial, needed, now);
-        Pledged { needed, sets: vec![doubts_of(&pledges)], is_serial_settled }
+        Pledged { needed, needed_sound: 0, sets: vec![doubts_of(&pledges)], is_serial_settled }
     }
 }
 
@@ -311,14 +321,26 @@ fn doubts_of(pledges: &[Pledge]) -> Vec<Arc<Doubts>> {
 impl Pledged {
     /// What a site at `position` must refuse, and whether it may show its serial.
     pub fn weigh(&self, position: Position, own: Option<&Arc<Doubts>>) -> (Vec<Fact>, bool) {
-        let doubted = self.sets.iter().map(|set| position.doubted(set, self.needed));
+        let sound = |set: &[Arc<Doubts>]| {
+            Vec::from_iter(set.iter().filter(|it| !it.has_lost_votes).cloned())
+        };
+        let doubted = self.sets.iter().map(|set| {
+            let mut facts = position.doubted(set, self.needed);
+            if set.iter().any(|it| it.has_lost_votes) {
+                facts.extend(position.doubted(&sound(set), self.needed_sound));
+            }
+            facts
+        });
         let mut facts = doubted.reduce(|one, other| &one & &other).unwrap_or_default();
         // Rule: whatever the others say, no site denies what it may have acknowledged.
         facts.extend(own.iter().flat_map(|own| position.newer(own)).flat_map(|it| &it.facts));
         // A serial that f + 1 have sealed is fenced by one of any quorum, so none lower follows it.
         let agrees =
             |it: &Arc<Doubts>| it.position.serial == position.serial && !position.may_be_passed(it);
-        let is_agreed = |set: &Vec<_>| set.iter().filter(|it| agrees(it)).count() >= self.needed;
+        let agreeing = |set: &[Arc<Doubts>]| set.iter().filter(|it| agrees(it)).count();
+        let is_agreed = |set: &Vec<Arc<Doubts>>| {
+            agreeing(set) >= self.needed && agreeing(&sound(set)) >= self.needed_sound
+        };
         let is_sure = own.is_none_or(agrees) && self.sets.iter().any(is_agreed);
         (facts.into_iter().collect(), is_sure && self.is_serial_settled)
     }
@@ -326,6 +348,7 @@ impl Pledged {
     fn is_same_as(&self, other: &Self) -> bool {
         let pointers = |set: &Vec<Arc<Doubts>>| Vec::from_iter(set.iter().map(Arc::as_ptr));
         (self.needed, self.is_serial_settled) == (other.needed, other.is_serial_settled)
+            && self.needed_sound == other.needed_sound
             && self.sets.iter().map(pointers).eq(other.sets.iter().map(pointers))
     }
 }

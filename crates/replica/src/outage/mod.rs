@@ -11,7 +11,8 @@
 //! in vain for [`Timing::absence`](crate::Timing::absence), whatever else it says and however late.
 //!
 //! With at most f sites that lie or are absent, f + 1 honest pledges are then among those. A site that knows
-//! that it has lost votes counts as absent. If at most f others are present, all sites present must agree.
+//! that it has lost votes may lack a block, or may have helped to save one since. So the rule must hold
+//! both with and without such sites. If at most f others are present, all sites present must agree.
 //!
 //! | A saved update | Is in the doubts of one of any f + 1 honest sites, because |
 //! |---|---|

@@ -732,6 +732,22 @@ fn sites_that_have_lost_votes_outvote_no_other_and_darken_no_outage() {
     assert_eq!(on(&[&clear, &clear, &clear, &lie, &lie]), EVERYTHING);
 }
 
+/// Three sites have rejoined, and have since saved an update together with two others. Those two
+/// lie or have crashed, and sites 1 and 2 have missed the update.
+#[test]
+fn sites_that_have_lost_votes_are_heard_when_they_list_an_update() {
+    let saved = Fact::Records([1; 20]);
+    let (clear, Word::Pledges(until, doubts)) = (pledge(9, &[]), pledge(9, &[saved])) else {
+        unreachable!()
+    };
+    let rejoined =
+        Word::Pledges(until, Doubts { has_lost_votes: true, ..(*doubts).clone() }.into());
+    for liars in [0, 1, 2] {
+        let words = [vec![clear.clone(); 2 + liars], vec![rejoined.clone(); 3]].concat();
+        assert_eq!(served_on(&words, 9), Some((vec![saved], false)), "{liars} liars");
+    }
+}
+
 /// Two liars send new lists twenty times a second, and no pledge is renewed while those are weighed.
 #[test]
 fn the_longest_lists_of_two_liars_are_weighed_in_less_time_than_they_take_to_sort() {
