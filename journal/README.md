@@ -106,7 +106,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [hostile-replicas](hostile-replicas.md), [simulation](simulation.md) and [fuzzing](fuzzing.md): what each found.
 - [rough-seeds](rough-seeds.md): simulated runs with loss, long delays, orders and floods.
 - [narrowed-promises](narrowed-promises.md): which promises the documents had narrowed, and which of those are restored.
-- [promise-check-earlier](promise-check-earlier.md): the check of the promises before the last.
+- [promise-check-earlier](promise-check-earlier.md): an early check of the promises.
 - [models](models.md): searching every state of the warden and of the key, and the faults that it found.
 - [review-keys](review-keys.md) and [review-freshness](review-freshness.md): each Rule, where it is kept, and its test.
 - [review-changes](review-changes.md): the later changes, and each test that changed with them.
@@ -114,6 +114,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [review-of-changed-tests](review-of-changed-tests.md): whether the tests that the fixes below changed are as strict as before.
 - [reproducers](reproducers.md): the scripts that first showed bugs 1 to 59, run again.
 - [promise-check](promise-check.md): every promise, checked again on real processes after the fixes below.
+- [promise-check-0f9596c](promise-check-0f9596c.md): the whole check before that one.
 - [promise-check-runs](promise-check-runs.md): its earlier series, run by run.
 
 ## Bugs

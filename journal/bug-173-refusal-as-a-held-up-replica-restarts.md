@@ -14,6 +14,7 @@ so three restarts leave too few pledges. With a large zone the refusals would la
 
 **Tests.** lab: `replicas_are_not_restarted_together_in_an_outage_in_which_all_sites_answer`, on real processes, was seen to fail without the fix. septet: `no_vote_is_missed_while_a_quorum_of_other_sites_stands_still` tests the rule alone.
 With the fix, that run with full disks had no restart, and no such refusal after its first 1.5 s. It still failed, by the refusals that are described last, and by two late answers on three busy cores.
+The first case, with seed 9440312, was run again once at e6f5600, and passed.
 
 **Cost.** If three sites answer and withhold their votes, or two do beside one that is down, each is restarted when its recovery is overdue, and not 20 s after the ticket. That takes three faults.
 

@@ -18,7 +18,11 @@ But it asked for them at the pace of one that votes and so makes them itself: ev
 **The first case, again.** It was run twice with the fix, on three cores that were shared with other work. Both runs failed on promises of time, and neither had a wrong answer.
 In the first, builds starved it. The log went on for 1.5 s after the filling, the sites took up to 2 s more to find the outage, five queries were refused, and much was late.
 In the second no refusal counted against it: the three sites that failed first served again within 0.05 s of each other, and before the rest. It failed by two marked answers 14 s after the disks had room again.
-Those were not diagnosed. The recorder itself was held up for up to 2.1 s in that run.
+The recorder itself was held up for up to 2.1 s in that run, whose record was not kept. A third run, at e6f5600 and on ten cores, passed.
+
+**The two marked answers,** by reading. A site marks an answer only on the pledges of sites that cannot vouch, or a proof for which it has got no lease or version in time (`View::unvouched`).
+Either follows when sites wait for a core as long as that recorder did. The checker counts a mark from 10 s after a disaster, as the documents promise, and excuses no lack of cores.
+So the checker was right, and the sites broke D7. The likely cause is [bug 70](bug-70-dark-under-overload.md), which cannot be proven without the record.
 
 **What the check still assumes.** It takes the outage to have begun 1 s after the filling. But the log goes on until three sites have needed room, which has taken up to 4 s.
 Until then there is no outage, and a site whose disk has failed is right to refuse. The check counts those refusals all the same. It was not changed.

@@ -19,7 +19,7 @@ That keeps the protection against [a restored quorum](bug-23-restored-quorum.md)
 
 **Tests.** `a_restart_long_before_an_outage_ends_costs_no_refusal_then`, in the simulator, was the expected failure. Four sites are paused, and two of them wake. Without the fix two survivors refused 34 queries if the third had been restarted 5 s before, and none otherwise.
 `a_quorum_ends_the_pledges_of_a_replica_that_has_just_started_or_lacks_a_version` fails without the fix, and also if the withdrawal is dropped altogether.
-The first case was not run again on real processes.
+The first case was run again once on real processes, at e6f5600, and passed.
 
 **Cost.** None that we know of. If the fifth site answers within about 2.4 s of the restart, the survivors can still refuse for 0.4 s.
 
