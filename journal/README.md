@@ -344,3 +344,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 361](bug-361-late-survivor-overlooks-its-successor.md): a survivor that was ahead of the estate overlooked the new cluster.
 - [Bug 362](bug-362-pledge-without-the-last-final-block.md): a replica that waited for a version pledged without the final blocks beyond it.
 - [Bug 363](bug-363-rejoined-sites-are-not-heard.md): sites that had rejoined were not heard when they listed an update.
+- [Bug 364](bug-364-no-pledge-at-a-withheld-handover.md): a replica that waits for a version gives no pledge at a handover.
+- [Bug 365](bug-365-pledge-without-the-next-epoch.md): a replica that waited for a version pledged without the next epoch's final blocks.
+- [Bug 366](bug-366-second-founding.md): a second founding goes back behind a first one that has served.

@@ -1,6 +1,6 @@
 # Bug 132: one hostile site could darken an outage that followed a power cut
 
-It came with the rule that [a restored quorum gives no pledge](bug-23-restored-quorum.md). No answer was wrong.
+It came with the rule that [a restored quorum gives no pledge](bug-23-restored-quorum.md). No answer was wrong. At a handover it remains, as [bug 364](bug-364-no-pledge-at-a-withheld-handover.md).
 
 **How it showed.** An attack on that rule found it, and a test of one replica's check showed it. It was not played on real processes.
 All sites restart, and two stay down. A hostile site shows a seal that the four honest ones had not stored, and withholds its version. Only two of them have its block.

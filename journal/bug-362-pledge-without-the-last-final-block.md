@@ -13,7 +13,7 @@ The five listed the blocks up to the newest seal, pledged, and denied an update 
 
 **Cost.** Its pledge waits for those blocks too. One of any three honest survivors has them, unless the finalization is of [a lost history](bug-96-replayed-finalization.md).
 
-**An attempt to break it,** by reading only, found two limits. Neither has been reproduced.
+**An attempt to break it,** by reading only, found two limits. Unit tests have since shown both.
 
-- The old epoch can finalize a child of its handover's block. That is void, and is never listed. So a replica that waits for a version, and is shown that finalization, seems to give no pledge until the version comes. That would be a refusal.
-- The rule covers only finalizations of the epoch that the replica has executed. One that has gone back to before a handover does not wait for the next epoch's unsealed blocks.
+- The old epoch can finalize a child of its handover's block. That is void, and is never listed. So a replica that waits for a version, and is shown that finalization, gives no pledge until the version comes. That is a refusal, and is open as [bug 364](bug-364-no-pledge-at-a-withheld-handover.md).
+- The rule covers only finalizations of the epoch that the replica has executed. One that had gone back to before a handover did not wait for the next epoch's unsealed blocks. That was [bug 365](bug-365-pledge-without-the-next-epoch.md).

@@ -87,6 +87,21 @@ fn a_successor_knows_the_dates_that_its_predecessor_had() {
     assert!(draft.heritage.unwrap().dates_had.touch(now_s, now_s));
 }
 
+/// The first successor saves two updates and is lost. The survivors give it up, and take the next step.
+#[test]
+#[should_panic(expected = "the serial falls")]
+fn known_bug_366_a_second_founding_begins_above_the_serials_of_the_first() {
+    let log = Log::serving(1, 1);
+    let (estate, _) = settle(&log, &log.versions.last().unwrap().0, &[], &[]);
+    let [first, second] = [1, 2].map(|step| {
+        let draft = estate.draft(step, log.cluster.genesis.sites.clone(), Vec::new());
+        let tries = [&estate.state().zone, &estate.state().books];
+        let [zone, _] = draft.heritage.unwrap().tries(&log.cluster, tries).unwrap();
+        Draft::new(name("quill."), zone).serial()
+    });
+    assert!(second > first + 2, "the serial falls");
+}
+
 #[test]
 fn the_highest_view_wins_over_a_longer_fork_and_a_missing_block_matters_only_if_final() {
     let mut log = Log::serving(1, 1);

@@ -13,6 +13,7 @@ use crate::{
     store::Writer,
     sync::{self, Reply, Request, Source},
 };
+use commonware_codec::{DecodeExt as _, Encode as _};
 use commonware_consensus::{
     simplex::types::{Finalization, Finalize, Proposal},
     types::{Epoch, Round, View as ViewNumber},
@@ -274,6 +275,82 @@ fn pledges_while_it_waits(blocks_held: usize, final_at: usize) -> bool {
 fn a_replica_that_waits_for_a_version_pledges_only_with_the_final_blocks_beyond_it() {
     assert!([(1, 0), (1, 1), (2, 2)].iter().all(|it| pledges_while_it_waits(it.0, it.1)));
     assert!(!pledges_while_it_waits(1, 2), "it pledges without a saved update");
+}
+
+/// The proof that `block` is final, by the roster that is in force at `version`.
+fn genuine_finalization(log: &Log, version: &Version, block: &Block) -> bytes::Bytes {
+    let Head { progress, affairs, .. } = Head::of(version.state());
+    let scheme = |site| {
+        let key = &log.keys.identities[&affairs.roster.card(site).unwrap().member.voting_key];
+        let key = PrivateKey::decode(bytes::Bytes::copy_from_slice(key.as_bytes())).unwrap();
+        Scheme::signer(&progress.anchor, &affairs.roster, site, key.into()).unwrap()
+    };
+    let round = Round::new(Epoch::new(block.epoch), ViewNumber::new(block.view));
+    let proposal = Proposal::new(round, ViewNumber::zero(), Digest(block.digest()));
+    let votes = [1, 2, 3, 4, 5].map(|it| Finalize::sign(&scheme(it), proposal.clone()));
+    let votes = NonEmpty::try_new(votes.iter().flatten()).unwrap();
+    Finalization::from_finalizes(&scheme(1), votes, &Sequential).unwrap().encode()
+}
+
+/// The last block that a peer proves to be final, around a handover.
+#[derive(Clone, Copy, PartialEq)]
+enum Last {
+    BeforeHandover,
+    Handover,
+    /// A child of the handover's block in the old epoch.
+    Void,
+    OfNextEpoch,
+}
+
+/// Whether a replica pledges that waits for a version from before a handover, or for the handover's
+/// own. It has all blocks of the old epoch, and none of the next.
+fn pledges_around_handover(waits_for_handover: bool, last: Last) -> bool {
+    let mut log = Log::serving(1, 0);
+    let (own, first_block) = (newest(&log), log.blocks.len());
+    log.idle(5_000).unwrap();
+    log.open_refresh(3);
+    log.finish_resharing();
+    let mut blocks = Vec::from_iter(log.blocks[first_block..].iter().map(|it| it.block().clone()));
+    let (after, handover) = (newest(&log), blocks.last().unwrap().clone());
+    log.idle(5_000).unwrap();
+    let next = log.blocks.last().unwrap().block().clone();
+    assert_eq!(next.epoch, handover.epoch + 1);
+    let void = Block { epoch: handover.epoch, ..next.clone() };
+    let prove = |version, block| genuine_finalization(&log, version, block);
+    let shown = match last {
+        Last::BeforeHandover => vec![prove(&own, &blocks[0])],
+        Last::Handover => vec![prove(&own, &handover)],
+        Last::Void => vec![prove(&own, &void)],
+        Last::OfNextEpoch => vec![prove(&own, &handover), prove(&after, &next)],
+    };
+    let withheld = if waits_for_handover { handover.digest() } else { blocks[0].digest() };
+    blocks.push(void);
+    let (records, folder) =
+        (Vec::from_iter(blocks.iter().map(encode)), tempfile::tempdir().unwrap());
+    let replica = run_of_site_7(&log, folder.path());
+    Runner::default().start(|ctx| async move {
+        Writer::create(&ctx, "blocks", 0).await.unwrap().append(&records).await.unwrap();
+        let replica = start_as(replica, &ctx, &own).await;
+        replica.shared.finalizations.hear(shown, 7);
+        replica.shared.rejoining.lock().may_lack_saved_updates = true;
+        replica.shared.rejoining.lock().lacks_only = vec![withheld];
+        stance(&ctx, &replica).await.0.is_some()
+    })
+}
+
+#[test]
+fn a_replica_that_waits_for_a_version_gives_no_pledge_without_the_next_epochs_final_blocks() {
+    assert!(pledges_around_handover(false, Last::BeforeHandover));
+    let pledges = [false, true].map(|it| pledges_around_handover(it, Last::OfNextEpoch));
+    assert_eq!(pledges, [false; 2], "it pledges without a saved update");
+}
+
+#[test]
+#[should_panic(expected = "it lists all that is final, and gives no pledge")]
+fn known_bug_364_a_replica_that_waits_for_a_version_pledges_at_a_handover() {
+    assert!(pledges_around_handover(false, Last::BeforeHandover));
+    let pledges = [Last::Handover, Last::Void].map(|it| pledges_around_handover(true, it));
+    assert_eq!(pledges, [true; 2], "it lists all that is final, and gives no pledge");
 }
 
 /// A run of the first incarnation of site 7, whose secrets are in `folder`.

@@ -409,14 +409,16 @@ impl Replica {
             if wanted != hearing.wanted.get() {
                 hearing.wanted.set(wanted);
             }
-            let offer =
-                own.filter(|_| missing.is_none() && self.may_pledge(&head, lists)).map(|own| {
-                    Offer {
-                        height: executed.progress.height,
-                        doubts: own.encoded.clone(),
-                        keyring: self.keyring.clone(),
-                    }
-                });
+            // Rule: while it waits for a version, it abstains at a handover that it has not executed.
+            // It has verified none of the next epoch's finalizations, and may have lost their blocks.
+            let may_lack_next_epoch =
+                !withheld.is_empty() && head.progress.epoch > executed.progress.epoch;
+            let may_pledge = !may_lack_next_epoch && self.may_pledge(&head, lists);
+            let offer = own.filter(|_| missing.is_none() && may_pledge).map(|own| Offer {
+                height: executed.progress.height,
+                doubts: own.encoded.clone(),
+                keyring: self.keyring.clone(),
+            });
             *shared.outage.offer.lock() = offer;
             *shared.outage.has_gone_back.lock() = self.has_gone_back(lists);
             *successors.lock() = successors_after(&head, own);

@@ -748,6 +748,34 @@ fn sites_that_have_lost_votes_are_heard_when_they_list_an_update() {
     }
 }
 
+/// Every choice of words by two liars, beside every choice by five honest sites.
+#[test]
+fn two_liars_gain_nothing_by_saying_that_they_have_lost_votes() {
+    let saved = Fact::Records([1; 20]);
+    let [clear, doubting] = [pledge(9, &[]), pledge(9, &[saved])];
+    let [lost_clear, lost_doubting] = [&clear, &doubting].map(|word| {
+        let Word::Pledges(until, doubts) = word else { unreachable!() };
+        Word::Pledges(*until, Doubts { has_lost_votes: true, ..(**doubts).clone() }.into())
+    });
+    let words = [clear, Word::Nothing, Word::Abstains, lost_clear, doubting, lost_doubting];
+    let choices = |sites: u32| {
+        let digits = move |n: usize| Vec::from_iter((0..sites).map(|at| n / 6usize.pow(at) % 6));
+        (0..6usize.pow(sites)).map(digits).filter(|it| it.is_sorted())
+    };
+    for honest in choices(5) {
+        let denies = |liars: &Vec<usize>| {
+            let said = Vec::from_iter(honest.iter().chain(liars).map(|it| words[*it].clone()));
+            served_on(&said, 9).is_some_and(|(refused, _)| !refused.contains(&saved))
+        };
+        let wins = Vec::from_iter(choices(2).filter(denies));
+        let count = |word| honest.iter().filter(|it| **it == word).count();
+        let is_safe = count(4) + count(5) >= 3 || (count(4) > 0 && count(0) == 0);
+        assert!(!is_safe || wins.is_empty(), "{honest:?} with {wins:?}");
+        let is_plain = |liars: &Vec<usize>| liars.iter().all(|it| *it < 2);
+        assert!(wins.is_empty() || wins.iter().any(is_plain), "{honest:?} with {wins:?}");
+    }
+}
+
 /// Two liars send new lists twenty times a second, and no pledge is renewed while those are weighed.
 #[test]
 fn the_longest_lists_of_two_liars_are_weighed_in_less_time_than_they_take_to_sort() {
