@@ -16,6 +16,7 @@ A hostile site that says so falsely gains nothing over being silent, or over ple
 
 **Cost.** A pledge has one more byte, which is part of format 6. Beside three or fewer sites that have not lost votes, each of those that is present must pledge, so one that is hostile can darken the outage.
 It could do that before only by withholding its answer to the marks.
+With this fix the promise check's `six-old` had 14% of its queries refused once the log had stopped, where it had 2%. That was one run each, and the refusals were not traced to the fix.
 
 **Its limits.** If every site that has the block is absent, the others still deny the update, as in [bug 23](bug-23-restored-quorum.md). So does a site that is told to serve stale data.
 
