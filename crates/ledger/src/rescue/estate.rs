@@ -17,8 +17,11 @@ use std::{collections::BTreeMap, sync::Arc};
 /// Stands for the signatures of what was executed and never signed. No estate is served as it is.
 const BLANK: [u8; 64] = [0; 64];
 /// Rule: a successor's serials are above those of any testimony that its estate has left out. That
-/// survivor learns of the successor only by a higher serial.
+/// survivor learns of the successor only by a higher serial. Each step adds the lead again, so that
+/// a founding also begins above one that was given up.
 const SUCCESSORS_LEAD: u32 = 1 << 24;
+/// By RFC 1982 a serial must rise by less than half of its range.
+const MAX_LEADS: u32 = 64;
 
 /// A block for which a verified certificate was found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -134,7 +137,7 @@ impl Estate {
 /// any renewal, so that no client sees the serial or the height fall.
 pub(super) fn advanced(origin: &septet_zone::Name, key: &ZoneKey, zone: &Trie, step: u32) -> Trie {
     let mut draft = Draft::new(origin.clone(), zone.clone());
-    draft.advance_serial(SUCCESSORS_LEAD.wrapping_add(step));
+    draft.advance_serial((SUCCESSORS_LEAD * step.clamp(1, MAX_LEADS)).wrapping_add(step));
     let unsigned = draft.finish(1, key, Validity { inception: 0, expiration: 0 }, false);
     zone.apply(&unsigned.signed(zone, &vec![BLANK; unsigned.messages().len()]))
 }

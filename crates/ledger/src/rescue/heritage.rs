@@ -28,7 +28,7 @@ pub struct Heritage {
     /// The id of its estate.
     #[serde(with = "hex")]
     pub estate: Hash,
-    /// What is added to the estate's height, and with a fixed lead to its serial.
+    /// What is added to the estate's height, and with a lead to its serial.
     pub step: u32,
     /// The first block's height follows this.
     pub height: u64,

@@ -87,19 +87,33 @@ fn a_successor_knows_the_dates_that_its_predecessor_had() {
     assert!(draft.heritage.unwrap().dates_had.touch(now_s, now_s));
 }
 
-/// The first successor saves two updates and is lost. The survivors give it up, and take the next step.
-#[test]
-#[should_panic(expected = "the serial falls")]
-fn known_bug_366_a_second_founding_begins_above_the_serials_of_the_first() {
+/// The serial of an estate, and the first of the clusters that are founded on it in these `steps`.
+fn serials_of_foundings<const N: usize>(steps: [u32; N]) -> (u32, [u32; N]) {
     let log = Log::serving(1, 1);
     let (estate, _) = settle(&log, &log.versions.last().unwrap().0, &[], &[]);
-    let [first, second] = [1, 2].map(|step| {
+    let serial = |zone| Draft::new(name("quill."), zone).serial();
+    let firsts = steps.map(|step| {
         let draft = estate.draft(step, log.cluster.genesis.sites.clone(), Vec::new());
         let tries = [&estate.state().zone, &estate.state().books];
         let [zone, _] = draft.heritage.unwrap().tries(&log.cluster, tries).unwrap();
-        Draft::new(name("quill."), zone).serial()
+        serial(zone)
     });
-    assert!(second > first + 2, "the serial falls");
+    (serial(estate.state().zone.clone()), firsts)
+}
+
+#[test]
+fn a_second_founding_begins_above_the_serials_of_the_first() {
+    let (old, firsts) = serials_of_foundings([1, 2, 63, 64, 65, Estate::MAX_STEP]);
+    assert!(firsts[..4].windows(2).all(|it| it[1] > it[0] + 16_000_000), "the serial falls");
+    assert!(firsts.is_sorted() && firsts.iter().all(|it| (1 << 24..1 << 31).contains(&(it - old))));
+}
+
+/// The first successor has had a day and a half of updates, with 150 versions a second.
+#[test]
+#[should_panic(expected = "the serial falls")]
+fn known_bug_366_a_second_founding_begins_above_a_first_that_has_served_for_long() {
+    let (_, [first, second]) = serials_of_foundings([1, 2]);
+    assert!(second > first + 150 * 36 * 3_600, "the serial falls");
 }
 
 #[test]
