@@ -23,4 +23,4 @@ That survivor heard the new cluster's seal from a dealer, and went on denying wh
   all in the 2.1 s after the loss ([bug 120](bug-120-refusals-when-an-outage-begins.md)).
 - By reading: a secondary's serial is compared by RFC 1982, and one that the new cluster never had gets the whole zone. A guard goes by heights, which the fix has not changed. No document still describes the old serial.
 
-The lead is the same for each founding on one estate. So, as before, a second founding after `--abandon` can begin below serials that the first has shown ([bug 366](bug-366-second-founding.md)).
+The lead was the same for each founding on one estate, which is [bug 366](bug-366-second-founding.md). It now grows with the step.
