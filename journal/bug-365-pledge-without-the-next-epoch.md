@@ -15,4 +15,11 @@ The fixes of bugs [351](bug-351-old-disks-outvote-a-sound-site.md) and [363](bug
 **Cost.** Refusals, which are [bug 364](bug-364-no-pledge-at-a-withheld-handover.md).
 
 **Its limit,** by reading. The replica must know of the handover. It does before it pledges, if one peer's answer to its mark has the handover's finalization or a later seal.
-If none has, it can pledge until it has fetched the handover's blocks. Nobody else has tried to break the fix.
+If none has, it can pledge until it has fetched the handover's blocks.
+
+**Attempts to break it,** by someone who did not write it, found nothing beyond that limit. All were by reading. Only the existing tests of a replica that waits for a version were run.
+
+- The fix only takes a pledge away. A replica that abstains is not found absent, so no fewer pledges suffice, and whether it counts as faulty is worked out as before.
+- An offer that was made before the handover was known is withdrawn when that ends the hearing.
+- If the list of withheld blocks is filled or emptied between the two times that it is read, the replica counts as gone back and gives no pledge, unless it has caught up.
+- If it executes the handover meanwhile, the next epoch's finalizations are verified, and it must list their block, by the rule of bug 362.

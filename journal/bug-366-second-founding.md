@@ -12,9 +12,9 @@ This is not [bug 127](bug-127-serial-falls-at-a-rescue.md), which is about what 
 **What protects you.** Give up only a cluster that has never served. If one has, and three of its sites are left, rescue that one from those.
 If not, have the registrars send their updates again, and make each secondary transfer the whole zone. Once the old shares are erased, no second founding is possible.
 
-**Fix.** A founding adds the lead of 2²⁴ once for each step, up to 64 times. That keeps the leap within the bounds of RFC 1982.
+**Fix.** A founding adds the lead of 2²⁴ once for each step, up to 64 times. That keeps one leap within the bounds of RFC 1982.
 
-**Test.** `a_second_founding_begins_above_the_serials_of_the_first` was seen to fail without the fix. The scene was not played on real processes, and nobody else has tried to break the fix.
+**Test.** `a_second_founding_begins_above_the_serials_of_the_first` was seen to fail without the fix.
 
 **Cost.** The serial leaps further after renewals. The first state of such a cluster has changed, which is part of format 6.
 
@@ -22,3 +22,23 @@ If not, have the registrars send their updates again, and make each secondary tr
 
 Updates whose every copy is lost cannot be saved. The serial still falls if the first successor had over 16 million versions, or was founded after 63 renewals
 (`known_bug_366_a_second_founding_begins_above_a_first_that_has_served_for_long`). No fixed lead is enough, since serials wrap and the old survivors do not know how far it got. The operators could name a serial in the proposal, which was not built.
+
+Two more cases were found by the attempts below. Neither has a test.
+
+- **Two foundings with the same step.** The step is one more than the proposing survivor's last. If the second founding's dealers all missed the first, which takes six survivors of seven, it can have the same step and so the same first serial. The fix neither causes this nor helps.
+- **Two long leaps in a row, which the fix causes.** Two foundings at step 64 or more add up to over 2³¹, so the third cluster's serial is below the first's by RFC 1982. A survivor of the first that is restarted then overlooks it, and gives wrong answers, which are marked.
+  A secondary that missed the whole second cluster would not transfer either. It takes leads for 128 steps over two or more rescues, or steps that high in proposals that the operators approve. The survivor must also have been neither ended nor erased, against steps 6 and 7 of the runbook.
+  It then does what one that is cut off does in [bug 127](bug-127-serial-falls-at-a-rescue.md). A lower limit than 64 would take more rescues to reach this, and would cover fewer renewals.
+
+## Attempts to break the fix
+
+They were made by someone who did not write it. The runs were on real processes, with four sites, once each.
+
+| How | Attempt | Result |
+|---|---|---|
+| Running | The first case: a successor saves three updates and is given up with `--abandon`. The second one's serial passes 2³². | The serial rose from 4294967291 to 16777209. The three updates were lost, as described above. |
+| Running | Two rescues in a row, each with a renewal and a founding, from 2³¹ − 8, from 2³² − 6, and from a serial that the first founding takes to 1. | No serial fell, every saved update was served, and the survivors refused once their successor served. |
+| Running | Sites 1 and 2 found one cluster, which saves three updates and is stopped. Sites 3 and 4 found another. | **The serial fell** from 16777222 to 16777219, and `--abandon` was not needed. |
+| Running | Two rescues in a row with both foundings at step 64, set by editing the proposer's `used.json`. The third cluster takes two of the second's addresses. The first one's survivors are then restarted. | The serials were 4, 1073741892 and 2147483782. The survivors refused until the restart, and then **denied a saved name**, with the mark. With both at step 63 they went on refusing. By reading, so they would have before the fix. |
+| Reading | Overflow, a step of 0, and the highest step. | One leap is at least 2²⁴ and at most 2³⁰ + 2²⁰. |
+| Reading | Renewals, guards and joining sites. | A renewal keeps the estate's serial. Heights have not changed, and a guard goes by those. A joining site works the serial out with the dealers' function. |

@@ -458,7 +458,7 @@ A reviewer who wrote none of those changes read them.
 
 ## The races mended in `ea8d2ae` and `3f37d10`, and the tests of bug 246
 
-A reviewer who wrote none of those changes read them, and the logs of the first two rows' failures. It tightened those two tests, and ran each ten times. Nobody else has read its mends.
+A reviewer who wrote none of those changes read them, and the logs of the first two rows' failures. It tightened those two tests, and ran each ten times. [A second reviewer](#the-mends-of-c21d78f-and-the-test-of-bug-366) has read its mends.
 
 | Test | Verdict |
 |---|---|
@@ -477,3 +477,14 @@ A reviewer who did not write the change read it.
 | Test | Verdict |
 |---|---|
 | `known_bug_127_a_survivor_with_a_very_old_testimony_…`, now `known_bug_127_a_survivor_believes_a_lost_history` | Rightly replaced. Its control required that a higher seal with an early date be ignored, which is the wrong answer of bug 360: the survivor cannot tell the two cases apart. The control's very inputs are now the expected failure, and the README's row has widened to match. The old failing case, a seal dated after the testimony, is refused as before, and is no longer in this test. `a_survivor_that_is_not_told_of_a_later_estate_…` covers it. |
+
+## The mends of `c21d78f`, and the test of bug 366
+
+A reviewer who wrote none of those changes read them, beside the tests as they were before `ea8d2ae`, and saw each pass once.
+
+| Test | Verdict |
+|---|---|
+| `a_survivor_that_is_given_the_renewal_…` | Accepted. It is stricter than the original about what is answered: no other serial may show, and the DS must be there. **It is looser in time, by 1 s** of empty SERVFAILs. The deadline is read before each query, so a pause of the test alone cannot fail it. |
+| `three_survivors_renew_…` | Accepted. A lost query, a wrong code or a missing record fails at once, as in the original, and the comparison is the same. **It is looser in time, by 5 s** of empty SERVFAILs for both queries together. That bound is the one for a site after a fault, applied to one that has just been founded. |
+| `known_bug_366_a_second_founding_begins_above_the_serials_of_the_first`, now an ordinary test | Stricter: the same two foundings must be 16 million apart, in place of 2, and four more steps are checked. Beyond step 64 it requires only that the serial does not fall. |
+| The new `known_bug_366_…_that_has_served_for_long` | It fails by its own assertion, since 19.4 million versions exceed the lead. It does not show the lost updates, nor [the two cases found since](bug-366-second-founding.md#what-remains). |
