@@ -12,7 +12,7 @@ This is not [bug 127](bug-127-serial-falls-at-a-rescue.md), which is about what 
 **What protects you.** Give up only a cluster that has never served. If one has, and three of its sites are left, rescue that one from those.
 If not, have the registrars send their updates again, and make each secondary transfer the whole zone. Once the old shares are erased, no second founding is possible.
 
-**Fix.** A founding adds the lead of 2²⁴ once for each step, up to 64 times. That keeps one leap within the bounds of RFC 1982.
+**Fix.** A founding adds the lead of 2²⁴ once for each step, up to 16 times. That keeps one leap within the bounds of RFC 1982.
 
 **Test.** `a_second_founding_begins_above_the_serials_of_the_first` was seen to fail without the fix.
 
@@ -20,15 +20,15 @@ If not, have the registrars send their updates again, and make each secondary tr
 
 ## What remains
 
-Updates whose every copy is lost cannot be saved. The serial still falls if the first successor had over 16 million versions, or was founded after 63 renewals
+Updates whose every copy is lost cannot be saved. The serial still falls if the first successor had over 16 million versions, or was founded after 15 renewals
 (`known_bug_366_a_second_founding_begins_above_a_first_that_has_served_for_long`). No fixed lead is enough, since serials wrap and the old survivors do not know how far it got. The operators could name a serial in the proposal, which was not built.
 
-Two more cases were found by the attempts below. Neither has a test.
+Two more cases were found by the attempts below.
 
-- **Two foundings with the same step.** The step is one more than the proposing survivor's last. If the second founding's dealers all missed the first, which takes six survivors of seven, it can have the same step and so the same first serial. The fix neither causes this nor helps.
-- **Two long leaps in a row, which the fix causes.** Two foundings at step 64 or more add up to over 2³¹, so the third cluster's serial is below the first's by RFC 1982. A survivor of the first that is restarted then overlooks it, and gives wrong answers, which are marked.
-  A secondary that missed the whole second cluster would not transfer either. It takes leads for 128 steps over two or more rescues, or steps that high in proposals that the operators approve. The survivor must also have been neither ended nor erased, against steps 6 and 7 of the runbook.
-  It then does what one that is cut off does in [bug 127](bug-127-serial-falls-at-a-rescue.md). A lower limit than 64 would take more rescues to reach this, and would cover fewer renewals.
+- **Two foundings with the same step.** The step is one more than the proposing survivor's last. If the second founding's dealers all missed the first, which takes six survivors of seven, it can have the same step and so the same first serial. The fix neither causes this nor helps, and dealers cannot lead a founding that they know nothing of (`known_bug_366_a_second_founding_by_other_survivors_begins_above_the_first`).
+- **Long leaps in a row.** The limit was at first 64 leads. Two such foundings added up to over 2³¹, so a restarted survivor of the first cluster overlooked the third, and gave wrong answers, which were marked.
+  With 16 that takes eight rescues in a row, each after 15 renewals, and a survivor that was never ended, against the runbook. Serials wrap, so any lead has such a number: it was 128 before.
+  `a_survivor_does_not_overlook_the_seventh_cluster_after_its_own` was seen to fail with 64. Nobody else has tried the lower limit, and the runs below were made with 64.
 
 ## Attempts to break the fix
 

@@ -20,8 +20,8 @@ const BLANK: [u8; 64] = [0; 64];
 /// survivor learns of the successor only by a higher serial. Each step adds the lead again, so that
 /// a founding also begins above one that was given up.
 const SUCCESSORS_LEAD: u32 = 1 << 24;
-/// By RFC 1982 a serial must rise by less than half of its range.
-const MAX_LEADS: u32 = 64;
+/// By RFC 1982 a serial must rise by less than half of its range, also over several rescues.
+const MAX_LEADS: u32 = 16;
 
 /// A block for which a verified certificate was found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

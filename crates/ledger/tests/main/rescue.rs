@@ -103,9 +103,24 @@ fn serials_of_foundings<const N: usize>(steps: [u32; N]) -> (u32, [u32; N]) {
 
 #[test]
 fn a_second_founding_begins_above_the_serials_of_the_first() {
-    let (old, firsts) = serials_of_foundings([1, 2, 63, 64, 65, Estate::MAX_STEP]);
+    let (old, firsts) = serials_of_foundings([1, 2, 15, 16, 17, Estate::MAX_STEP]);
     assert!(firsts[..4].windows(2).all(|it| it[1] > it[0] + 16_000_000), "the serial falls");
     assert!(firsts.is_sorted() && firsts.iter().all(|it| (1 << 24..1 << 31).contains(&(it - old))));
+}
+
+/// A survivor knows a later cluster by its serial, which must be ahead by less than half the range.
+#[test]
+fn a_survivor_does_not_overlook_the_seventh_cluster_after_its_own() {
+    let (old, [first]) = serials_of_foundings([Estate::MAX_STEP]);
+    assert!(7 * u64::from(first - old) < 1 << 31, "the serial wraps");
+}
+
+/// Its dealers have all missed the first founding, and so take the same step.
+#[test]
+#[should_panic(expected = "the serial falls")]
+fn known_bug_366_a_second_founding_by_other_survivors_begins_above_the_first() {
+    let (_, [first, second]) = serials_of_foundings([1, 1]);
+    assert!(second > first + 3, "the serial falls");
 }
 
 /// The first successor has had a day and a half of updates, with 150 versions a second.
