@@ -140,9 +140,7 @@ pub fn run(options: Options) -> Result<bool> {
     let mut figures = None;
     let mut totals = Totals::default();
     let mut add = |name: String, outcome: Outcome| {
-        if seed.is_some() || case.is_some() {
-            println!("fingerprint {}", outcome.fingerprint);
-        }
+        println!("{name}: fingerprint {}", outcome.fingerprint);
         totals.add(&name, outcome);
         !first || totals.failures == 0
     };

@@ -202,7 +202,7 @@ impl Process {
         self.waiting_queries.update(|count| count + 1);
         let reply = self.reply_to(query).await;
         self.waiting_queries.update(|count| count - 1);
-        reply
+        reply.inspect(|reply| self.host.life.machine.record(reply))
     }
 
     async fn reply_to(&self, query: &[u8]) -> Option<Vec<u8>> {
@@ -243,7 +243,11 @@ impl Process {
         };
         loop {
             select! {
-                verdict = &mut verdict => return life.awake().await.map(|()| verdict.rcode),
+                verdict = &mut verdict => {
+                    life.awake().await?;
+                    life.machine.record(&[verdict.rcode.to_int()]);
+                    return Some(verdict.rcode);
+                },
                 _ = life.machine.time.sleep(10 * LOOK_AGAIN) => life.awake().await?,
             }
         }

@@ -68,6 +68,10 @@ impl fmt::Display for Violation {
 pub struct Fingerprint([u8; 16]);
 
 impl Fingerprint {
+    pub(super) fn join(&mut self, other: Self) {
+        self.add(Duration::ZERO, &other.0);
+    }
+
     pub(super) fn add(&mut self, now: Duration, bytes: &[u8]) {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&self.0).update(&now.as_nanos().to_le_bytes()).update(bytes);

@@ -12,7 +12,7 @@ pub use host::{Host, Life, WARDEN};
 pub use network::Network;
 pub use steps::{Deletion, Files, Op, Trigger};
 
-use crate::zone::Dice;
+use crate::{sim::check::Fingerprint, zone::Dice};
 use commonware_runtime::{Clock, deterministic::Context};
 use commonware_utils::sync::Mutex;
 use rand::RngExt;
@@ -72,6 +72,7 @@ pub struct Machine {
     pub disk: Disk,
     pub condition: Mutex<Condition>,
     uptime_rate: f64,
+    trace: Mutex<Fingerprint>,
 }
 
 /// What is wrong with a machine.
@@ -151,7 +152,17 @@ impl Machine {
             dice,
         };
         let (disk, condition) = (Disk::default(), Mutex::new(condition));
-        Self { site, time, network, disk, condition, uptime_rate }
+        Self { site, time, network, disk, condition, uptime_rate, trace: Default::default() }
+    }
+
+    /// Adds something that it has written to its disk, or told a client, to its fingerprint.
+    pub fn record(&self, bytes: &[u8]) {
+        self.trace.lock().add(self.time.now(), bytes);
+    }
+
+    /// Of all that it has [recorded](Self::record), and when.
+    pub fn fingerprint(&self) -> Fingerprint {
+        *self.trace.lock()
     }
 
     /// Whether it is awake, and its disk neither slow, full nor failing.

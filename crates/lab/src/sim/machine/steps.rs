@@ -64,6 +64,7 @@ impl Life {
             return Err(ErrorKind::Interrupted.into());
         }
         tracing::trace!(target: "septet_lab::disk", "{op:?} {path}");
+        self.machine.record(&[&[op as u8], path.as_bytes()].concat());
         let (now, condition) = (self.machine.time.now(), self.machine.condition.lock());
         let error = if op.needs_room() && now < condition.full_until {
             tracing::info!(path, "a write finds the disk full");
@@ -158,6 +159,8 @@ impl Handle {
         if outcome.is_err() {
             data.truncate(self.life.machine.condition.lock().dice.random_range(0..=data.len()));
         }
+        self.life.machine.record(&offset.to_le_bytes());
+        self.life.machine.record(&data);
         let write = || self.file.lock().edit(Edit::Write(offset, data));
         // The warden writes only to overwrite secrets.
         if self.life.incarnation == WARDEN {
@@ -169,6 +172,7 @@ impl Handle {
     }
 
     pub fn resize(&self, length: usize) -> io::Result<()> {
+        self.life.machine.record(&length.to_le_bytes());
         self.life.destroy(Op::Truncate, &self.path, || self.file.lock().edit(Edit::Resize(length)))
     }
 
