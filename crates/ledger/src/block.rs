@@ -144,6 +144,8 @@ pub enum Flaw {
     Forgeries,
     #[error("a block with updates, since the zone needs all of this site's memory")]
     OutOfMemory,
+    #[error("a block with an order that this level or this release does not permit")]
+    Level,
 }
 
 /// The limits that follow from a block's bytes alone, applied to one update after another.

@@ -4,7 +4,7 @@
 //! the zone, they are sealed, stored and transferred by the same code.
 
 use crate::{
-    Affairs, Clock, Registrar, Renewal, Spans, operators::Proposal, update::Refusal,
+    Affairs, Clock, Level, Registrar, Renewal, Spans, operators::Proposal, update::Refusal,
     update::Request,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -65,6 +65,11 @@ pub struct Progress {
     pub anchor: Hash,
     /// How far signing has come.
     pub renewal: Renewal,
+    /// The rules for the next block. While a block is executed, those for that block.
+    ///
+    /// It is encoded last, and takes the rest of the input.
+    #[borsh(serialize_with = "Level::write_last", deserialize_with = "Level::read_last")]
+    pub level: Level,
 }
 
 /// A registrar, as the books know it.

@@ -1,6 +1,6 @@
 //! The facts about a cluster that never change.
 
-use crate::{Genesis, InvalidGenesis, Period};
+use crate::{Genesis, InvalidGenesis, Level, Period};
 use septet_threshold::Group;
 use septet_zone::{Name, ZoneKey, trie::Hash};
 use std::sync::{Arc, OnceLock};
@@ -16,6 +16,8 @@ pub struct Cluster {
     pub origin: Name,
     /// The number of sites, and the quorums that follow from it.
     pub group: Group,
+    /// The highest level that this process knows. Only tests make it other than [`Level::NEWEST`].
+    pub max_level: Level,
     /// The key period with which a re-founded cluster starts.
     pub(crate) first_period: Option<Arc<Period>>,
     /// The zone key, once it is known.
@@ -31,7 +33,8 @@ impl Cluster {
         let group = Group::new(genesis.sites.len() as u8).expect("checked above");
         let first_period = genesis.first_period()?.map(Arc::new);
         let pinned = genesis.heritage.as_ref().map_or_else(OnceLock::new, |it| it.key().into());
-        Ok(Self { id: genesis.digest(), origin, group, first_period, pinned, genesis })
+        let (id, max_level) = (genesis.digest(), Level::NEWEST);
+        Ok(Self { id, origin, group, max_level, first_period, pinned, genesis })
     }
 
     /// Rule: from the first call on, no charter for another key is believed. That is a

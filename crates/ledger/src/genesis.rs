@@ -1,7 +1,7 @@
 //! The founding document of a cluster. It is public, and every site holds the same one.
 
 use crate::{
-    Delays, Member, Site,
+    Delays, Level, Member, Site,
     operators::{self, OPERATORS, Operator},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,14 +10,14 @@ use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeSet,
     net::{IpAddr, SocketAddr},
+    ops::RangeInclusive,
 };
 
 /// What the sites agree on before the first block.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
-    /// Always [`Genesis::FORMAT`].
-    #[serde(default = "current_format")]
+    /// The version of this file, which is also the cluster's [first level](Self::first_level).
     pub format: u32,
     /// The zone's name, in lower case, with its final dot.
     pub origin: String,
@@ -99,13 +99,16 @@ impl Default for Settings {
 #[error("{0}")]
 pub struct InvalidGenesis(pub(crate) String);
 
-fn current_format() -> u32 {
-    Genesis::FORMAT
-}
-
 impl Genesis {
-    /// The version of this file, and of the protocols that follow from it.
-    pub const FORMAT: u32 = 6;
+    /// The format of a new cluster's file.
+    pub const FORMAT: u32 = Level::NEWEST.0;
+    /// The formats that this release reads.
+    pub const FORMATS: RangeInclusive<u32> = Level::V6.0..=Self::FORMAT;
+
+    /// The level at which the cluster begins.
+    pub fn first_level(&self) -> Level {
+        Level(self.format)
+    }
 
     /// Names the cluster. Every signature and handshake between its sites is bound to it.
     pub fn digest(&self) -> [u8; 32] {
@@ -114,7 +117,10 @@ impl Genesis {
 
     /// Checks what no type can.
     pub fn check(&self) -> Result<(), InvalidGenesis> {
-        ensure(self.format == Self::FORMAT, "its format is not 6: use the release that wrote it")?;
+        ensure(
+            Self::FORMATS.contains(&self.format),
+            "its format is unknown: use the release that wrote it",
+        )?;
         self.check_sites()?;
         self.check_registrars()?;
         self.check_operators()?;

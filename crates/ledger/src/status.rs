@@ -1,6 +1,6 @@
 //! What a replica says of itself on its HTTP port. Nothing here is authenticated.
 
-use crate::{CannotVote, Problem, Settings, Site};
+use crate::{CannotVote, Level, Problem, Settings, Site};
 use serde::{Deserialize, Serialize};
 
 /// One replica's report.
@@ -11,6 +11,12 @@ pub struct Status {
     pub id: Site,
     /// Its incarnation.
     pub incarnation: u64,
+    /// The version of its program. Commit 9c93cd50 reports none.
+    pub release: Option<String>,
+    /// The highest level that its release knows.
+    pub max_level: Level,
+    /// The cluster's level, as far as it has executed the log.
+    pub level: Level,
     /// What it is doing.
     pub state: Phase,
     /// The serial of the version that it serves.

@@ -4,8 +4,9 @@
 //! holds every site's secrets, so it is only built with the `testing` feature.
 
 use crate::{
-    Affairs, Block, Candidacy, Cluster, Executed, Finalized, Genesis, Ledger, Member, Notice,
-    Period, PeriodKeys, Registrar, Settings, Site, SiteCard, State, Statement, Step, Version,
+    Affairs, Block, Candidacy, Cluster, Executed, Finalized, Genesis, Ledger, Level, Member,
+    Notice, Period, PeriodKeys, Registrar, Settings, Site, SiteCard, State, Statement, Step,
+    Version,
     operators::{Action, Mandate, Operator, Proposal},
 };
 use ed25519_dalek::SigningKey;
@@ -162,6 +163,10 @@ impl Log {
             settings: Settings { signature_lifetime_s: Self::LIFETIME_S, ..Settings::default() },
         };
         amend(&mut genesis);
+        Self::of_genesis(genesis, keys, zone)
+    }
+
+    fn of_genesis(genesis: Genesis, keys: Keys, zone: Trie) -> Self {
         let cluster = Arc::new(Cluster::new(genesis).unwrap());
         let genesis = State::at_genesis(&cluster, zone).unwrap();
         let ledger = Ledger::new(cluster.clone(), &genesis);
@@ -171,7 +176,14 @@ impl Log {
 
     /// A cluster with its key, and a signed zone.
     pub fn serving(seed: u64, delegations: usize) -> Self {
-        let mut log = Self::new(seed, delegations);
+        Self::serving_at(Level::NEWEST, seed, delegations)
+    }
+
+    /// As [`Self::serving`], founded at `level`.
+    pub fn serving_at(level: Level, seed: u64, delegations: usize) -> Self {
+        let Self { cluster, keys, genesis: state, .. } = Self::new(seed, delegations);
+        let genesis = Genesis { format: level.0, ..cluster.genesis.clone() };
+        let mut log = Self::of_genesis(genesis, keys, state.zone);
         log.make_key();
         while !log.state().progress.renewal.whole {
             log.append(|block| block.sign_more = true);

@@ -125,6 +125,7 @@ impl State {
             clock: Clock::starting_at(steady_ms, dates_had),
             digest: cluster.id,
             anchor: cluster.id,
+            level: cluster.genesis.first_level(),
             ..Progress::default()
         };
         let mut entries = Affairs::at_genesis(cluster).changes(None);

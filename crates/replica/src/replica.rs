@@ -125,7 +125,8 @@ impl Replica {
         anyhow::ensure!(cluster.group.contains(site), "the genesis file has no site {site}");
         let keyring = Arc::new(Keyring::open(vault).or_unfit()?);
         let affairs = Affairs::at_genesis(&cluster);
-        let progress = Progress { anchor: cluster.id, ..Progress::default() };
+        let level = cluster.genesis.first_level();
+        let progress = Progress { anchor: cluster.id, level, ..Progress::default() };
         let card = affairs.roster.card(site).expect("checked above").clone();
         let shared = Arc::new(Shared {
             site,
@@ -236,6 +237,8 @@ impl Replica {
     pub fn order(&self, mandate: &Mandate) -> Result<(), Void> {
         let roster = self.shared.head.with(|head| head.affairs.roster.clone());
         mandate.check(&self.shared.cluster, &roster, self.shared.date_ms() / 1000)?;
+        let level = self.shared.head.with(|head| head.progress.level);
+        mandate.proposal.action.check_level(&self.shared.cluster, level)?;
         self.intake.order(mandate);
         Ok(())
     }
@@ -366,6 +369,9 @@ impl Replica {
             not_leading: affairs.schedule.out().collect(),
             silent: shared.silent.lock().clone(),
             roster: affairs.roster.sites.iter().map(|card| card.member.incarnation).collect(),
+            release: Some(env!("CARGO_PKG_VERSION").into()),
+            max_level: shared.cluster.max_level,
+            level: shared.head.with(|head| head.progress.level),
             signature_lifetime_s: settings.signature_lifetime_s,
             traffic: shared.meter.traffic(),
             waiting: affairs.roster.waiting.keys().copied().collect(),

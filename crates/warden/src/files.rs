@@ -121,19 +121,25 @@ pub(crate) fn check_format(path: &Path, found: Option<impl ToString>, known: u32
 
 /// Reads a JSON file.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    read_json_in(FORMAT, path)
+    let mut json = parse_json(path)?;
+    check_format(path, json.as_object_mut().and_then(|fields| fields.remove("format")), FORMAT)?;
+    serde_json::from_value(json).with_context(|| malformed(path))
 }
 
-/// Reads a genesis file, whose format is also that of the log and of all that passes between sites.
+/// Reads a genesis file of this release or an earlier one.
 pub fn read_genesis(path: &Path) -> Result<Genesis> {
-    read_json_in(Genesis::FORMAT, path)
+    let json = parse_json(path)?;
+    let known = Genesis::FORMATS.into_iter().find(|format| json["format"] == *format);
+    check_format(path, json.get("format"), known.unwrap_or(Genesis::FORMAT))?;
+    serde_json::from_value(json).with_context(|| malformed(path))
 }
 
-fn read_json_in<T: DeserializeOwned>(format: u32, path: &Path) -> Result<T> {
-    let malformed = || format!("{} is malformed", path.display());
-    let mut json: Value = serde_json::from_str(&read(path)?).with_context(malformed)?;
-    check_format(path, json.as_object_mut().and_then(|fields| fields.remove("format")), format)?;
-    serde_json::from_value(json).with_context(malformed)
+fn parse_json(path: &Path) -> Result<Value> {
+    serde_json::from_str(&read(path)?).with_context(|| malformed(path))
+}
+
+fn malformed(path: &Path) -> String {
+    format!("{} is malformed", path.display())
 }
 
 /// As [`write()`], in JSON that people can read. An object begins with its format.

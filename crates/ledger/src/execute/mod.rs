@@ -6,7 +6,8 @@
 mod updates;
 
 use crate::{
-    Affairs, Block, Cluster, Finalized, Pauses, Period, Progress, Roster, State, books, history,
+    Affairs, Block, Cluster, Finalized, Level, Pauses, Period, Progress, Roster, State, books,
+    history,
     operators::{Mandate, Office},
     outcomes,
     reckoning::MAX_JITTER_MS,
@@ -276,9 +277,9 @@ impl Ledger {
             self.zone.publish_key(&key);
             changed = true;
         }
-        let mut results = updates::Results::default();
+        let (mut results, mut next_level) = (updates::Results::default(), self.progress.level);
         if whole {
-            changed |= self.run_mandates(&block.mandates);
+            changed |= self.run_mandates(&block.mandates, &mut next_level);
             let Self { cluster, zone, books, progress, written, .. } = self;
             let dates = [progress, &written.0];
             results = updates::run(&cluster.origin, zone, books, dates, &block.updates, checked);
@@ -302,6 +303,7 @@ impl Ledger {
         let updates::Results { decided, deferred, crowded_out, .. } = results;
         history::drop_oldest_pages(&mut self.books);
         outcomes::forget_expired(&mut self.books, &self.progress, decided.len());
+        self.progress.level = next_level;
         Some(Executed {
             decided,
             deferred,
@@ -311,10 +313,17 @@ impl Ledger {
     }
 
     /// True if any was decided.
-    fn run_mandates(&mut self, mandates: &[Mandate]) -> bool {
+    fn run_mandates(&mut self, mandates: &[Mandate], next_level: &mut Level) -> bool {
         let Self { cluster, zone, books, affairs, progress, .. } = self;
-        let mut office =
-            Office { cluster, zone, books, affairs, time_ms: progress.time_ms, progress };
+        let mut office = Office {
+            cluster,
+            zone,
+            books,
+            affairs,
+            time_ms: progress.time_ms,
+            progress,
+            next_level,
+        };
         mandates.iter().filter(|mandate| office.take(mandate)).count() > 0
     }
 

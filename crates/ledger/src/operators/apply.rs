@@ -2,7 +2,7 @@
 
 use super::{Action, Decision, Mandate, Objection, membership, records};
 use crate::{
-    Account, Affairs, Cluster, Progress, Registrar, Usage, books,
+    Account, Affairs, Cluster, Level, Progress, Registrar, Usage, books,
     history::{self, Author, Change},
     outcomes,
     update::{held_bytes, records_bytes},
@@ -19,6 +19,8 @@ pub(crate) struct Office<'a> {
     pub affairs: &'a mut Affairs,
     pub time_ms: u64,
     pub progress: &'a mut Progress,
+    /// The level of the next block.
+    pub next_level: &'a mut Level,
 }
 
 impl Office<'_> {
@@ -31,6 +33,7 @@ impl Office<'_> {
             _ => mandate.check_time(self.progress.latest_date_s()).is_ok(),
         };
         let is_due = is_in_time
+            && mandate.proposal.action.min_level() <= self.progress.level
             && self.books.get(&key).is_none()
             && mandate.check_approvals(self.cluster, &self.affairs.roster).is_ok();
         if is_due {
@@ -78,6 +81,10 @@ impl Office<'_> {
             }
             Action::ChangeAdministrator { site, public_key } => {
                 membership::change_administrator(self.affairs, *site, public_key)?;
+            }
+            Action::RaiseLevel { level, .. } => {
+                Objection::LevelReached.unless(level > self.next_level)?;
+                *self.next_level = *level;
             }
             Action::Renew { .. } | Action::Refound { .. } => Err(Objection::NotForTheLog)?,
         }

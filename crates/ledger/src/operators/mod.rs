@@ -12,7 +12,7 @@ mod records;
 
 pub(crate) use apply::{Office, is_key};
 
-use crate::{Clock, Cluster, Quota, Registrar, Roster, Site, SiteCard, books};
+use crate::{Clock, Cluster, Level, Quota, Registrar, Roster, Site, SiteCard, books};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
 use septet_zone::{
@@ -92,6 +92,9 @@ pub enum Action {
     TakeDateBack { not_before_s: u32, odometer_s: u64 },
     /// Sets the quota of a registrar, or with none that of all which have no quota of their own.
     SetQuota { registrar: Option<String>, quota: Quota },
+    /// Raises the cluster's level from the next block on. The sites in `without` need not know it,
+    /// which concerns only `septet operator`.
+    RaiseLevel { level: Level, without: Vec<Site> },
 }
 
 /// All that an approval covers.
@@ -152,6 +155,10 @@ pub enum Void {
     Expired,
     #[error("it must expire within a week")]
     TooLongLived,
+    #[error("it needs level {0}: order raise-level {0} first")]
+    NeedsLevel(Level),
+    #[error("this release does not know level {0}")]
+    UnknownLevel(Level),
 }
 
 /// What the log made of a mandate, or why it refused. Rule: it is remembered for good, so that no
@@ -192,9 +199,45 @@ pub enum Objection {
     NoSuchOperator,
     #[error("another site has that address and peer port: is the card's number right?")]
     AddressInUse,
+    #[error("the cluster is at that level, or a higher one, already")]
+    LevelReached,
 }
 
 impl Action {
+    /// The lowest level that permits it. Below that it is void.
+    pub fn min_level(&self) -> Level {
+        match self {
+            Self::AddRegistrar(_)
+            | Self::ChangeKey(_)
+            | Self::Suspend { .. }
+            | Self::Reinstate { .. }
+            | Self::Move { .. }
+            | Self::SetRecords { .. }
+            | Self::Freeze
+            | Self::Thaw
+            | Self::ReplaceSite(_)
+            | Self::CancelReplacement { .. }
+            | Self::ChangeOperator(_)
+            | Self::ChangeAdministrator { .. }
+            | Self::Renew { .. }
+            | Self::Refound { .. }
+            | Self::TakeDateBack { .. }
+            | Self::SetQuota { .. }
+            | Self::RaiseLevel { .. } => Level::V6,
+        }
+    }
+
+    /// Whether a site of a cluster at `level` may propose it, or vote for it.
+    ///
+    /// Rule: no site votes for a level that it does not know. Otherwise a mistyped order would
+    /// stop every site for good.
+    pub fn check_level(&self, cluster: &Cluster, level: Level) -> Result<(), Void> {
+        if let Self::RaiseLevel { level: new, .. } = *self {
+            Void::UnknownLevel(new).unless(new <= cluster.max_level)?;
+        }
+        Void::NeedsLevel(self.min_level()).unless(self.min_level() <= level)
+    }
+
     /// Rule: whatever changes who holds the zone key, or whose approvals count, also needs f + 1
     /// sites' administrators. A limit on the rate would not do: f hostile sites need one share.
     pub fn needs_administrators(&self) -> bool {

@@ -73,6 +73,7 @@ impl Estate {
             settings.delays = crate::Delays::uniform(settings.delays.longest());
         }
         Genesis {
+            format: state.progress.level.0,
             settings,
             zone_digest: advanced(&cluster.origin, &self.key(), &state.zone, step).root(),
             sites,

@@ -2,7 +2,7 @@
 
 use crate::execution::{add, run};
 use bytes::Bytes;
-use septet_ledger::{Block, Candidacy, Member, Notice, Statement, testing::Log};
+use septet_ledger::{Block, Candidacy, Level, Member, Notice, Statement, testing::Log};
 use septet_zone::{Seal, ZoneKey};
 
 fn encoded(value: &impl borsh::BorshSerialize) -> String {
@@ -64,7 +64,7 @@ fn a_block_is_pinned() {
 /// and what execution makes of them. Releases that differ here cannot share a cluster.
 #[test]
 fn a_whole_history_is_pinned() {
-    let mut log = Log::serving(1, 3);
+    let mut log = Log::serving_at(Level::V6, 1, 3);
     let updates = [add(&log, "new"), add(&log, "sub.d0")];
     run(&mut log, &updates.each_ref());
     log.open_refresh(2);

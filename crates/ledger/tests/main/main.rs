@@ -4,6 +4,7 @@ mod dates;
 mod encodings;
 mod execution;
 mod genesis;
+mod levels;
 mod operators;
 mod pauses;
 mod quotas;

@@ -69,6 +69,14 @@ impl Intake {
         if !held.block.updates.is_empty() && self.is_out_of_memory() {
             return Err(Flaw::OutOfMemory);
         }
+        for mandate in &held.block.mandates {
+            let level = self.shared.head.with(|head| head.progress.level);
+            mandate
+                .proposal
+                .action
+                .check_level(&self.shared.cluster, level)
+                .or(Err(Flaw::Level))?;
+        }
         self.try_check_waiting();
         let ((exposed, known), origin) =
             (self.find_all(&held.fingerprints), &self.shared.cluster.origin);

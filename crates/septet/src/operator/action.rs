@@ -1,17 +1,18 @@
 //! From a command line to an action, and from an action to words.
 
+use super::raise_level;
 use crate::text::{date, printable};
 
 use crate::{import, process::now_s, registrar};
 use anyhow::{Context, Result};
 use domain::base::iana::Rtype;
 use septet_ledger::{
-    Quota, Site, SiteCard,
+    Cluster, Level, Quota, Site, SiteCard,
     operators::{Action, Operator},
 };
 use septet_warden::files;
 use septet_zone::Name;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// What can be proposed.
 #[derive(Debug, clap::Subcommand)]
@@ -103,11 +104,24 @@ pub enum Wish {
         /// The new .administrator file
         key: PathBuf,
     },
+    /// Switch to the rules of a newer release, once every site runs it. This cannot be undone
+    RaiseLevel {
+        /// The new level
+        level: u32,
+        /// Go ahead although this site is down or not upgraded. It stops until it is upgraded
+        #[arg(long, value_name = "SITE")]
+        without: Vec<Site>,
+        /// The cluster's cluster.json, by which the sites are asked what levels they know
+        /// [default: the one beside the genesis file, or else that file's addresses]
+        #[arg(long, value_name = "FILE")]
+        cluster: Option<PathBuf>,
+    },
 }
 
 impl Wish {
     /// Finds what faults it can before anyone is asked to approve.
-    pub(super) fn into_action(self, origin: &Name) -> Result<Action> {
+    pub(super) fn into_action(self, cluster: &Cluster, genesis_file: &Path) -> Result<Action> {
+        let origin = &cluster.origin;
         let text = |name: &Name| name.fmt_with_dot().to_string();
         Ok(match self {
             Self::AddRegistrar { key } => Action::AddRegistrar(registrar::load_public(&key)?),
@@ -123,6 +137,13 @@ impl Wish {
                 let as_served = |data: &String| as_served(origin, &name, ttl, rtype, data);
                 let data = data.iter().map(as_served).collect::<Result<_>>()?;
                 Action::SetRecords { name: text(&name), rtype: rtype.to_string(), ttl, data }
+            }
+            Self::RaiseLevel { level, mut without, cluster: file } => {
+                without.sort_unstable();
+                without.dedup();
+                let sites = raise_level::sites(cluster, genesis_file, file)?;
+                raise_level::check(cluster, &sites, Level(level), &without)?;
+                Action::RaiseLevel { level: Level(level), without }
             }
             Self::Freeze => Action::Freeze,
             Self::Thaw => Action::Thaw,
@@ -199,6 +220,7 @@ pub(super) fn describe(action: &Action, origin: &Name) -> String {
                 Err(error) => format!("set records that the log will refuse: {error:#}"),
             }
         }
+        Action::RaiseLevel { level, without } => raise_level::describe(*level, without),
         Action::Freeze => "freeze all updates".into(),
         Action::Thaw => "thaw updates".into(),
         Action::TakeDateBack { not_before_s, .. } => format!(

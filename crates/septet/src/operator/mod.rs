@@ -2,6 +2,7 @@
 
 mod action;
 mod key;
+mod raise_level;
 
 pub(crate) use key::{Role, create};
 
@@ -108,7 +109,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
         }
         Command::Propose { genesis, terms, wish } => {
             let cluster = genesis::load_cluster(&genesis)?;
-            terms.propose(&cluster, wish.into_action(&cluster.origin)?)?;
+            terms.propose(&cluster, wish.into_action(&cluster, &genesis)?)?;
         }
         Command::Approve { file, key, genesis, yes } => {
             approve(&genesis::load_cluster(&genesis)?, &file, &key, yes)?;
@@ -191,6 +192,7 @@ fn submit(cluster: &Cluster, sites: &Path, file: &Path, timeout: Duration) -> Re
     ensure!(mandate.proposal.cluster == cluster.id, "it is for another cluster's genesis file");
     mandate.check_time(now_s()).with_context(is_void)?;
     show(cluster, &mandate.proposal);
+    raise_level::check_order(cluster, &sites, &mandate.proposal.action)?;
     let approved = roster::fetch(cluster, &sites)
         .map_or(Ok(()), |(roster, _)| mandate.check_approvals(cluster, &roster));
     // An order that has taken effect may itself have voided a key that approved it.

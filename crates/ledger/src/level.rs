@@ -1,0 +1,72 @@
+//! The level: which rules a cluster executes by.
+//!
+//! A cluster keeps its genesis file for ever, and its sites change releases one at a time. So no
+//! release changes execution by itself. It adds a level, and the operators raise the cluster to
+//! that level once every site knows it. Execution asks `progress.level >= Level::V7`.
+//!
+//! **Rule:** at each level, every release executes exactly as the release that brought it did. A
+//! block that was acknowledged before an upgrade may be executed again after it.
+//!
+//! **Rule:** a release stops at a level that it does not know, and erases nothing.
+
+use borsh::{
+    BorshDeserialize, BorshSerialize,
+    io::{self, Read, Write},
+};
+use serde::{Deserialize, Serialize};
+
+/// A set of execution rules. Each level permits all orders of the lower ones.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[serde(transparent)]
+pub struct Level(pub u32);
+
+impl Level {
+    /// That of commit 9c93cd50, and the lowest.
+    pub const V6: Self = Self(6);
+    /// That of release 0.1.
+    pub const V7: Self = Self(7);
+    /// The highest that this release knows. New clusters begin at it.
+    pub const NEWEST: Self = Self::V7;
+
+    /// Writes the end of a [`Progress`](crate::Progress), which has no level at level 6.
+    ///
+    /// Commit 9c93cd50 stops at the extra bytes. It would overlook an entry with a key of its own.
+    pub(crate) fn write_last(&self, writer: &mut impl Write) -> io::Result<()> {
+        if *self == Self::V6 { Ok(()) } else { BorshSerialize::serialize(self, writer) }
+    }
+
+    /// Reads what [`Self::write_last`] wrote. Whatever a later level has put behind it is skipped,
+    /// so that every release can read the level of any state.
+    pub(crate) fn read_last(reader: &mut impl Read) -> io::Result<Self> {
+        let mut rest = Vec::new();
+        match reader.read_to_end(&mut rest)? {
+            0 => Ok(Self::V6),
+            _ => BorshDeserialize::deserialize(&mut &rest[..]),
+        }
+    }
+}
+
+/// What a state or a report without a level means.
+impl Default for Level {
+    fn default() -> Self {
+        Self::V6
+    }
+}
+
+impl std::fmt::Display for Level {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
