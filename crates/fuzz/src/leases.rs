@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use septet_ledger::Settings;
-use septet_replica::leases::{Fence, Grant, Heights, Leases, Message};
-use septet_replica::{Peer, Timing};
+use septet_protocol::{
+    Peer, Timing,
+    leases::{Fence, Grant, Heights, Leases, Message},
+};
 
 use crate::{encode, take};
 

@@ -1,13 +1,14 @@
 //! What replicas send each other, as far as no other target has it, and the pieces of a transfer.
 
 use bytes::Bytes;
-use septet_ledger::operators::SealedDecision;
-use septet_ledger::{Notice, Step, Version, update};
-use septet_replica::wire::{BlockMessage, Gossip, Reply, Request, SigningMessage, Table};
+use septet_ledger::{Notice, Step, Version, operators::SealedDecision, update};
+use septet_protocol::{
+    Table,
+    wire::{BlockMessage, Gossip, Reply, Request, SigningMessage},
+};
 use septet_zone::trie::{Outline, Prefix, Subtree, Trie};
 
-use crate::log::HISTORY;
-use crate::{decode, encode, origin, take};
+use crate::{decode, encode, log::HISTORY, origin, take};
 
 /// Small, so that a small zone has outlines.
 const CHUNK_BYTES: usize = 400;

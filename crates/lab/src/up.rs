@@ -10,10 +10,11 @@ use bytes::Bytes;
 use clap::ValueEnum;
 use futures::future::BoxFuture;
 use septet_ledger::{Block, Delays, Genesis, Site};
-use septet_replica::{
-    Conduct, Honest, Inside, Lane, Peer,
-    wire::{BatchId, Reply},
+use septet_protocol::{
+    Peer,
+    wire::{BatchId, Lane, Reply},
 };
+use septet_replica::{Conduct, Honest, Inside};
 use septet_server::{Edge, View};
 use septet_threshold::Share;
 use std::{

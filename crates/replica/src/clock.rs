@@ -11,6 +11,7 @@ use commonware_runtime::{
     Supervisor,
 };
 use rand_core::CryptoRng;
+use septet_protocol::timing::as_ms;
 use std::{
     net::{IpAddr, SocketAddr},
     ops::RangeInclusive,
@@ -99,3 +100,8 @@ crate::pass_through!([E: Spawner] Spawner(read) for Clocked<E>);
 crate::pass_through!([E: Clock] RateClock for Clocked<E>);
 crate::pass_through!([E: Metrics] Metrics for Clocked<E>);
 crate::pass_through!([E: CryptoRng] CryptoRng for Clocked<E>);
+
+/// On the timers' clock, which is not the date: see [`crate::clock`].
+pub fn now_ms(clock: &impl Clock) -> u64 {
+    as_ms(clock.current())
+}

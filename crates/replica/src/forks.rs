@@ -8,11 +8,15 @@
 
 use crate::{
     Runtime,
-    shared::{Identity, Shared},
-    sync::{Reply, Request, Source, snapshot::part_limit},
+    shared::Shared,
+    sync::{Source, snapshot::part_limit},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use septet_ledger::{ForkProof, PausesProof, SealedPauses, Site};
+use septet_protocol::{
+    Identity,
+    wire::{Reply, Request},
+};
 use std::sync::Arc;
 
 /// A peer has shown a genuine seal of another history.

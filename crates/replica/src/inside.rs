@@ -4,18 +4,18 @@
 //! from the replica's runtime, so whatever is built on this also runs in the simulator.
 
 use crate::{
-    Lane, Peer, Runtime, Timing,
-    consensus::{Blocks, Scheme},
-    links::Bypass,
-    publish::leases::Grant,
-    secrets::{Keyring, Tag},
-    shared::Shared,
-    sync::{Reply, Request, Source},
+    Runtime, consensus::Blocks, net::links::Bypass, secrets::Keyring, shared::Shared, sync::Source,
+    votes::Scheme,
 };
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use futures::{FutureExt, future::BoxFuture};
 use septet_ledger::{Affairs, Block, Cluster, Progress, Site, Version};
+use septet_protocol::{
+    Peer, Tag, Timing,
+    leases::Grant,
+    wire::{Lane, Reply, Request},
+};
 use septet_zone::trie::Hash;
 use std::{
     sync::Arc,

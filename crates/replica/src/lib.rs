@@ -19,70 +19,44 @@
 //! All of this takes time, randomness, network and disk from a [`Runtime`]. [`process`] puts it on
 //! a real one, behind real DNS sockets.
 
-mod admission;
-mod budget;
 mod clock;
-mod conduct;
 mod consensus;
-mod date_quorum;
 mod dates;
-mod disk_failure;
 mod execute;
 pub mod files;
-mod fitness;
 mod forks;
-mod inbox;
+mod hooks;
 mod inside;
-mod lane;
-mod link_pair;
-mod links;
 mod mempool;
 mod meter;
-mod metered;
-mod notary;
-pub mod outage;
+mod net;
+mod node;
+mod outage;
 mod pass_through;
 mod problems;
 pub mod process;
 mod publish;
-pub mod remains;
-mod replica;
-mod reshare;
-mod round_trips;
+mod recovery;
 pub mod secrets;
-mod served;
 mod shared;
-mod sign;
+mod signing;
 mod store;
-mod succession;
 mod sync;
-mod timing;
-mod watchdog;
+mod unfit;
+mod vote_gate;
+mod votes;
 mod watched;
 
 pub use clock::Date;
-pub use conduct::{Conduct, Honest};
 pub use dates::Confirmation;
-pub use fitness::Unfit;
+pub use hooks::{Conduct, Honest};
 pub use inside::Inside;
-pub use lane::Lane;
-pub use links::Peer;
-pub use publish::{Policy, Uptime, leases};
-pub use replica::{Config, Replica};
-pub use round_trips::bound_ms;
-pub use served::served;
+pub use node::{Config, Replica};
+pub use publish::Uptime;
+pub use recovery::remains;
 pub use store::{DataFolder, ReadOnlyFile, Room, StoreLimits, store_imported, stored_version};
-pub use timing::Timing;
-
-/// What replicas send each other, in borsh. Only a [`Conduct`] has use for it.
-pub mod wire {
-    pub use crate::{
-        consensus::{BlockMessage, Scheme},
-        mempool::Gossip,
-        sign::{BatchId, Message as SigningMessage},
-        sync::{Reply, Request, Table},
-    };
-}
+pub use unfit::Unfit;
+pub use votes::Scheme;
 
 use commonware_runtime::{Clock, Metrics, Network, Resolver, Spawner, Storage};
 use rand_core::CryptoRng;
@@ -91,7 +65,3 @@ use rand_core::CryptoRng;
 pub trait Runtime: Spawner + Clock + CryptoRng + Network + Resolver + Storage + Metrics {}
 
 impl<E: Spawner + Clock + CryptoRng + Network + Resolver + Storage + Metrics> Runtime for E {}
-
-fn encode(value: &impl borsh::BorshSerialize) -> bytes::Bytes {
-    borsh::to_vec(value).expect("a vector takes any input").into()
-}

@@ -1,23 +1,16 @@
 //! What every stage may know: who this replica is, and how far each stage has come.
 
 use crate::{
-    Conduct, Date,
-    budget::Budgets,
-    meter::Meter,
-    problems::Problems,
-    timing::{Timing, as_ms},
-    watched::Watched,
+    Conduct, Date, meter::Meter, net::budget::Budgets, problems::Problems, watched::Watched,
 };
 use commonware_utils::sync::Mutex;
 use septet_ledger::{
     Affairs, CannotVote, Cluster, Problem, ProblemKind, Progress, Roster, SealedPauses, Site,
     SiteCard, State, Tenure, Version,
 };
+use septet_protocol::{Identity, Timing, timing::as_ms};
 use septet_zone::Claim;
 use std::{collections::BTreeMap, sync::Arc};
-
-/// The public key of one incarnation.
-pub type Identity = [u8; 32];
 
 pub struct Shared {
     pub cluster: Arc<Cluster>,
@@ -53,11 +46,11 @@ pub struct Shared {
     pub may_vote: Watched<bool>,
     /// The date at which it last knew of no mark against it.
     pub vouched_at_ms: Watched<Option<u64>>,
-    pub finalizations: crate::consensus::Finalizations,
-    pub rejoining: Mutex<crate::fitness::rejoin::Rejoining>,
+    pub finalizations: crate::votes::Finalizations,
+    pub rejoining: Mutex<crate::vote_gate::fitness::rejoin::Rejoining>,
     /// It votes again though its disk has gone back.
     pub has_rejoined: Watched<bool>,
-    pub peers_marks: Arc<crate::fitness::PeersMarks>,
+    pub peers_marks: Arc<crate::vote_gate::fitness::PeersMarks>,
     /// The height of the highest block that it has kept.
     pub highest_block: Mutex<u64>,
     /// Why its disk keeps it from voting, if it does.
@@ -83,7 +76,7 @@ pub struct Shared {
     /// Those that have come back.
     pub returns: Mutex<crate::consensus::Returns>,
     pub slowness: Mutex<crate::consensus::Slowness>,
-    pub round_trips: Mutex<crate::round_trips::RoundTrips>,
+    pub round_trips: Mutex<septet_protocol::RoundTrips>,
     /// The sites whose last answer proved another history, and the incarnation that gave it.
     pub forked: Mutex<BTreeMap<Site, Identity>>,
     /// A seal of theirs, once they are more than f.

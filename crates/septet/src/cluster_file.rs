@@ -13,7 +13,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use septet_client::Cluster;
 use septet_ledger::{Genesis, Roster, operators::Mandate};
-use septet_replica::Timing;
+use septet_protocol::Timing;
 use septet_warden::files;
 use std::{
     path::PathBuf,

@@ -3,8 +3,9 @@
 use crate::process;
 use anyhow::{Context, Result};
 use septet_ledger::handover::Report;
+use septet_protocol::outage::Policy;
 use septet_replica::{
-    Conduct, Policy,
+    Conduct,
     process::{PeerPorts, Setup},
 };
 use septet_server::Sockets;

@@ -13,7 +13,7 @@ use septet_ledger::{
     Cluster, SizeClaim,
     handover::{Order, Report},
 };
-use septet_replica::wire::{Reply, Request};
+use septet_protocol::wire::{Reply, Request};
 use septet_warden::{Handout, machine::HANDOVER_TIMEOUT};
 use std::{
     io::{self, Read, Write},

@@ -4,7 +4,7 @@
 use super::*;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use septet_ledger::{Notice, Statement};
-use septet_replica::wire::Gossip;
+use septet_protocol::wire::Gossip;
 
 pub struct BadDealing;
 

@@ -6,7 +6,7 @@ use curve25519_dalek::{
     constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION},
     edwards::CompressedEdwardsY,
 };
-use septet_replica::wire::SigningMessage;
+use septet_protocol::wire::SigningMessage;
 use septet_threshold::{Packet, Round};
 use std::collections::BTreeMap;
 

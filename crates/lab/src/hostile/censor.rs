@@ -1,7 +1,7 @@
 //! Acts as a leader that has been sent nothing: it idles for a while, and proposes an empty block.
 
 use super::{letter::Vote, *};
-use septet_replica::wire::Gossip;
+use septet_protocol::wire::Gossip;
 
 pub struct Censor {
     /// One that does not idle delays no update by more than its own short turn.

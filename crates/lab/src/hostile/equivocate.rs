@@ -6,7 +6,7 @@
 use super::{letter::Vote, *};
 use commonware_consensus::simplex::types::{Finalize, Notarize, Proposal};
 use commonware_cryptography::sha256::Digest;
-use septet_replica::wire::BlockMessage;
+use septet_protocol::wire::BlockMessage;
 
 pub struct Equivocate;
 

@@ -2,7 +2,7 @@
 //! everything, its grants have no floor and no end, and it says all that under two names.
 
 use super::*;
-use septet_replica::leases::{Grant, Heights, Message};
+use septet_protocol::leases::{Grant, Heights, Message};
 
 pub struct FalseLease;
 

@@ -7,9 +7,9 @@ use super::{
     letter::{encode, in_epoch},
     *,
 };
-use septet_replica::{
-    leases,
-    wire::{BlockMessage, Gossip, Request, SigningMessage, Table},
+use septet_protocol::{
+    Table, leases,
+    wire::{BlockMessage, Gossip, Request, SigningMessage},
 };
 use septet_zone::trie::Prefix;
 

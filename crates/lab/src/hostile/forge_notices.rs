@@ -6,7 +6,7 @@
 
 use super::*;
 use septet_ledger::{Candidacy, Member, Notice, Statement};
-use septet_replica::wire::Gossip;
+use septet_protocol::wire::Gossip;
 
 const PERIOD: Duration = Duration::from_millis(50);
 

@@ -6,7 +6,7 @@
 use super::{letter::encode, *};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use septet_replica::wire::{Request, Table};
+use septet_protocol::{Table, wire::Request};
 use septet_zone::trie::Prefix;
 
 const PAUSE: Duration = Duration::from_millis(50);

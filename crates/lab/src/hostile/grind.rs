@@ -6,7 +6,7 @@
 //! It sends only the certificates that keep it from being passed over as a leader.
 
 use super::{letter::Vote, *};
-use septet_replica::leases::{Heights, Message};
+use septet_protocol::leases::{Heights, Message};
 use septet_zone::trie::Hash;
 
 pub struct Grind;

@@ -7,10 +7,11 @@ use commonware_consensus::{simplex::types, types::Round};
 use commonware_cryptography::sha256::Digest;
 use commonware_p2p::utils::mux;
 use septet_ledger::Block;
-use septet_replica::{
-    Lane, Peer,
-    wire::{BlockMessage, Scheme},
+use septet_protocol::{
+    Peer,
+    wire::{BlockMessage, Lane},
 };
+use septet_replica::Scheme;
 use std::{sync::Arc, time::Duration};
 
 pub type Vote = types::Vote<Scheme, Digest>;

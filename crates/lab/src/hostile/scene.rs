@@ -4,7 +4,8 @@ use super::{Plan, StolenKey, letter::encode, lock};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use septet_ledger::{Block, BlockLimits, Notice, Site, Statement};
-use septet_replica::{Inside, Lane, Peer};
+use septet_protocol::{Peer, wire::Lane};
+use septet_replica::Inside;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Deref,

@@ -4,7 +4,7 @@
 //! to look punctual now and then.
 
 use super::*;
-use septet_replica::leases::{Heights, Message};
+use septet_protocol::leases::{Heights, Message};
 
 #[derive(Default)]
 pub struct SlowFence(Mutex<Admitted>);

@@ -14,7 +14,7 @@
 use super::{forge_updates::forgeries, letter::Vote, *};
 use commonware_consensus::simplex::types::Nullify;
 use commonware_cryptography::sha256::Digest;
-use septet_replica::wire::Gossip;
+use septet_protocol::wire::Gossip;
 use std::collections::BTreeSet;
 
 const MAX_HIDDEN_UPDATES: usize = 300;

@@ -2,7 +2,7 @@
 //! of its own into each batch and asking the honest sites to repeat their rounds for it.
 
 use super::{letter::encode, *};
-use septet_replica::wire::SigningMessage;
+use septet_protocol::wire::SigningMessage;
 use septet_threshold::{Batch, Packet, Round};
 
 pub struct Uncommitted;

@@ -7,7 +7,7 @@
 use super::{Outcome, Plot, Violation, clients, faults::take_over, world::World};
 use crate::hostile::Attack;
 use septet_ledger::Site;
-use septet_replica::{
+use septet_protocol::{
     Peer,
     outage::{Doubts, Position},
 };

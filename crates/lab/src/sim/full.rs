@@ -2,7 +2,7 @@
 
 use super::{Outcome, Plot, Promise, Violation, clients, heavy, tap::Loss, world::World};
 use septet_ledger::Site;
-use septet_replica::Lane;
+use septet_protocol::wire::Lane;
 use std::{sync::Arc, time::Duration};
 
 const FULL: [Site; 2] = [1, 2];

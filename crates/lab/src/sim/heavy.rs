@@ -8,7 +8,7 @@ use crate::hostile::Attack;
 use commonware_consensus::simplex::types::Vote;
 use commonware_utils::sync::Mutex;
 use septet_ledger::{Block, Site, update::Request};
-use septet_replica::{Lane, wire::BlockMessage};
+use septet_protocol::wire::{BlockMessage, Lane};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const HOSTILE: Site = 6;

@@ -8,7 +8,7 @@
 use super::{Outcome, Plot, Violation, clients, faults::take_over, world::World};
 use crate::hostile::Attack;
 use septet_ledger::Site;
-use septet_replica::{Lane, Peer};
+use septet_protocol::{Peer, wire::Lane};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,

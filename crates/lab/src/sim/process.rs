@@ -13,7 +13,8 @@ use commonware_utils::sync::Mutex;
 use domain::base::iana::Rcode;
 use futures::FutureExt;
 use septet_ledger::{Cluster, Member, Notice, handover::Report};
-use septet_replica::{Config, Policy, Replica, StoreLimits, process::open_secrets_on};
+use septet_protocol::outage::Policy;
+use septet_replica::{Config, Replica, StoreLimits, process::open_secrets_on};
 use septet_server::{Edge, Response, Wait};
 use septet_zone::answer::Transport;
 use std::{

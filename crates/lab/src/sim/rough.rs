@@ -27,7 +27,7 @@ use septet_ledger::{
     Delays, Quota, Registrar, Site,
     operators::{Action, Mandate, Operator, Proposal},
 };
-use septet_replica::Timing;
+use septet_protocol::Timing;
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 /// The seeds that draw them.

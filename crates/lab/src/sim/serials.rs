@@ -14,10 +14,10 @@ use commonware_macros::select;
 use domain::base::iana::Rcode;
 use rand::{RngExt, seq::SliceRandom};
 use septet_ledger::{Delays, Site};
-use septet_replica::{
-    Lane, Peer,
+use septet_protocol::{
+    Peer,
     outage::{Doubts, Position},
-    wire::{BatchId, SigningMessage},
+    wire::{BatchId, Lane, SigningMessage},
 };
 use std::{
     sync::{

@@ -10,7 +10,7 @@
 use super::{Outcome, Plot, Violation, clients, faults::take_over, script::Script, world::World};
 use crate::hostile::Attack;
 use septet_ledger::{Affairs, Site};
-use septet_replica::{Lane, Peer, leases::Message};
+use septet_protocol::{Peer, leases::Message, wire::Lane};
 use std::{sync::Arc, time::Duration};
 
 const VICTIM: Site = 1;

@@ -8,10 +8,7 @@ use super::{
     world::{TICK, World},
 };
 use septet_ledger::{Site, Version};
-use septet_replica::{
-    Lane,
-    wire::{BatchId, SigningMessage},
-};
+use septet_protocol::wire::{BatchId, Lane, SigningMessage};
 use std::{
     rc::Rc,
     sync::{Arc, atomic::Ordering::Relaxed},

@@ -5,7 +5,7 @@ use septet_lab::{
     sim::{self, Figures, Trial},
 };
 use septet_ledger::{Delays, Settings};
-use septet_replica::Timing;
+use septet_protocol::Timing;
 use std::time::Duration;
 
 fn apart(one_way_ms: u64) -> Delays {

@@ -1,7 +1,7 @@
 //! What Simplex asks of the application: propose a block, judge one, and vouch for having it.
 
 use super::{
-    Blocks, Held, Leaders, Order, Scheme,
+    Blocks, Held, Leaders, Order,
     backoff::Backoff,
     monitor::{LeaderMonitor, Turn},
     throttle,
@@ -10,9 +10,10 @@ use super::{
 };
 use crate::{
     Runtime,
+    clock::now_ms,
     mempool::{Fingerprint, Intake},
     shared::Shared,
-    timing::{MAX_OVERRUN_IF_DATES_DIFFER, now_ms},
+    votes::Scheme,
 };
 use commonware_actor::Feedback;
 use commonware_consensus::{
@@ -27,6 +28,7 @@ use commonware_cryptography::{ed25519::PublicKey, sha256::Digest};
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use septet_ledger::{Block, Flaw};
+use septet_protocol::timing::MAX_OVERRUN_IF_DATES_DIFFER;
 use septet_zone::trie::Hash;
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::oneshot;

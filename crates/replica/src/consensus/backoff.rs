@@ -5,8 +5,8 @@
 //! overrun at least all that it was given, so the addition doubles until views succeed, and grows
 //! faster if they really take longer. It is gone a lap after the cause is.
 
-use crate::timing::MAX_OVERRUN;
 use septet_ledger::Site;
+use septet_protocol::timing::MAX_OVERRUN;
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,

@@ -5,19 +5,17 @@
 //! hold every finalized block. Nobody waits for a disk after that.
 
 use crate::{
-    Runtime, encode,
-    inbox::Inbox,
-    lane::Ration,
-    links::{Outbox, Peer},
+    Runtime,
     mempool::{Fingerprint, fingerprint, notice_fingerprint},
-    shared::{Identity, Shared},
+    net::{inbox::Inbox, lane::Ration, links::Outbox},
+    shared::Shared,
     store::Journal,
     watched::Watched,
 };
-use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_macros::select;
 use commonware_runtime::Clock;
 use septet_ledger::{Block, Finalized, Progress, Site};
+use septet_protocol::{Identity, Peer, encode, wire::BlockMessage as Message};
 use septet_zone::trie::Hash;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -37,17 +35,6 @@ pub const RETAINED_BLOCKS: u64 = 64;
 const WANTED_BYTES_PER_S: u64 = 8 << 20;
 const MIN_WANTED_BYTES: usize = 2 << 10;
 const SEGMENT_BYTES: u64 = 1 << 20;
-
-/// What goes in the lane for blocks.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub enum Message {
-    /// From its leader, or because it was wanted.
-    Block(Arc<Block>),
-    /// Asks for the block with this digest, and for so many of its ancestors.
-    Want(Hash, u8),
-    /// They go ahead of the block that was wanted, and in one message, as a lane drops a long burst.
-    Ancestors(Vec<Arc<Block>>),
-}
 
 /// A block, with what is worked out from it once.
 pub struct Held {

@@ -4,13 +4,13 @@
 //! replica's certificate one delay later, and its own for that view, or a later one, is back here
 //! after another. No third site can prevent that, and a peer can lie only about itself.
 
-use super::Scheme;
-use crate::shared::Identity;
+use crate::votes::Scheme;
 use commonware_codec::Decode;
 use commonware_consensus::{Viewable, simplex::types::Certificate};
 use commonware_cryptography::{certificate::Verifier, ed25519::PublicKey, sha256::Digest};
 use commonware_p2p::{Message, Receiver};
 use commonware_utils::sync::Mutex;
+use septet_protocol::Identity;
 use std::{
     collections::{BTreeMap, VecDeque},
     fmt,

@@ -4,8 +4,7 @@
 //! view. One that lags takes the wrong site for the leader of some views. That costs its vote in
 //! them. Simplex is safe whoever proposes, but [may accuse](super::simplex::TolerantBlocker) that site.
 
-use super::Scheme;
-use crate::{Peer, shared::Shared};
+use crate::{shared::Shared, votes::Scheme};
 use commonware_consensus::{
     simplex::elector,
     types::{Participant, Round},
@@ -13,6 +12,7 @@ use commonware_consensus::{
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::{ordered::Set, sync::Mutex};
 use septet_ledger::{Affairs, Schedule, Site, SiteCard};
+use septet_protocol::Peer;
 use std::sync::Arc;
 
 /// The leaders of one epoch.

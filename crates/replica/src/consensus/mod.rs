@@ -10,38 +10,34 @@ mod application;
 mod attendance;
 mod backoff;
 mod blocks;
-mod floor;
 mod laggards;
 mod leaders;
 mod monitor;
 mod observer;
 mod returns;
-mod scheme;
 mod simplex;
 mod slowness;
 mod throttle;
 mod timer;
-mod vote_journal;
 mod votes;
 
-pub use blocks::{Blocks, Held, Message as BlockMessage, RETAINED_BLOCKS};
-pub use floor::{Finalizations, Reminder};
+pub use blocks::{Blocks, Held, RETAINED_BLOCKS};
 pub use monitor::Proposal;
 pub use returns::Returns;
-pub use scheme::Scheme;
 pub use slowness::Slowness;
 pub use throttle::SMALL_BLOCK_BYTES;
-#[cfg(test)]
-pub use vote_journal::tests::store_vote_to_finalize;
-pub use vote_journal::{StoredVotes, journal_of};
 
 use crate::{
     Runtime,
-    link_pair::LinkBlocker,
-    links::RawChannel,
     mempool::Intake,
+    net::{link_pair::LinkBlocker, links::RawChannel},
     secrets::Keyring,
     shared::{Head, Shared},
+    votes::{
+        Alarm, Reminder, Scheme,
+        journal::{Sections, VoteJournal},
+        journal_of,
+    },
 };
 use anyhow::{Context as _, bail};
 use application::Voter;
@@ -55,19 +51,17 @@ use commonware_macros::select;
 use commonware_p2p::utils::mux::{MuxHandle, Muxer, SubReceiver, SubSender};
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
-use commonware_utils::sync::Mutex;
-use commonware_utils::{NZUsize, NonZeroDuration};
+use commonware_utils::{NZUsize, NonZeroDuration, sync::Mutex};
 use futures::{StreamExt, stream::FuturesUnordered};
 use leaders::Leaders;
 use monitor::LeaderMonitor;
 use observer::{Observer, Shortcut};
 use septet_ledger::{Affairs, Progress};
-use simplex::{Alarm, EngineRuntime, TolerantBlocker};
+use simplex::{EngineRuntime, TolerantBlocker};
 use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
 use timer::ViewTimer;
-use vote_journal::{Sections, VoteJournal};
 
-type Sender<E> = crate::lane::Sending<E>;
+type Sender<E> = crate::net::lane::Sending<E>;
 type EpochChannels<E> = [(SubSender<Sender<E>>, SubReceiver<PublicKey>); 3];
 
 /// Vote journals of so many epochs before the stored one are looked for and removed at start.
@@ -171,7 +165,7 @@ impl<E: Runtime> Order<E> {
             let mut latest = shared.journaled_view.lock();
             *latest = (epoch, view).max(*latest);
         };
-        let file_bytes = self.segment_bytes.min(vote_journal::FILE_BYTES);
+        let file_bytes = self.segment_bytes.min(crate::votes::journal::FILE_BYTES);
         let journal = VoteJournal::open(self.ctx.child("votes"), epoch, file_bytes, on_flushed);
         Ok(Sections::new(self.ctx.child("sections"), journal.await?, alarm.clone()))
     }
@@ -257,9 +251,9 @@ impl<E: Runtime> Order<E> {
             mailbox_size: MAILBOX_SIZE,
             epoch: Epoch::new(epoch),
             floor,
-            replay_buffer: vote_journal::BUFFER_BYTES,
-            write_buffer: vote_journal::BUFFER_BYTES,
-            page_cache: vote_journal::page_cache(),
+            replay_buffer: crate::votes::journal::BUFFER_BYTES,
+            write_buffer: crate::votes::journal::BUFFER_BYTES,
+            page_cache: crate::votes::journal::page_cache(),
             leader_timeout: simplex::PROPOSAL_TIMEOUT,
             certification_timeout: simplex::VIEW_TIMEOUT,
             timeout_retry: timing.retry,

@@ -7,8 +7,8 @@
 //!
 //! Stalls of a busy machine or network fall on any leader's turn. So what most leaders waste is forgiven all.
 
-use crate::timing::Timing;
 use septet_ledger::{Gravity, Site};
+use septet_protocol::Timing;
 use std::{collections::BTreeMap, time::Duration};
 
 /// A leader may waste one part in this many of the time.

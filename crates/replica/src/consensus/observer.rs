@@ -4,8 +4,11 @@
 //! not only once that block is sealed. With two hostile sites the next epoch needs its vote. A
 //! replaced incarnation goes on fencing in time, so its last queries are answered unmarked.
 
-use super::{Blocks, Finalizations, Scheme, floor::Finalization};
-use crate::shared::{Identity, Shared};
+use super::Blocks;
+use crate::{
+    shared::Shared,
+    votes::{Finalization, Finalizations, Scheme},
+};
 use commonware_codec::{Decode, DecodeExt};
 use commonware_consensus::simplex::types::{Attributable, Certificate, Finalize, Proposal, Vote};
 use commonware_cryptography::{
@@ -18,6 +21,7 @@ use commonware_p2p::{Message, Receiver};
 use commonware_parallel::Sequential;
 use commonware_utils::{N3f1, Participant, iter::NonEmpty, ordered::Quorum as _};
 use rand_core::CryptoRng;
+use septet_protocol::Identity;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     fmt,

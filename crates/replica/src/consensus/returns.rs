@@ -11,8 +11,8 @@
 //! **Rule:** each site's return counts a few times from one finalization to the next. So hostile
 //! sites can put those two off only so often, and cannot use up an honest site's turns.
 
-use crate::timing::PAUSES_END_AFTER_RETURN;
 use septet_ledger::Site;
+use septet_protocol::timing::PAUSES_END_AFTER_RETURN;
 use std::time::Duration;
 
 pub(super) const MAX_RETURNS: usize = 4;

@@ -98,7 +98,8 @@ mod tests {
 
     /// At the default delays, after pauses of this `length` in all. Also gives the next paused view.
     fn throttled_for(length: Duration) -> (Throttle, u64) {
-        let mut throttle = Throttle::new(crate::Timing::new(&Default::default()).short_pause(2));
+        let mut throttle =
+            Throttle::new(septet_protocol::Timing::new(&Default::default()).short_pause(2));
         let (mut elapsed, mut view) = (Duration::ZERO, 1);
         while elapsed < length || !u64::is_multiple_of(view, PERIOD) {
             elapsed += throttle.pause(view).unwrap_or_default();
@@ -120,7 +121,7 @@ mod tests {
 
     fn expect_a_short_pause_after(minutes: u64) {
         let (throttle, view) = throttled_for(Duration::from_secs(60 * minutes));
-        let bound = crate::Timing::new(&Default::default()).bound(2);
+        let bound = septet_protocol::Timing::new(&Default::default()).bound(2);
         let wait = throttle.pause(view).unwrap() + bound;
         assert!(wait <= Duration::from_secs(2), "an update waits {wait:?}");
     }

@@ -8,7 +8,7 @@
 //! 3. A leader that has fallen silent or [behind](super::laggards) is not waited for. No third site
 //!    can make it either.
 //! 4. When f + 1 leaders overrun their time, one of them is honest, and the [`Backoff`] adds more.
-//! 5. No view is given up while [no quorum agrees on the date](crate::date_quorum).
+//! 5. No view is given up while [no quorum agrees on the date](crate::dates::quorum).
 //! 6. After many views without a finalization, the [`Throttle`] makes some of them last long.
 //! 7. While f other sites are silent or behind, the leader is honest, and so is given more time.
 //!
@@ -20,15 +20,11 @@ use super::{
     attendance::Attendance, backoff::Backoff, laggards::Laggards, leaders::Leaders,
     throttle::Throttle,
 };
-use crate::{
-    Peer,
-    shared::{Identity, Shared},
-    timing::MAX_EXTRA_SILENCE,
-    watched::Watched,
-};
+use crate::{shared::Shared, watched::Watched};
 use commonware_consensus::types::Participant;
 use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
+use septet_protocol::{Identity, Peer, timing::MAX_EXTRA_SILENCE};
 use std::{
     cmp::Ordering,
     sync::{Arc, OnceLock},
@@ -347,7 +343,7 @@ impl ViewTimer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{links::public_key, meter::Meter};
+    use crate::{meter::Meter, net::links::public_key};
     use commonware_runtime::{Runner, Spawner, Supervisor, deterministic};
     use commonware_utils::ordered::Set;
     use septet_ledger::{Affairs, Site};

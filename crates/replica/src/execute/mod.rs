@@ -10,15 +10,12 @@ mod speculations;
 use crate::{
     Runtime,
     consensus::Held,
-    encode,
     mempool::Intake,
     meter::Stage,
-    outage::Lineup,
-    publish::{Freshness, leases::Fence},
+    publish::Freshness,
     secrets::Keyring,
-    served::served,
     shared::{Head, Shared},
-    sign::{Signature, Signer, Signers},
+    signing::{Signature, Signer, Signers},
     store::ToStore,
     sync::History,
 };
@@ -27,6 +24,7 @@ use assembler::Assembler;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use septet_ledger::{Executed, Finalized, Ledger, Period, Roster, State, Step, Unsealed, Version};
+use septet_protocol::{encode, leases::Fence, outage::Lineup, served};
 use septet_zone::Fact;
 use speculations::{Speculation, Speculations};
 use std::{collections::VecDeque, sync::Arc};

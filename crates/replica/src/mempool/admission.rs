@@ -14,12 +14,13 @@ use super::{
         judge_unsigned, may_be_signed_by,
     },
 };
-use crate::{consensus::Held, timing::OUTCOME_WAIT_MS};
+use crate::consensus::Held;
 use bytes::Bytes;
 use septet_ledger::{
     Account, State,
     update::{Refusal, Request, Verified, acknowledgment},
 };
+use septet_protocol::timing::OUTCOME_WAIT_MS;
 use septet_server::Prospect;
 use septet_zone::Owner;
 use std::sync::Arc;

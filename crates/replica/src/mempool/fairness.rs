@@ -15,8 +15,8 @@
 //!
 //! All times are on the uptime.
 
-use crate::timing::{BURST, MAX_DEBT};
 use septet_ledger::Block;
+use septet_protocol::timing::{BURST, MAX_DEBT};
 use std::{collections::BTreeMap, time::Duration};
 
 /// The cost that becomes due for one registrar in a millisecond: two or three ordinary updates.

@@ -5,6 +5,7 @@ mod admission;
 mod content;
 mod fairness;
 mod load;
+mod notary;
 mod pool;
 mod response;
 #[cfg(test)]
@@ -13,19 +14,13 @@ mod window;
 
 use crate::{
     Runtime,
+    clock::now_ms,
     consensus::Held,
-    date_quorum::DateReport,
-    inbox::Inbox,
-    links::Outbox,
-    notary::Notary,
-    publish::leases::Run,
+    net::{inbox::Inbox, links::Outbox},
     shared::Shared,
     store::image_bytes,
-    timing::{GOSSIP_PERIOD, now_ms},
     watched::Watched,
 };
-use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use content::NOTICE_BYTES;
 use pool::{Pool, Waiter};
@@ -35,6 +30,7 @@ use septet_ledger::{
     operators::{Action, Mandate},
     update::acknowledgment::{self, Room},
 };
+use septet_protocol::{leases::Run, timing::GOSSIP_PERIOD, wire::Gossip};
 use septet_zone::trie::Hash;
 use std::{
     sync::{Arc, OnceLock},
@@ -42,6 +38,7 @@ use std::{
 };
 use window::Signers;
 
+pub use notary::Notary;
 pub use response::Reply;
 
 const MAX_MANDATES: usize = 64;
@@ -60,17 +57,7 @@ pub fn fingerprint(bytes: &[u8]) -> Fingerprint {
 /// A signature alone would not do: a leader could put it under another statement, and the real
 /// notice would pass for proposed.
 pub fn notice_fingerprint(notice: &Notice) -> Fingerprint {
-    fingerprint(&crate::encode(notice))
-}
-
-/// What a replica passes on, so that the next leader has it.
-#[derive(BorshSerialize, BorshDeserialize)]
-#[allow(missing_docs)]
-pub enum Gossip {
-    Updates(Vec<Bytes>),
-    Notice(Box<Notice>),
-    Hello(Run),
-    Date(DateReport),
+    fingerprint(&septet_protocol::encode(notice))
 }
 
 pub struct Intake {

@@ -8,15 +8,15 @@ use super::{
     response::{Answer, Reply, Unknown, has_lost_key, judge_verified},
     window::Window,
 };
-use crate::{
-    publish::leases::Run,
-    timing::{GOSSIP_AGAIN_MS, GOSSIP_AHEAD, GOSSIP_SAMPLE_MS},
-};
 use bytes::Bytes;
 use septet_ledger::{
     Decided, Notice, Site, State,
     operators::Mandate,
     update::{UpdateId, Verified},
+};
+use septet_protocol::{
+    leases::Run,
+    timing::{GOSSIP_AGAIN_MS, GOSSIP_AHEAD, GOSSIP_SAMPLE_MS},
 };
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},

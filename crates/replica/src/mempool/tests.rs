@@ -6,6 +6,7 @@ use super::{
     window::Signers,
     *,
 };
+use bytes::Bytes;
 use rand::{SeedableRng, rngs::StdRng};
 use septet_ledger::{
     Barred, Block, BlockLimits, Decided, Flaw, MAX_UPDATE_LIFETIME_S, Registrar,
@@ -312,7 +313,7 @@ fn voters_accept_no_more_work_from_hostile_leaders_than_two_seconds_leave() {
     }
     let cost = |bytes| Request::parse(bytes, &log.cluster.origin).unwrap().cost_us().into();
     let work = Duration::from_micros(updates.into_iter().map(cost).map(|us: u64| us).sum());
-    let longest = crate::Timing::new(&Default::default()).bound(2) + 2 * work;
+    let longest = septet_protocol::Timing::new(&Default::default()).bound(2) + 2 * work;
     assert!(longest <= Duration::from_secs(2), "an update can take {longest:?}");
 }
 

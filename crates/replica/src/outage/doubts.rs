@@ -3,50 +3,18 @@
 //! Too few sites cannot sign, and after a crash they may not even know which blocks are final. But
 //! each can execute the blocks that it has, on a copy, and see what they would change.
 
-use super::Position;
-use crate::{
-    consensus::{Blocks, Held, SMALL_BLOCK_BYTES},
-    shared::Identity,
-};
-use borsh::{BorshDeserialize, BorshSerialize};
+use crate::consensus::{Blocks, Held, SMALL_BLOCK_BYTES};
 use septet_ledger::{Affairs, Cluster, Ledger, Progress, Rehearsal, Version};
-use septet_zone::{Fact, trie::Hash};
+use septet_protocol::outage::{Change, MAX_BLOCKS};
+use septet_zone::trie::Hash;
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
 
-/// Ordering stops 256 blocks ahead of the seals. A replica with far more is catching up.
-pub(super) const MAX_BLOCKS: usize = 512;
 /// So many small blocks count as one. Thousands pile up while no view is finalized.
 const SMALL_PER_BLOCK: usize = 32;
 /// A new block has all executed again, unless it follows one of so many latest, or a parent of those.
 const RECENT_BLOCKS: usize = 12;
 /// From 2001 to 2106, in milliseconds. No quorum votes for another date, and execution relies on that.
 const DATES_MS: Range<u64> = 1_000_000_000_000..u32::MAX as u64 * 1000;
-
-/// All that one site knows of, beyond a sealed version.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Doubts {
-    /// That version, and the epoch after the last block that the site has executed.
-    pub position: Position,
-    /// The identities that are in force in that epoch.
-    pub roster: Vec<Identity>,
-    /// The incarnation whose site an open resharing moves to another machine.
-    pub leaving: Option<Identity>,
-    /// Its disk is known to have gone back, so it may have voted for blocks that it does not list.
-    pub has_lost_votes: bool,
-    /// The versions that may follow it.
-    pub changes: Vec<Change>,
-}
-
-/// A version that may be final.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Change {
-    /// Its height.
-    pub height: u64,
-    /// Its serial.
-    pub serial: u32,
-    /// What it changes.
-    pub facts: Vec<Fact>,
-}
 
 /// What each block has come to, by its digest. A replica that is short of cores is behind with its
 /// seals, and must not execute all that backlog again for each new block.
@@ -220,6 +188,7 @@ mod tests {
         testing::{Log, registrar_key},
         update::sign,
     };
+    use septet_protocol::outage::Position;
     use septet_zone::Validity;
 
     #[test]

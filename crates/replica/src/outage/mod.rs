@@ -1,42 +1,10 @@
-//! Decides what a site may serve while it cannot vouch for its answers.
+//! A replica's part in an outage: it works out its doubts, gives pledges and asks for its peers'.
 //!
-//! No stock resolver reads the mark, so a site without a lease refuses, and the resolver asks
-//! another. But when no site has a lease, that would leave the zone dark. So such a site asks all
-//! the others, on their transfer ports. One that cannot vouch either gives a signed *pledge*: it
-//! lists its [doubts](Doubts), which are all that the blocks it knows of may have changed, and for
-//! the length of a lease it releases no later block.
-//!
-//! **Rule:** a site serves, marked, each fact that it does not doubt itself, that f + 1 pledges leave
-//! in no doubt, and that all but f of the sites present do. A site is present until it has been asked
-//! in vain for [`Timing::absence`](crate::Timing::absence), whatever else it says and however late.
-//!
-//! With at most f sites that lie or are absent, f + 1 honest pledges are then among those. A site that knows
-//! that it has lost votes may lack a block, or may have helped to save one since. So the rule must hold
-//! both with and without such sites. If at most f others are present, all sites present must agree.
-//!
-//! | A saved update | Is in the doubts of one of any f + 1 honest sites, because |
-//! |---|---|
-//! | from before the pledges | 2f + 1 sites had its block on disk before they voted to finalize it |
-//! | from while they last | 2f + 1 sites have released it, and a pledge allows that only for what it lists |
-//! | that a later run has released | a restarted replica releases nothing for the length of a lease |
-//! | that a successor has released | pledges count together only if none of their givers knows another to be replaced, or to be moving |
-//!
-//! So hostile sites can feign an outage only if they and the absent ones are more than f.
-//!
-//! [`Pledges`] is the giver's side and [`Inquiry`] the holder's. Neither has a clock or a socket.
+//! [`septet_protocol::outage`] has the Rule by which pledges are counted.
 
 mod doubts;
-mod inquiry;
-mod lineup;
-mod message;
-mod pledges;
 #[cfg(test)]
 mod tests;
 mod watch;
 
-pub use doubts::{Change, Doubts};
-pub use inquiry::{Conclusion, Finding, Inquiry, Pledged, Position, Tally, Word};
-pub(crate) use lineup::Lineup;
-pub use message::{Answer, Encoded, Question, Witness};
-pub use pledges::Pledges;
-pub(crate) use watch::Standing;
+pub use watch::Standing;

@@ -1,17 +1,16 @@
 //! A replica's own part, with its real journals, and with one peer at most.
 
-use super::*;
 use crate::{
     Replica,
-    consensus::{Blocks, Held, Scheme, store_vote_to_finalize},
-    encode,
+    consensus::{Blocks, Held},
     execute::{Fetched, Pipeline, Stages},
-    links::Outbox,
+    net::links::Outbox,
     secrets::{self, Folder, Vault as _},
-    shared::{Head, Identity},
-    sign::Signer,
+    shared::Head,
+    signing::Signer,
     store::Writer,
-    sync::{self, Reply, Request, Source},
+    sync::{self, Source},
+    votes::{Scheme, store_vote_to_finalize},
 };
 use commonware_codec::{DecodeExt as _, Encode as _};
 use commonware_consensus::{
@@ -30,6 +29,11 @@ use ed25519_dalek::SigningKey;
 use septet_ledger::{
     Block, Finalized, Notice, PausesProof, SiteCard, Statement, Version, operators::Action,
     testing::Log,
+};
+use septet_protocol::{
+    Identity, encode,
+    outage::{Change, Doubts, Inquiry, Position, Witness, Word},
+    wire::{Reply, Request},
 };
 use septet_server::View;
 use std::{path::Path, sync::Arc, time::Duration};
@@ -91,7 +95,7 @@ async fn show(ctx: &Context, replica: &Replica, shown: &Version, proven: &Versio
 fn histories() -> [Arc<Version>; 3] {
     let [mut lost, mut restored] = [(); 2].map(|()| Log::serving(1, 0));
     let first = newest(&lost);
-    (0..doubts::MAX_BLOCKS).for_each(|_| drop(lost.append(|_| {})));
+    (0..septet_protocol::outage::MAX_BLOCKS).for_each(|_| drop(lost.append(|_| {})));
     lost.idle(30 * 86_400_000);
     lost.append(|block| block.sign_more = true);
     restored.idle(60_000);
@@ -113,7 +117,7 @@ fn a_replica_that_is_shown_a_seal_far_above_its_own_waits_for_no_pledges() {
 #[test]
 fn a_site_that_is_told_to_serve_shows_a_serial_that_is_in_doubt() {
     let log = Log::serving(1, 0);
-    let (version, policy) = (newest(&log), crate::Policy { serve_stale: true });
+    let (version, policy) = (newest(&log), septet_protocol::outage::Policy { serve_stale: true });
     let (position, roster) = (Position::of(&version, 0), &version.state().affairs.roster);
     let next = Change { height: position.height + 1, serial: position.serial + 1, facts: vec![] };
     let own = Arc::new(Doubts {

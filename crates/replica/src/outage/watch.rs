@@ -1,21 +1,25 @@
 //! A replica's part: while it cannot vouch, it asks for pledges, and has one ready for others.
 
-use super::{
-    Answer, Conclusion, Doubts, Inquiry, Lineup, Pledges, Position, Question, Tally, Witness, Word,
-    doubts::{Borrowed, Branches, MAX_BLOCKS, Outcome, Rehearsed},
-    message::Encoded,
-};
+use super::doubts::{Borrowed, Branches, Outcome, Rehearsed};
 use crate::{
     Replica, Runtime,
     secrets::Keyring,
-    shared::{Head, Identity, Shared},
-    sync::{Reply, Request, Source},
+    shared::{Head, Shared},
+    sync::Source,
     watched::Watched,
 };
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use futures::future::{join_all, join3};
 use septet_ledger::{CannotVote, Progress, Site, SiteCard, Version};
+use septet_protocol::{
+    Identity,
+    outage::{
+        Answer, Conclusion, Doubts, Encoded, Inquiry, Lineup, MAX_BLOCKS, Pledges, Position,
+        Question, Tally, Witness, Word,
+    },
+    wire::{Reply, Request},
+};
 use septet_server::View;
 use septet_zone::{Claim, trie::Hash};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};

@@ -2,8 +2,8 @@
 
 use crate::{
     files::{FileSystem, OsFiles},
-    fitness::OrUnfit,
     secrets::{self, Folder, Keyring, Vault},
+    unfit::OrUnfit,
 };
 use anyhow::{Context as _, ensure};
 use rand_core::CryptoRng;

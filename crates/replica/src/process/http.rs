@@ -1,6 +1,6 @@
 //! The HTTP port: status and metrics for anyone, and the whole zone for those who may have it.
 
-use crate::{Replica, encode};
+use crate::Replica;
 use axum::{
     Extension, Json, Router,
     body::Body,
@@ -15,6 +15,7 @@ use futures::StreamExt;
 use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use septet_ledger::{PausesProof, Phase, Problem, Status, Version};
+use septet_protocol::encode;
 use septet_server::{Capacity, Entrance, Hatch, Listener, Slot, settings::Networks};
 use septet_zone::trie::Summary;
 use std::{

@@ -1,7 +1,7 @@
 //! The operators' part of the HTTP port: their mandates, the roster, and the history of a name.
 
 use super::http::{NOT_FOR_STRANGERS, is_trusted};
-use crate::{Replica, encode};
+use crate::Replica;
 use axum::{
     Json, Router,
     extract::{ConnectInfo, DefaultBodyLimit, Path, State},
@@ -15,6 +15,7 @@ use septet_ledger::{
     history::History,
     operators::{Mandate, SealedDecision},
 };
+use septet_protocol::encode;
 use std::{
     net::{IpAddr, SocketAddr},
     sync::Arc,

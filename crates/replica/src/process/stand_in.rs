@@ -8,13 +8,10 @@
 
 use super::{Setup, UPDATE_GRACE, client_threads, http, warden};
 use crate::{
-    Confirmation, Policy, Timing,
+    Confirmation,
     dates::date_believed_alone,
-    outage::{Conclusion, Inquiry, Witness},
-    served::served,
     store::{self, DataFolder, FolderOnDisk, Room},
-    sync::{self, Mirror, Reply, Request},
-    timing::as_ms,
+    sync::{self, Mirror},
 };
 use anyhow::{Context as _, Result, bail};
 use commonware_macros::select;
@@ -24,6 +21,13 @@ use rustix::{fs::OFlags, io::Errno};
 use septet_ledger::{
     Block, CannotVote, Cluster, Phase, Roster, Site, Status, Version,
     handover::{Order, Report},
+};
+use septet_protocol::{
+    Timing,
+    outage::{Conclusion, Inquiry, Policy, Witness},
+    served,
+    timing::as_ms,
+    wire::{Reply, Request},
 };
 use septet_server::{Exposed, Grace, NoUpdates, Options, View, uptime};
 use septet_zone::Claim;

@@ -7,18 +7,16 @@
 
 mod contention;
 mod fence_queue;
-pub mod leases;
 mod seal_age;
 mod stall;
 mod unsealed;
 
 use crate::{
-    Runtime, Timing,
+    Runtime,
     consensus::RETAINED_BLOCKS,
-    links::{Channel, Outbox, Peer},
-    mempool::{Gossip, Intake},
+    mempool::Intake,
+    net::links::{Channel, Outbox},
     secrets::Keyring,
-    served::served,
     shared::Shared,
     watched::Watched,
 };
@@ -26,9 +24,14 @@ use commonware_macros::select;
 use contention::Contention;
 use fence_queue::FenceQueue;
 use futures::FutureExt;
-use leases::{Fence, Leases, Message, Run};
 use seal_age::SealAge;
 use septet_ledger::{Block, Signed, State, Version};
+use septet_protocol::{
+    Peer, Timing,
+    leases::{Fence, Leases, Message, Run},
+    served,
+    wire::Gossip,
+};
 use septet_server::{Exposed, Fences, Served, Unsealed, View};
 use septet_zone::{Fact, trie::Hash};
 use stall::Stall;
@@ -43,14 +46,6 @@ const MAX_UNACKNOWLEDGED: usize = 64;
 const MIN_SLEEP: Duration = Duration::from_millis(1);
 /// Messages taken in before conclusions are drawn.
 const MAX_BURST: usize = 64;
-
-/// What an operator chooses about answers that are, or might be, out of date.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Policy {
-    /// Serve marked answers also with too few sites in reach to know of an [outage](crate::outage),
-    /// and show a serial that is in doubt.
-    pub serve_stale: bool,
-}
 
 /// A monotonic clock that goes on while the machine sleeps. The server must read the same one.
 pub type Uptime = Arc<dyn Fn() -> Duration + Send + Sync>;

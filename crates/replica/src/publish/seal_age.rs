@@ -4,8 +4,8 @@
 //! A seal is recent if its date is close to this site's, or if it covers a block with a nonce that
 //! this replica has just drawn. The second proof needs no date, so a wrong clock costs no lease.
 
-use super::leases::{MAX_ROSTER_AGE, Run};
 use septet_ledger::{Block, Progress};
+use septet_protocol::leases::{MAX_ROSTER_AGE, Run};
 use septet_zone::trie::Hash;
 use std::{collections::BTreeSet, time::Duration};
 

@@ -4,7 +4,7 @@
 //! would then wait its full time for a marked answer. A cluster that is only slow is not stalled,
 //! since most of its queries still get their version in time.
 
-use crate::Timing;
+use septet_protocol::Timing;
 use std::time::Duration;
 
 pub struct Stall {

@@ -7,17 +7,14 @@
 //!
 //! Rule: the grantor keeps that key inside its voting secret, so that both are erased together.
 
-use crate::{encode, publish::leases::Grant};
 use commonware_utils::sync::Mutex;
 use ed25519_dalek::{SigningKey, VerifyingKey};
+use septet_protocol::{encode, leases::Grant};
 use std::collections::BTreeMap;
 use zeroize::Zeroizing;
 
 /// Far more than the peers of one key period.
 const MAX_KEYS: usize = 128;
-
-/// The MAC of a grant.
-pub type Tag = [u8; 32];
 
 /// It has one place on the heap, however the map moves its entries.
 type Key = Box<Zeroizing<[u8; 32]>>;

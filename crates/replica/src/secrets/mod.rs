@@ -8,13 +8,11 @@ mod grant_keys;
 mod series;
 mod vault;
 
-pub use grant_keys::Tag;
 pub use vault::{Folder, Vault};
 
 use crate::{
-    fitness::{Mark, OrUnfit, PeersMarks, Unfit},
-    outage::Lineup,
-    publish::leases::{Grant, Message},
+    unfit::{OrUnfit, Unfit},
+    vote_gate::fitness::PeersMarks,
 };
 use anyhow::Context as _;
 use commonware_cryptography::ed25519::PrivateKey;
@@ -23,6 +21,12 @@ use ed25519_dalek::SigningKey;
 use grant_keys::GrantKeys;
 use rand_core::CryptoRng;
 use septet_ledger::{Affairs, Member, PausesProof, Period, PeriodKeys, Roster, Site, Tenure};
+use septet_protocol::{
+    Tag,
+    leases::{Grant, Message},
+    outage::Lineup,
+    wire::Mark,
+};
 use septet_threshold::{OneTimeKey, OneTimeSecret, Share, Summands, with_clean_stack};
 use series::{Series, VotingSecret};
 use std::{collections::BTreeMap, path::Path, sync::Arc};
@@ -151,7 +155,11 @@ impl Keyring {
 
     /// Takes no lock that signing needs, since it waits for the disk.
     pub(crate) fn set_mark(&self, mark: Mark) -> anyhow::Result<()> {
-        let marks = crate::encode(&(mark, &*self.peers_marks.0.lock(), &*self.stored_seal.lock()));
+        let marks = septet_protocol::encode(&(
+            mark,
+            &*self.peers_marks.0.lock(),
+            &*self.stored_seal.lock(),
+        ));
         self.vault.write(MARK, &marks)
     }
 
@@ -163,7 +171,7 @@ impl Keyring {
     /// Stores it, unless an earlier run had got further.
     pub(crate) fn note_lineup(&self, new: Lineup) -> anyhow::Result<()> {
         if self.lineup().since < new.since {
-            self.vault.write(LINEUP, &crate::encode(&new))?;
+            self.vault.write(LINEUP, &septet_protocol::encode(&new))?;
             *self.lineup.lock() = new;
         }
         Ok(())

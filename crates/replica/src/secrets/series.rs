@@ -1,7 +1,7 @@
 //! An incarnation's keys of one kind, numbered in the order in which it made them.
 
 use super::{GrantKeys, Vault, key_in, numbered};
-use crate::fitness::Unfit;
+use crate::unfit::Unfit;
 use anyhow::Context as _;
 use commonware_codec::{Copying, DecodeExt as _};
 use commonware_cryptography::ed25519::PrivateKey;

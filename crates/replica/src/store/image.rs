@@ -6,11 +6,11 @@ use super::{
     records::{Reader, Writer},
     room::{Room, image_bytes},
 };
-use crate::{encode, sync::Table};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_runtime::{Blob, Clock, ReadOptions, Storage};
 use rayon::prelude::*;
+use septet_protocol::{Table, encode};
 use septet_zone::{
     Seal,
     trie::{Prefix, Subtree, Trie},

@@ -3,10 +3,10 @@
 //! It is a [`Step`] with one byte after it. That byte keeps it from being handed to peers, which
 //! accept only single steps.
 
-use crate::encode;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use septet_ledger::{Step, Version};
+use septet_protocol::encode;
 use septet_zone::trie::{Changes, Key, Trie};
 
 /// It must stay below the largest record that a successor reads.

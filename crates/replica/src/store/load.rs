@@ -11,9 +11,10 @@ use super::{
     records::{FROM_DISK, Flaw, Reader},
     source::DataFolder,
 };
-use crate::{served::served, sync::History};
+use crate::sync::History;
 use commonware_runtime::{Blob, Storage};
 use septet_ledger::{Cluster, State, Step, Unsound, Version};
+use septet_protocol::served;
 use septet_server::Serials;
 use septet_zone::{
     Seal,

@@ -41,7 +41,7 @@ impl Seals {
     pub fn note(&mut self, version: &Version) -> anyhow::Result<()> {
         let Some(seal) = StoredSeal::of(version) else { return Ok(()) };
         let name = SEAL_FILES[self.next];
-        if let Err(error) = self.write(&crate::encode(&seal)) {
+        if let Err(error) = self.write(&septet_protocol::encode(&seal)) {
             // A failed flush can leave blocks that nobody can read or overwrite.
             self.files[self.next] = None;
             let _absent = fs::remove_file(self.folder.join(name));
@@ -99,7 +99,7 @@ mod tests {
             while log.idle(500).is_none() {}
             log.versions.last().unwrap().0.clone()
         });
-        let bytes = |version| crate::encode(&StoredSeal::of(version).unwrap());
+        let bytes = |version| septet_protocol::encode(&StoredSeal::of(version).unwrap());
         let files = SEAL_FILES.map(|name| dir.path().join(name));
         for (torn, kept) in [(0, 1), (1, 0)] {
             for cut in (0..bytes(&old).len()).step_by(256) {

@@ -193,7 +193,7 @@ mod tests {
     use super::{super::*, *};
     use crate::shared::Head;
     use commonware_runtime::{Listener, Network, Runner, Spawner, Supervisor, deterministic};
-    use septet_ledger::testing::Log;
+    use septet_ledger::{PausesProof, testing::Log};
 
     type Context = deterministic::Context;
 

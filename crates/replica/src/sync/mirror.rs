@@ -8,9 +8,9 @@ use super::{
     CHUNK_BYTES, MAX_REPLY_BYTES, Reply, Request,
     work::{Order, Work},
 };
-use crate::encode;
 use anyhow::{Context as _, Result, bail, ensure};
 use septet_ledger::{Cluster, Site, SiteCard, Summary, Version};
+use septet_protocol::encode;
 use septet_zone::trie::{Subtree, Trie};
 use std::{
     cmp::Reverse,

@@ -28,123 +28,23 @@ pub use peer_rpc::{
     ask_standings, exchange_marks, exchange_marks_after_leap, is_reached_by_quorum, present,
 };
 
-use crate::{
-    Runtime, encode,
-    fitness::{Recollection, SignedMark, rejoin},
-    shared::{Identity, Shared},
-};
+use crate::{Runtime, shared::Shared};
 use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
 use commonware_runtime::{Sink, Stream};
-use septet_ledger::{Notice, PausesProof, Site, Summary, Version};
-use septet_zone::trie::{Hash, Outline, Prefix, Trie};
-use std::{net::IpAddr, sync::Arc};
+use septet_ledger::Version;
+use septet_protocol::{
+    Table, encode,
+    wire::{Envelope, Reply, Request},
+};
+use septet_zone::trie::{Outline, Prefix, Trie};
+use std::sync::Arc;
 
 /// What a source aims for. Smaller chunks cost more round trips, and larger ones reuse less.
 pub const CHUNK_BYTES: usize = 256 << 10;
 const MAX_REQUEST_BYTES: usize = 128 << 10;
 const MAX_REPLY_BYTES: usize = 16 << 20;
-
-/// One of a state's two tries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-#[allow(missing_docs)]
-pub enum Table {
-    Zone,
-    Books,
-}
-
-impl Table {
-    /// In the order of a seal's roots.
-    pub const BOTH: [Self; 2] = [Self::Zone, Self::Books];
-}
-
-/// What is asked of a transfer port.
-#[derive(BorshSerialize, BorshDeserialize)]
-#[allow(missing_docs)]
-pub enum Request {
-    /// The source's newest version, which it pins as for `Part`.
-    Newest,
-    /// The steps after a height. With `wait`, the source waits a while for one.
-    Steps { after: u64, wait: bool },
-    /// A part of a version. The source pins that version for as long as the connection lasts.
-    Part { height: u64, table: Table, prefix: Prefix },
-    /// Keep all steps for a while: the asker is about to need them.
-    Hold,
-    /// Put this ticket in a block.
-    Ticket(Box<Notice>),
-    /// Keep this mark, and show the highest that its signer has left.
-    Mark(SignedMark),
-    /// Call this incarnation of the pending machine at the address on its card, and say who answers.
-    CallBack { incarnation: u64 },
-    /// Say who answers here.
-    Identify,
-    /// Say how large the newest version is.
-    Size,
-    /// Say whether you can vouch for your answers, and if not, pledge.
-    Pledge(crate::outage::Question),
-    /// As `Part`, for an asker that has entries with these digests there.
-    Patch { height: u64, table: Table, prefix: Prefix, digests: Vec<u64> },
-    /// Say whether you have lost votes, or which view you have given up.
-    Standing(rejoin::Nonce),
-    /// The asker, whom the source takes for a stranger, is this incarnation: see [`gateways`].
-    Claim { site: Site, incarnation: u64 },
-    /// Say from which address this site has seen your calls come.
-    Address { told_by: Site },
-}
-
-impl Request {
-    /// The height of the version of which it asks for a part.
-    fn part_of(&self) -> Option<u64> {
-        match self {
-            Self::Part { height, .. } | Self::Patch { height, .. } => Some(*height),
-            _ => None,
-        }
-    }
-}
-
-/// What it answers.
-#[derive(BorshSerialize, BorshDeserialize)]
-#[allow(missing_docs)]
-pub enum Reply {
-    /// The source does not have what was asked for.
-    Lacking,
-    /// With the proof of the history that it belongs to. A connection that finds no place gets this
-    /// unasked, and is closed.
-    Newest(Box<Summary>, Box<PausesProof>),
-    /// Encoded steps, and whether the source has more.
-    Steps(Vec<Bytes>, bool),
-    Chunk(Bytes),
-    /// The part is too large for one chunk.
-    Outline(Outline),
-    Noted,
-    Mark(Box<Recollection>),
-    /// The mark is refused, because the incarnation that answers holds another history.
-    Forked(Identity, Box<PausesProof>),
-    /// The incarnation that has answered.
-    Identity(Identity),
-    /// About the bytes of all its chunks.
-    Size(Box<septet_ledger::SizeClaim>),
-    Pledge(crate::outage::Answer),
-    /// The positions of the asker's entries that are gone or changed, and a chunk of those it lacks.
-    Patch(Vec<u32>, Bytes),
-    Standing(rejoin::SignedStanding),
-    /// The answer to a mark from a replica that has not loaded its version yet.
-    Loading(Box<Recollection>),
-    /// The call comes from this address, which is no site's.
-    Stranger(IpAddr),
-    Address(IpAddr),
-}
-
-impl Reply {
-    /// The offer of `version`.
-    pub fn newest(version: &Version) -> Option<Self> {
-        Some(Self::Newest(version.summary().into(), PausesProof::of(version)?.into()))
-    }
-}
-
-/// A request travels with the cluster's digest, which also fixes the protocol's version.
-type Envelope = (Hash, Request);
 
 /// How to cut up the entries under `prefix`, if they are too many for one chunk.
 pub fn outline_if_large(trie: &Trie, prefix: Prefix, chunk_bytes: usize) -> Option<Outline> {

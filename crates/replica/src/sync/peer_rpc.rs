@@ -4,15 +4,13 @@
 use super::{Reply, Request, client::Source, history::HOLD_MS, snapshot::part_limit};
 use crate::{
     Runtime,
-    fitness::{
-        MARK_INTERVAL, Marks,
-        rejoin::{Nonce, SignedStanding},
-    },
     shared::Shared,
+    vote_gate::fitness::{MARK_INTERVAL, Marks},
     watched::Watched,
 };
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use septet_ledger::{Notice, Site};
+use septet_protocol::wire::{Nonce, SignedStanding};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Hands a ticket to the peers, any of which can put it in a block. Never ends.

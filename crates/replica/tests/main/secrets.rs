@@ -6,10 +6,8 @@ use septet_ledger::{
     operators::Action,
     testing::{self, Keys, Log},
 };
-use septet_replica::{
-    leases::Grant,
-    secrets::{Keyring, Vault, create_in},
-};
+use septet_protocol::leases::Grant;
+use septet_replica::secrets::{Keyring, Vault, create_in};
 use septet_threshold::OneTimeKey;
 use std::{
     collections::BTreeMap,

@@ -63,7 +63,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let hold = |version: Version, is_renewed: bool| {
         let named = version.state().affairs.roster.card(config.id).map(|it| it.member.voting_key);
         let is_named = |key: &&Arc<SigningKey>| Some(key.verifying_key().to_bytes()) == named;
-        let served = septet_replica::served(&survivor.cluster, &version);
+        let served = septet_protocol::served(&survivor.cluster, &version);
         let voting_key = voting_keys.iter().find(is_named).cloned();
         Held {
             version,

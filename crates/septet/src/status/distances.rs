@@ -52,7 +52,7 @@ impl Distances {
             let Link { measured_ms, configured_ms, .. } = link(a, b);
             measured_ms.unwrap_or(configured_ms)
         });
-        let bound_ms = |delays| septet_replica::bound_ms(settings, delays, threshold - 1);
+        let bound_ms = |delays| septet_protocol::bound_ms(settings, delays, threshold - 1);
         let pairs = (1..=sites).flat_map(|a| (a..=sites).skip(1).map(move |b| (a, b)));
         Some(Self {
             links: pairs.map(|(a, b)| link(a, b)).collect(),

@@ -5,7 +5,7 @@ use crate::{
     liars::process_of,
 };
 use nix::sys::signal::Signal;
-use septet_replica::wire::Request;
+use septet_protocol::wire::Request;
 use septet_warden::{Folder, Handout};
 use std::{
     io::{ErrorKind, Read, Write},

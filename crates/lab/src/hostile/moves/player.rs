@@ -21,10 +21,10 @@ use futures::{
     future::{BoxFuture, join_all},
 };
 use septet_ledger::{Affairs, Block, Site, update};
-use septet_replica::{
-    Lane, Peer,
+use septet_protocol::{
+    Peer,
     leases::{Heights, Message},
-    wire::{BlockMessage, Gossip, SigningMessage},
+    wire::{BlockMessage, Gossip, Lane, SigningMessage},
 };
 use septet_zone::{Name, Validity};
 use std::{

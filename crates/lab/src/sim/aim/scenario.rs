@@ -8,10 +8,8 @@ use crate::sim::{
     world::World,
 };
 use septet_ledger::{Affairs, Site};
-use septet_replica::{
-    Lane, StoreLimits,
-    wire::{BatchId, SigningMessage},
-};
+use septet_protocol::wire::{BatchId, Lane, SigningMessage};
+use septet_replica::StoreLimits;
 use std::{
     sync::{Arc, OnceLock},
     time::Duration,

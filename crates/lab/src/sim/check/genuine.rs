@@ -13,7 +13,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use domain::base::iana::Rtype;
 use septet_ledger::Cluster;
-use septet_replica::wire::BatchId;
+use septet_protocol::wire::BatchId;
 use septet_server::{Response, Served, View, Wait};
 use septet_zone::{Claim, ZoneKey, answer::Transport, seal, trie::Hash};
 use std::{

@@ -925,7 +925,7 @@ fn a_replica_goes_on_voting_while_its_warden_reads_no_reports() {
 
 /// What `site` shows to anyone at its transfer port.
 fn newest_seal(cluster: &Cluster, site: Site) -> (septet_ledger::Charter, PausesProof) {
-    use septet_replica::wire::{Reply, Request};
+    use septet_protocol::wire::{Reply, Request};
     use std::io::{Read, Write};
     let about = septet_warden::Folder::new(cluster.site_dir(site)).cluster().unwrap();
     let address = about.genesis.sites[usize::from(site) - 1].transfer_address(1);

@@ -9,17 +9,15 @@
 //!   [`TolerantBlocker`] stands between. This could go if it said why it accuses.
 //! - **Files.** Simplex makes one for each view, and is given the [`Sections`] of a single one.
 
-mod alarm;
 mod blocker;
 
-pub use alarm::Alarm;
 pub use blocker::TolerantBlocker;
 
-use super::{
-    timer::{Awaited, ViewTimer},
-    vote_journal::{Section, Sections},
+use super::timer::{Awaited, ViewTimer};
+use crate::{
+    Runtime,
+    votes::journal::{Section, Sections},
 };
-use crate::Runtime;
 use commonware_runtime::{BlobVersion, Clock, Error, Storage};
 use futures::future::Either;
 use std::{

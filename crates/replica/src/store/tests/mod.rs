@@ -4,12 +4,12 @@ mod inheritance;
 mod small_disk;
 
 use super::{records::Writer, *};
-use crate::encode;
 use commonware_runtime::{
     Blob, BlobVersion, Metrics, ReadOptions, Runner as _, Storage, Supervisor, WriteOptions,
     deterministic::{Context, Runner},
 };
 use septet_ledger::{Step, testing::Log};
+use septet_protocol::encode;
 
 const HEADER_BYTES: usize = 16;
 

@@ -10,19 +10,14 @@ use super::{
     places::Places,
     work::Place,
 };
-use crate::{
-    Runtime,
-    fitness::{Recollection, rejoin::SignedStanding},
-    mempool::Intake,
-    shared::{Identity, Shared},
-    watched::Watched,
-};
+use crate::{Runtime, mempool::Intake, shared::Shared, watched::Watched};
 use anyhow::{Context as _, ensure};
 use commonware_macros::select;
 use commonware_runtime::{Listener, Sink, Stream};
 use commonware_utils::sync::Mutex;
 use futures::StreamExt as _;
 use septet_ledger::{PausesProof, Version};
+use septet_protocol::Identity;
 use std::{
     collections::BTreeMap,
     net::{IpAddr, SocketAddr},
@@ -281,22 +276,30 @@ impl Server {
                 taken.then_some(Reply::Noted)
             }
             Request::Mark(mark) if self.is_loading.get() => {
-                let kept = Recollection::kept(&self.shared, &self.intake.notary.keyring, mark);
+                let kept = crate::vote_gate::fitness::recollect_while_loading(
+                    &self.shared,
+                    &self.intake.notary.keyring,
+                    mark,
+                );
                 Some(Reply::Loading(kept.into()))
             }
-            Request::Mark(mark) if mark.is_forked(&self.shared) => {
+            Request::Mark(mark) if crate::vote_gate::fitness::is_forked(&mark, &self.shared) => {
                 Some(Reply::Forked(self.shared.identity, PausesProof::of(&*sealed.get()?)?.into()))
             }
-            Request::Mark(mark) => Some(Reply::Mark(Recollection::of(&self.shared, mark).into())),
+            Request::Mark(mark) => {
+                Some(Reply::Mark(crate::vote_gate::fitness::recollect(&self.shared, mark).into()))
+            }
             Request::Size => Some(Reply::Size(self.intake.notary.sign_size()?.into())),
             Request::Pledge(question) => {
                 let answer = self.shared.conduct.pledge(&question);
                 answer.or_else(|| self.shared.answer(&question)).map(Reply::Pledge)
             }
-            Request::Standing(nonce) => {
-                SignedStanding::of(&self.shared, &self.intake.notary.keyring, nonce)
-                    .map(Reply::Standing)
-            }
+            Request::Standing(nonce) => crate::vote_gate::fitness::rejoin::standing(
+                &self.shared,
+                &self.intake.notary.keyring,
+                nonce,
+            )
+            .map(Reply::Standing),
             // Only a stranger has anything to claim.
             Request::Claim { .. } => Some(Reply::Noted),
             Request::Address { told_by } => {

@@ -3,10 +3,8 @@
 use super::{loot::*, *};
 use septet_lab::{cluster::executable, delay, dns};
 use septet_ledger::{Candidacy, Notice, ProblemKind, Statement};
-use septet_replica::{
-    secrets::{self, Keyring},
-    wire::{Reply, Request as Question},
-};
+use septet_protocol::wire::{Reply, Request as Question};
+use septet_replica::secrets::{self, Keyring};
 use septet_server::Sockets;
 use septet_zone::Seal;
 use std::{collections::BTreeMap, io::Write, net::TcpListener, sync::Arc};

@@ -10,7 +10,7 @@ use septet_ledger::{
     Charter, Genesis, Member, Notice, OpenResharing, Period, Roster, SiteCard, Statement, Step,
     update::acknowledgment::{self, Finding, SealedRoster},
 };
-use septet_replica::wire::{Reply, Request as Question};
+use septet_protocol::wire::{Reply, Request as Question};
 use septet_threshold::{OneTimeSecret, Share, Summands, frost};
 use septet_zone::ZoneKey;
 use std::{

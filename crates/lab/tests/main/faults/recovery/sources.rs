@@ -2,7 +2,7 @@
 //! transfer ports of stopped sites, with replies that it gets from an honest one.
 
 use super::*;
-use septet_replica::wire::{Reply, Request as Question};
+use septet_protocol::wire::{Reply, Request as Question};
 use std::{
     io::{self, Read, Write},
     net::{SocketAddr, TcpListener, TcpStream},

@@ -1,0 +1,63 @@
+//! What replicas say to each other about leases.
+
+use super::Heights;
+use crate::{Identity, Tag};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Names one run of a replica. Fences and grants do not outlive it.
+pub type Run = [u8; 16];
+
+/// Each peer is sent one at every renewal, and one whenever the sender has fenced or released more.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Message {
+    /// The sender's.
+    pub run: Run,
+    /// The sender gives no unmarked answer that lacks a version up to this.
+    pub fenced: Heights,
+    /// Nor does any holder of its grants.
+    pub released: Heights,
+    /// What more it releases, if the recipient hears from the holders before the sender does.
+    pub conditional: Option<ConditionalRelease>,
+    /// Asks for grants. This is the time of sending in microseconds, on the sender's clock.
+    pub ask: Option<u64>,
+    /// Answers the recipient's latest ask.
+    pub grant: Option<Grant>,
+    /// The sender's disk is slow. That bears on no lease, only on the timeouts of views.
+    pub disk_is_slow: bool,
+    /// The grant's MACs, one under each voting key that the sender has.
+    pub tags: Vec<Tag>,
+}
+
+impl Message {
+    /// So many fit in a message. A replica in force has about five voting keys.
+    pub const MAX_TAGS: usize = 16;
+}
+
+/// Releases each version up to `height` that all of `holders` have fenced.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ConditionalRelease {
+    /// The sender has fenced it.
+    pub height: Heights,
+    /// All runs that may be using one of the sender's grants without having fenced that.
+    pub holders: Vec<(Identity, Run)>,
+}
+
+impl ConditionalRelease {
+    /// So many fit in a message. With more, peers wait for the sender's ordinary release.
+    pub const MAX_HOLDERS: usize = 16;
+}
+
+/// A promise to release no version above `floor` for a while, unless the holder has fenced it.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    /// The run that asked.
+    pub to: Run,
+    /// As in the ask.
+    pub asked_at_us: u64,
+    /// From the ask's arrival to this grant.
+    pub held_us: u64,
+    /// How long the promise lasts from when it was given. Zero for a holder that is often late.
+    pub length_us: u64,
+    /// What the holder must have fenced before it may use the grant.
+    pub floor: Heights,
+}

@@ -1,0 +1,505 @@
+//! Read leases (DESIGN.md, section 5), with no clock and no socket: events in, messages out.
+//!
+//! A replica answers unmarked while it holds grants from 2f + 1 sites, and a version is published
+//! when 2f + 1 sites have released it. One honest site is in both groups, so it is enough that no
+//! honest site releases a version while a holder that has not fenced it counts that site's grant.
+//! The site may have granted and released in different processes:
+//!
+//! | It granted in | It released in | Then the holder has fenced the version, because |
+//! |---|---|---|
+//! | one run | the same run | a grant's floor is all that its grantor has fenced, and a later version is released only once the holder has fenced it |
+//! | a later run | an earlier run | a restarted replica grants only once it has fenced a block that was proposed since |
+//! | an earlier run | a later run | it does not count the grant: a restarted replica releases nothing until such grants have expired |
+//! | a successor | its predecessor | the holder counts the successor only once it has fenced the handover, and the predecessor releases nothing later |
+//! | a predecessor | its successor | it does not count the grant: that has expired, or a quorum had released the handover, which every holder has therefore fenced |
+//!
+//! A warden cannot end a predecessor on another machine, so its grants may never expire. But while
+//! the resharing that moves a site is open, a holder needs grants from both of the site's machines.
+//! And that resharing ends only after a quorum has released the version that opened it.
+//!
+//! A grantor does not have to hear the holders itself. With each fence it says whose fences its
+//! release waits for, and each receiver draws the conclusion from what those holders tell it. So a
+//! version is released one network delay after it is fenced, and not two.
+//!
+//! All of this holds for each of two [`Heights`]. The second lets a holder [defer](deferred) its
+//! fence for NSEC3 records, except where the table relies on a fence: at a handover and a restart.
+//!
+//! The *handover* is the version whose roster first names the successor. Heights are those of
+//! finalized versions. Times are on this replica's own monotonic clock.
+
+mod deferred;
+mod fence;
+mod grants;
+mod heights;
+mod lateness;
+mod message;
+mod partition;
+
+pub use fence::{Fence, MAX_ROSTER_AGE};
+pub use heights::Heights;
+pub use message::{ConditionalRelease, Grant, Message, Run};
+
+use crate::{Identity, Peer, Timing, timing::MAX_STRETCH};
+use deferred::Deferred;
+pub(crate) use grants::with_drift;
+use grants::{Given, Received};
+use lateness::{Lateness, QuorumFences};
+use partition::PartitionDetector;
+use septet_ledger::Site;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+/// One replica's side of the protocol: it is both holder and grantor.
+pub struct Leases {
+    me: Peer,
+    run: Run,
+    quorum: usize,
+    timing: Timing,
+    /// See [`Self::stretch_by`].
+    stretch: Duration,
+    /// The newest.
+    fence: Fence,
+    deferred: Deferred,
+    /// For each incarnation: the newest fenced version that falls within its time in force.
+    in_force_until: BTreeMap<Identity, u64>,
+    released: Heights,
+    /// See [`Self::limit_releases`].
+    ceiling: u64,
+    /// Released by a quorum.
+    agreed: Heights,
+    /// What peers were last told: fenced and released.
+    told: (Heights, Heights),
+    /// Grants that earlier runs of this incarnation gave end by then.
+    own_forgotten_until: Option<Duration>,
+    /// The first version that names it, of those that this run has fenced.
+    named_at: Option<u64>,
+    /// Grants that this site gave before this run end by then.
+    forgotten_until: Option<Duration>,
+    is_granting: bool,
+    is_asking: bool,
+    has_relinquished: bool,
+    /// This replica is among them.
+    peers: BTreeMap<Identity, PeerState>,
+    /// How far a quorum's grants reach.
+    lease_until: Duration,
+    partition: PartitionDetector,
+    quorum_fences: QuorumFences,
+    outbox: Vec<(Option<Identity>, Message)>,
+}
+
+#[derive(Default)]
+struct PeerState {
+    site: Site,
+    /// The run that was last heard, and what it said it had fenced.
+    report: (Run, Heights),
+    released: Heights,
+    conditional: Option<ConditionalRelease>,
+    heard_at: Duration,
+    disk_is_slow: bool,
+    given: Given,
+    lateness: Lateness,
+    received: Received,
+}
+
+impl Leases {
+    /// `on_disk` is the version that the replica starts from.
+    pub fn new(me: Peer, run: Run, quorum: usize, timing: Timing, on_disk: Fence) -> Self {
+        Self {
+            me,
+            run,
+            quorum,
+            timing,
+            stretch: Duration::ZERO,
+            in_force_until: on_disk.roster.iter().map(|it| (*it, on_disk.height)).collect(),
+            named_at: on_disk.roster.contains(&me.identity).then_some(on_disk.height),
+            fence: on_disk,
+            deferred: Deferred::default(),
+            released: Heights::default(),
+            ceiling: u64::MAX,
+            agreed: Heights::default(),
+            told: Default::default(),
+            own_forgotten_until: None,
+            forgotten_until: None,
+            is_granting: false,
+            is_asking: false,
+            has_relinquished: false,
+            peers: BTreeMap::new(),
+            lease_until: Duration::ZERO,
+            partition: PartitionDetector::new(&timing),
+            quorum_fences: QuorumFences::default(),
+            outbox: Vec::new(),
+        }
+    }
+
+    /// For a run that began before its incarnation had a ticket. It grants at once, so that the
+    /// holders have its grants in hand when they stop counting its predecessor's.
+    pub fn on_first_run(&mut self) {
+        (self.own_forgotten_until, self.is_granting) = (Some(Duration::ZERO), true);
+    }
+
+    /// For any other run. It need not wait for its predecessor's end either, only for its own grants'.
+    pub fn on_restart(&mut self, now: Duration) {
+        self.own_forgotten_until.get_or_insert(now + with_drift(self.timing.longest_grant()));
+    }
+
+    /// Rule: once the site's earlier runs have ended, a replica releases nothing for one lease,
+    /// unless a quorum has released its handover and its own earlier grants have expired.
+    pub fn on_alone(&mut self, now: Duration) {
+        self.forgotten_until.get_or_insert(now + with_drift(self.timing.longest_grant()));
+    }
+
+    /// Rule: a restarted replica grants nothing until it has fenced a block proposed since its
+    /// start, as it now has.
+    pub fn on_start_confirmed(&mut self) {
+        if !std::mem::replace(&mut self.is_granting, true) {
+            self.deferred = Deferred::default();
+        }
+    }
+
+    /// Whether it gives grants.
+    pub fn is_granting(&self) -> bool {
+        self.is_granting
+    }
+
+    /// From now on it asks for grants, and so its peers wait for its fences.
+    pub fn begin_asking(&mut self) {
+        if !std::mem::replace(&mut self.is_asking, true) {
+            self.partition = PartitionDetector::new(&self.timing);
+        }
+    }
+
+    /// Queries must see this fence before the next messages are sent.
+    pub fn fence(&mut self, fence: Fence, now: Duration) {
+        if fence.height <= self.fence.height {
+            return;
+        }
+        let before = std::mem::replace(&mut self.fence, fence);
+        if before.roster != self.fence.roster {
+            // Rule: a holder counts a successor's grants only once it has fenced all of the handover.
+            self.deferred = Deferred::default();
+        } else if self.fence.is_contended {
+            self.deferred.push(before.height, self.fence.height, now);
+        }
+        // Rule: an incarnation releases the handover that replaces it, and nothing later. Its peers
+        // hold it to that, since an attacker may have kept its identity.
+        let outgoing = before.roster.iter().filter(|_| self.fence.is_next);
+        let signers = outgoing.chain(&self.fence.roster);
+        self.in_force_until.extend(signers.map(|it| (*it, self.fence.height)));
+        let agreed = self.agreed.records.min(self.agreed.nsec3);
+        self.in_force_until.retain(|it, until| *until > agreed || *it == self.me.identity);
+        if self.is_in_force() {
+            self.named_at.get_or_insert(self.fence.height);
+        }
+    }
+
+    /// It releases nothing above `ceiling`, which its [pledges](crate::outage::Pledges) allow.
+    pub fn limit_releases(&mut self, ceiling: u64) {
+        self.ceiling = ceiling;
+    }
+
+    /// Routes are so much longer than the table says, so leases must be too. A grantor keeps each
+    /// promise for the length that it has said, so this bears on safety only by its limit.
+    pub fn stretch_by(&mut self, stretch: Duration) {
+        self.stretch = stretch.min(MAX_STRETCH);
+    }
+
+    /// Queries are answered from the version at `height`, so that its fences hold none up.
+    pub fn on_published(&mut self, height: u64) {
+        self.deferred.fence(height);
+    }
+
+    /// What queries must see fenced before the next messages are sent, and with [`Self::lease_until`].
+    pub fn fenced(&self) -> Heights {
+        Heights { records: self.fence.height, nsec3: self.deferred.fenced(self.fence.height) }
+    }
+
+    /// The key under which a grant from `identity` must be tagged.
+    pub fn voting_key_of(&self, identity: &Identity) -> Option<&[u8; 32]> {
+        self.fence.voting_keys.get(identity)
+    }
+
+    /// This replica answers no more. Queries must see that before the next messages are sent.
+    pub fn relinquish(&mut self) {
+        self.has_relinquished = true;
+    }
+
+    /// Whether it is about to release the handover that replaces it, which its successor waits for.
+    pub fn owes_release(&self, now: Duration) -> bool {
+        !self.is_in_force() && self.may_release(now) && !self.released.reaches(self.releasable())
+    }
+
+    /// Sends each of the `linked` peers an ask and a grant. To be called every [`Timing::renewal`].
+    pub fn renew(&mut self, linked: impl IntoIterator<Item = Identity>, now: Duration) {
+        let ask = (self.is_asking && !self.has_relinquished).then_some(now.as_micros() as u64);
+        let me = self.me;
+        self.partition.count_renewal();
+        for peer in linked.into_iter().filter(|peer| *peer != me.identity) {
+            let grant = self.grant(&peer, now);
+            self.outbox.push((Some(peer), Message { ask, grant, ..self.status() }));
+        }
+        self.receive(me, Message { ask, ..self.status() }, now);
+        let grant = self.grant(&me.identity, now);
+        self.receive(me, Message { grant, ..self.status() }, now);
+    }
+
+    fn grant(&mut self, to: &Identity, now: Duration) -> Option<Grant> {
+        let peer = self.peers.get_mut(to).filter(|_| self.is_granting)?;
+        let lease = self.timing.lease(self.me.site, peer.site);
+        if !peer.given.is_wanted(lease, now) {
+            return None;
+        }
+        // What its earlier runs hold up counts too.
+        let fenced = peer.given.limit().into_iter().fold(peer.report.1, Heights::lower);
+        let allowance = self.timing.fence_allowance(self.me.site, peer.site) + self.stretch;
+        peer.lateness.count_renewal(self.quorum_fences.is_overdue(fenced, allowance, now));
+        let length =
+            if peer.lateness.is_excessive() { Duration::ZERO } else { lease + self.stretch };
+        // A near holder's lease is short, and would end before far sites' signature shares came.
+        let patience = self.timing.longest_lease().saturating_sub(lease);
+        let nsec3 = self.deferred.due(self.fence.height, patience, now);
+        peer.given.grant(Heights { records: self.fence.height, nsec3 }, length, now)
+    }
+
+    /// Takes a peer's message.
+    pub fn receive(&mut self, from: Peer, message: Message, now: Duration) {
+        if !self.peers.contains_key(&from.identity) {
+            // Rule: a site does not shed its lateness with its identity.
+            let others = self.peers.values().filter(|other| other.site == from.site);
+            let lateness = others.map(|other| other.lateness).max().unwrap_or_default();
+            self.peers.insert(from.identity, PeerState { lateness, ..PeerState::default() });
+        }
+        let peer = self.peers.entry(from.identity).or_default();
+        (peer.site, peer.heard_at) = (from.site, now);
+        peer.released = peer.released.higher(message.released);
+        peer.report = (message.run, message.fenced);
+        peer.disk_is_slow = message.disk_is_slow;
+        peer.given.hear(&message, now);
+        if message.conditional.is_some() {
+            peer.conditional = message.conditional;
+        }
+        if let Some(grant) = message.grant.filter(|grant| grant.to == self.run) {
+            let longest = self.timing.lease(self.me.site, from.site) + self.stretch;
+            peer.received.add(grant, longest, now);
+        }
+    }
+
+    /// Draws all conclusions from the events since the last call.
+    pub fn settle(&mut self, now: Duration) {
+        self.use_grants();
+        if self.deferral_ends().is_some_and(|end| end <= now) {
+            self.deferred = Deferred::default();
+            self.use_grants();
+        }
+        self.receive(self.me, self.status(), now);
+        self.peers.retain(|_, peer| {
+            peer.given.expire(now);
+            now < peer.heard_at + self.timing.silence || peer.given.limit().is_some()
+        });
+        self.apply_conditional_releases();
+        self.count_releases();
+        // Rule: release a version when every holder has fenced it, or its grant has run out.
+        if self.may_release(now) {
+            let limits = self.peers.values().filter_map(|peer| peer.given.limit());
+            self.released = self.released.higher(limits.fold(self.releasable(), Heights::lower));
+            self.receive(self.me, self.status(), now);
+            self.count_releases();
+        }
+        let in_force = self.fence.roster.iter().filter_map(|identity| self.peers.get(identity));
+        let fenced = Heights::kth_greatest(in_force.map(|peer| peer.report.1), self.quorum);
+        let longest_allowance = self.timing.longest_lease() + self.stretch;
+        self.quorum_fences.note(fenced.lower(self.fenced()), longest_allowance, now);
+        self.partition.observe(self.lease_until, now);
+        let status = self.status();
+        if self.told != (status.fenced, status.released) {
+            self.told = (status.fenced, status.released);
+            let conditional = self.conditional_release(now);
+            self.outbox.push((None, Message { conditional, ..status }));
+        }
+    }
+
+    fn use_grants(&mut self) {
+        let fenced = self.fenced();
+        self.peers.values_mut().for_each(|peer| peer.received.reach(fenced));
+        self.lease_until = kth_greatest(self.grantors().map(Received::until), self.quorum);
+    }
+
+    /// Later grants need the deferred fences, and without a lease all queries would wait.
+    fn deferral_ends(&self) -> Option<Duration> {
+        (!self.deferred.is_empty()).then(|| self.lease_until.saturating_sub(self.timing.slack / 2))
+    }
+
+    /// Grants that are given from now on have a floor of at least this release's height.
+    fn conditional_release(&self, now: Duration) -> Option<ConditionalRelease> {
+        let height = self.releasable();
+        let of_peer = |(identity, peer): (&Identity, &PeerState)| {
+            peer.given.runs_below(height).map(|run| (*identity, run)).collect::<BTreeSet<_>>()
+        };
+        let holders: Vec<_> = self.peers.iter().flat_map(of_peer).collect();
+        let is_of_use = (1..=ConditionalRelease::MAX_HOLDERS).contains(&holders.len());
+        (is_of_use && self.may_release(now)).then_some(ConditionalRelease { height, holders })
+    }
+
+    /// Rule: only the very run that holds a grant can say that it has fenced a version.
+    fn apply_conditional_releases(&mut self) {
+        let fenced_by = |(identity, run): &(Identity, Run)| {
+            let report = self.peers.get(identity).map(|holder| holder.report);
+            report.filter(|(of, _)| of == run).map_or_else(Heights::default, |(_, fenced)| fenced)
+        };
+        let met = |it: &ConditionalRelease| {
+            it.holders.iter().map(fenced_by).fold(it.height, Heights::lower)
+        };
+        let heights: Vec<_> =
+            self.peers.values().map(|it| it.conditional.as_ref().map(met)).collect();
+        for (peer, height) in self.peers.values_mut().zip(heights) {
+            peer.released = peer.released.higher(height.unwrap_or_default());
+            peer.conditional.take_if(|conditional| peer.released.reaches(conditional.height));
+        }
+    }
+
+    /// Whether no holder can be counting a grant of this site that this run does not know of.
+    fn may_release(&self, now: Duration) -> bool {
+        let is_past = |until: Option<Duration>| until.is_some_and(|until| until <= now);
+        let is_handed_over = self.named_at.is_some_and(|height| height <= self.agreed.records);
+        is_past(self.forgotten_until) || (is_past(self.own_forgotten_until) && is_handed_over)
+    }
+
+    fn releasable(&self) -> Heights {
+        let in_force_until = self.in_force_until.get(&self.me.identity).copied().unwrap_or(0);
+        self.fenced().lower(Heights::both(in_force_until.min(self.ceiling)))
+    }
+
+    /// Rule: a quorum counts sites, never incarnations.
+    fn count_releases(&mut self) {
+        let mut by_site = BTreeMap::new();
+        for (identity, peer) in &self.peers {
+            let limit = self.in_force_until.get(identity).copied().unwrap_or(0);
+            let most = by_site.entry(peer.site).or_default();
+            *most = peer.released.lower(Heights::both(limit)).higher(*most);
+        }
+        self.agreed =
+            self.agreed.higher(Heights::kth_greatest(by_site.values().copied(), self.quorum));
+    }
+
+    /// Rule: a holder counts only grants from the roster of its newest fence, which has one
+    /// incarnation of each site. Of a moving site's two machines, the one that grants less counts.
+    fn grantors(&self) -> impl Iterator<Item = &Received> {
+        let of = |identity: &Identity| Some(&self.peers.get(identity)?.received);
+        self.fence.roster.iter().filter_map(move |identity| match &self.fence.moving {
+            Some([old, new]) if old == identity => {
+                Some(std::cmp::min_by_key(of(old)?, of(new)?, |it| it.until()))
+            }
+            _ => of(identity),
+        })
+    }
+
+    fn is_in_force(&self) -> bool {
+        self.fence.roster.contains(&self.me.identity)
+    }
+
+    /// When a grant that holds up a release runs out, or a deferral, which no message announces.
+    pub fn next_expiry(&self, now: Duration) -> Option<Duration> {
+        let given =
+            self.peers.values().filter_map(|peer| peer.given.holds_until(self.releasable()));
+        given
+            .chain(self.forgotten_until)
+            .chain(self.own_forgotten_until)
+            .chain(self.deferral_ends())
+            .filter(|until| *until > now)
+            .min()
+    }
+
+    /// What it must fence before it can use the latest grants of a quorum.
+    pub fn needed_fence(&self, now: Duration) -> u64 {
+        let since = now.saturating_sub(self.timing.longest_lease());
+        let mut floors: Vec<_> = self.grantors().filter_map(|it| it.floor_since(since)).collect();
+        floors.sort_unstable();
+        floors.into_iter().take(self.quorum).next_back().unwrap_or(0)
+    }
+
+    /// Queries that arrived by then may be answered unmarked.
+    pub fn lease_until(&self) -> Duration {
+        if self.has_relinquished { Duration::ZERO } else { self.lease_until }
+    }
+
+    /// Whether f + 1 sites are so much farther than the settings say that no query could get a
+    /// fresh answer within the usual wait.
+    pub fn is_network_slow(&self) -> bool {
+        let round_trips = self.grantors().filter_map(Received::round_trip);
+        kth_greatest(round_trips, self.quorum.div_ceil(2)) > self.timing.slow_round_trip
+    }
+
+    /// How long a query may wait. The usual wait is four round trips, and grows as those have.
+    pub fn query_wait(&self) -> Duration {
+        let Timing { query_wait, slow_query_wait, .. } = self.timing;
+        match self.is_network_slow() {
+            true => slow_query_wait,
+            false => (query_wait + 4 * self.stretch).min(slow_query_wait).max(query_wait),
+        }
+    }
+
+    /// The latest measured round trip to each site in force that has given it a grant.
+    pub fn round_trips(&self) -> impl Iterator<Item = (Site, Duration)> {
+        let in_force = self.fence.roster.iter().filter_map(|identity| self.peers.get(identity));
+        in_force.filter_map(|peer| Some((peer.site, peer.received.round_trip()?)))
+    }
+
+    /// The other sites in force that are heard, each with whether its disk or its link is slow.
+    pub fn paces(&self, now: Duration) -> impl Iterator<Item = (Site, bool)> {
+        let in_force = self.fence.roster.iter().filter_map(|identity| self.peers.get(identity));
+        in_force.filter(|peer| peer.site != self.me.site).map(move |peer| {
+            let allowance = self.timing.longest_silence(self.me.site, peer.site);
+            let lag = peer
+                .received
+                .round_trip()
+                .unwrap_or_default()
+                .max(now.saturating_sub(peer.heard_at));
+            (peer.site, peer.disk_is_slow || lag > allowance)
+        })
+    }
+
+    /// What a quorum has released.
+    pub fn agreed(&self) -> Heights {
+        self.agreed
+    }
+
+    /// Whether its lease has run out, and no grants have come since to renew it.
+    pub fn has_lapsed(&self) -> bool {
+        self.partition.has_lapsed()
+    }
+
+    /// Whether it is of no use for a query to wait for a lease.
+    pub fn is_cut_off(&self) -> bool {
+        self.has_relinquished || self.partition.is_cut_off()
+    }
+
+    /// Whether `site` has spoken within [`Timing::silence`].
+    pub fn hears(&self, site: Site) -> bool {
+        self.peers.values().any(|peer| peer.site == site)
+    }
+
+    /// Whether `site` is heard, and has fenced nothing within `blocks` of this replica's newest version.
+    pub fn trails(&self, site: Site, blocks: u64) -> bool {
+        let incarnations = self.peers.values().filter(|peer| peer.site == site);
+        let fenced = incarnations.map(|peer| peer.report.1.records).max();
+        fenced.is_some_and(|height| height < self.fence.height.saturating_sub(blocks))
+    }
+
+    /// What to send: each to one peer, or to all.
+    pub fn take_messages(&mut self) -> Vec<(Option<Identity>, Message)> {
+        std::mem::take(&mut self.outbox)
+    }
+
+    fn status(&self) -> Message {
+        // One that answers nothing has, in effect, fenced everything.
+        let fenced = if self.has_relinquished { Heights::MAX } else { self.fenced() };
+        Message { run: self.run, fenced, released: self.released, ..Message::default() }
+    }
+}
+
+fn kth_greatest<T: Ord + Default>(values: impl Iterator<Item = T>, k: usize) -> T {
+    let mut values: Vec<T> = values.collect();
+    values.sort_unstable();
+    values.into_iter().nth_back(k - 1).unwrap_or_default()
+}

@@ -1,0 +1,25 @@
+//! What sites send each other, and the decisions that need no task, socket or clock.
+//!
+//! | Module | Has |
+//! |---|---|
+//! | [`wire`] | the messages on links and on transfer ports |
+//! | [`timing`] | every timeout, derived from the delays between the sites |
+//! | [`leases`] | the read leases, which let a site answer queries without asking its peers |
+//! | [`outage`] | the pledges, which decide what a site may serve when no site has a lease |
+//!
+//! A state machine here takes events and the time as arguments, so tests step it in memory.
+
+mod format;
+mod ids;
+pub mod leases;
+pub mod outage;
+mod round_trips;
+mod served;
+pub mod timing;
+pub mod wire;
+
+pub use format::encode;
+pub use ids::{Identity, Peer, Table, Tag};
+pub use round_trips::{RoundTrips, bound_ms};
+pub use served::{served, served_unsealed};
+pub use timing::Timing;

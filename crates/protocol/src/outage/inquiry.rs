@@ -1,0 +1,463 @@
+//! What follows from the words of the sites.
+
+use super::{Change, Doubts, doubts::MAX_BLOCKS};
+use crate::{Identity, Timing, leases::with_drift, outage::Policy, served};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_ledger::{Cluster, Roster, Site, Version};
+use septet_server::{Fences, Outage};
+use septet_zone::Fact;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+/// Where a site stands.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Position {
+    /// Of its newest sealed version.
+    pub height: u64,
+    /// Of the same.
+    pub serial: u32,
+    /// The consensus epoch whose roster it takes to be in force.
+    pub epoch: u64,
+}
+
+impl Position {
+    /// That of a site with this version.
+    pub fn of(sealed: &Version, epoch: u64) -> Self {
+        Self { height: sealed.height(), serial: sealed.seal().claim.serial, epoch }
+    }
+
+    /// Versions with one serial have the same zone.
+    fn lacks_the_zone_of(&self, other: &Self) -> bool {
+        other.height > self.height && other.serial != self.serial
+    }
+}
+
+/// What the incarnation in force at a site has last said.
+#[derive(Clone)]
+pub enum Word {
+    /// It can vouch for its answers.
+    Vouches,
+    /// It pledges until then, on the holder's clock.
+    Pledges(Duration, Arc<Doubts>),
+    /// It does neither, and may be helping to save updates.
+    Abstains,
+    /// It has not answered, or knows that it is faulty.
+    Nothing,
+}
+
+impl Word {
+    /// From one question to the next.
+    pub fn pause(&self, timing: &Timing) -> Duration {
+        match self {
+            Self::Pledges(..) | Self::Abstains => timing.renewal,
+            Self::Vouches | Self::Nothing => 2 * timing.renewal,
+        }
+    }
+}
+
+/// What a [`Tally`] comes to.
+pub enum Finding {
+    /// It has only just begun to ask.
+    Pending,
+    /// More than f sites can vouch or are ahead of this one, and resolvers had better ask those.
+    OthersKnowBetter,
+    /// It has seen a genuine seal of another zone, far above its own version.
+    FarBehind,
+    /// This site cannot tell whether the others are down, or out of its reach.
+    TooFewPledges,
+    /// More than f sites pledge, but more than f others neither do so nor are absent.
+    Unconfirmed,
+    /// Enough sites have pledged until then.
+    Outage(Duration, Pledged),
+}
+
+/// The pledges on which a site serves.
+pub struct Pledged {
+    /// So many must leave a fact in no doubt.
+    needed: usize,
+    /// So many of those must not have lost votes.
+    needed_sound: usize,
+    /// They must all be of one of these sets. There are several only if they differ on a handover.
+    sets: Vec<Vec<Arc<Doubts>>>,
+    /// As many have had the site's serial for longer than any grant or pledge of a lower one lasts.
+    is_serial_settled: bool,
+}
+
+/// One site's pledge, and until when it lasts.
+#[derive(Clone, Copy)]
+struct Pledge<'a>(Site, Duration, &'a Arc<Doubts>);
+
+/// The words of all sites, this one among them.
+#[derive(Clone)]
+pub struct Tally {
+    timing: Timing,
+    /// The identities that this site takes to be in force.
+    roster: Vec<Identity>,
+    faults: usize,
+    begun_at: Duration,
+    /// See [`Self::note_executed`].
+    executed: u64,
+    /// See [`Self::note_seal`].
+    proven: Option<Position>,
+    words: BTreeMap<Site, (Duration, Word)>,
+    /// The serial of each site's last pledge, and when that was first heard.
+    serials: BTreeMap<Site, (u32, Duration)>,
+    /// The time for which it has run and asked, and when that was last added to.
+    listened: (Duration, Duration),
+    /// For each site that owes an answer: how long this one had listened when it first asked.
+    unanswered: BTreeMap<Site, Duration>,
+}
+
+impl Tally {
+    /// For a site that begins to ask `now`.
+    pub fn new(timing: Timing, roster: Vec<Identity>, now: Duration) -> Self {
+        let (faults, listened) = ((roster.len() - 1) / 3, (Duration::ZERO, now));
+        let (executed, proven, words, serials, unanswered) = Default::default();
+        Self {
+            timing,
+            roster,
+            faults,
+            begun_at: now,
+            executed,
+            proven,
+            words,
+            serials,
+            listened,
+            unanswered,
+        }
+    }
+
+    /// For a site that has vouched meanwhile, and has gone on asking only those that owe an answer.
+    pub fn begin_again(&mut self, now: Duration) {
+        (self.begun_at, self.words) = (now, BTreeMap::new());
+    }
+
+    /// For a site that has asked the roster of `earlier` before. Rule: an absence lasts only if it has
+    /// asked without a break, and not for a new incarnation, which may be on another machine.
+    pub fn go_on_from(&mut self, earlier: &Self) {
+        if self.begun_at > earlier.listened.1 + 2 * self.timing.renewal {
+            return;
+        }
+        (self.listened, self.unanswered) = (earlier.listened, earlier.unanswered.clone());
+        let at = |site: &Site| usize::from(*site) - 1;
+        self.unanswered.retain(|site, _| self.roster[at(site)] == earlier.roster[at(site)]);
+    }
+
+    /// The site's own doubts cover all that is final up to `height`.
+    pub fn note_executed(&mut self, height: u64) {
+        self.executed = height;
+    }
+
+    /// The highest genuine seal that a peer has shown is of this version.
+    pub fn note_seal(&mut self, height: u64, serial: u32) {
+        self.proven = Some(Position { height, serial, epoch: 0 });
+    }
+
+    /// From now on `site` is asked until it answers.
+    pub fn note_question(&mut self, site: Site, now: Duration) {
+        self.listen(now);
+        self.unanswered.entry(site).or_insert(self.listened.0);
+    }
+
+    /// Takes a site's word in place of its last.
+    pub fn hear(&mut self, site: Site, word: Word, now: Duration) {
+        self.listen(now);
+        if !matches!(word, Word::Nothing) {
+            self.unanswered.remove(&site);
+        }
+        if let Word::Pledges(_, doubts) = &word
+            && self.serials.get(&site).is_none_or(|it| it.0 != doubts.position.serial)
+        {
+            self.serials.insert(site, (doubts.position.serial, now));
+        }
+        self.words.insert(site, (now, word));
+    }
+
+    /// Rule: a site that was paused or starved does not take that for the silence of others.
+    fn listen(&mut self, now: Duration) {
+        let (total, last) = self.listened;
+        let elapsed = now.saturating_sub(last).min(2 * self.timing.renewal);
+        self.listened = (total + elapsed, last.max(now));
+    }
+
+    fn recent(&self, now: Duration) -> impl Iterator<Item = (Site, &Word)> {
+        let is_recent = move |at: Duration| now < at + self.timing.silence;
+        self.words.iter().filter(move |it| is_recent(it.1.0)).map(|(site, it)| (*site, &it.1))
+    }
+
+    /// Whether there is no outage, whatever the other sites may say.
+    pub fn do_others_vouch(&self, now: Duration) -> bool {
+        self.recent(now).filter(|it| matches!(it.1, Word::Vouches)).count() > self.faults
+    }
+
+    /// How many sites vouch or are ahead of one at `own`, and the pledges of the others. With its
+    /// own doubts, each of those lists all that its giver knows and this site lacks.
+    fn sort(&self, own: Position, now: Duration) -> (usize, Vec<Pledge<'_>>) {
+        let (mut knowing_better, mut pledges) = (0, Vec::new());
+        let is_ahead = |it: &Position| own.lacks_the_zone_of(it) && it.height > self.executed;
+        for (site, word) in self.recent(now) {
+            match word {
+                Word::Vouches => knowing_better += 1,
+                Word::Pledges(_, doubts) if is_ahead(&doubts.position) => knowing_better += 1,
+                Word::Pledges(until, doubts) => pledges.push(Pledge(site, *until, doubts)),
+                Word::Abstains | Word::Nothing => {}
+            }
+        }
+        (knowing_better, pledges)
+    }
+
+    /// Rule: a pledge does not bind a successor. So pledges count together only under a roster that
+    /// names all their givers, and has each handover that one of them knows of and this site does not.
+    fn by_roster<'a>(&'a self, epoch: u64, pledges: &[Pledge<'a>]) -> Vec<Vec<Pledge<'a>>> {
+        let roster_of = |Pledge(.., doubts): &Pledge<'a>| match doubts.position.epoch > epoch {
+            true => &doubts.roster,
+            false => &self.roster,
+        };
+        let fits = |pledge: &Pledge<'a>, roster: &[Identity]| {
+            let (its, giver) = (roster_of(pledge), usize::from(pledge.0) - 1);
+            let agrees = |at| {
+                its.get(at) == roster.get(at) || (at != giver && its.get(at) == self.roster.get(at))
+            };
+            (0..self.roster.len()).all(agrees)
+        };
+        let rosters: BTreeSet<_> = pledges.iter().map(roster_of).collect();
+        let under =
+            |roster: &Vec<_>| pledges.iter().filter(|it| fits(it, roster)).copied().collect();
+        rosters.into_iter().map(under).flat_map(by_move).collect()
+    }
+
+    /// Rule: a site may have granted or pledged just before it sealed a serial. Until that has run
+    /// out, another site can still show a lower one.
+    fn is_settled(&self, serial: u32, needed: usize, now: Duration) -> bool {
+        let longest = with_drift(self.timing.longest_grant());
+        self.serials.values().filter(|it| it.0 == serial && it.1 + longest <= now).count() >= needed
+    }
+
+    /// For a site at `own`.
+    pub fn find(&self, own: Position, now: Duration) -> Finding {
+        let (knowing_better, pledges) = self.sort(own, now);
+        if knowing_better > self.faults {
+            return Finding::OthersKnowBetter;
+        }
+        // Rule: no pledge outweighs a seal. A liar may withhold the version of one that is only a little
+        // higher. But one of any f + 1 honest sites has voted for this, and has a version to fetch.
+        let is_far = |it: &Position| it.height > own.height + MAX_BLOCKS as u64;
+        if self.proven.is_some_and(|it| is_far(&it) && own.lacks_the_zone_of(&it)) {
+            return Finding::FarBehind;
+        }
+        // Rule: a site that is slow, abstains or says anything else may know of a saved update.
+        let is_absent = |since: &&Duration| self.listened.0 >= **since + self.timing.absence;
+        let present = self.roster.len() - self.unanswered.values().filter(is_absent).count();
+        // Rule: the pledges must be enough both with and without the sites that have lost votes. If
+        // too few are left without them, no site that is present is outvoted.
+        let sound = present.saturating_sub(pledges.iter().filter(|it| it.2.has_lost_votes).count());
+        let all_but_f = |sites: usize| sites.saturating_sub(self.faults).max(self.faults + 1);
+        let (needed, needed_sound) = match sound > self.faults {
+            true => (all_but_f(present), all_but_f(sound)),
+            false => (present.max(self.faults + 1), 0),
+        };
+        let end_of = |set: &Vec<Pledge>| {
+            let mut ends = Vec::from_iter(set.iter().map(|pledge| pledge.1));
+            ends.sort_unstable();
+            let is_enough = |end: &Duration| {
+                let lasting = || set.iter().filter(|pledge| pledge.1 >= *end);
+                lasting().count() >= needed
+                    && lasting().filter(|it| !it.2.has_lost_votes).count() >= needed_sound
+            };
+            ends.into_iter().rfind(is_enough)
+        };
+        let mut sets = self.by_roster(own.epoch, &pledges);
+        let Some(end) = sets.iter().filter_map(end_of).max() else {
+            // A call and a question take two round trips.
+            let first_answers = self.begun_at + self.timing.longest_lease() + 2 * self.timing.delay;
+            return match pledges.len() > self.faults {
+                _ if now < first_answers && self.words.len() < self.roster.len() => {
+                    Finding::Pending
+                }
+                true => Finding::Unconfirmed,
+                false if now < first_answers => Finding::Pending,
+                false => Finding::TooFewPledges,
+            };
+        };
+        // Every further pledge can only clear doubts, so those that end a little sooner count too.
+        let until = end.min(now + self.timing.renewal);
+        sets.iter_mut().for_each(|set| set.retain(|pledge| pledge.1 >= until));
+        let sets = sets.iter().filter(|set| end_of(set).is_some()).map(|set| doubts_of(set));
+        let is_serial_settled = self.is_settled(own.serial, needed, now);
+        let pledged = Pledged { needed, needed_sound, sets: sets.collect(), is_serial_settled };
+        Finding::Outage(until, pledged)
+    }
+
+    /// For a site that is told to serve: it heeds only those that pledge or know better.
+    fn without_the_others(&self, own: Position, now: Duration) -> Pledged {
+        let (knowing_better, pledges) = self.sort(own, now);
+        let least = if pledges.len() > self.faults { self.faults + 1 } else { 0 };
+        let needed = (pledges.len() + knowing_better).saturating_sub(self.faults).max(least);
+        let is_serial_settled = self.is_settled(own.serial, needed, now);
+        Pledged { needed, needed_sound: 0, sets: vec![doubts_of(&pledges)], is_serial_settled }
+    }
+}
+
+/// Rule: a site's new machine cannot end the old one, and so does not wait for that one's pledges to
+/// run out. They count with none whose giver knows of the move, which a quorum releases beforehand.
+fn by_move(pledges: Vec<Pledge>) -> Vec<Vec<Pledge>> {
+    let fits = |Pledge(site, _, doubts): &Pledge, leaving: Option<Identity>| {
+        let giver = doubts.roster.get(usize::from(*site) - 1);
+        doubts.leaving.is_none_or(|it| Some(it) == leaving)
+            && leaving.is_none_or(|it| Some(&it) != giver)
+    };
+    let moves = BTreeSet::from_iter(pledges.iter().map(|pledge| pledge.2.leaving));
+    let under = |leaving| pledges.iter().filter(|it| fits(it, leaving)).copied().collect();
+    moves.into_iter().map(under).collect()
+}
+
+fn doubts_of(pledges: &[Pledge]) -> Vec<Arc<Doubts>> {
+    pledges.iter().map(|pledge| pledge.2.clone()).collect()
+}
+
+impl Pledged {
+    /// What a site at `position` must refuse, and whether it may show its serial.
+    pub fn weigh(&self, position: Position, own: Option<&Arc<Doubts>>) -> (Vec<Fact>, bool) {
+        let sound = |set: &[Arc<Doubts>]| {
+            Vec::from_iter(set.iter().filter(|it| !it.has_lost_votes).cloned())
+        };
+        let doubted = self.sets.iter().map(|set| {
+            let mut facts = position.doubted(set, self.needed);
+            if set.iter().any(|it| it.has_lost_votes) {
+                facts.extend(position.doubted(&sound(set), self.needed_sound));
+            }
+            facts
+        });
+        let mut facts = doubted.reduce(|one, other| &one & &other).unwrap_or_default();
+        // Rule: whatever the others say, no site denies what it may have acknowledged.
+        facts.extend(own.iter().flat_map(|own| position.newer(own)).flat_map(|it| &it.facts));
+        // A serial that f + 1 have sealed is fenced by one of any quorum, so none lower follows it.
+        let agrees =
+            |it: &Arc<Doubts>| it.position.serial == position.serial && !position.may_be_passed(it);
+        let agreeing = |set: &[Arc<Doubts>]| set.iter().filter(|it| agrees(it)).count();
+        let is_agreed = |set: &Vec<Arc<Doubts>>| {
+            agreeing(set) >= self.needed && agreeing(&sound(set)) >= self.needed_sound
+        };
+        let is_sure = own.is_none_or(agrees) && self.sets.iter().any(is_agreed);
+        (facts.into_iter().collect(), is_sure && self.is_serial_settled)
+    }
+
+    fn is_same_as(&self, other: &Self) -> bool {
+        let pointers = |set: &Vec<Arc<Doubts>>| Vec::from_iter(set.iter().map(Arc::as_ptr));
+        (self.needed, self.is_serial_settled) == (other.needed, other.is_serial_settled)
+            && self.needed_sound == other.needed_sound
+            && self.sets.iter().map(pointers).eq(other.sets.iter().map(pointers))
+    }
+}
+
+impl Position {
+    fn newer<'a>(&self, doubts: &'a Doubts) -> impl Iterator<Item = &'a Change> {
+        doubts.changes.iter().filter(|change| change.height > self.height)
+    }
+
+    /// Whether another serial may follow its own.
+    fn may_be_passed(&self, doubts: &Doubts) -> bool {
+        self.newer(doubts).any(|change| change.serial != self.serial)
+    }
+
+    /// The facts that fewer than `needed` of these leave in no doubt.
+    fn doubted(&self, doubts: &[Arc<Doubts>], needed: usize) -> BTreeSet<Fact> {
+        // Each is in one of the `needed` shortest lists. So a liar's long one is only skimmed.
+        let mut lists: Vec<_> = doubts.iter().collect();
+        lists.sort_by_cached_key(|it| self.newer(it).map(|it| it.facts.len()).sum::<usize>());
+        let mut doubters = BTreeMap::<Fact, usize>::new();
+        for (rank, list) in lists.into_iter().enumerate() {
+            let facts = self.newer(list).flat_map(|change| &change.facts);
+            let facts: BTreeSet<_> =
+                facts.filter(|fact| rank < needed || doubters.contains_key(fact)).collect();
+            facts.into_iter().for_each(|fact| *doubters.entry(*fact).or_default() += 1);
+        }
+        doubters.retain(|_, count| doubts.len() - *count < needed);
+        doubters.into_keys().collect()
+    }
+}
+
+/// What a view needs to know of an outage.
+#[derive(Clone)]
+pub struct Conclusion {
+    /// See [`septet_server::View::outage`].
+    pub outage: Option<Outage>,
+    /// See [`septet_server::View::awaits_pledges`].
+    pub awaits_pledges: bool,
+}
+
+/// That of a site that has yet to ask.
+impl Default for Conclusion {
+    fn default() -> Self {
+        Self { outage: None, awaits_pledges: true }
+    }
+}
+
+/// A [`Tally`], and what may be served because of it.
+pub struct Inquiry {
+    cluster: Arc<Cluster>,
+    policy: Policy,
+    /// Where the words go.
+    pub tally: Tally,
+    /// The last outage, with what it was worked out from, which seldom changes.
+    last: Option<(Pledged, Option<Arc<Doubts>>, Outage)>,
+    /// Until then the outage may have only just ended.
+    is_ending_until: Duration,
+}
+
+impl Inquiry {
+    /// For a site that begins to ask the incarnations of `roster` now.
+    pub fn new(cluster: Arc<Cluster>, policy: Policy, roster: &Roster, now: Duration) -> Self {
+        let tally = Tally::new(Timing::new(&cluster.genesis.settings), roster.identities(), now);
+        Self { tally, cluster, policy, last: None, is_ending_until: Duration::ZERO }
+    }
+
+    /// What may be served of `sealed`, by a site that has doubts of its `own` about that version.
+    pub fn conclude(
+        &mut self,
+        sealed: &Version,
+        epoch: u64,
+        own: Option<&Arc<Doubts>>,
+        now: Duration,
+    ) -> Conclusion {
+        let position = Position::of(sealed, epoch);
+        let (until, pledged) = match self.tally.find(position, now) {
+            Finding::Outage(until, pledged) => {
+                self.is_ending_until = now + self.tally.timing.silence;
+                (until, pledged)
+            }
+            Finding::TooFewPledges | Finding::Unconfirmed | Finding::FarBehind
+                if self.policy.serve_stale =>
+            {
+                (Duration::MAX, self.tally.without_the_others(position, now))
+            }
+            Finding::Pending | Finding::Unconfirmed => return Conclusion::default(),
+            // Sites that wake from a pause still vouch, and this one's lease is about to follow.
+            Finding::OthersKnowBetter if now < self.is_ending_until => {
+                return Conclusion::default();
+            }
+            Finding::TooFewPledges | Finding::OthersKnowBetter | Finding::FarBehind => {
+                return Conclusion { outage: None, awaits_pledges: false };
+            }
+        };
+        self.last.take_if(|(old, old_own, outage)| {
+            outage.version.height() != position.height
+                || old_own.as_ref().map(Arc::as_ptr) != own.map(Arc::as_ptr)
+                || !old.is_same_as(&pledged)
+        });
+        if self.last.is_none()
+            && let Some(version) = served(&self.cluster, sealed)
+        {
+            let (facts, is_sure) = pledged.weigh(position, own);
+            // Without the SOA, BIND takes no denial of a DS, and so resolves no unsigned delegation.
+            let is_serial_sure = is_sure || self.policy.serve_stale;
+            let outage = Outage { until, version, doubts: Fences::of(&facts), is_serial_sure };
+            self.last = Some((pledged, own.cloned(), outage));
+        }
+        let outage = self.last.as_ref().map(|(.., outage)| Outage { until, ..outage.clone() });
+        Conclusion { awaits_pledges: outage.is_some(), outage }
+    }
+}

@@ -1,0 +1,190 @@
+//! The question for a pledge, and its answer.
+
+use super::{Doubts, Word};
+use crate::{Identity, encode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use ed25519_dalek::{Signature, Signer as _, SigningKey, VerifyingKey};
+use septet_zone::trie::Hash;
+use std::{sync::Arc, time::Duration};
+
+/// That is 200,000 facts, far more than the pipeline has room for.
+const MAX_DOUBTS_BYTES: usize = 4 << 20;
+
+/// Asks one incarnation for a pledge.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Question {
+    /// Its identity.
+    pub to: Identity,
+    /// The asker's. An incarnation that is in force in a later epoch answers in that one's place.
+    pub epoch: u64,
+    /// If that epoch has ended, the asker would rather have [the proof](Answer::HandedOver).
+    pub wants_proof: bool,
+    /// Rule: a pledge counts from when it was asked for, so an old one must not pass for it.
+    nonce: [u8; 16],
+    /// The digest of the doubts that the asker has from it, which need not be sent again.
+    known: Option<Hash>,
+}
+
+/// What it says.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    /// It has a lease, and its versions are published. Whoever forges this can only cause refusals,
+    /// as by dropping the answer.
+    Vouches,
+    /// It neither vouches nor pledges.
+    Abstains,
+    /// Its signature over the nonce and the digest of its doubts, and those unless they are known.
+    Pledges([u8; 64], Option<Bytes>),
+    /// A handover that has no seal yet has ended the asker's epoch, as this finalization shows.
+    HandedOver(Bytes),
+}
+
+impl Answer {
+    /// What of it has no fixed size.
+    pub fn size_bytes(&self) -> usize {
+        if let Self::Pledges(_, Some(doubts)) = self { doubts.len() } else { 0 }
+    }
+}
+
+/// Doubts as they are sent. Clones share them.
+#[derive(Clone)]
+pub struct Encoded(Hash, Bytes);
+
+impl Encoded {
+    /// Encodes and hashes them.
+    pub fn of(doubts: &Doubts) -> Self {
+        let bytes = encode(doubts);
+        Self(blake3::hash(&bytes).into(), bytes)
+    }
+
+    /// Signs them for one question.
+    pub fn pledge(&self, question: &Question, key: &SigningKey) -> Answer {
+        let signature = key.sign(&signed(question, &self.0)).to_bytes();
+        Answer::Pledges(signature, (question.known != Some(self.0)).then(|| self.1.clone()))
+    }
+}
+
+fn signed(question: &Question, digest: &Hash) -> [u8; 32] {
+    blake3::derive_key("septet 1 pledge", &encode(&(question.nonce, digest)))
+}
+
+/// The asker's side of its exchanges with one site.
+#[derive(Default)]
+pub struct Witness {
+    known: Option<(Hash, Arc<Doubts>)>,
+}
+
+impl Witness {
+    /// `nonce` is drawn afresh.
+    pub fn question(&self, to: Identity, epoch: u64, nonce: [u8; 16]) -> Question {
+        let known = self.known.as_ref().map(|known| known.0);
+        Question { to, epoch, wants_proof: false, nonce, known }
+    }
+
+    /// Checks an answer. A pledge lasts `until` a lease after the question was sent. It may also be
+    /// by one of the site's `successors`, whose tickets the asker has seen on the log.
+    pub fn hear(
+        &mut self,
+        question: &Question,
+        successors: &[Identity],
+        answer: Option<Answer>,
+        until: Duration,
+    ) -> Word {
+        match answer {
+            Some(Answer::Vouches) => Word::Vouches,
+            Some(Answer::Pledges(signature, doubts)) => self
+                .check(question, successors, signature, doubts)
+                .map_or(Word::Abstains, |doubts| Word::Pledges(until, doubts)),
+            Some(Answer::Abstains | Answer::HandedOver(_)) => Word::Abstains,
+            None => Word::Nothing,
+        }
+    }
+
+    fn check(
+        &mut self,
+        question: &Question,
+        successors: &[Identity],
+        signature: [u8; 64],
+        doubts: Option<Bytes>,
+    ) -> Option<Arc<Doubts>> {
+        if let Some(bytes) = doubts.filter(|bytes| bytes.len() <= MAX_DOUBTS_BYTES) {
+            self.known = Some((
+                blake3::hash(&bytes).into(),
+                borsh::from_slice::<Doubts>(&bytes).ok()?.into(),
+            ));
+        }
+        let (digest, doubts) = self.known.as_ref()?;
+        let giver = successors.iter().find(|it| doubts.roster.contains(it)).unwrap_or(&question.to);
+        let key = VerifyingKey::from_bytes(giver).ok()?;
+        key.verify_strict(&signed(question, digest), &Signature::from(signature)).ok()?;
+        Some(doubts.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::Position, *};
+
+    #[test]
+    fn a_pledge_counts_only_from_its_giver_for_its_question_and_with_its_own_doubts() {
+        let doubts = |height| {
+            Encoded::of(&Doubts {
+                position: Position { height, serial: 1, epoch: 0 },
+                roster: Vec::new(),
+                leaving: None,
+                has_lost_votes: false,
+                changes: Vec::new(),
+            })
+        };
+        let [giver, stranger] = [1, 2].map(|seed| SigningKey::from_bytes(&[seed; 32]));
+        let (mut witness, to) = (Witness::default(), giver.verifying_key().to_bytes());
+        let mut counts = |nonce, answer: &dyn Fn(&Question) -> Answer| {
+            let question = witness.question(to, 0, [nonce; 16]);
+            matches!(
+                witness.hear(&question, &[], Some(answer(&question)), Duration::MAX),
+                Word::Pledges(..)
+            )
+        };
+        assert!(counts(1, &|question| doubts(5).pledge(question, &giver)));
+        assert!(counts(2, &|question| {
+            let answer = doubts(5).pledge(question, &giver);
+            assert_eq!(answer.size_bytes(), 0);
+            answer
+        }));
+        assert!(!counts(3, &|question| doubts(5).pledge(question, &stranger)));
+        assert!(!counts(4, &|it| doubts(5).pledge(&Question { nonce: [2; 16], ..*it }, &giver)));
+        for put_in_place in [None, Some(doubts(7).1)] {
+            assert!(!counts(5, &|question| match doubts(6).pledge(question, &giver) {
+                Answer::Pledges(signature, _) => Answer::Pledges(signature, put_in_place.clone()),
+                other => other,
+            }));
+        }
+    }
+
+    /// Key 1 is asked, and has been replaced by key 2.
+    fn word_after_handover(signer: u8, knows_ticket: bool) -> Word {
+        let key = |seed| SigningKey::from_bytes(&[seed; 32]);
+        let [to, successor] = [1, 2].map(|seed| key(seed).verifying_key().to_bytes());
+        let position = Position { height: 5, serial: 1, epoch: 1 };
+        let doubts = Doubts {
+            position,
+            roster: vec![successor],
+            leaving: None,
+            has_lost_votes: false,
+            changes: Vec::new(),
+        };
+        let question = Witness::default().question(to, 0, [1; 16]);
+        let answer = Some(Encoded::of(&doubts).pledge(&question, &key(signer)));
+        let successors = Vec::from_iter(knows_ticket.then_some(successor));
+        Witness::default().hear(&question, &successors, answer, Duration::MAX)
+    }
+
+    #[test]
+    fn a_successor_pledges_for_its_site_to_one_that_has_seen_its_ticket() {
+        assert!(matches!(word_after_handover(2, true), Word::Pledges(..)));
+        assert!(matches!(word_after_handover(1, true), Word::Abstains));
+        assert!(matches!(word_after_handover(2, false), Word::Abstains));
+        assert!(matches!(word_after_handover(3, false), Word::Abstains));
+    }
+}

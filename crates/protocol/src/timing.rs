@@ -1,0 +1,242 @@
+//! Every time that an update's 2 s depend on, derived from two settings: the table of delays and
+//! the slack. docs/latency.md has the argument that leads from them to [`Timing::bound`].
+
+use septet_ledger::{
+    Delays, Settings, Site,
+    handover::{SERVING_LIMIT, retirement_limit},
+};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+/// The most that one view's overrun counts for. The back-off adds twice that to a timeout.
+pub const MAX_OVERRUN: Duration = Duration::from_secs(6);
+/// The same while views fail because the sites' dates differ, which more time would not cure.
+pub const MAX_OVERRUN_IF_DATES_DIFFER: Duration = Duration::from_secs(1);
+/// The most that the back-off adds to the wait for a leader that is silent or behind. The slowness
+/// that raised it may be over, and two such leaders in a row must cost less than 10 s.
+pub const MAX_EXTRA_SILENCE: Duration = Duration::from_secs(4);
+
+/// A site's return ends the throttle's pause after each of these times. The second is for a site
+/// that had not caught up by the first. Updates must be saved again within 10 s.
+pub const PAUSES_END_AFTER_RETURN: [Duration; 2] =
+    [Duration::from_millis(250), Duration::from_secs(5)];
+
+/// The most by which a lease is stretched for routes that have outgrown the table of delays. With
+/// the default table that covers a round trip of 390 ms.
+pub const MAX_STRETCH: Duration = Duration::from_millis(340);
+
+/// Updates are passed on to peers in batches, this often.
+pub const GOSSIP_PERIOD: Duration = Duration::from_millis(10);
+/// A registrar's oldest updates are passed on again after this long.
+pub const GOSSIP_AGAIN_MS: u64 = 500;
+/// Of the updates whose senders ask every site, one in this time is passed on at once.
+pub const GOSSIP_SAMPLE_MS: u64 = 100;
+/// An update is passed on so long before it is due, so a registrar's backlog takes no more of the
+/// links than its share of the blocks does.
+pub const GOSSIP_AHEAD: Duration = Duration::from_millis(100);
+/// The size of a registrar's token bucket: an idle one saves up its rate for this long.
+pub const BURST: Duration = Duration::from_millis(25);
+/// What a registrar may owe for updates that a leader took before they were due here. That may be
+/// a hostile leader's doing, so it is little.
+pub const MAX_DEBT: Duration = Duration::from_millis(100);
+/// After this a sender is told that the outcome is unknown. The update stays pending.
+pub const OUTCOME_WAIT_MS: u64 = 4_000;
+
+/// The timeouts of one cluster.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// The table itself.
+    pub delays: Delays,
+    /// Its longest one-way delay.
+    pub delay: Duration,
+    /// What a timeout allows for all that is not distance: flushes, computing and jitter.
+    pub slack: Duration,
+    /// How long a leader of a busy cluster waits for something to propose.
+    pub pace: Duration,
+    /// How long a leader of an idle cluster waits for something to propose. Between far sites the
+    /// delays keep views rare enough, and the 2 s leave no room for it.
+    pub idle: Duration,
+    /// How long after a quorum's votes another vote may come, before its site is sent the block.
+    pub straggler: Duration,
+    /// A generous time for an exchange of several messages that no update waits for.
+    pub exchange: Duration,
+    /// How long an answer from a peer may take before the question is asked again.
+    pub retry: Duration,
+    /// The signers are behind when a block that was final this long ago is not yet sealed.
+    pub backlog: Duration,
+    /// How often leases are renewed. It adds to what a hostile holder can cost, and each renewal
+    /// is a message to every peer, which is most of an idle replica's work.
+    pub renewal: Duration,
+    /// One place in the NSEC3 chain is fenced ahead of publication once in this time, at most. The
+    /// answers that show it then wait for a delay, which is under a quarter of a percent of the time.
+    pub nsec3_fence_period: Duration,
+    /// How long a query may wait in all, and a lease or publication stand still before none waits.
+    pub query_wait: Duration,
+    /// The part of that which a connection's first query is taken to have spent on a truncated
+    /// reply and a handshake.
+    pub connecting: Duration,
+    /// For this long after an outage a replica is busy with all that was held up, and may be late
+    /// to notice that a query's time is up.
+    pub unsteady: Duration,
+    /// So it gives up on queries after this long meanwhile.
+    pub unsteady_query_wait: Duration,
+    /// With longer round trips than this, the network is far slower than its setting.
+    pub slow_round_trip: Duration,
+    /// Queries then wait this long, or no answer would be fresh. Resolvers would give up on more.
+    pub slow_query_wait: Duration,
+    /// A peer that has sent nothing for this long is reported as silent.
+    pub silence: Duration,
+    /// A site that has been asked for a pledge for this long in vain counts as one of the faults.
+    /// That leaves room for a lost packet, for a second connection, and for a busy machine.
+    pub absence: Duration,
+    /// A peer that has no link is dialled after at most twice this.
+    pub redial: Duration,
+    /// From when one site has a newcomer's ticket until all have links to it, and grants both ways:
+    /// a delay for the ticket, four for a call that came too early, five for the next, and two.
+    pub linking: Duration,
+    /// How long a replaced incarnation keeps its links: until its successor has fetched the
+    /// handover and has begun to serve, and then until its warden ends it.
+    pub farewell: Duration,
+}
+
+impl Timing {
+    /// Derives them.
+    pub fn new(settings: &Settings) -> Self {
+        let of = |fixed_ms: u64, delays: u32| {
+            Duration::from_millis(fixed_ms) + delays * settings.delays.longest()
+        };
+        // A hostile holder keeps a version fenced for a lease and a delay. Hostile voters can make
+        // sites finalize it three delays apart, and a replica that does not sign must fetch it.
+        let query_wait = of(180 + 2 * u64::from(settings.slack_ms), 8);
+        Self {
+            delays: settings.delays,
+            delay: of(0, 1),
+            slack: of(settings.slack_ms.into(), 0),
+            pace: of(25, 0),
+            idle: of(200, 0).saturating_sub(of(0, 2)).clamp(of(25, 0), of(100, 0)),
+            straggler: of(10, 0),
+            exchange: of(200, 8),
+            retry: of(50, 3),
+            backlog: of(50, 7),
+            renewal: of(50, 0),
+            nsec3_fence_period: of(2_000, 400),
+            query_wait,
+            connecting: of(50, 2),
+            unsteady: of(4_000, 0),
+            unsteady_query_wait: query_wait * 3 / 5,
+            slow_round_trip: of(200, 8),
+            slow_query_wait: (3 * of(200, 8)).min(query_wait.max(of(1_200, 0))),
+            silence: 2 * query_wait,
+            absence: of(1_800, 8),
+            redial: of(50, 0),
+            linking: of(200, 12),
+            farewell: of(50, 3) + SERVING_LIMIT + retirement_limit(settings),
+        }
+    }
+
+    /// The least time from one block to the next, since Simplex has no pace of its own. It counts
+    /// from the proposal before, and so adds nothing between sites that are half of it apart. Between
+    /// nearer ones it exceeds the pace only by what the timeouts allow for distance.
+    pub fn block_gap(&self, updates_per_s: u32, turnaround: Duration) -> Duration {
+        let longest = (2 * self.pace).min(self.pace + self.delays.shortest_round_trip());
+        let shortest = turnaround.clamp(Duration::from_millis(8), self.pace);
+        (updates_per_s * Duration::from_micros(20)).clamp(shortest, longest)
+    }
+
+    /// How long a grant between two sites lasts. The holder counts it from one delay before it is
+    /// given, and the next one reaches the holder a renewal and a delay later.
+    pub fn lease(&self, grantor: Site, holder: Site) -> Duration {
+        self.delays.round_trip(grantor, holder) + self.renewal + self.slack
+    }
+
+    /// How long after a quorum a holder may report a fence before it is late. A finalization that
+    /// its grantor has heard of reaches it within one delay, so distance alone never makes it late.
+    pub fn fence_allowance(&self, grantor: Site, holder: Site) -> Duration {
+        self.delays.round_trip(grantor, holder) + self.slack / 2
+    }
+
+    /// A lease between the two farthest sites. It is the longest that a dead or hostile holder
+    /// can put off a site's release of a version, from when that site has fenced it.
+    pub fn longest_lease(&self) -> Duration {
+        2 * self.delay + self.renewal + self.slack
+    }
+
+    /// No grant lasts longer, however it was stretched. A restarted replica waits for so long.
+    pub fn longest_grant(&self) -> Duration {
+        self.longest_lease() + MAX_STRETCH
+    }
+
+    /// How long site `me` waits for a proposal, beyond the leader's own wait for updates. The leader
+    /// enters the view at most one delay after `me`, and its proposal takes the same way back.
+    pub fn proposal_timeout(&self, me: Site, leader: Site) -> Duration {
+        self.delays.round_trip(me, leader) + self.slack
+    }
+
+    /// As [`Self::proposal_timeout`], for the votes. A quorum may need any site's, since the
+    /// hostile ones can abstain.
+    pub fn view_timeout(&self, me: Site, leader: Site) -> Duration {
+        let via = |voter| self.delays.one_way(leader, voter) + self.delays.one_way(voter, me);
+        let votes = self.delays.sites().and_then(|sites| (1..=sites).map(via).max());
+        self.delays.one_way(me, leader) + votes.unwrap_or(2 * self.delay) + self.slack
+    }
+
+    /// All that one hostile leader can cost: its `wait` for updates, the timeout, and one delay for
+    /// the votes to nullify or the forwarded block.
+    pub fn longest_view(&self, wait: Duration) -> Duration {
+        wait + 4 * self.delay + self.slack + self.straggler
+    }
+
+    /// How long a live peer can seem silent: from one renewal of leases to the next, and a round
+    /// trip more if TCP has to send a packet again.
+    pub fn longest_silence(&self, me: Site, peer: Site) -> Duration {
+        self.renewal + self.delays.round_trip(me, peer) + self.slack
+    }
+
+    /// How long a link may be silent before it is made anew, which takes three round trips. Waiting
+    /// for as long costs at most twice the better choice. Linux may resend a packet only after 200 ms.
+    pub fn dead_link(&self, me: Site, peer: Site) -> Duration {
+        let round_trip = self.delays.round_trip(me, peer);
+        self.renewal + (3 * round_trip + self.slack).max(Duration::from_millis(200))
+    }
+
+    /// The most that earlier overruns count for once a view has succeeded on time. That covers lost
+    /// packets, and lets no hostile leader use the long timeouts that a partition called for.
+    pub fn overrun_once_on_time(&self) -> Duration {
+        6 * self.delay + self.slack
+    }
+
+    /// The longest time from an update's arrival to its third acknowledgment between handovers,
+    /// whatever `faults` hostile sites do.
+    pub fn bound(&self, faults: usize) -> Duration {
+        let (missed_view, ordering, publishing) = (2 * self.delay, 3 * self.delay, 3 * self.delay);
+        let hostile_views = faults as u32 * self.longest_view(self.idle);
+        missed_view + hostile_views + ordering + publishing + self.pace + 3 * self.slack
+    }
+
+    /// How long ordering may pause with an update still saved within 2 s, as far as the delays allow.
+    pub fn short_pause(&self, faults: usize) -> Duration {
+        Duration::from_secs(2).saturating_sub(self.bound(faults)).max(Duration::from_millis(250))
+    }
+
+    /// When something was sent that came at `came_at`. Its date is of another site's clock, so it
+    /// only places that within one delay.
+    pub fn sent_at(&self, by_date: Duration, came_at: Duration) -> Duration {
+        by_date.clamp(came_at.saturating_sub(self.delay), came_at)
+    }
+}
+
+/// Milliseconds since 1970.
+pub fn as_ms(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peers_wrong_clock_moves_the_age_of_its_block_by_one_delay_at_most() {
+        let (timing, ms) = (Timing::new(&Default::default()), Duration::from_millis);
+        let sent_at = [5_000, 8_990, 13_000].map(|by_date| timing.sent_at(ms(by_date), ms(9_000)));
+        assert_eq!(sent_at, [8_975, 8_990, 9_000].map(ms));
+    }
+}

@@ -1,0 +1,265 @@
+//! What leases cost in time: what a hostile holder adds to an update, and when queries wait.
+
+use septet_ledger::{Delays, Settings, Site, handover::retirement_limit};
+use septet_protocol::{
+    Peer, Timing,
+    leases::{Fence, Grant, Heights, Leases, Message},
+};
+use std::{collections::BTreeMap, time::Duration};
+
+const MS: Duration = Duration::from_millis(1);
+const START: Duration = Duration::from_secs(10);
+
+fn peer(site: Site) -> Peer {
+    Peer { site, identity: [site; 32] }
+}
+
+fn fence(height: u64) -> Fence {
+    Fence {
+        height,
+        roster: (1..=7).map(|site| peer(site).identity).collect(),
+        is_next: true,
+        ..Fence::default()
+    }
+}
+
+/// A replica that has been running for a while by [`START`].
+fn running(site: Site, timing: Timing) -> Leases {
+    let mut leases = Leases::new(peer(site), [site; 16], 5, timing, fence(0));
+    leases.on_alone(Duration::ZERO);
+    leases.on_start_confirmed();
+    leases.begin_asking();
+    leases
+}
+
+fn settings() -> [Settings; 4] {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let [near, usual, far] = [0, 25, 100].map(|ms| Delays::uniform(MS * ms));
+    [near, usual, far, map].map(|delays| Settings { delays, ..Default::default() })
+}
+
+/// Five honest sites at exactly their delays, each of which fences a version every millisecond.
+/// After a second each also hears `hostile` from sites 6 and 7 that often. Returns the longest time
+/// from a fence to its publication, and the least that was left of any lease.
+fn play(timing: Timing, hostile: fn(u64) -> Message) -> (Duration, Duration) {
+    play_with(timing, hostile, false)
+}
+
+/// The time is that to the acknowledgment. A contended version is signed one delay after its fence.
+fn play_with(
+    timing: Timing,
+    hostile: fn(u64) -> Message,
+    is_contended: bool,
+) -> (Duration, Duration) {
+    let mut sites = [1, 2, 3, 4, 5].map(|site| (site, running(site, timing)));
+    let mut in_flight: BTreeMap<(Duration, Site), Vec<(Site, Message)>> = BTreeMap::new();
+    let (mut slowest, mut least_left) = (Duration::ZERO, Duration::MAX);
+    for height in 1..3_000 {
+        let now = START + MS * height as u32;
+        for (site, leases) in &mut sites {
+            for (_, messages) in in_flight.extract_if(.., |(at, to), _| *at <= now && to == site) {
+                messages.into_iter().for_each(|(from, it)| leases.receive(peer(from), it, now));
+            }
+            for liar in [6, 7].into_iter().filter(|_| height > 1_000) {
+                leases.receive(peer(liar), hostile(height), now);
+            }
+            leases.fence(Fence { is_contended, ..fence(height) }, now);
+            leases.settle(now);
+            let signed = height.saturating_sub(timing.delay.as_millis() as u64);
+            leases.on_published(leases.agreed().records.min(signed));
+            leases.settle(now);
+            if height > 1_000 {
+                slowest = slowest.max(MS * (height - leases.agreed().nsec3) as u32);
+                least_left = least_left.min(leases.lease_until().saturating_sub(now));
+            }
+            if (height + 7 * u64::from(*site)) % timing.renewal.as_millis() as u64 == 0 {
+                leases.renew((1..=7).map(|site| peer(site).identity), now);
+            }
+            for (addressee, message) in leases.take_messages() {
+                let is_for = |to: &Site| addressee.map_or(to != site, |it| it[0] == *to);
+                for to in (1..=5).filter(is_for) {
+                    let at = now + timing.delays.one_way(*site, to);
+                    in_flight.entry((at, to)).or_default().push((*site, message.clone()));
+                }
+            }
+        }
+    }
+    (slowest, least_left)
+}
+
+#[test]
+fn a_hostile_holder_keeps_a_version_for_one_lease_however_it_asks() {
+    let never_fences = |_| Message { ask: Some(0), ..Message::default() };
+    let changes_its_run = |height: u64| {
+        let run = u128::from(height).to_le_bytes();
+        Message { run, fenced: Heights::both(height), ask: Some(0), ..Message::default() }
+    };
+    for timing in settings().iter().map(Timing::new) {
+        for hostile in [never_fences, changes_its_run] {
+            let (slowest, _) = play(timing, hostile);
+            let bound = timing.longest_lease() * 103 / 100 + timing.delay + 2 * MS;
+            assert!((bound / 2..=bound).contains(&slowest), "{slowest:?} of {bound:?}");
+        }
+    }
+}
+
+/// Its lease is never nearer to its end than the slack, less the allowance for drifting clocks.
+/// And a version is released one delay after it is fenced.
+#[test]
+fn a_far_site_keeps_its_lease_while_two_sites_grant_nothing() {
+    for timing in settings().iter().map(Timing::new) {
+        let (slowest, least_left) = play(timing, |_| Message::default());
+        assert!(least_left + 4 * MS >= timing.slack, "{least_left:?} with {:?}", timing.delays);
+        assert!(slowest <= timing.delay + 2 * MS, "{slowest:?}");
+    }
+}
+
+#[test]
+fn a_contended_version_takes_one_delay_more_and_no_longer_beside_a_hostile_holder() {
+    for timing in settings().iter().map(Timing::new) {
+        let (slowest, _) = play_with(timing, |_| Message::default(), true);
+        assert!(
+            (timing.delay * 3 / 2..=2 * timing.delay + 4 * MS).contains(&slowest),
+            "{slowest:?}"
+        );
+        let never_fences = |_| Message { ask: Some(0), ..Message::default() };
+        let (slowest, least_left) = play_with(timing, never_fences, true);
+        assert!(
+            slowest <= timing.longest_lease() * 103 / 100 + timing.delay + 2 * MS,
+            "{slowest:?}"
+        );
+        assert!(least_left + 4 * MS >= timing.slack / 2, "{least_left:?} with {:?}", timing.delays);
+    }
+}
+
+/// P5 allows 400 ms and eight delays, which includes the way to the server and back.
+#[test]
+fn no_query_waits_for_as_long_as_is_promised_or_as_a_retiring_replica_has() {
+    for settings in settings() {
+        let timing = Timing::new(&settings);
+        assert!(timing.query_wait + 100 * MS <= 400 * MS + 8 * timing.delay);
+        assert_eq!(timing.query_wait + 100 * MS, retirement_limit(&settings));
+    }
+}
+
+fn grant(asked_at: Duration, length: Duration, floor: u64) -> Message {
+    let [asked_at_us, length_us] = [asked_at, length].map(|time| time.as_micros() as u64);
+    let floor = Heights::both(floor);
+    let grant = Some(Grant { to: [1; 16], asked_at_us, held_us: 0, length_us, floor });
+    Message { fenced: floor, released: floor, grant, ..Message::default() }
+}
+
+#[test]
+fn two_sites_cannot_feign_a_slow_network() {
+    let timing = Timing::new(&Default::default());
+    let mut holder = running(1, timing);
+    let mut is_slow_after = |site, round_trip| {
+        holder.receive(peer(site), grant(Duration::ZERO, MS, 0), round_trip);
+        holder.is_network_slow()
+    };
+    let slow = timing.slow_round_trip * 2;
+    assert_eq!([6, 7, 5].map(|site| is_slow_after(site, slow)), [false, false, true]);
+    assert!(!is_slow_after(5, timing.delay * 2));
+}
+
+#[test]
+fn a_holder_fences_what_the_fifth_grant_needs_and_no_more() {
+    let mut holder = running(1, Timing::new(&Default::default()));
+    let mut needed_after = |(site, floor)| {
+        holder.receive(peer(site), grant(START, MS, floor), START);
+        holder.needed_fence(START)
+    };
+    let grants = [(1, 0), (2, 3), (3, 3), (4, 3), (5, 9), (6, u64::MAX), (7, 4)];
+    assert_eq!(grants.map(&mut needed_after)[4..], [9, 9, 4]);
+}
+
+/// For a second a holder is punctual and hears all sites. Then it hears only so many `grantors`,
+/// and fences `lag` after them. Returns how long after that it takes itself for cut off.
+fn cut_off_after(lag: Duration, grantors: usize) -> Option<Duration> {
+    let (timing, late_at) = (Timing::new(&Default::default()), START + 1_000 * MS);
+    let height_at = |time: Duration| time.as_millis() as u64;
+    let mut holder = running(1, timing);
+    let is_cut_off_at = |now: &Duration| {
+        let (lag, grantors) = if *now >= late_at { (lag, grantors) } else { (Duration::ZERO, 6) };
+        let fenced = height_at(*now - lag).max(height_at(late_at.min(*now)) - 1);
+        holder.fence(fence(fenced), *now);
+        holder.renew([], *now);
+        for site in (2..=7).take(grantors) {
+            let floor = height_at(*now) - u64::from(lag.is_zero());
+            holder.receive(peer(site), grant(*now, timing.lease(site, 1), floor), *now);
+        }
+        holder.settle(*now);
+        let newest_covered = height_at(holder.lease_until() - timing.longest_lease());
+        assert!(newest_covered <= height_at(*now - lag).max(fenced + 1), "a floor was not reached");
+        assert!(grantors < 4 || holder.lease_until() + lag >= *now, "the lease does not keep pace");
+        holder.is_cut_off()
+    };
+    let mut renewals = (1..100).map(|renewal| START + timing.renewal * renewal);
+    renewals.find(is_cut_off_at).map(|now| now - late_at)
+}
+
+#[test]
+fn a_holder_is_cut_off_only_when_its_lease_has_stood_still_for_as_long_as_a_query_may_wait() {
+    let wait = Timing::new(&Default::default()).query_wait;
+    assert_eq!([0, 150, 450].map(|lag| cut_off_after(lag * MS, 4)), [None; 3]);
+    assert_eq!(cut_off_after(Duration::ZERO, 3), Some(wait));
+    assert_eq!(cut_off_after(5_000 * MS, 6), Some(wait));
+}
+
+/// Site 7 reports its fences 50 ms after a quorum, or 100 ms at the renewals that `is_late` chooses.
+/// Returns at which renewals it is granted a lease.
+fn granted(renewals: u64, is_late: impl Fn(u64) -> bool) -> Vec<bool> {
+    let timing = Timing::new(&Default::default());
+    let mut grantor = running(1, timing);
+    let renew = |count: u64| {
+        let (now, height) = (START + timing.renewal * count as u32, 100 + count);
+        let report =
+            |fenced| Message { fenced: Heights::both(fenced), ask: Some(0), ..Message::default() };
+        grantor.fence(fence(height), now);
+        (2..=5).for_each(|site| grantor.receive(peer(site), report(height), now));
+        grantor.receive(peer(7), report(height - if is_late(count) { 3 } else { 2 }), now);
+        grantor.settle(now);
+        grantor.renew([peer(7).identity], now);
+        grantor.take_messages().iter().any(|(_, it)| it.grant.is_some_and(|it| it.length_us > 0))
+    };
+    (0..renewals).map(renew).collect()
+}
+
+#[test]
+fn a_holder_has_no_lease_while_it_is_mostly_late_and_keeps_it_if_it_is_so_now_and_then() {
+    assert!(!granted(400, |count| count % 50 < 8).contains(&false));
+    assert!(!granted(400, |count| count % 10 < 5)[50..].contains(&true));
+    let once = granted(200, |count| count < 100);
+    assert_eq!([5, 20, 130, 145].map(|count| once[count]), [true, false, false, true]);
+}
+
+/// Site 7 takes leases and never reports a fence, as a new incarnation in each second.
+#[test]
+fn a_site_does_not_shed_its_lateness_with_its_identity() {
+    let timing = Timing::new(&Default::default());
+    let mut grantor = running(1, timing);
+    let renew = |count: u64| {
+        let (now, height) = (START + timing.renewal * count as u32, 100 + count);
+        let report =
+            |fenced| Message { fenced: Heights::both(fenced), ask: Some(0), ..Message::default() };
+        let successor = Peer { site: 7, identity: [100 + (count / 20) as u8; 32] };
+        grantor.fence(fence(height), now);
+        (2..=5).for_each(|site| grantor.receive(peer(site), report(height), now));
+        grantor.receive(successor, report(0), now);
+        grantor.settle(now);
+        grantor.renew([successor.identity], now);
+        grantor.take_messages().iter().any(|(_, it)| it.grant.is_some_and(|it| it.length_us > 0))
+    };
+    let granted = Vec::from_iter((0..100).map(renew));
+    assert!(granted[0] && !granted[20..].contains(&true), "{granted:?}");
+}
+
+/// An earlier run may have released all before the block that confirms this one's start.
+#[test]
+fn a_restarted_replica_defers_no_fence_beyond_its_first_grant() {
+    let mut leases = Leases::new(peer(1), [1; 16], 5, Timing::new(&Default::default()), fence(0));
+    leases.fence(Fence { is_contended: true, ..fence(1) }, START);
+    assert_eq!(leases.fenced(), Heights { records: 1, nsec3: 0 });
+    leases.on_start_confirmed();
+    assert_eq!(leases.fenced(), Heights::both(1));
+}

@@ -1,0 +1,128 @@
+//! Which incarnations may have a link.
+//!
+//! A new one is admitted as soon as its ticket is executed. One that is replaced has no vote any
+//! more, but may have queries to finish and leases to give back, and so is cut off later.
+
+use crate::{
+    Runtime,
+    net::{
+        link_pair::Aliases,
+        links::{Directory, public_key},
+    },
+    shared::Shared,
+};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_macros::select;
+use commonware_p2p::{Address, AddressableManager, AddressableTrackedPeers, authenticated::lookup};
+use commonware_utils::ordered::Map;
+use septet_ledger::Site;
+use septet_protocol::Identity;
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    time::{Duration, SystemTime},
+};
+
+/// For each site: in force at the stored version and at the head, with a ticket, and being dealt to.
+pub const MAX_INCARNATIONS_PER_SITE: usize = 4;
+
+type Peers = BTreeMap<Identity, (Site, SocketAddr)>;
+
+#[derive(Default)]
+struct Admitted {
+    peers: Peers,
+    /// Those of them that the log no longer names, and when each is cut off.
+    leaving: BTreeMap<Identity, SystemTime>,
+}
+
+impl Admitted {
+    /// True if that changes who is admitted.
+    fn follow(&mut self, mut peers: Peers, grace: Duration, now: SystemTime) -> bool {
+        let mut leaving = BTreeMap::new();
+        for (identity, &(site, address)) in &self.peers {
+            let until = self.leaving.get(identity).copied().unwrap_or(now + grace);
+            let of_site = peers.values().filter(|peer| peer.0 == site).count();
+            if !peers.contains_key(identity) && now < until && of_site < MAX_INCARNATIONS_PER_SITE {
+                peers.insert(*identity, (site, address));
+                leaving.insert(*identity, until);
+            }
+        }
+        std::mem::replace(self, Self { peers, leaving }).peers != self.peers
+    }
+}
+
+pub async fn follow_rosters(
+    ctx: impl Runtime,
+    shared: &Shared,
+    mut oracle: lookup::Oracle<PublicKey>,
+    names: &Directory,
+    aliases: &Aliases,
+) {
+    let mut admitted = Admitted::default();
+    for generation in 0.. {
+        let (height, stored_height) =
+            (shared.head.with(|head| head.progress.height), shared.stored.height());
+        if admitted.follow(named(shared), shared.timing.farewell, ctx.current()) {
+            let named = admitted.peers.iter().map(|(id, (site, _))| (*id, (*site, public_key(id))));
+            *names.write() = named.collect();
+            let others = admitted.peers.keys().filter(|id| **id != shared.identity);
+            aliases.assign(others.map(public_key));
+            // Only one end of a link dials. A dialer refuses calls from the peer that it dials,
+            // so on a slow network two would refuse each other for ever.
+            let [dialed, awaited] = [true, false].map(|dials| {
+                let peers =
+                    admitted.peers.iter().filter(|(id, _)| (**id > shared.identity) == dials);
+                Map::from_iter_dedup(peers.flat_map(|(id, (_, at))| {
+                    let peer = public_key(id);
+                    let connections = aliases.of(&peer).into_iter().chain([peer]);
+                    connections.map(|key| (key, Address::from(*at)))
+                }))
+            });
+            oracle.track(generation, AddressableTrackedPeers::new(dialed, awaited));
+        }
+        select! {
+            _ = shared.head.until(|head| head.progress.height != height) => {},
+            _ = shared.stored.after(stored_height) => {},
+            _ = ctx.sleep(shared.timing.retry) => {},
+        }
+    }
+}
+
+fn named(shared: &Shared) -> Peers {
+    let (head, stored) = (shared.head.get(), shared.stored.get());
+    let in_force_on_disk = stored.iter().flat_map(|v| &v.state().affairs.roster.sites);
+    let at_head = head
+        .affairs
+        .incarnations()
+        .filter_map(|(site, member)| Some((head.affairs.roster.machine_of(site, member)?, member)));
+    (in_force_on_disk.map(|card| (card, &card.member)).chain(at_head))
+        .filter(|(card, member)| !shared.is_forked_peer(card.id, &member.identity))
+        .map(|(card, member)| {
+            let address = card.link_address(member.incarnation);
+            (member.identity, (card.id, shared.conduct.route(address)))
+        })
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_newcomer_does_not_wait_for_those_that_leave() {
+        let mut admitted = Admitted::default();
+        let mut admitted_with = |named: u8, now_s| {
+            let named = [([named; 32], (1, ([0; 4], 0).into()))].into();
+            let now = SystemTime::UNIX_EPOCH + Duration::from_secs(now_s);
+            admitted.follow(named, Duration::from_secs(2), now);
+            Vec::from_iter(admitted.peers.keys().map(|identity| identity[0]))
+        };
+        assert_eq!(admitted_with(1, 0), [1]);
+        assert_eq!(admitted_with(2, 5), [1, 2]);
+        assert_eq!(admitted_with(3, 6), [1, 2, 3]);
+        assert_eq!(admitted_with(3, 7), [2, 3]);
+        assert_eq!(admitted_with(3, 8), [3]);
+        let most = (4..20).map(|named| admitted_with(named, 9).len()).max();
+        assert_eq!(most, Some(MAX_INCARNATIONS_PER_SITE));
+    }
+}

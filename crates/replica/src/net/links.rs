@@ -1,0 +1,257 @@
+//! Authenticated, encrypted links to every incarnation that is in force or about to be.
+//!
+//! A link may drop any message. Each stage repeats what it must.
+
+use crate::{
+    Runtime,
+    net::{
+        admission::{MAX_INCARNATIONS_PER_SITE, follow_rosters},
+        inbox::Inbox,
+        lane::{Ends, Receiving, Sending},
+        link_pair::{Aliases, LinkBlocker, Paired},
+        metered::Metered,
+        watchdog::Watchdog,
+    },
+    shared::Shared,
+};
+use anyhow::Context as _;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use commonware_codec::DecodeExt;
+use commonware_cryptography::{
+    ChaCha20Poly1305,
+    ed25519::{PrivateKey, PublicKey},
+};
+use commonware_macros::select;
+use commonware_p2p::{Recipients, Sender as _, authenticated::lookup};
+use commonware_runtime::{Handle, Quota};
+use commonware_stream::{cups, sake};
+use commonware_utils::{
+    NZU32, NZUsize,
+    sync::{Mutex, RwLock},
+};
+use septet_ledger::Site;
+use septet_protocol::{Identity, Peer, encode, wire::Lane};
+use std::{collections::BTreeMap, marker::PhantomData, net::SocketAddr, sync::Arc, time::Duration};
+
+const MAX_MESSAGE_BYTES: usize = Lane::Blocks.max_bytes();
+/// From one address, which all sites share on one machine.
+pub const HANDSHAKES_PER_S: u32 = 128;
+
+pub type RawChannel<E> = (Sending<E>, Receiving);
+/// Sends without asking the replica's conduct.
+pub type Bypass = Box<dyn Fn(Lane, Peer, Bytes) + Send + Sync>;
+pub type Channel<M> = (Outbox<M>, Inbox<M>);
+
+/// One channel for each kind of traffic, so that none can crowd out another.
+pub struct Links<E: Runtime> {
+    /// Simplex's votes, certificates and repairs.
+    pub consensus: [RawChannel<E>; 3],
+    pub blocker: LinkBlocker,
+    pub blocks: Channel<septet_protocol::wire::BlockMessage>,
+    pub gossip: Channel<septet_protocol::wire::Gossip>,
+    pub signing: Channel<septet_protocol::wire::SigningMessage>,
+    pub leases: Channel<septet_protocol::leases::Message>,
+    pub bypass: Bypass,
+}
+
+pub type Directory = Arc<RwLock<BTreeMap<Identity, (Site, PublicKey)>>>;
+
+/// `identity` is from a roster or a ticket, which admit only valid keys.
+pub fn public_key(identity: &Identity) -> PublicKey {
+    PublicKey::decode(Bytes::copy_from_slice(identity)).expect("the ledger checks identity keys")
+}
+
+/// Starts the links. The task ends only if they fail.
+pub fn start<E: Runtime>(
+    mut ctx: E,
+    shared: &Arc<Shared>,
+    key: PrivateKey,
+    listen: SocketAddr,
+) -> (Links<E>, Handle<anyhow::Result<()>>) {
+    // The handshake's timestamps are not checked, so that a wrong date cuts no site off. Both ends
+    // use fresh keys, so a replayed first message makes no link.
+    let any = Duration::from_millis(u64::MAX);
+    let (signer, version) = (key, sake::Version::V1);
+    let handshake = sake::Sake { signer, synchrony_bound: any, max_handshake_age: any, version };
+    let handshake = cups::Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1);
+    let directory = Directory::default();
+    let handshake =
+        Watchdog::new(handshake, ctx.child("watchdog"), shared.clone(), directory.clone());
+    let handshake =
+        Metered::new(handshake, ctx.child("metered"), shared.clone(), directory.clone());
+    let aliases = Aliases::new(&mut ctx);
+    let handshake = Paired(handshake, aliases.clone());
+    let max_peers = 2 * shared.cluster.genesis.sites.len() * MAX_INCARNATIONS_PER_SITE + 1;
+    let handshake_limit = Duration::from_secs(2) + shared.timing.retry;
+    // What one address can keep open, with its burst of a second: for each hostile site, and once
+    // more for strangers and honest sites. So hostile sites cannot take all places.
+    let of_one_address = HANDSHAKES_PER_S * (handshake_limit.as_secs() as u32 + 2);
+    let handshakes = (shared.cluster.faults() as u32 + 1) * of_one_address;
+    let config = lookup::Config {
+        // A restarted peer may be the fifth vote, so it must be found again at once.
+        dial_frequency: Duration::from_millis(5),
+        dial_timeout: handshake_limit,
+        handshake_timeout: handshake_limit,
+        max_concurrent_handshakes: NZU32!(handshakes),
+        // Also how long the dialer may take to notice that a link has gone.
+        peer_connection_cooldown: shared.timing.redial,
+        // A reader takes one ping in half this time, and holds up all that is behind the next. So
+        // a stalled link must be dead before two can pile up. Leases keep a live one busy.
+        ping_frequency: Duration::from_secs(60),
+        block_duration: Duration::from_secs(10),
+        allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(HANDSHAKES_PER_S)),
+        // A site's traffic may leave from another address than the one that it is reached at.
+        bypass_ip_check: true,
+        tracked_peer_sets: NZUsize!(1),
+        ..lookup::Config::local(
+            handshake,
+            &shared.cluster.id,
+            listen,
+            NZUsize!(max_peers),
+            MAX_MESSAGE_BYTES as u32,
+            NZUsize!(1024),
+        )
+    };
+    let (mut network, oracle) = lookup::Network::new(ctx.child("p2p"), config);
+    let blocker = LinkBlocker(oracle.clone(), aliases.clone());
+    let mut senders = BTreeMap::new();
+    // A lane over its rate holds up its whole link. The rates are so far above honest traffic
+    // that what piled up during a pause or a partition is read in a small part of that time.
+    // Queues are allocated ahead as burst times peers, and a burst defaults to a second's worth.
+    let mut channel = |lane, per_second, burst| {
+        let quota = Quota::per_second(NZU32!(per_second)).allow_burst(NZU32!(burst));
+        let (sender, receiver) = network.register(lane as u64, quota);
+        let (directory, aliases) = (directory.clone(), aliases.clone());
+        let ends = Ends { lane, shared: shared.clone(), directory, aliases };
+        senders.insert(lane, (sender.clone(), ends.clone()));
+        let receiving = Receiving::new(ctx.child("lane"), receiver, ends.clone(), blocker.clone());
+        (Sending(sender, ends), receiving)
+    };
+    let heartbeats = typed(channel(Lane::Heartbeats, 20_000, 32));
+    let links = Links {
+        consensus: [
+            channel(Lane::Votes, 5000, 128),
+            channel(Lane::Certificates, 5000, 128),
+            channel(Lane::Repairs, 500, 64),
+        ],
+        blocker: blocker.clone(),
+        blocks: typed(channel(Lane::Blocks, 2000, 32)),
+        gossip: typed(channel(Lane::Gossip, 4000, 32)),
+        signing: typed(channel(Lane::Signing, 20_000, 256)),
+        leases: typed(channel(Lane::Leases, 20_000, 256)),
+        bypass: Box::new(move |lane, to, bytes| {
+            let (sender, ends) = &senders[&lane];
+            let to = ends.connections(Recipients::One(public_key(&to.identity)));
+            sender.clone().send(to, bytes, true);
+        }),
+    };
+    let (network, shared) = (network.start(), shared.clone());
+    let task = ctx.child("rosters").spawn(move |ctx| async move {
+        select! {
+            _ = network => {},
+            _ = beat(ctx.child("heartbeats"), heartbeats.0, shared.timing.renewal) => {},
+            _ = follow_rosters(ctx, &shared, oracle, &directory, &aliases) => {},
+        }
+        None.with_context(|| format!("the peer links on {listen} failed: is the port free?"))
+    });
+    (links, task)
+}
+
+/// Does for the [`Watchdog`] of a bulk connection what leases do for the other. Nobody reads them.
+async fn beat(clock: impl Runtime, outbox: Outbox<()>, period: Duration) {
+    loop {
+        outbox.broadcast(&());
+        clock.sleep(period).await;
+    }
+}
+
+fn typed<E: Runtime, M: BorshDeserialize + 'static>(
+    (sender, receiver): RawChannel<E>,
+) -> Channel<M> {
+    let (directory, sender) = (receiver.ends.directory.clone(), Mutex::new(sender));
+    let send = Arc::new(move |to, bytes: Bytes| drop(sender.lock().send(to, bytes, true)));
+    (Outbox { send, directory, message: PhantomData }, Inbox::new(receiver))
+}
+
+pub struct Outbox<M> {
+    send: Arc<dyn Fn(Recipients<PublicKey>, Bytes) + Send + Sync>,
+    directory: Directory,
+    message: PhantomData<fn(M)>,
+}
+
+impl<M: BorshSerialize> Outbox<M> {
+    #[cfg(test)]
+    pub fn without_links() -> Self {
+        Self { send: Arc::new(|_, _| {}), directory: Default::default(), message: PhantomData }
+    }
+
+    pub fn broadcast(&self, message: &M) {
+        (self.send)(Recipients::All, encode(message));
+    }
+
+    /// Those with whom it may have a link.
+    pub fn linked(&self) -> Vec<Identity> {
+        self.directory.read().keys().copied().collect()
+    }
+
+    pub fn send(&self, to: &Identity, message: &M) {
+        let known = self.directory.read().get(to).map(|(_, key)| key.clone());
+        if let Some(key) = known {
+            (self.send)(Recipients::One(key), encode(message));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::meter::Meter;
+    use commonware_p2p::Blocker as _;
+    use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
+    use septet_ledger::testing::Log;
+    use septet_protocol::wire::Gossip;
+
+    type Context = deterministic::Context;
+
+    /// The links of one site, and its identity.
+    fn links_of(ctx: &Context, site: Site) -> (Links<Context>, Identity) {
+        let (log, mut shared) = (Log::new(1, 0), Shared::for_test());
+        let card = &log.cluster.genesis.sites[usize::from(site) - 1];
+        let (clock, began) = (ctx.child("meter"), ctx.current());
+        let own = Arc::get_mut(&mut shared).unwrap();
+        own.meter = Meter::new(Arc::new(move || clock.current().duration_since(began).unwrap()));
+        (own.site, own.identity) = (site, card.member.identity);
+        let seed = Bytes::copy_from_slice(log.keys.identities[&own.identity].as_bytes());
+        let ctx = ctx.child("links").with_attribute("site", site);
+        let key = PrivateKey::decode(seed).unwrap();
+        (start(ctx, &shared, key, card.link_address(1)).0, card.member.identity)
+    }
+
+    #[test]
+    fn a_peer_that_simplex_cuts_off_is_not_heard_on_its_bulk_connection_either() {
+        deterministic::Runner::default().start(|ctx| async move {
+            let ((mut victim, _), (flooder, identity)) = (links_of(&ctx, 1), links_of(&ctx, 2));
+            ctx.child("flood").spawn(move |ctx| async move {
+                loop {
+                    flooder.gossip.0.broadcast(&Gossip::Hello([0; 16]));
+                    ctx.sleep(Duration::from_millis(50)).await;
+                }
+            });
+            let mut heard_in = async |seconds| {
+                let (until, mut heard) = (ctx.current() + Duration::from_secs(seconds), 0);
+                loop {
+                    select! {
+                        _ = ctx.sleep_until(until) => return heard,
+                        _ = victim.gossip.1.recv() => heard += 1,
+                    }
+                }
+            };
+            assert!(heard_in(2).await > 0);
+            victim.blocker.block(public_key(&identity));
+            let _on_their_way = heard_in(1).await;
+            assert_eq!(heard_in(8).await, 0, "it is still heard");
+            assert!(heard_in(4).await > 0, "its link stays dead");
+        });
+    }
+}

@@ -1,0 +1,184 @@
+//! Holds the reading end of every link to its peer's [budget](crate::net::budget).
+
+use crate::{
+    net::{budget::Verdict, links::Directory},
+    shared::Shared,
+};
+use bytes::Buf;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_runtime::{Clock, IoBufs, Sink, Stream};
+use commonware_stream::{Receiver, Upgrader};
+use futures::future::BoxFuture;
+use rand_core::CryptoRng;
+use septet_protocol::{Identity, Peer};
+use std::{sync::Arc, time::Duration};
+
+/// Makes links as `U` does.
+#[derive(Clone)]
+pub struct Metered<U>(U, Arc<Meter>);
+
+struct Meter {
+    shared: Arc<Shared>,
+    directory: Directory,
+    sleep: Box<dyn Fn(Duration) -> BoxFuture<'static, ()> + Send + Sync>,
+}
+
+pub struct Reader<R> {
+    inner: R,
+    meter: Arc<Meter>,
+    peer: Identity,
+    /// On the uptime.
+    made_at: Duration,
+    verdict: Verdict,
+    has_spoken: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error<E> {
+    #[error(transparent)]
+    Link(E),
+    #[error("the peer has sent far more than the others")]
+    OverBudget,
+}
+
+impl<U> Metered<U> {
+    pub fn new(inner: U, clock: impl Clock, shared: Arc<Shared>, directory: Directory) -> Self {
+        let sleep = Box::new(move |length| Box::pin(clock.sleep(length)) as _);
+        Self(inner, Arc::new(Meter { shared, directory, sleep }))
+    }
+}
+
+impl<R> Reader<R> {
+    fn new(inner: R, meter: Arc<Meter>, peer: &PublicKey) -> Self {
+        let peer = Identity::try_from(&peer[..]).expect("an Ed25519 key has 32 bytes");
+        let made_at = meter.shared.meter.now();
+        Self { inner, meter, peer, made_at, verdict: Verdict::Read, has_spoken: false }
+    }
+}
+
+impl<R: Receiver> Receiver for Reader<R> {
+    type Error = Error<R::Error>;
+
+    async fn recv(&mut self) -> Result<IoBufs, Self::Error> {
+        let Meter { shared, directory, sleep } = &*self.meter;
+        match std::mem::replace(&mut self.verdict, Verdict::Read) {
+            Verdict::Read => {}
+            Verdict::Wait(length) => sleep(length).await,
+            Verdict::Close => return Err(Error::OverBudget),
+            Verdict::Shun(length) => {
+                sleep(length).await;
+                return Err(Error::OverBudget);
+            }
+        }
+        // Both connections go. What has piled up on the other would pass for a relapse.
+        if shared.budgets.was_closed_after(&self.peer, self.made_at) {
+            return Err(Error::OverBudget);
+        }
+        let message = self.inner.recv().await.map_err(Error::Link)?;
+        // The link of one that has left the directory is being closed.
+        if let Some(site) = directory.read().get(&self.peer).map(|known| known.0) {
+            // Only a message shows that the other end is ready for messages too.
+            if !std::mem::replace(&mut self.has_spoken, true) {
+                shared.links_made.update(|made| *made.entry(site).or_default() += 1);
+            }
+            let peer = Peer { site, identity: self.peer };
+            self.verdict = shared.budgets.charge(peer, message.remaining(), shared.meter.now());
+            match self.verdict {
+                Verdict::Close => {
+                    tracing::info!(site, "closing a link that is far over its budget")
+                }
+                Verdict::Shun(_) => shared.suspect(site, "a flood"),
+                Verdict::Read | Verdict::Wait(_) => {}
+            }
+        }
+        Ok(message)
+    }
+}
+
+impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Metered<U> {
+    const MAX_SIZE: u32 = U::MAX_SIZE;
+
+    type PublicKey = PublicKey;
+    type Error = U::Error;
+    type Sender<I: Stream, O: Sink> = U::Sender<I, O>;
+    type Receiver<I: Stream, O: Sink> = Reader<U::Receiver<I, O>>;
+
+    fn public_key(&self) -> PublicKey {
+        self.0.public_key()
+    }
+
+    async fn dial<C: Clock + CryptoRng, I: Stream, O: Sink>(
+        self,
+        ctx: C,
+        namespace: &[u8],
+        max_bytes: u32,
+        peer: PublicKey,
+        stream: I,
+        sink: O,
+    ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), U::Error> {
+        let (sender, receiver) =
+            self.0.dial(ctx, namespace, max_bytes, peer.clone(), stream, sink).await?;
+        Ok((sender, Reader::new(receiver, self.1, &peer)))
+    }
+
+    async fn listen<C: Clock + CryptoRng, I: Stream, O: Sink, B, F>(
+        self,
+        ctx: C,
+        namespace: &[u8],
+        max_bytes: u32,
+        bouncer: B,
+        stream: I,
+        sink: O,
+    ) -> Result<(PublicKey, Self::Sender<I, O>, Self::Receiver<I, O>), U::Error>
+    where
+        B: FnOnce(PublicKey) -> F + Send,
+        F: Future<Output = bool> + Send,
+    {
+        let (peer, sender, receiver) =
+            self.0.listen(ctx, namespace, max_bytes, bouncer, stream, sink).await?;
+        let reader = Reader::new(receiver, self.1, &peer);
+        Ok((peer, sender, reader))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::net::links::public_key;
+    use commonware_runtime::{Runner, Supervisor, deterministic};
+
+    /// A connection on which so many messages have piled up.
+    struct Backlog(u32);
+
+    impl Receiver for Backlog {
+        type Error = commonware_runtime::Error;
+
+        async fn recv(&mut self) -> Result<IoBufs, Self::Error> {
+            self.0 = self.0.checked_sub(1).ok_or(commonware_runtime::Error::Closed)?;
+            Ok(vec![0; 100].into())
+        }
+    }
+
+    #[test]
+    fn a_backlog_on_both_connections_costs_one_link_and_no_suspicion_and_a_second_one_does() {
+        deterministic::Runner::default().start(|ctx| async move {
+            let (mut shared, clock, began) =
+                (Shared::for_test(), ctx.child("uptime"), ctx.current());
+            let uptime = Arc::new(move || clock.current().duration_since(began).unwrap());
+            Arc::get_mut(&mut shared).unwrap().meter = crate::meter::Meter::new(uptime);
+            let (identity, directory) =
+                (shared.cluster.genesis.sites[1].member.identity, Directory::default());
+            directory.write().insert(identity, (2, public_key(&identity)));
+            let Metered((), meter) = Metered::new((), ctx, shared.clone(), directory);
+            let read = async || {
+                let mut reader =
+                    Reader::new(Backlog(25_000), meter.clone(), &public_key(&identity));
+                while reader.recv().await.is_ok() {}
+            };
+            futures::join!(read(), read());
+            assert!(shared.suspicions.lock().is_empty(), "an honest site is shunned");
+            futures::join!(read(), read());
+            assert!(shared.suspicions.lock().contains_key(&2), "a flood is borne");
+        });
+    }
+}

@@ -1,0 +1,5 @@
+//! Replaces an incarnation: [`succession`] brings a new one into the roster, and [`remains`] reads what
+//! a stopped one has left for a rescue.
+
+pub mod remains;
+mod succession;

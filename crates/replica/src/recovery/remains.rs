@@ -1,0 +1,140 @@
+//! What a site's disk holds once its replica has stopped for good, for a rescue.
+
+use crate::{
+    Runtime,
+    process::runner,
+    secrets::{self, Folder, Keyring},
+    store::{Journal, stored_version},
+    votes::{Scheme, StoredVotes, journal_of},
+};
+use anyhow::Context as _;
+use bytes::Bytes;
+use commonware_codec::{Decode, Encode};
+use commonware_consensus::simplex::types::Artifact;
+use commonware_cryptography::{certificate::Verifier, sha256::Digest};
+use commonware_parallel::Sequential;
+use commonware_runtime::Runner as _;
+use septet_ledger::{Block, Cluster, Progress, Roster, Site, Version, rescue::Tip};
+use std::{fs, path::Path, sync::Arc};
+
+type Entry = Artifact<Scheme, Digest>;
+
+/// All that the site's incarnations hold together. During a recovery there are two.
+#[derive(Default)]
+pub struct Remains {
+    /// The newest sealed version.
+    pub version: Option<Arc<Version>>,
+    /// The blocks after it, final or not.
+    pub blocks: Vec<Arc<Block>>,
+    /// The notarizations and finalizations in the vote journals, for [`tips`].
+    pub certificates: Vec<Bytes>,
+}
+
+impl Remains {
+    /// Reads every incarnation under `data_dir`. None of them may be running.
+    pub fn read(cluster: &Cluster, data_dir: &Path) -> anyhow::Result<Self> {
+        let mut remains = Self::default();
+        for incarnation in incarnations(data_dir)? {
+            let folder = data_dir.join(incarnation.to_string());
+            let epochs = numbered(&folder, journal_of(0).trim_end_matches('0'))?;
+            runner(&folder)
+                .start(|ctx| remains.add(ctx, cluster, epochs))
+                .with_context(|| format!("cannot read {}", folder.display()))?;
+        }
+        let height = remains.version.as_ref().map_or(0, |version| version.height());
+        remains.blocks.retain(|block| block.height > height);
+        Ok(remains)
+    }
+
+    async fn add(
+        &mut self,
+        ctx: impl Runtime,
+        cluster: &Cluster,
+        epochs: Vec<u64>,
+    ) -> anyhow::Result<()> {
+        if let Some(version) = stored_version(&ctx, cluster).await? {
+            let both = self.version.take().into_iter().chain([version]);
+            self.version = both.max_by_key(|version| version.height());
+        }
+        let keep = |record: Bytes| {
+            self.blocks.push(borsh::from_slice(&record).ok()?);
+            self.blocks.last().map(|block| block.height)
+        };
+        Journal::open(ctx.child("blocks"), "blocks", u64::MAX, keep).await?;
+        for epoch in epochs {
+            self.add_certificates(ctx.child("votes").with_attribute("epoch", epoch), epoch).await?;
+        }
+        Ok(())
+    }
+
+    async fn add_certificates(&mut self, ctx: impl Runtime, epoch: u64) -> anyhow::Result<()> {
+        for entry in StoredVotes::read(&ctx, epoch).await?.replay(ctx).await? {
+            if matches!(entry, Entry::Notarization(_) | Entry::Finalization(_)) {
+                self.certificates.push(entry.encode());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The blocks that those of `certificates` name which a quorum of `roster` signed in the epoch of `start`.
+pub fn tips(certificates: &[Bytes], start: &Progress, roster: &Roster) -> Vec<Tip> {
+    let scheme = Scheme::verifier(&start.anchor, roster);
+    let tip = |bytes: &Bytes| {
+        let rng = &mut rand::rng();
+        let (proposal, is_final) =
+            match Entry::decode_cfg(bytes.clone(), &scheme.certificate_codec_config()).ok()? {
+                Entry::Notarization(it) if it.verify(rng, &scheme, &Sequential) => {
+                    (it.proposal, false)
+                }
+                Entry::Finalization(it) if it.verify(rng, &scheme, &Sequential) => {
+                    (it.proposal, true)
+                }
+                _ => return None,
+            };
+        let tip = Tip { view: proposal.round.view().get(), is_final, digest: proposal.payload.0 };
+        (proposal.round.epoch().get() == start.epoch).then_some(tip)
+    };
+    certificates.iter().filter_map(tip).collect()
+}
+
+/// The secrets of the incarnation that `roster` names for `site`. The warden may not have known
+/// yet that this one was in force.
+pub fn keyring(secrets_dir: &Path, site: Site, roster: &Roster) -> anyhow::Result<Keyring> {
+    let member = roster.card(site).context("no such site")?.member;
+    let folder = secrets_dir.join(member.incarnation.to_string());
+    let missing = || format!("{} does not hold the secrets of site {site}", folder.display());
+    anyhow::ensure!(folder.is_dir(), missing());
+    let vault = Folder::open(secrets_dir, member.incarnation)?;
+    anyhow::ensure!(secrets::exist_in(&vault)?, missing());
+    let keyring = Keyring::open(Arc::new(vault))?;
+    anyhow::ensure!(keyring.identity().verifying_key().to_bytes() == member.identity, missing());
+    Ok(keyring)
+}
+
+/// The voting keys of all incarnations. No other secret is read.
+pub fn voting_keys(secrets_dir: &Path) -> Vec<Arc<ed25519_dalek::SigningKey>> {
+    let read = |number| secrets::voting_keys_in(&Folder::open(secrets_dir, number).ok()?).ok();
+    incarnations(secrets_dir).into_iter().flatten().filter_map(read).flatten().collect()
+}
+
+/// Erases the secrets of every incarnation.
+pub fn erase(secrets_dir: &Path) -> anyhow::Result<()> {
+    for incarnation in incarnations(secrets_dir)? {
+        let vault: &dyn secrets::Vault = &Folder::open(secrets_dir, incarnation)?;
+        vault.list()?.iter().try_for_each(|name| vault.erase(name))?;
+    }
+    Ok(())
+}
+
+fn incarnations(dir: &Path) -> anyhow::Result<Vec<u64>> {
+    numbered(dir, "")
+}
+
+/// The numbers that follow `prefix` in the names of the entries of `dir`.
+fn numbered(dir: &Path, prefix: &str) -> anyhow::Result<Vec<u64>> {
+    let entries = fs::read_dir(dir).with_context(|| format!("cannot list {}", dir.display()))?;
+    let number =
+        |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix(prefix)?.parse().ok();
+    Ok(entries.flatten().filter_map(number).collect())
+}

@@ -1,0 +1,344 @@
+//! Carries the two rounds of each batch between sites (DESIGN.md, section 4).
+//!
+//! Each batch has a task of its own, so batches overlap and large ones spread over the cores.
+//! Rule: a replica repeats both rounds on request until it has stored a seal that covers the
+//! batch. So a task outlives its signatures, and ends only when it is retired.
+
+use crate::{
+    Runtime,
+    net::{inbox::Inbox, links::Outbox},
+    shared::Shared,
+};
+use commonware_macros::select;
+use commonware_utils::sync::Mutex;
+use septet_ledger::{Executed, Roster, Site, Unsealed};
+use septet_protocol::{
+    Identity, Peer,
+    wire::{BatchId, SigningMessage as Message},
+};
+use septet_threshold::{Batch, Committed, Share};
+use septet_zone::trie::Hash;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+const PARTS: usize = 4;
+const MIN_PART_MESSAGES: usize = 96;
+const MAX_BATCH_MESSAGES: usize = 1024;
+/// A batch up to this size takes about a millisecond in all, and needs no thread of its own.
+const SMALL_BATCH_MESSAGES: usize = 24;
+/// From this size a batch's thread ends with it. One of the pool would live on, and keep megabytes.
+const LARGE_BATCH_MESSAGES: usize = 256;
+/// Packets held from each site for batches that this replica has not yet begun.
+const MAX_EARLY_PACKETS: usize = 256;
+/// Packets from each site that wait for one batch's task. No site can crowd out another's.
+const MAX_QUEUED_PACKETS: usize = 8;
+const MAX_RETRY: Duration = Duration::from_secs(1);
+
+pub type Signature = [u8; 64];
+
+/// The key period of a version: this replica's share, and who holds the others.
+#[derive(Clone)]
+pub struct Signers {
+    pub share: Arc<Share>,
+    pub roster: Arc<Roster>,
+}
+
+pub struct Signer<E> {
+    ctx: E,
+    shared: Arc<Shared>,
+    outbox: Arc<Outbox<Message>>,
+    routes: Mutex<Routes>,
+}
+
+#[derive(Default)]
+struct Routes {
+    running: BTreeMap<BatchId, Route>,
+    early: BTreeMap<Site, VecDeque<(Peer, Message)>>,
+    retired_height: u64,
+}
+
+/// A packet, and its place in a queue.
+type Queued = (Peer, Message, OwnedSemaphorePermit);
+
+/// The way to one batch's task.
+struct Route {
+    queue: mpsc::UnboundedSender<Queued>,
+    places: BTreeMap<Site, Arc<Semaphore>>,
+    /// Opens round 2.
+    commit: Option<oneshot::Sender<Done>>,
+}
+
+/// Where a batch's signatures go.
+type Done = oneshot::Sender<Vec<Signature>>;
+
+impl Route {
+    fn offer(&mut self, peer: Peer, message: Message) {
+        let new = || Arc::new(Semaphore::new(MAX_QUEUED_PACKETS));
+        if let Ok(place) =
+            self.places.entry(peer.site).or_insert_with(new).clone().try_acquire_owned()
+        {
+            let _ = self.queue.send((peer, message, place));
+        }
+    }
+}
+
+impl<E: Runtime> Signer<E> {
+    pub fn new(ctx: E, shared: Arc<Shared>, outbox: Outbox<Message>) -> Self {
+        Self { ctx, shared, outbox: Arc::new(outbox), routes: Mutex::default() }
+    }
+
+    /// Starts round 1 for the records of a block that is not yet final.
+    pub fn prepare(&self, block: (u64, Hash), messages: &[&[u8]], signers: &Signers) {
+        for (id, messages) in parts(block, messages) {
+            self.start(id, messages, signers);
+        }
+    }
+
+    /// Signs a version's records, and its block's name. Gives the records' signatures, or nothing if the version is retired first.
+    pub fn sign_records(
+        &self,
+        executed: &Executed,
+        signers: &Signers,
+    ) -> impl Future<Output = Option<Vec<Signature>>> + use<E> {
+        let (messages, records) = (executed.messages(), executed.zone.messages().len());
+        let parts = parts((executed.height(), executed.digest()), &messages);
+        let parts: Vec<_> =
+            parts.map(|(id, messages)| self.commit(id, messages, signers)).collect();
+        async move {
+            let mut signatures = futures::future::try_join_all(parts).await.ok()?.concat();
+            signatures.truncate(records);
+            Some(signatures)
+        }
+    }
+
+    /// Signs a version's seal. Gives nothing if the version is retired first.
+    pub fn sign_seal(
+        &self,
+        unsealed: &Unsealed,
+        signers: &Signers,
+    ) -> impl Future<Output = Option<Signature>> + use<E> {
+        let progress = &unsealed.state.progress;
+        let id =
+            BatchId { height: progress.height, block: progress.digest, part: BatchId::SEAL_PART };
+        let signatures = self.commit(id, &[&unsealed.message(&self.shared.cluster)], signers);
+        async move { signatures.await.ok()?.pop() }
+    }
+
+    /// Rule: round 2 only for messages that this replica derived from finalized blocks. The two
+    /// callers take theirs from types that only the execution of such a block can make, and a
+    /// batch that was prepared under the same name has the messages of the same block.
+    fn commit(
+        &self,
+        id: BatchId,
+        messages: &[&[u8]],
+        signers: &Signers,
+    ) -> oneshot::Receiver<Vec<Signature>> {
+        self.start(id, messages, signers);
+        let (done, signatures) = oneshot::channel();
+        if let Some(commit) =
+            self.routes.lock().running.get_mut(&id).and_then(|route| route.commit.take())
+        {
+            let _ = commit.send(done);
+        }
+        signatures
+    }
+
+    fn start(&self, id: BatchId, messages: &[&[u8]], signers: &Signers) {
+        if self.routes.lock().running.contains_key(&id) {
+            return;
+        }
+        let messages: Vec<Vec<u8>> = messages.iter().map(|message| message.to_vec()).collect();
+        let (commit, committed) = oneshot::channel();
+        let (queue, mut packets) = mpsc::unbounded_channel();
+        let mut route = Route { queue, places: BTreeMap::new(), commit: Some(commit) };
+        let mut routes = self.routes.lock();
+        for early in routes.early.values_mut() {
+            while let Some(at) = early.iter().position(|(_, message)| message.batch == id) {
+                let (peer, message) = early.remove(at).expect("just found");
+                route.offer(peer, message);
+            }
+        }
+        routes.running.insert(id, route);
+        drop(routes);
+
+        let (shared, outbox) = (self.shared.clone(), self.outbox.clone());
+        let Signers { share, roster } = signers.clone();
+        shared.conduct.sign(id, &share, &messages);
+        let ctx = self.ctx.child("batch");
+        let ctx = match messages.len() {
+            LARGE_BATCH_MESSAGES.. => ctx.dedicated(),
+            count => ctx.shared(count > SMALL_BATCH_MESSAGES),
+        };
+        let signing = ctx.spawn(move |mut ctx| async move {
+            let mut batch = Batch::start(share, messages, &mut ctx);
+            batch.suspect(shared.lies.lock().keys().copied());
+            let sealed = shared.clone();
+            let mut rounds =
+                Rounds { id, batch, roster, shared, outbox, repeated_at: BTreeMap::new() };
+            select! {
+                _ = rounds.run(ctx, &mut packets, committed) => {},
+                _ = sealed.sealed.after(id.height - 1) => {},
+            }
+            (rounds, packets)
+        });
+        // It waits for the disk without a thread. The disk needs one of the same pool, and a
+        // thousand versions can pile up while a fetched one is written.
+        self.ctx.child("repeat").spawn(move |ctx| async move {
+            let Ok((mut rounds, mut packets)) = signing.await else { return };
+            while let Some(queued) = packets.recv().await {
+                rounds.hear(queued, ctx.current());
+            }
+        });
+    }
+
+    /// Routes packets to their batches, and retires those that a stored seal covers.
+    pub async fn listen(&self, mut inbox: Inbox<Message>) {
+        let mut stored_height = 0;
+        loop {
+            select! {
+                version = self.shared.stored.after(stored_height) => {
+                    stored_height = version.height();
+                    self.routes.lock().retire(stored_height);
+                },
+                (peer, message) = inbox.recv() => self.routes.lock().route(peer, message),
+            }
+        }
+    }
+}
+
+/// Cuts a version's messages into batches, alike at every site, so that several cores share them.
+fn parts<'a>(
+    (height, block): (u64, Hash),
+    messages: &'a [&'a [u8]],
+) -> impl Iterator<Item = (BatchId, &'a [&'a [u8]])> {
+    let size = messages.len().div_ceil(PARTS).clamp(MIN_PART_MESSAGES, MAX_BATCH_MESSAGES);
+    messages
+        .chunks(size)
+        .zip(0..)
+        .map(move |(messages, part)| (BatchId { height, block, part }, messages))
+}
+
+impl Routes {
+    fn retire(&mut self, height: u64) {
+        self.retired_height = height;
+        self.running.retain(|id, _| id.height > height);
+        for early in self.early.values_mut() {
+            early.retain(|(_, message)| message.batch.height > height);
+        }
+    }
+
+    fn route(&mut self, peer: Peer, message: Message) {
+        if let Some(route) = self.running.get_mut(&message.batch) {
+            route.offer(peer, message);
+        } else if message.batch.height > self.retired_height
+            && message.packet.row().len() <= MAX_BATCH_MESSAGES
+        {
+            let early = self.early.entry(peer.site).or_default();
+            early.truncate(MAX_EARLY_PACKETS - 1);
+            early.push_front((peer, message));
+        }
+    }
+}
+
+struct Rounds {
+    id: BatchId,
+    batch: Batch,
+    roster: Arc<Roster>,
+    shared: Arc<Shared>,
+    outbox: Arc<Outbox<Message>>,
+    repeated_at: BTreeMap<Site, SystemTime>,
+}
+
+impl Rounds {
+    async fn run(
+        &mut self,
+        ctx: impl Runtime,
+        packets: &mut mpsc::UnboundedReceiver<Queued>,
+        mut committed: oneshot::Receiver<Done>,
+    ) {
+        let mut links_made = self.shared.links_made.get();
+        self.tell_all(1, false);
+        let done = loop {
+            select! {
+                done = &mut committed => match done {
+                    Ok(done) => break done,
+                    Err(_) => return,
+                },
+                packet = packets.recv() => match packet {
+                    Some(queued) => self.hear(queued, ctx.current()),
+                    None => return,
+                },
+            }
+        };
+        self.shared.conduct.commit(self.id);
+        self.batch.commit(Committed::by_finalized_block());
+
+        let mut patience = self.shared.timing.retry * 2;
+        let mut retry_at = ctx.current() + patience;
+        let mut rounds_sent = 1;
+        let signatures = loop {
+            assert!(
+                !self.batch.is_corrupted(),
+                "a signature share was miscalculated: test the memory"
+            );
+            if self.batch.rounds_ready() > rounds_sent {
+                self.tell_all(rounds_sent + 1, false);
+                rounds_sent = self.batch.rounds_ready();
+            }
+            if let Some(signatures) = self.batch.signatures() {
+                break signatures.to_vec();
+            }
+            select! {
+                _ = ctx.sleep_until(retry_at) => {
+                    self.tell_all(1, true);
+                    patience = (patience * 2).min(MAX_RETRY.max(patience));
+                    retry_at = ctx.current() + patience;
+                },
+                _ = self.shared.links_made.until(|made| *made != links_made) => {
+                    let before = std::mem::replace(&mut links_made, self.shared.links_made.get());
+                    let is_new = |id| id != self.shared.site && before.get(&id) != links_made.get(&id);
+                    for card in self.roster.sites.iter().filter(|card| is_new(card.id)) {
+                        self.tell(card.id, &card.member.identity, 1, true);
+                    }
+                },
+                packet = packets.recv() => match packet {
+                    Some(queued) => self.hear(queued, ctx.current()),
+                    None => return,
+                },
+            }
+        };
+        let _ = done.send(signatures);
+        for liar in self.batch.liars() {
+            self.shared.blame(liar, "a wrong nonce point or signature share");
+        }
+    }
+
+    fn hear(&mut self, (peer, message, _place): Queued, now: SystemTime) {
+        if self.roster.site_of(&peer.identity) == Some(peer.site) {
+            // An honest site waits twice as long before it asks again.
+            let is_due = |at: &SystemTime| !(*at..*at + self.shared.timing.retry).contains(&now);
+            if message.again && self.repeated_at.get(&peer.site).is_none_or(is_due) {
+                self.repeated_at.insert(peer.site, now);
+                self.tell(peer.site, &peer.identity, 1, false);
+            }
+            self.batch.receive(peer.site, message.packet);
+        }
+    }
+
+    fn tell_all(&self, from_round: u8, again: bool) {
+        for card in self.roster.sites.iter().filter(|card| card.id != self.shared.site) {
+            self.tell(card.id, &card.member.identity, from_round, again);
+        }
+    }
+
+    fn tell(&self, site: Site, identity: &Identity, from_round: u8, again: bool) {
+        for packet in self.batch.packets_for(site).into_iter().filter(|p| p.round() >= from_round) {
+            let again = again && packet.round() == 1;
+            self.outbox.send(identity, &Message { batch: self.id, packet, again });
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! Lets a replica that has lost votes, and still has its keys, vote again if nothing else can help.
+//!
+//! Such a replica is normally replaced, but with more than f of them no quorum is left to do that.
+//! So until it sees the log move, it follows the zone and asks all other sites where they stand.
+//!
+//! Rule: it rejoins only if *every* other site has either lost its votes too, or has given up one
+//! and the same view and got no further, and 2f have done that. Every certificate needs one
+//! of those. So that view was never finalized, no later one has a certificate, and the lost votes
+//! of this epoch were cast in the next view at the latest. In those two views it only votes to nullify.
+//!
+//! Rule: it votes in a later epoch only if this one has ended in that view or after it. Otherwise
+//! the next may have begun long ago, with newcomers whose sites' old replicas know nothing of it.
+//!
+//! No silent site is passed over, since f hostile sites and the lost votes could be most of a quorum
+//! with it. So this is safe unless the hostile and the lost sites are a whole quorum, which takes all f
+//! hostile ones, since no more than f + 1 may be lost. Such a quorum may have gone on alone, so it
+//! never rejoins if one of its own marks says that it has, and ends if it is shown such a mark later.
+//! `septet-model rejoin` checks this argument.
+
+use super::{Mark, Marks, Unfit};
+use crate::{Runtime, secrets::Keyring, shared::Shared, store::Writer, sync, watched::Watched};
+use commonware_macros::select;
+use commonware_runtime::Error;
+use commonware_utils::sync::Mutex;
+use ed25519_dalek::{Signature, Signer, VerifyingKey};
+use septet_ledger::{ProblemKind, Site, handover::LOST_VOTES};
+use septet_protocol::{
+    encode,
+    wire::{Nonce, Round, SignedStanding, Standing},
+};
+use septet_zone::trie::Hash;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// A log that has grown by so many blocks has a quorum without this replica.
+const MOVING_BLOCKS: u64 = 32;
+
+/// This replica's own part.
+#[derive(Default)]
+pub struct Rejoining {
+    pub(super) is_waiting: bool,
+    /// Its disk may have gone back, and it has yet to hear its peers and to fetch what they show.
+    pub may_lack_saved_updates: bool,
+    /// Unless this is empty, all that it may lack are the versions of these blocks, whose seals it has seen.
+    pub lacks_only: Vec<Hash>,
+    /// A peer has shown a mark that it had forgotten, or a version that a quorum may have.
+    pub(super) is_contradicted: bool,
+    /// The latest view that it has voted to nullify.
+    pub given_up: Option<Round>,
+    /// The view in which it has rejoined, until that epoch has ended.
+    rejoined: Option<Round>,
+}
+
+impl Rejoining {
+    /// Whether it waits to rejoin, or has rejoined in an epoch that has yet to end.
+    pub fn has_lost_votes(&self) -> bool {
+        self.is_waiting || self.rejoined.is_some()
+    }
+
+    /// Whether it may lack saved updates besides those of the blocks that it `lists`.
+    pub fn may_lack_more_than(&self, lists: impl Fn(&Hash) -> bool) -> bool {
+        self.may_lack_saved_updates
+            && (self.lacks_only.is_empty() || !self.lacks_only.iter().all(lists))
+    }
+
+    /// The disk has failed, and that has ended its check. Only what was found until then counts.
+    pub fn end_check(&mut self) {
+        self.may_lack_saved_updates &= self.is_waiting || self.is_contradicted;
+    }
+
+    /// The view of `epoch` in which, and in the one after which, it may have cast votes that are
+    /// lost. `anchor` is where the block was proposed that ended the epoch before, if that is known.
+    pub fn view_in(&mut self, epoch: u64, anchor: Option<Round>) -> anyhow::Result<Option<u64>> {
+        match self.rejoined {
+            Some((rejoined_epoch, view)) if rejoined_epoch == epoch => return Ok(Some(view)),
+            Some(round) if anchor.is_none_or(|it| it.0 != round.0 || it < round) => {
+                let finding =
+                    format!("its disk has gone back, and epoch {epoch} may have begun before that");
+                return Err(anyhow::anyhow!(finding).context(Unfit));
+            }
+            _ => self.rejoined = None,
+        }
+        Ok(None)
+    }
+}
+
+fn message(shared: &Shared, nonce: Nonce, standing: Standing) -> [u8; 32] {
+    blake3::derive_key("septet 1 standing", &encode(&(shared.cluster.id, nonce, standing)))
+}
+
+/// This replica's, if it is in force and has one.
+pub(crate) fn standing(shared: &Shared, keyring: &Keyring, nonce: Nonce) -> Option<SignedStanding> {
+    let Rejoining { is_waiting, given_up, .. } = *shared.rejoining.lock();
+    let given_up = given_up.filter(|round| *round == *shared.journaled_view.lock());
+    let standing = is_waiting.then_some(Standing::HasLostVotes);
+    let standing = standing.or(given_up.map(Standing::HasGivenUp))?;
+    let signature = keyring.identity().sign(&message(shared, nonce, standing));
+    shared.is_in_force().then_some(SignedStanding(standing, signature.to_bytes()))
+}
+
+fn verify(signed: SignedStanding, shared: &Shared, site: Site, nonce: Nonce) -> Option<Standing> {
+    let card = shared.head.with(|head| head.affairs.roster.card(site).cloned())?;
+    let key = VerifyingKey::from_bytes(&card.member.identity).ok()?;
+    key.verify_strict(&message(shared, nonce, signed.0), &Signature::from(signed.1)).ok()?;
+    Some(signed.0)
+}
+
+pub(super) async fn has_lost_votes(ctx: &impl Runtime) -> anyhow::Result<bool> {
+    match ctx.scan(LOST_VOTES).await {
+        Err(Error::PartitionMissing(_)) => Ok(false),
+        found => Ok(found.map(|_| true)?),
+    }
+}
+
+/// Notes for its next run that it has lost votes, and gives the error with which this check ends.
+pub(super) async fn convict(ctx: &impl Runtime, finding: anyhow::Error) -> anyhow::Error {
+    if let Err(error) = Writer::create(ctx, LOST_VOTES, 0).await {
+        tracing::warn!("{error:#}");
+    }
+    finding
+}
+
+/// Returns the view in which it may vote again. Fails if the others go on without it, and so can replace it.
+pub(super) async fn wait(
+    ctx: &impl Runtime,
+    shared: &Arc<Shared>,
+    marks: &Watched<Marks>,
+) -> anyhow::Result<Round> {
+    let text = "its disk has gone back, and it waits to hear whether the others need its vote";
+    shared.problems.raise(ProblemKind::Unfit, text);
+    *shared.rejoining.lock() =
+        Rejoining { is_waiting: true, may_lack_saved_updates: true, ..Default::default() };
+    shared.disk_is_sound.set(true);
+    shared.caught_up.until(|caught_up| *caught_up).await;
+
+    let (mut nonce, standings) = (Nonce::default(), Mutex::new(BTreeMap::new()));
+    rand_core::Rng::fill_bytes(&mut ctx.child("nonce"), &mut nonce);
+    let hear = |site, signed: SignedStanding| {
+        standings.lock().extend(verify(signed, shared, site, nonce).map(|it| (site, it)));
+    };
+    let at_start = shared.sealed.height();
+    let stuck = async {
+        loop {
+            ctx.sleep(shared.timing.retry).await;
+            // To catch up with a peer that stands still is not to see the log move.
+            let (shown, heard) = marks.with(|it| {
+                (it.proven(shared).map(|it| it.0).max().unwrap_or(0), it.unsealed.len())
+            });
+            if shared.sealed.height() > at_start.max(shown) + MOVING_BLOCKS {
+                let finding = "its disk has gone back, and the others can admit a new incarnation";
+                return Err(anyhow::anyhow!(finding).context(Unfit));
+            }
+            if heard == shared.peers().count() && shown <= shared.sealed.height() {
+                shared.rejoining.lock().may_lack_saved_updates = false;
+            }
+            let heard = Vec::from_iter(standings.lock().values().copied());
+            if let Some(round) = stuck_in(shared, &heard)
+                && !shared.rejoining.lock().may_lack_saved_updates
+                && fits(marks.with(|it| it.highest_heard), round)
+            {
+                return Ok(round);
+            }
+        }
+    };
+    let round @ (epoch, view) = select! {
+        round = stuck => round?,
+        _ = sync::ask_standings(ctx, shared, nonce, hear) => unreachable!("it has peers"),
+    };
+    tracing::warn!(epoch, view, "no quorum is left without lost votes, so it votes again");
+    *shared.rejoining.lock() = Rejoining { rejoined: Some(round), ..Default::default() };
+    shared.has_rejoined.set(true);
+    shared.problems.clear(ProblemKind::Unfit);
+    Ok(round)
+}
+
+/// The view in which it may rejoin, by the Rule above. A quorum that has given a view up goes on.
+fn stuck_in(shared: &Shared, standings: &[Standing]) -> Option<Round> {
+    let given_up = standings.iter().filter_map(|standing| match standing {
+        Standing::HasLostVotes => None,
+        Standing::HasGivenUp(round) => Some(*round),
+    });
+    let (rounds, epoch) = (Vec::from_iter(given_up), shared.head.with(|it| it.progress.epoch));
+    let is_known = standings.len() == shared.peers().count()
+        && (2 * shared.cluster.faults()..shared.cluster.quorum()).contains(&rounds.len())
+        && rounds.iter().all(|round| *round == rounds[0] && round.0 == epoch);
+    is_known.then(|| rounds[0])
+}
+
+/// Whether `mark` leaves it possible that no quorum has gone on without those that stand still.
+pub(super) fn fits(mark: Mark, (epoch, view): Round) -> bool {
+    (mark.epoch, mark.view) <= (epoch, view.saturating_add(1))
+        || mark.epoch == epoch + 1 && mark.view <= 1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Standing::*, *};
+
+    #[test]
+    fn it_rejoins_only_when_all_sites_are_heard_and_2f_stand_in_one_view() {
+        let (shared, lost, at) = (Shared::for_test(), HasLostVotes, |view| HasGivenUp((0, view)));
+        let stuck = |standings: &[Standing]| stuck_in(&shared, standings);
+        assert_eq!(stuck(&[at(9), at(9), at(9), at(9), lost, lost]), Some((0, 9)));
+        // Four lost sites and one liar may have been a quorum.
+        assert_eq!(stuck(&[at(9), at(9), at(9), lost, lost, lost]), None);
+        assert_eq!(stuck(&[at(9), at(9), lost, lost, lost, lost]), None);
+        assert_eq!(stuck(&[at(9), at(9), at(9), at(9), lost]), None);
+        assert_eq!(stuck(&[at(9), at(9), at(9), at(10), lost, lost]), None);
+        assert_eq!(stuck(&[HasGivenUp((1, 9)); 6]), None);
+        let later = HasGivenUp((1, 9));
+        assert_eq!(stuck(&[later, later, later, later, lost, lost]), None);
+    }
+
+    #[test]
+    fn it_does_not_rejoin_a_quorum_that_has_just_given_a_view_up() {
+        let (shared, at) = (Shared::for_test(), HasGivenUp((0, 9)));
+        assert_eq!(stuck_in(&shared, &[at; 6]), None);
+        assert_eq!(stuck_in(&shared, &[at, at, at, at, at, HasLostVotes]), None);
+    }
+}

@@ -1,0 +1,3 @@
+//! Decides whether this replica may vote.
+
+pub mod fitness;

@@ -1,0 +1,130 @@
+//! Shows a [`VoteJournal`] to Simplex as the folder of files that it expects.
+
+use super::VoteJournal;
+use crate::votes::Alarm;
+use bytes::Buf;
+use commonware_runtime::{
+    Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, Metrics, ReadOptions, Storage,
+    WriteOptions,
+};
+use std::{
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+/// A runtime whose only folder, under any name, is the journal. Its files are named by their views.
+pub struct Sections<S: Storage> {
+    inner: S,
+    journal: Arc<VoteJournal<S>>,
+    alarm: Alarm,
+}
+
+impl<S: Storage> Sections<S> {
+    /// A failure of the disk raises `alarm`.
+    pub fn new(inner: S, journal: VoteJournal<S>, alarm: Alarm) -> Self {
+        Self { inner, journal: Arc::new(journal), alarm }
+    }
+}
+
+impl<S: Storage + Clock> Storage for Sections<S> {
+    type Blob = Section<S>;
+
+    async fn open_versioned(
+        &self,
+        _: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
+        let (view, journal, alarm) = (view_of(name), self.journal.clone(), self.alarm.clone());
+        let size = journal.contents.lock().get(&view).map_or(0, Vec::len);
+        let section = Section { journal, view, alarm, is_dirty: AtomicBool::new(false) };
+        Ok((section, size as u64, *versions.end()))
+    }
+
+    /// Simplex removes its oldest views first, and the next record says how far it has got.
+    async fn remove(&self, _: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        let name = name.expect("Simplex never removes its whole journal");
+        self.journal.contents.lock().remove(&view_of(name));
+        Ok(())
+    }
+
+    async fn scan(&self, _: &str) -> Result<Vec<Vec<u8>>, Error> {
+        Ok(self.journal.contents.lock().keys().map(|view| view.to_be_bytes().into()).collect())
+    }
+}
+
+crate::pass_through!([S: Storage + Metrics] Supervisor(journal, alarm) for Sections<S>);
+crate::pass_through!([S: Storage + Metrics] Metrics for Sections<S>);
+
+fn view_of(name: &[u8]) -> u64 {
+    u64::from_be_bytes(name.try_into().expect("Simplex names each file by its view"))
+}
+
+/// What Simplex takes for the file of one view.
+pub struct Section<S: Storage> {
+    journal: Arc<VoteJournal<S>>,
+    view: u64,
+    alarm: Alarm,
+    is_dirty: AtomicBool,
+}
+
+impl<S: Storage> Section<S> {
+    fn change(&self, change: impl FnOnce(&mut Vec<u8>)) {
+        change(self.journal.contents.lock().entry(self.view).or_default());
+        self.is_dirty.store(true, Relaxed);
+    }
+}
+
+impl<S: Storage + Clock> Blob for Section<S> {
+    async fn read_at_buf(
+        &self,
+        offset: u64,
+        len: usize,
+        _: impl Into<IoBufsMut> + Send,
+        options: ReadOptions,
+    ) -> Result<IoBufsMut, Error> {
+        self.read_at(offset, len, options).await
+    }
+
+    async fn read_at(&self, offset: u64, len: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
+        let contents = self.journal.contents.lock();
+        let bytes = contents.get(&self.view).map_or(&[][..], |bytes| bytes);
+        let wanted = bytes.get(offset as usize..).and_then(|rest| rest.get(..len));
+        Ok(Vec::from(wanted.ok_or(Error::BlobInsufficientLength)?).into())
+    }
+
+    async fn write_at(
+        &self,
+        offset: u64,
+        bufs: impl Into<IoBufs> + Send,
+        options: WriteOptions,
+    ) -> Result<(), Error> {
+        let mut bufs = bufs.into();
+        let range = offset as usize..offset as usize + bufs.remaining();
+        self.change(|bytes| {
+            bytes.resize(range.end.max(bytes.len()), 0);
+            bufs.copy_to_slice(&mut bytes[range]);
+        });
+        if options.contains(WriteOptions::SYNC) { self.sync().await } else { Ok(()) }
+    }
+
+    async fn resize(&self, len: u64) -> Result<(), Error> {
+        self.change(|bytes| bytes.resize(len as usize, 0));
+        Ok(())
+    }
+
+    /// Simplex waits for one flush before it asks for the next.
+    async fn sync(&self) -> Result<(), Error> {
+        if self.is_dirty.swap(false, Relaxed) {
+            self.alarm.guard(self.journal.flush(self.view)).await;
+        }
+        Ok(())
+    }
+
+    async fn start_sync(&self) -> Handle<()> {
+        Handle::ready(self.sync().await)
+    }
+}

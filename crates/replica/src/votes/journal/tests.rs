@@ -1,0 +1,110 @@
+use super::*;
+use crate::{consensus::Held, votes::Alarm};
+use commonware_consensus::{
+    simplex::types::{Finalize, Proposal},
+    types::{Epoch, Round, View},
+};
+use commonware_cryptography::{Signer as _, ed25519::PrivateKey};
+use commonware_runtime::{Blob, ReadOptions, Runner, Supervisor, WriteOptions, deterministic};
+use septet_ledger::Roster;
+
+type Disk = deterministic::Context;
+
+const FOLDER: &str = "votes-0";
+
+async fn start(disk: &Disk) -> anyhow::Result<Sections<Disk>> {
+    let journal = VoteJournal::open(disk.child("votes"), 0, 1_000, |_| {}).await?;
+    Ok(Sections::new(disk.child("sections"), journal, Alarm::default()))
+}
+
+async fn vote(sections: &Sections<Disk>, view: u64, options: WriteOptions) {
+    let (section, size) = sections.open("", &view.to_be_bytes()).await.unwrap();
+    section.write_at(size, vec![view as u8; 50], options).await.unwrap();
+}
+
+/// Leaves what Simplex does when site 7 of `roster` votes to finalize `held`.
+pub async fn store_vote_to_finalize(disk: &Disk, roster: &Roster, held: &Held) {
+    let round = Round::new(Epoch::new(held.block.epoch), View::new(held.block.view));
+    let scheme = Scheme::signer(&[0; 32], roster, 7, PrivateKey::from_seed(1).into()).unwrap();
+    let vote = Finalize::sign(&scheme, Proposal::new(round, View::zero(), Digest(held.digest)));
+    let journal = VoteJournal::open(disk.child("votes"), held.block.epoch, FILE_BYTES, |_| {});
+    let sections = Sections::new(disk.child("sections"), journal.await.unwrap(), Alarm::default());
+    let config = variable::Config {
+        partition: journal_of(held.block.epoch),
+        compression: None,
+        codec_config: Scheme::certificate_codec_config_unbounded(),
+        page_cache: page_cache(),
+        write_buffer: BUFFER_BYTES,
+    };
+    let journal = variable::Journal::init(sections, config).await.unwrap();
+    let vote = Artifact::<Scheme, Digest>::Finalize(vote.unwrap());
+    let (journal, ..) = journal.append(held.block.view, &vote).await.unwrap();
+    journal.sync(held.block.view).await.unwrap();
+}
+
+async fn views(sections: &Sections<Disk>) -> Vec<u64> {
+    let names = sections.scan("").await.unwrap();
+    names.into_iter().map(|name| u64::from_be_bytes(name.try_into().unwrap())).collect()
+}
+
+/// Flips a bit so many bytes before the end of the only file.
+async fn flip(disk: &Disk, from_end: u64) {
+    let number = u64::from_be_bytes(disk.scan(FOLDER).await.unwrap().remove(0).try_into().unwrap());
+    let (file, size) = crate::store::open_records(disk, FOLDER, number).await.unwrap();
+    let byte = file.read_at(size - from_end, 1, FROM_DISK).await.unwrap().coalesce().as_ref()[0];
+    file.write_at(size - from_end, vec![byte ^ 1], WriteOptions::SYNC).await.unwrap();
+}
+
+#[test]
+fn a_thousand_unfinalized_views_take_one_file_and_outlast_a_restart() {
+    deterministic::Runner::default().start(|disk| async move {
+        let sections = start(&disk).await.unwrap();
+        for view in (1..=1_000).chain([7]) {
+            vote(&sections, view, WriteOptions::SYNC).await;
+        }
+        vote(&sections, 1_001, WriteOptions::default()).await;
+        drop(sections);
+        let sections = start(&disk).await.unwrap();
+        assert_eq!(disk.scan(FOLDER).await.unwrap().len(), 1);
+        assert!(views(&sections).await.into_iter().eq(1..=1_000));
+        let (section, size) = sections.open("", &7_u64.to_be_bytes()).await.unwrap();
+        let bytes = section.read_at(0, size as usize, ReadOptions::default()).await.unwrap();
+        assert_eq!(bytes.coalesce().as_ref(), [7; 100]);
+    });
+}
+
+#[test]
+fn pruned_views_leave_the_disk() {
+    deterministic::Runner::default().start(|disk| async move {
+        let sections = start(&disk).await.unwrap();
+        for view in 3..=500_u64 {
+            sections.remove("", Some(&(view - 3).to_be_bytes())).await.unwrap();
+            vote(&sections, view, WriteOptions::SYNC).await;
+        }
+        drop(sections);
+        let files = Reader::own_files(&disk, FOLDER).await.unwrap();
+        assert!(files.iter().map(|file| file.size).sum::<u64>() < 1_500);
+        drop(files);
+        assert_eq!(views(&start(&disk).await.unwrap()).await, [498, 499, 500]);
+    });
+}
+
+#[test]
+fn a_torn_last_record_is_a_crash_and_a_bad_earlier_one_is_damage_at_every_start() {
+    deterministic::Runner::default().start(|disk| async move {
+        let sections = start(&disk).await.unwrap();
+        for view in 1..=3 {
+            vote(&sections, view, WriteOptions::SYNC).await;
+        }
+        drop(sections);
+        flip(&disk, 1).await;
+        let sections = start(&disk).await.unwrap();
+        assert_eq!(views(&sections).await, [1, 2]);
+        vote(&sections, 3, WriteOptions::SYNC).await;
+        drop(sections);
+        flip(&disk, 100).await;
+        for _ in 0..2 {
+            assert!(start(&disk).await.err().unwrap().is::<Unfit>());
+        }
+    });
+}
