@@ -7,7 +7,7 @@ use crate::{audit, origin};
 /// Every notation that an import must understand.
 pub const VARIED: &str = include_str!("../../zone/tests/main/varied.zone");
 
-const APEX: &str = "$TTL 60\n@ SOA a.nic hostmaster 1 1800 900 604800 900\n@ NS a.nic\n";
+const APEX: &str = "$TTL 60\n@ SOA a.nic hostmaster 1 1800 900 604800 900\n@ NS a.nic.example.\n";
 
 /// An error names a line of the file. What is imported can be signed, exported and imported again.
 pub fn file(input: &[u8]) -> bool {

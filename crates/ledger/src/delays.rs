@@ -110,29 +110,67 @@ impl Default for Delays {
     }
 }
 
-/// Reads comma-separated values: a heading that names the sites in the order of their numbers, and
-/// then for each site its name and its round trips in milliseconds, which are rounded up.
+/// Reads a table as spreadsheets save it, with commas, semicolons or tabs: a heading that names the
+/// sites in the order of their numbers, and then for each site its name and its round trips in
+/// milliseconds, which are rounded up.
 impl FromStr for Delays {
     type Err = InvalidGenesis;
 
     fn from_str(text: &str) -> Result<Self, InvalidGenesis> {
-        let mut lines = (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty());
-        let heading = lines.next().map_or("", |(_, line)| line);
-        let mut names = heading.split(',').skip(1).map(str::trim);
-        let row = |(number, line): (usize, &str)| {
-            let invalid = |problem: String| InvalidGenesis(format!("line {number}: {problem}"));
-            let mut cells = line.split(',').map(str::trim);
-            if cells.next() != names.next() {
-                return Err(invalid("the rows must name the heading's sites, in order".into()));
-            }
-            let round_trip_ms = |cell: &str| match cell.parse::<f64>() {
-                Ok(ms) if ms >= 0.0 => Ok(ms.ceil() as u16),
-                _ => Err(invalid(format!("`{cell}` is not a number of milliseconds"))),
+        // Of equally wide headings the last wins, since only a comma can also be part of a number.
+        let readings = [b',', b';', b'\t'].map(|separator| filled_rows(text, separator));
+        let widest = readings.into_iter().max_by_key(|rows| rows.first().map(|row| row.1.len()));
+        let mut rows = widest.into_iter().flatten();
+        let (line, heading) = rows.next().unwrap_or((1, Vec::new()));
+        let invalid = |line, problem: &str| InvalidGenesis(format!("line {line}: {problem}"));
+        if heading.len() < 2 {
+            let problem = "the table must start with a heading that names the sites, separated by \
+                           commas, semicolons or tabs, and with no title above it";
+            return Err(invalid(line, problem));
+        }
+        let mut names = heading.iter().skip(1);
+        let row = |(line, cells): (u64, Vec<String>)| {
+            let problem = match names.next() {
+                None => "the table has more rows than its heading has sites".into(),
+                Some(name) if name.to_lowercase() != cells[0].to_lowercase() => format!(
+                    "the rows must name the heading's sites, in order: expected `{name}`, found `{}`",
+                    cells[0]
+                ),
+                _ if cells.len() != heading.len() => {
+                    format!("the row has {} cells, and the heading {}", cells.len(), heading.len())
+                }
+                _ => {
+                    match cells[1..].iter().map(|cell| round_trip_ms(cell).ok_or(cell)).collect() {
+                        Ok(row) => return Ok(row),
+                        Err(cell) => {
+                            format!("`{cell}` is not a number of milliseconds, like 1200 or 9.5")
+                        }
+                    }
+                }
             };
-            cells.map(round_trip_ms).collect()
+            Err(invalid(line, &problem))
         };
-        Self::table(&lines.map(row).collect::<Result<Vec<_>, _>>()?)
+        Self::table(&rows.map(row).collect::<Result<Vec<_>, _>>()?)
     }
+}
+
+/// The rows that are not empty, each with its line, and without empty cells at its end.
+fn filled_rows(text: &str, separator: u8) -> Vec<(u64, Vec<String>)> {
+    let mut format = csv::ReaderBuilder::new();
+    format.delimiter(separator).has_headers(false).flexible(true).trim(csv::Trim::All);
+    let rows = format.from_reader(text.as_bytes()).into_records().flatten().map(|row| {
+        let mut cells = Vec::from_iter(row.iter().map(String::from));
+        while cells.pop_if(|cell| cell.is_empty()).is_some() {}
+        (row.position().map_or(1, csv::Position::line), cells)
+    });
+    rows.filter(|(_, cells)| !cells.is_empty()).collect()
+}
+
+/// A comma is a decimal one, unless it might as well separate thousands.
+fn round_trip_ms(cell: &str) -> Option<u16> {
+    let is_ambiguous = cell.split_once(',').is_some_and(|(_, after)| after.len() == 3);
+    let ms: f64 = cell.replace(',', ".").parse().ok()?;
+    (ms >= 0.0 && !is_ambiguous).then_some(ms.ceil() as u16)
 }
 
 impl TryFrom<Written> for Delays {
@@ -174,6 +212,22 @@ mod tests {
         assert!(map.check(7).is_ok() && map.check(4).is_err());
         for delays in [map, Delays::default()] {
             assert_eq!(Delays::try_from(Written::from(delays)).unwrap(), delays);
+        }
+    }
+
+    #[test]
+    fn a_table_may_be_saved_by_any_spreadsheet() {
+        let expected = Delays::from_fn(2, |_, _| 10);
+        for text in [
+            "site;a;b\na;0;9,2\nb;8;0",
+            "\ta, TX\tb\r\na, TX\t0\t9.2\r\nb\t8\t0\r\n",
+            "\"site\",\"a; TX\",\"b\",\n\"a; TX\",\"0\",\"9.2\",\nb,8,0,\n,,,\n",
+        ] {
+            assert_eq!(text.parse::<Delays>().unwrap(), expected, "{text}");
+        }
+        for (text, cause) in [("site|a|b", "commas"), (";a;b\na;0;1,200\nb;9;0", "line 2: `1,200`")]
+        {
+            assert!(text.parse::<Delays>().unwrap_err().0.contains(cause), "{text}");
         }
     }
 

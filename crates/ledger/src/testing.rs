@@ -130,7 +130,10 @@ impl Log {
         text += "quill. 60 NS ns.example.\n";
         text.extend((0..delegations).map(|k| format!("d{k}.quill. 60 NS ns.example.\n")));
         let origin = "quill.".parse().unwrap();
-        let zone = import(&origin, "test.zone", text.as_bytes(), |_| Owner(1)).unwrap().trie;
+        let zone = import::import_with_flaw(&origin, "test.zone", text.as_bytes(), |_| Owner(1))
+            .unwrap()
+            .0
+            .trie;
         Self::of_zone(founders, keys, zone, |_| {})
     }
 

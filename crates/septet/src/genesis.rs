@@ -1,7 +1,7 @@
 //! `septet genesis`: cards, a zone and registrars' public keys make a cluster's founding document.
 
 use crate::{
-    import,
+    import::{self, Flaws},
     owners::{Owners, Strangers},
     paths,
     process::say,
@@ -12,6 +12,8 @@ use septet_ledger::{Delays, Genesis, Registrar, Settings, SiteCard, operators::O
 use septet_warden::files;
 use septet_zone::Name;
 use std::{
+    fs::File,
+    io::Read,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -63,7 +65,9 @@ pub struct Timing {
 
 /// Reads the file of `--delays`.
 pub fn read_delays(path: &str) -> Result<Delays> {
-    Ok(std::fs::read_to_string(path)?.parse()?)
+    let mut text = Vec::new();
+    import::decoded(File::open(path)?).read_to_end(&mut text)?;
+    Ok(String::from_utf8_lossy(&text).parse()?)
 }
 
 impl Timing {
@@ -92,7 +96,8 @@ pub fn run(options: Options) -> Result<()> {
     let mut genesis = assemble(origin, cards, registrars, operators, &options.timing)?;
 
     let owners = owners_in(&genesis, options.owners.as_deref())?;
-    genesis.zone_digest = import::from_file(&options.zone, origin, &owners)?.trie.root();
+    genesis.zone_digest =
+        import::from_file(&options.zone, origin, &owners, Flaws::Refuse)?.trie.root();
     files::write_json(out, &genesis)?;
     say(format_args!(
         "wrote {}: {} sites, {} registrars; names with no listed owner belong to {}",

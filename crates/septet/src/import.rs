@@ -2,11 +2,12 @@
 
 use crate::{owners::Owners, process::note, progress::Metered};
 use anyhow::{Context, Result};
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use indicatif::HumanCount;
-use septet_zone::{Imported, Name};
+use septet_zone::{Imported, Name, import::import_with_flaw};
 use std::{
     fs::File,
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Read},
     path::Path,
     str::FromStr,
     time::Instant,
@@ -19,13 +20,31 @@ pub(crate) fn parse_name(text: &str) -> Result<Name> {
     Name::from_str(&text.to_ascii_lowercase()).with_context(|| format!("{text} is not a name"))
 }
 
+/// What to do about files that are incomplete, or a zone that other name servers would not load.
+#[derive(Clone, Copy)]
+pub(crate) enum Flaws {
+    Refuse,
+    /// For a zone that a genesis has fixed by its digest. An earlier release may have made that.
+    Warn,
+}
+
+/// Drops a byte order mark, and turns UTF-16 into UTF-8. Other text passes as it is.
+pub(crate) fn decoded(input: impl Read) -> impl BufRead {
+    let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
+    BufReader::with_capacity(BUFFER_BYTES, text)
+}
+
 /// Imports `path`, and shows how far it has come.
-pub(crate) fn from_file(path: &Path, origin: &Name, owners: &Owners) -> Result<Imported> {
+pub(crate) fn from_file(
+    path: &Path,
+    origin: &Name,
+    owners: &Owners,
+    flaws: Flaws,
+) -> Result<Imported> {
     let name = path.display().to_string();
     let file = File::open(path).with_context(|| format!("cannot read {name}"))?;
     let size_bytes = file.metadata()?.len();
-    let metered = Metered::new(file, &name, size_bytes);
-    from_text(BufReader::with_capacity(BUFFER_BYTES, metered), &name, origin, owners)
+    from_text(decoded(Metered::new(file, &name, size_bytes)), &name, origin, owners, flaws)
 }
 
 /// Imports `text`, which messages call `name`.
@@ -34,17 +53,29 @@ pub(crate) fn from_text(
     name: &str,
     origin: &Name,
     owners: &Owners,
+    flaws: Flaws,
 ) -> Result<Imported> {
     let started = Instant::now();
-    let imported = septet_zone::import(origin, name, &mut text, |cut| owners.owner_of(cut))?;
+    let (zone, flaw) = import_with_flaw(origin, name, &mut text, |cut| owners.owner_of(cut))?;
     drop(text); // and with it the progress bar
+    match (flaw.map(anyhow::Error::from).or_else(|| owners.check_whole(&zone).err()), flaws) {
+        (Some(flaw), Flaws::Refuse) => return Err(flaw),
+        (Some(flaw), Flaws::Warn) => note(format_args!("warning: {flaw:#}")),
+        (None, _) => {}
+    }
     note(format_args!(
         "imported {} delegations from {name} in {:.1} s",
-        HumanCount(imported.delegations),
+        HumanCount(zone.delegations),
         started.elapsed().as_secs_f64()
     ));
+    zone.notes.iter().for_each(note);
     if let unused @ 1.. = owners.unused() {
         note(format_args!("warning: names in the owners file that are not delegated: {unused}"));
     }
-    Ok(imported)
+    if let (unlisted @ 1.., true) = (owners.unlisted(), zone.was_sealed || owners.has_file()) {
+        note(format_args!(
+            "delegations that no owners file lists, and that go to the first registrar: {unlisted}"
+        ));
+    }
+    Ok(zone)
 }

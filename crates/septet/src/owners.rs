@@ -1,14 +1,20 @@
 //! The owners file: lines of `name registrar`, which say who holds each imported delegation.
 
+use crate::import::decoded;
 use anyhow::{Context, Result, bail, ensure};
-use septet_zone::{Name, Owner};
+use septet_zone::{
+    Imported, Name, Owner,
+    frame::{Frame, Incomplete},
+    nsec3,
+    trie::Key,
+};
 use std::{
     collections::HashMap,
     fs::File,
-    io::{BufRead, BufReader},
+    io::BufRead,
     path::Path,
     str::FromStr,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
 /// Who owns what. A name that is not listed belongs to the first registrar.
@@ -17,6 +23,20 @@ pub(crate) struct Owners {
     registrars: Vec<String>,
     /// By name in lower case and wire form.
     listed: HashMap<Box<[u8]>, Listing>,
+    source: Option<Source>,
+    /// How many delegations were asked about and are not listed.
+    unlisted: AtomicU64,
+}
+
+/// What shows whether the file is whole.
+struct Source {
+    file_name: String,
+    frame: Frame,
+    /// An export with no frame has only full names, in the order of their hashes. If the file looks
+    /// like one, this is its last hash.
+    exported_up_to: Option<Key>,
+    /// Whether it lacks a delegation before that hash, which no cut can explain.
+    skips_a_name: AtomicBool,
 }
 
 struct Listing {
@@ -38,27 +58,43 @@ impl Owners {
         registrars: Vec<String>,
         strangers: Strangers,
     ) -> Result<Self> {
-        let mut owners = Self { registrars, listed: HashMap::new() };
+        let mut owners =
+            Self { registrars, listed: HashMap::new(), source: None, unlisted: AtomicU64::new(0) };
         if let Some(path) = file {
             let file =
                 File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-            owners.read(BufReader::new(file), &path.display().to_string(), origin, strangers)?;
+            owners.read(decoded(file), &path.display().to_string(), origin, strangers)?;
         }
         Ok(owners)
     }
 
     fn read(
         &mut self,
-        text: impl BufRead,
+        mut text: impl BufRead,
         file_name: &str,
         origin: &Name,
         strangers: Strangers,
     ) -> Result<()> {
         let mut numbers: HashMap<_, _> = self.registrars.iter().cloned().zip(1..).collect();
         numbers.insert(septet_client::REGISTRY_AS_OWNER.into(), Owner::REGISTRY.0);
-        for (line, line_number) in text.lines().zip(1u64..) {
-            let take_line = || {
-                let Some((name, registrar)) = parse_line(&line?, origin)? else { return Ok(()) };
+        let (mut frame, mut exported_up_to) = (Frame::default(), Some(Key::default()));
+        let mut bytes = Vec::new();
+        for line_number in 1u64.. {
+            let place = || format!("{file_name}:{line_number}");
+            bytes.clear();
+            if text.read_until(b'\n', &mut bytes).with_context(place)? == 0 {
+                break;
+            }
+            frame.take_line(&bytes);
+            let mut take_line = || {
+                if frame.ends_in_mid_line() {
+                    frame.check()?;
+                }
+                let line = String::from_utf8_lossy(&bytes);
+                let Some((name, registrar)) = parse_line(&line, origin)? else { return Ok(()) };
+                exported_up_to = exported_up_to.filter(|_| line.contains(". ")).and_then(|last| {
+                    Some(nsec3::hash(name.as_slice())).filter(|hash| *hash > last)
+                });
                 if !numbers.contains_key(&registrar) {
                     ensure!(strangers == Strangers::Admit, "registrar {registrar} has no key");
                     self.registrars.push(crate::registrar::parse_name(&registrar)?);
@@ -66,8 +102,10 @@ impl Owners {
                 }
                 self.list(&name, Owner(numbers[&registrar]))
             };
-            take_line().with_context(|| format!("{file_name}:{line_number}"))?;
+            take_line().with_context(place)?;
         }
+        let (file_name, skips_a_name) = (file_name.into(), AtomicBool::new(false));
+        self.source = Some(Source { file_name, frame, exported_up_to, skips_a_name });
         Ok(())
     }
 
@@ -83,7 +121,15 @@ impl Owners {
     }
 
     pub fn owner_of(&self, name: &Name) -> Owner {
-        let Some(listing) = self.listed.get(name.as_slice()) else { return Owner(1) };
+        let Some(listing) = self.listed.get(name.as_slice()) else {
+            self.unlisted.fetch_add(1, Ordering::Relaxed);
+            if let Some(source) = &self.source
+                && source.exported_up_to.is_some_and(|last| nsec3::hash(name.as_slice()) < last)
+            {
+                source.skips_a_name.store(true, Ordering::Relaxed);
+            }
+            return Owner(1);
+        };
         listing.asked_for.store(true, Ordering::Relaxed);
         listing.owner
     }
@@ -91,6 +137,44 @@ impl Owners {
     /// Counts the listed names that [`Self::owner_of`] was never asked about.
     pub fn unused(&self) -> usize {
         self.listed.values().filter(|listing| !listing.asked_for.load(Ordering::Relaxed)).count()
+    }
+
+    /// Counts the names that [`Self::owner_of`] has given to the first registrar by default.
+    pub fn unlisted(&self) -> u64 {
+        self.unlisted.load(Ordering::Relaxed)
+    }
+
+    pub fn has_file(&self) -> bool {
+        self.source.is_some()
+    }
+
+    /// Fails if the file lacks a part. `zone` has been imported with it.
+    pub fn check_whole(&self, zone: &Imported) -> Result<()> {
+        let Some(source) = self.source.as_ref().filter(|it| !it.frame.is_edited()) else {
+            return Ok(());
+        };
+        let (Source { file_name, frame, .. }, unlisted) = (source, self.unlisted());
+        frame.check().context(file_name.clone())?;
+        ensure!(
+            !self.listed.is_empty() || unlisted == 0,
+            "{file_name}: the owners file is empty. Use a whole copy, or leave out --owners to give \
+             every delegation to the first registrar"
+        );
+        let is_old_export = zone.was_sealed
+            && source.exported_up_to.is_some()
+            && !source.skips_a_name.load(Ordering::Relaxed);
+        let evidence = match (unlisted, self.unused()) {
+            _ if !frame.is_export() && !is_old_export => return Ok(()),
+            (1.., _) => {
+                format!("it is from an export, and lacks {unlisted} of the zone's delegations")
+            }
+            (0, unused @ 1..) => {
+                format!("it is from an export, and the zone file lacks {unused} of its delegations")
+            }
+            _ if frame.ends_in_mid_line() => "it has no newline after its last registrar".into(),
+            _ => return Ok(()),
+        };
+        Err(Incomplete(evidence)).context(file_name.clone())
     }
 }
 
@@ -114,6 +198,8 @@ fn parse_line(line: &str, origin: &Name) -> Result<Option<(Name, String)>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::import::{self, Flaws};
+    use septet_zone::{Snapshot, testing::LocalSigner};
 
     fn read(text: &str, strangers: Strangers) -> Result<Owners, String> {
         let origin = "quill.".parse().unwrap();
@@ -136,6 +222,31 @@ mod tests {
     fn a_name_may_be_the_registrys_own() {
         let owners = read("a @", Strangers::Refuse).unwrap();
         assert_eq!(owners.owner_of(&"a.quill.".parse().unwrap()), Owner::REGISTRY);
+    }
+
+    #[test]
+    fn an_exported_file_that_is_cut_at_any_byte_is_refused() {
+        let (origin, signer) = ("quill.".parse().unwrap(), LocalSigner::new(Default::default()));
+        let zone = signer
+            .sign_zone(&origin, "@ 9 SOA a. b. 1 1 1 1 1\n@ NS a.\nx NS a.\ny NS a.\nz NS a.");
+        let seal = signer.seal(&origin, &zone, 1);
+        let snapshot = Snapshot::new(origin.clone(), signer.key(), zone, seal);
+        let (mut zone, mut framed) = (Vec::new(), Vec::new());
+        septet_zone::export(&snapshot, &mut zone).unwrap();
+        septet_zone::export_owners(&snapshot, |_| "r12", &mut framed).unwrap();
+        let is_taken = |text: &str| {
+            read(text, Strangers::Admit).is_ok_and(|owners| {
+                import::from_text(&zone[..], "zone", &origin, &owners, Flaws::Refuse).is_ok()
+            })
+        };
+        let framed = String::from_utf8(framed).unwrap();
+        let lines = Vec::from_iter(framed.split_inclusive('\n').filter(|it| !it.starts_with(';')));
+        for text in [&framed, &lines.concat()] {
+            assert!(is_taken(text) && is_taken(&text.replace('\n', "\r\n")));
+            assert_eq!((0..text.len() - 1).find(|len| is_taken(&text[..*len])), None);
+        }
+        assert!(is_taken(lines[1]), "a file that a person wrote need not list every name");
+        assert!(is_taken(&format!("{}; septet: edited\n", lines[0])));
     }
 
     #[test]

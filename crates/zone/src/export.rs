@@ -2,7 +2,8 @@
 //!
 //! One record a line, with absolute names. The apex comes first, then the other names in the
 //! order of the NSEC3 chain. Common types are written in their own notation, and the rest in the
-//! generic one of RFC 3597, which every reader must accept.
+//! generic one of RFC 3597, which every reader must accept. Two comment lines, the
+//! [`frame`](crate::frame), let the import tell whether a copy is whole.
 
 use std::fmt::{self, Display, Write as _};
 use std::io::{self, Write};
@@ -14,6 +15,7 @@ use base64::prelude::BASE64_STANDARD;
 use domain::base::iana::Rtype;
 use rayon::prelude::*;
 
+use crate::frame::{OPENING, Sum};
 use crate::{Leaf, Owner, Record, Records, Snapshot, nsec3};
 
 /// How many leaves one thread writes out at a time, and how many such pieces wait at most.
@@ -31,22 +33,29 @@ pub fn export(snapshot: &Snapshot, mut out: impl Write) -> io::Result<()> {
         ));
     };
     let text = |values: &[&[u8]]| {
-        let mut text = String::new();
+        let (mut text, mut sum) = (String::new(), Sum::default());
         for record in values.iter().flat_map(|value| records.of_leaf(value)) {
+            let start = text.len();
             line(&mut text, &record).map_err(io::Error::other)?;
+            sum += Sum::of_line(&text.as_bytes()[start..]);
         }
-        io::Result::Ok(text)
+        io::Result::Ok((text, sum))
     };
-    out.write_all(text(&[apex])?.as_bytes())?;
+    // The first line is the SOA, where scripts look for the serial. By itself it is no zone.
+    let (apex_text, mut total) = text(&[apex])?;
+    out.write_all(apex_text.replacen('\n', &format!("\n{OPENING}\n"), 1).as_bytes())?;
 
     let others = snapshot.trie().iter().filter(|(key, _)| **key != apex_key);
     let mut values = others.map(|(_, value)| value).peekable();
     while values.peek().is_some() {
         let batch: Vec<&[u8]> = values.by_ref().take(BATCH_PIECES * PIECE_LEAVES).collect();
         for piece in batch.par_chunks(PIECE_LEAVES).map(text).collect::<Vec<_>>() {
-            out.write_all(piece?.as_bytes())?;
+            let (text, sum) = piece?;
+            out.write_all(text.as_bytes())?;
+            total += sum;
         }
     }
+    writeln!(out, "{}", total.closing_line())?;
     out.flush()
 }
 
@@ -56,12 +65,17 @@ pub fn export_owners<'a>(
     name_of: impl Fn(Owner) -> &'a str,
     mut out: impl Write,
 ) -> io::Result<()> {
-    let (leaves, mut name) = (snapshot.trie().iter().map(|(_, it)| Leaf::new(it)), String::new());
+    let leaves = snapshot.trie().iter().map(|(_, value)| Leaf::new(value));
+    let (mut line, mut total) = (String::new(), Sum::default());
+    writeln!(out, "{OPENING}")?;
     for leaf in leaves.filter(Leaf::is_delegation) {
-        name.clear();
-        write_name(&mut name, &mut leaf.name()).map_err(io::Error::other)?;
-        writeln!(out, "{name} {}", name_of(leaf.owner()))?;
+        line.clear();
+        write_name(&mut line, &mut leaf.name()).map_err(io::Error::other)?;
+        line.extend([" ", name_of(leaf.owner()), "\n"]);
+        out.write_all(line.as_bytes())?;
+        total += Sum::of_line(line.as_bytes());
     }
+    writeln!(out, "{}", total.closing_line())?;
     out.flush()
 }
 

@@ -25,13 +25,14 @@ impl LocalSigner {
         ZoneKey(self.secret.verifying_key().to_bytes())
     }
 
-    /// Imports a zone file, gives its delegations to the first registrar, and signs it.
+    /// Imports a zone file, gives its delegations to the first registrar, and signs it. The zone
+    /// may have the flaws that one from an earlier release can have.
     ///
     /// # Panics
     /// If the import fails.
     pub fn sign_zone(&self, origin: &Name, text: &str) -> Trie {
-        let imported = import(origin, "test.zone", text.as_bytes(), |_| Owner(1));
-        let zone = imported.unwrap_or_else(|error| panic!("{error}")).trie;
+        let imported = import::import_with_flaw(origin, "test.zone", text.as_bytes(), |_| Owner(1));
+        let zone = imported.unwrap_or_else(|error| panic!("{error}")).0.trie;
         let mut draft = Draft::new(origin.clone(), zone.clone());
         draft.publish_key(&self.key());
         draft.renew(&[0; 20], None, usize::MAX);

@@ -173,7 +173,7 @@ fn odometer_s(sites: &septet_client::Cluster) -> Result<u64> {
 
 /// A record's data, read as the log will read it, and written as an export will write it.
 fn as_served(origin: &Name, name: &Name, ttl: u32, rtype: Rtype, data: &str) -> Result<String> {
-    Ok(septet_zone::rdata_text(&septet_zone::import::record(origin, name, ttl, rtype, data)?))
+    Ok(septet_zone::rdata_text(&septet_zone::import::typed_record(origin, name, ttl, rtype, data)?))
 }
 
 /// The records of an order, one a line. Its file may have been written by hand, so its text is

@@ -43,7 +43,8 @@ pub(super) fn run(options: Options) -> Result<()> {
     );
 
     let owners = genesis::owners_in(&genesis, options.owners.as_deref())?;
-    let zone = import::from_file(&options.zone, &import::parse_name(&genesis.origin)?, &owners)?;
+    let origin = import::parse_name(&genesis.origin)?;
+    let zone = import::from_file(&options.zone, &origin, &owners, import::Flaws::Warn)?;
     ensure!(
         zone.trie.root() == genesis.zone_digest,
         "the zone or its owners differ from those that {genesis_file} names: \

@@ -38,8 +38,14 @@ pub(super) fn run(dir: &Dir, options: &Options, program: &Path) -> Result<(Genes
     let owners = options.owners.as_deref();
     let owners = Owners::load(owners, &origin, numbered.collect(), Strangers::Admit)?;
     let zone = match &options.zone {
-        Some(path) => import::from_file(path, &origin, &owners)?,
-        None => import::from_text(sample::zone(&origin).as_bytes(), "a sample", &origin, &owners)?,
+        Some(path) => import::from_file(path, &origin, &owners, import::Flaws::Refuse)?,
+        None => import::from_text(
+            sample::zone(&origin).as_bytes(),
+            "a sample",
+            &origin,
+            &owners,
+            import::Flaws::Refuse,
+        )?,
     };
 
     dir.begin_set_up()?;

@@ -7,6 +7,7 @@ use std::io::{BufRead, Read};
 use std::ops::Range;
 
 use super::{Fault, Reason};
+use crate::frame::Frame;
 
 /// Keeps a file without line ends, or an open parenthesis, from filling the memory.
 const MAX_ENTRY_BYTES: usize = 60_000;
@@ -93,11 +94,13 @@ pub(super) struct Entries<R> {
     input: R,
     lines_read: u64,
     entry: Entry,
+    /// Has seen every line so far.
+    pub frame: Frame,
 }
 
 impl<R: BufRead> Entries<R> {
     pub fn new(input: R) -> Self {
-        Self { input, lines_read: 0, entry: Entry::default() }
+        Self { input, lines_read: 0, entry: Entry::default(), frame: Frame::default() }
     }
 
     /// The next entry that is not blank.
@@ -130,6 +133,7 @@ impl<R: BufRead> Entries<R> {
                 return Err(Reason::Oversized { what: "this entry", max_bytes: MAX_ENTRY_BYTES });
             }
             self.lines_read += 1;
+            self.frame.take_line(&self.entry.text[start..]);
             self.entry.indented = matches!(self.entry.text[0], b' ' | b'\t');
             self.entry.split_line(start)?;
             if self.entry.open_parentheses == 0 {

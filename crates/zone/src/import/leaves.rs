@@ -1,16 +1,18 @@
 //! Groups a file's records into leaves, checks that they fit together, and links the chain.
 
+use std::sync::{Mutex, MutexGuard};
+
 use bytes::Bytes;
 use domain::base::iana::Rtype;
 use rayon::prelude::*;
 
 use super::table::{Row, Run, Table, labels, push_reversed};
-use super::{Fault, Imported, Reason};
+use super::{Fault, Imported, Lines, Reason};
 use crate::draft::{is_address, node_with, soa_serial};
 use crate::proof::check_size;
 use crate::seal::SEAL_LABEL;
 use crate::trie::{Key, Trie};
-use crate::{Name, Owner, Record, nsec3};
+use crate::{Name, Owner, Record, loadable, nsec3};
 
 /// What one leaf's records may take in a message, uncompressed. It leaves room in 65,535 bytes
 /// for the question, the signatures and a denial.
@@ -38,13 +40,23 @@ struct Builder<'a> {
     owner_of: &'a (dyn Fn(&Name) -> Owner + Sync),
     /// The apex's NSEC3PARAM.
     parameters: Record,
+    remarks: Mutex<Remarks>,
+}
+
+/// What the threads have met that does not stop them.
+#[derive(Default)]
+pub(super) struct Remarks {
+    pub duplicates: Option<Lines>,
+    pub lowered_ttls: Option<Lines>,
+    /// The first name that has more records than other servers would load.
+    pub unloadable: Option<Fault>,
 }
 
 pub(super) fn build(
     origin: &Name,
     mut table: Table,
     owner_of: &(dyn Fn(&Name) -> Owner + Sync),
-) -> Result<Imported, Fault> {
+) -> Result<(Imported, Remarks), Fault> {
     let runs = table.sorted_runs();
     let soa = check_apex(&table, &runs)?;
     let serial = soa_serial(soa.rdata);
@@ -54,10 +66,13 @@ pub(super) fn build(
         ttl: nsec3::negative_ttl(soa.ttl, soa.rdata),
         rdata: Bytes::from_static(&nsec3::PARAM_RDATA),
     };
-    let builder = Builder { origin, table: &table, owner_of, parameters };
+    let builder =
+        Builder { origin, table: &table, owner_of, parameters, remarks: Mutex::default() };
     let plans = builder.plan_zone(&runs);
     let delegations = plans.iter().filter(|plan| plan.is_cut).count() as u64;
-    Ok(Imported { trie: builder.encode_all(&plans)?, serial, delegations })
+    let trie = builder.encode_all(&plans)?;
+    let remarks = std::mem::take(&mut *builder.remarks());
+    Ok((Imported { trie, serial, delegations, was_sealed: false, notes: Vec::new() }, remarks))
 }
 
 /// Returns the SOA. It may be repeated, as in the output of a zone transfer.
@@ -119,7 +134,7 @@ impl<'a> Builder<'a> {
         let leaves = plans.iter().zip(encoded).filter_map(|(plan, leaf)| match leaf {
             Ok(value) => Some((plan.key, value)),
             Err(fault) => {
-                first_fault = first_fault.take().into_iter().chain([fault]).min_by_key(|f| f.line);
+                fault.keep_if_first(&mut first_fault);
                 None
             }
         });
@@ -130,7 +145,7 @@ impl<'a> Builder<'a> {
     fn encode(&self, plan: &Plan, next: Key) -> Result<Bytes, Fault> {
         let name = self.name(plan.path);
         let mut records = Vec::new();
-        let mut first_line = u64::MAX;
+        let mut lines = Vec::new();
         for run in plan.runs {
             let path = self.table.path(run);
             let run_name = if path == plan.path { name.clone() } else { self.name(path) };
@@ -139,11 +154,16 @@ impl<'a> Builder<'a> {
                     .map_err(|reason| reason.at(line))?;
                 let rdata = Bytes::copy_from_slice(rdata);
                 records.push(Record { name: run_name.clone(), rtype, ttl, rdata });
-                first_line = first_line.min(line);
+                lines.push(line);
             }
         }
+        let first_line = lines.iter().copied().min().unwrap_or(1);
+        self.remark_on_merging(&records, &lines);
         if plan.path.is_empty() {
             records.push(self.parameters.clone());
+        }
+        if let Err(why) = loadable::check_counts(&records) {
+            Reason::from(why).at(first_line).keep_if_first(&mut self.remarks().unloadable);
         }
         let owner = if plan.is_cut { (self.owner_of)(&name) } else { Owner::REGISTRY };
         let mut node = node_with(name, owner, records);
@@ -161,6 +181,30 @@ impl<'a> Builder<'a> {
             return Err(Reason::Oversized { what, max_bytes: MAX_RECORDS_BYTES }.at(first_line));
         }
         Ok(node.encode())
+    }
+
+    /// Notes what [`node_with`] will change in these records, which stand on these lines.
+    fn remark_on_merging(&self, records: &[Record], lines: &[u64]) {
+        let rows = records.iter().zip(lines);
+        let rows =
+            rows.map(|(it, line)| ((it.rtype, it.name.as_slice()), &it.rdata, *line, it.ttl));
+        let mut rows = Vec::from_iter(rows);
+        rows.sort_unstable();
+        for rrset in rows.chunk_by(|a, b| a.0 == b.0) {
+            let (lowest_ttl, mut previous) = (rrset.iter().map(|&(.., ttl)| ttl).min(), None);
+            for &(_, rdata, line, ttl) in rrset {
+                if previous.replace(rdata) == Some(rdata) {
+                    Lines::add(&mut self.remarks().duplicates, line);
+                }
+                if Some(ttl) != lowest_ttl {
+                    Lines::add(&mut self.remarks().lowered_ttls, line);
+                }
+            }
+        }
+    }
+
+    fn remarks(&self) -> MutexGuard<'_, Remarks> {
+        self.remarks.lock().expect("no thread panics while it counts")
     }
 
     fn wire_name(&self, path: &[u8]) -> Vec<u8> {

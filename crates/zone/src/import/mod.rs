@@ -3,10 +3,14 @@
 //! The text is read once, as a stream: `entry` finds the tokens, `scan` and `rdata` read them,
 //! `reader` judges each record and packs it into a `table`, and `leaves` groups the records by
 //! name and links the NSEC3 chain. The trie depends on the set of records alone, not on their
-//! order or spelling, so sites that import the same zone agree on its root.
+//! order or spelling, so sites that import the same zone agree on its root. `chain` judges
+//! whether a signed file is whole, and `notes` says what was not taken as it stood.
 
+mod chain;
 mod entry;
 mod leaves;
+mod mnemonics;
+mod notes;
 mod rdata;
 mod reader;
 mod scan;
@@ -18,13 +22,17 @@ use domain::base::iana::{Class, Rtype};
 use domain::base::rdata::ComposeRecordData;
 
 use self::entry::Entries;
+pub use self::notes::{Lines, Note};
+use self::reader::{Contents, Mnemonics};
 use self::scan::{FileName, Tokens};
 pub(crate) use self::table::labels;
 use crate::draft::lower_case;
+use crate::frame::Incomplete;
+use crate::loadable::{self, Unloadable};
 use crate::names::UnsafeName;
 use crate::proof::Unprovable;
 use crate::trie::Trie;
-use crate::{Name, Owner, Record};
+use crate::{Draft, Name, Owner, Record};
 
 /// The name of an NSEC3 record is the origin and a label of 33 bytes.
 const MAX_ORIGIN_BYTES: usize = 255 - 33;
@@ -37,6 +45,10 @@ pub struct Imported {
     pub serial: u32,
     /// How many zone cuts it has.
     pub delegations: u64,
+    /// Whether the file has a seal, as every export does.
+    pub was_sealed: bool,
+    /// What to tell whoever imports it.
+    pub notes: Vec<Note>,
 }
 
 /// Reads the zone `origin` from `input`. `owner_of` is asked about each delegation.
@@ -44,24 +56,73 @@ pub struct Imported {
 /// Duplicate records merge, and an RRset takes the lowest of its TTLs (RFC 2181 section 5.2).
 /// What an earlier signer added is dropped: RRSIG, NSEC and NSEC3 records, an old seal, and the apex's
 /// DNSKEY, NSEC3PARAM, CDS, CDNSKEY and ZONEMD. `file_name` is only for errors.
+///
+/// A file that shows itself to be incomplete is refused, and so is one that is not [`loadable`].
 pub fn import(
     origin: &Name,
     file_name: &str,
     input: impl BufRead,
     owner_of: impl Fn(&Name) -> Owner + Sync,
 ) -> Result<Imported, ImportError> {
-    let origin = lower_case(origin);
-    let table = match origin.len() {
-        ..=MAX_ORIGIN_BYTES => reader::read(&origin, input),
-        _ => Err(Reason::Oversized { what: "the origin", max_bytes: MAX_ORIGIN_BYTES }.at(1)),
-    };
-    table
-        .and_then(|table| leaves::build(&origin, table, &owner_of))
-        .map_err(|Fault { line, reason }| ImportError { file: file_name.into(), line, reason })
+    let (zone, flaw) = import_with_flaw(origin, file_name, input, owner_of)?;
+    flaw.map_or(Ok(zone), Err)
 }
 
-/// One record of the zone `origin`, with its `data` read and judged as that of a zone file is.
-/// Every name in `data` is absolute, with or without its final dot, as in `nsupdate`.
+/// As [`import`], but a file that is incomplete or not loadable gives its zone, beside the first
+/// such flaw. This is for a zone whose digest a genesis has fixed already.
+pub fn import_with_flaw(
+    origin: &Name,
+    file_name: &str,
+    input: impl BufRead,
+    owner_of: impl Fn(&Name) -> Owner + Sync,
+) -> Result<(Imported, Option<ImportError>), ImportError> {
+    let origin = lower_case(origin);
+    let in_file = |Fault { line, reason }| ImportError { file: file_name.into(), line, reason };
+    let contents = match origin.len() {
+        ..=MAX_ORIGIN_BYTES => reader::read(&origin, input, Mnemonics::Read),
+        _ => Err(Reason::Oversized { what: "the origin", max_bytes: MAX_ORIGIN_BYTES }.at(1)),
+    };
+    let (zone, flaw) = contents.and_then(|it| build(&origin, it, &owner_of)).map_err(in_file)?;
+    Ok((zone, flaw.map(in_file)))
+}
+
+/// Makes the zone, and judges it as a whole.
+fn build(
+    origin: &Name,
+    contents: Contents,
+    owner_of: &(dyn Fn(&Name) -> Owner + Sync),
+) -> Result<(Imported, Option<Fault>), Fault> {
+    let Contents { table, frame, chain, dropped, last_line, .. } = contents;
+    let last_name = [&table.last_owner, origin.as_slice()].concat();
+    let mut gap = frame.check().err().map(|why| Reason::from(why).at(last_line));
+    let built = leaves::build(origin, table, owner_of);
+    let (mut zone, remarks) = built.map_err(|fault| gap.take().unwrap_or(fault))?;
+    let leaves = Vec::from_iter(zone.trie.iter().map(|(_, value)| value));
+    let draft = Draft::new(origin.clone(), zone.trie.clone());
+
+    zone.was_sealed = dropped.contains_key(&Rtype::TXT);
+    zone.notes = notes::of_signing(dropped, chain.has_opt_out);
+    zone.notes.extend(remarks.duplicates.map(Note::Duplicates));
+    zone.notes.extend(remarks.lowered_ttls.map(Note::LoweredTtls));
+    zone.notes.extend(notes::of_orphan_glue(&leaves, draft.apex()));
+    zone.notes.extend(notes::of_missing_glue(&leaves));
+
+    if gap.is_none() && chain.is_signed() && !frame.is_export() && !frame.is_edited() {
+        gap = chain.check(&leaves, frame.ends_in_mid_line().then_some(last_line)).err();
+        // An export has each name's glue before its NSEC3 record.
+        if gap.is_none() && !zone.was_sealed {
+            gap = chain::check_last_glue(&leaves, &last_name, last_line).err();
+        }
+    }
+    let lame = loadable::servers_without_address(&draft).into_iter().next().map(|server| {
+        let line = contents.server_lines[server.as_slice()];
+        Reason::from(Unloadable::NoAddress(server)).at(line)
+    });
+    Ok((zone, gap.or(contents.unloadable).or(remarks.unloadable).or(lame)))
+}
+
+/// One record of an order for the zone `origin`, as execution reads it at every level. Every name
+/// in `data` is absolute, with or without its final dot, as in `nsupdate`.
 pub fn record(
     origin: &Name,
     name: &Name,
@@ -69,17 +130,41 @@ pub fn record(
     rtype: Rtype,
     data: &str,
 ) -> Result<Record, Reason> {
+    read_record(origin, name, ttl, rtype, data, Mnemonics::Refuse)
+}
+
+/// As [`record`], for what a person has typed: `data` is read and judged as that of a zone file is.
+pub fn typed_record(
+    origin: &Name,
+    name: &Name,
+    ttl: u32,
+    rtype: Rtype,
+    data: &str,
+) -> Result<Record, Reason> {
+    let record = read_record(origin, name, ttl, rtype, data, Mnemonics::Read)?;
+    loadable::check_data(rtype, &record.rdata)?;
+    Ok(record)
+}
+
+fn read_record(
+    origin: &Name,
+    name: &Name,
+    ttl: u32,
+    rtype: Rtype,
+    data: &str,
+    mnemonics: Mnemonics,
+) -> Result<Record, Reason> {
     if data.contains(['\n', '\r']) {
         return Err(Reason::syntax("a record's data must be on one line"));
     }
     let line = format!("$ORIGIN .\n{} {ttl} IN {rtype} {data}\n", name.fmt_with_dot());
-    let mut table = reader::read(origin, line.as_bytes()).map_err(|fault| fault.reason)?;
+    let mut table = reader::read(origin, line.as_bytes(), mnemonics).map_err(|it| it.reason)?.table;
     let run = table.sorted_runs().pop().ok_or(Reason::Type(rtype))?;
     let row = table.rows(&run).next().ok_or(Reason::Type(rtype))?;
     Ok(Record { name: lower_case(name), rtype, ttl: row.ttl, rdata: row.rdata.to_vec().into() })
 }
 
-/// The canonical wire form of a record's `data`, which is read as by [`record`] and not judged.
+/// The canonical wire form of a record's `data`, which is read as by [`typed_record`] and not judged.
 pub fn record_data(rtype: Rtype, data: &str) -> Result<Vec<u8>, Reason> {
     if data.contains(['\n', '\r']) {
         return Err(Reason::syntax("a record's data must be on one line"));
@@ -87,9 +172,9 @@ pub fn record_data(rtype: Rtype, data: &str) -> Result<Vec<u8>, Reason> {
     let (mut entries, root) = (Entries::new(data.as_bytes()), FileName::root_vec());
     let entry = entries.next().map_err(|fault| fault.reason)?;
     let entry = entry.ok_or_else(|| Reason::syntax("there is no data"))?;
-    let mut wire = Vec::new();
-    let Ok(()) =
-        rdata::scan(rtype, &mut Tokens::new(entry, &root))?.compose_canonical_rdata(&mut wire);
+    let (mut tokens, mut wire) = (Tokens::new(entry, &root), Vec::new());
+    tokens.allow_mnemonics(rtype);
+    let Ok(()) = rdata::scan(rtype, &mut tokens)?.compose_canonical_rdata(&mut wire);
     Ok(wire)
 }
 
@@ -117,6 +202,10 @@ pub enum Reason {
     Oversized { what: &'static str, max_bytes: usize },
     #[error(transparent)]
     Unprovable(#[from] Unprovable),
+    #[error(transparent)]
+    Unloadable(#[from] Unloadable),
+    #[error(transparent)]
+    Incomplete(#[from] Incomplete),
     #[error("the record has no TTL: give it one, or put $TTL before it")]
     NoTtl,
     #[error("{0} is not supported: expand it first, for example with named-compilezone")]
@@ -153,6 +242,17 @@ pub enum Reason {
 struct Fault {
     line: u64,
     reason: Reason,
+}
+
+impl Fault {
+    fn keep_if_first(self, first: &mut Option<Fault>) {
+        *first = first.take().into_iter().chain([self]).min_by_key(|fault| fault.line);
+    }
+}
+
+/// A name of the zone, from its wire form.
+fn shown(name: &[u8]) -> String {
+    domain::base::Name::from_slice(name).expect("a leaf holds names").fmt_with_dot().to_string()
 }
 
 impl Reason {

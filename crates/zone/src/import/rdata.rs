@@ -1,5 +1,5 @@
 //! Turns the data of one record into the canonical wire form that gets signed (RFC 4034
-//! section 6.2), and refuses data that other servers would not load.
+//! section 6.2). Whether other servers would load it is for `loadable` to say.
 
 use domain::base::iana::Rtype;
 use domain::base::name::ParsedName;
@@ -34,9 +34,8 @@ pub(super) fn read(rtype: Rtype, tokens: &mut Tokens, rdata: &mut Vec<u8>) -> Re
 
 /// Reads the rest of the entry, and does not judge it. The generic form may spell any bytes.
 pub(super) fn scan(rtype: Rtype, tokens: &mut Tokens) -> Result<Data, Reason> {
-    let generic = tokens.peek().is_some_and(|token| !token.quoted && token.text == b"\\#");
     let data = match rtype {
-        Rtype::SOA if !generic => scan_soa(tokens)?,
+        Rtype::SOA if !tokens.is_generic() => scan_soa(tokens)?,
         Rtype::SPF => Data::scan(Rtype::TXT, tokens)?,
         _ => Data::scan(rtype, tokens).map_err(|reason| explain(rtype, reason))?,
     };

@@ -1,6 +1,7 @@
 //! Reads a zone file's directives and records, and judges each record by itself: keep it, drop
 //! it as a leftover of an earlier signing, or stop the import.
 
+use std::collections::BTreeMap;
 use std::io::BufRead;
 use std::str::FromStr;
 
@@ -8,51 +9,97 @@ use domain::base::iana::{Class, Rtype};
 use domain::base::name::ToName;
 use domain::base::scan::Scanner;
 
+use super::chain::Chain;
 use super::entry::{Entries, Entry};
 use super::scan::{FileName, Tokens};
 use super::table::{Row, Table, labels};
 use super::{Fault, Reason, rdata};
+use crate::frame::Frame;
 use crate::seal::SEAL_LABEL;
-use crate::{Name, names};
+use crate::{Name, loadable, names};
 
 /// Where BIND keeps the state of its signing.
 const SIGNING_STATE: Rtype = Rtype::from_int(65534);
 
+/// What a file holds.
+#[derive(Default)]
+pub(super) struct Contents {
+    pub table: Table,
+    pub frame: Frame,
+    /// Not kept up for a file whose frame will tell whether it is whole.
+    pub chain: Chain,
+    pub dropped: BTreeMap<Rtype, u64>,
+    /// The first record that other servers would not load.
+    pub unloadable: Option<Fault>,
+    /// The line of each NS record at the apex, by its data.
+    pub server_lines: BTreeMap<Vec<u8>, u64>,
+    /// Where the last entry starts.
+    pub last_line: u64,
+}
+
+/// Whether an algorithm may be given by name.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Mnemonics {
+    Read,
+    Refuse,
+}
+
 /// Reads the whole file, whose zone is `apex`.
-pub(super) fn read(apex: &Name, input: impl BufRead) -> Result<Table, Fault> {
+pub(super) fn read(
+    apex: &Name,
+    input: impl BufRead,
+    mnemonics: Mnemonics,
+) -> Result<Contents, Fault> {
     let mut reader = Reader {
         apex,
+        mnemonics,
         origin: apex.to_vec(),
         owner: None,
         default_ttl: None,
         last_ttl: None,
         rdata: Vec::new(),
-        table: Table::default(),
+        is_export: false,
+        contents: Contents { last_line: 1, ..Contents::default() },
     };
     let mut entries = Entries::new(input);
-    while let Some(entry) = entries.next()? {
-        let is_directive = entry.token(0).is_some_and(|token| token.text.starts_with(b"$"));
-        match is_directive && !entry.indented {
-            true => reader.directive(entry),
-            false => reader.record(entry),
-        }
-        .map_err(|reason| reason.at(entry.line))?;
+    let outcome = reader.entries(&mut entries);
+    let (frame, contents) = (entries.frame, reader.contents);
+    if let Err(Fault { line, reason }) = outcome {
+        // Half a record is better explained by the cut than by what is left of it.
+        let cut = frame.check().err().filter(|_| frame.ends_in_mid_line());
+        return Err(cut.map_or(reason, Reason::from).at(line));
     }
-    Ok(reader.table)
+    Ok(Contents { frame, ..contents })
 }
 
 struct Reader<'a> {
     apex: &'a Name,
+    mnemonics: Mnemonics,
     origin: FileName,
     /// The labels of the last owner name that lie below the apex, in lower case and wire form.
     owner: Option<Vec<u8>>,
     default_ttl: Option<u32>,
     last_ttl: Option<u32>,
     rdata: Vec<u8>,
-    table: Table,
+    is_export: bool,
+    contents: Contents,
 }
 
 impl Reader<'_> {
+    fn entries(&mut self, entries: &mut Entries<impl BufRead>) -> Result<(), Fault> {
+        while let Some(entry) = entries.next()? {
+            let is_directive = entry.token(0).is_some_and(|token| token.text.starts_with(b"$"));
+            match is_directive && !entry.indented {
+                true => self.directive(entry),
+                false => self.record(entry),
+            }
+            .map_err(|reason| reason.at(entry.line))?;
+            self.contents.last_line = entry.line;
+            self.is_export = entries.frame.is_export();
+        }
+        Ok(())
+    }
+
     fn directive(&mut self, entry: &Entry) -> Result<(), Reason> {
         let origin = self.origin.clone();
         let mut tokens = Tokens::new(entry, &origin);
@@ -77,11 +124,24 @@ impl Reader<'_> {
         };
         let (ttl, rtype) = ttl_and_type(&mut tokens)?;
         self.last_ttl = ttl.or(self.last_ttl);
+        let (contents, line) = (&mut self.contents, entry.line);
         if is_leftover(owner, rtype) {
+            *contents.dropped.entry(rtype).or_default() += 1;
+            if !self.is_export {
+                contents.chain.take(
+                    &[owner, self.apex.as_slice()].concat(),
+                    rtype,
+                    &mut tokens,
+                    line,
+                );
+            }
             return Ok(());
         }
         check_supported(owner, rtype)?;
         names::check(owner, self.apex.len())?;
+        if self.mnemonics == Mnemonics::Read {
+            tokens.allow_mnemonics(rtype);
+        }
         self.rdata.clear();
         rdata::read(rtype, &mut tokens, &mut self.rdata)?;
         if rtype == Rtype::SOA && self.last_ttl.or(self.default_ttl).is_none() {
@@ -89,7 +149,13 @@ impl Reader<'_> {
             self.last_ttl = self.rdata.last_chunk().copied().map(u32::from_be_bytes);
         }
         let ttl = ttl.or(self.default_ttl).or(self.last_ttl).ok_or(Reason::NoTtl)?;
-        self.table.push(owner, Row { line: entry.line, rtype, ttl, rdata: &self.rdata });
+        if let Err(why) = loadable::check_data(rtype, &self.rdata) {
+            contents.unloadable.get_or_insert(Reason::from(why).at(line));
+        }
+        if rtype == Rtype::NS && owner.is_empty() {
+            contents.server_lines.insert(self.rdata.clone(), line);
+        }
+        contents.table.push(owner, Row { line, rtype, ttl, rdata: &self.rdata });
         Ok(())
     }
 }

@@ -4,12 +4,12 @@
 //! trait. Its own zone-file scanner is not used: see `journal/zone-file-reader.md`.
 
 use domain::base::CharStr;
-use domain::base::iana::SvcParamKey;
+use domain::base::iana::{Rtype, SvcParamKey};
 use domain::base::scan::{ConvertSymbols, EntrySymbol, Scanner, ScannerError, Symbol};
 use domain::dep::octseq::Str;
 
-use super::Reason;
 use super::entry::{Entry, Token};
+use super::{Reason, mnemonics};
 
 /// A name as the file spells it, in any case.
 pub(super) type FileName = domain::base::Name<Vec<u8>>;
@@ -22,15 +22,34 @@ pub(super) struct Tokens<'a> {
     next: usize,
     /// What relative names are relative to.
     origin: &'a FileName,
+    /// Tokens that are mnemonics, by index, with the numbers that are read in their place.
+    numbers: [Option<(usize, &'static str)>; 2],
 }
 
 impl<'a> Tokens<'a> {
     pub fn new(entry: &'a Entry, origin: &'a FileName) -> Self {
-        Self { entry, next: 0, origin }
+        Self { entry, next: 0, origin, numbers: [None; 2] }
     }
 
     pub fn peek(&self) -> Option<Token<'a>> {
-        self.entry.token(self.next)
+        let token = self.entry.token(self.next)?;
+        let number = self.numbers.iter().flatten().find(|(index, _)| *index == self.next);
+        Some(number.map_or(token, |(_, number)| Token { text: number.as_bytes(), ..token }))
+    }
+
+    /// Whether data in the generic notation of RFC 3597 comes next.
+    pub fn is_generic(&self) -> bool {
+        self.peek().is_some_and(|token| !token.quoted && token.text == b"\\#")
+    }
+
+    /// Has the mnemonics in the data that comes next read as their numbers.
+    pub fn allow_mnemonics(&mut self, rtype: Rtype) {
+        let fields = if self.is_generic() { &[] } else { mnemonics::fields(rtype) };
+        for (slot, (field, table)) in self.numbers.iter_mut().zip(fields) {
+            let index = self.next + field;
+            let number = self.entry.token(index).and_then(|it| mnemonics::number(table, it.text));
+            *slot = number.map(|number| (index, number));
+        }
     }
 
     pub fn take(&mut self) -> Result<Token<'a>, Reason> {
@@ -276,7 +295,7 @@ impl Scanner for Tokens<'_> {
     }
 
     fn scan_opt_unknown_marker(&mut self) -> Result<bool, Reason> {
-        let found = self.peek().is_some_and(|token| !token.quoted && token.text == b"\\#");
+        let found = self.is_generic();
         self.next += usize::from(found);
         Ok(found)
     }

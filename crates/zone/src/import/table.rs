@@ -39,7 +39,8 @@ pub(super) struct Run(Range<usize>);
 pub(super) struct Table {
     bytes: Vec<u8>,
     runs: Vec<Run>,
-    last_owner: Vec<u8>,
+    /// That of the record that was pushed last.
+    pub last_owner: Vec<u8>,
 }
 
 impl Table {

@@ -11,12 +11,12 @@ use septet_zone::{Draft, Name, Snapshot, Trie, Validity};
 
 use crate::zones::{APEX, Model, VARIED, Variant, edit_at_random, import, name, origin};
 
-fn signer() -> LocalSigner {
+pub fn signer() -> LocalSigner {
     let now_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as u32;
     LocalSigner::new(Validity { inception: now_s - 3600, expiration: now_s + 14 * 86_400 })
 }
 
-fn export(origin: &Name, zone: &Trie) -> String {
+pub fn export(origin: &Name, zone: &Trie) -> String {
     let seal = signer().seal(origin, zone, 1);
     let mut text = Vec::new();
     let snapshot = Snapshot::new(origin.clone(), signer().key(), zone.clone(), seal);
@@ -25,7 +25,7 @@ fn export(origin: &Name, zone: &Trie) -> String {
 }
 
 /// Runs a command with a file that holds `zone` as its last argument.
-fn run(command: &str, zone: &str) -> Output {
+pub fn run(command: &str, zone: &str) -> Output {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, zone).unwrap();
     let mut words = command.split(' ');

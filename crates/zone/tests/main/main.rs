@@ -2,10 +2,12 @@
 
 mod answers;
 mod asking;
+mod cuts;
 mod draft;
 mod export;
 mod import;
 mod leaf;
+mod loadable;
 mod messages;
 mod proofs;
 mod seal;

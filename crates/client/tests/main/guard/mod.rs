@@ -600,7 +600,8 @@ fn with_ds(cut: &str, count: usize) -> String {
 fn import_error(records: &str) -> Option<String> {
     let apex = "quill. 60 IN SOA ns.example. op.example. 1 1 1 1 1\nquill. 60 IN NS ns.example.";
     let text = format!("{apex}\n{records}");
-    let imported = septet_zone::import(&origin(), "z", text.as_bytes(), |_| Owner(1));
+    let imported =
+        septet_zone::import::import_with_flaw(&origin(), "z", text.as_bytes(), |_| Owner(1));
     imported.err().map(|error| error.to_string())
 }
 

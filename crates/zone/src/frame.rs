@@ -1,0 +1,121 @@
+//! The two comment lines that show whether an exported file is whole.
+//!
+//! ```text
+//! ; septet export: this file is whole only if it has the closing line
+//! ...
+//! ; septet export ends: 1204 records, checksum 0000025a9c3e11f7
+//! ```
+//!
+//! The checksum is the sum of the CRC-32 of each line that is not blank or a comment, without the
+//! space around it. So it survives other line ends and `sort`. It finds accidents, and is no
+//! defence against forgery. Zone files and owners files have the same frame.
+
+use std::ops::AddAssign;
+
+/// Stands before any line at which the file could pass for a whole one.
+pub(crate) const OPENING: &str =
+    "; septet export: this file is whole only if it has the closing line";
+const CLOSING: &str = "; septet export ends:";
+/// With this last line a person vouches for a file. A copy that is cut short loses it.
+const EDITED: &str = "; septet: edited";
+/// Knot frames its zone files too, and writes all signatures after all other records.
+const KNOT_OPENING: &str = ";; Zone dump (Knot DNS";
+const KNOT_CLOSING: &str = ";; Written ";
+
+/// A file of which a part is missing, with the evidence.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the file is cut short or was changed: {0}. Use a whole copy. If you edited it on purpose, or \
+     know that it is whole, add this as its last line: `{EDITED}`"
+)]
+pub struct Incomplete(pub String);
+
+/// The count and the checksum of some lines.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sum {
+    records: u64,
+    checksum: u64,
+}
+
+impl Sum {
+    pub fn of_line(line: &[u8]) -> Self {
+        Self { records: 1, checksum: crc32fast::hash(line.trim_ascii()).into() }
+    }
+
+    pub fn closing_line(&self) -> String {
+        format!("{CLOSING} {} records, checksum {:016x}", self.records, self.checksum)
+    }
+}
+
+impl AddAssign for Sum {
+    fn add_assign(&mut self, other: Self) {
+        self.records += other.records;
+        self.checksum = self.checksum.wrapping_add(other.checksum);
+    }
+}
+
+/// Follows the lines of a file that is being read.
+#[derive(Default)]
+pub struct Frame {
+    sum: Sum,
+    is_opened: bool,
+    closing_line: Option<Vec<u8>>,
+    is_knots: bool,
+    has_knots_closing: bool,
+    is_edited: bool,
+    ends_in_mid_line: bool,
+}
+
+impl Frame {
+    /// Takes the next line, with its line end.
+    pub fn take_line(&mut self, whole_line: &[u8]) {
+        let line = whole_line.trim_ascii();
+        let starts = |with: &str| line.starts_with(with.as_bytes());
+        self.ends_in_mid_line = !whole_line.ends_with(b"\n") && !starts(";");
+        match line.first() {
+            None | Some(b'#') => {}
+            Some(b';') if starts(OPENING) => self.is_opened = true,
+            Some(b';') if starts(CLOSING) => self.closing_line = Some(line.into()),
+            Some(b';') if starts(EDITED) => self.is_edited = true,
+            Some(b';') if starts(KNOT_OPENING) => self.is_knots = true,
+            Some(b';') if starts(KNOT_CLOSING) => self.has_knots_closing = true,
+            Some(b';') => {}
+            Some(_) => {
+                self.sum += Sum::of_line(line);
+                self.is_edited = false;
+            }
+        }
+    }
+
+    /// Whether the file has said that it is an export.
+    pub fn is_export(&self) -> bool {
+        self.is_opened || self.closing_line.is_some()
+    }
+
+    /// Whether a person vouches for the lines so far. Nothing that they lack is then a fault.
+    pub fn is_edited(&self) -> bool {
+        self.is_edited
+    }
+
+    /// Whether the last line so far has no line end, and is no comment.
+    pub fn ends_in_mid_line(&self) -> bool {
+        self.ends_in_mid_line
+    }
+
+    /// Judges the file at its end. One that has no frame passes.
+    pub fn check(&self) -> Result<(), Incomplete> {
+        let found = self.sum.closing_line();
+        match &self.closing_line {
+            _ if self.is_edited => Ok(()),
+            Some(line) if *line != found.as_bytes() => Err(Incomplete(format!(
+                "it holds{}, and its closing line says{}",
+                &found[CLOSING.len()..],
+                line[CLOSING.len()..line.len().min(100)].escape_ascii()
+            ))),
+            None if self.is_opened || self.is_knots && !self.has_knots_closing => {
+                Err(Incomplete("it starts as an export, and lacks the closing line".into()))
+            }
+            _ => Ok(()),
+        }
+    }
+}

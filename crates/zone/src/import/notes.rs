@@ -1,0 +1,139 @@
+//! What an import has to tell: everything in which the zone differs from its file.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::fmt::{self, Display};
+
+use domain::base::iana::Rtype;
+use rayon::prelude::*;
+
+use super::shown;
+use crate::Leaf;
+use crate::answer::is_within;
+use crate::draft::is_address;
+
+/// Something that whoever imports a zone should know.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum Note {
+    /// How many records of each type. TXT stands for an old seal.
+    Dropped(BTreeMap<Rtype, u64>),
+    NewKey,
+    KeysWithoutSignatures,
+    OptOut,
+    Duplicates(Lines),
+    LoweredTtls(Lines),
+    MissingGlue {
+        names: usize,
+        first: String,
+    },
+    OrphanGlue {
+        names: usize,
+        first: String,
+    },
+}
+
+/// Some records of the file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lines {
+    /// How many.
+    pub count: u64,
+    /// The line of the first.
+    pub first: u64,
+}
+
+impl Lines {
+    pub(super) fn add(lines: &mut Option<Self>, line: u64) {
+        let Self { count, first } = lines.unwrap_or(Self { count: 0, first: line });
+        *lines = Some(Self { count: count + 1, first: first.min(line) });
+    }
+}
+
+impl Display for Lines {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}, the first on line {}", self.count, self.first)
+    }
+}
+
+impl Display for Note {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Dropped(counts) => {
+                let item = |(rtype, count): (&Rtype, &u64)| match *rtype {
+                    Rtype::TXT => format!("{count} TXT at _seal"),
+                    _ => format!("{count} {rtype}"),
+                };
+                let list = Vec::from_iter(counts.iter().map(item)).join(", ");
+                write!(f, "dropped the earlier signer's records: {list}")
+            }
+            Self::NewKey => f.write_str(
+                "warning: the zone is already signed, and the cluster will sign it with a new \
+                 DNSKEY. The DS in the parent zone will not match that key: validating resolvers \
+                 will reject the cluster's answers until the parent publishes the new DS",
+            ),
+            Self::KeysWithoutSignatures => f.write_str(
+                "warning: the file has a signer's records but no RRSIG. If it once had signatures, \
+                 it may be cut short: check the number of delegations",
+            ),
+            Self::OptOut => f.write_str(
+                "warning: the file's NSEC3 chain uses opt-out, so it cannot show whether delegations \
+                 without a DS are missing: check their number. The new chain has no opt-out",
+            ),
+            Self::Duplicates(lines) => write!(f, "dropped duplicate records: {lines}"),
+            Self::LoweredTtls(lines) => {
+                write!(f, "warning: records whose TTL was lowered to their RRset's lowest: {lines}")
+            }
+Self::MissingGlue { names, first } => write!(f,
+"warning: name servers inside their own delegation that have no glue: {names}, such \
+                 as {first}"),
+            Self::OrphanGlue { names, first } => write!(
+                f,
+                "warning: name servers with addresses but no delegation above them (orphan glue): \
+                 {names}, such as {first} They are kept, and signed as the zone's own data"
+            ),
+        }
+    }
+}
+
+/// What follows from the records that were `dropped`.
+pub(super) fn of_signing(dropped: BTreeMap<Rtype, u64>, has_opt_out: bool) -> Vec<Note> {
+    let has = |rtype| dropped.contains_key(&rtype);
+    let has_keys = has(Rtype::DNSKEY) || has(Rtype::NSEC3PARAM);
+    let was_signed = dropped.keys().any(|rtype| ![Rtype::ZONEMD, Rtype::TXT].contains(rtype));
+    let notes = [
+        (!dropped.is_empty()).then(|| Note::Dropped(dropped.clone())),
+        was_signed.then_some(Note::NewKey),
+        (has_keys && !has(Rtype::RRSIG)).then_some(Note::KeysWithoutSignatures),
+        has_opt_out.then_some(Note::OptOut),
+    ];
+    notes.into_iter().flatten().collect()
+}
+
+pub(super) fn of_missing_glue(leaves: &[&[u8]]) -> Option<Note> {
+    let cuts = leaves.par_iter().map(|value| Leaf::new(value)).filter(Leaf::is_delegation);
+    let lame = cuts.flat_map_iter(|cut| servers(cut).filter(move |it| lacks_glue(&cut, it)));
+    let lame: Vec<_> = lame.collect();
+    Some(Note::MissingGlue { names: lame.len(), first: shown(lame.first()?) })
+}
+
+pub(super) fn servers(leaf: Leaf<'_>) -> impl Iterator<Item = &[u8]> {
+    leaf.rrset(Rtype::NS).into_iter().flat_map(|rrset| rrset.rdatas())
+}
+
+/// Whether `server` lies within the delegation, which has no address for it.
+pub(super) fn lacks_glue(delegation: &Leaf, server: &[u8]) -> bool {
+    is_within(server, delegation.name()) && delegation.glue().all(|glue| glue.name != server)
+}
+
+/// Finds the names outside all delegations that have only addresses, and that serve a delegation
+/// but not the `apex`.
+pub(super) fn of_orphan_glue<'a>(leaves: &[&'a [u8]], apex: Leaf<'a>) -> Option<Note> {
+    let all = || leaves.par_iter().map(|value| Leaf::new(value));
+    let is_host = |leaf: &Leaf| {
+        leaf.rrsets().next().is_some()
+            && leaf.rrsets().all(|rrset| is_address(rrset.rtype))
+            && servers(apex).all(|server| server != leaf.name())
+    };
+    let hosts: HashSet<_> = all().filter(is_host).map(|leaf| leaf.name()).collect();
+    let used: BTreeSet<_> = all().flat_map_iter(servers).filter(|it| hosts.contains(it)).collect();
+    Some(Note::OrphanGlue { names: used.len(), first: shown(used.first()?) })
+}
