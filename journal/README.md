@@ -347,3 +347,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 364](bug-364-no-pledge-at-a-withheld-handover.md): a replica that waits for a version gives no pledge at a handover.
 - [Bug 365](bug-365-pledge-without-the-next-epoch.md): a replica that waited for a version pledged without the next epoch's final blocks.
 - [Bug 366](bug-366-second-founding.md): a second founding goes back behind a first one that has served.
+- [Bug 374](bug-374-cut-files.md): a backup that was cut short founded a cluster.
+- [Bug 375](bug-375-unloadable-records.md): records were signed that secondaries could not load.
+- [Bugs 378, 382 and 389](bug-378-silent-import.md): what the import took in silence, or refused without need.

@@ -1,0 +1,38 @@
+# Bug 374: a backup that was cut short founded a cluster
+
+**Fixed** for exports. For other signed files, as far as their chain can show. Half of a zone's names were denied, and one was served with half a name server's name.
+
+**Cause.** Almost any prefix of a zone file is a zone file. The import dropped the old chain unread, and an owners file had no end.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A ZONEMD record | It needs all records in canonical order, and a signature that the exporting client cannot make. It does nothing for the owners file |
+| Check the old seal's root | The root covers the books and the owners' numbers, which are not in the file |
+| Verify every old signature | It would show a lost record of a signed RRset, but no NS record or glue. That is 32 million signatures for 20 million names, in every algorithm. Not built |
+| Two comment lines with a count and a checksum | Chosen for new exports |
+| The chain, its bitmaps, and the presence of signatures | Chosen for all other signed files |
+| A flag for edited files | Three commands at eight places would need it. A last line travels with the file, and a later cut removes it |
+
+The opening line follows the SOA, because scripts read the serial from the first line, and an SOA alone is refused anyway.
+The checksum is a sum over lines, so the export's threads each add up their own piece.
+The chain check keeps 8 bytes for each RRset and 16 for each promise, sorts them, and compares. A framed export skips it.
+
+An older owners file has no frame, but it lists names in the order of their hashes. Beside an exported zone, a file that is a strict prefix of that order is taken to be cut.
+
+## Wrong guesses
+
+- A closed chain does not make a whole file. Glue follows the last NSEC record, and ldns puts it after the name's NSEC3 record. So the last delegation must have its glue.
+- To refuse all missing glue would refuse whole zones that have one lame delegation. Elsewhere it is a warning.
+- A DNSKEY does not make a file a signed one: a signer's input has it too. But Knot writes all signatures after all other records, so its file can be cut before the first. Its own closing comment shows that.
+- The first version took the NSEC3PARAM that the import adds for one of the file's, and so refused every NSEC zone.
+
+## What is left
+
+Without a frame, nothing shows the loss of one record of an RRset, of further glue, or of a delegation that opt-out skips, if no link or signature went with it.
+`known_bug_374_a_signed_file_that_has_lost_only_a_second_glue_record_is_taken` has a case. Nor does the loss of one of two signatures of an RRset show, which loses no data.
+
+**Tests.** `zone/tests/main/cuts.rs` cuts new and older exports, and files signed by BIND and ldns, at every byte. `an_exported_file_that_is_cut_at_any_byte_is_refused` does so for owners files.
+
+**Cost.** A CRC of each line, at both ends. Whoever edits an export must add one line.
