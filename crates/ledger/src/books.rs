@@ -171,6 +171,10 @@ pub(crate) fn decode<T: BorshDeserialize>(value: &[u8]) -> T {
     borsh::from_slice(value).expect("sealed books are in this release's format")
 }
 
+pub(crate) fn progress(books: &Trie) -> Progress {
+    decode(books.get(&PROGRESS).expect("sealed books have a height"))
+}
+
 /// The charter in books that are not yet known to be genuine.
 pub(crate) fn alleged_charter(books: &Trie) -> Option<crate::Charter> {
     borsh::from_slice(books.get(&CHARTER)?).ok()

@@ -2,8 +2,8 @@
 //! standard input and output (DESIGN.md, section 6).
 
 use crate::{
-    Candidacy, Charter, Cluster, Member, PausesProof, Problem, Roster, RosterProof, SealedPauses,
-    Settings, Tenure, Version,
+    Candidacy, Charter, Cluster, Level, Member, PausesProof, Problem, Roster, RosterProof,
+    SealedPauses, Settings, Tenure, Version,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,12 @@ impl StoredSeal {
     /// The one with which `bytes` begin.
     pub fn decode(mut bytes: &[u8]) -> Option<Self> {
         BorshDeserialize::deserialize(&mut bytes).ok()
+    }
+
+    /// The level of its version, if it is genuine.
+    pub fn level(self, cluster: &Cluster) -> Option<Level> {
+        let level = self.proof.progress()?.level;
+        self.verify(cluster).map(|_| level)
     }
 
     /// None unless it is genuine.
@@ -71,8 +77,8 @@ pub enum Order {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Report {
-    /// It has read what its warden handed it.
-    Started,
+    /// It has read what its warden handed it. Its release knows the levels up to this one.
+    Started(Level),
     /// No peer in reach has sealed the whole zone yet. Only a scout is believed.
     TooEarly,
     /// It has no version, and no peer in reach offers one.

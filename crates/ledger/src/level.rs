@@ -9,6 +9,7 @@
 //!
 //! **Rule:** a release stops at a level that it does not know, and erases nothing.
 
+use crate::{Block, Cluster, Roster, operators::Action};
 use borsh::{
     BorshDeserialize, BorshSerialize,
     io::{self, Read, Write},
@@ -55,6 +56,27 @@ impl Level {
             0 => Ok(Self::V6),
             _ => BorshDeserialize::deserialize(&mut &rest[..]),
         }
+    }
+}
+
+/// The cluster has gone on to rules that this release does not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the cluster is at level {0}, which this release does not know: install a newer one")]
+pub struct UnknownLevel(pub Level);
+
+impl Cluster {
+    /// Whether this release can read a state at `level`, and execute the block after it.
+    pub fn knows(&self, level: Level) -> Result<(), UnknownLevel> {
+        (level <= self.max_level).then_some(()).ok_or(UnknownLevel(level))
+    }
+
+    /// Whether `block` has an order, approved by the operators in `roster`, for a level that this
+    /// release does not know. A replica does not execute it, and so stores nothing that it cannot read.
+    pub fn is_outgrown_by(&self, block: &Block, roster: &Roster) -> bool {
+        block.mandates.iter().any(|mandate| {
+            matches!(mandate.proposal.action, Action::RaiseLevel { level, .. } if level > self.max_level)
+                && mandate.check_approvals(self, roster).is_ok()
+        })
     }
 }
 

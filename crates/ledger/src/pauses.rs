@@ -145,10 +145,15 @@ impl PausesProof {
 
     /// The same, with the digest of the version's block.
     pub fn verify_with_block(self, origin: &Name, key: &ZoneKey) -> Option<(SealedPauses, Hash)> {
+        let digest = self.progress()?.digest;
+        Some((self.verify(origin, key)?, digest))
+    }
+
+    /// Where the log stands in its version, if it is genuine.
+    pub(crate) fn progress(&self) -> Option<Progress> {
         let ProvenLeaf { value, path, .. } = &self.progress;
         let is_proven = path.root(&books::PROGRESS, value) == self.roots[1];
-        let progress: Progress = is_proven.then(|| borsh::from_slice(value).ok())??;
-        Some((self.verify(origin, key)?, progress.digest))
+        is_proven.then(|| borsh::from_slice(value).ok())?
     }
 }
 

@@ -57,6 +57,8 @@ pub enum ProblemKind {
     ShortOfMemory,
     /// The log had an incarnation of the site that its disk does not know, as after a restore.
     UnknownTicket,
+    /// The cluster has gone on to a level that the site's release does not know.
+    UnknownLevel,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -79,6 +81,7 @@ impl ProblemKind {
         Self::TokenUnavailable,
         Self::ShortOfMemory,
         Self::UnknownTicket,
+        Self::UnknownLevel,
         Self::Other,
     ];
 }

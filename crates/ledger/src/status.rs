@@ -1,6 +1,6 @@
 //! What a replica says of itself on its HTTP port. Nothing here is authenticated.
 
-use crate::{CannotVote, Level, Problem, Settings, Site};
+use crate::{CannotVote, Level, Problem, Protocols, Settings, Site};
 use serde::{Deserialize, Serialize};
 
 /// One replica's report.
@@ -15,6 +15,8 @@ pub struct Status {
     pub release: Option<String>,
     /// The highest level that its release knows.
     pub max_level: Level,
+    /// What its release speaks to other sites.
+    pub protocols: Protocols,
     /// The cluster's level, as far as it has executed the log.
     pub level: Level,
     /// What it is doing.

@@ -1,6 +1,9 @@
 //! The replicated state, and the only ways to come by a sealed one.
 
-use crate::{Account, Affairs, Charter, Clock, Cluster, Executed, Pauses, Progress, books, rescue};
+use crate::{
+    Account, Affairs, Charter, Clock, Cluster, Executed, Pauses, Progress, UnknownLevel, books,
+    rescue,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
     Claim, Draft, Name, Owner, Seal, ZoneKey,
@@ -93,6 +96,9 @@ pub enum Unsound {
     /// It was sealed, but in another history than the state that it would replace.
     #[error("it belongs to another history")]
     Fork,
+    /// It is genuine, and only a later release can read it. Nobody is to blame, and it must be kept.
+    #[error(transparent)]
+    Level(#[from] UnknownLevel),
 }
 
 impl State {
@@ -218,6 +224,7 @@ impl State {
         };
         let zone = self.zone.apply(&step.zone);
         check_seal(cluster, &key, &step.seal, [zone.root(), books.root()])?;
+        check_level(cluster, &books)?;
         let serial = Draft::new(cluster.origin.clone(), self.zone.clone()).serial();
         if step.seal.claim.serial.wrapping_sub(serial) > 1 {
             return Err(Unsound::Leap);
@@ -231,8 +238,7 @@ impl State {
     }
 
     pub(crate) fn read(zone: Trie, books: Trie, affairs: Affairs) -> Self {
-        let progress = books.get(&books::PROGRESS).map(books::decode);
-        Self { progress: progress.expect("sealed books have a height"), affairs, zone, books }
+        Self { progress: books::progress(&books), affairs, zone, books }
     }
 }
 
@@ -264,6 +270,7 @@ impl Version {
     ) -> Result<Self, Unsound> {
         let key = chartered_key(cluster, &books)?;
         check_seal(cluster, &key, &seal, [zone.root(), books.root()])?;
+        check_level(cluster, &books)?;
         let affairs = Affairs::read(&books, None);
         Ok(Self { state: State::read(zone, books, affairs), seal, key })
     }
@@ -302,6 +309,11 @@ impl Summary {
         let key = self.charter.verify(cluster).ok_or(Unsound::Charter)?;
         check_seal(cluster, &key, &self.seal, self.roots)
     }
+}
+
+/// Comes before any other entry of sealed `books` is decoded.
+pub(crate) fn check_level(cluster: &Cluster, books: &Trie) -> Result<(), UnknownLevel> {
+    cluster.knows(books::progress(books).level)
 }
 
 fn chartered_key(cluster: &Cluster, books: &Trie) -> Result<ZoneKey, Unsound> {

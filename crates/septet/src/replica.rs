@@ -2,7 +2,7 @@
 
 use crate::process;
 use anyhow::{Context, Result};
-use septet_ledger::handover::Report;
+use septet_ledger::{Level, handover::Report};
 use septet_protocol::outage::Policy;
 use septet_replica::{
     Conduct,
@@ -65,7 +65,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     let ports = handout.peer_ports(options.incarnation);
     // A predecessor may still hold the ports. Without a report, the warden would blame this executable.
     let peer_ports = PeerPorts::bind(handout.config.peer_listen, &ports)
-        .inspect_err(|_| drop(crate::scout::report(&Report::Started)))?;
+        .inspect_err(|_| drop(crate::scout::report(&Report::Started(Level::NEWEST))))?;
     let (cluster, Handout { config, replaced, .. }) = (handout.cluster()?, handout);
     let memory_bytes = septet_warden::memory_bytes(&config)?;
     // Rule: no thread has been started yet, so this binds them all.

@@ -202,7 +202,7 @@ fn ask(cluster: &Cluster, port: SocketAddr, request: Request) -> Result<Reply> {
             *OBSTRUCTED_AT.lock().expect("a panic ends the process") = Some(Instant::now());
         }
     })?;
-    let request = borsh::to_vec(&(cluster.id, request))?;
+    let request = borsh::to_vec(&(cluster.greeting(), request))?;
     let request = [&u32::try_from(request.len())?.to_be_bytes()[..], &request].concat();
     // A peer that has no place for the connection has sent its newest seal, and closed it already.
     let _closed = stream.write_all(&request);

@@ -3,7 +3,7 @@
 
 use crate::{Config, Folder, SiteKey, files};
 use anyhow::{Context, Result, ensure};
-use septet_ledger::{Cluster, Genesis, SiteCard};
+use septet_ledger::{Cluster, Genesis, Level, SiteCard};
 use septet_zone::ZoneKey;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -20,6 +20,20 @@ pub struct Handout {
     pub zone_key: Option<[u8; 32]>,
     /// The cards that have taken the place of those in the genesis.
     pub replaced: Vec<SiteCard>,
+    /// The highest level that the last pinned executable to have worked knows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pinned_max_level: Option<Level>,
+}
+
+/// A handout on its way to a replica.
+///
+/// Commit 9c93cd50 sends it bare. So its warden cannot start a later replica, nor a later warden
+/// its replica: the process ends before it has touched a file or a peer.
+#[derive(Serialize, Deserialize)]
+struct Envelope<H> {
+    /// The highest level that the warden knows, by which a later replica can tell its age.
+    warden_max_level: Level,
+    handout: H,
 }
 
 impl Handout {
@@ -28,19 +42,25 @@ impl Handout {
         let (config, genesis) = (Config::load(folder)?, folder.genesis()?);
         let (zone_key, replaced) =
             (folder.zone_key()?.map(|key| key.0), folder.replaced(&genesis)?);
-        Ok(Self { config, genesis, zone_key, replaced })
+        Ok(Self { config, genesis, zone_key, replaced, pinned_max_level: None })
     }
 
     /// Reads what [`Self::line`] gave.
     pub fn receive(mut input: impl BufRead) -> Result<Self> {
         let mut line = String::new();
         input.read_line(&mut line).context("cannot hear the warden")?;
-        serde_json::from_str(&line).context("a replica must be started by a warden of its release")
+        ensure!(
+            !line.starts_with(r#"{"config":"#),
+            "this release cannot run under a warden of commit 9c93cd50: remove the pin, and upgrade \
+             the wardens as docs/upgrading.md says"
+        );
+        let envelope = serde_json::from_str::<Envelope<Self>>(&line);
+        Ok(envelope.context("a replica must be started by a warden of its release")?.handout)
     }
 
-    /// Its encoding.
+    /// Its encoding for a replica.
     pub fn line(&self) -> String {
-        serde_json::to_string(self).expect("no map here has odd keys") + "\n"
+        json_line(&Envelope { warden_max_level: Level::NEWEST, handout: self })
     }
 
     /// The cluster, with the zone key pinned if the site knows it.
@@ -95,10 +115,14 @@ impl Handout {
     }
 
     pub(crate) fn save_as_last_good(&self, folder: &Folder) -> Result<()> {
-        let line = self.line();
+        let line = json_line(self);
         let text = format!("{}\n{line}", checksum(&line));
         files::write_secret(&folder.last_good_file(), text.as_bytes())
     }
+}
+
+fn json_line(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("no map here has odd keys") + "\n"
 }
 
 /// The SHA-256 of `text`, in hexadecimal.

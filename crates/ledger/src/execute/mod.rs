@@ -192,7 +192,8 @@ impl Ledger {
     ///
     /// # Panics
     ///
-    /// If the block does not follow the last one in this epoch.
+    /// If the block does not follow the last one in this epoch, or if that one has
+    /// [outgrown](Cluster::is_outgrown_by) this release.
     pub fn execute(
         &mut self,
         finalized: &Finalized,
@@ -232,6 +233,7 @@ impl Ledger {
     ) -> Option<Executed> {
         let before = self.affairs.clone();
         assert_eq!((block.parent, block.epoch), (self.progress.digest, self.progress.epoch));
+        self.cluster.knows(self.progress.level).unwrap_or_else(|unknown| panic!("{unknown}"));
         self.progress.height = block.height;
         self.progress.digest = digest;
         let parent_ms = std::mem::replace(&mut self.progress.time_ms, block.time_ms);

@@ -233,7 +233,7 @@ impl Action {
     /// stop every site for good.
     pub fn check_level(&self, cluster: &Cluster, level: Level) -> Result<(), Void> {
         if let Self::RaiseLevel { level: new, .. } = *self {
-            Void::UnknownLevel(new).unless(new <= cluster.max_level)?;
+            Void::UnknownLevel(new).unless(cluster.knows(new).is_ok())?;
         }
         Void::NeedsLevel(self.min_level()).unless(self.min_level() <= level)
     }

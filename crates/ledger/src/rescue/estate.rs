@@ -90,9 +90,10 @@ impl Estate {
         Self { state: State { zone, books, progress, affairs }, ..self }
     }
 
-    /// The estate with these tries, if their id is `id`.
+    /// The estate with these tries, if their id is `id` and this release knows their level.
     pub fn with_id(cluster: Arc<Cluster>, [zone, books]: [Trie; 2], id: &Hash) -> Option<Self> {
-        (Self::id_of(&cluster.id, [&zone, &books]) == *id).then(|| {
+        let is_named = Self::id_of(&cluster.id, [&zone, &books]) == *id;
+        (is_named && crate::version::check_level(&cluster, &books).is_ok()).then(|| {
             let affairs = Affairs::read(&books, None);
             Self { cluster, state: State::read(zone, books, affairs) }
         })

@@ -2,8 +2,9 @@
 
 use crate::operators::order;
 use septet_ledger::{
-    Level, Progress, Version,
-    operators::{Action, Objection},
+    Cluster, Level, OtherRelease, Progress, Protocols, UnknownLevel, Unsound, Unwelcome, Version,
+    handover::StoredSeal,
+    operators::{Action, Objection, Void},
     rescue::Estate,
     testing::Log,
 };
@@ -46,4 +47,53 @@ fn a_refounded_cluster_begins_at_the_level_of_its_estate() {
     assert_eq!(first_level(&log), Level::V6);
     order(&mut log, raise(7)).unwrap();
     assert_eq!(first_level(&log), Level::V7);
+}
+
+#[test]
+fn no_site_votes_for_a_level_that_it_does_not_know_or_reads_a_state_of_one() {
+    let mut log = Log::serving(1, 1);
+    let (before, next) = (log.state().clone(), Level(Level::NEWEST.0 + 1));
+    let verdict = raise(next.0).check_level(&log.cluster, Level::NEWEST);
+    assert_eq!(verdict, Err(Void::UnknownLevel(next)));
+
+    order(&mut log, raise(next.0)).unwrap();
+    let (cluster, mut block) = (&log.cluster, log.blocks.last().unwrap().block().clone());
+    assert!(cluster.is_outgrown_by(&block, &before.affairs.roster));
+    block.mandates[0].approvals.pop();
+    assert!(!cluster.is_outgrown_by(&block, &before.affairs.roster), "a leader alone stops sites");
+
+    let ((version, step), unknown) = (log.versions.last().unwrap(), UnknownLevel(next).into());
+    assert_eq!(before.follow(cluster, step).err(), Some(unknown));
+    let (tries, mut seal) =
+        ([log.state().zone.clone(), log.state().books.clone()], step.seal.clone());
+    assert_eq!(Version::verify(cluster, tries.clone(), seal.clone()).err(), Some(unknown));
+    assert_eq!(StoredSeal::of(version).unwrap().level(cluster), Some(next));
+    seal.signature[0] ^= 1;
+    assert_eq!(Version::verify(cluster, tries, seal).err(), Some(Unsound::Seal));
+}
+
+#[test]
+#[should_panic = "which this release does not know"]
+fn no_block_is_executed_at_an_unknown_level() {
+    let mut log = Log::serving(1, 1);
+    order(&mut log, raise(Level::NEWEST.0 + 1)).unwrap();
+    log.idle(0);
+}
+
+#[test]
+fn a_transfer_port_tells_another_release_from_another_cluster() {
+    let (own, other) = (Log::new(1, 0).cluster, Log::new(2, 0).cluster);
+    let ours = Protocols::SPOKEN;
+    let refusal = |theirs| Err(OtherRelease { ours, theirs }.into());
+    assert_eq!(own.welcome(&other.greeting()), Err(Unwelcome::OtherCluster));
+    // Commit 9c93cd50 sends the id, and takes nothing else.
+    assert_eq!(own.welcome(&own.id), refusal(Protocols::UNNAMED));
+    assert_ne!(own.greeting(), own.id);
+
+    let mut later = Cluster::new(own.genesis.clone()).unwrap();
+    later.protocols.newest += 1;
+    assert_eq!(own.welcome(&later.greeting()), Ok(ours.newest));
+    assert_eq!(later.welcome(&own.greeting()), Ok(ours.newest));
+    later.protocols.oldest = later.protocols.newest;
+    assert_eq!(own.welcome(&later.greeting()), refusal(later.protocols));
 }

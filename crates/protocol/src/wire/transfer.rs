@@ -5,7 +5,7 @@ use crate::{Identity, Table};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_ledger::{Notice, PausesProof, Site, Summary, Version};
-use septet_zone::trie::{Hash, Outline, Prefix};
+use septet_zone::trie::{Outline, Prefix};
 use std::net::IpAddr;
 
 /// What is asked of a transfer port.
@@ -92,5 +92,5 @@ impl Reply {
     }
 }
 
-/// A request travels with the cluster's digest, which also fixes the protocol's version.
-pub type Envelope = (Hash, Request);
+/// A request travels behind the caller's cluster and protocols.
+pub type Envelope = (septet_ledger::Greeting, Request);

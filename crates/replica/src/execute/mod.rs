@@ -140,7 +140,10 @@ impl<E: Runtime> Pipeline<E> {
 
     /// Runs round 1, which is safe for any input, beside the votes that finalize the block.
     fn rehearse(&mut self, held: &Held) -> anyhow::Result<()> {
-        let Stages { intake, signer, .. } = &self.stages;
+        let Stages { shared, intake, signer, .. } = &self.stages;
+        if shared.cluster.is_outgrown_by(&held.block, &self.ledger.affairs().roster) {
+            return Ok(());
+        }
         let (block, checked) = (&held.block, intake.checked(held));
         let checked = |at: usize| checked[at].clone();
         let result = match self.speculations.of(&block.parent) {
@@ -171,6 +174,13 @@ impl<E: Runtime> Pipeline<E> {
             let is_void = block.epoch < progress.epoch && block.height > progress.height;
             let why = if is_void { "its epoch has ended" } else { "a fetched version covers it" };
             tracing::debug!(height = block.height, "a finalized block is passed over: {why}");
+            return Ok(());
+        }
+        if shared.cluster.is_outgrown_by(block, &self.ledger.affairs().roster) {
+            tracing::warn!(
+                height = block.height,
+                "a block orders a level that this release does not know"
+            );
             return Ok(());
         }
         let begun_at = shared.meter.now();

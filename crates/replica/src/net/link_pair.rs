@@ -21,8 +21,9 @@ use commonware_utils::sync::RwLock;
 use rand_core::CryptoRng;
 use std::{collections::BTreeMap, sync::Arc};
 
-const CONTROL: u8 = 0;
-const BULK: u8 = 1;
+/// Commit 9c93cd50 uses 0 and 1, and would take a newer message for a lie, so no link is made with it.
+const CONTROL: u8 = 2;
+const BULK: u8 = 3;
 
 /// The keys under which the network knows the peers' bulk connections.
 pub struct Aliases {

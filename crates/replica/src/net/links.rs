@@ -10,6 +10,7 @@ use crate::{
         lane::{Ends, Receiving, Sending},
         link_pair::{Aliases, LinkBlocker, Paired},
         metered::Metered,
+        negotiation::Negotiating,
         watchdog::Watchdog,
     },
     shared::Shared,
@@ -78,6 +79,7 @@ pub fn start<E: Runtime>(
     let directory = Directory::default();
     let handshake =
         Watchdog::new(handshake, ctx.child("watchdog"), shared.clone(), directory.clone());
+    let handshake = Negotiating(handshake, shared.cluster.protocols);
     let handshake =
         Metered::new(handshake, ctx.child("metered"), shared.clone(), directory.clone());
     let aliases = Aliases::new(&mut ctx);
@@ -209,29 +211,58 @@ mod tests {
     use crate::meter::Meter;
     use commonware_p2p::Blocker as _;
     use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
-    use septet_ledger::testing::Log;
+    use septet_ledger::{Cluster, Protocols, testing::Log};
     use septet_protocol::wire::Gossip;
 
     type Context = deterministic::Context;
 
-    /// The links of one site, and its identity.
-    fn links_of(ctx: &Context, site: Site) -> (Links<Context>, Identity) {
+    /// The links of a site that speaks these protocols.
+    fn links_of(
+        ctx: &Context,
+        site: Site,
+        [oldest, newest]: [u16; 2],
+    ) -> (Links<Context>, Arc<Shared>) {
         let (log, mut shared) = (Log::new(1, 0), Shared::for_test());
         let card = &log.cluster.genesis.sites[usize::from(site) - 1];
         let (clock, began) = (ctx.child("meter"), ctx.current());
         let own = Arc::get_mut(&mut shared).unwrap();
         own.meter = Meter::new(Arc::new(move || clock.current().duration_since(began).unwrap()));
+        let mut cluster = Cluster::new(log.cluster.genesis.clone()).unwrap();
+        cluster.protocols = Protocols { oldest, newest };
+        own.cluster = cluster.into();
         (own.site, own.identity) = (site, card.member.identity);
         let seed = Bytes::copy_from_slice(log.keys.identities[&own.identity].as_bytes());
         let ctx = ctx.child("links").with_attribute("site", site);
         let key = PrivateKey::decode(seed).unwrap();
-        (start(ctx, &shared, key, card.link_address(1)).0, card.member.identity)
+        (start(ctx, &shared, key, card.link_address(1)).0, shared)
+    }
+
+    #[test]
+    fn releases_hear_each_other_only_with_a_common_protocol_and_blame_nobody() {
+        for (theirs, is_heard) in [([7, 8], true), ([8, 9], true), ([9, 9], false), ([1, 6], false)]
+        {
+            deterministic::Runner::default().start(|ctx| async move {
+                let mut ends = [links_of(&ctx, 1, [7, 8]), links_of(&ctx, 2, theirs)];
+                for _ in 0..1000 {
+                    ends.iter().for_each(|end| end.0.gossip.0.broadcast(&Gossip::Hello([0; 16])));
+                    ctx.sleep(Duration::from_millis(2)).await;
+                }
+                for (links, shared) in &mut ends {
+                    let heard = select! {
+                        _ = links.gossip.1.recv() => true,
+                        _ = ctx.sleep(Duration::from_secs(1)) => false,
+                    };
+                    assert_eq!(heard, is_heard, "{theirs:?}");
+                    assert!(shared.lies.lock().is_empty() && shared.suspicions.lock().is_empty());
+                }
+            });
+        }
     }
 
     #[test]
     fn a_peer_that_simplex_cuts_off_is_not_heard_on_its_bulk_connection_either() {
         deterministic::Runner::default().start(|ctx| async move {
-            let ((mut victim, _), (flooder, identity)) = (links_of(&ctx, 1), links_of(&ctx, 2));
+            let [(mut victim, _), (flooder, peer)] = [1, 2].map(|it| links_of(&ctx, it, [7, 7]));
             ctx.child("flood").spawn(move |ctx| async move {
                 loop {
                     flooder.gossip.0.broadcast(&Gossip::Hello([0; 16]));
@@ -248,7 +279,7 @@ mod tests {
                 }
             };
             assert!(heard_in(2).await > 0);
-            victim.blocker.block(public_key(&identity));
+            victim.blocker.block(public_key(&peer.identity));
             let _on_their_way = heard_in(1).await;
             assert_eq!(heard_in(8).await, 0, "it is still heard");
             assert!(heard_in(4).await > 0, "its link stays dead");

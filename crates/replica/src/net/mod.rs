@@ -11,4 +11,5 @@ pub mod lane;
 pub mod link_pair;
 pub mod links;
 mod metered;
+mod negotiation;
 mod watchdog;

@@ -56,6 +56,7 @@ impl Branches {
     /// `head` is the last block that was executed, if it is above `sealed`, and `epoch` follows that.
     /// `proven` is that or a later one.
     pub fn of(
+        cluster: &Cluster,
         blocks: &Blocks,
         borrowed: &Borrowed,
         sealed: &Version,
@@ -67,6 +68,10 @@ impl Branches {
         let mut certified = blocks.certified_above(sealed.height());
         certified.extend(last_voted.iter().chain(&proven).chain(borrowed.keys()));
         let get = |digest: &Hash| blocks.get(digest).or_else(|| borrowed.get(digest).cloned());
+        // This release cannot tell what follows such a block, so it counts as missing.
+        let roster = &sealed.state().affairs.roster;
+        let get =
+            |digest: &Hash| get(digest).filter(|it| !cluster.is_outgrown_by(&it.block, roster));
         Self::among(get, certified, sealed.height(), head, epoch)
     }
 

@@ -472,7 +472,7 @@ impl Replica {
         borrowed.retain(|_, held| held.block.height > sealed.height());
         // Rule: a handover that it has not executed makes no block void that it has voted for.
         let (heads, epoch) = ([executed, head].map(unsealed), executed.progress.epoch);
-        let branches = Branches::of(blocks, &borrowed, sealed, heads, epoch);
+        let branches = Branches::of(&self.shared.cluster, blocks, &borrowed, sealed, heads, epoch);
         drop(borrowed);
         let digests: Vec<_> = branches.blocks.keys().map(|(_, digest)| *digest).collect();
         let lineup = self.lineup(head);

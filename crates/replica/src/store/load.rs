@@ -13,7 +13,7 @@ use super::{
 };
 use crate::sync::History;
 use commonware_runtime::{Blob, Storage};
-use septet_ledger::{Cluster, State, Step, Unsound, Version};
+use septet_ledger::{Cluster, State, Step, UnknownLevel, Unsound, Version};
 use septet_protocol::served;
 use septet_server::Serials;
 use septet_zone::{
@@ -154,7 +154,7 @@ impl Loader<'_> {
             };
             let mut replay = Replay::new(self, tries, seal);
             replay.run(&mut segments).await?;
-            let (result, is_complete) = replay.finish();
+            let (result, is_complete) = replay.finish()?;
             let is_best = result.rank() >= found.rank();
             found.keep_better(result);
             if is_complete && is_best {
@@ -201,6 +201,8 @@ struct Replay<'a> {
     /// The newest state on the way that verified.
     verified: Option<Found>,
     gaps: usize,
+    /// Whether this release can read every genuine state on the way.
+    level: Result<(), UnknownLevel>,
 }
 
 impl<'a> Replay<'a> {
@@ -208,7 +210,8 @@ impl<'a> Replay<'a> {
         loader.history.inspect(|history| history.clear());
         let height = seal.as_ref().map_or(0, |seal| seal.claim.height);
         let changes = Default::default();
-        let mut replay = Self { loader, height, tries, seal, changes, verified: None, gaps: 0 };
+        let mut replay =
+            Self { loader, height, tries, seal, changes, verified: None, gaps: 0, level: Ok(()) };
         let _ = replay.verify();
         replay
     }
@@ -288,18 +291,27 @@ impl<'a> Replay<'a> {
         }
         let (cluster, tries) = (self.loader.cluster, self.tries.clone());
         self.verified = Some(match self.seal.clone() {
-            Some(seal) => Found::Sealed(Version::verify(cluster, tries, seal)?.into()),
+            Some(seal) => {
+                let version = Version::verify(cluster, tries, seal);
+                if let Err(Unsound::Level(unknown)) = version {
+                    self.level = Err(unknown);
+                }
+                Found::Sealed(version?.into())
+            }
             None => Found::Genesis(State::at_start(cluster, tries)?),
         });
         Ok(())
     }
 
     /// Gives the best state, and whether that is the one after the last step.
-    fn finish(mut self) -> (Found, bool) {
+    ///
+    /// Rule: a version of an unknown level is not damage. The start fails before any file is removed.
+    fn finish(mut self) -> Result<(Found, bool), UnknownLevel> {
         let outcome = self.verify();
+        self.level?;
         if let (Err(unsound), false) = (outcome, self.tries[0].is_empty()) {
             tracing::warn!(height = self.height, "a stored state is not to be believed: {unsound}");
         }
-        (self.verified.unwrap_or(Found::Remains(self.tries)), outcome.is_ok())
+        Ok((self.verified.unwrap_or(Found::Remains(self.tries)), outcome.is_ok()))
     }
 }

@@ -126,7 +126,7 @@ impl<E: Runtime> Source<E> {
         for request in &requests[connection.unanswered..] {
             // A source that has no place for the connection has answered and closed it already.
             let _closed =
-                super::send(&mut connection.sink, &(self.shared.cluster.id, request)).await;
+                super::send(&mut connection.sink, &(self.shared.cluster.greeting(), request)).await;
         }
         let length = select! {
             length = super::receive_length(&mut connection.stream, MAX_REPLY_BYTES) => length?,

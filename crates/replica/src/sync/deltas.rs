@@ -11,7 +11,7 @@ use crate::{Runtime, execute::Fetched, forks::Forked, shared::Shared, watched::W
 use anyhow::{Context as _, ensure};
 use bytes::Bytes;
 use futures::future::{join, join_all, join3};
-use septet_ledger::{Site, State, Step, Version};
+use septet_ledger::{ProblemKind, Site, State, Step, Unsound, Version};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{Mutex, mpsc, oneshot};
 
@@ -207,6 +207,10 @@ impl Follower {
             step.zone.retain(|key, value| state.zone.get(key) != value.as_deref());
             step.books.retain(|key, value| state.books.get(key) != value.as_deref());
             let version = state.follow(&self.shared.cluster, &step);
+            if let Err(Unsound::Level(unknown)) = version {
+                self.shared.problems.raise(ProblemKind::UnknownLevel, unknown);
+                break;
+            }
             checked.push((step, version.context("a step that is not the sealed one")?.into()));
         }
         Ok(())

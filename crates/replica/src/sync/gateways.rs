@@ -95,7 +95,7 @@ impl Gateways {
         let exchange = async {
             let (mut sink, mut stream) = ctx.dial(shared.conduct.route(port)).await.ok()?;
             let request = Request::Address { told_by: shared.site };
-            super::send(&mut sink, &(shared.cluster.id, request)).await.ok()?;
+            super::send(&mut sink, &(shared.cluster.greeting(), request)).await.ok()?;
             super::receive(&mut stream, MAX_REQUEST_BYTES).await.ok()
         };
         let reply = select! {

@@ -115,7 +115,8 @@ fn offer_at(cluster: &Cluster, port: SocketAddr) -> Result<(TcpStream, Summary)>
 
 /// One exchange on a connection to a transfer port.
 pub fn ask(stream: &mut TcpStream, cluster: &Cluster, request: Request) -> Result<Reply> {
-    let (request, deadline) = (encode(&(cluster.id, request)), Instant::now() + REPLY_TIMEOUT);
+    let (request, deadline) =
+        (encode(&(cluster.greeting(), request)), Instant::now() + REPLY_TIMEOUT);
     stream.set_write_timeout(Some(REPLY_TIMEOUT))?;
     stream.write_all(&[&(request.len() as u32).to_be_bytes(), &request[..]].concat())?;
     let mut length = [0; 4];

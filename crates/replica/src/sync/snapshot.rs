@@ -23,7 +23,7 @@ use crate::{Runtime, shared::Shared, watched::Watched};
 use anyhow::bail;
 use commonware_macros::select;
 use futures::{StreamExt, stream::FuturesUnordered};
-use septet_ledger::{SealedPauses, Site, Summary, Version};
+use septet_ledger::{ProblemKind, SealedPauses, Site, Summary, Unsound, Version};
 use septet_zone::{
     Claim,
     trie::{Subtree, Trie},
@@ -244,9 +244,12 @@ impl Fetcher {
         (*tries, bytes) = job.work.with(|work| (work.tries.clone(), work.fetched_bytes));
         *shared.fetched.lock() = None;
 
-        let version = Version::verify(&shared.cluster, tries.clone(), summary.seal).ok();
+        let version = Version::verify(&shared.cluster, tries.clone(), summary.seal);
+        if let Err(Unsound::Level(unknown)) = version {
+            shared.problems.raise(ProblemKind::UnknownLevel, unknown);
+        }
         // A hostile source may have offered it with the proof of another version.
-        let version = version.filter(|version| shared.agrees_with(&SealedPauses::of(version)));
+        let version = version.ok().filter(|version| shared.agrees_with(&SealedPauses::of(version)));
         let elapsed = ctx.current().duration_since(started).unwrap_or_default();
         tracing::info!(bytes, ?elapsed, complete = version.is_some(), "fetching has ended");
         match others.filter(|_| version.is_none()) {

@@ -2,6 +2,7 @@
 
 mod dates;
 pub mod distances;
+pub mod releases;
 mod screen;
 pub mod summary;
 mod survey;

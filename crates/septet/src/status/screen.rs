@@ -32,6 +32,7 @@ impl Display for Summary {
             "serial {serial}, key period {period}, {signatures}{}",
             renewal.unwrap_or_default()
         )?;
+        writeln!(f, "level {}, release {}", or_dash(self.level), self.releases)?;
 
         let mut rows = vec![HEADING.map(String::from)];
         rows.extend(self.replicas.iter().map(cells));

@@ -6,10 +6,11 @@
 use super::{
     dates::{self, Dates},
     distances::Distances,
+    releases::{Release, Releases},
 };
 use crate::text::{list, printable};
 use septet_client::{Cluster, ReplicaEntry, Rollback};
-use septet_ledger::{CannotVote, Phase, Problem, ProblemKind, Site, Status};
+use septet_ledger::{CannotVote, Level, Phase, Problem, ProblemKind, Site, Status};
 use septet_zone::ZoneKey;
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt, net::SocketAddr};
@@ -38,6 +39,9 @@ pub struct Summary {
     pub health: Health,
     pub serial: Option<u32>,
     pub key_period: Option<u64>,
+    pub level: Option<Level>,
+    #[serde(skip)]
+    pub releases: Releases,
     pub earliest_expiry_s: Option<u64>,
     pub renewal_percent: Option<u8>,
     pub frozen: bool,
@@ -64,6 +68,8 @@ pub struct Row {
     pub has_lease: bool,
     pub cannot_vote: Option<CannotVote>,
     pub problems: Vec<Problem>,
+    #[serde(flatten)]
+    pub release: Option<Release>,
     pub incarnation: Option<u64>,
     pub age_s: Option<u64>,
     /// How far its wall clock is ahead of this machine's.
@@ -179,6 +185,8 @@ impl Summary {
             health: Health::Ok,
             serial: witnesses.serial(),
             key_period: witnesses.reached(|report| Some(report.key_period)),
+            level: witnesses.reached(|report| Some(report.level)),
+            releases: Releases::new(&witnesses.reports),
             earliest_expiry_s: witnesses.reached(|report| report.earliest_expiry_s),
             renewal_percent: witnesses
                 .reached(|report| Some((100.0 * report.renewal?) as u8))
@@ -238,6 +246,7 @@ impl Summary {
             false => (self.faults_to_spare < 0 && self.rollback.is_none()).then(|| too_many.into()),
         };
         let of_zone = [
+            self.releases.finding(self.level),
             (stands_still && self.faults_to_spare >= 0)
                 .then(|| (Health::Critical, standstill.into())),
             replacing.map(|advice| (Health::Warning, advice)),
@@ -322,6 +331,7 @@ impl Row {
             problems: (own.iter().flat_map(|own| &own.problems).take(MAX_PROBLEMS))
                 .map(|problem| Problem { kind: problem.kind, text: brief(&problem.text) })
                 .collect(),
+            release: own.map(Release::of),
             incarnation: own.map(|own| own.incarnation),
             age_s: own.and_then(|own| Some(now_s.saturating_sub(own.born_s?))),
             height: own.map(|own| own.height),
@@ -394,6 +404,13 @@ impl Row {
             {
                 "waits for its date to be confirmed: leave it so until a history is chosen".into()
             }
+            State::Up(_)
+                if let Some(apart) =
+                    self.release.as_ref().map(|it| summary.releases.apart_from(it))
+                    && apart.len() >= threshold =>
+            {
+                format!("has no quorum, since sites {} run another release", list(&apart))
+            }
             // Such a site may well be cut off too, but this is the cause.
             State::Up(state)
                 if let Some(reason) = self.cannot_vote
@@ -456,6 +473,9 @@ fn advice_on(kind: ProblemKind) -> &'static str {
         }
         ProblemKind::Unreachable => {
             "cannot be called at its new machine: check that one's peer ports, and the host on its card"
+        }
+        ProblemKind::UnknownLevel => {
+            "has stopped at a level that its release does not know: upgrade it"
         }
         ProblemKind::Other => "reports a problem: read its site.log",
     }

@@ -64,7 +64,7 @@ fn a_replica_that_takes_its_sites_places_at_all_peers_is_replaced() {
     }
     let handout = Handout::load(&Folder::new(machine.path("c/site-1"))).unwrap();
     let request = Request::Steps { after: 1 << 60, wait: true };
-    let request = borsh::to_vec(&(handout.cluster().unwrap().id, request)).unwrap();
+    let request = borsh::to_vec(&(handout.cluster().unwrap().greeting(), request)).unwrap();
     let requests = [&(request.len() as u32).to_be_bytes()[..], &request].concat().repeat(REQUESTS);
     let crowd_at = |port| Crowd { port, connections: Vec::new() };
     let mut crowds =

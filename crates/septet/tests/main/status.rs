@@ -2,7 +2,7 @@
 
 use septet::status::summary::{Health, Summary};
 use septet_client::{Cluster, ReplicaEntry};
-use septet_ledger::{CannotVote, Phase, Problem, ProblemKind, Status};
+use septet_ledger::{CannotVote, Level, Phase, Problem, ProblemKind, Protocols, Status};
 
 const DAY_S: u64 = 86_400;
 
@@ -48,6 +48,30 @@ fn each_site_that_is_down_uses_up_a_fault() {
         assert_eq!((summary.health, summary.faults_to_spare), (health, 2 - down as i64));
     }
     assert!(summary(|reports| reports.fill(None)).to_string().contains("No replica answers"));
+}
+
+#[test]
+fn an_upgrade_is_a_warning_until_the_level_is_raised() {
+    let upgrade = |report: &mut Status| {
+        report.release = Some("0.1.0".into());
+        (report.max_level, report.protocols) = (Level::V7, Protocols::SPOKEN);
+    };
+    let half_way = with(4, upgrade);
+    let screen = half_way.to_string();
+    assert!(screen.contains("Sites 1, 2, 3 run another release than sites 4, 5, 6, 7"), "{screen}");
+    assert!(screen.contains("level 6, release 0.1.0 at sites 4, 5, 6, 7; 9c93cd50 at"), "{screen}");
+    let json = serde_json::to_value(&half_way).unwrap();
+    assert!(json["level"] == 6 && json["replicas"][6]["release"] == "0.1.0", "{json}");
+
+    // Two liars cannot end the warning.
+    for (raised, health) in [(0, Health::Warning), (2, Health::Warning), (7, Health::Ok)] {
+        let summary = summary(|reports| {
+            reports.iter_mut().flatten().for_each(upgrade);
+            reports[..raised].iter_mut().flatten().for_each(|report| report.level = Level::V7);
+        });
+        assert_eq!(summary.health, health, "{summary}");
+        assert_eq!(summary.to_string().contains("raise-level 7"), health != Health::Ok);
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ use nix::{
     fcntl::{FcntlArg, SealFlag, fcntl},
     sys::memfd::{MFdFlags, memfd_create},
 };
+use septet_ledger::Level;
 use sha2::{Digest, Sha256};
 use std::{
     env,
@@ -17,6 +18,7 @@ use std::{
     os::{fd::AsRawFd, unix::process::CommandExt},
     path::{Path, PathBuf},
     process::Command,
+    sync::OnceLock,
 };
 
 const MAX_BYTES: u64 = 1 << 30;
@@ -28,6 +30,8 @@ pub(crate) enum Binary {
     Checked {
         pin: Pin,
         copy: File,
+        /// What the first process that ran from it has said, before it had read any input.
+        max_level: OnceLock<Level>,
     },
 }
 
@@ -45,13 +49,28 @@ impl Binary {
              install the right file, or correct the pin"
         );
         let copy = sealed_copy(&bytes).with_context(|| format!("cannot keep a copy of {name}"))?;
-        Ok(Self::Checked { pin: pin.clone(), copy })
+        Ok(Self::Checked { pin: pin.clone(), copy, max_level: OnceLock::new() })
     }
 
     pub fn pin(&self) -> Option<&Pin> {
         match self {
             Self::Own => None,
             Self::Checked { pin, .. } => Some(pin),
+        }
+    }
+
+    /// The highest level that it knows, unless it has never run.
+    pub fn max_level(&self) -> Option<Level> {
+        match self {
+            Self::Own => Some(Level::NEWEST),
+            Self::Checked { max_level, .. } => max_level.get().copied(),
+        }
+    }
+
+    /// Only the first call counts.
+    pub fn note_max_level(&self, level: Level) {
+        if let Self::Checked { max_level, .. } = self {
+            max_level.get_or_init(|| level);
         }
     }
 
@@ -68,7 +87,9 @@ impl Binary {
     /// As [`Self::load`], from what [`Self::save`] left at `path`.
     pub fn load_saved(pin: &Pin, path: PathBuf) -> Result<Self> {
         Ok(match Self::load(Some(&Pin { path, ..pin.clone() }))? {
-            Self::Checked { copy, .. } => Self::Checked { pin: pin.clone(), copy },
+            Self::Checked { copy, .. } => {
+                Self::Checked { pin: pin.clone(), copy, max_level: OnceLock::new() }
+            }
             own => own,
         })
     }
@@ -76,7 +97,7 @@ impl Binary {
     pub fn command(&self) -> Command {
         let (path, name): (PathBuf, _) = match self {
             Self::Own => ("/proc/self/exe".into(), env::args_os().next().unwrap_or_default()),
-            Self::Checked { pin, copy } => {
+            Self::Checked { pin, copy, .. } => {
                 (format!("/proc/self/fd/{}", copy.as_raw_fd()).into(), pin.path.clone().into())
             }
         };

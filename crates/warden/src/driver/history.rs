@@ -29,14 +29,19 @@ const MAX_SEAL_BYTES: u64 = 32 << 10;
 
 /// The genuine seal in `file`. Fails only for a fault of the disk, which no replica can feign.
 fn read(file: &Path, cluster: &Cluster) -> Result<Option<SealedPauses>> {
-    let (mut options, mut bytes) = (fs::File::options(), Vec::new());
-    let opened = options.read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(file);
-    match opened.and_then(|it| it.take(MAX_SEAL_BYTES).read_to_end(&mut bytes)) {
+    match read_bytes(file) {
         Err(error) if is_fault(&error) => {
             Err(error).with_context(|| format!("cannot read {}", file.display()))
         }
-        _ => Ok(verify(&bytes, cluster)),
+        bytes => Ok(verify(&bytes.unwrap_or_default(), cluster)),
     }
+}
+
+/// The start of a seal file, in whose place a replica may have put anything.
+pub(super) fn read_bytes(file: &Path) -> std::io::Result<Vec<u8>> {
+    let (mut options, mut bytes) = (fs::File::options(), Vec::new());
+    let opened = options.read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(file);
+    opened?.take(MAX_SEAL_BYTES).read_to_end(&mut bytes).map(|_| bytes)
 }
 
 /// The others are what a replica gets by leaving no file, or something else under its name.

@@ -3,8 +3,10 @@
 //! Rule: a bad file raises an alert and stops nothing. New settings or a new executable are on
 //! trial until a replica has taken part in consensus with them. If a process fails before that, the
 //! warden goes back to the last ones that worked, which it also keeps on the disk.
+//!
+//! Rule: it never goes back to an executable that cannot read the site's data.
 
-use super::Binary;
+use super::{Binary, data_level};
 use crate::{Config, Folder, Handout, SiteKey, token::TokenKey};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
@@ -38,6 +40,7 @@ impl Release {
 
 pub(super) struct Releases {
     cluster: Cluster,
+    folder: Folder,
     /// The last good settings, and the newest sound copy of all else.
     good: Handout,
     /// What is in the file of last good settings.
@@ -61,7 +64,8 @@ pub(super) struct Releases {
 }
 
 impl Releases {
-    /// Fails only if the site's files are bad and no replica has ever worked with good ones.
+    /// Fails only if the site's files are bad and no replica has ever worked with good ones, or if
+    /// it has no executable that can read its data.
     pub fn load(folder: &Folder) -> Result<Self> {
         let saved = Handout::last_good(folder).inspect_err(|error| warn!("{error:#}"));
         let saved = saved.unwrap_or_default();
@@ -71,6 +75,7 @@ impl Releases {
                     warn!("{error:#}; the warden's own executable takes its place");
                     Binary::Own
                 });
+                good.pinned_max_level.into_iter().for_each(|level| binary.note_max_level(level));
                 good.config.binary = binary.pin().cloned();
                 (good, binary)
             }
@@ -78,7 +83,8 @@ impl Releases {
                 let config = Config::load(folder)?;
                 let genesis = folder.proven_genesis().map_or_else(|| folder.genesis(), Ok)?;
                 let replaced = folder.replaced(&genesis)?;
-                let good = Handout { config, genesis, zone_key: None, replaced };
+                let good =
+                    Handout { config, genesis, zone_key: None, replaced, pinned_max_level: None };
                 good.site_key(folder)?;
                 crate::check::check_own_addresses(&good.config, None)?;
                 let binary = Binary::load(good.config.binary.as_ref())?;
@@ -89,6 +95,7 @@ impl Releases {
         let cluster = good.cluster()?;
         let mut releases = Self {
             cluster,
+            folder: folder.clone(),
             good,
             saved,
             proven,
@@ -103,7 +110,12 @@ impl Releases {
             shown_ports: BTreeSet::new(),
         };
         releases.reload(folder, None);
+        releases.check_level(&releases.newest().binary)?;
         Ok(releases)
+    }
+
+    fn check_level(&self, binary: &Binary) -> Result<()> {
+        data_level::check(binary, &self.folder, &self.cluster)
     }
 
     pub fn cluster(&self) -> &Cluster {
@@ -120,7 +132,9 @@ impl Releases {
 
     /// What incarnation `number` is to be started from.
     pub fn of(&self, number: u64) -> Arc<Release> {
-        if self.exempt == Some(number) { self.proven.clone() } else { self.newest() }
+        let is_exempt =
+            self.exempt == Some(number) && self.check_level(&self.proven.binary).is_ok();
+        if is_exempt { self.proven.clone() } else { self.newest() }
     }
 
     pub fn handout(&self, release: &Release) -> Handout {
@@ -300,6 +314,7 @@ impl Releases {
             pin if pin == self.proven.binary.pin() => self.proven.binary.clone(),
             pin => Binary::load(pin).map_err(|error| (ProblemKind::ReleaseRejected, error))?.into(),
         };
+        self.check_level(&binary).map_err(|error| (ProblemKind::ReleaseRejected, error))?;
         info!(binary = config.binary.as_ref().map(|pin| &pin.sha256), "site.toml has changed");
         (self.trial, self.exempt) = (Some(Release::new(config, binary)), exempt);
         Ok(())
@@ -324,6 +339,14 @@ impl Releases {
         let Some(trial) = self.trial.take_if(|trial| Arc::ptr_eq(trial, release)) else {
             return false;
         };
+        if let Err(error) = self.check_level(&self.proven.binary) {
+            warn!("the executable in site.toml has failed ({why}), and stays in use: {error:#}");
+            self.good.config.binary = trial.config.binary.clone();
+            self.proven = Release::new(self.good.config.clone(), trial.binary.clone());
+            if trial.config == self.proven.config {
+                return true;
+            }
+        }
         let kind = match Arc::ptr_eq(&trial.binary, &self.proven.binary) {
             true => ProblemKind::SettingsRejected,
             false => ProblemKind::ReleaseRejected,
@@ -343,8 +366,8 @@ impl Releases {
     /// the pin, none on that executable ever gets further. So the warden's own takes its place, and
     /// the pin goes on trial at each recovery. No replica can bring this about: it reports first.
     pub fn note_false_start(&mut self, release: &Arc<Release>, why: &str) {
-        if self.has_started || !Arc::ptr_eq(release, &self.proven) || release.binary.pin().is_none()
-        {
+        let is_pinned = Arc::ptr_eq(release, &self.proven) && release.binary.pin().is_some();
+        if self.has_started || !is_pinned || self.check_level(&Binary::Own).is_err() {
             return;
         }
         let text = format!(
@@ -373,6 +396,8 @@ impl Releases {
             (self.good.config, self.exempt) = (config.clone(), None);
             (self.proven, self.has_started) = (Release::new(config, trial.binary.clone()), true);
         }
+        let binary = &self.proven.binary;
+        self.good.pinned_max_level = binary.pin().and(binary.max_level());
         if self.saved.as_ref() != Some(&self.good) {
             self.save(folder).unwrap_or_else(|error| warn!("{error:#}"));
         }

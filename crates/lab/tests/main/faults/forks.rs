@@ -930,7 +930,7 @@ fn newest_seal(cluster: &Cluster, site: Site) -> (septet_ledger::Charter, Pauses
     let about = septet_warden::Folder::new(cluster.site_dir(site)).cluster().unwrap();
     let address = about.genesis.sites[usize::from(site) - 1].transfer_address(1);
     let mut stream = std::net::TcpStream::connect(address).unwrap();
-    let request = borsh::to_vec(&(about.id, Request::Newest)).unwrap();
+    let request = borsh::to_vec(&(about.greeting(), Request::Newest)).unwrap();
     stream.write_all(&[&(request.len() as u32).to_be_bytes()[..], &request].concat()).unwrap();
     let mut length = [0; 4];
     stream.read_exact(&mut length).unwrap();

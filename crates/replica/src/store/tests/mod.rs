@@ -179,6 +179,25 @@ fn a_hole_in_the_last_write_is_damage_only_if_it_has_cost_a_version_that_was_flu
 }
 
 #[test]
+fn a_version_of_an_unknown_level_stops_the_start_and_is_kept() {
+    use septet_ledger::{Level, UnknownLevel, operators::Action};
+    let (mut log, level) = (log(), Level(Level::NEWEST.0 + 1));
+    let order = log.mandate(Action::RaiseLevel { level, without: Vec::new() });
+    log.append(|block| block.mandates.push(order));
+    Runner::default().start(|ctx| async move {
+        store_imported(&ctx, &log.genesis.zone).await.unwrap();
+        let versions = log.versions.iter().map(to_store).collect();
+        reopen(&ctx, &log).await.0.store(versions).await.unwrap();
+        let (before, problems) = (contents(&ctx, STEPS, 0).await, Problems::default());
+        let (limits, room) = (StoreLimits::default(), Room::unknown());
+        let opened =
+            Store::open(ctx.child("store"), limits, room, loader(&log), 0, &problems).await;
+        assert_eq!(opened.err().and_then(|it| it.downcast().ok()), Some(UnknownLevel(level)));
+        assert!(contents(&ctx, STEPS, 0).await == before && problems.list().is_empty());
+    });
+}
+
+#[test]
 fn every_stored_version_survives_a_power_loss() {
     enum Way {
         Step,

@@ -16,10 +16,10 @@ use commonware_macros::select;
 use commonware_runtime::{Listener, Sink, Stream};
 use commonware_utils::sync::Mutex;
 use futures::StreamExt as _;
-use septet_ledger::{PausesProof, Version};
+use septet_ledger::{PausesProof, Unwelcome, Version};
 use septet_protocol::Identity;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     net::{IpAddr, SocketAddr},
     sync::{Arc, Weak},
     time::{Duration, SystemTime},
@@ -53,6 +53,8 @@ pub struct Server {
     gateways: Gateways,
     /// The address of each stranger's connection, for as long as that lasts.
     strangers: Mutex<Vec<Weak<IpAddr>>>,
+    /// The sites' addresses from which another release has called. Each is logged once.
+    other_releases: Mutex<BTreeSet<IpAddr>>,
 }
 
 /// What the sites at one address may use.
@@ -81,6 +83,7 @@ impl Server {
             shares: Default::default(),
             gateways: Default::default(),
             strangers: Default::default(),
+            other_releases: Default::default(),
         }
     }
 
@@ -126,6 +129,10 @@ impl Server {
             self.turn_away(&mut sink).await
         };
         ended.unwrap_or_else(|error| {
+            let is_other_release = matches!(error.downcast_ref(), Some(Unwelcome::OtherRelease(_)));
+            if is_other_release && sites > 0 && self.other_releases.lock().insert(address) {
+                tracing::warn!("the site at {address} is not answered: {error}");
+            }
             tracing::trace!(%from, "a transfer connection ended: {error:#}");
         });
     }
@@ -164,8 +171,8 @@ impl Server {
         mut stream: impl Stream,
     ) -> anyhow::Result<()> {
         let request = super::receive::<Envelope>(&mut stream, MAX_REQUEST_BYTES);
-        let (cluster, request) = within(ctx, STRANGERS_TIME, request).await?;
-        ensure!(cluster == self.shared.cluster.id, "it belongs to another cluster");
+        let (greeting, request) = within(ctx, STRANGERS_TIME, request).await?;
+        self.shared.cluster.welcome(&greeting)?;
         let reply = match request {
             Request::Claim { site, incarnation } => {
                 self.gateways.check_claim(ctx, &self.shared, from, (site, incarnation)).await;
@@ -340,7 +347,7 @@ impl Server {
         let roster = self.shared.head.get().affairs.roster;
         let address = roster.pending.as_ref()?.card.transfer_address(incarnation);
         let (mut sink, mut stream) = ctx.dial(self.shared.conduct.route(address)).await.ok()?;
-        super::send(&mut sink, &(self.shared.cluster.id, Request::Identify)).await.ok()?;
+        super::send(&mut sink, &(self.shared.cluster.greeting(), Request::Identify)).await.ok()?;
         let reply = super::receive(&mut stream, MAX_REQUEST_BYTES).await.ok()?;
         if let Reply::Identity(identity) = reply { Some(identity) } else { None }
     }
@@ -359,9 +366,9 @@ struct Conversation<Out, In> {
 
 impl<Out: Sink, In: Stream> Conversation<Out, In> {
     async fn receive(&mut self) -> anyhow::Result<Request> {
-        let (cluster, request): Envelope =
+        let (greeting, request): Envelope =
             super::receive(&mut self.stream, MAX_REQUEST_BYTES).await?;
-        ensure!(cluster == self.server.shared.cluster.id, "it belongs to another cluster");
+        self.server.shared.cluster.welcome(&greeting)?;
         let needs_no_zone = matches!(request, Request::Mark(_) | Request::Address { .. });
         ensure!(needs_no_zone || !self.server.is_loading.get(), "this replica is still loading");
         Ok(request)

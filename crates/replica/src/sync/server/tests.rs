@@ -106,7 +106,7 @@ fn a_stranger_gains_nothing_by_a_claim_and_a_named_address_counts_only_for_a_whi
         let shared = &server.shared;
         let ask = async |request: Request| {
             let (mut sink, mut stream) = ctx.dial(shared.card().transfer_address(1)).await.unwrap();
-            super::super::send(&mut sink, &(shared.cluster.id, request)).await.unwrap();
+            super::super::send(&mut sink, &(shared.cluster.greeting(), request)).await.unwrap();
             super::super::receive::<Reply>(&mut stream, 1 << 20).await.unwrap()
         };
         let is_served_if_site_names = async |address: Option<[u8; 4]>| {
@@ -172,7 +172,8 @@ impl Port {
     }
 
     async fn ask(&self, (sink, stream): &mut Call, request: Request) -> Option<Reply> {
-        let _closed = super::super::send(sink, &(self.server.shared.cluster.id, request)).await;
+        let _closed =
+            super::super::send(sink, &(self.server.shared.cluster.greeting(), request)).await;
         super::super::receive(stream, 1 << 20).await.ok()
     }
 

@@ -81,7 +81,8 @@ pub fn ask(cluster: &Cluster, site: Site, question: Question) -> Option<Reply> {
     let genesis = cluster.genesis();
     let mut source =
         TcpStream::connect(genesis.sites[usize::from(site) - 1].transfer_address(1)).unwrap();
-    let question = borsh::to_vec(&(genesis.digest(), question)).unwrap();
+    let greeting = septet_ledger::Cluster::new(genesis.clone()).unwrap().greeting();
+    let question = borsh::to_vec(&(greeting, question)).unwrap();
     source.write_all(&[&(question.len() as u32).to_be_bytes()[..], &question].concat()).unwrap();
     source.read_exact(&mut [0; 4]).ok()?;
     BorshDeserialize::deserialize_reader(&mut source).ok()
