@@ -253,3 +253,28 @@ tests:
           - exp_labels: { severity: warning, instance: "a", site: "3" }
             exp_annotations:
               summary: "a is farther from site 3 than the genesis says: check the link."
+
+  - name: two survivors give marked answers, and then withdraw
+    interval: 1m
+    input_series:
+      - { series: 'up{job="septet",instance="a"}', values: 1x30 }
+      - { series: 'up{job="septet",instance="b"}', values: 1x30 }
+      - { series: 'up{job="septet",instance="c"}', values: 1x30 }
+      - { series: 'up{job="septet",instance="d"}', values: 1x30 }
+      - { series: 'septet_outage{instance="a"}', values: 1x30 }
+      - { series: 'septet_outage{instance="b"}', values: 1x30 }
+      - { series: 'septet_denials_lack_soa{instance="b"}', values: 1x30 }
+      - { series: 'septet_withdrawn{instance="a"}', values: 0x4 1x25 }
+      - { series: 'septet_withdrawn{instance="b"}', values: 0x14 1x15 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="SeptetSiteNotServing"}', value: 2 }
+          - { labels: '{alertname="SeptetAnswersMarked"}', value: 2 }
+          - { labels: '{alertname="SeptetDenialsLackSoa"}', value: 1 }
+          - { labels: '{alertname="SeptetNoQuorum"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{severity="critical"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="SeptetClusterEnded"}', value: 1 }

@@ -11,9 +11,14 @@ groups:
         expr: >
           max by (instance) (septet_state{state="serving"}) == bool 1
           or 0 * max by (instance) (up{job="septet"})
+      # Without a quorum, a site can still give marked answers.
+      - record: septet:answering
+        expr: max by (instance) (septet_outage) == 1 or septet:serving
       # A site that cannot vote is a fault, even while it answers queries.
       - record: septet:sound
         expr: septet:serving unless min by (instance) (septet_can_vote) == 0 or 0 * septet:serving
+      - record: septet:ended
+        expr: count(max by (instance) (septet_withdrawn) == 1) > septet:faults_tolerated
       # Without a quorum no renewal is under way, however far it had come.
       - record: septet:renewal_done:ratio
         expr: >
@@ -25,11 +30,23 @@ groups:
           / quantile(0.5, max by (instance) (septet_signature_lifetime_seconds))
 
       - alert: SeptetSiteNotServing
-        expr: septet:serving == 0
+        expr: septet:answering == 0
         for: 3m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is not serving: run septet status."
+      - alert: SeptetAnswersMarked
+        expr: septet:answering == 1 and septet:serving == 0
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has no quorum, and gives marked answers: run septet status."
+      - alert: SeptetDenialsLackSoa
+        expr: max by (instance) (septet_denials_lack_soa) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Some resolvers reject the denials of {{ $labels.instance }}: see docs/runbooks/last-sites.md."
       - alert: SeptetSiteCannotVote
         expr: septet:sound == 0 and septet:serving == 1
         for: 3m
@@ -67,11 +84,16 @@ groups:
         annotations:
           summary: "One more fault stops updates: bring a site back."
       - alert: SeptetNoQuorum
-        expr: count(septet:sound == 0) > septet:faults_tolerated
+        expr: count(septet:sound == 0) > septet:faults_tolerated unless septet:ended
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: "Updates have stopped: bring sites back, with their folders as they are."
+      - alert: SeptetClusterEnded
+        expr: septet:ended
+        labels: { severity: critical }
+        annotations:
+          summary: "The survivors have withdrawn, and save no updates: see docs/runbooks/refound.md."
       - alert: SeptetSiteLying
         expr: >
           count by (site) (max by (site, instance) (increase(septet_lies_total[10m])) > 0)

@@ -350,3 +350,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 374](bug-374-cut-files.md): a backup that was cut short founded a cluster.
 - [Bug 375](bug-375-unloadable-records.md): records were signed that secondaries could not load.
 - [Bugs 378, 382 and 389](bug-378-silent-import.md): what the import took in silence, or refused without need.
+- [Bug 379](bug-379-status-hides-an-outage.md): status hid an outage, and called withdrawn sites down.

@@ -28,6 +28,12 @@ pub struct Status {
     /// Whether it gives marked answers: it knows of an outage, or has been told to serve anyway.
     #[serde(default)]
     pub is_in_outage: bool,
+    /// Whether it also refuses queries for the SOA, since a higher serial may have been shown.
+    pub is_serial_in_doubt: bool,
+    /// Whether its denials then go without an SOA, which some resolvers reject.
+    pub denials_lack_soa: bool,
+    /// Whether the site has left its cluster for a rescue, and only answers queries.
+    pub has_withdrawn: bool,
     /// Why it cannot vote, if it cannot.
     pub cannot_vote: Option<CannotVote>,
     /// What it or its warden has found wrong at its site.

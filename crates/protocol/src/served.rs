@@ -1,7 +1,7 @@
 //! A version as the server takes it.
 
-use septet_ledger::{Cluster, Pauses, Signed, Version};
-use septet_server::Served;
+use septet_ledger::{Cluster, Pauses, Signed, Status, Version};
+use septet_server::{Served, View};
 use septet_zone::{Seal, Snapshot, proof::ProvenLeaf};
 use std::sync::Arc;
 
@@ -28,4 +28,15 @@ pub fn served_unsealed(cluster: &Cluster, version: &Signed) -> Option<Arc<Served
         books_root: state.books.root(),
     };
     claim.whole.then(served).map(Arc::new)
+}
+
+/// `rest`, with what `view` says about an outage.
+pub fn status_of_view(view: &View, rest: Status) -> Status {
+    let in_doubt = view.outage.as_ref().filter(|outage| !outage.is_serial_sure);
+    Status {
+        is_in_outage: view.outage.is_some(),
+        is_serial_in_doubt: in_doubt.is_some(),
+        denials_lack_soa: in_doubt.is_some(),
+        ..rest
+    }
 }

@@ -351,7 +351,6 @@ impl Replica {
             incarnation: shared.incarnation,
             state,
             has_lease,
-            is_in_outage: view.outage.is_some(),
             cannot_vote: shared.cannot_vote(),
             problems: shared.problems.list().into_iter().chain(shared.replaced()).collect(),
             serial: view
@@ -392,7 +391,7 @@ impl Replica {
             lies: shared.lies.lock().clone(),
             suspicions: shared.suspicions.lock().clone(),
             passed_over: shared.passed_over.lock().clone(),
-            ..Status::default()
+            ..septet_protocol::status_of_view(&view, Status::default())
         }
     }
 

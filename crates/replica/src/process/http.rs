@@ -117,12 +117,12 @@ pub async fn serve(
             || port.export_to.contains(&address)
             || port.replica.is_site(address)
     };
-    listen(hatch, routes, is_listed).await
+    serve_http(Entrance::of_hatch(hatch)?, routes, is_listed).await
 }
 
-/// All that a process offers while it only stands in.
+/// All that a process offers while it only stands in, or once its site has withdrawn.
 pub async fn serve_status(
-    hatch: Hatch,
+    entrance: Entrance,
     listed: Networks,
     cluster: Arc<septet_ledger::Cluster>,
     status: impl Fn() -> Status + Clone + Send + Sync + 'static,
@@ -134,15 +134,7 @@ pub async fn serve_status(
         .route("/metrics", get(metrics))
         .route("/status", get(async move || status_reply(status())))
         .route("/healthz", get(async move || health_reply(&health())));
-    listen(hatch, routes, |address| listed.contains(address)).await
-}
-
-async fn listen(
-    hatch: Hatch,
-    routes: Router,
-    is_listed: impl Fn(IpAddr) -> bool,
-) -> io::Result<()> {
-    serve_http(Entrance::of_hatch(hatch)?, routes, is_listed).await
+    serve_http(entrance, routes, |address| listed.contains(address)).await
 }
 
 /// Serves `routes`, and shares a bounded number of connections among the clients.

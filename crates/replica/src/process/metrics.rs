@@ -88,12 +88,16 @@ impl Own {
         });
         page.family("problems", "Problems at this site. /status has their text.", problems)?;
         let lifetime_s = status.signature_lifetime_s;
+        let can_vote = status.cannot_vote.is_none() && !status.has_withdrawn;
         let gauges = [
             ("site", "This site's number.", Some(status.id.into())),
             ("incarnation", "This replica's number at its site.", Some(status.incarnation)),
             ("incarnation_birth_timestamp_seconds", "When it made its keys.", status.born_s),
             ("lease", "1 if it holds a lease.", Some(status.has_lease.into())),
-            ("can_vote", "1 if it can vote now.", Some(status.cannot_vote.is_none().into())),
+            ("can_vote", "1 if it can vote now.", Some(can_vote.into())),
+            ("outage", "1 if it gives marked answers.", Some(status.is_in_outage.into())),
+            ("denials_lack_soa", "1 if its denials do.", Some(status.denials_lack_soa.into())),
+            ("withdrawn", "1 if it has left for a rescue.", Some(status.has_withdrawn.into())),
             ("serial", "Of the version that it serves.", status.serial.map(u64::from)),
             ("height", "Of its newest stored version.", Some(status.height)),
             ("key_period", "Counts the resharings of the zone key.", Some(status.key_period)),

@@ -192,7 +192,6 @@ impl Shown {
         let (Some(version), inquiry) = &mut *self.known.lock() else { return };
         let Conclusion { outage, awaits_pledges } =
             inquiry.conclude(version, version.state().progress.epoch, None, uptime());
-        self.status.lock().is_in_outage = outage.is_some();
         self.exposed.publish(View {
             outage,
             awaits_pledges,
@@ -328,8 +327,14 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                     let Some((dns, hatch, settings)) = doors.take() else { continue };
                     let (exposed, shown) = (shown.exposed.clone(), shown.clone());
                     let cluster = shown.cluster.clone();
-                    let status = move || shown.status.lock().clone();
-                    tokio::spawn(http::serve_status(hatch, settings.listed(), cluster, status));
+                    let status = move || {
+                        septet_protocol::status_of_view(
+                            &shown.exposed.view(),
+                            shown.status.lock().clone(),
+                        )
+                    };
+                    let port = septet_server::Entrance::of_hatch(hatch)?;
+                    tokio::spawn(http::serve_status(port, settings.listed(), cluster, status));
                     let options = Options { settings, ..Options::default() };
                     let updates = Arc::new(NoUpdates(
                         "this site's disk is full, failing or missing, and it takes no updates",

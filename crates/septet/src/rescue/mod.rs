@@ -10,6 +10,7 @@ mod refound;
 mod renew;
 mod safety;
 mod serve;
+mod status;
 mod survivor;
 mod testimony;
 mod withdraw;

@@ -10,6 +10,7 @@
 
 use super::{
     news::{self, News},
+    status::Reporter,
     survivor::{ESTATE, Survivor, is_later},
     testimony,
 };
@@ -39,7 +40,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let _lock = folder.lock()?;
     let voting_keys = remains::voting_keys(&folder.secrets_dir());
     let bound = config.check_addresses(folder).and_then(|()| Listeners::bind(config));
-    let Listeners { dns, .. } = bound.or_else(|error| {
+    let Listeners { dns, http } = bound.or_else(|error| {
         warn!("{error:#}; the last addresses that worked are tried");
         Listeners::bind(&Config::last_good(folder).ok_or(error)?)
     })?;
@@ -82,7 +83,9 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
     let _inside = runtime.enter();
     let news = News::start(&survivor, &held.version, for_news, exposed.clone())?;
+    let reporter = Reporter::start(&survivor, http, exposed.clone())?;
     let show = |held: &Held, files: &Files| {
+        reporter.set_version(&survivor, &held.version, held.is_renewed);
         // A testimony that no estate has taken in is no news.
         let is_news = held.is_renewed || held.is_of_estate(files);
         let view = held.view(files, config.serve_stale);

@@ -2,6 +2,7 @@
 
 mod dates;
 pub mod distances;
+pub mod outage;
 pub mod releases;
 mod screen;
 pub mod summary;

@@ -1,16 +1,37 @@
 //! The summary as text. Its first line stands alone, since that is all that some monitors keep.
 
-use super::summary::{Row, State, Summary};
+use super::{
+    outage::Answers,
+    summary::{Row, State, Summary},
+};
 use septet_ledger::{Phase, Problem, Site};
 use std::fmt::{self, Display};
 
-const HEADING: [&str; 9] =
-    ["site", "address", "state", "serial", "lease", "incarnation", "age", "skew", "its peers say"];
+const HEADING: [&str; 10] = [
+    "site",
+    "address",
+    "state",
+    "answers",
+    "serial",
+    "lease",
+    "incarnation",
+    "age",
+    "skew",
+    "its peers say",
+];
 
 impl Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let serving =
-            self.replicas.iter().filter(|row| row.state == State::Up(Phase::Serving)).count();
+        let serving = self.sites(Row::is_answering).len();
+        let marked = match self.sites_that(Answers::Marked).len() {
+            0 => String::new(),
+            marked => format!(", {marked} with marked answers"),
+        };
+        let updates = match (self.has_ended, self.updates_wait) {
+            (true, _) => "; it takes no more updates",
+            (false, true) => "; updates wait",
+            (false, false) => "",
+        };
         let margin = match self.faults_to_spare {
             ..0 => "too many faults".into(),
             0 => "can take no more faults".into(),
@@ -20,7 +41,8 @@ impl Display for Summary {
         let (health, sites) = (format!("{:?}", self.health).to_uppercase(), self.replicas.len());
         let (origin, lost) =
             (&self.origin, self.rollback.as_ref().map_or("", |_| "was ROLLED BACK, and "));
-        writeln!(f, "{health}: {origin} {lost}has {serving} of {sites} sites serving; {margin}")?;
+        write!(f, "{health}: {origin} {lost}has {serving} of {sites} sites serving")?;
+        writeln!(f, "{marked}; {margin}{updates}")?;
         let signatures = match self.earliest_expiry_s.map(|at_s| at_s.checked_sub(self.now_s)) {
             Some(None) => "some signatures may have expired".into(),
             left_s => format!("signatures good for {}", or_dash(left_s.flatten().map(span))),
@@ -82,7 +104,8 @@ fn cells(row: &Row) -> [String; HEADING.len()] {
         row.id.to_string(),
         row.address.to_string(),
         format!("{}{}", row.state, percent.collect::<String>()),
-        or_dash(row.serial),
+        or_dash(row.answers),
+        or_dash(row.serial) + if row.is_serial_in_doubt { "?" } else { "" },
         or_dash(row.has_lease.then_some("held")),
         or_dash(row.incarnation),
         or_dash(row.age_s.map(span)),

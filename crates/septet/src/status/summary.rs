@@ -6,6 +6,7 @@
 use super::{
     dates::{self, Dates},
     distances::Distances,
+    outage::Answers,
     releases::{Release, Releases},
 };
 use crate::text::{list, printable};
@@ -45,6 +46,10 @@ pub struct Summary {
     pub earliest_expiry_s: Option<u64>,
     pub renewal_percent: Option<u8>,
     pub frozen: bool,
+    /// No update can be saved just now, for want of a quorum or because the log stands still.
+    pub updates_wait: bool,
+    /// So many sites have withdrawn that none will ever be.
+    pub has_ended: bool,
     pub rollback: Option<Rollback>,
     /// How far the log's date is ahead of this machine's.
     pub log_ahead_s: Option<i64>,
@@ -64,7 +69,11 @@ pub struct Row {
     pub id: Site,
     pub address: SocketAddr,
     pub state: State,
+    /// Nothing, if it gives no report or no query reaches it.
+    pub answers: Option<Answers>,
     pub serial: Option<u32>,
+    pub is_serial_in_doubt: bool,
+    pub denials_lack_soa: bool,
     pub has_lease: bool,
     pub cannot_vote: Option<CannotVote>,
     pub problems: Vec<Problem>,
@@ -96,7 +105,9 @@ pub enum State {
     /// It says that it serves, and answers no query at the address at which clients ask it.
     #[serde(rename = "no-dns")]
     NoDns,
-    /// It does.
+    /// It has left the cluster for a rescue.
+    Withdrawn,
+    /// Any other.
     #[serde(untagged)]
     Up(Phase),
 }
@@ -123,6 +134,20 @@ impl Witnesses<'_> {
         let mut values: Vec<_> = self.reports.iter().filter_map(|(_, r)| value(r)).collect();
         values.sort();
         values.into_iter().rev().nth(self.threshold - 1)
+    }
+
+    /// The same, or the lowest value if f sites or fewer answer at all.
+    fn reached_or_lowest<T: Ord>(&self, value: impl Fn(&Status) -> Option<T>) -> Option<T> {
+        match self.reports.len() < self.threshold {
+            true => self.reports.iter().filter_map(|(_, report)| value(report)).min(),
+            false => self.reached(value),
+        }
+    }
+
+    fn stands_still(&self) -> bool {
+        let is_stalled =
+            |report: &Status| report.problems.iter().any(|it| it.kind == ProblemKind::Stalled);
+        self.reached(|report| Some(is_stalled(report))) == Some(true)
     }
 
     /// Serials wrap around (RFC 1982), so they are ranked from the one in the midst of all.
@@ -180,6 +205,9 @@ impl Summary {
                 .then(|| (Health::Critical, other_key.into())),
             (faults_to_spare < by_count).then(|| (Health::Warning, skew.into())),
         ];
+        let is_many = |holds: fn(&Row) -> bool| {
+            replicas.iter().filter(|row| holds(row)).count() >= witnesses.threshold
+        };
         let mut summary = Self {
             origin: cluster.origin.fmt_with_dot().to_string(),
             health: Health::Ok,
@@ -187,12 +215,14 @@ impl Summary {
             key_period: witnesses.reached(|report| Some(report.key_period)),
             level: witnesses.reached(|report| Some(report.level)),
             releases: Releases::new(&witnesses.reports),
-            earliest_expiry_s: witnesses.reached(|report| report.earliest_expiry_s),
+            earliest_expiry_s: witnesses.reached_or_lowest(|report| report.earliest_expiry_s),
             renewal_percent: witnesses
                 .reached(|report| Some((100.0 * report.renewal?) as u8))
                 .map(|percent| percent.min(99)),
             rollback,
             frozen: witnesses.reached(|report| Some(report.frozen)) == Some(true),
+            updates_wait: is_many(Row::is_out_of_quorum) || witnesses.stands_still(),
+            has_ended: is_many(|row| row.state == State::Withdrawn),
             log_ahead_s: witnesses.dates.log_ahead_s,
             faults_to_spare,
             distances: Distances::new(
@@ -229,9 +259,6 @@ impl Summary {
                  take the order back with `septet operator propose cancel-replacement {site}`."
             )
         });
-        let is_stalled =
-            |report: &Status| report.problems.iter().any(|it| it.kind == ProblemKind::Stalled);
-        let stands_still = witnesses.reached(|report| Some(is_stalled(report))) == Some(true);
         let standstill = "The log stands still, and no update is being saved: read each site.log.";
         let unfit: Vec<_> =
             self.replicas.iter().filter(|row| row.is_unfit()).map(|row| row.id).collect();
@@ -247,10 +274,12 @@ impl Summary {
         };
         let of_zone = [
             self.releases.finding(self.level),
-            (stands_still && self.faults_to_spare >= 0)
+            (witnesses.stands_still() && self.faults_to_spare >= 0)
                 .then(|| (Health::Critical, standstill.into())),
             replacing.map(|advice| (Health::Warning, advice)),
-            too_many.map(|advice| (Health::Critical, advice)),
+            self.rescue_advice().or(too_many).map(|advice| (Health::Critical, advice)),
+        ];
+        let of_upkeep = [
             self.expiry(witnesses),
             self.distances.as_ref().and_then(Distances::finding),
             self.frozen.then(|| (Health::Warning, frozen.into())),
@@ -259,20 +288,29 @@ impl Summary {
             let own = [row.finding(witnesses.threshold, self), row.suspicion(witnesses.threshold)];
             own.into_iter().chain(row.problem_findings())
         });
-        let findings = witnesses.dates.findings().into_iter().chain(of_zone).chain(of_sites);
+        let findings = witnesses.dates.findings().into_iter().chain(of_zone);
+        let findings = findings
+            .chain(self.outage_findings(witnesses.threshold))
+            .chain(of_upkeep)
+            .chain(of_sites);
         findings.chain([self.last_resort(witnesses)]).flatten().collect()
     }
 
     /// Routine renewal keeps about half of the lifetime in hand.
     fn expiry(&self, witnesses: &Witnesses) -> Option<(Health, String)> {
         let left_s = self.earliest_expiry_s?.saturating_sub(self.now_s);
-        let lifetime_s = witnesses.reached(|report| Some(report.signature_lifetime_s))?;
+        let lifetime_s = witnesses.reached_or_lowest(|report| Some(report.signature_lifetime_s))?;
         let health = match u64::from(lifetime_s) / left_s.max(1) {
             0..3 if self.renewal_percent.is_none() => return None,
             0..8 => Health::Warning,
             _ => Health::Critical,
         };
         let advice = match self.renewal_percent {
+            _ if self.is_in_rescue() => {
+                "Signatures are running out, and in a rescue nothing renews \
+                them by itself: see docs/runbooks/renew-signatures.md."
+                    .into()
+            }
             _ if self.faults_to_spare < 0 => "Signatures are not being renewed, for lack of a \
                 quorum. With one, renewal goes on by itself, even after they have expired."
                 .into(),
@@ -303,7 +341,7 @@ impl Summary {
             witnesses.threshold
         );
         let gone = self.replicas.iter().filter(is_gone).count();
-        (gone >= witnesses.threshold).then_some((Health::Critical, advice))
+        (gone >= witnesses.threshold && !self.is_in_rescue()).then_some((Health::Critical, advice))
     }
 }
 
@@ -315,16 +353,22 @@ impl Row {
         let is_accused = caught_lying_by.len().max(unheard_by.len()) >= witnesses.threshold;
         let cannot_vote = own.and_then(|own| witnesses.dates.cannot_vote(own));
         let brief = |text: &String| printable(text).chars().take(MAX_TEXT_CHARS).collect();
-        let state = match own.map(|own| own.state) {
+        let (answers, lacks_dns) = (own.map(Answers::of), witnesses.without_dns.contains(&id));
+        let is_marked = answers == Some(Answers::Marked) && !lacks_dns;
+        let state = match own {
             None => State::Down,
-            Some(Phase::Serving) if witnesses.without_dns.contains(&id) => State::NoDns,
-            Some(phase) => State::Up(phase),
+            Some(own) if own.has_withdrawn => State::Withdrawn,
+            Some(_) if lacks_dns && answers != Some(Answers::Refuses) => State::NoDns,
+            Some(own) => State::Up(own.state),
         };
         Self {
             id,
             address: entry.dns_address(),
             state,
+            answers: answers.filter(|_| !lacks_dns),
             serial: own.and_then(|own| own.serial),
+            is_serial_in_doubt: is_marked && own.is_some_and(|own| own.is_serial_in_doubt),
+            denials_lack_soa: is_marked && own.is_some_and(|own| own.denials_lack_soa),
             has_lease: own.is_some_and(|own| own.has_lease),
             cannot_vote,
             skew_s: own.and_then(|own| witnesses.dates.skew_s(own)),
@@ -378,6 +422,8 @@ impl Row {
         let id = self.id;
         // A site that is itself at fault hears nobody, and that says nothing of the others.
         let is_sound = |by: &Site| summary.replicas.iter().any(|r| r.id == *by && !r.is_faulty);
+        let is_gone = |row: &Row| matches!(row.state, State::Down | State::Withdrawn);
+        let is_explained = summary.sites(is_gone).len() >= threshold;
         let advice = match self.state {
             _ if self.caught_lying_by.len() >= threshold => format!(
                 "was caught lying: keep its site.log, then run `septet site recover {id} --cold` \
@@ -387,13 +433,31 @@ impl Row {
                 "has lost its votes or secrets: stop its warden, and put its own folder back".into()
             }
             _ if self.is_unfit() => advice_on(ProblemKind::Unfit).into(),
+            State::Withdrawn if !summary.is_in_rescue() => {
+                "has withdrawn from a cluster that goes \
+                on, and can never vote again: stop it, and see docs/runbooks/replace-a-site.md"
+                    .into()
+            }
+            State::Withdrawn if self.is_answering() => return None,
+            State::Withdrawn if self.answers.is_some() => {
+                "has withdrawn, and refuses queries: its \
+                site.log says why. Stop it if a new cluster serves, or else run `septet rescue \
+                settle` there with the same testimonies as the others"
+                    .into()
+            }
+            State::Down if summary.has_ended => "is down: if its disk turns up, let it withdraw \
+                too, and settle again with its testimony"
+                .into(),
+            State::Up(Phase::CutOff) if summary.has_ended => {
+                "has not withdrawn yet, and will never have a quorum again: let it withdraw".into()
+            }
             State::Down if self.unheard_by.is_empty() && summary.faults_to_spare >= 0 => {
                 "does not answer, though no peer misses it: check its HTTP port".into()
             }
             State::Down => format!(
                 "is down: read its site.log, then start its warden or run `septet site start {id}`"
             ),
-            State::NoDns => format!(
+            State::NoDns | State::Withdrawn => format!(
                 "runs, but answers no query at {}: check dns_listen in its site.toml, and the firewalls",
                 self.address
             ),
@@ -418,8 +482,16 @@ impl Row {
             {
                 format!("cannot vote: {}", reason.advice())
             }
+            // It does all that it can, and the cause is at the other sites.
+            State::Up(_) if self.answers == Some(Answers::Marked) && is_explained => return None,
+            State::Up(Phase::CutOff) if !self.is_answering() => "has no quorum, and refuses \
+                queries: check its peer ports, its clock and the other sites"
+                .into(),
             State::Up(Phase::CutOff) => {
                 "has no quorum: check its peer ports, its clock and the other sites".into()
+            }
+            State::Up(state) if state != Phase::Serving && self.is_answering() => {
+                format!("is not voting yet ({state}): wait, and read its site.log if this lasts")
             }
             State::Up(state) if state != Phase::Serving => {
                 format!("is not serving yet ({state}): wait, and read its site.log if this lasts")

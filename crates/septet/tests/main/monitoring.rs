@@ -143,3 +143,20 @@ fn the_page_shows_the_sites_and_a_hostile_report_only_as_text() {
     let line = page.split("points=\"").nth(1).unwrap().split('"').next().unwrap();
     assert!(line.split(' ').count() > 1, "the plot has not moved: {line}");
 }
+
+#[test]
+fn status_the_page_and_the_metrics_tell_of_an_outage() {
+    let (machine, ports) = (Machine::new(), Ports::claim());
+    let _up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
+    machine.succeed("site stop 3 --dir c");
+    machine.succeed("site stop 4 --dir c");
+    let verdict = "has 2 of 4 sites serving, 2 with marked answers; too many faults; updates wait";
+    let status = || Some(machine.run("status --cluster c/cluster.json", ""));
+    let seen = wait_for("the outage", || status().filter(|it| it.stdout.contains(verdict)));
+    assert_eq!(seen.code, Some(2));
+    let http = ports.base + 81;
+    assert_eq!(get(http, "/healthz"), "serving in an outage\n");
+    assert_eq!(total(&get(http, "/metrics"), "septet_outage "), 1.0);
+    let page = render(&machine, http);
+    assert!(page.contains("2 serving marked answers · updates wait"), "{page}");
+}

@@ -303,3 +303,77 @@ fn a_link_is_slow_if_both_of_its_ends_measure_more_than_the_genesis_says() {
     assert_eq!((sound.links.len(), sound.bound_ms), (21, slow.bound_ms));
     assert!(slow.measured_bound_ms > sound.measured_bound_ms + 500);
 }
+
+/// The first `down` sites are down, and the others answer in an outage, after `change`.
+fn outage(down: u8, change: impl Fn(u8, &mut Status)) -> Summary {
+    summary(|reports| {
+        reports[..down.into()].fill(None);
+        for (site, report) in (down + 1..).zip(reports.iter_mut().flatten()) {
+            (report.state, report.is_in_outage) = (Phase::CutOff, true);
+            report.silent = (1..=down).collect();
+            change(site, report);
+        }
+    })
+}
+
+#[track_caller]
+fn assert_says(summary: &Summary, said: &[&str], unsaid: &[&str]) {
+    let screen = summary.to_string();
+    said.iter().for_each(|text| assert!(screen.contains(text), "{text} is not in {screen}"));
+    unsaid.iter().for_each(|text| assert!(!screen.contains(text), "{text} is in {screen}"));
+}
+
+#[test]
+fn in_an_outage_it_says_who_answers_and_what_their_answers_lack() {
+    let summary = outage(3, |site, report| {
+        report.is_in_outage = site != 4;
+        (report.is_serial_in_doubt, report.denials_lack_soa) = (site > 5, site == 7);
+    });
+    let said = [
+        "CRITICAL: quill. has 3 of 7 sites serving, 3 with marked answers; too many faults; updates wait\n",
+        "At sites 5, 6, 7, answers are marked",
+        "At sites 6, 7, the serial is in doubt",
+        "At site 7, denials lack their SOA",
+        "Site 4 has no quorum, and refuses queries",
+    ];
+    assert_says(&summary, &said, &["Site 5", "No site in reach"]);
+    let json = serde_json::to_value(&summary).unwrap();
+    let row = |site: usize| ["state", "answers"].map(|it| json["replicas"][site - 1][it].as_str());
+    assert_eq!([row(3), row(4)], [[Some("down"), None], [Some("cut-off"), Some("refuses")]]);
+    assert_eq!((row(5)[1], json["updates_wait"].as_bool()), (Some("marked"), Some(true)));
+}
+
+#[test]
+fn closed_http_ports_are_no_outage() {
+    let summary = summary(|reports| reports[..3].fill(None));
+    assert_says(&summary, &["may have stopped"], &["updates wait", "marked"]);
+}
+
+#[test]
+fn the_last_two_sites_are_told_how_to_serve_and_when_their_signatures_expire() {
+    let summary = outage(5, |_, report| report.is_in_outage = false);
+    assert_says(&summary, &["0 of 7", "last-sites.md", "signatures good for 7d"], &[]);
+}
+
+#[test]
+fn in_a_rescue_nobody_is_told_to_wait_or_to_start_a_withdrawn_site() {
+    let withdrawn = |sites: u8| {
+        outage(4, |site, report| {
+            (report.has_withdrawn, report.earliest_expiry_s) = (site > 7 - sites, Some(DAY_S));
+        })
+    };
+    let unsaid = ["Waiting loses", "Site 7", "cannot be undone", "renewal goes on by itself"];
+    assert_says(&withdrawn(1), &["A rescue has begun (withdrawn: 7)", "updates wait"], &unsaid);
+    let said = ["3 of 7 sites serving", "takes no more updates", "refound.md", "nothing renews"];
+    assert_says(&withdrawn(3), &said, &[&unsaid[..], &["site start"]].concat());
+}
+
+#[test]
+fn two_sites_can_feign_neither_an_outage_nor_a_rescue() {
+    let summary = with(2, |report| {
+        (report.state, report.has_withdrawn) = (Phase::CutOff, true);
+        (report.is_in_outage, report.denials_lack_soa) = (true, true);
+    });
+    let said = ["WARNING", "Site 7 has withdrawn from a cluster that goes on"];
+    assert_says(&summary, &said, &["updates wait", "renew-signatures.md", "is down"]);
+}

@@ -328,6 +328,10 @@ fn a_survivor_serves_despite_a_bad_version_genesis_log_file_and_log_format() {
         serves(cluster.dns_address(1))
     });
     assert!(serves_without_serial(&cluster, 1));
+    let status = shell.succeed("status --json --state-dir seen --cluster cluster.json");
+    for said in ["\"state\": \"withdrawn\"", "\"answers\": \"marked\"", "A rescue has begun"] {
+        assert!(status.contains(said), "{status}");
+    }
     for culprit in ["rescue/version:", "genesis.json", "site.log", "SEPTET_LOG_FORMAT"] {
         assert_eq!(printed().matches(culprit).count(), 1, "{}", printed());
     }

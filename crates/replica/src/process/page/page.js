@@ -48,7 +48,7 @@ function clean(said) {
   const sites = (list) => ids.filter((id) => Array.isArray(list) && list.includes(id));
   return {
     at: performance.now() / 1000,
-    state: STATES.includes(said.state) ? said.state : "unknown",
+    state: said.has_withdrawn === true ? "withdrawn" : STATES.includes(said.state) ? said.state : "unknown",
     serial: number(said.serial),
     height: number(said.height),
     period: number(said.key_period),
@@ -60,6 +60,9 @@ function clean(said) {
     skew: (number(said.date_ms) - Date.now()) / 1000,
     logAhead: number(number(said.log_date_ms) - Date.now()),
     hasLease: said.has_lease === true,
+    isInOutage: said.is_in_outage === true,
+    isSerialInDoubt: said.is_serial_in_doubt === true,
+    denialsLackSoa: said.denials_lack_soa === true,
     frozen: said.frozen === true,
     recovery: text(said.recovery),
     cannotVote: text(said.cannot_vote),
@@ -95,6 +98,12 @@ async function ask(id) {
   }
 }
 
+/** What a site does with queries, as in `septet status`. */
+function answers({ state, hasLease, isInOutage }) {
+  if (state === "serving" && (hasLease || !isInOutage)) return "current";
+  return isInOutage ? "marked" : hasLease ? "some" : "refuses";
+}
+
 function judge(id, reports) {
   const who = (list) => ids.filter((by) => by !== id && reports[by - 1]?.[list].includes(id));
   const [own, caughtBy, unheardBy] = [reports[id - 1], who("liars"), who("silent")];
@@ -110,6 +119,7 @@ function card({ id, own, state, caughtBy, unheardBy, leads }, queries) {
   const tone = state === "serving" ? "ok" : isOnItsWay ? "warning" : "critical";
   const percent = own?.progress == null ? "" : ` ${Math.round(100 * own.progress)}%`;
   const facts = {
+    "Answers": own ? answers(own) : "–",
     "Serial": own?.serial ?? "–",
     "Lease": own ? (own.hasLease ? "held" : "none") : "–",
     "Incarnation": own?.incarnation ?? "–",
@@ -121,6 +131,8 @@ function card({ id, own, state, caughtBy, unheardBy, leads }, queries) {
     caughtBy.length && `Caught lying by ${few(caughtBy)}`,
     unheardBy.length && `Not heard by ${few(unheardBy)}`,
     !leads && "May not lead",
+    own?.isSerialInDoubt && "Serial in doubt: queries for the SOA are refused",
+    own?.denialsLackSoa && "Denials lack their SOA",
     Math.abs(own?.skew) > 5 && `Clock is ${span(Math.abs(own.skew))} ${own.skew > 0 ? "ahead" : "behind"}`,
     own?.cannotVote && `Cannot vote: ${own.cannotVote}`,
     ...(own?.problems ?? []),
@@ -154,6 +166,16 @@ function showDistances(reports) {
   return isSlow;
 }
 
+/** The part of the verdict that tells of an outage or a rescue. */
+function outage(sites) {
+  const count = (holds) => sites.filter(holds).length;
+  const marked = count(({ own }) => own && answers(own) === "marked");
+  const isOut = ({ own, unheardBy }) => (own ? own.state !== "serving" || own.cannotVote : unheardBy.length);
+  const updates = count(({ state }) => state === "withdrawn") > faults ? " · takes no more updates"
+    : count(isOut) > faults ? " · updates wait" : "";
+  return (marked ? ` · ${marked} serving marked answers` : "") + updates;
+}
+
 function showZone(sites, reports, hasSlowLinks) {
   const believed = (name) => reached(reports.map((report) => report && report[name]));
   const sound = sites.filter((site) => site.state === "serving").length;
@@ -164,7 +186,8 @@ function showZone(sites, reports, hasSlowLinks) {
   const aheadS = believed("logAhead") / 1000;
   const ahead = aheadS > 30 ? ` · log is ${span(aheadS)} ahead of the date` : "";
   const margin = spare < 0 ? "too many faults" : `can take ${spare || "no"} more fault${spare === 1 ? "" : "s"}`;
-  $("#verdict").textContent = `${sound} of ${ids.length} sites sound · ${margin}${frozen ? " · updates frozen" : ""}${ahead}`;
+  $("#verdict").textContent = `${sound} of ${ids.length} sites sound · ${margin}${outage(sites)}`
+    + `${frozen ? " · updates frozen" : ""}${ahead}`;
   $("#verdict").className = spare < 0 || left < 0 || ahead ? "critical"
     : spare < faults || frozen || hasSlowLinks || hasProblems || renewal != null ? "warning" : "ok";
   // Serials wrap around, so they are ranked by height.
