@@ -1,6 +1,6 @@
 # Bug 366: a second founding goes back behind a first one that has served
 
-**Partly open.** It loses saved updates, and the serial can fall. It takes the loss of two clusters, or a wrong use of `--abandon`.
+**Fixed**, in two rounds. The first made the serial leap further. [The second](#the-second-fix-salvage) keeps the updates, and lets the operators name a serial.
 
 **How it showed.** By reading, after the fix of [bug 361](bug-361-late-survivor-overlooks-its-successor.md). [The runbook](../docs/runbooks/refound.md) allows `--abandon` for a successor that is lost for good, which may have served.
 `rescue deal` refuses only while five of its sites answer, and not at all at a survivor that has not dealt to it. The second successor starts from the old estate.
@@ -9,16 +9,13 @@ This is not [bug 127](bug-127-serial-falls-at-a-rescue.md), which is about what 
 
 **Cause.** The old survivors have none of the successor's data, and each founding added the same lead to the estate's serial.
 
-**What protects you.** Give up only a cluster that has never served. If one has, and three of its sites are left, rescue that one from those.
-If not, have the registrars send their updates again, and make each secondary transfer the whole zone. Once the old shares are erased, no second founding is possible.
-
-**Fix.** A founding adds the lead of 2²⁴ once for each step, up to 16 times. That keeps one leap within the bounds of RFC 1982.
+**First fix.** A founding adds the lead of 2²⁴ once for each step, up to 16 times. That keeps one leap within the bounds of RFC 1982.
 
 **Test.** `a_second_founding_begins_above_the_serials_of_the_first` was seen to fail without the fix.
 
 **Cost.** The serial leaps further after renewals. The first state of such a cluster has changed, which is part of format 6.
 
-## What remains
+## What the first fix left
 
 Updates whose every copy is lost cannot be saved. The serial still falls if the first successor had over 16 million versions, or was founded after 15 renewals
 (`known_bug_366_a_second_founding_begins_above_a_first_that_has_served_for_long`). No fixed lead is enough, since serials wrap and the old survivors do not know how far it got. The operators could name a serial in the proposal, which was not built.
@@ -30,7 +27,7 @@ Two more cases were found by the attempts below.
   With 16 that takes eight rescues in a row, each after 15 renewals, and a survivor that was never ended, against the runbook. Serials wrap, so any lead has such a number: it was 128 before.
   `a_survivor_does_not_overlook_the_seventh_cluster_after_its_own` was seen to fail with 64. Nobody else has tried the lower limit, and the runs below were made with 64.
 
-## Attempts to break the fix
+## Attempts to break the first fix
 
 They were made by someone who did not write it. The runs were on real processes, with four sites, once each.
 
@@ -42,3 +39,28 @@ They were made by someone who did not write it. The runs were on real processes,
 | Running | Two rescues in a row with both foundings at step 64, set by editing the proposer's `used.json`. The third cluster takes two of the second's addresses. The first one's survivors are then restarted. | The serials were 4, 1073741892 and 2147483782. The survivors refused until the restart, and then **denied a saved name**, with the mark. With both at step 63 they went on refusing. By reading, so they would have before the fix. |
 | Reading | Overflow, a step of 0, and the highest step. | One leap is at least 2²⁴ and at most 2³⁰ + 2²⁰. |
 | Reading | Renewals, guards and joining sites. | A renewal keeps the estate's serial. Heights have not changed, and a guard goes by those. A joining site works the serial out with the dealers' function. |
+
+## The second fix: salvage
+
+A second founding takes the key from the old survivors and the data from the lost successor. Both clusters seal with one key, so one copy of the successor's state is
+enough, from anywhere. The estate that is dealt has the survivors' roster and key period, and the successor's zone, books and operators. No stored format changes, and
+`rescue join` is as it was. The proposer and each dealer search for themselves, so a proposer that overlooks a site is stopped by any dealer that does not.
+
+| Option | Why not |
+|---|---|
+| Refuse `--abandon` while any site of the successor answers | Two sites cannot rescue their own cluster, so the updates would be lost all the same. |
+| Found from `septet export` of the last site | It lacks the outcomes that make replays void, the registrars' changed keys, and the history. |
+| Fetch at the transfer port | That takes the successor's genesis file, which a survivor has never been given. `/state` on the HTTP port takes only the addresses, which it has. |
+| Take only sealed versions | An update is acknowledged before it is sealed. A folder's certified blocks are executed too, by the code that settles testimonies. |
+| A serial in the genesis file | It would change a stored format. The named serial is put into the estate, and the order shows it. |
+
+A seal alone does not show that a version is a successor's: a hostile site could hand over one of a history that was rolled back. So the charter in the sealed books must
+differ from the survivor's own, and the height must be above its testimony's. Serials are not compared, since they wrap after 165 days at 150 versions a second.
+
+**Test.** `a_later_founding_keeps_what_one_site_or_one_folder_of_a_lost_one_has` founds three clusters in a row on real processes. With the programs of `9c93cd50` it fails, since a saved name is lost.
+`a_second_founding_begins_above_any_serial_that_is_named` replaces the two tests that expected the serial to fall.
+
+**Cost.** A proposal and a dealing each wait up to 6 s for sites that do not answer. A survivor stores one more copy of the state.
+
+**What has no fix.** Updates of which no copy is left or named are lost. Survivors that all missed a founding find it only if they are given its genesis file or a folder.
+A running site hands over only what it has sealed. If the successor was founded without a late survivor's last updates, the two histories cannot be merged: the successor's is kept, with a warning.

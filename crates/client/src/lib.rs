@@ -38,6 +38,7 @@ mod link;
 pub mod operators;
 mod receipt;
 mod rollback;
+pub mod salvage;
 pub mod script;
 mod state_files;
 mod tally;

@@ -86,7 +86,9 @@ impl Office<'_> {
                 Objection::LevelReached.unless(level > self.next_level)?;
                 *self.next_level = *level;
             }
-            Action::Renew { .. } | Action::Refound { .. } => Err(Objection::NotForTheLog)?,
+            Action::Renew { .. } | Action::Refound { .. } | Action::RefoundAbove { .. } => {
+                Err(Objection::NotForTheLog)?
+            }
         }
         Ok(())
     }

@@ -95,6 +95,15 @@ pub enum Action {
     /// Raises the cluster's level from the next block on. The sites in `without` need not know it,
     /// which concerns only `septet operator`.
     RaiseLevel { level: Level, without: Vec<Site> },
+    /// As `Refound`, after an earlier founding has served. The first serial is above `serial`.
+    RefoundAbove {
+        #[serde(with = "hex")]
+        estate: Hash,
+        step: u32,
+        sites: Vec<SiteCard>,
+        operators: Vec<Operator>,
+        serial: u32,
+    },
 }
 
 /// All that an approval covers.
@@ -221,6 +230,7 @@ impl Action {
             | Self::ChangeAdministrator { .. }
             | Self::Renew { .. }
             | Self::Refound { .. }
+            | Self::RefoundAbove { .. }
             | Self::TakeDateBack { .. }
             | Self::SetQuota { .. }
             | Self::RaiseLevel { .. } => Level::V6,
@@ -247,6 +257,7 @@ impl Action {
                 | Self::ChangeOperator(_)
                 | Self::ChangeAdministrator { .. }
                 | Self::Refound { .. }
+                | Self::RefoundAbove { .. }
         )
     }
 
@@ -256,7 +267,8 @@ impl Action {
             Self::ChangeOperator(Operator { public_key, .. })
             | Self::ChangeAdministrator { public_key, .. } => return vec![*public_key],
             Self::ReplaceSite(card) => vec![card.administrator],
-            Self::Refound { sites, operators, .. } => approvers(operators, sites).collect(),
+            Self::Refound { sites, operators, .. }
+            | Self::RefoundAbove { sites, operators, .. } => approvers(operators, sites).collect(),
             _ => Vec::new(),
         };
         let is_new = |key: &_| approvers(&roster.operators, &roster.sites).all(|old| old != *key);

@@ -81,8 +81,11 @@ impl Estate {
     /// Blocks that were never sealed may have moved a site to a machine that is lost. Every survivor
     /// still has its share of `base`, since a share is erased only for a later version that is stored.
     pub fn with_shares_of(self, base: &Version) -> Self {
-        let (State { zone, books, progress, affairs: last }, sealed) =
-            (self.state, &base.state().affairs);
+        self.with_sites_of(&base.state().affairs)
+    }
+
+    pub(super) fn with_sites_of(self, sealed: &Affairs) -> Self {
+        let State { zone, books, progress, affairs: last } = self.state;
         let operators = last.roster.operators.clone();
         let roster = Arc::new(Roster { operators, ..Roster::clone(&sealed.roster) });
         let affairs = Affairs { roster, ..sealed.clone() };
@@ -137,8 +140,17 @@ impl Estate {
 /// `zone` with [`SUCCESSORS_LEAD`] and `step` added to its serial. A founding has a higher step than
 /// any renewal, so that no client sees the serial or the height fall.
 pub(super) fn advanced(origin: &septet_zone::Name, key: &ZoneKey, zone: &Trie, step: u32) -> Trie {
+    raised(origin, key, zone, lead(step))
+}
+
+pub(super) fn lead(step: u32) -> u32 {
+    (SUCCESSORS_LEAD * step.clamp(1, MAX_LEADS)).wrapping_add(step)
+}
+
+/// `zone` with its serial higher `by` so much.
+pub(super) fn raised(origin: &septet_zone::Name, key: &ZoneKey, zone: &Trie, by: u32) -> Trie {
     let mut draft = Draft::new(origin.clone(), zone.clone());
-    draft.advance_serial((SUCCESSORS_LEAD * step.clamp(1, MAX_LEADS)).wrapping_add(step));
+    draft.advance_serial(by);
     let unsigned = draft.finish(1, key, Validity { inception: 0, expiration: 0 }, false);
     zone.apply(&unsigned.signed(zone, &vec![BLANK; unsigned.messages().len()]))
 }

@@ -7,6 +7,7 @@
 mod estate;
 mod heritage;
 mod resigning;
+mod successor;
 
 pub(crate) use estate::carried;
 pub use estate::{Estate, Tip};

@@ -2,7 +2,7 @@
 
 use crate::execution::{add, name, run};
 use septet_ledger::{
-    Block, Version,
+    Block, Summary, Version,
     rescue::{Estate, Resigning, Tip},
     testing::Log,
 };
@@ -115,20 +115,37 @@ fn a_survivor_does_not_overlook_the_seventh_cluster_after_its_own() {
     assert!(7 * u64::from(first - old) < 1 << 31, "the serial wraps");
 }
 
-/// Its dealers have all missed the first founding, and so take the same step.
+/// The first may have had the same step, or may have served for long enough that its serial wrapped.
 #[test]
-#[should_panic(expected = "the serial falls")]
-fn known_bug_366_a_second_founding_by_other_survivors_begins_above_the_first() {
-    let (_, [first, second]) = serials_of_foundings([1, 1]);
-    assert!(second > first + 3, "the serial falls");
+fn a_second_founding_begins_above_any_serial_that_is_named() {
+    let log = Log::serving(1, 1);
+    let (estate, _) = settle(&log, &log.versions.last().unwrap().0, &[], &[]);
+    let (old, [first]) = serials_of_foundings([1]);
+    let all_around = (0..256).map(|k| old.wrapping_add(k << 24));
+    for named in all_around.chain([first + 3, first + 150 * 36 * 3_600]) {
+        for step in [1, 2, Estate::MAX_STEP] {
+            let estate = estate.clone().leading(named, step);
+            let draft = estate.draft(step, log.cluster.genesis.sites.clone(), Vec::new());
+            let tries = [&estate.state().zone, &estate.state().books];
+            let [zone, _] = draft.heritage.unwrap().tries(&log.cluster, tries).unwrap();
+            let lead = Draft::new(name("quill."), zone).serial().wrapping_sub(named);
+            assert!((1 << 24..1 << 31).contains(&lead), "the serial falls from {named}");
+        }
+    }
 }
 
-/// The first successor has had a day and a half of updates, with 150 versions a second.
+/// A hostile site could hand over a version of a history that was rolled back, or of another zone key.
 #[test]
-#[should_panic(expected = "the serial falls")]
-fn known_bug_366_a_second_founding_begins_above_a_first_that_has_served_for_long() {
-    let (_, [first, second]) = serials_of_foundings([1, 2]);
-    assert!(second > first + 150 * 36 * 3_600, "the serial falls");
+fn no_version_of_the_cluster_itself_or_of_a_stranger_passes_for_a_successors() {
+    let (mut log, stranger) = (Log::serving(1, 1), Log::serving(2, 1));
+    let (estate, _) = settle(&log, &log.versions.last().unwrap().0, &[], &[]);
+    save(&mut log, "later");
+    let [own, foreign] = [&log, &stranger].map(|log| &log.versions.last().unwrap().0);
+    for (version, charter) in [(own, own), (own, foreign), (foreign, foreign)] {
+        let summary = Summary { charter: charter.summary().charter, ..version.summary() };
+        let tries = [version.state().zone.clone(), version.state().books.clone()];
+        assert!(estate.successors_state(&summary, 0, tries).is_none());
+    }
 }
 
 #[test]

@@ -109,6 +109,7 @@ pub async fn serve(
         .route("/healthz", get(health))
         .route("/metrics", get(metrics))
         .route("/zone", get(zone).post(zone))
+        .route("/state", get(zone))
         .with_state(port.clone())
         .merge(operators)
         .merge(page);
@@ -250,7 +251,9 @@ fn health_reply(status: &Status) -> (StatusCode, &'static str) {
 }
 
 /// The request's body, or its query in hexadecimal, can be a [`Summary`] of what the asker has already.
+/// Under `/state` the reply has the books too, for a rescue.
 async fn zone(
+    uri: axum::http::Uri,
     State(port): State<Arc<Port>>,
     ConnectInfo(from): ConnectInfo<SocketAddr>,
     RawQuery(query): RawQuery,
@@ -278,7 +281,10 @@ async fn zone(
     tokio::task::spawn_blocking(move || {
         // The reader sees a failure as a short body.
         let out = BufWriter::with_capacity(EXPORT_BUFFER_BYTES, Pipe(sender));
-        let _ = write_zone(&version, has, out);
+        let _ = match uri.path() {
+            "/state" => write_state(&version, out),
+            _ => write_zone(&version, has, out),
+        };
         drop(turn);
     });
     let pieces = futures::stream::poll_fn(move |task| pieces.poll_recv(task));
@@ -302,6 +308,13 @@ fn write_zone(version: &Version, has: Option<Summary>, mut out: impl Write) -> i
         None => state.zone.write_to(&mut out)?,
     }
     out.write_all(&encode(&state.prove_accounts()))?;
+    out.flush()
+}
+
+fn write_state(version: &Version, mut out: impl Write) -> io::Result<()> {
+    out.write_all(&encode(&version.summary()))?;
+    version.state().zone.write_to(&mut out)?;
+    version.state().books.write_to(&mut out)?;
     out.flush()
 }
 

@@ -243,9 +243,16 @@ pub(super) fn describe(action: &Action, origin: &Name) -> String {
             hex::encode(estate),
             date(*signed_at_s)
         ),
-        Action::Refound { estate, step, sites, operators } => {
-            let first =
-                format!("deal the zone key and estate {} (step {step}) to", hex::encode(estate));
+        Action::Refound { estate, step, sites, operators }
+        | Action::RefoundAbove { estate, step, sites, operators, .. } => {
+            let above = match action {
+                Action::RefoundAbove { serial, .. } => format!(", above serial {serial}"),
+                _ => String::new(),
+            };
+            let first = format!(
+                "deal the zone key and estate {} (step {step}{above}) to",
+                hex::encode(estate)
+            );
             let operator =
                 |o: &Operator| format!("operator {}: key {}", o.name, hex::encode(o.public_key));
             let lines = sites.iter().map(site).chain(operators.iter().map(operator));

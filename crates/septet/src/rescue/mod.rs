@@ -9,6 +9,7 @@ mod news;
 mod refound;
 mod renew;
 mod safety;
+mod salvage;
 mod serve;
 mod status;
 mod survivor;
@@ -28,7 +29,7 @@ use survivor::Survivor;
 /// The steps of a rescue, in their order.
 #[derive(Debug, clap::Subcommand)]
 #[command(after_help = "Follow docs/runbooks/renew-signatures.md and docs/runbooks/refound.md.")]
-#[allow(missing_docs, reason = "`at`, `losses` and `terms` explain themselves")]
+#[allow(missing_docs, reason = "flattened options explain themselves")]
 pub enum Command {
     /// Leave a cluster that can never have a quorum again, and write down all that this site holds
     Withdraw {
@@ -50,6 +51,9 @@ pub enum Command {
         at: At,
         #[command(flatten)]
         losses: Losses,
+        /// The site is not withdrawing, so ask no other
+        #[arg(long)]
+        only_read: bool,
     },
     /// Work out the cluster's last state, its estate, from all survivors' testimonies
     Settle {
@@ -89,6 +93,11 @@ pub enum Command {
         /// The public file of each of its three operators [default: as before]
         #[arg(long, value_name = "FILE", num_args = 3)]
         operators: Vec<PathBuf>,
+        /// Begin above this serial: the highest that an earlier founding may have shown
+        #[arg(long, value_name = "SERIAL")]
+        above_serial: Option<u32>,
+        #[command(flatten)]
+        sources: salvage::Sources,
         #[command(flatten)]
         terms: Terms,
     },
@@ -101,12 +110,14 @@ pub enum Command {
         /// Where to write the dealing
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
-        /// Give up the cluster that this site dealt to before, and every update that it has saved
+        /// Give up the cluster that this site dealt to before, and its updates that are not salvaged
         #[arg(long)]
         abandon: bool,
         /// Another survivor's dealing. That one renews no more, so deal even just before signatures expire
         #[arg(long, value_name = "DEALING")]
         after: Option<PathBuf>,
+        #[command(flatten)]
+        sources: salvage::Sources,
     },
     /// Write the new cluster's genesis file from the survivors' dealings
     Found {
@@ -154,7 +165,9 @@ pub fn run(command: Command) -> Result<()> {
     let survivor = |at: At| Survivor::open(&at.dir);
     match command {
         Command::Withdraw { at, out, losses, .. } => withdraw::run(&at.dir, &out, &losses),
-        Command::Examine { at, losses } => withdraw::examine(&at.dir, &losses),
+        Command::Examine { at, losses, only_read } => {
+            withdraw::examine(&at.dir, (!only_read).then_some(&losses))
+        }
         Command::Settle { at, testimonies, drop_own } => {
             testimony::settle(&survivor(at)?, &testimonies, drop_own)
         }
@@ -162,11 +175,11 @@ pub fn run(command: Command) -> Result<()> {
             renew::propose(&survivor(at)?, signers, &terms)
         }
         Command::Renew { at, file } => renew::run(&survivor(at)?, &file),
-        Command::ProposeFounding { at, cards, operators, terms } => {
-            refound::propose(&survivor(at)?, &cards, &operators, &terms)
+        Command::ProposeFounding { at, cards, operators, above_serial, sources, terms } => {
+            refound::propose(&survivor(at)?, &cards, &operators, above_serial, &sources, &terms)
         }
-        Command::Deal { at, file, out, abandon, after } => {
-            refound::deal(&survivor(at)?, &file, &out, abandon, after.as_deref())
+        Command::Deal { at, file, out, abandon, after, sources } => {
+            refound::deal(&survivor(at)?, &file, &out, abandon, after.as_deref(), &sources)
         }
         Command::Found { dealings, out } => refound::found(&dealings, &out),
         Command::Join { at, genesis, estate } => refound::join(&at.dir, &genesis, &estate),

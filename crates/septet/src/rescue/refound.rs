@@ -5,6 +5,7 @@
 
 use super::{
     bundle, safety,
+    salvage::{self, Sources},
     survivor::{ESTATE, EstateHead, Purpose, Step, Survivor},
 };
 use crate::{
@@ -18,7 +19,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rand::{rand_core::UnwrapErr, rngs::SysRng};
 use septet_ledger::{
     Cluster, Genesis, SiteCard, State, Tenure,
-    operators::{Action, Operator},
+    operators::{Action, Mandate, Operator},
     rescue::{Estate, Heritage},
 };
 use septet_replica::remains;
@@ -54,16 +55,64 @@ pub fn propose(
     survivor: &Survivor,
     cards: &[PathBuf],
     operators: &[PathBuf],
+    above_serial: Option<u32>,
+    sources: &Sources,
     terms: &Terms,
 ) -> Result<()> {
-    let (estate, step) = (survivor.estate()?, survivor.next_step()?);
+    survivor.check_successor_is_down()?;
+    let (settled, step) = (survivor.estate()?, survivor.next_step()?);
+    let salvaged = salvage::gather(survivor, &settled, sources)?;
+    ensure!(
+        salvaged.is_some() || above_serial.is_some() || !survivor.is_succeeded(),
+        "an earlier founding has served, and none of its sites is in reach: give a folder of any \
+         of them with --from. If all are lost, so are its updates: name the highest serial that it \
+         may have shown with --above-serial"
+    );
+    // An earlier dealing may have been told a higher serial than has been salvaged.
+    let is_news =
+        salvaged.as_ref().is_some_and(|it| it.state().height() > settled.state().height());
+    let dealt_serial = (survivor.has_dealt()? && !is_news).then(|| settled.serial());
+    let serials = dealt_serial.into_iter().chain(above_serial);
+    let is_first = salvaged.is_none() && above_serial.is_none() && dealt_serial.is_none();
+    let base = salvaged.unwrap_or_else(|| settled.clone());
+    let estate = serials.fold(base, |estate, serial| estate.leading(serial, step));
     let old = &estate.state().affairs.roster;
     let mut sites: Vec<SiteCard> = read_all(cards)?;
     sites.sort_by_key(|card| card.id);
     let operators = if operators.is_empty() { old.operators.clone() } else { read_all(operators)? };
     draft(&estate, step, &sites, &operators)?;
-    terms
-        .propose(&survivor.cluster, Action::Refound { estate: estate.id(), step, sites, operators })
+    let (serial, estate) = (estate.serial(), estate.id());
+    let action = match is_first {
+        true => Action::Refound { estate, step, sites, operators },
+        false => Action::RefoundAbove { estate, step, sites, operators, serial },
+    };
+    terms.propose(&survivor.cluster, action)
+}
+
+/// The estate that this site finds for the proposal in `file`, which has not been checked yet.
+fn estate_for(
+    survivor: &Survivor,
+    settled: &Estate,
+    file: &Path,
+    sources: &Sources,
+) -> Result<Estate> {
+    let Mandate { proposal, .. } = files::read_json(file)?;
+    // It makes no other cluster, so a dealing that was mislaid can be made again.
+    if survivor.has_used(&proposal)? && survivor.approved(file, settled).is_ok() {
+        return Ok(settled.clone());
+    }
+    survivor.check_successor_is_down()?;
+    let salvaged = salvage::gather(survivor, settled, sources)?;
+    let advice = "this site has found other remains of an earlier founding than the proposer: \
+                  give it the proposer's rescue/salvage with --from, and if that does not help, \
+                  propose again here";
+    let Action::RefoundAbove { estate: id, step, serial, .. } = proposal.action else {
+        ensure!(salvaged.is_none(), advice);
+        return Ok(settled.clone());
+    };
+    let estate = salvaged.unwrap_or_else(|| settled.clone()).leading(serial, step);
+    ensure!(estate.id() == id, advice);
+    Ok(estate)
 }
 
 /// Fails unless a survivor of this cluster has dealt in `file`.
@@ -80,10 +129,16 @@ pub fn deal(
     out: &Path,
     abandon: bool,
     after: Option<&Path>,
+    sources: &Sources,
 ) -> Result<()> {
     paths::ensure_free(out)?;
-    let (proposal, estate) = survivor.approved(file)?;
-    let Action::Refound { step, sites, operators, .. } = &proposal.action else {
+    let settled = survivor.estate()?;
+    let share = survivor.share(&settled)?;
+    let estate = estate_for(survivor, &settled, file, sources)?;
+    let proposal = survivor.approved(file, &estate)?;
+    let (Action::Refound { step, sites, operators, .. }
+    | Action::RefoundAbove { step, sites, operators, .. }) = &proposal.action
+    else {
         bail!("{} orders no founding", file.display())
     };
     if let Some(dealing) = after {
@@ -93,12 +148,13 @@ pub fn deal(
         safety::check_time_to_found(survivor.expiry_s(&estate)?, lifetime_s, now_s())?;
     }
     let me = survivor.config.id;
-    let (mut draft, share) = (draft(&estate, *step, sites, operators)?, survivor.share(&estate)?);
+    let mut draft = draft(&estate, *step, sites, operators)?;
     let resharing = draft.first_resharing().context("a draft has a heritage")?;
     let dealing = resharing.deal(me, Some(&share), &mut UnwrapErr(SysRng))?;
     heritage(&mut draft)?.dealings.push((me, dealing));
     let purpose = Purpose::Dealing { sites, abandon };
-    survivor.take_step(&Step { number: *step, proposal: &proposal, estate: &estate, purpose })?;
+    survivor.take_step(&Step { number: *step, proposal: &proposal, estate: &settled, purpose })?;
+    survivor.set_dealt_estate(&estate, estate.id() != settled.id())?;
     files::write_json(out, &draft)?;
     say(format_args!("site {me} has dealt: send {} to whoever runs `rescue found`", out.display()));
     Ok(())

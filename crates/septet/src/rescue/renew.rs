@@ -54,7 +54,8 @@ fn addresses(estate: &Estate, signers: &[Site]) -> Result<BTreeMap<Site, SocketA
 }
 
 pub fn run(survivor: &Survivor, file: &Path) -> Result<()> {
-    let (proposal, estate) = survivor.approved(file)?;
+    let estate = survivor.estate()?;
+    let proposal = survivor.approved(file, &estate)?;
     let Action::Renew { step, signed_at_s, signers, .. } = &proposal.action else {
         bail!("{} orders no renewal", file.display())
     };

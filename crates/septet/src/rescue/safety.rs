@@ -6,7 +6,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use septet_ledger::{Cluster, Roster, Site, SiteCard};
+use septet_ledger::{Cluster, Roster, Site, SiteCard, rescue::Heritage};
 use std::{collections::BTreeSet, net::TcpStream, time::Duration};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -76,6 +76,16 @@ pub fn check_withdrawal(
     Ok(())
 }
 
+/// Fails if a quorum of a successor's `sites` run.
+pub fn check_is_down(cluster: &Cluster, sites: &[SiteCard]) -> Result<()> {
+    ensure!(
+        running(sites).len() < cluster.quorum(),
+        "the cluster that was dealt to before is running, and a second one would lack what that \
+         goes on to save"
+    );
+    Ok(())
+}
+
 /// Fails if the signatures that are served expire within an eighth of their lifetime. A survivor
 /// renews none after it has dealt, and a founding can fail. Expired ones have nothing left to lose.
 pub fn check_time_to_found(expiry_s: u64, lifetime_s: u32, now_s: u64) -> Result<()> {
@@ -91,7 +101,13 @@ pub fn check_time_to_found(expiry_s: u64, lifetime_s: u32, now_s: u64) -> Result
 /// Fails unless a quorum of the sites of `successor`, which was founded on what `old` left, show
 /// the whole zone sealed. They then hold the zone key, and every saved update.
 pub fn check_successor(old: &Cluster, successor: &Cluster) -> Result<()> {
-    let heritage = successor.genesis.heritage.as_ref().filter(|it| it.predecessor == old.id);
+    let follows = |new: &&Heritage| {
+        // A second founding on one estate also follows the first.
+        let is_earlier =
+            |it: &Heritage| it.predecessor == new.predecessor && it.height < new.height;
+        new.predecessor == old.id || old.genesis.heritage.as_ref().is_some_and(is_earlier)
+    };
+    let heritage = successor.genesis.heritage.as_ref().filter(follows);
     heritage.context("that is not the genesis file of a cluster founded on this one's estate")?;
     let mut sites = roster::sites_at(successor, &successor.genesis.sites);
     if let Some((roster, _)) = roster::fetch(successor, &sites) {

@@ -52,6 +52,12 @@ struct Used {
     signed: Option<Position>,
     /// The id of an estate that `rescue settle` has found to go on from that one.
     sequel: Option<String>,
+    /// The sites of the clusters that it has dealt to before the last.
+    #[serde(default)]
+    given_up: Vec<SiteCard>,
+    /// The serial of the estate that it has last dealt.
+    #[serde(default)]
+    dealt_serial: Option<u32>,
 }
 
 /// Where an estate lies in the log.
@@ -200,6 +206,23 @@ impl Survivor {
         Ok(self.used()?.dealt_to)
     }
 
+    /// The sites of all clusters that it has dealt to.
+    pub fn successors(&self) -> Result<Vec<SiteCard>> {
+        let Used { dealt_to, given_up, .. } = self.used()?;
+        Ok([dealt_to, given_up].concat())
+    }
+
+    /// Fails if the cluster that it has last dealt to can still save updates.
+    pub fn check_successor_is_down(&self) -> Result<()> {
+        safety::check_is_down(&self.cluster, &self.used()?.dealt_to)
+    }
+
+    /// Whether a late survivor's testimony has added updates to `estate` since the last dealing.
+    pub fn has_settled_more_than_it_dealt(&self, estate: &Estate) -> Result<bool> {
+        let is_behind = |dealt| estate.serial().wrapping_sub(dealt).cast_signed() > 0;
+        Ok(self.used()?.dealt_serial.is_some_and(is_behind))
+    }
+
     pub fn set_version(&self, version: &Version) -> Result<()> {
         bundle::write(&self.version_file(), VERSION, version.seal(), version.state())
     }
@@ -226,20 +249,20 @@ impl Survivor {
         Estate::with_id(self.cluster.clone(), rest.tries()?, &id).context("its estate is damaged")
     }
 
-    /// The proposal in `file` and this site's estate, if the proposal names that estate, and has
-    /// the approvals that the estate's roster asks for.
-    pub fn approved(&self, file: &Path) -> Result<(Proposal, Estate)> {
-        let (mandate, estate): (Mandate, _) = (files::read_json(file)?, self.estate()?);
+    /// The proposal in `file`, if it names `estate`, and has the approvals that the estate's roster
+    /// asks for.
+    pub fn approved(&self, file: &Path, estate: &Estate) -> Result<Proposal> {
+        let mandate: Mandate = files::read_json(file)?;
         let checked = mandate.check(&self.cluster, &estate.state().affairs.roster, now_s());
         checked.with_context(|| format!("{} is void", file.display()))?;
         let is_named = match mandate.proposal.action {
-            Action::Renew { estate: id, .. } | Action::Refound { estate: id, .. } => {
-                id == estate.id()
-            }
+            Action::Renew { estate: id, .. }
+            | Action::Refound { estate: id, .. }
+            | Action::RefoundAbove { estate: id, .. } => id == estate.id(),
             _ => bail!("{} orders no step of a rescue", file.display()),
         };
         ensure!(is_named, "this site has another estate: did all settle the same files?");
-        Ok((mandate.proposal, estate))
+        Ok(mandate.proposal)
     }
 
     /// `includes` says whether `estate` has all that an earlier one had.
@@ -250,6 +273,17 @@ impl Survivor {
             files::write_json(&self.path("used.json"), &used)?;
         }
         used.check_estate(estate)?;
+        self.write_estate(estate)
+    }
+
+    /// Stores the estate that it has dealt, for the new sites.
+    pub fn set_dealt_estate(&self, estate: &Estate, is_changed: bool) -> Result<()> {
+        let (sequel, dealt_serial) = (Some(hex::encode(estate.id())), Some(estate.serial()));
+        files::write_json(&self.path("used.json"), &Used { sequel, dealt_serial, ..self.used()? })?;
+        if is_changed { self.write_estate(estate) } else { Ok(()) }
+    }
+
+    fn write_estate(&self, estate: &Estate) -> Result<()> {
         let head = EstateHead { id: estate.id(), digest: estate.state().progress.digest };
         bundle::write(&self.path(ESTATE), ESTATE, &head, estate.state())
     }
@@ -264,6 +298,11 @@ impl Survivor {
     fn used(&self) -> Result<Used> {
         let path = self.path("used.json");
         if files::exists(&path)? { files::read_json(&path) } else { Ok(Used::default()) }
+    }
+
+    /// Whether `proposal` is the last for which it has used its share.
+    pub fn has_used(&self, proposal: &Proposal) -> Result<bool> {
+        Ok(self.used()?.proposal == hex::encode(proposal.id()))
     }
 
     pub fn next_step(&self) -> Result<u32> {
@@ -298,17 +337,15 @@ impl Survivor {
                 (used.step + 1..=Estate::MAX_STEP).contains(&step),
                 "this site is past step {step}: make a new proposal here"
             );
-            ensure!(
-                safety::running(&used.dealt_to).len() < self.cluster.quorum(),
-                "the cluster that this site dealt to before is running, and a second one would \
-                 lack what that has saved"
-            );
+            self.check_successor_is_down()?;
             ensure!(
                 abandon || used.dealt_to.is_empty(),
                 "this site has dealt to another cluster, which may have saved updates even though \
                  it does not answer: start that one, or give it up with --abandon"
             );
         }
-        Ok(Used { step, proposal, dealt_to: deals_to.to_vec(), signed, sequel })
+        let earlier = used.given_up.into_iter().chain(used.dealt_to);
+        let given_up = earlier.filter(|card| !deals_to.contains(card)).collect();
+        Ok(Used { step, proposal, dealt_to: deals_to.to_vec(), signed, sequel, given_up, ..used })
     }
 }

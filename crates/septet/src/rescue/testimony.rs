@@ -63,12 +63,12 @@ fn signer<'a>(path: &Path, mut cards: impl Iterator<Item = &'a SiteCard>) -> Res
 }
 
 /// What some testimonies hold together.
-struct Evidence {
-    cluster: Arc<Cluster>,
+pub struct Evidence {
+    pub cluster: Arc<Cluster>,
     /// The newest version in any of them.
-    base: Version,
-    blocks: BTreeMap<Hash, Arc<Block>>,
-    certificates: Vec<Bytes>,
+    pub base: Version,
+    pub blocks: BTreeMap<Hash, Arc<Block>>,
+    pub certificates: Vec<Bytes>,
 }
 
 impl Evidence {
@@ -84,7 +84,7 @@ impl Evidence {
     }
 
     /// As [`Estate::settle`], with the certificates that `counts` picks.
-    fn settle(&self, counts: impl Fn(&Tip) -> bool) -> (Estate, bool) {
+    pub fn settle(&self, counts: impl Fn(&Tip) -> bool) -> (Estate, bool) {
         let tips = |start: &Progress, roster: &Roster| {
             let tips = remains::tips(&self.certificates, start, roster);
             tips.into_iter().filter(&counts).collect()

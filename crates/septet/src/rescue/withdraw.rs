@@ -72,7 +72,8 @@ fn store_testimony(survivor: &Survivor, Losses { lost, hostile }: &Losses) -> Re
 }
 
 /// The child's part: checks that withdrawing is safe, and prints the unsigned testimony.
-pub fn examine(dir: &Path, losses: &Losses) -> Result<()> {
+/// Without `losses` it only reads the folder, for a [salvage](super::salvage).
+pub fn examine(dir: &Path, losses: Option<&Losses>) -> Result<()> {
     let Survivor { folder, config, cluster } = Survivor::before_withdrawal(dir)?;
     if let Some((user, group)) = files::other_owner(folder.path())? {
         let became = setgroups(&[]).and_then(|()| setgid(group)).and_then(|()| setuid(user));
@@ -85,14 +86,16 @@ pub fn examine(dir: &Path, losses: &Losses) -> Result<()> {
     let Remains { version, blocks, certificates } = Remains::read(&cluster, &folder.data_dir())?;
     let version = version.filter(|version| version.seal().claim.whole);
     let version = version.context("this site holds no sealed zone, and so is no survivor")?;
-    safety::check_withdrawal(&cluster, &version.state().affairs.roster, config.id, losses)?;
-    note(format_args!(
-        "without sites {}, this one holds serial {} at height {}, and {} later blocks",
-        list(&[&losses.lost[..], &losses.hostile].concat()),
-        version.seal().claim.serial,
-        version.height(),
-        blocks.len()
-    ));
+    if let Some(losses) = losses {
+        safety::check_withdrawal(&cluster, &version.state().affairs.roster, config.id, losses)?;
+        note(format_args!(
+            "without sites {}, this one holds serial {} at height {}, and {} later blocks",
+            list(&[&losses.lost[..], &losses.hostile].concat()),
+            version.seal().claim.serial,
+            version.height(),
+            blocks.len()
+        ));
+    }
     let (site, summary) = (config.id, version.summary());
     let testimony = Testimony { cluster: cluster.id, site, summary, blocks, certificates };
     let mut out = File::from(io::stdout().as_fd().try_clone_to_owned()?);

@@ -6,6 +6,7 @@ mod estates;
 mod folders;
 mod replace;
 mod rescue;
+mod second_founding;
 mod token;
 
 use septet_lab::{

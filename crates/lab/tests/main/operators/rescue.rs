@@ -256,12 +256,9 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     let second = |command: &str| {
         command.replace("founding.json", "second.json").replace("dealing-", "second-")
     };
-    shell.at(5).succeed(&second(&step(REFOUND, "rescue propose-founding")));
-    ["o1", "o2"].iter().for_each(|operator| shell.approve(&second(&approve), operator));
-    shell.approve_for_sites(&second(&approve), &SURVIVORS);
-    shell.at(5).fail(&second(&deal), "dealt to before is running");
+    let propose = second(&step(REFOUND, "rescue propose-founding"));
+    shell.at(5).fail(&propose, "dealt to before is running");
     let abandon = second(&deal) + " --abandon";
-    shell.at(5).fail(&abandon, "dealt to before is running");
     wardens.drain(4..);
     // A process that ends closes its ports one by one, and the command asks this one.
     let listens = |site| {
@@ -270,10 +267,15 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
         TcpStream::connect(card.transfer_address(1)).is_ok()
     };
     wait_until("three sites have ended", || !(5..=7).any(listens));
+    shell.at(5).succeed(&propose);
+    ["o1", "o2"].iter().for_each(|operator| shell.approve(&second(&approve), operator));
+    shell.approve_for_sites(&second(&approve), &SURVIVORS);
     shell.at(5).fail(&second(&deal), "give it up with --abandon");
     shell.at(5).succeed(&abandon);
     wardens.extend((5..=7).map(|k| shell.spawn(&format!("site run --dir new-{k} --refresh off"))));
     shell.wait_until_all_serve("new-cluster.json");
+    shell.at(2).fail(&second(&deal), "dealt to before is running");
+    shell.at(2).fail(&abandon, "dealt to before is running");
     for site in SURVIVORS {
         shell.at(site).succeed(&step(REFOUND, "rescue erase"));
         shell.at(site).fail("rescue deal --dir $DIR founding.json --out again", "secrets");

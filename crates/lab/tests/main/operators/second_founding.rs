@@ -1,0 +1,137 @@
+//! The last section of docs/runbooks/refound.md. Four sites, so two can deal.
+
+use super::*;
+use septet_lab::{
+    cluster::{PATIENCE, poll},
+    zone::Zone,
+};
+
+const REFOUND: &str = include_str!("../../../../../docs/runbooks/refound.md");
+
+/// A re-founded cluster, whose folders are `{name}-1` to `{name}-4`.
+struct Founding {
+    name: &'static str,
+    shell: Shell,
+    _ports: Ports,
+}
+
+impl Founding {
+    /// Step 1.
+    fn new(shell: &Shell, name: &'static str) -> Self {
+        let ports = Ports::reserve().unwrap();
+        for site in 1..=4 {
+            let new = shell.at(site).with("NEW", format!("{name}-{site}"));
+            let administrator = format!("administrators/site-{site}.administrator");
+            new.with("ADMINISTRATOR", administrator).init(
+                &step(REFOUND, "site init"),
+                site,
+                &ports,
+            );
+            shell.copy(&format!("{name}-{site}/card.json"), &format!("card-{site}.json"));
+            let _absent = fs::remove_file(shell.folder.join(format!("dealing-{site}.json")));
+        }
+        Self { name, shell: shell.clone(), _ports: ports }
+    }
+
+    /// Step 2.
+    fn approve(&self, proposer: &Shell, propose: &str) {
+        let _absent = fs::remove_file(self.shell.folder.join("founding.json"));
+        proposer.succeed(propose);
+        let approve = step(REFOUND, "operator approve");
+        ["o1", "o2"].iter().for_each(|operator| self.shell.approve(&approve, operator));
+        self.shell.approve_for_sites(&approve, &[1, 2]);
+    }
+
+    /// Steps 4 to 6, and one update, which delegates its name. Gives its wardens, and then its serial.
+    fn serve(&self, dealer: Site, key: &Path) -> (Vec<Running>, u32) {
+        let Self { name, shell, .. } = self;
+        let own = |start| step(REFOUND, start).replace("new-", &format!("{name}-"));
+        shell.succeed(&own("rescue found"));
+        shell.copy(&format!("site-{dealer}/rescue/estate"), "estate");
+        let start = |site| {
+            let new = shell.with("NEW", format!("{name}-{site}"));
+            new.succeed(&own("rescue join"));
+            new.spawn(&(own("site run") + " --refresh off"))
+        };
+        let wardens = (1..=4).map(start).collect();
+        shell.succeed(&own("cluster-file"));
+        let file = format!("{name}-cluster.json");
+        let sites = shell.wait_until_all_serve(&file);
+        let (code, printed) = shell.update(&file, key, &add(name));
+        assert_eq!(code, Some(0), "{printed}");
+        let shown = poll(PATIENCE, || rescue::standing(sites.replicas[0].dns_address()));
+        let (height, serial) = shown.unwrap();
+        wait_until("all have stored it", || {
+            let reports = septet_client::status(&sites);
+            reports.iter().all(|it| it.as_ref().is_some_and(|it| it.height >= height))
+        });
+        (wardens, serial)
+    }
+
+    /// Ends all but the first `left` of its sites.
+    fn lose(&self, wardens: &mut Vec<Running>, left: usize) {
+        wardens.truncate(left);
+        let file = self.shell.folder.join(format!("{}-cluster.json", self.name));
+        let sites = septet_client::Cluster::load(file).unwrap();
+        wait_until("they have ended", || {
+            septet_client::status(&sites).iter().flatten().count() == left
+        });
+    }
+
+    #[track_caller]
+    fn assert_has(&self, labels: &[&str]) {
+        let zone = self.shell.succeed(&format!("export --cluster {}-cluster.json", self.name));
+        for label in labels {
+            assert!(zone.contains(&format!("\n{label}.quill.")), "the saved name {label} is lost");
+        }
+    }
+}
+
+#[test]
+fn a_later_founding_keeps_what_one_site_or_one_folder_of_a_lost_one_has() {
+    let mut cluster = Cluster::builder().zone(&Zone::new(20)).sites(4).no_restart().start();
+    let (shell, key) = (Shell::of(&cluster), cluster.key_file("r1"));
+    cluster.kill_all();
+    for (site, lost) in [(1, "3,4"), (2, "3,4"), (3, "1,2"), (4, "1,2")] {
+        let withdraw = "rescue withdraw --dir $DIR --out testimony-$N --for-good --lost";
+        shell.at(site).succeed(&format!("{withdraw} {lost}"));
+    }
+    (1..=4).for_each(|site| drop(shell.at(site).succeed("rescue settle --dir $DIR testimony-*")));
+    let [propose, deal] = ["rescue propose-founding", "rescue deal"].map(|it| step(REFOUND, it));
+    let deal_at = |sites: [Site; 2], deal: &str| sites.map(|site| shell.at(site).succeed(deal));
+
+    let first = Founding::new(&shell, "first");
+    first.approve(&shell.at(1), &propose);
+    deal_at([1, 2], &deal);
+    let (mut wardens, first_serial) = first.serve(1, &key);
+
+    // One site is in reach. A survivor that missed the founding overlooks it, and a dealer does not.
+    first.lose(&mut wardens, 1);
+    let (second, abandon) = (Founding::new(&shell, "second"), deal + " --abandon");
+    second.approve(&shell.at(3), &propose);
+    let (code, refusal) = shell.at(2).run(&abandon);
+    second.approve(&shell.at(1), &propose);
+    deal_at([1, 2], &abandon);
+    first.lose(&mut wardens, 0);
+    let (mut wardens, second_serial) = second.serve(2, &key);
+    second.assert_has(&["first", "second"]);
+    assert!(second_serial > first_serial);
+    assert!(code == Some(1) && refusal.contains("other remains of an earlier"), "{refusal}");
+    let erase = "rescue erase --for-good --dir";
+    shell.fail(&format!("{erase} second-1 --genesis first-genesis.json"), "this one's estate");
+    shell.succeed(&format!("{erase} first-1 --genesis second-genesis.json"));
+
+    // Only folders are left, and these dealers have missed both foundings.
+    second.lose(&mut wardens, 0);
+    let (third, named) = (Founding::new(&shell, "third"), second_serial + 500_000_000);
+    let proposer = shell.at(3).with("LEFT", "second-4").with("SERIAL", named);
+    let propose = nth_step(REFOUND, "rescue propose-founding", 1);
+    proposer.fail(&format!("{propose} --from site-1"), "not of a successor");
+    third.approve(&proposer, &format!("{propose} --from first-2"));
+    shell.at(4).fail(&abandon, "give it the proposer's rescue/salvage");
+    shell.copy("site-3/rescue/salvage", "salvage");
+    deal_at([3, 4], &nth_step(REFOUND, "rescue deal", 1));
+    let (_wardens, third_serial) = third.serve(4, &key);
+    third.assert_has(&["first", "second", "third"]);
+    assert!(third_serial > named);
+}
