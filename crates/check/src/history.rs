@@ -20,6 +20,9 @@ pub type Micros = i64;
 /// One second.
 pub const SECOND: Micros = 1_000_000;
 
+/// Each founding after a rescue adds this to its sites' numbers: 101 is the first successor's site 1.
+pub const FOUNDING: u8 = 100;
+
 /// The first line of a history.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Header {
@@ -123,6 +126,8 @@ pub enum Question {
     Hot(u16, Form),
     /// An update's receipt, whether or not there is such an update.
     Receipt(u64, Form),
+    /// A name that never exists, without EDNS, so that its denial cannot be marked.
+    Plain,
 }
 
 /// One question, put to all servers at once.
@@ -210,10 +215,10 @@ impl History {
 }
 
 impl Header {
-    /// The sites' numbers.
+    /// The numbers of the first cluster's sites.
     pub fn sites(&self) -> impl Iterator<Item = u8> {
         self.servers.iter().filter_map(|server| match server {
-            Server::Replica(site) => Some(*site),
+            Server::Replica(site) => (*site < FOUNDING).then_some(*site),
             Server::Guard(_) => None,
         })
     }

@@ -7,7 +7,8 @@
 //! - [`faults`] breaks a local cluster on a seeded schedule, and lists what it did;
 //! - [`judge`] holds a history and a list of faults against the promises.
 //!
-//! [`run`] does all three on a new local cluster.
+//! [`run`] does all three on a new local cluster. There, one of the [`scenes`] from the runbooks
+//! can take the place of the faults.
 
 pub mod cluster;
 mod dns;
@@ -16,3 +17,4 @@ pub mod history;
 pub mod judge;
 pub mod record;
 pub mod run;
+pub mod scenes;

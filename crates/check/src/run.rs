@@ -16,6 +16,7 @@ use crate::faults::disasters::{self, Disaster};
 use crate::faults::machines::{self, Machines};
 use crate::history::History;
 use crate::judge::{self, Report, Terms};
+use crate::scenes::{self, Stage};
 use crate::{faults, record};
 
 const GUARD_PORT_OFFSET: u16 = 100;
@@ -45,10 +46,13 @@ pub struct Options {
     /// Inject these disasters in place of the --kinds [default: all]. The check then runs each
     /// site's warden itself, and needs `unshare`, `prlimit` and libfaketime
     #[arg(long, num_args = 0.., value_delimiter = ',', conflicts_with_all = ["hostile", "kinds"])]
+    #[arg(group = "own_wardens")]
     disasters: Option<Vec<Disaster>>,
-    /// The wardens' refresh period during disasters
-    #[arg(long, value_name = "TIME", default_value = "40s", requires = "disasters")]
+    /// The wardens' refresh period during disasters and scenes
+    #[arg(long, value_name = "TIME", default_value = "40s", requires = "own_wardens")]
     refresh: String,
+    #[command(flatten)]
+    scene: scenes::Options,
     /// Further arguments for `septet-lab up`
     #[arg(last = true)]
     up: Vec<String>,
@@ -57,21 +61,26 @@ pub struct Options {
 /// Leaves `history.jsonl` and `faults.jsonl` in the folder, to be judged again.
 pub fn run(options: &Options) -> Result<Report> {
     if options.disasters.is_some() {
-        machines::enter_mount_namespace()?;
+        machines::enter_mount_namespace(&["--map-root-user"])?;
+    }
+    let scene = options.scene.scene;
+    if scene.is_some() {
+        scenes::enter_namespaces()?;
     }
     let dir = &options.dir;
     let cluster_dir = dir.join("cluster");
     ensure!(!cluster_dir.exists(), "{} holds a cluster already", dir.display());
     fs::create_dir_all(dir)?;
     let binaries = options.binaries.clone().unwrap_or(env::current_exe()?.with_file_name(""));
-    let port = options.port.map_or_else(free_ports, Ok)?;
+    let founding = options.scene.old_binaries.as_ref().unwrap_or(&binaries);
+    let port = scene.map(|_| scenes::FIRST_PORT).or(options.port).map_or_else(free_ports, Ok)?;
     let sites = options.hostile.iter().map(|it| it.split('=').next().unwrap_or_default().parse());
     let hostile = sites.collect::<Result<Vec<u8>, _>>().context("--hostile takes ID=BEHAVIOUR")?;
 
-    let mut up = Command::new(binaries.join("septet-lab"));
+    let mut up = Command::new(founding.join("septet-lab"));
     up.args(["up", "--no-restart", "--registrars", "5", "--workers", "1", "--port"]);
     up.arg(port.to_string()).arg("--dir").arg(&cluster_dir).args(&options.up);
-    up.args(options.disasters.is_none().then_some("--partitions"));
+    up.args((options.disasters.is_none() && scene.is_none()).then_some("--partitions"));
     up.args(options.hostile.iter().flat_map(|site| ["--hostile", site]));
     let mut services = vec![Service::start(&mut up, &dir.join("up.log"))?];
     let mut machines = None;
@@ -81,18 +90,30 @@ pub fn run(options: &Options) -> Result<Report> {
         let started = Machines::start(&cluster_dir, &binaries.join("septet"), &options.refresh)?;
         disasters::wait_until_whole(machines.insert(started))?;
     }
+    let mut stage = None;
+    if scene.is_some() {
+        services.clear();
+        stage = Some(Stage::set(
+            &cluster_dir,
+            &binaries,
+            &options.scene,
+            &options.refresh,
+            options.load.seed,
+        )?);
+    }
 
     let mut recording = record::Options {
         cluster: cluster_dir.join("cluster.json"),
         keys: Vec::new(),
         guard: Vec::new(),
+        successors: scene.map(scenes::Scene::successors).unwrap_or_default(),
         history: dir.join("history.jsonl"),
         seconds: u32::MAX.into(),
         load: options.load.clone(),
     };
     if options.guard {
         let address = SocketAddr::from(([127, 0, 0, 1], port + GUARD_PORT_OFFSET));
-        let mut guard = Command::new(binaries.join("septet"));
+        let mut guard = Command::new(founding.join("septet"));
         guard.env("STATE_DIRECTORY", dir);
         guard.args(["guard", "--mode", "fresh", "--listen", &address.to_string(), "--cluster"]);
         services.push(Service::start(guard.arg(&recording.cluster), &dir.join("guard.log"))?);
@@ -110,12 +131,16 @@ pub fn run(options: &Options) -> Result<Report> {
         (Some(machines), Some(kinds)) => {
             disasters::inject(machines, kinds, injecting.seed, &injecting.faults)
         }
-        _ => faults::command(&injecting),
+        _ => match &mut stage {
+            Some(stage) => stage.play(&injecting.faults),
+            None => faults::command(&injecting),
+        },
     })?;
-    drop((services, machines));
+    drop((services, machines, stage));
 
     let (history, faults) = (History::read(&recording.history)?, faults::read(&injecting.faults)?);
-    let mut report = judge::judge(&history, &faults, &Terms { hostile, ..Terms::default() })?;
+    let terms = Terms { hostile, scene: scene.is_some(), ..Terms::default() };
+    let mut report = judge::judge(&history, &faults, &terms)?;
     if let Err(error) = injected {
         report.violate(judge::Check::Evidence, || format!("the schedule broke off {error:#}"));
     }

@@ -50,16 +50,18 @@ impl Names {
             Question::Seal => (self.origin.child("_seal"), TXT),
             Question::Hot(number, form) => in_form(self.hot(number), form),
             Question::Receipt(id, form) => in_form(self.receipt(id), form),
+            Question::Plain => (self.receipt(u64::MAX), NS),
         }
     }
 
     pub fn query(&self, id: u16, question: Question, zone_version: bool) -> Vec<u8> {
         let (name, rtype) = self.question(question);
-        let mut out = start([id, 0, 1, 0, 0, 1], &name, rtype);
+        let mut out = start([id, 0, 1, 0, 0, (question != Question::Plain).into()], &name, rtype);
         let option = |code: u16, data: &[u8]| {
             [[code, data.len() as u16].map(u16::to_be_bytes).as_flattened(), data].concat()
         };
         match question {
+            Question::Plain => {}
             Question::Proof => put_opt(&mut out, &option(proof::OPTION, &proof::ASK)),
             _ if zone_version => put_opt(&mut out, &option(ZONE_VERSION, &[])),
             _ => put_opt(&mut out, &[]),

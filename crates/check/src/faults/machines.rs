@@ -26,13 +26,14 @@ const CLOCKS: &str = "/sys/firmware";
 const DISK_SIZE: &str = "size=192m";
 const FILLER: &str = "filler";
 
-/// Runs this program again in a mount namespace of its own, unless it is in one already.
-pub fn enter_mount_namespace() -> Result<()> {
+/// Runs this program again in a mount namespace of its own, unless it is in one already. `others`
+/// are further options for `unshare`.
+pub fn enter_mount_namespace(others: &[&str]) -> Result<()> {
     if env::var_os(IN_NAMESPACE).is_some() {
         return Ok(());
     }
     let mut unshare = Command::new("unshare");
-    unshare.args(["--map-root-user", "--mount"]).arg(env::current_exe()?);
+    unshare.args(others).arg("--mount").arg(env::current_exe()?);
     Err(unshare.args(env::args_os().skip(1)).env(IN_NAMESPACE, "1").exec()).context("no `unshare`")
 }
 
@@ -66,13 +67,13 @@ impl Machines {
             unable_to_write: BTreeSet::new(),
         };
         let all = machines.ids.clone();
-        mount_disk(Path::new(CLOCKS))?;
+        mount_disk(Path::new(CLOCKS), DISK_SIZE)?;
         machines.set_clocks(&all, 0)?;
         for folder in all.iter().map(|&site| machines.folder(site)) {
             let founded = folder.with_extension("founded");
             fs::rename(&folder, &founded)?;
             fs::create_dir(&folder)?;
-            mount_disk(&folder)?;
+            mount_disk(&folder, DISK_SIZE)?;
             succeed(Command::new("cp").arg("-aT").arg(founded).arg(folder))?;
         }
         machines.switch_on(&all)?;
@@ -201,7 +202,7 @@ impl Drop for Machines {
     }
 }
 
-fn end(mut children: Vec<Child>) {
+pub(crate) fn end(mut children: Vec<Child>) {
     children.iter_mut().for_each(|child| drop(child.kill()));
     children.iter_mut().for_each(|child| drop(child.wait()));
 }
@@ -210,9 +211,9 @@ fn clock(site: u8) -> PathBuf {
     Path::new(CLOCKS).join(site.to_string())
 }
 
-fn mount_disk(folder: &Path) -> Result<()> {
+pub(crate) fn mount_disk(folder: &Path, size: &str) -> Result<()> {
     anyhow::ensure!(env::var_os(IN_NAMESPACE).is_some(), "not in a private mount namespace");
-    succeed(Command::new("mount").args(["-t", "tmpfs", "-o", DISK_SIZE, "tmpfs"]).arg(folder))
+    succeed(Command::new("mount").args(["-t", "tmpfs", "-o", size, "tmpfs"]).arg(folder))
 }
 
 /// The process may have ended meanwhile. The judge requires evidence that the fault took hold.

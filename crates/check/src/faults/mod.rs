@@ -2,7 +2,7 @@
 
 pub mod disasters;
 pub mod machines;
-mod sites;
+pub(crate) mod sites;
 mod watch;
 
 use std::fs;
@@ -68,7 +68,7 @@ impl Fault {
         }
     }
 
-    fn end(self) -> Self {
+    pub(crate) fn end(self) -> Self {
         Self { to_unix_ms: unix_us() / 1000, ..self }
     }
 }
@@ -87,6 +87,10 @@ pub enum Effect {
     DiskFailing,
     /// They count as faulty, and must go on answering.
     WrongDate,
+    /// They have withdrawn, or their cluster has a successor. Only a scene has this and the next.
+    LeftOver,
+    /// So much is lost that no site need answer.
+    Dark,
     /// Nobody may notice.
     None,
 }
@@ -176,7 +180,7 @@ pub fn command(options: &Options) -> Result<()> {
     write(&options.faults, &injector.done).and(outcome)
 }
 
-fn write(file: &Path, faults: &[Fault]) -> Result<()> {
+pub(crate) fn write(file: &Path, faults: &[Fault]) -> Result<()> {
     let mut text = String::new();
     for fault in faults {
         text += &(serde_json::to_string(fault)? + "\n");

@@ -7,7 +7,8 @@ use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::{Check, Report, Terms, seconds};
+use super::windows::Windows;
+use super::{Check, Report, seconds};
 use crate::dns::dnssec::{Nsec3, Validator, hash};
 use crate::dns::workload::{Names, address_of, ds_of, server_of};
 use crate::dns::{AAAA, DNSKEY, DS, Message, NOERROR, NS, NXDOMAIN, Name, Reader, Record};
@@ -28,6 +29,8 @@ pub enum Fact {
     Zone(String),
     /// Whether it is the known key, alone.
     Key(bool),
+    /// A denial without EDNS, which has no signatures.
+    Plain,
 }
 
 pub struct Content {
@@ -35,6 +38,8 @@ pub struct Content {
     pub marked: bool,
     /// Of any SOA or seal in it.
     pub signed_serial: Option<u32>,
+    /// Of the SOA record that a stock client sees, in an answer or in a denial.
+    pub soa_serial: Option<u32>,
     pub zone_version: Option<u32>,
     pub nsec3s: Vec<Nsec3>,
 }
@@ -44,6 +49,9 @@ pub struct Answer<'a> {
     pub round: &'a Round,
     pub server: Server,
     pub honest: bool,
+    /// It must hold all that was saved or shown before then. That is when it was asked for, except
+    /// at a site that a rescue has left over.
+    pub current_us: Micros,
     pub received_us: Micros,
     pub content: Rc<Content>,
 }
@@ -69,7 +77,13 @@ impl Answer<'_> {
         }
     }
 
-    /// The same, if it can be believed.
+    /// The serial in its SOA, if it is a denial of a name or of a type.
+    pub fn denial_serial(&self) -> Option<u32> {
+        let asked_for_it = matches!(self.round.question, Question::Soa | Question::Proof);
+        self.content.soa_serial.filter(|_| !asked_for_it)
+    }
+
+    /// The claimed serial, if it can be believed.
     pub fn serial(&self) -> Option<u32> {
         let signed = matches!(self.content.fact, Fact::Soa | Fact::Seal(..) | Fact::Zone(_));
         self.claimed_serial().filter(|_| signed || self.honest)
@@ -85,6 +99,9 @@ impl fmt::Display for Answer<'_> {
         if let Some(serial) = self.claimed_serial() {
             write!(out, ", serial {serial}")?;
         }
+        if let Some(serial) = self.denial_serial() {
+            write!(out, ", SOA {serial}")?;
+        }
         write!(out, ") at {received}")
     }
 }
@@ -92,10 +109,10 @@ impl fmt::Display for Answer<'_> {
 /// The valid replies, those of one round side by side, in the order of asking.
 pub fn validate<'a>(
     history: &'a History,
-    terms: &Terms,
+    windows: &Windows,
     report: &mut Report,
 ) -> Result<Vec<Answer<'a>>> {
-    let header = &history.header;
+    let (header, terms) = (&history.header, windows.terms);
     let mut resolver =
         Resolver { names: Names::of(header), dnssec: Validator::new(&header.dnskey)? };
     let mut rounds: Vec<_> = history.rounds.iter().collect();
@@ -122,6 +139,10 @@ pub fn validate<'a>(
                     round,
                     server,
                     honest,
+                    current_us: match content.marked || content.fact == Fact::Plain {
+                        true => windows.informed_us(server, round.sent_us),
+                        false => round.sent_us,
+                    },
                     received_us,
                     content: content.clone(),
                 });
@@ -154,13 +175,21 @@ impl Resolver {
         }
         ensure!(matches!(message.rcode, NOERROR | NXDOMAIN), "response code {}", message.rcode);
         ensure!(message.question == Some(self.names.question(round.question)), "another question");
-        self.dnssec.section(&message.answer, None, now_s)?;
-        self.dnssec.section(&message.authority, Some(NS), now_s)?;
+        if round.question != Question::Plain {
+            self.dnssec.section(&message.answer, None, now_s)?;
+            self.dnssec.section(&message.authority, Some(NS), now_s)?;
+        }
 
         let nsec3s = Nsec3::all_in(&message.authority)?;
         let origin = &self.names.origin;
-        let mut signed_serial = data_of(&message, origin, SOA).first().copied().map(soa_serial);
+        let soa_serial = data_of(&message, origin, SOA).first().copied().map(soa_serial);
+        let mut signed_serial = soa_serial;
         let fact = match round.question {
+            Question::Plain => {
+                ensure!(message.rcode == NXDOMAIN, "a name that nobody sent");
+                signed_serial = None;
+                Fact::Plain
+            }
             Question::Soa => signed_serial.map(|_| Fact::Soa).context("no SOA")?,
             Question::Key => Fact::Key(data_of(&message, origin, DNSKEY) == [&self.dnssec.dnskey]),
             Question::Seal => {
@@ -181,7 +210,7 @@ impl Resolver {
             Question::Receipt(id, _) => Fact::Receipt(id, self.receipt(id, &message, &nsec3s)?),
         };
         let (marked, zone_version) = (message.is_marked(), message.zone_version());
-        let content = Content { fact, marked, signed_serial, zone_version, nsec3s };
+        let content = Content { fact, marked, signed_serial, soa_serial, zone_version, nsec3s };
         let unsigned = self.check_unsigned(round, &message, &content);
         Ok(Some((Rc::new(content), unsigned)))
     }

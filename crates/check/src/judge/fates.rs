@@ -157,7 +157,7 @@ fn check_denials(answer: &Answer, by_hash: &BTreeMap<Hash, &Fate>, report: &mut 
         });
     };
     if answer.holds_all_saved() {
-        expect_none(Check::Fresh, denied().find(|fate| fate.saved_us < answer.round.sent_us));
+        expect_none(Check::Fresh, denied().find(|fate| fate.saved_us < answer.current_us));
     }
     if let Some(serial) = answer.serial() {
         expect_none(Check::OneHistory, denied().find(|fate| fate.present_at <= serial));

@@ -108,7 +108,7 @@ impl<'a> HotName<'a> {
             step.current_at = step.current_at.max(serial);
         }
         if answer.holds_all_saved() {
-            let fresh = answer.round.sent_us <= step.overwritten_us();
+            let fresh = answer.current_us <= step.overwritten_us();
             report.expect(Check::Fresh, fresh, || {
                 let lacking = step.overwritten_by.expect("it was overwritten");
                 format!("{answer}, and so lacks {lacking}, which follows {}", step.fate)
@@ -167,7 +167,7 @@ impl<'a> HotName<'a> {
 
     fn check_absence(&self, answer: &Answer, report: &mut Report) {
         if answer.holds_all_saved() {
-            let fresh = self.may_be_free(answer.round.sent_us, answer.received_us);
+            let fresh = self.may_be_free(answer.current_us, answer.received_us);
             let how = || format!("{answer}, but a saved write follows every deletion until then");
             report.expect(Check::Fresh, fresh, how);
         }

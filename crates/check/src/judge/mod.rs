@@ -1,7 +1,8 @@
 //! Holds a history against the promises. `docs/promises.md` gives the argument for each check.
 //!
-//! Safety is judged at every moment, however many sites are down. The list of faults only says
-//! when the promises of time apply, which dates a seal may have, and where evidence is required.
+//! Safety is judged at every moment, however many sites are down. The list of faults says when the
+//! promises of time apply, which dates a seal may have, when a denial may carry an older SOA, which
+//! sites a rescue has left over, and where evidence is required.
 
 mod answers;
 mod chain;
@@ -9,6 +10,8 @@ mod disasters;
 mod fates;
 mod hot_names;
 mod report;
+mod rising;
+mod scenes;
 mod serials;
 mod timing;
 mod windows;
@@ -17,7 +20,7 @@ use anyhow::Result;
 use clap::Args;
 
 use crate::faults::Fault;
-use crate::history::{History, Micros};
+use crate::history::{History, Micros, Question};
 pub use report::{Check, Report};
 
 /// The time of what never happened.
@@ -25,6 +28,7 @@ const NEVER: Micros = Micros::MAX;
 /// These two are what SECURITY.md gives for the default delay between sites.
 const DEFAULT_LEASE_MS: u32 = 160;
 const DEFAULT_QUERY_WAIT_MS: u32 = 500;
+const DEFAULT_NEWS_MS: u32 = 2000;
 
 /// What the judge must know of the cluster.
 #[derive(Args)]
@@ -38,6 +42,12 @@ pub struct Terms {
     /// The longest that the cluster lets a query wait
     #[arg(long, default_value_t = DEFAULT_QUERY_WAIT_MS)]
     pub query_wait_ms: u32,
+    /// How long a site that a rescue has left over may take to learn that an answer is stale
+    #[arg(long, default_value_t = DEFAULT_NEWS_MS)]
+    pub news_ms: u32,
+    /// The history is of `run --scene`, whose only promise of time is that some site answers
+    #[arg(long)]
+    pub scene: bool,
 }
 
 impl Default for Terms {
@@ -46,6 +56,8 @@ impl Default for Terms {
             hostile: Vec::new(),
             lease_ms: DEFAULT_LEASE_MS,
             query_wait_ms: DEFAULT_QUERY_WAIT_MS,
+            news_ms: DEFAULT_NEWS_MS,
+            scene: false,
         }
     }
 }
@@ -53,16 +65,23 @@ impl Default for Terms {
 /// Runs every check.
 pub fn judge(history: &History, faults: &[Fault], terms: &Terms) -> Result<Report> {
     let mut report = Report::default();
-    let answers = answers::validate(history, terms, &mut report)?;
+    let windows = windows::Windows::new(history, faults, terms);
+    let mut answers = answers::validate(history, &windows, &mut report)?;
     let fates = fates::establish(history, &answers, terms, &mut report);
+    rising::check(history, &fates, &answers, &windows, &mut report);
+    // Without EDNS a reply has no signature and no mark, so only its serial can be judged.
+    answers.retain(|answer| answer.round.question != Question::Plain);
     fates::check_receipts(history, &fates, &answers, &mut report);
     hot_names::check(&fates, &answers, &mut report);
-    let windows = windows::Windows::new(history, faults, terms);
     serials::check(history, &fates, &answers, &windows, &mut report);
-    disasters::check(history, &fates, &answers, &windows, &mut report);
-    timing::check(history, &fates, &answers, &windows, &mut report);
-    windows.require_evidence(&fates, &answers, &mut report);
-    report.require_evidence();
+    if terms.scene {
+        scenes::check(history, &fates, &answers, &windows, &mut report);
+    } else {
+        disasters::check(history, &fates, &answers, &windows, &mut report);
+        timing::check(history, &fates, &answers, &windows, &mut report);
+        windows.require_evidence(&fates, &answers, &mut report);
+    }
+    report.require_evidence(!terms.scene);
     Ok(report)
 }
 

@@ -18,6 +18,7 @@ pub enum Check {
     Survives,
     Final,
     MatchingSerials,
+    SiteSerials,
     GuardSerials,
     Linear,
     SameKey,
@@ -29,10 +30,11 @@ pub enum Check {
     Unmarked,
     Servfail,
     Resumes,
+    NotDark,
     Evidence,
 }
 
-const CHECKS: [(Check, &str); 23] = [
+const CHECKS: [(Check, &str); 25] = [
     (Check::Valid, "P1 honest answers validate"),
     (Check::Committed, "P1 only what was sent, and not refused, shows"),
     (Check::OneContent, "P1 one content for each serial"),
@@ -44,6 +46,7 @@ const CHECKS: [(Check, &str); 23] = [
     (Check::Survives, "P2 saved updates are there at the end"),
     (Check::Final, "P2 a verdict is final"),
     (Check::MatchingSerials, "P3 matching serials never fall"),
+    (Check::SiteSerials, "P3 only an outage's denial has an older serial"),
     (Check::GuardSerials, "P3 a guard's serials never fall"),
     (Check::Linear, "P3 what one showed unmarked, all show"),
     (Check::SameKey, "P4 the key never changes"),
@@ -55,6 +58,7 @@ const CHECKS: [(Check, &str); 23] = [
     (Check::Unmarked, "P5 no marks while no fault is on (time)"),
     (Check::Servfail, "P5 SERVFAIL in bounded time (time)"),
     (Check::Resumes, "P5 updates within 10 s of a disaster (time)"),
+    (Check::NotDark, "P5 some site answers during a runbook (time)"),
     (Check::Evidence, "each fault and promise was put to the test"),
 ];
 
@@ -70,6 +74,7 @@ impl Check {
                 | Self::Unmarked
                 | Self::Servfail
                 | Self::Resumes
+                | Self::NotDark
         )
     }
 
@@ -84,6 +89,7 @@ impl Check {
                 | Self::Unmarked
                 | Self::Servfail
                 | Self::Resumes
+                | Self::NotDark
                 | Self::Evidence
         )
     }
@@ -125,8 +131,10 @@ impl Report {
         self.notes.push(note);
     }
 
-    pub(crate) fn require_evidence(&mut self) {
-        for (check, title) in CHECKS.iter().filter(|(check, _)| !check.is_conditional()) {
+    pub(crate) fn require_evidence(&mut self, of_time_too: bool) {
+        let is_required =
+            |check: Check| !check.is_conditional() && (of_time_too || !check.is_timing());
+        for (check, title) in CHECKS.iter().filter(|(check, _)| is_required(*check)) {
             let tested = self.tallies.contains_key(check);
             self.expect(Check::Evidence, tested, || format!("nothing tested \"{title}\""));
         }

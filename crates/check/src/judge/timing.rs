@@ -29,7 +29,8 @@ pub fn check(
     check_latency(fates, windows, report);
     check_servfail(history, windows, report);
     check_marks(answers, windows, report);
-    let mut rounds: Vec<_> = history.rounds.iter().filter(|round| !round.audit).collect();
+    let is_timed = |round: &&Round| !round.audit && round.question != Question::Plain;
+    let mut rounds: Vec<_> = history.rounds.iter().filter(is_timed).collect();
     rounds.sort_by_key(|round| round.sent_us);
     let nsec3s = answers.iter().flat_map(|answer| &answer.content.nsec3s);
     let chain = Chain::new(&history.header, fates, nsec3s.flat_map(|it| [it.owner, it.next]));
@@ -51,7 +52,7 @@ pub fn check(
 }
 
 /// They excuse nothing, but say where to look first.
-fn note_lags(history: &History, report: &mut Report) {
+pub fn note_lags(history: &History, report: &mut Report) {
     if let Some(worst) = history.lags.iter().max_by_key(|lag| lag.late_us) {
         let (times, late, at) = (history.lags.len(), seconds(worst.late_us), seconds(worst.due_us));
         report.note(format!(

@@ -9,7 +9,7 @@ use super::fates::{Fate, Fates};
 use super::{Check, NEVER, Report, Terms, seconds};
 use crate::cluster::tolerated;
 use crate::faults::{Effect, Fault};
-use crate::history::{History, Micros, SECOND, Server};
+use crate::history::{FOUNDING, History, Micros, SECOND, Server};
 
 /// For so long after its fault was undone, a site does not yet count as correct.
 const SETTLING: Micros = 5 * SECOND;
@@ -18,7 +18,7 @@ pub const RESUME_WITHIN: Micros = 10 * SECOND;
 /// By so long after it began, a fault has certainly taken hold.
 const ONSET: Micros = SECOND;
 /// Sites serve in an outage only once the others have been silent for 2 s and one lapse of a lease.
-const FINDING_ABSENT: Micros = 3 * SECOND;
+pub const FINDING_ABSENT: Micros = 3 * SECOND;
 
 pub struct Window<'a> {
     pub fault: &'a Fault,
@@ -35,9 +35,9 @@ impl Window<'_> {
     /// Whether it excuses its sites from answering at some time in this stretch.
     fn silences(&self, from_us: Micros, to_us: Micros) -> bool {
         let silent_from_us = match self.fault.effect {
-            Effect::Down | Effect::Impaired => self.from_us,
+            Effect::Down | Effect::Impaired | Effect::LeftOver => self.from_us,
             Effect::DiskFailing => self.to_us,
-            Effect::CutOff | Effect::WrongDate | Effect::None => return false,
+            Effect::CutOff | Effect::WrongDate | Effect::Dark | Effect::None => return false,
         };
         silent_from_us <= to_us && from_us < self.to_us + SETTLING
     }
@@ -119,6 +119,41 @@ impl<'a> Windows<'a> {
         unreachable.len() > tolerated(self.sites.len())
     }
 
+    /// Whether this replica may find more than f sites absent at some time in this stretch. A
+    /// hostile site can be absent at will, and one that has withdrawn is absent from its cluster.
+    pub fn may_miss_more_than_f(&self, site: u8, from_us: Micros, to_us: Micros) -> bool {
+        let hides = |it: &Window, other: u8| match it.fault.effect {
+            Effect::CutOff => {
+                let is_felt = it.from_us <= to_us && from_us < it.to_us + SETTLING;
+                is_felt && it.fault.sites.contains(&site) != it.fault.sites.contains(&other)
+            }
+            Effect::Down | Effect::Impaired | Effect::DiskFailing if other == site => false,
+            _ => it.fault.sites.contains(&other) && it.silences(from_us, to_us),
+        };
+        let peers = self.sites.iter().map(|id| id + site / FOUNDING * FOUNDING);
+        let absent = peers.filter(|&other| {
+            self.terms.hostile.contains(&other) || self.all.iter().any(|it| hides(it, other))
+        });
+        absent.count() > tolerated(self.sites.len())
+    }
+
+    /// The time up to which this server must know what was saved, when it is asked at `asked_us`.
+    /// Nothing waits for a site that is left over, so it can only learn afterwards, and only from
+    /// sites in its reach.
+    pub fn informed_us(&self, server: Server, asked_us: Micros) -> Micros {
+        let at = |effect, time_us| {
+            self.all.iter().find(|it| {
+                let is_hit = it.fault.sites.iter().any(|&site| server == Server::Replica(site));
+                is_hit && it.fault.effect == effect && (it.from_us..=it.to_us).contains(&time_us)
+            })
+        };
+        if at(Effect::LeftOver, asked_us).is_none() {
+            return asked_us;
+        }
+        let heard_us = asked_us - Micros::from(self.terms.news_ms) * 1000;
+        at(Effect::CutOff, heard_us).map_or(heard_us, |cut| cut.from_us)
+    }
+
     /// Whether this server must answer, in this whole stretch.
     pub fn is_up(&self, server: Server, from_us: Micros, to_us: Micros) -> bool {
         let Server::Replica(site) = server else { return self.is_live(from_us, to_us) };
@@ -167,10 +202,10 @@ impl<'a> Windows<'a> {
         let is_live = self.is_live(from_us, to_us);
         let parts = |fault: &Fault, other: &u8| match fault.effect {
             Effect::CutOff => fault.sites.contains(&site) != fault.sites.contains(other),
-            Effect::Down | Effect::Impaired => fault.sites.contains(other),
+            Effect::Down | Effect::Impaired | Effect::LeftOver => fault.sites.contains(other),
             // Such a site follows no versions, and so falls behind while the others go on.
             Effect::DiskFailing => fault.sites.contains(&site) && is_live,
-            Effect::WrongDate | Effect::None => false,
+            Effect::WrongDate | Effect::Dark | Effect::None => false,
         };
         let honest = self.sites.iter().filter(|it| !self.terms.hostile.contains(it));
         let in_reach =

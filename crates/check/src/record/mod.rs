@@ -31,6 +31,8 @@ use crate::history::{Header, Lag, Line, Micros, Server, unix_us};
 
 /// Beyond this many updates without an outcome, the registrars wait.
 const UNDECIDED_MAX: usize = 400;
+/// A rescue takes long, and meanwhile each is sent to the sites of every cluster twice a second.
+const UNDECIDED_IN_RESCUE_MAX: usize = 50;
 const LINES_QUEUED_MAX: usize = 65_536;
 const LAG_PROBE_US: Micros = 10_000;
 const LAG_NOTED_FROM_US: Micros = 50_000;
@@ -64,6 +66,9 @@ pub struct Options {
     /// Also ask this guard, which must run in `fresh` mode
     #[arg(long, value_name = "ADDR:PORT")]
     pub guard: Vec<SocketAddr>,
+    /// The sites of clusters that a scene will found
+    #[arg(skip)]
+    pub successors: Vec<(u8, SocketAddr)>,
     /// Where to write the history
     #[arg(long, value_name = "FILE")]
     pub history: PathBuf,
@@ -147,6 +152,7 @@ fn prepare(options: &Options, lines: mpsc::SyncSender<Line>) -> Result<Clients> 
     for replica in &cluster.replicas {
         servers.push((Server::Replica(replica.id), replica.address()?));
     }
+    servers.extend(options.successors.iter().map(|&(site, at)| (Server::Replica(site), at)));
     servers.extend((1..).map(Server::Guard).zip(options.guard.iter().copied()));
 
     let (began, unix_us) = (Instant::now(), unix_us());
@@ -210,7 +216,9 @@ async fn offer_load(
         due
     });
     let [mut update_rng, mut question_rng] = [load.seed, !load.seed].map(ChaCha8Rng::seed_from_u64);
-    let undecided = Arc::new(Semaphore::new(UNDECIDED_MAX));
+    let places =
+        if options.successors.is_empty() { UNDECIDED_MAX } else { UNDECIDED_IN_RESCUE_MAX };
+    let undecided = Arc::new(Semaphore::new(places));
     let mut tasks = JoinSet::new();
     let time_up = sleep(Duration::from_secs(options.seconds));
     tokio::pin!(stop, time_up);

@@ -52,14 +52,18 @@ pub async fn ask_anything(clients: Arc<Clients>, hot_names: u16, mut rng: ChaCha
     ask(&clients, question, Manner { zone_version, tcp, audit: false }).await;
 }
 
-/// Asks every server, and returns how many gave an unmarked answer. A proof goes with each seal.
+/// Asks every server, and returns how many gave an unmarked answer. A proof goes with each seal,
+/// and a denial without EDNS with each SOA.
 pub async fn ask(clients: &Clients, question: Question, manner: Manner) -> usize {
-    let proof = async {
-        if question == Question::Seal {
-            round(clients, Question::Proof, Manner { zone_version: false, ..manner }).await;
-        }
+    let companion = async {
+        let question = match question {
+            Question::Seal => Question::Proof,
+            Question::Soa => Question::Plain,
+            _ => return,
+        };
+        round(clients, question, Manner { zone_version: false, ..manner }).await;
     };
-    tokio::join!(round(clients, question, manner), proof).0
+    tokio::join!(round(clients, question, manner), companion).0
 }
 
 async fn round(clients: &Clients, question: Question, manner: Manner) -> usize {

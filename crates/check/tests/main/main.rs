@@ -11,7 +11,7 @@ use std::sync::Mutex;
 
 use septet_check::faults;
 use septet_check::history::History;
-use septet_check::judge::{Check, Terms, judge};
+use septet_check::judge::{Check, Report, Terms, judge};
 
 /// Runs the whole check, and says whether it passed. One at a time, as each wants the cores.
 fn run(dir: &Path, arguments: &str) -> bool {
@@ -23,6 +23,11 @@ fn run(dir: &Path, arguments: &str) -> bool {
     println!("{}", String::from_utf8_lossy(&[output.stderr, output.stdout].concat()));
     assert!(matches!(output.status.code(), Some(0 | 1)), "the check could not run");
     output.status.success()
+}
+
+fn judged(dir: &Path, terms: &Terms) -> Report {
+    let history = History::read(&dir.join("history.jsonl")).unwrap();
+    judge(&history, &faults::read(&dir.join("faults.jsonl")).unwrap(), terms).unwrap()
 }
 
 const FAULTS: &str = "--seed 1 --guard --kinds isolate,flicker,relay,kill-all";
@@ -41,13 +46,21 @@ fn nothing_saved_is_lost_when_all_sites_crash_in_handovers_and_two_lose_their_di
     assert!(passed, "the history and the sites' logs are in {}", dir.keep().display());
 }
 
+/// Nothing can tell this from a power cut, as `docs/limits.md` says.
+#[test]
+fn a_scene_finds_the_updates_that_are_lost_when_all_sites_are_restored_without_witnesses() {
+    let dir = tempfile::tempdir().unwrap();
+    assert!(!run(dir.path(), "--seed 1 --scene restore --count 7 --refresh off"));
+    let report = judged(dir.path(), &Terms { scene: true, ..Terms::default() });
+    assert!(report.violations(Check::Survives) > 0 && report.violations(Check::Fresh) > 0);
+    assert_eq!(report.violations(Check::Valid), 0);
+}
+
 #[test]
 fn the_same_check_finds_stale_answers_when_fences_are_off() {
     let dir = tempfile::tempdir().unwrap();
     assert!(!run(dir.path(), &format!("{FAULTS} -- --refresh off --no-fences")));
-    let history = History::read(&dir.path().join("history.jsonl")).unwrap();
-    let faults = faults::read(&dir.path().join("faults.jsonl")).unwrap();
-    let report = judge(&history, &faults, &Terms::default()).unwrap();
+    let report = judged(dir.path(), &Terms::default());
     assert!(report.violations(Check::Fresh) > 0);
     assert_eq!(report.violations(Check::Valid) + report.violations(Check::OneContent), 0);
 }

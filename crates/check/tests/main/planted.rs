@@ -1,6 +1,7 @@
 //! One real history, falsified in one way after another. Each must be caught, by the right check.
 
 mod disasters;
+mod serials;
 
 use std::sync::LazyLock;
 
@@ -89,6 +90,12 @@ fn find(message: &[u8], bytes: &[u8]) -> Option<usize> {
 fn zone_version(message: &mut [u8]) -> &mut [u8] {
     let at = find(message, &[0, 19, 0, 6, 1, 0]).unwrap() + 6;
     &mut message[at..at + 4]
+}
+
+/// Adds Extended DNS Error 3 to a message that ends with an empty OPT record.
+fn mark(message: &mut Vec<u8>) {
+    message.pop();
+    message.extend([6, 0, 15, 0, 2, 0, 3]);
 }
 
 fn is_hot_referral(round: &Round, message: &[u8]) -> bool {
@@ -354,9 +361,7 @@ fn a_query_for_a_changing_name_that_waits_too_long() {
 fn a_mark_in_a_healthy_cluster_or_beside_two_hostile_sites() {
     let mut case = REAL.clone();
     let mut round = case.round(|round, _| round.question == Question::Soa && !round.zone_version);
-    let message = &mut round.replies[0].message;
-    message.pop();
-    message.extend([6, 0, 15, 0, 2, 0, 3]);
+    mark(&mut round.replies[0].message);
     case.replay(round);
     for hostile in [vec![], vec![6, 7]] {
         let terms = Terms { hostile, ..Terms::default() };

@@ -1,0 +1,169 @@
+//! Old serials, given again after everything else, in each place where a client can see one.
+
+use super::*;
+
+const THREE: &[u8] = &[1, 2, 3];
+
+/// An early answer that some servers give again, 10 s after the history's end.
+#[derive(Clone)]
+struct Replay {
+    case: Case,
+    round: Round,
+}
+
+impl Replay {
+    fn of(wanted: impl Fn(Question, u8) -> bool) -> Self {
+        let mut case = REAL.clone();
+        case.faults.clear();
+        let mut round =
+            case.round(|it, message| !it.zone_version && wanted(it.question, rcode(message)));
+        round.sent_us = case.end_us() + 10 * SECOND;
+        Self { case, round }.by(&[7])
+    }
+
+    fn of_soa() -> Self {
+        Self::of(|question, _| question == Question::Soa)
+    }
+
+    fn of_denial() -> Self {
+        Self::of(|question, code| matches!(question, Question::Receipt(..)) && code == NXDOMAIN)
+    }
+
+    fn by(mut self, sites: &[u8]) -> Self {
+        let voice = |&site| (Server::Replica(site), self.round.sent_us + 1);
+        self.round.replies[0].from = sites.iter().map(voice).collect();
+        self
+    }
+
+    fn marked(mut self) -> Self {
+        mark(&mut self.round.replies[0].message);
+        self
+    }
+
+    /// The times are relative to the replay.
+    fn with(mut self, effect: Effect, sites: &[u8], from_s: i64, to_s: i64) -> Self {
+        let [from_us, to_us] = [from_s, to_s].map(|it| self.round.sent_us + it * SECOND);
+        self.case.add_fault(sites, from_us, to_us);
+        self.case.faults.last_mut().unwrap().effect = effect;
+        self
+    }
+
+    fn in_outage(self) -> Self {
+        self.with(Effect::Down, THREE, -9, 9)
+    }
+
+    fn breaks(mut self, check: Check) -> bool {
+        self.case.history.rounds.push(self.round);
+        self.case.judged().violations(check) > 0
+    }
+}
+
+#[test]
+fn an_older_soa_is_allowed_only_in_a_marked_denial() {
+    let no_ds =
+        || Replay::of(|it, code| matches!(it, Question::Receipt(_, Form::Ds)) && code == NOERROR);
+    for denial in [Replay::of_denial(), no_ds()] {
+        assert!(!denial.clone().marked().in_outage().breaks(Check::SiteSerials));
+        assert!(denial.clone().in_outage().breaks(Check::SiteSerials));
+        assert!(denial.in_outage().breaks(Check::Linear));
+    }
+    for question in [Question::Soa, Question::Seal] {
+        assert!(Replay::of(|it, _| it == question).marked().in_outage().breaks(Check::SiteSerials));
+    }
+    assert!(Replay::of(|it, _| it == Question::Plain).in_outage().breaks(Check::SiteSerials));
+}
+
+#[test]
+fn an_older_zone_version_is_not_allowed_even_there() {
+    let mut replay = Replay::of_denial().in_outage();
+    let message = &mut replay.round.replies[0].message;
+    message.pop();
+    message.extend([16, 0, 15, 0, 2, 0, 3, 0, 19, 0, 6, 1, 0, 0, 0, 0, 1]);
+    replay.round.zone_version = true;
+    assert!(replay.breaks(Check::SiteSerials));
+}
+
+#[test]
+fn an_older_soa_is_allowed_only_while_more_than_f_sites_are_absent() {
+    let denial = || Replay::of_denial().marked();
+    assert!(denial().breaks(Check::SiteSerials));
+    for (effect, sites, from_s, to_s, is_allowed) in [
+        (Effect::CutOff, THREE, -9, 9, true),
+        (Effect::CutOff, &[5, 6, 7], -9, 9, true),
+        (Effect::CutOff, &[3, 4, 5, 6, 7], -9, 9, false),
+        (Effect::Down, &[1, 2], -9, 9, false),
+        (Effect::Down, &[1, 2, 7], -9, -1, false),
+        (Effect::Down, THREE, 1, 9, false),
+        (Effect::Down, THREE, -9, -6, false),
+        (Effect::DiskFailing, THREE, -9, 9, false),
+        (Effect::WrongDate, THREE, -9, 9, false),
+    ] {
+        let is_caught = denial().with(effect, sites, from_s, to_s).breaks(Check::SiteSerials);
+        assert_ne!(is_caught, is_allowed, "{sites:?} from {from_s} s to {to_s} s");
+    }
+}
+
+#[test]
+fn three_sites_may_never_agree_on_an_older_serial() {
+    let plain = Replay::of(|it, _| it == Question::Plain);
+    for replay in [Replay::of_denial().marked(), Replay::of_soa().marked(), plain] {
+        assert!(replay.clone().by(&[5, 6, 7]).in_outage().breaks(Check::MatchingSerials));
+        assert!(!replay.by(&[6, 7]).in_outage().breaks(Check::MatchingSerials));
+    }
+}
+
+#[test]
+fn a_serial_that_was_shown_only_in_marked_denials_binds_later_answers() {
+    let mut replay = Replay::of_soa().by(&[5, 6, 7]).in_outage();
+    replay.case.history.rounds.reverse();
+    let mut newest = replay.case.round(|it, message| {
+        matches!(it.question, Question::Receipt(..))
+            && !it.zone_version
+            && rcode(message) == NXDOMAIN
+    });
+    mark(&mut newest.replies[0].message);
+    replay.case.history.rounds = vec![newest];
+    assert!(replay.clone().breaks(Check::MatchingSerials));
+    assert!(replay.breaks(Check::SiteSerials));
+}
+
+#[test]
+fn a_guard_has_no_exception() {
+    let mut replay = Replay::of_denial().marked().in_outage();
+    let mut newest = replay.case.round(|it, _| it.question == Question::Soa && it.audit);
+    for round in [&mut replay.round, &mut newest] {
+        round.replies[0].from[0].0 = Server::Guard(1);
+    }
+    replay.case.history.header.servers.push(Server::Guard(1));
+    replay.case.history.rounds.push(newest);
+    assert!(replay.breaks(Check::GuardSerials));
+}
+
+#[test]
+fn a_site_that_is_left_over_is_excused_only_until_two_seconds_after_it_could_know() {
+    let left_over = |it: Replay, sites| it.with(Effect::LeftOver, sites, -999, 9);
+    let cut_until = |it: Replay, to_s| it.with(Effect::CutOff, &[7], -999, to_s);
+    let stale = || Replay::of_soa().marked();
+    for check in [Check::Fresh, Check::SiteSerials] {
+        assert!(!cut_until(left_over(stale(), &[7]), -1).breaks(check));
+        assert!(cut_until(left_over(stale(), &[7]), -3).breaks(check));
+        assert!(cut_until(left_over(stale(), &[6]), -1).breaks(check));
+        assert!(cut_until(left_over(Replay::of_soa(), &[7]), -1).breaks(check));
+        assert!(left_over(stale(), &[7]).breaks(check));
+    }
+}
+
+#[test]
+fn a_zone_that_goes_dark_in_a_scene() {
+    let dark = |seconds: i64, excused_s: i64| {
+        let mut case = REAL.clone();
+        let stretch = 2 * SECOND..(2 + seconds) * SECOND;
+        let voices = case.history.rounds.iter_mut().flat_map(|it| &mut it.replies);
+        voices.for_each(|reply| reply.from.retain(|it| !stretch.contains(&it.1)));
+        case.add_fault(THREE, stretch.start, stretch.start + excused_s * SECOND);
+        case.faults.last_mut().unwrap().effect = Effect::Dark;
+        let terms = Terms { scene: true, ..Terms::default() };
+        judge(&case.history, &case.faults, &terms).unwrap().violations(Check::NotDark)
+    };
+    assert_eq!(dark(5, 1), dark(5, 5) + 1);
+}
