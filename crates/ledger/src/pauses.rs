@@ -8,7 +8,7 @@
 //! Rule: two seals of one history always agree, whatever the leaders and the clocks did. Time only
 //! decides which pauses are listed. The comparison itself reads no clock.
 
-use crate::{Progress, State, Version, books};
+use crate::{Progress, Settings, State, Version, books};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
     Name, Seal, ZoneKey,
@@ -147,6 +147,13 @@ impl PausesProof {
     pub fn verify_with_block(self, origin: &Name, key: &ZoneKey) -> Option<(SealedPauses, Hash)> {
         let digest = self.progress()?.digest;
         Some((self.verify(origin, key)?, digest))
+    }
+
+    /// Whether the survivors of a rescue made the seal, if it is genuine. The log gives each of its
+    /// seals the validity that follows from the block's clock, and a renewal that of its own date.
+    pub fn is_of_renewal(&self, settings: &Settings) -> Option<bool> {
+        let Progress { clock, time_ms, .. } = self.progress()?;
+        Some(clock.validity(time_ms, settings) != self.seal.claim.validity)
     }
 
     /// Where the log stands in its version, if it is genuine.

@@ -8,6 +8,7 @@ use crate::{
     Notice, Period, PeriodKeys, Registrar, Settings, Site, SiteCard, State, Statement, Step,
     Version,
     operators::{Action, Mandate, Operator, Proposal},
+    rescue::{Estate, Resigning},
 };
 use ed25519_dalek::SigningKey;
 use rand_chacha::ChaCha20Rng;
@@ -170,8 +171,12 @@ impl Log {
     }
 
     fn of_genesis(genesis: Genesis, keys: Keys, zone: Trie) -> Self {
-        let cluster = Arc::new(Cluster::new(genesis).unwrap());
-        let genesis = State::at_genesis(&cluster, zone).unwrap();
+        Self::starting_from(Cluster::new(genesis).unwrap(), keys, [zone, Trie::default()])
+    }
+
+    fn starting_from(cluster: Cluster, keys: Keys, tries: [Trie; 2]) -> Self {
+        let cluster = Arc::new(cluster);
+        let genesis = State::at_start(&cluster, tries).unwrap();
         let ledger = Ledger::new(cluster.clone(), &genesis);
         let (blocks, versions, signers) = Default::default();
         Self { cluster, keys, genesis, blocks, versions, time_ms: 1 << 40, ledger, signers }
@@ -188,10 +193,52 @@ impl Log {
         let genesis = Genesis { format: level.0, ..cluster.genesis.clone() };
         let mut log = Self::of_genesis(genesis, keys, state.zone);
         log.make_key();
-        while !log.state().progress.renewal.whole {
-            log.append(|block| block.sign_more = true);
-        }
+        log.sign_zone();
         log
+    }
+
+    /// Takes the first signing of the zone to its end.
+    pub fn sign_zone(&mut self) {
+        while !self.state().progress.renewal.whole {
+            self.append(|block| block.sign_more = true);
+        }
+    }
+
+    /// What survivors would settle on whose newest version is the last one.
+    fn estate(&self) -> Estate {
+        let base = &self.versions.last().expect("something is sealed").0;
+        Estate::settle(self.cluster.clone(), base, &BTreeMap::new(), |_, _| Vec::new()).0
+    }
+
+    /// The last version, as a rescue would renew it at [`Self::time_ms`] and a minute.
+    pub fn renewal(&mut self) -> Version {
+        let period = self.period();
+        let mut resigning = Resigning::new(&self.estate(), 1, self.time_ms / 1000 + 60);
+        while resigning.advance(|batch| Ok::<_, ()>(self.sign(&period, batch))) == Ok(true) {}
+        let unsealed = resigning.finish();
+        let signature = self.sign(&period, &[unsealed.message(&self.cluster)])[0];
+        unsealed.seal(signature).0
+    }
+
+    /// A cluster that is founded on the last version, has its charter, and has yet to sign the zone.
+    pub fn successor(&mut self) -> Self {
+        let mut keys = Keys::new(self.keys.rng.next_u64());
+        let card = |old: &SiteCard| SiteCard { member: keys.member(1), ..old.clone() };
+        let sites = self.cluster.genesis.sites.iter().map(card).collect();
+        let mut genesis = self.estate().draft(1, sites, operators());
+        let resharing = genesis.first_resharing().unwrap();
+        let deal = |site| {
+            let share = self.share(site, &self.period());
+            (site, resharing.deal(site, Some(&share), &mut keys.rng).unwrap())
+        };
+        genesis.heritage.as_mut().unwrap().dealings = (1..=3).map(deal).collect();
+        let (cluster, State { zone, books, .. }) = (Cluster::new(genesis).unwrap(), self.state());
+        let tries = cluster.genesis.heritage.as_ref().unwrap().tries(&cluster, [zone, books]);
+        let mut heir = Self::starting_from(cluster, keys, tries.unwrap());
+        heir.time_ms = self.time_ms;
+        heir.post([1, 2, 3, 4, 5].map(|site| heir.witness(site)));
+        heir.idle(5_000);
+        heir
     }
 
     /// After the last block.

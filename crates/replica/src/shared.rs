@@ -34,6 +34,8 @@ pub struct Shared {
     pub stored: Milestone,
     /// The highest verified seal that a peer has shown it.
     pub peers_seal: Mutex<Option<SealedPauses>>,
+    /// The seals that may prove its answers stale, while it has no lease.
+    pub known_seals: Mutex<septet_protocol::outage::KnownSeals>,
     /// It has asked its peers for their seals, and those in reach have answered.
     pub has_surveyed: Watched<bool>,
     /// Recent sealed versions, for the secondaries.

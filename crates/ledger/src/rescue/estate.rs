@@ -19,7 +19,7 @@ const BLANK: [u8; 64] = [0; 64];
 /// Rule: a successor's serials are above those of any testimony that its estate has left out. That
 /// survivor learns of the successor only by a higher serial. Each step adds the lead again, so that
 /// a founding also begins above one that was given up.
-const SUCCESSORS_LEAD: u32 = 1 << 24;
+pub const SUCCESSORS_LEAD: u32 = 1 << 24;
 /// By RFC 1982 a serial must rise by less than half of its range, also over several rescues.
 const MAX_LEADS: u32 = 16;
 

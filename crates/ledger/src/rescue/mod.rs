@@ -10,6 +10,6 @@ mod resigning;
 mod successor;
 
 pub(crate) use estate::carried;
-pub use estate::{Estate, Tip};
+pub use estate::{Estate, SUCCESSORS_LEAD, Tip};
 pub use heritage::Heritage;
 pub use resigning::Resigning;

@@ -1,6 +1,6 @@
 //! What follows from the words of the sites.
 
-use super::{Change, Doubts, doubts::MAX_BLOCKS};
+use super::{Change, Conclusion, Doubts, Proven, Superseded};
 use crate::{Identity, Timing, leases::with_drift, outage::Policy, served};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{Cluster, Roster, Site, Version};
@@ -64,8 +64,8 @@ pub enum Finding {
     Pending,
     /// More than f sites can vouch or are ahead of this one, and resolvers had better ask those.
     OthersKnowBetter,
-    /// It has seen a genuine seal of another zone, far above its own version.
-    FarBehind,
+    /// A seal proves its whole version stale.
+    Superseded(Superseded),
     /// This site cannot tell whether the others are down, or out of its reach.
     TooFewPledges,
     /// More than f sites pledge, but more than f others neither do so nor are absent.
@@ -100,8 +100,8 @@ pub struct Tally {
     begun_at: Duration,
     /// See [`Self::note_executed`].
     executed: u64,
-    /// See [`Self::note_seal`].
-    proven: Option<Position>,
+    /// What the seals of other sites prove.
+    pub proven: Proven,
     words: BTreeMap<Site, (Duration, Word)>,
     /// The serial of each site's last pledge, and when that was first heard.
     serials: BTreeMap<Site, (u32, Duration)>,
@@ -153,7 +153,7 @@ impl Tally {
 
     /// The highest genuine seal that a peer has shown is of this version.
     pub fn note_seal(&mut self, height: u64, serial: u32) {
-        self.proven = Some(Position { height, serial, epoch: 0 });
+        self.proven.ahead = Some((height, serial));
     }
 
     /// From now on `site` is asked until it answers.
@@ -233,7 +233,8 @@ impl Tally {
     /// out, another site can still show a lower one.
     fn is_settled(&self, serial: u32, needed: usize, now: Duration) -> bool {
         let longest = with_drift(self.timing.longest_grant());
-        self.serials.values().filter(|it| it.0 == serial && it.1 + longest <= now).count() >= needed
+        let settled = self.serials.values().filter(|it| it.0 == serial && it.1 + longest <= now);
+        settled.count() >= needed && !self.proven.has_later_serial()
     }
 
     /// For a site at `own`.
@@ -242,11 +243,8 @@ impl Tally {
         if knowing_better > self.faults {
             return Finding::OthersKnowBetter;
         }
-        // Rule: no pledge outweighs a seal. A liar may withhold the version of one that is only a little
-        // higher. But one of any f + 1 honest sites has voted for this, and has a version to fetch.
-        let is_far = |it: &Position| it.height > own.height + MAX_BLOCKS as u64;
-        if self.proven.is_some_and(|it| is_far(&it) && own.lacks_the_zone_of(&it)) {
-            return Finding::FarBehind;
+        if let Some(why) = self.proven.supersedes(own) {
+            return Finding::Superseded(why);
         }
         // Rule: a site that is slow, abstains or says anything else may know of a saved update.
         let is_absent = |since: &&Duration| self.listened.0 >= **since + self.timing.absence;
@@ -380,22 +378,6 @@ impl Position {
     }
 }
 
-/// What a view needs to know of an outage.
-#[derive(Clone)]
-pub struct Conclusion {
-    /// See [`septet_server::View::outage`].
-    pub outage: Option<Outage>,
-    /// See [`septet_server::View::awaits_pledges`].
-    pub awaits_pledges: bool,
-}
-
-/// That of a site that has yet to ask.
-impl Default for Conclusion {
-    fn default() -> Self {
-        Self { outage: None, awaits_pledges: true }
-    }
-}
-
 /// A [`Tally`], and what may be served because of it.
 pub struct Inquiry {
     cluster: Arc<Cluster>,
@@ -429,7 +411,7 @@ impl Inquiry {
                 self.is_ending_until = now + self.tally.timing.silence;
                 (until, pledged)
             }
-            Finding::TooFewPledges | Finding::Unconfirmed | Finding::FarBehind
+            Finding::TooFewPledges | Finding::Unconfirmed | Finding::Superseded(_)
                 if self.policy.serve_stale =>
             {
                 (Duration::MAX, self.tally.without_the_others(position, now))
@@ -439,8 +421,9 @@ impl Inquiry {
             Finding::OthersKnowBetter if now < self.is_ending_until => {
                 return Conclusion::default();
             }
-            Finding::TooFewPledges | Finding::OthersKnowBetter | Finding::FarBehind => {
-                return Conclusion { outage: None, awaits_pledges: false };
+            Finding::TooFewPledges | Finding::OthersKnowBetter => return Conclusion::REFUSAL,
+            Finding::Superseded(why) => {
+                return Conclusion { superseded: Some(why), ..Conclusion::REFUSAL };
             }
         };
         self.last.take_if(|(old, old_own, outage)| {
@@ -458,6 +441,6 @@ impl Inquiry {
             self.last = Some((pledged, own.cloned(), outage));
         }
         let outage = self.last.as_ref().map(|(.., outage)| Outage { until, ..outage.clone() });
-        Conclusion { awaits_pledges: outage.is_some(), outage }
+        Conclusion { awaits_pledges: outage.is_some(), outage, superseded: None }
     }
 }

@@ -21,7 +21,8 @@
 //! | that a later run has released | a restarted replica releases nothing for the length of a lease |
 //! | that a successor has released | pledges count together only if none of their givers knows another to be replaced, or to be moving |
 //!
-//! So hostile sites can feign an outage only if they and the absent ones are more than f.
+//! So hostile sites can feign an outage only if they and the absent ones are more than f. Even then
+//! [a seal](KnownSeals) outweighs their pledges.
 //!
 //! [`Pledges`] is the giver's side and [`Inquiry`] the holder's. Neither has a clock or a socket.
 
@@ -30,12 +31,16 @@ mod inquiry;
 mod lineup;
 mod message;
 mod pledges;
+mod stale;
+mod view;
 
 pub use doubts::{Change, Doubts, MAX_BLOCKS};
-pub use inquiry::{Conclusion, Finding, Inquiry, Pledged, Position, Tally, Word};
+pub use inquiry::{Finding, Inquiry, Pledged, Position, Tally, Word};
 pub use lineup::Lineup;
 pub use message::{Answer, Encoded, Question, Witness};
 pub use pledges::Pledges;
+pub use stale::{KnownSeals, Proven, Seals, Superseded};
+pub use view::Conclusion;
 
 /// What an operator chooses about answers that are, or might be, out of date.
 #[derive(Clone, Copy, Debug, Default)]

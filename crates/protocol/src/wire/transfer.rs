@@ -40,6 +40,8 @@ pub enum Request {
     Claim { site: Site, incarnation: u64 },
     /// Say from which address this site has seen your calls come.
     Address { told_by: Site },
+    /// Show the newest seals that you know of. The asker, whose own this is, may be of another cluster.
+    Seals(Box<septet_zone::Seal>),
 }
 
 impl Request {
@@ -83,6 +85,7 @@ pub enum Reply {
     /// The call comes from this address, which is no site's.
     Stranger(IpAddr),
     Address(IpAddr),
+    Seals(Box<crate::outage::Seals>),
 }
 
 impl Reply {

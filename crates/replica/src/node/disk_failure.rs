@@ -22,7 +22,6 @@ use commonware_runtime::Handle;
 use futures::future::join;
 use septet_ledger::{CannotVote, ProblemKind};
 use septet_protocol::served;
-use septet_server::View;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
@@ -131,19 +130,10 @@ impl Replica {
     /// So this is done again and again.
     fn publish_without_lease(&self) {
         let shared = &self.shared;
-        let mut view = View {
-            fallback: shared.stored.get().and_then(|version| served(&shared.cluster, &version)),
-            lease_until: Duration::ZERO,
-            cut_off: true,
-            awaits_grants: false,
-            is_catching_up: false,
-            newest_seal_s: shared.expiry_time_s(),
-            wait_limit: shared.timing.query_wait,
-            ..View::clone(&self.exposed().view())
-        };
         shared.outage.set_vouching(false);
-        shared.outage.show(&mut view);
-        view.awaits_pledges &= view.fallback.is_some();
+        let newest = shared.stored.get().and_then(|version| served(&shared.cluster, &version));
+        let (conclusion, _) = shared.outage.take_conclusion();
+        let view = conclusion.unleased_view(newest, shared.expiry_time_s(), &shared.timing);
         self.exposed().publish(shared.conduct.publish(view));
     }
 

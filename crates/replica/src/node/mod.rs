@@ -24,7 +24,7 @@ use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use commonware_cryptography::ed25519::PrivateKey;
 use commonware_runtime::{Handle, Spawner, Supervisor};
-use futures::future::select_all;
+use futures::future::{join, select_all};
 use septet_ledger::{
     Affairs, CannotVote, Cluster, Delays, Phase, ProblemKind, Progress, Site, SiteCard, State,
     Status, Version,
@@ -169,6 +169,7 @@ impl Replica {
             budgets: Budgets::new(cluster.faults()),
             links_made: Watched::default(),
             meter: Meter::new(uptime.clone()),
+            known_seals: Default::default(),
             peers_seal: Default::default(),
             problems: Default::default(),
             transferred_bytes: Default::default(),
@@ -401,9 +402,9 @@ impl Replica {
         let (ctx, replica) = (Clocked::steady(ctx, self.uptime.clone()), self.clone());
         // It outlasts the stages, which a failing disk ends.
         let watcher = self.clone();
-        ctx.child("outage")
-            .dedicated()
-            .spawn(move |ctx| async move { watcher.watch_for_outage(ctx).await });
+        ctx.child("outage").dedicated().spawn(move |ctx| async move {
+            join(watcher.watch_seals(&ctx.child("seals")), watcher.watch_for_outage(ctx)).await
+        });
         // When this task ends, the runtime aborts all that were started under it.
         let stages = ctx
             .child("stages")

@@ -32,10 +32,9 @@ use septet_ledger::{
 };
 use septet_protocol::{
     Identity, encode,
-    outage::{Change, Doubts, Inquiry, Position, Witness, Word},
+    outage::{Change, Conclusion, Doubts, Inquiry, Position, Witness, Word},
     wire::{Reply, Request},
 };
-use septet_server::View;
 use std::{path::Path, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
@@ -69,11 +68,11 @@ async fn stance(ctx: &Context, replica: &Replica) -> (Option<Arc<Doubts>>, bool)
         _ = replica.watch_for_outage(ctx.child("outage")) => unreachable!("it never ends"),
         _ = ctx.sleep(MOMENT) => {},
     }
-    let (mut witness, mut view) = (Witness::default(), View::default());
+    let mut witness = Witness::default();
     let question = witness.question(replica.shared.identity, u64::MAX, [0; 16]);
     let word = witness.hear(&question, &[], replica.shared.answer(&question), Duration::MAX);
-    replica.shared.outage.show(&mut view);
-    (if let Word::Pledges(_, doubts) = word { Some(doubts) } else { None }, view.awaits_pledges)
+    let Conclusion { awaits_pledges, .. } = replica.shared.outage.take_conclusion().0;
+    (if let Word::Pledges(_, doubts) = word { Some(doubts) } else { None }, awaits_pledges)
 }
 
 /// Site 1 is asked for its newest version, and shows the seal of `shown` with the proof of `proven`.

@@ -5,7 +5,7 @@ use crate::{
     Replica, Runtime,
     secrets::Keyring,
     shared::{Head, Shared},
-    sync::Source,
+    sync::{Source, seal_watch},
     watched::Watched,
 };
 use commonware_macros::select;
@@ -20,8 +20,7 @@ use septet_protocol::{
     },
     wire::{Reply, Request},
 };
-use septet_server::View;
-use septet_zone::{Claim, trie::Hash};
+use septet_zone::trie::Hash;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// What this module shares with the publisher and with the transfer port.
@@ -85,13 +84,9 @@ impl Standing {
         self.pledges.lock().last_noted = None;
     }
 
-    /// Puts the latest conclusion into `view`. True if it is new.
-    pub fn show(&self, view: &mut View) -> bool {
-        self.conclusion.with(|(conclusion, is_new)| {
-            Conclusion { outage: view.outage, awaits_pledges: view.awaits_pledges } =
-                conclusion.clone();
-            std::mem::take(is_new)
-        })
+    /// The latest conclusion, and whether no view has it yet.
+    pub fn take_conclusion(&self) -> (Conclusion, bool) {
+        self.conclusion.with(|(conclusion, is_new)| (conclusion.clone(), std::mem::take(is_new)))
     }
 
     /// Waits for a conclusion that has not been shown.
@@ -114,15 +109,7 @@ impl Standing {
     }
 
     fn conclude(&self, new: Conclusion) {
-        let (old, _) = self.conclusion.get();
-        if old.outage.is_some() != new.outage.is_some() {
-            match new.outage {
-                Some(_) => tracing::warn!("an outage has begun: answers are marked"),
-                None => tracing::info!("it knows of no outage any more"),
-            }
-        }
-        if old.outage.is_some() || new.outage.is_some() || old.awaits_pledges != new.awaits_pledges
-        {
+        if new.log_change_from(&self.conclusion.get().0) {
             self.conclusion.set((new, true));
         }
     }
@@ -254,6 +241,18 @@ impl Replica {
             }
             standing.withdraw();
             earlier = Some(hearing.inquiry.lock().tally.clone());
+        }
+    }
+
+    /// Asks for seals whenever it cannot vouch. Never ends.
+    pub(crate) async fn watch_seals(&self, ctx: &impl Runtime) {
+        let is_unsure = &self.shared.outage.is_unsure;
+        loop {
+            is_unsure.until(|is_unsure| *is_unsure).await;
+            select! {
+                _ = is_unsure.until(|is_unsure| !*is_unsure) => {},
+                _ = seal_watch::keep_asking(ctx, &self.shared) => {},
+            }
         }
     }
 
@@ -438,8 +437,7 @@ impl Replica {
             }
             let is_complete = doubts.is_some() && missing.is_none();
             inquiry.lock().tally.note_executed(if is_complete { head.progress.height } else { 0 });
-            let Claim { height, serial, .. } = shared.seal_ahead().unwrap_or(sealed.seal().claim);
-            inquiry.lock().tally.note_seal(height, serial);
+            inquiry.lock().tally.proven = shared.proven(&sealed, sealed.seal().claim.serial);
             let conclusion = inquiry.lock().conclude(&sealed, epoch, doubts, now);
             shared.outage.conclude(conclusion);
             // Executing blocks again must not take the time that a busy replica lacks already.

@@ -24,7 +24,7 @@ use septet_ledger::{
 };
 use septet_protocol::{
     Timing,
-    outage::{Conclusion, Inquiry, Policy, Witness},
+    outage::{Inquiry, Policy, Witness},
     served,
     timing::as_ms,
     wire::{Reply, Request},
@@ -190,17 +190,9 @@ impl Shown {
     /// Publishes what follows from all that it knows.
     fn conclude(&self) {
         let (Some(version), inquiry) = &mut *self.known.lock() else { return };
-        let Conclusion { outage, awaits_pledges } =
-            inquiry.conclude(version, version.state().progress.epoch, None, uptime());
-        self.exposed.publish(View {
-            outage,
-            awaits_pledges,
-            fallback: served(&self.cluster, version),
-            newest_seal_s: Some(self.expiry_time_s(version)),
-            cut_off: true,
-            wait_limit: self.timing.query_wait,
-            ..View::default()
-        });
+        let conclusion = inquiry.conclude(version, version.state().progress.epoch, None, uptime());
+        let (newest, expiry_time_s) = (served(&self.cluster, version), self.expiry_time_s(version));
+        self.exposed.publish(conclusion.unleased_view(newest, Some(expiry_time_s), &self.timing));
     }
 
     /// Keeps asking `site` for pledges. Never ends.

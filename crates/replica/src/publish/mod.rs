@@ -416,11 +416,13 @@ impl Exposer {
         view.is_catching_up =
             shared.fetched.lock().is_some() || !(shared.caught_up.get() || view.cut_off);
         shared.outage.set_vouching(!view.cut_off && !leases.has_lapsed());
-        let has_moved = shared.outage.show(view) || has_moved;
-        view.awaits_pledges &= newest.is_some();
-        view.fallback = newest;
-        view.newest_seal_s = shared.expiry_time_s();
-        if has_moved || gist(view) != published || self.exposed.view().fenced != view.fenced {
+        let (conclusion, is_new) = shared.outage.take_conclusion();
+        conclusion.complete(view, newest, shared.expiry_time_s());
+        if has_moved
+            || is_new
+            || gist(view) != published
+            || self.exposed.view().fenced != view.fenced
+        {
             self.exposed.publish(shared.conduct.publish(view.clone()));
         }
     }

@@ -6,6 +6,7 @@ use anyhow::{Context as _, bail, ensure};
 use commonware_macros::select;
 use commonware_runtime::{SinkOf, StreamOf};
 use septet_ledger::{Affairs, Site, SiteCard, Summary};
+use septet_protocol::outage::Seals;
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 pub struct Source<E: Runtime> {
@@ -168,6 +169,7 @@ impl<E: Runtime> Source<E> {
         let cluster = &self.shared.cluster;
         let key = self.shared.sealed.get().map(|own| own.key());
         let key = key.or_else(|| summary.charter.verify(cluster));
+        self.shared.hear_seals(Seals { own: Some(*proof.clone()), ..Seals::default() });
         // Rule: only the proof says of which history a seal is, and a liar may send another's.
         if let Some(theirs) = key.and_then(|key| proof.verify(&cluster.origin, &key)) {
             ensure!(self.shared.agrees_with(&theirs), Forked);

@@ -13,6 +13,7 @@ mod history;
 mod mirror;
 mod peer_rpc;
 mod places;
+pub mod seal_watch;
 pub mod server;
 pub mod snapshot;
 #[cfg(test)]

@@ -171,14 +171,13 @@ impl Server {
         mut stream: impl Stream,
     ) -> anyhow::Result<()> {
         let request = super::receive::<Envelope>(&mut stream, MAX_REQUEST_BYTES);
-        let (greeting, request) = within(ctx, STRANGERS_TIME, request).await?;
-        self.shared.cluster.welcome(&greeting)?;
+        let request = self.open(within(ctx, STRANGERS_TIME, request).await?)?;
         let reply = match request {
             Request::Claim { site, incarnation } => {
                 self.gateways.check_claim(ctx, &self.shared, from, (site, incarnation)).await;
                 Reply::Noted
             }
-            Request::Newest | Request::Size | Request::Address { .. } => {
+            Request::Newest | Request::Size | Request::Address { .. } | Request::Seals(_) => {
                 self.reply(ctx, request, &mut None).await.unwrap_or(Reply::Lacking)
             }
             _ => Reply::Stranger(from),
@@ -190,6 +189,13 @@ impl Server {
             Ok(stream.recv(1).await.map(drop)?)
         };
         within(ctx, STRANGERS_TIME, farewell).await
+    }
+
+    fn open(&self, (greeting, request): Envelope) -> Result<Request, Unwelcome> {
+        match self.shared.cluster.welcome(&greeting) {
+            Err(Unwelcome::OtherCluster) if matches!(request, Request::Seals(_)) => Ok(request),
+            welcome => welcome.map(|_| request),
+        }
     }
 
     /// How many sites have `address` on their cards. The zone is not for strangers.
@@ -312,6 +318,7 @@ impl Server {
             Request::Address { told_by } => {
                 gateways::address_told_by(&self.shared, told_by, ctx.current())
             }
+            Request::Seals(callers) => self.shared.show_seals(*callers),
             Request::Identify => Some(Reply::Identity(self.shared.identity)),
             Request::CallBack { incarnation } => select! {
                 identity = self.call_back(ctx, incarnation) => identity.map(Reply::Identity),
@@ -366,9 +373,8 @@ struct Conversation<Out, In> {
 
 impl<Out: Sink, In: Stream> Conversation<Out, In> {
     async fn receive(&mut self) -> anyhow::Result<Request> {
-        let (greeting, request): Envelope =
-            super::receive(&mut self.stream, MAX_REQUEST_BYTES).await?;
-        self.server.shared.cluster.welcome(&greeting)?;
+        let request =
+            self.server.open(super::receive(&mut self.stream, MAX_REQUEST_BYTES).await?)?;
         let needs_no_zone = matches!(request, Request::Mark(_) | Request::Address { .. });
         ensure!(needs_no_zone || !self.server.is_loading.get(), "this replica is still loading");
         Ok(request)

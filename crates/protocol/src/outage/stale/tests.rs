@@ -1,0 +1,137 @@
+use super::*;
+use septet_ledger::testing::Log;
+
+fn newest(log: &Log) -> Version {
+    log.versions.last().unwrap().0.clone()
+}
+
+/// Appends so many empty blocks, and then one that raises the serial.
+fn advance(log: &mut Log, blocks: usize) -> Version {
+    (0..blocks).for_each(|_| drop(log.append(|_| {})));
+    let before = newest(log).seal().claim.serial;
+    log.idle(u64::from(Log::LIFETIME_S) * 1_000);
+    log.append(|block| block.sign_more = true);
+    assert_ne!(newest(log).seal().claim.serial, before);
+    newest(log)
+}
+
+/// One site, with its version and what it has heard.
+struct Listener(std::sync::Arc<Cluster>, Version, KnownSeals);
+
+impl Listener {
+    fn at(log: &Log, version: &Version) -> Self {
+        Self(log.cluster.clone(), version.clone(), KnownSeals::default())
+    }
+
+    fn hear(&mut self, site: Site, seals: Seals) {
+        let shown = self.2.hear(&self.0, &self.1, seals);
+        self.2.note_shown(site, ([192, 0, 2, site], 5321).into(), shown);
+    }
+
+    fn ask(&mut self, site: Site, other: &Self) {
+        self.hear(site, other.2.to_show(&other.1, self.1.seal()));
+    }
+
+    fn ask_holder_of(&mut self, site: Site, version: &Version) {
+        self.hear(site, KnownSeals::default().to_show(version, self.1.seal()));
+    }
+
+    /// Why it refuses all, and whether it withholds its serial.
+    fn verdict(&self) -> (Option<Superseded>, bool) {
+        let proven = self.2.proven(&self.1, self.1.seal().claim.serial);
+        (proven.supersedes(Position::of(&self.1, 0)), proven.has_later_serial())
+    }
+}
+
+#[test]
+fn a_seal_that_is_a_little_ahead_costs_only_the_serial_and_a_far_one_all() {
+    let mut log = Log::serving(1, 0);
+    let mut site = Listener::at(&log, &newest(&log));
+    log.idle(5_000).unwrap();
+    site.ask_holder_of(2, &newest(&log));
+    assert_eq!(site.verdict(), (None, false), "the zone is the same");
+    let near = advance(&mut log, 0);
+    site.ask_holder_of(2, &near);
+    assert_eq!(site.verdict(), (None, true));
+    let far = advance(&mut log, MAX_BLOCKS);
+    [&far, &near].iter().for_each(|version| site.ask_holder_of(2, version));
+    assert_eq!(site.verdict().0, Some(Superseded::FarBehind));
+    site.1 = far;
+    assert_eq!(site.verdict(), (None, false), "it has caught up");
+}
+
+#[test]
+fn a_lost_history_darkens_nothing_and_hides_no_seal_of_the_present_one() {
+    let [mut lost, mut restored] = [(); 2].map(|()| Log::serving(1, 0));
+    let mut site = Listener::at(&lost, &newest(&lost));
+    let kept = advance(&mut lost, MAX_BLOCKS);
+    let kept = (0..3).fold(kept, |_, _| advance(&mut lost, 0));
+    // Before the restored cluster goes on, the two do not disagree.
+    site.ask_holder_of(6, &kept);
+    site.1 = advance(&mut restored, 0);
+    assert_eq!(site.verdict(), (None, false));
+    site.ask_holder_of(7, &lost.renewal());
+    assert_eq!(site.verdict(), (None, false));
+    site.ask_holder_of(2, &advance(&mut restored, 0));
+    assert_eq!(site.verdict(), (None, true));
+
+    site.ask_holder_of(5, &kept);
+    assert_eq!(site.verdict().0, Some(Superseded::ByAnotherHistory), "one of three is honest");
+    site.hear(5, Seals::default());
+    assert_eq!(site.verdict().0, None);
+}
+
+#[test]
+fn only_the_renewal_of_a_later_estate_supersedes() {
+    let mut log = Log::serving(1, 0);
+    let mut site = Listener::at(&log, &newest(&log));
+    site.ask_holder_of(2, &log.renewal());
+    assert_eq!(site.verdict(), (None, false));
+    let serial = advance(&mut log, 0).seal().claim.serial;
+    // The signers' clocks are behind.
+    log.time_ms -= 2 * u64::from(Log::LIFETIME_S) * 1_000;
+    site.ask_holder_of(2, &log.renewal());
+    assert_eq!(site.verdict().0, Some(Superseded::ByRenewal));
+    assert_eq!(site.2.proven(&site.1, serial), Proven::default(), "it has settled that estate");
+}
+
+#[test]
+fn a_successor_supersedes_once_it_serves_whatever_the_history_and_whoever_tells() {
+    let [mut log, mut ahead] = [(); 2].map(|()| Log::serving(1, 0));
+    let (mut relay, late) = (Listener::at(&log, &newest(&log)), advance(&mut ahead, 0));
+    let mut site = Listener::at(&log, &late);
+    let mut heir = log.successor();
+    relay.ask_holder_of(2, &newest(&heir));
+    assert_eq!(relay.verdict(), (None, false), "it is still signing the zone");
+    heir.sign_zone();
+    relay.ask_holder_of(2, &newest(&heir));
+    site.ask(1, &relay);
+    assert_eq!([&relay, &site].map(|it| it.verdict().0), [Some(Superseded::BySuccessor); 2]);
+
+    let mut new_site = Listener::at(&heir, &newest(&heir));
+    (1..=3).for_each(|number| new_site.ask(number, &site));
+    assert_eq!(new_site.verdict(), (None, false), "what is left of a predecessor darkens it");
+}
+
+#[test]
+fn no_changed_byte_makes_a_seal_prove_more() {
+    let mut log = Log::serving(1, 0);
+    let own = newest(&log);
+    let heard = [PausesProof::of(&advance(&mut log, 0)), None];
+    let seals = Seals { own: None, heard, successor: Some(own.seal().clone()) };
+    let bytes = borsh::to_vec(&seals).unwrap();
+    for at in 0..bytes.len() {
+        let (mut site, mut bytes) = (Listener::at(&log, &own), bytes.clone());
+        bytes[at] ^= 0x10;
+        site.hear(2, borsh::from_slice(&bytes).unwrap_or_default());
+        assert_eq!(site.verdict().0, None, "byte {at}");
+    }
+}
+
+#[test]
+fn a_serial_that_has_wrapped_since_is_not_taken_for_a_later_one() {
+    let at = |height: u64| Claim { height, serial: height as u32, ..Claim::default() };
+    let (old, new) = (at(5), at(3 << 30));
+    assert_eq!([lead(&old, &new), lead(&new, &old)], [0, u32::MAX]);
+    assert_eq!(lead(&at((1 << 32) + 1), &at((1 << 32) - 1)), 2);
+}

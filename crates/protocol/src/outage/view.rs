@@ -1,0 +1,70 @@
+//! The one way from an [`Inquiry`](super::Inquiry) to what queries see without a lease.
+
+use super::Superseded;
+use crate::Timing;
+use septet_server::{Outage, Served, View};
+use std::sync::Arc;
+
+/// What may be served without a lease.
+#[derive(Clone)]
+pub struct Conclusion {
+    /// See [`View::outage`].
+    pub outage: Option<Outage>,
+    /// See [`View::awaits_pledges`].
+    pub awaits_pledges: bool,
+    /// A seal has proven the whole version stale, so not even a guard gets a proof from it.
+    pub superseded: Option<Superseded>,
+}
+
+/// That of a site that has yet to ask.
+impl Default for Conclusion {
+    fn default() -> Self {
+        Self { outage: None, awaits_pledges: true, superseded: None }
+    }
+}
+
+impl Conclusion {
+    /// Every query that no lease covers gets SERVFAIL at once.
+    pub const REFUSAL: Self = Self { outage: None, awaits_pledges: false, superseded: None };
+
+    /// Sets all of `view` that decides a query which no lease covers. `newest` is the site's newest
+    /// version, and signatures expire by `expiry_time_s`.
+    pub fn complete(
+        &self,
+        view: &mut View,
+        newest: Option<Arc<Served>>,
+        expiry_time_s: Option<u32>,
+    ) {
+        view.outage = self.outage.clone();
+        view.awaits_pledges = self.awaits_pledges && newest.is_some();
+        view.fallback = newest.filter(|_| self.superseded.is_none());
+        view.newest_seal_s = expiry_time_s;
+    }
+
+    /// The same for a process that cannot get a lease.
+    pub fn unleased_view(
+        &self,
+        newest: Option<Arc<Served>>,
+        expiry_time_s: Option<u32>,
+        timing: &Timing,
+    ) -> View {
+        let mut view = View { cut_off: true, wait_limit: timing.query_wait, ..View::default() };
+        self.complete(&mut view, newest, expiry_time_s);
+        view
+    }
+
+    /// Logs what has changed since `old`. True if queries may see a difference.
+    pub fn log_change_from(&self, old: &Self) -> bool {
+        match (&old.outage, &self.outage) {
+            (None, Some(_)) => tracing::warn!("an outage has begun: answers are marked"),
+            (Some(_), None) => tracing::info!("it knows of no outage any more"),
+            _ => {}
+        }
+        if let Some(why) = self.superseded.filter(|why| old.superseded != Some(*why)) {
+            tracing::warn!("this site refuses all queries: {why}");
+        }
+        old.outage.is_some()
+            || self.outage.is_some()
+            || (old.awaits_pledges, old.superseded) != (self.awaits_pledges, self.superseded)
+    }
+}
