@@ -349,5 +349,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 366](bug-366-second-founding.md): a second founding goes back behind a first one that has served.
 - [Bug 374](bug-374-cut-files.md): a backup that was cut short founded a cluster.
 - [Bug 375](bug-375-unloadable-records.md): records were signed that secondaries could not load.
+- [Bug 383](bug-383-sibling-glue.md): glue for other delegations kept a zone from being imported.
 - [Bugs 378, 382 and 389](bug-378-silent-import.md): what the import took in silence, or refused without need.
 - [Bug 379](bug-379-status-hides-an-outage.md): status hid an outage, and called withdrawn sites down.

@@ -79,3 +79,15 @@ pub(crate) fn from_text(
     }
     Ok(zone)
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn text_is_read_as_windows_saves_it() {
+        let text = "\u{feff}a r1\r\n";
+        let utf16 = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+        for saved in [text.as_bytes(), &utf16] {
+            assert_eq!(std::io::read_to_string(super::decoded(saved)).unwrap(), "a r1\r\n");
+        }
+    }
+}

@@ -50,8 +50,14 @@ fn check_counts(edit: &Edit) -> Result<(), Refusal> {
     Refusal::TooManyDs.unless(fits(&[Rtype::DS], MAX_DS))?;
     Refusal::TooMuchGlue.unless(fits(&[Rtype::A, Rtype::AAAA], MAX_GLUE))?;
     // Only one that was imported beyond those counts can come to this.
-    let parts = edit.after.iter().map(|record| (record.name, record.rtype, record.rdata));
-    Refusal::Unprovable.unless(proof::check_size(true, parts).is_ok())
+    let fits_whole = |records| proof::check_size(true, parts(records)).is_ok();
+    let stays_large =
+        || !fits_whole(&edit.before) && proof::check_large_delegation(parts(&edit.after)).is_ok();
+    Refusal::Unprovable.unless(fits_whole(&edit.after) || stays_large())
+}
+
+fn parts<'a>(records: &Records<'a>) -> impl Iterator<Item = (&'a [u8], Rtype, &'a [u8])> {
+    records.iter().map(|record| (record.name, record.rtype, record.rdata))
 }
 
 fn check_record(record: &Record, before: &Records, origin: &[u8]) -> Result<(), Refusal> {

@@ -9,14 +9,13 @@ use rayon::prelude::*;
 use super::table::{Row, Run, Table, labels, push_reversed};
 use super::{Fault, Imported, Lines, Reason};
 use crate::draft::{is_address, node_with, soa_serial};
-use crate::proof::check_size;
+use crate::proof::{check_large_delegation, check_size};
 use crate::seal::SEAL_LABEL;
 use crate::trie::{Key, Trie};
 use crate::{Name, Owner, Record, loadable, nsec3};
 
-/// What one leaf's records may take in a message, uncompressed. It leaves room in 65,535 bytes
-/// for the question, the signatures and a denial.
-const MAX_RECORDS_BYTES: usize = 60_000;
+/// For all records of one leaf, uncompressed. An update may read and rewrite twice as much.
+const MAX_RECORDS_BYTES: usize = 120_000;
 /// Type, class, TTL and length.
 const RECORD_HEADER_BYTES: usize = 10;
 /// Leaves go into the trie a batch at a time, so that the zone is not in memory twice.
@@ -170,12 +169,13 @@ impl<'a> Builder<'a> {
         (node.children, node.next) = (plan.children, next);
         node.is_seal = plan.path == SEAL_LABEL;
 
-        let own = node.rrsets.iter().flat_map(|set| set.rdatas.iter().map(|it| (set.rtype, it)));
-        let own = own.map(|(rtype, rdata)| (node.name.as_slice(), rtype, &rdata[..]));
-        let all =
-            own.chain(node.glue.iter().map(|it| (it.name.as_slice(), it.rtype, &it.rdata[..])));
-        check_size(plan.is_cut, all.clone()).map_err(|it| Reason::from(it).at(first_line))?;
-        let sizes = all.map(|(name, _, rdata)| name.len() + RECORD_HEADER_BYTES + rdata.len());
+        let provable = match check_size(plan.is_cut, node.parts()) {
+            Err(_) if !node.glue.is_empty() => check_large_delegation(node.parts()),
+            verdict => verdict,
+        };
+        provable.map_err(|why| Reason::from(why).at(first_line))?;
+        let sizes =
+            node.parts().map(|(name, _, rdata)| name.len() + RECORD_HEADER_BYTES + rdata.len());
         if sizes.sum::<usize>() > MAX_RECORDS_BYTES {
             let what = "the data of this name, glue included,";
             return Err(Reason::Oversized { what, max_bytes: MAX_RECORDS_BYTES }.at(first_line));

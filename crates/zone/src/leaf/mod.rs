@@ -32,6 +32,7 @@ use crate::key::Validity;
 
 const FLAG_DELEGATION: u8 = 1;
 const FLAG_SEAL: u8 = 2;
+const FLAG_LARGE: u8 = 4;
 
 /// Whose a name is: 0 for the registry, k for the k-th registrar.
 #[derive(

@@ -4,10 +4,12 @@ use bytes::{BufMut, Bytes};
 use domain::base::Rtype;
 use domain::base::iana::Class;
 
-use super::{FLAG_DELEGATION, FLAG_SEAL, Leaf, Owner, Record, RrsetView, Signature, label_count};
+use super::{
+    FLAG_DELEGATION, FLAG_LARGE, FLAG_SEAL, Leaf, Owner, Record, RrsetView, Signature, label_count,
+};
 use crate::key::{Validity, ZoneKey};
 use crate::trie::Key;
-use crate::{Name, nsec3};
+use crate::{Name, nsec3, proof};
 
 /// The content of a leaf. A node with no RRsets is an empty non-terminal, unless it is the seal's.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,7 +25,7 @@ pub struct Node {
     pub is_seal: bool,
     /// In order of type. A delegation has only NS and DS here.
     pub rrsets: Vec<Rrset>,
-    /// A delegation's A and AAAA records at or below its cut, sorted.
+    /// A delegation's A and AAAA records at or below its cut, in the order of [`Leaf::glue`].
     pub glue: Vec<Record>,
     /// The next hash of the NSEC3 chain.
     pub next: Key,
@@ -98,7 +100,12 @@ impl Node {
     pub(crate) fn to_vec(&self) -> Vec<u8> {
         let mut out = Vec::with_capacity(512);
         let flag = |set: bool, flag: u8| if set { flag } else { 0 };
-        out.put_u8(flag(self.is_delegation(), FLAG_DELEGATION) | flag(self.is_seal, FLAG_SEAL));
+        let is_large = self.is_large();
+        out.put_u8(
+            flag(self.is_delegation(), FLAG_DELEGATION)
+                | flag(self.is_seal, FLAG_SEAL)
+                | flag(is_large, FLAG_LARGE),
+        );
         out.put_u32(self.owner.0);
         out.put_u32(self.children);
         put_name(&mut out, &self.name);
@@ -112,13 +119,27 @@ impl Node {
             out.put_u32(rrset.rdatas.iter().map(|rdata| 2 + rdata.len() as u32).sum());
             rrset.rdatas.iter().for_each(|rdata| put_rdata(&mut out, rdata));
         }
-        for record in &self.glue {
+        let servers = self.rrset(Rtype::NS).map_or(&[][..], |ns| &ns.rdatas);
+        let is_early = |it: &&Record| !is_large || servers.contains(it.name.as_octets());
+        let late = self.glue.iter().filter(|record| !is_early(record));
+        for record in self.glue.iter().filter(is_early).chain(late) {
             put_name(&mut out, &record.name);
             out.put_u16(record.rtype.to_int());
             out.put_u32(record.ttl);
             put_rdata(&mut out, &record.rdata);
         }
         out
+    }
+
+    fn is_large(&self) -> bool {
+        !self.glue.is_empty() && proof::check_size(true, self.parts()).is_err()
+    }
+
+    /// The name, type and data of each record, glue included.
+    pub(crate) fn parts(&self) -> impl Iterator<Item = (&[u8], Rtype, &[u8])> {
+        let own = self.rrsets.iter().flat_map(|set| set.rdatas.iter().map(|it| (set.rtype, it)));
+        let own = own.map(|(rtype, rdata)| (self.name.as_slice(), rtype, &rdata[..]));
+        own.chain(self.glue.iter().map(|it| (it.name.as_slice(), it.rtype, &it.rdata[..])))
     }
 
     /// The NSEC3 hash of the name.

@@ -2,7 +2,7 @@
 
 use domain::base::Rtype;
 
-use super::{FLAG_DELEGATION, FLAG_SEAL, Owner, Signature};
+use super::{FLAG_DELEGATION, FLAG_LARGE, FLAG_SEAL, Owner, Signature};
 use crate::key::Validity;
 use crate::trie::Key;
 
@@ -87,6 +87,28 @@ impl<'a> Leaf<'a> {
         self.flags & FLAG_SEAL != 0
     }
 
+    /// Whether `value` is a delegation that is too large for a proof to show it whole. The glue of
+    /// its own name servers then stands before all other glue.
+    pub(crate) fn is_large(value: &[u8]) -> bool {
+        value.first().is_some_and(|flags| flags & FLAG_LARGE != 0)
+    }
+
+    /// The leaf `value`, without other delegations' glue if it is [large](Self::is_large).
+    pub(crate) fn provable_part(value: &[u8]) -> &[u8] {
+        if !Self::is_large(value) {
+            return value;
+        }
+        let leaf = Leaf::new(value);
+        let (servers, mut rest) = (leaf.rrset(Rtype::NS), Cursor(leaf.encoded_glue()));
+        while !rest.0.is_empty() {
+            let (start, host) = (value.len() - rest.0.len(), rest.glue().name);
+            if !servers.is_some_and(|ns| ns.rdatas().any(|server| server == host)) {
+                return &value[..start];
+            }
+        }
+        value
+    }
+
     /// The next hash of the NSEC3 chain.
     pub fn next(&self) -> Key {
         *Cursor(self.link).array()
@@ -114,7 +136,7 @@ impl<'a> Leaf<'a> {
         self.rrsets().find(|rrset| rrset.rtype == rtype)
     }
 
-    /// A delegation's addresses, in the order of [`Record`](super::Record).
+    /// A delegation's addresses, in the order of [`Record`](super::Record) unless it is large.
     pub fn glue(&self) -> impl Iterator<Item = Glue<'a>> + use<'a> {
         let mut cursor = Cursor(self.encoded_glue());
         std::iter::from_fn(move || (!cursor.0.is_empty()).then(|| cursor.glue()))

@@ -9,13 +9,14 @@
 //! A proof shows what a version held, and not that it is the newest. For that a client compares
 //! [`Proven::digest`] with the [`Witness`] of other sites. `docs/proofs.md` has the format.
 
+mod abridged;
 mod reading;
 mod size;
 mod verify;
 mod wire;
 
 pub use self::reading::Reading;
-pub use self::size::{Unprovable, check_size};
+pub use self::size::{Unprovable, check_large_delegation, check_size};
 pub use self::verify::{Proven, Verifier};
 pub use self::wire::{
     Ask, Body, Evidence, OPTION_CODE, OUTAGE_WITHOUT_SERIAL, Proof, ProvenLeaf, Wants, Witness,

@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 
+use super::abridged::abridge;
 use super::size::{PATH_BYTES, ROOM_FOR_HOSTS_BYTES};
 use super::{Proof, ProvenLeaf, VotingKey};
 use crate::answer::{Answerer, Leaves, Query, Reply, Shows, above_deepest_leaf};
@@ -78,7 +79,7 @@ impl<'a> Reading<'a> {
     }
 
     /// The hash of the facts. It changes exactly when one of them is [touched](crate::touched), and
-    /// so not with the serial or a renewed signature.
+    /// so not with the serial or a renewed signature. Glue that no proof shows does not count.
     pub fn digest(&self) -> Hash {
         let mut hasher = blake3::Hasher::new_derive_key("septet leaves digest 1");
         for fact in &self.facts {
@@ -97,7 +98,9 @@ impl<'a> Reading<'a> {
     /// The proof of the leaves. None unless `snapshot` has them.
     pub fn prove(&self, snapshot: &Snapshot, books: Hash, roster: &[VotingKey]) -> Option<Proof> {
         let leaves = self.leaves.iter().map(|&(key, value)| {
-            Some(ProvenLeaf { key: *key, value: value.to_vec(), path: snapshot.trie().prove(key)? })
+            let whole = if Leaf::is_large(value) { snapshot.trie().get(key)? } else { value };
+            let value = abridge(whole).unwrap_or_else(|| whole.to_vec());
+            Some(ProvenLeaf { key: *key, value, path: snapshot.trie().prove(key)? })
         });
         Some(Proof {
             seal: snapshot.seal().clone(),
@@ -120,7 +123,8 @@ struct Recorder<'a, L> {
 impl<L: Leaves> Leaves for Recorder<'_, L> {
     fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])> {
         self.facts.borrow_mut().push(Fact::Records(*hash));
-        let found = self.leaves.at_or_covering(hash);
+        let found =
+            self.leaves.at_or_covering(hash).map(|(key, it)| (key, Leaf::provable_part(it)));
         match found {
             Some(entry) => self.read.borrow_mut().push(entry),
             None => self.lacked.set(true),

@@ -17,6 +17,9 @@ pub(super) const PATH_BYTES: usize = 1_536;
 
 /// For a delegation. One that is within the counts for updates has at most 18,835.
 const MAX_DELEGATION_BYTES: usize = 19_000;
+/// For the own records of a larger one. With the leaf's header and one more record they are within
+/// the part that an [abridged](super::abridged) proof shows, however short their names.
+const MAX_OWN_BYTES: usize = 14_000;
 const MAX_APEX_BYTES: usize = 5_000;
 /// For any other name.
 const MAX_NAME_BYTES: usize = 11_500;
@@ -41,6 +44,33 @@ pub fn check_size<'a>(
     is_delegation: bool,
     records: impl Iterator<Item = (&'a [u8], Rtype, &'a [u8])>,
 ) -> Result<(), Unprovable> {
+    let (bytes, is_apex) = counted_bytes(is_delegation, records);
+    within(
+        bytes,
+        match is_delegation {
+            true => MAX_DELEGATION_BYTES,
+            false if is_apex => MAX_APEX_BYTES,
+            false => MAX_NAME_BYTES,
+        },
+    )
+}
+
+/// Checks a delegation that is too large for [`check_size`]. The glue of hosts that are not its own
+/// name servers does not count.
+pub fn check_large_delegation<'a>(
+    records: impl Iterator<Item = (&'a [u8], Rtype, &'a [u8])>,
+) -> Result<(), Unprovable> {
+    let records = Vec::from_iter(records);
+    let servers = BTreeSet::from_iter(records.iter().filter(|it| it.1 == Rtype::NS).map(|it| it.2));
+    let own = records.into_iter().filter(|it| !is_address(it.1) || servers.contains(it.0));
+    within(counted_bytes(true, own).0, MAX_OWN_BYTES)
+}
+
+/// Also tells whether there is an SOA.
+fn counted_bytes<'a>(
+    is_delegation: bool,
+    records: impl Iterator<Item = (&'a [u8], Rtype, &'a [u8])>,
+) -> (usize, bool) {
     let mut types = BTreeSet::new();
     let bytes = records.map(|(name, rtype, rdata)| {
         let extra = match is_delegation {
@@ -49,11 +79,9 @@ pub fn check_size<'a>(
         };
         RECORD_BYTES + rdata.len() + extra
     });
-    let bytes = bytes.sum();
-    let max_bytes = match is_delegation {
-        true => MAX_DELEGATION_BYTES,
-        false if types.contains(&Rtype::SOA) => MAX_APEX_BYTES,
-        false => MAX_NAME_BYTES,
-    };
+    (bytes.sum(), types.contains(&Rtype::SOA))
+}
+
+fn within(bytes: usize, max_bytes: usize) -> Result<(), Unprovable> {
     if bytes <= max_bytes { Ok(()) } else { Err(Unprovable { bytes, max_bytes }) }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, PoisonError, RwLock};
 
-use super::{Proof, ProofError, ProvenLeaf, Reading, VotingKey, roster_digest};
+use super::{Proof, ProofError, ProvenLeaf, Reading, VotingKey, abridged, roster_digest};
 use crate::answer::{Answerer, Leaves, Query, Reply, Shows, above_deepest_leaf};
 use crate::trie::{Hash, Key};
 use crate::{Leaf, Name, Seal, ZoneKey, seal};
@@ -55,7 +55,7 @@ impl Proof {
     /// Checks that the zone key sealed these leaves, and that the answer to `query` needs no
     /// others. The seal's height, age and expiry are the caller's to judge.
     pub fn verify(self, verifier: &Verifier, query: &Query) -> Result<Proven, ProofError> {
-        let Proof { seal, books_root, roster, leaves } = self;
+        let Proof { seal, books_root, roster, mut leaves } = self;
         let sealed = verifier.check(seal)?;
         let claim = &sealed.seal.claim;
         if !roster.is_empty() && roster_digest(&roster) != claim.roster {
@@ -64,11 +64,19 @@ impl Proof {
         if !leaves.is_sorted_by(|a, b| a.key < b.key) {
             return Err(ProofError::Malformed);
         }
-        let mut roots = leaves.iter().map(|leaf| leaf.path.root(&leaf.key, &leaf.value));
+        let mut roots = leaves.iter().map(|ProvenLeaf { key, value, path }| {
+            match abridged::leaf_hash(key, value) {
+                Some(hash) => path.root_above(key, hash),
+                None => path.root(key, value),
+            }
+        });
         if let Some(root) = roots.next()
             && (seal::root(&root, &books_root) != claim.root || roots.any(|other| other != root))
         {
             return Err(ProofError::BadPath);
+        }
+        for leaf in &mut leaves {
+            leaf.value.truncate(Leaf::provable_part(&leaf.value).len());
         }
         let (books_root, leaves) = ((!leaves.is_empty()).then_some(books_root), Checked(leaves));
         let reading = Reading::of(&sealed.answerer, &leaves, query).ok_or(ProofError::Omission)?;

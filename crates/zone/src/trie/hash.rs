@@ -12,11 +12,11 @@ use super::{Hash, KEY_BITS, Key};
 /// The hash of no entries.
 pub const EMPTY_HASH: Hash = [0; 32];
 
-const LEAF: &[u8; 32] = b"septet trie format 1: leaf hash.";
+pub(crate) const LEAF_HASH_KEY: &[u8; 32] = b"septet trie format 1: leaf hash.";
 const INNER: &[u8; 32] = b"septet trie format 1: inner hash";
 
 pub(super) fn leaf(key: &Key, value: &[u8]) -> Hash {
-    keyed(LEAF, [key, value])
+    keyed(LEAF_HASH_KEY, [key, value])
 }
 
 pub(super) fn inner(left: &Hash, right: &Hash) -> Hash {
@@ -27,7 +27,7 @@ pub(super) fn inner(left: &Hash, right: &Hash) -> Hash {
 pub(super) fn leaves(entries: &[Entry]) -> impl Iterator<Item = Hash> {
     let unknown = entries.iter().filter(|entry| entry.hash.is_none());
     let messages: Vec<Message> = unknown.map(|entry| [entry.key, entry.value]).collect();
-    let mut hashes = keyed_each(LEAF, &messages).into_iter();
+    let mut hashes = keyed_each(LEAF_HASH_KEY, &messages).into_iter();
     entries.iter().map_while(move |entry| entry.hash.copied().or_else(|| hashes.next()))
 }
 
@@ -51,8 +51,13 @@ impl Path {
 
     /// The root that this path leads to. If it is a trie's, then that trie holds this entry.
     pub fn root(&self, key: &Key, value: &[u8]) -> Hash {
+        self.root_above(key, leaf(key, value))
+    }
+
+    /// As [`Self::root`], for an entry whose hash is known.
+    pub(crate) fn root_above(&self, key: &Key, leaf_hash: Hash) -> Hash {
         let upwards = self.siblings.iter().enumerate().rev();
-        upwards.fold(leaf(key, value), |hash, (depth, sibling)| match bit(key, depth) {
+        upwards.fold(leaf_hash, |hash, (depth, sibling)| match bit(key, depth) {
             0 => inner(&hash, sibling),
             _ => inner(sibling, &hash),
         })

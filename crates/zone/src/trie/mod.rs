@@ -41,8 +41,8 @@ use std::fmt;
 use bytes::Bytes;
 
 pub use download::{Download, DownloadError, Summary};
-pub(crate) use hash::read_at_most;
 pub use hash::{EMPTY_HASH, Path};
+pub(crate) use hash::{LEAF_HASH_KEY, read_at_most};
 pub use iter::Iter;
 use node::{Change, Tree};
 pub use overlay::Overlay;

@@ -233,3 +233,59 @@ fn the_vectors_of_the_document_hold() {
     }
     assert_eq!(verify(&verifier(&zone), proof, &question).unwrap().roster(), Some(&roster[..]));
 }
+
+/// `host` has its own server, whose name sorts last, and glue for `siblings` other delegations.
+fn with_hoster(siblings: usize) -> String {
+    let sibling = |i| format!("d{i} NS ns{i}.host\nns{i}.host A 192.0.2.1\nns{i}.host AAAA ::1\n");
+    "host NS zz.host\nzz.host A 192.0.2.2\n".to_owned()
+        + &String::from_iter((0..siblings).map(sibling))
+}
+
+#[test]
+fn a_delegation_with_much_glue_for_others_is_proven_without_that() {
+    for siblings in [300, 500, 900, 1_500] {
+        let zone = snapshot("quill.", &with_hoster(siblings));
+        let (own, other) = (dnssec("host.quill.", Rtype::NS), dnssec("d7.quill.", Rtype::NS));
+        let proven = |question: &[u8]| {
+            let proof = prove(&zone, question);
+            assert!(proof.leaves.iter().all(|leaf| leaf.value.len() < 17_000));
+            let proven = verify(&verifier(&zone), proof, question).unwrap();
+            assert_eq!(proven.digest(), digest(&zone, question));
+            let (query, mut buffer) = (Query::parse(question).unwrap(), vec![0; TCP_REPLY_BYTES]);
+            let mut reply = Reply::new(&query, Transport::Tcp, &mut buffer);
+            proven.answer(&mut reply);
+            let length = reply.finish();
+            Answer::parse(&buffer[..length]).outline()
+        };
+        assert!(proven(&own).ends_with("|zz/A]"));
+        assert_eq!(proven(&other).replace("|]", "|ns7/A ns7/AAAA]"), ask(&zone, &other).outline());
+
+        let honest = prove(&zone, &own);
+        let large = honest.leaves.iter().position(|leaf| leaf.value.len() > 16_000).unwrap();
+        let length = honest.leaves[large].value.len();
+        for at in (0..300).chain(length - 130..length) {
+            let [mut changed, mut cut] = [honest.clone(), honest.clone()];
+            changed.leaves[large].value[at] ^= 4;
+            cut.leaves[large].value.truncate(at);
+            for forged in [changed, cut] {
+                assert_eq!(verify(&verifier(&zone), forged, &own).err(), Some(ProofError::BadPath));
+            }
+        }
+    }
+}
+
+/// Short names make a leaf longest for what it counts as.
+#[test]
+fn the_most_glue_of_its_own_is_within_what_a_proof_shows_of_a_large_delegation() {
+    let records = |own: usize| {
+        let glue = |i: usize| format!("h A 10.0.{}.{}\n", i / 256, i % 256);
+        let others = (0..900).map(|i| format!("{i:063}.h A 192.0.2.1\n"));
+        String::from_iter((0..own).map(glue).chain(others)) + "h NS h\n"
+    };
+    let (zone, question) = (snapshot(".", &records(932)), dnssec("h.", Rtype::NS));
+    let proven = verify(&verifier(&zone), prove(&zone, &question), &question).unwrap();
+    assert_eq!(proven.digest(), digest(&zone, &question));
+    let more = format!("{}{}", crate::zones::APEX, records(933));
+    let refusal = septet_zone::import(&name("."), "z", more.as_bytes(), |_| Default::default());
+    assert!(refusal.err().unwrap().to_string().contains("shown only 14000"));
+}

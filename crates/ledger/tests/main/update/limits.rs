@@ -130,6 +130,14 @@ fn an_import_beyond_the_limits_cannot_grow_too_large_for_a_proof() {
 }
 
 #[test]
+fn a_delegation_with_the_most_glue_for_others_can_be_changed() {
+    let glue = numbered(3_640, "ns#.big A 192.0.2.1").replace('|', "\n");
+    let mut registry = Registry::with(&format!("big NS x.net.\n{glue}\n"));
+    registry.run("add big.quill NS ns999.big.quill").unwrap();
+    registry.run("delete ns7.big.quill A").unwrap();
+}
+
+#[test]
 fn the_largest_delegation_within_the_counts_is_not_too_large_for_a_proof() {
     let (name, host, ds, address) = ([0; 253], [0; 255], [0; 52], [0; 16]);
     let kinds = [
