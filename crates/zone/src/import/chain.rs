@@ -157,11 +157,10 @@ impl Chain {
         Ok(())
     }
 
-    /// Keys alone do not make a file a signed one: a signer's input has them too.
+    /// Keys do not make a file a signed one, since a signer's input has them too. Nor does one stray
+    /// NSEC or NSEC3 record.
     pub fn is_signed(&self) -> bool {
-        let has_key =
-            self.others.iter().any(|it| [Rtype::DNSKEY, Rtype::NSEC3PARAM].contains(&it.1));
-        !self.signed.is_empty() || has_key && !self.links.is_empty()
+        !self.signed.is_empty() || self.links.len() > 1
     }
 
     /// Judges a signed file, whose other records have made `leaves`. `open_entry` is the line of
