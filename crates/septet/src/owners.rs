@@ -87,6 +87,7 @@ impl Owners {
             }
             frame.take_line(&bytes);
             let mut take_line = || {
+                septet_zone::frame::check_line_ends(&bytes).map_err(anyhow::Error::msg)?;
                 if frame.ends_in_mid_line() {
                     frame.check()?;
                 }

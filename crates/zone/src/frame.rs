@@ -30,6 +30,14 @@ const KNOT_CLOSING: &str = ";; Written ";
 )]
 pub struct Incomplete(pub String);
 
+/// Explains a `line` that is really many, because carriage returns alone end them.
+pub fn check_line_ends(line: &[u8]) -> Result<(), &'static str> {
+    match !line.ends_with(b"\n") && line.trim_ascii().contains(&b'\r') {
+        true => Err("the lines end in carriage returns alone: save the file with LF or CRLF"),
+        false => Ok(()),
+    }
+}
+
 /// The count and the checksum of some lines.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Sum {

@@ -161,6 +161,7 @@ fn a_bad_entry_is_reported_with_its_line_and_reason() {
 fn a_zone_needs_an_apex() {
     assert!(error("").contains(":1: the file has no SOA"));
     assert!(error("\n@ 1 SOA a b 1 1 1 1 1").contains(":2: the apex has no NS"));
+    assert!(error(&APEX.replace('\n', "\r")).contains(":1: the lines end in carriage returns"));
     assert!(error(" 1 NS a").contains(":1: the first record is indented"));
     assert!(error("@ NS a").contains(":1: the record has no TTL"));
     let origin = name(&vec!["x".repeat(55); 4].join("."));
