@@ -36,3 +36,12 @@ Without a frame, nothing shows the loss of one record of an RRset, of further gl
 **Tests.** `zone/tests/main/cuts.rs` cuts new and older exports, and files signed by BIND and ldns, at every byte. `an_exported_file_that_is_cut_at_any_byte_is_refused` does so for owners files.
 
 **Cost.** A CRC of each line, at both ends. Whoever edits an export must add one line.
+`septet genesis` on a synthetic export of 500,000 delegations (283 MB), built with the `quick` profile, on two cores of a busy machine, twice each:
+
+| | Seconds | Peak MB |
+|---|---|---|
+| Before | 3.2, 3.7 | 226 |
+| With a frame | 3.6, 3.3 | 231 |
+| Without, so judged by its chain | 5.7, 5.4 | 272 |
+
+Twenty million names were not run.
