@@ -72,6 +72,7 @@ async fn tell(world: &World, cast: Cast, silences: &[Duration]) -> Result<(), Vi
                 roster,
                 leaving: None,
                 has_lost_votes: false,
+                is_disk_confirmed: true,
                 changes: Vec::new(),
             };
             liars.iter().for_each(|site| replica(*site).tap.feign(&doubts));

@@ -198,6 +198,7 @@ fn feign(world: &World, like: Site) {
         roster,
         leaving: None,
         has_lost_votes: false,
+        is_disk_confirmed: true,
         changes: Vec::new(),
     });
 }

@@ -1,6 +1,6 @@
 //! What follows from the words of the sites.
 
-use super::{Change, Conclusion, Doubts, Proven, Superseded};
+use super::{Change, Conclusion, Doubts, Proven, Superseded, quota::Quota};
 use crate::{Identity, Timing, leases::with_drift, outage::Policy, served};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{Cluster, Roster, Site, Version};
@@ -76,10 +76,8 @@ pub enum Finding {
 
 /// The pledges on which a site serves.
 pub struct Pledged {
-    /// So many must leave a fact in no doubt.
-    needed: usize,
-    /// So many of those must not have lost votes.
-    needed_sound: usize,
+    /// Who must leave a fact in no doubt.
+    quota: Quota,
     /// They must all be of one of these sets. There are several only if they differ on a handover.
     sets: Vec<Vec<Arc<Doubts>>>,
     /// As many have had the site's serial for longer than any grant or pledge of a lower one lasts.
@@ -249,22 +247,13 @@ impl Tally {
         // Rule: a site that is slow, abstains or says anything else may know of a saved update.
         let is_absent = |since: &&Duration| self.listened.0 >= **since + self.timing.absence;
         let present = self.roster.len() - self.unanswered.values().filter(is_absent).count();
-        // Rule: the pledges must be enough both with and without the sites that have lost votes. If
-        // too few are left without them, no site that is present is outvoted.
-        let sound = present.saturating_sub(pledges.iter().filter(|it| it.2.has_lost_votes).count());
-        let all_but_f = |sites: usize| sites.saturating_sub(self.faults).max(self.faults + 1);
-        let (needed, needed_sound) = match sound > self.faults {
-            true => (all_but_f(present), all_but_f(sound)),
-            false => (present.max(self.faults + 1), 0),
-        };
+        let lost = pledges.iter().filter(|it| it.2.has_lost_votes).count();
+        let quota = Quota::of_outage(self.faults, present, lost);
         let end_of = |set: &Vec<Pledge>| {
             let mut ends = Vec::from_iter(set.iter().map(|pledge| pledge.1));
             ends.sort_unstable();
-            let is_enough = |end: &Duration| {
-                let lasting = || set.iter().filter(|pledge| pledge.1 >= *end);
-                lasting().count() >= needed
-                    && lasting().filter(|it| !it.2.has_lost_votes).count() >= needed_sound
-            };
+            let is_enough =
+                |end: &Duration| quota.is_met(set.iter().filter(|it| it.1 >= *end).map(|it| it.2));
             ends.into_iter().rfind(is_enough)
         };
         let mut sets = self.by_roster(own.epoch, &pledges);
@@ -284,8 +273,8 @@ impl Tally {
         let until = end.min(now + self.timing.renewal);
         sets.iter_mut().for_each(|set| set.retain(|pledge| pledge.1 >= until));
         let sets = sets.iter().filter(|set| end_of(set).is_some()).map(|set| doubts_of(set));
-        let is_serial_settled = self.is_settled(own.serial, needed, now);
-        let pledged = Pledged { needed, needed_sound, sets: sets.collect(), is_serial_settled };
+        let is_serial_settled = self.is_settled(own.serial, quota.sites, now);
+        let pledged = Pledged { quota, sets: sets.collect(), is_serial_settled };
         Finding::Outage(until, pledged)
     }
 
@@ -295,7 +284,7 @@ impl Tally {
         let least = if pledges.len() > self.faults { self.faults + 1 } else { 0 };
         let needed = (pledges.len() + knowing_better).saturating_sub(self.faults).max(least);
         let is_serial_settled = self.is_settled(own.serial, needed, now);
-        Pledged { needed, needed_sound: 0, sets: vec![doubts_of(&pledges)], is_serial_settled }
+        Pledged { quota: Quota::any(needed), sets: vec![doubts_of(&pledges)], is_serial_settled }
     }
 }
 
@@ -319,34 +308,22 @@ fn doubts_of(pledges: &[Pledge]) -> Vec<Arc<Doubts>> {
 impl Pledged {
     /// What a site at `position` must refuse, and whether it may show its serial.
     pub fn weigh(&self, position: Position, own: Option<&Arc<Doubts>>) -> (Vec<Fact>, bool) {
-        let sound = |set: &[Arc<Doubts>]| {
-            Vec::from_iter(set.iter().filter(|it| !it.has_lost_votes).cloned())
-        };
-        let doubted = self.sets.iter().map(|set| {
-            let mut facts = position.doubted(set, self.needed);
-            if set.iter().any(|it| it.has_lost_votes) {
-                facts.extend(position.doubted(&sound(set), self.needed_sound));
-            }
-            facts
-        });
+        let doubted = self.sets.iter().map(|set| position.doubted(set, self.quota));
         let mut facts = doubted.reduce(|one, other| &one & &other).unwrap_or_default();
         // Rule: whatever the others say, no site denies what it may have acknowledged.
         facts.extend(own.iter().flat_map(|own| position.newer(own)).flat_map(|it| &it.facts));
         // A serial that f + 1 have sealed is fenced by one of any quorum, so none lower follows it.
         let agrees =
             |it: &Arc<Doubts>| it.position.serial == position.serial && !position.may_be_passed(it);
-        let agreeing = |set: &[Arc<Doubts>]| set.iter().filter(|it| agrees(it)).count();
-        let is_agreed = |set: &Vec<Arc<Doubts>>| {
-            agreeing(set) >= self.needed && agreeing(&sound(set)) >= self.needed_sound
-        };
+        let is_agreed =
+            |set: &Vec<Arc<Doubts>>| self.quota.is_met(set.iter().filter(|it| agrees(it)));
         let is_sure = own.is_none_or(agrees) && self.sets.iter().any(is_agreed);
         (facts.into_iter().collect(), is_sure && self.is_serial_settled)
     }
 
     fn is_same_as(&self, other: &Self) -> bool {
         let pointers = |set: &Vec<Arc<Doubts>>| Vec::from_iter(set.iter().map(Arc::as_ptr));
-        (self.needed, self.is_serial_settled) == (other.needed, other.is_serial_settled)
-            && self.needed_sound == other.needed_sound
+        (self.quota, self.is_serial_settled) == (other.quota, other.is_serial_settled)
             && self.sets.iter().map(pointers).eq(other.sets.iter().map(pointers))
     }
 }
@@ -361,19 +338,26 @@ impl Position {
         self.newer(doubts).any(|change| change.serial != self.serial)
     }
 
-    /// The facts that fewer than `needed` of these leave in no doubt.
-    fn doubted(&self, doubts: &[Arc<Doubts>], needed: usize) -> BTreeSet<Fact> {
+    /// The facts that no `quota` of these leaves in no doubt. All of them together meet it.
+    fn doubted(&self, doubts: &[Arc<Doubts>], quota: Quota) -> BTreeSet<Fact> {
         // Each is in one of the `needed` shortest lists. So a liar's long one is only skimmed.
         let mut lists: Vec<_> = doubts.iter().collect();
         lists.sort_by_cached_key(|it| self.newer(it).map(|it| it.facts.len()).sum::<usize>());
-        let mut doubters = BTreeMap::<Fact, usize>::new();
-        for (rank, list) in lists.into_iter().enumerate() {
-            let facts = self.newer(list).flat_map(|change| &change.facts);
-            let facts: BTreeSet<_> =
-                facts.filter(|fact| rank < needed || doubters.contains_key(fact)).collect();
-            facts.into_iter().for_each(|fact| *doubters.entry(*fact).or_default() += 1);
+        let needed =
+            (0..lists.len()).filter(|n| !quota.is_met(lists[..*n].iter().copied())).count();
+        // For each fact, a bit for each list that has it.
+        let mut doubters = BTreeMap::<Fact, u32>::new();
+        for (rank, list) in lists.iter().enumerate() {
+            for fact in self.newer(list).flat_map(|change| &change.facts) {
+                if rank < needed || doubters.contains_key(fact) {
+                    *doubters.entry(*fact).or_default() |= 1 << rank;
+                }
+            }
         }
-        doubters.retain(|_, count| doubts.len() - *count < needed);
+        doubters.retain(|_, bits| {
+            let others = (0..).zip(&lists).filter(|(rank, _)| *bits & 1 << rank == 0);
+            !quota.is_met(others.map(|(_, list)| *list))
+        });
         doubters.into_keys().collect()
     }
 }

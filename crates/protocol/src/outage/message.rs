@@ -134,6 +134,7 @@ mod tests {
                 roster: Vec::new(),
                 leaving: None,
                 has_lost_votes: false,
+                is_disk_confirmed: true,
                 changes: Vec::new(),
             })
         };
@@ -172,6 +173,7 @@ mod tests {
             roster: vec![successor],
             leaving: None,
             has_lost_votes: false,
+            is_disk_confirmed: true,
             changes: Vec::new(),
         };
         let question = Witness::default().question(to, 0, [1; 16]);

@@ -10,9 +10,8 @@
 //! in no doubt, and that all but f of the sites present do. A site is present until it has been asked
 //! in vain for [`Timing::absence`](crate::Timing::absence), whatever else it says and however late.
 //!
-//! With at most f sites that lie or are absent, f + 1 honest pledges are then among those. A site that knows
-//! that it has lost votes may lack a block, or may have helped to save one since. So the rule must hold
-//! both with and without such sites. If at most f others are present, all sites present must agree.
+//! With at most f sites that lie or are absent, f + 1 honest pledges are then among those. A site whose disk
+//! has gone back may lack a block, so `quota` says how sites count that know this, or cannot rule it out.
 //!
 //! | A saved update | Is in the doubts of one of any f + 1 honest sites, because |
 //! |---|---|
@@ -31,6 +30,7 @@ mod inquiry;
 mod lineup;
 mod message;
 mod pledges;
+mod quota;
 mod stale;
 mod view;
 

@@ -116,7 +116,15 @@ fn roster() -> Vec<[u8; 32]> {
 }
 
 fn doubts(position: Position, changes: Vec<Change>) -> Arc<Doubts> {
-    Doubts { position, roster: roster(), leaving: None, has_lost_votes: false, changes }.into()
+    Doubts {
+        position,
+        roster: roster(),
+        leaving: None,
+        has_lost_votes: false,
+        is_disk_confirmed: true,
+        changes,
+    }
+    .into()
 }
 
 fn fence(height: u64) -> Fence {
@@ -774,6 +782,39 @@ fn two_liars_gain_nothing_by_saying_that_they_have_lost_votes() {
         let is_plain = |liars: &Vec<usize>| liars.iter().all(|it| *it < 2);
         assert!(wins.is_empty() || wins.iter().any(is_plain), "{honest:?} with {wins:?}");
     }
+}
+
+fn unconfirmed(word: &Word) -> Word {
+    let Word::Pledges(until, doubts) = word else { unreachable!() };
+    Word::Pledges(*until, Doubts { is_disk_confirmed: false, ..(**doubts).clone() }.into())
+}
+
+/// Five sites have saved an update, and one of them is back with a disk from before it. Each of the
+/// other six is down, abstains, or pledges with or without a confirmed disk.
+#[test]
+fn one_old_disk_makes_no_wrong_answer_whichever_sites_are_down() {
+    let saved = Fact::Records([1; 20]);
+    let [missed, has_it] = [pledge(9, &[]), pledge(9, &[saved])]
+        .map(|word| [unconfirmed(&word), word, Word::Nothing, Word::Abstains]);
+    for choice in 0..4usize.pow(6) {
+        let word =
+            |at: u32| (if at < 2 { &missed } else { &has_it })[choice >> (2 * at) & 3].clone();
+        let words = Vec::from_iter((0..6).map(word).chain([missed[0].clone()]));
+        let is_right = served_on(&words, 9).is_none_or(|served| served == (vec![saved], false));
+        assert!(is_right, "{choice:012b}");
+    }
+}
+
+#[test]
+fn three_confirmed_disks_serve_and_so_do_any_four() {
+    let (confirmed, lie) = (pledge(9, &[]), pledge(9, &[Fact::Records([1; 20])]));
+    let (rebooted, other_lie) = (unconfirmed(&confirmed), unconfirmed(&lie));
+    let on = |words: &[&Word]| served_on(&Vec::from_iter(words.iter().copied().cloned()), 9);
+    assert_eq!(on(&[&confirmed, &confirmed, &rebooted]), None);
+    assert_eq!(on(&[&confirmed; 3]), EVERYTHING);
+    assert_eq!(on(&[&rebooted; 4]), EVERYTHING);
+    assert_eq!(on(&[&confirmed, &confirmed, &confirmed, &other_lie, &other_lie]), EVERYTHING);
+    assert_eq!(on(&[&rebooted, &rebooted, &rebooted, &rebooted, &lie, &other_lie]), EVERYTHING);
 }
 
 /// Two liars send new lists twenty times a second, and no pledge is renewed while those are weighed.

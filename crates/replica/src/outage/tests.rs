@@ -124,6 +124,7 @@ fn a_site_that_is_told_to_serve_shows_a_serial_that_is_in_doubt() {
         roster: vec![],
         leaving: None,
         has_lost_votes: false,
+        is_disk_confirmed: true,
         changes: vec![next],
     });
     let mut inquiry = Inquiry::new(log.cluster.clone(), policy, roster, Duration::ZERO);

@@ -486,7 +486,14 @@ impl Replica {
             let mut moves = later.filter_map(|it| it.affairs.moving());
             let leaving = lineup.leaving.or_else(|| moves.next().map(|[old, _]| old));
             let roster = lineup.roster;
-            let doubts = Arc::new(Doubts { position, roster, leaving, has_lost_votes, changes });
+            let doubts = Arc::new(Doubts {
+                position,
+                roster,
+                leaving,
+                has_lost_votes,
+                is_disk_confirmed: true,
+                changes,
+            });
             *own = Some(Own { blocks: digests, rehearsed, encoded: Encoded::of(&doubts), doubts });
         }
         branches.missing
