@@ -71,6 +71,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [waiting-room](waiting-room.md): where queries wait, and what the check costs.
 - [bounded-waits](bounded-waits.md): one limit on all of a query's waiting, and the marks at a handover.
 - [long-stops](long-stops.md): renewing an expired zone, and what is answered meanwhile.
+- [witness](witness.md): how a site finds out by itself that its disk was restored.
 - [rollback](rollback.md): how a client finds out that the whole cluster was restored.
 - [guard-modes](guard-modes.md): `fresh` against `nearest`.
 - [acknowledgments](acknowledgments.md): signed verdicts, and whose signature counts.
@@ -352,3 +353,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 383](bug-383-sibling-glue.md): glue for other delegations kept a zone from being imported.
 - [Bugs 378, 382 and 389](bug-378-silent-import.md): what the import took in silence, or refused without need.
 - [Bug 379](bug-379-status-hides-an-outage.md): status hid an outage, and called withdrawn sites down.
+- [Bug 372](bug-372-one-old-disk.md): one old disk and two sites that had been down denied a saved update.
+- [Bug 373](bug-373-three-restored-sites.md): three restored sites and two that had been down lost saved updates.

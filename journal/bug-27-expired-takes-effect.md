@@ -66,3 +66,9 @@ That looks just like a new order and clocks that have been set right (`known_bug
 **"It may take effect until T" was false,** with right clocks too (`after-until.py`). A block that five sites voted for before T is final, also if an outage keeps
 it from showing until after T. It cannot be dropped then, since the sites that remain do not know whether others have acknowledged it.
 The command, the guard and the documents now say what is true: until T the log takes the update in.
+
+## The units wait for the clock
+
+The units were ordered after `time-sync.target`. That waits for nothing on most machines, and where `systemd-time-wait-sync` is enabled it waits without a limit, though the time servers' names may be in this very zone.
+They now run `septet wait-for-clock` first, which asks the kernel whether any time daemon has set the clock, for a minute at most. Only the first start in a boot waits, or a machine without a time server would be down for a minute at each restart of its warden.
+The units were checked with `systemd-analyze verify`, and not booted.

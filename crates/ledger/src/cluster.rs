@@ -45,6 +45,10 @@ impl Cluster {
         self.pinned.get_or_init(|| key);
     }
 
+    pub(crate) fn pinned_key(&self) -> Option<&ZoneKey> {
+        self.pinned.get()
+    }
+
     pub(crate) fn may_have(&self, key: &ZoneKey) -> bool {
         self.pinned.get().is_none_or(|pinned| pinned == key)
     }

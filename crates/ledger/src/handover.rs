@@ -69,6 +69,8 @@ pub enum Order {
     Recovery(Option<String>),
     /// What is wrong at the site, as far as the warden knows: for its status.
     Problems(Vec<Problem>),
+    /// The site's administrator vouches that its disk was not restored.
+    ConfirmDisk,
     /// Stop answering, give the leases back and end.
     Retire,
 }
@@ -112,6 +114,8 @@ pub enum Report {
     Forked(#[serde(with = "hex")] Vec<u8>),
     /// Shows the history of its stored version: the encoding of a [`StoredSeal`].
     History(#[serde(with = "hex")] Vec<u8>),
+    /// How far its disk has come: the encoding of a [`crate::Watermark`].
+    Watermark(#[serde(with = "hex")] Vec<u8>),
     /// Its files are gone, or some of its votes. It stays, because its memory may hold the only copy
     /// of the zone, or no quorum is left without it.
     FilesLost,

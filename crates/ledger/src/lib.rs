@@ -41,6 +41,7 @@ pub mod testing;
 mod tickets;
 pub mod update;
 mod version;
+mod watermark;
 
 pub use affairs::{Affairs, OpenResharing, Period};
 pub use block::{Block, BlockLimits, Finalized, Flaw, Sighting, Witness};
@@ -70,6 +71,7 @@ pub use spans::Spans;
 pub use status::{Phase, Status, Traffic};
 pub use tickets::MAX_INCARNATION_STEP;
 pub use version::{Signed, State, Step, Summary, Unsealed, Unsound, Version};
+pub use watermark::{DiskState, Watermark};
 
 /// Hashes the encoding of `value`, apart from every other `purpose`.
 fn digest(purpose: &str, value: &impl borsh::BorshSerialize) -> [u8; 32] {

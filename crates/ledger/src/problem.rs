@@ -59,6 +59,8 @@ pub enum ProblemKind {
     UnknownTicket,
     /// The cluster has gone on to a level that the site's release does not know.
     UnknownLevel,
+    /// The site's witness is missing, takes no writes, or lies where a snapshot would restore it.
+    WitnessUnavailable,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -82,6 +84,7 @@ impl ProblemKind {
         Self::ShortOfMemory,
         Self::UnknownTicket,
         Self::UnknownLevel,
+        Self::WitnessUnavailable,
         Self::Other,
     ];
 }

@@ -34,6 +34,8 @@ pub struct Status {
     pub denials_lack_soa: bool,
     /// Whether the site has left its cluster for a rescue, and only answers queries.
     pub has_withdrawn: bool,
+    /// It has held no lease since it started, and no witness or administrator vouches for its disk.
+    pub is_disk_unconfirmed: bool,
     /// Why it cannot vote, if it cannot.
     pub cannot_vote: Option<CannotVote>,
     /// What it or its warden has found wrong at its site.

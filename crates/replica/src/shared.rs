@@ -50,6 +50,7 @@ pub struct Shared {
     pub vouched_at_ms: Watched<Option<u64>>,
     pub finalizations: crate::votes::Finalizations,
     pub rejoining: Mutex<crate::vote_gate::fitness::rejoin::Rejoining>,
+    pub witnessed: crate::vote_gate::fitness::witness::Witnessed,
     /// It votes again though its disk has gone back.
     pub has_rejoined: Watched<bool>,
     pub peers_marks: Arc<crate::vote_gate::fitness::PeersMarks>,

@@ -28,3 +28,4 @@ pub mod status;
 mod text;
 pub mod up;
 pub mod update;
+pub mod wait_for_clock;

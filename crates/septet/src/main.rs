@@ -4,7 +4,7 @@ use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use septet::{
     cluster_file, export, genesis, guard, help, history, operator, process, receipt, registrar,
-    replica, rescue, site, status, up, update,
+    replica, rescue, site, status, up, update, wait_for_clock,
 };
 use septet_replica::Honest;
 use std::{
@@ -48,6 +48,8 @@ enum Command {
     Genesis(genesis::Options),
     /// Write cluster.json for clients, once the sites have made the zone key
     ClusterFile(cluster_file::Options),
+    /// Wait until a time daemon has set this machine's clock. The systemd units do this
+    WaitForClock(wait_for_clock::Options),
     /// Print a script that makes a shell complete these commands
     Completions { shell: clap_complete::Shell },
     /// Run a replica. Only its warden does this
@@ -82,6 +84,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::History(options) => history::run(options)?,
         Command::Genesis(options) => genesis::run(options)?,
         Command::ClusterFile(options) => cluster_file::run(options)?,
+        Command::WaitForClock(options) => wait_for_clock::run(options),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "septet", &mut script);

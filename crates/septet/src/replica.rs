@@ -2,7 +2,7 @@
 
 use crate::process;
 use anyhow::{Context, Result};
-use septet_ledger::{Level, handover::Report};
+use septet_ledger::{Level, Watermark, handover::Report};
 use septet_protocol::outage::Policy;
 use septet_replica::{
     Conduct,
@@ -48,9 +48,19 @@ pub struct Options {
     /// The uptime since which the warden has run without a pause
     #[arg(long, value_name = "MS")]
     pub awake_since: Option<u64>,
+    /// What the site's witness remembers of this incarnation
+    #[arg(long, value_name = "HEX", value_parser = parse_watermark)]
+    pub watermark: Option<Box<Watermark>>,
+    /// The height of a version that the site's witness has seen it store
+    #[arg(long, default_value_t = 0)]
+    pub witnessed_height: u64,
     /// For the lab's hostile sites, which take their cues from a file.
     #[arg(skip)]
     pub unconfined: bool,
+}
+
+fn parse_watermark(text: &str) -> Result<Box<Watermark>> {
+    Watermark::decode(&hex::decode(text)?).map(Box::new).context("that is no watermark")
 }
 
 /// Runs a replica until its warden is gone, or until it fails.
@@ -92,12 +102,16 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         listen: config.peer_listen,
         peer_ports,
         export_to: config.export_to,
-        policy: Policy { serve_stale: config.serve_stale },
+        policy: Policy {
+            serve_stale: config.serve_stale,
+            witnessed_height: options.witnessed_height,
+        },
         dns,
         dns_settings: config.dns,
         http,
         confirmation: options.confirmed,
         awake_since: options.awake_since.map(std::time::Duration::from_millis),
+        watermark: options.watermark.map(|it| *it),
         conduct,
     })
 }

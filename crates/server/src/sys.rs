@@ -232,3 +232,15 @@ fn set_flags(fd: RawFd, flags: c_int) -> io::Result<()> {
     Errno::result(unsafe { libc::fcntl(fd, libc::F_SETFD, flags) })?;
     Ok(())
 }
+
+/// Whether a time daemon has set the clock, by the test that `timedatectl` uses: see adjtimex(2).
+pub fn is_clock_synchronized() -> bool {
+    /// The kernel's estimate of the error, until a daemon gives it a better one.
+    const UNKNOWN_ERROR_US: libc::c_long = 16_000_000;
+    // SAFETY: the structure holds only integers. With no mode set, the call only fills it in.
+    let (state, clock) = unsafe {
+        let mut clock: libc::timex = mem::zeroed();
+        (libc::adjtimex(&raw mut clock), clock)
+    };
+    state >= 0 && clock.maxerror < UNKNOWN_ERROR_US
+}

@@ -5,6 +5,7 @@ use crate::{
     driver::{Binary, reserve},
     files,
     routes::{self, is_own},
+    witness::WitnessFile,
 };
 use anyhow::{Context, Result, bail, ensure};
 use septet_ledger::SiteCard;
@@ -41,6 +42,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
 
     let mut warnings = crate::volumes::in_memory(folder);
     warnings.extend(token_warnings);
+    warnings.extend(check_witness(WitnessFile::of(folder, config, &handout.cluster()?))?);
     warnings.extend(folder.strays());
     let card = handout.card().expect("its key is on one");
     warnings.extend(lacks_host(card.host));
@@ -78,6 +80,15 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
         warnings.extend(reserve::check(folder, active).err().map(|error| format!("{error:#}")));
     }
     Ok(warnings)
+}
+
+/// Fails on a witness that would count as none. Returns a warning if it could be better.
+fn check_witness(file: Option<WitnessFile>) -> Result<Option<String>> {
+    let none = "site.toml names no witness, so the site cannot tell by itself if its disk is \
+                restored: see docs/witness.md";
+    let Some(file) = file else { return Ok(Some(none.into())) };
+    file.check()?;
+    Ok(file.check_volume().err().map(|error| error.to_string()))
 }
 
 /// Nothing on this machine tells address translation from a folder that was copied to another.

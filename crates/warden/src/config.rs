@@ -41,6 +41,13 @@ pub struct Config {
     /// serial that is in doubt.
     #[serde(default)]
     pub serve_stale: bool,
+    /// The folder of the site's [witness](crate::witness). A relative path starts at the site's folder.
+    ///
+    /// With one, a restored disk is found out without any peer, and three survivors serve after a
+    /// reboot. It has no default, because only the administrator knows what the machine's snapshots
+    /// leave out. Every real site should set it (journal/witness.md).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub witness: Option<PathBuf>,
     /// The most that a replica sends and receives in transfers of the zone, in megabytes a second.
     pub transfer_mb_per_s: Option<NonZeroU32>,
     /// The most memory that one replica may take, in megabytes. Unless set, three quarters of the

@@ -41,18 +41,21 @@ pub enum Request {
     },
     /// A cold recovery that erases the site's history even if the new incarnation has another.
     EraseFork,
+    /// Take the administrator's word that the site's disk was not restored.
+    ConfirmDisk,
 }
 
 /// Is told what is going on and, if that is known, which fraction of it is done.
 pub type OnProgress<'a> = &'a mut dyn FnMut(&str, Option<f64>);
 
 impl Request {
-    const ALL: [Self; 5] = [
+    const ALL: [Self; 6] = [
         Self::Start,
         Self::Stop,
         Self::Recover { cold: false },
         Self::Recover { cold: true },
         Self::EraseFork,
+        Self::ConfirmDisk,
     ];
 
     fn word(self) -> &'static str {
@@ -62,6 +65,7 @@ impl Request {
             Self::Recover { cold: false } => "recover",
             Self::Recover { cold: true } => "recover-cold",
             Self::EraseFork => "erase-fork",
+            Self::ConfirmDisk => "confirm-disk",
         }
     }
 

@@ -25,6 +25,7 @@ pub mod tether;
 pub mod token;
 mod token_bucket;
 mod volumes;
+pub mod witness;
 
 pub use check::check;
 pub use config::{Config, Pin};

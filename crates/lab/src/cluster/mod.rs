@@ -238,6 +238,29 @@ impl Cluster {
         self.run_site_command("recover", site);
     }
 
+    /// Ends the warden of a site that is stopped, deletes its witness, and waits for the next warden.
+    pub fn lose_witness(&self, site: Site) {
+        let is_warden = |process: &Process| {
+            let words = fs::read_to_string(format!("/proc/{}/cmdline", process.pid()));
+            words.is_ok_and(|it| it.contains("\0run\0") && it.contains(&format!("/site-{site}\0")))
+        };
+        let warden = self.processes().into_iter().find(is_warden).expect("the site has a warden");
+        warden.signal(Signal::SIGSTOP).expect("the warden runs");
+        wait_until("the warden has paused", || warden.is_paused());
+        let files = fs::read_dir(self.dir().join("witnesses")).expect("`up` has made that folder");
+        for file in files.flatten() {
+            if file.file_name().to_string_lossy().starts_with(&format!("site-{site}-")) {
+                // A draft may be renamed just now.
+                let _ = [file.path(), file.path().with_extension("")].map(fs::remove_file);
+            }
+        }
+        warden.signal(Signal::SIGKILL).expect("the warden runs");
+        wait_until("another warden runs", || {
+            let output = self.site_command("stop", site).output().expect("septet runs");
+            String::from_utf8_lossy(&output.stdout).contains("replica")
+        });
+    }
+
     /// `septet site VERB SITE` for this cluster, not yet run.
     pub fn site_command(&self, verb: &str, site: Site) -> Command {
         let mut command = self.septet();

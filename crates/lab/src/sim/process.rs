@@ -12,10 +12,11 @@ use commonware_runtime::{Handle, Spawner, Supervisor};
 use commonware_utils::sync::Mutex;
 use domain::base::iana::Rcode;
 use futures::FutureExt;
-use septet_ledger::{Cluster, Member, Notice, handover::Report};
+use septet_ledger::{Cluster, DiskState, Member, Notice, handover::Report};
 use septet_protocol::outage::Policy;
 use septet_replica::{Config, Replica, StoreLimits, process::open_secrets_on};
 use septet_server::{Edge, Response, Wait};
+use septet_warden::witness::Record;
 use septet_zone::answer::Transport;
 use std::{
     cell::{Cell, RefCell},
@@ -76,6 +77,8 @@ pub struct Process {
     pub incarnation: Rc<Incarnation>,
     /// It has been seen to serve, or was handed the site.
     pub has_served: Cell<bool>,
+    /// The site's witness had a confirmed watermark for it at its start.
+    pub was_witnessed: bool,
     /// How many queries it has taken in and not answered.
     pub waiting_queries: Cell<usize>,
     has_surrendered: Arc<AtomicBool>,
@@ -94,6 +97,7 @@ impl Process {
         incarnation: Rc<Incarnation>,
         is_new: bool,
         is_cold: bool,
+        witness: &Record,
     ) -> Result<Self> {
         let (life, machine) = (&host.life, &host.life.machine);
         let (site, clock, data) =
@@ -114,7 +118,10 @@ impl Process {
             sources: if is_cold { Vec::new() } else { life.other_folders() },
             listen: Network::host_of(site),
             conduct: tap.clone(),
-            policy: setup.policy,
+            policy: Policy {
+                witnessed_height: witness.proven_height(&setup.cluster),
+                ..setup.policy
+            },
             serials: Default::default(),
             uptime: Arc::new(move || clock.uptime()),
             date: Arc::new(move || calendar.wall_clock()),
@@ -124,6 +131,8 @@ impl Process {
         replica.note_boot(machine.condition.lock().booted_at.as_millis() as u32);
         let confirmation = machine.condition.lock().confirmation;
         confirmation.into_iter().for_each(|confirmation| replica.confirm_date(confirmation));
+        let watermark = witness.watermark(incarnation.number);
+        watermark.inspect(|it| replica.note_watermark((*it).clone()));
         life.sync_all(&data)?;
         let (has_served, waiting_queries, has_surrendered, heard, tasks) = Default::default();
         let process = Self {
@@ -131,6 +140,7 @@ impl Process {
             tap,
             incarnation,
             has_served,
+            was_witnessed: watermark.is_some_and(|it| it.disk == DiskState::Confirmed),
             waiting_queries,
             has_surrendered,
             heard,

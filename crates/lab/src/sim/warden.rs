@@ -7,13 +7,14 @@ use super::{
     machine::{Crash, Life, Machine, WARDEN},
     process::{Incarnation, Process},
     site_dir::{self, Chore},
+    witness::Witness,
     world::World,
 };
 use anyhow::{Context, Result, ensure};
 use ed25519_dalek::SigningKey;
 use rand::RngExt;
 use septet_ledger::{
-    Candidacy, Notice, Roster, Statement,
+    Candidacy, Notice, Roster, Statement, Watermark,
     handover::{self, Standing},
 };
 use septet_replica::Unfit;
@@ -49,6 +50,7 @@ pub struct Warden {
     /// It does not hear that its candidate is in force, and so the replaced replica runs on. That
     /// one stands for an attacker who has copied its identity.
     pub keeps_its_replica: bool,
+    pub witness: Witness,
     key: SigningKey,
     run: Option<Run>,
     /// What the simulator knows. The warden itself remembers nothing from one run to the next.
@@ -118,6 +120,7 @@ impl Warden {
         Self {
             machine,
             keeps_its_replica: false,
+            witness: Witness::new(),
             key,
             run,
             incarnations,
@@ -238,6 +241,7 @@ impl Warden {
     pub fn crash(&mut self, crash: Crash, until: Duration) {
         self.processes().for_each(|process| process.kill());
         self.run.take().inspect(|run| run.life.has_ended.store(true, Relaxed));
+        self.witness.forget();
         // A file is closed only a moment after its process was killed.
         self.down_until = self.down_until.max(until).max(self.machine.time.now() + SENDING_TIME);
         let mut condition = self.machine.condition.lock();
@@ -246,6 +250,11 @@ impl Warden {
             let dice = (crash == Crash::TornPowerLoss).then_some(&mut condition.dice);
             self.machine.disk.lose_power(dice);
         }
+    }
+
+    /// Changes the time at which a machine that has lost power boots again.
+    pub fn keep_down_until(&mut self, until: Duration) {
+        (self.down_until, self.machine.condition.lock().booted_at) = (until, until);
     }
 
     /// Does whatever is due. An error is a replica's that no fault explains.
@@ -264,6 +273,7 @@ impl Warden {
         let now = world.time.now();
         run.events.push_back(Event::Elapsed(now - std::mem::replace(&mut run.ticked_at, now)));
         run.events.extend(self.requests.drain(..));
+        self.witness.tick(now);
         for number in run.children.keys().copied().collect::<Vec<_>>() {
             self.tend(run, number, world)?;
         }
@@ -366,7 +376,10 @@ impl Warden {
                 let (cluster, ticket) = (&world.setup.cluster.id, Statement::Ticket(keys.clone()));
                 process.present(Notice::sign(cluster, site, ticket, &self.key));
             }
-            Action::MarkActive(number) => _ = Chore::MarkActive(number).carry_out(&run.life),
+            Action::MarkActive(number) => {
+                Chore::MarkActive(number).carry_out(&run.life);
+                self.witness.record.note_in_force(number);
+            }
             Action::EraseSecrets(number) => {
                 self.know(number).is_erased.set(true);
                 run.chores.push_back(Chore::EraseSecrets(number));
@@ -389,8 +402,11 @@ impl Warden {
                 return Ok(());
             }
             let has_secrets = self.machine.disk.node(&format!("secrets/{number}")).is_ok();
-            let start = || world.start(life.clone(), &incarnation, child.is_new, child.is_cold);
-            match if has_secrets { start() } else { Err(Unfit.into()) } {
+            let record = &self.witness.record;
+            let start =
+                || world.start(life.clone(), &incarnation, child.is_new, child.is_cold, record);
+            let may_run = has_secrets && (child.is_new || !record.has_replaced(number));
+            match if may_run { start() } else { Err(Unfit.into()) } {
                 Ok(process) if child.is_alone => child.process.insert(process).replica.alone(),
                 Ok(process) => child.process = Some(process),
                 Err(_) if life.is_dead() => {}
@@ -404,6 +420,11 @@ impl Warden {
         };
         for heard in process.hear() {
             match heard {
+                Ok(handover::Report::Watermark(bytes)) => {
+                    let watermark =
+                        Watermark::decode(&bytes).context("a watermark is malformed")?;
+                    self.witness.record.note(number, watermark);
+                }
                 Ok(report) => {
                     if let handover::Report::Ready(keys) = &report {
                         child.candidacy = Some(keys.clone());

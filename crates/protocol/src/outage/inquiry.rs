@@ -390,13 +390,15 @@ impl Inquiry {
         now: Duration,
     ) -> Conclusion {
         let position = Position::of(sealed, epoch);
+        let serve_stale =
+            self.policy.serve_stale && position.height >= self.policy.witnessed_height;
         let (until, pledged) = match self.tally.find(position, now) {
             Finding::Outage(until, pledged) => {
                 self.is_ending_until = now + self.tally.timing.silence;
                 (until, pledged)
             }
             Finding::TooFewPledges | Finding::Unconfirmed | Finding::Superseded(_)
-                if self.policy.serve_stale =>
+                if serve_stale =>
             {
                 (Duration::MAX, self.tally.without_the_others(position, now))
             }
@@ -420,7 +422,7 @@ impl Inquiry {
         {
             let (facts, is_sure) = pledged.weigh(position, own);
             // Without the SOA, BIND takes no denial of a DS, and so resolves no unsigned delegation.
-            let is_serial_sure = is_sure || self.policy.serve_stale;
+            let is_serial_sure = is_sure || serve_stale;
             let outage = Outage { until, version, doubts: Fences::of(&facts), is_serial_sure };
             self.last = Some((pledged, own.cloned(), outage));
         }

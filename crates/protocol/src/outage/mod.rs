@@ -48,4 +48,6 @@ pub struct Policy {
     /// Serve marked answers also with too few sites in reach to know of an [outage](crate::outage),
     /// and show a serial that is in doubt.
     pub serve_stale: bool,
+    /// The site's witness has seen it store a version of this height, so no lower one is served stale.
+    pub witnessed_height: u64,
 }

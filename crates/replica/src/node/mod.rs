@@ -26,8 +26,8 @@ use commonware_cryptography::ed25519::PrivateKey;
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use futures::future::{join, select_all};
 use septet_ledger::{
-    Affairs, CannotVote, Cluster, Delays, Phase, ProblemKind, Progress, Site, SiteCard, State,
-    Status, Version,
+    Affairs, CannotVote, Cluster, Delays, DiskState, Phase, ProblemKind, Progress, Site, SiteCard,
+    State, Status, Version,
     operators::{Mandate, Void},
 };
 use septet_protocol::{Timing, leases::Fence, outage::Policy, timing::as_ms};
@@ -149,6 +149,7 @@ impl Replica {
             vouched_at_ms: Watched::default(),
             finalizations: Default::default(),
             rejoining: Default::default(),
+            witnessed: crate::vote_gate::fitness::witness::Witnessed::new(is_new),
             has_rejoined: Watched::default(),
             highest_block: Default::default(),
             disk_fault: Watched::default(),
@@ -352,6 +353,7 @@ impl Replica {
             incarnation: shared.incarnation,
             state,
             has_lease,
+            is_disk_unconfirmed: shared.witnessed.disk() == DiskState::Unconfirmed,
             cannot_vote: shared.cannot_vote(),
             problems: shared.problems.list().into_iter().chain(shared.replaced()).collect(),
             serial: view
@@ -506,7 +508,8 @@ impl Replica {
             shared.problems.raise(ProblemKind::DamagedFile, format!("{name} is damaged"));
         }
         let (blocks, gossip) = (Arc::new(blocks), Arc::new(links.gossip.0));
-        let stored_before = keyring.mark().or_unfit()?.height;
+        self.compare_with_witness(ctx).await?;
+        let stored_before = keyring.mark().or_unfit()?.height.max(shared.witnessed.lost().height);
         // The check of the disk begins on another thread, and with a read that may hang.
         shared.rejoining.lock().may_lack_saved_updates = true;
         self.blocks.get_or_init(|| (blocks.clone(), stored_before));

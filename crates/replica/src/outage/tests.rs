@@ -116,7 +116,8 @@ fn a_replica_that_is_shown_a_seal_far_above_its_own_waits_for_no_pledges() {
 #[test]
 fn a_site_that_is_told_to_serve_shows_a_serial_that_is_in_doubt() {
     let log = Log::serving(1, 0);
-    let (version, policy) = (newest(&log), septet_protocol::outage::Policy { serve_stale: true });
+    let (version, policy) =
+        (newest(&log), septet_protocol::outage::Policy { serve_stale: true, witnessed_height: 0 });
     let (position, roster) = (Position::of(&version, 0), &version.state().affairs.roster);
     let next = Change { height: position.height + 1, serial: position.serial + 1, facts: vec![] };
     let own = Arc::new(Doubts {

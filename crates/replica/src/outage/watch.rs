@@ -11,7 +11,7 @@ use crate::{
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use futures::future::{join_all, join3};
-use septet_ledger::{CannotVote, Progress, Site, SiteCard, Version};
+use septet_ledger::{CannotVote, DiskState, Progress, Site, SiteCard, Version};
 use septet_protocol::{
     Identity,
     outage::{
@@ -213,7 +213,7 @@ impl Replica {
             let head = standing.beyond(&executed);
             let (epoch, roster) = (head.progress.epoch, head.affairs.roster.clone());
             let (cluster, now) = (shared.cluster.clone(), shared.meter.now());
-            let mut inquiry = Inquiry::new(cluster, self.policy, &roster, now);
+            let mut inquiry = Inquiry::new(cluster, self.outage_policy(), &roster, now);
             earlier.iter().for_each(|earlier| inquiry.tally.go_on_from(earlier));
             let inquiry = Mutex::new(inquiry);
             let (is_heard, shown, wanted, successors) = Default::default();
@@ -476,9 +476,11 @@ impl Replica {
         let lineup = self.lineup(head);
         let position = Position::of(sealed, lineup.since.0);
         let has_lost_votes = self.shared.rejoining.lock().has_lost_votes();
+        let is_disk_confirmed = self.shared.witnessed.disk() == DiskState::Confirmed;
         if own.as_ref().is_none_or(|own| {
             (own.doubts.position, &own.blocks) != (position, &digests)
                 || own.doubts.has_lost_votes != has_lost_votes
+                || own.doubts.is_disk_confirmed != is_disk_confirmed
         }) {
             let mut rehearsed = own.take().map(|own| own.rehearsed).unwrap_or_default();
             let changes = branches.changes(&self.shared.cluster, sealed, &mut rehearsed);
@@ -491,7 +493,7 @@ impl Replica {
                 roster,
                 leaving,
                 has_lost_votes,
-                is_disk_confirmed: true,
+                is_disk_confirmed,
                 changes,
             });
             *own = Some(Own { blocks: digests, rehearsed, encoded: Encoded::of(&doubts), doubts });

@@ -27,7 +27,7 @@ pub fn report(report: Report) {
     // These keep coming while the warden is paused, and a full pipe would stop the thread that votes.
     let is_behind =
         || rustix::io::ioctl_fionread(io::stdout()).is_ok_and(|it| it > MAX_UNREAD_BYTES);
-    if matches!(report, Report::History(_)) && is_behind() {
+    if matches!(report, Report::History(_) | Report::Watermark(_)) && is_behind() {
         return;
     }
     let line = serde_json::to_string(&report).expect("a report has no map");

@@ -392,6 +392,9 @@ impl Exposer {
             self.freshness.0.with(|news| news.seal_age.is_roster_old((self.uptime)()));
         let published = gist(view);
         view.lease_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
+        if view.lease_until > now {
+            shared.witnessed.note_lease();
+        }
         let query_wait = leases.query_wait();
         unexposed.stall.allow(query_wait);
         let is_stalled =

@@ -28,6 +28,8 @@ pub struct Remains {
     pub blocks: Vec<Arc<Block>>,
     /// The notarizations and finalizations in the vote journals, for [`tips`].
     pub certificates: Vec<Bytes>,
+    /// The latest epoch and view in those journals.
+    pub last_round: (u64, u64),
 }
 
 impl Remains {
@@ -68,7 +70,9 @@ impl Remains {
     }
 
     async fn add_certificates(&mut self, ctx: impl Runtime, epoch: u64) -> anyhow::Result<()> {
-        for entry in StoredVotes::read(&ctx, epoch).await?.replay(ctx).await? {
+        let votes = StoredVotes::read(&ctx, epoch).await?;
+        self.last_round = self.last_round.max((epoch, votes.last_view().unwrap_or(0)));
+        for entry in votes.replay(ctx).await? {
             if matches!(entry, Entry::Notarization(_) | Entry::Finalization(_)) {
                 self.certificates.push(entry.encode());
             }

@@ -103,6 +103,7 @@ impl Replica {
         let roster = self.watch_roster(&ctx, &standing, &report);
         futures::join!(
             report_moves(shared, &report),
+            self.report_watermarks(&ctx, &report),
             founded,
             sourceless,
             voting,

@@ -15,6 +15,7 @@ mod status;
 mod survivor;
 mod testimony;
 mod withdraw;
+mod witness;
 
 pub(crate) use serve::serve;
 
@@ -163,23 +164,24 @@ pub struct At {
 /// Runs the command.
 pub fn run(command: Command) -> Result<()> {
     let survivor = |at: At| Survivor::open(&at.dir);
+    let for_step = |at| survivor(at).inspect(Survivor::note_step);
     match command {
         Command::Withdraw { at, out, losses, .. } => withdraw::run(&at.dir, &out, &losses),
         Command::Examine { at, losses, only_read } => {
             withdraw::examine(&at.dir, (!only_read).then_some(&losses))
         }
         Command::Settle { at, testimonies, drop_own } => {
-            testimony::settle(&survivor(at)?, &testimonies, drop_own)
+            testimony::settle(&for_step(at)?, &testimonies, drop_own)
         }
         Command::ProposeRenewal { at, signers, terms } => {
             renew::propose(&survivor(at)?, signers, &terms)
         }
-        Command::Renew { at, file } => renew::run(&survivor(at)?, &file),
+        Command::Renew { at, file } => renew::run(&for_step(at)?, &file),
         Command::ProposeFounding { at, cards, operators, above_serial, sources, terms } => {
             refound::propose(&survivor(at)?, &cards, &operators, above_serial, &sources, &terms)
         }
         Command::Deal { at, file, out, abandon, after, sources } => {
-            refound::deal(&survivor(at)?, &file, &out, abandon, after.as_deref(), &sources)
+            refound::deal(&for_step(at)?, &file, &out, abandon, after.as_deref(), &sources)
         }
         Command::Found { dealings, out } => refound::found(&dealings, &out),
         Command::Join { at, genesis, estate } => refound::join(&at.dir, &genesis, &estate),
@@ -200,6 +202,7 @@ fn erase(dir: &Path, successor: &Path) -> Result<()> {
     say(format_args!("site {} holds no part of the zone key any more", config.id));
     if folder.has_withdrawn()? {
         survivor.set_succeeded()?;
+        survivor.note_step();
         say("it refuses all queries from now on, since it lacks the new cluster's updates");
     }
     Ok(())

@@ -134,6 +134,7 @@ impl Survivor {
     pub fn open(dir: &Path) -> Result<Self> {
         let survivor = Self::before_withdrawal(dir)?;
         ensure!(survivor.folder.has_withdrawn()?, "first run `septet rescue withdraw` here");
+        survivor.check_steps()?;
         Ok(survivor)
     }
 

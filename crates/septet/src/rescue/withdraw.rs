@@ -34,6 +34,7 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
     let survivor = Survivor::before_withdrawal(dir)?;
     let Survivor { folder, config, .. } = &survivor;
     let key = SiteKey::load_checked(folder)?;
+    survivor.check_steps()?;
     if !folder.has_withdrawn()? {
         // A withdrawal cannot be undone, and is of no use without a signed testimony.
         key.test()?;
@@ -42,6 +43,7 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
         septet_warden::check_volumes(folder)?;
         store_testimony(&survivor, losses)?;
         folder.withdraw()?;
+        survivor.note_step();
     }
     let path = survivor.path(TESTIMONY);
     let mut stored =
@@ -74,7 +76,9 @@ fn store_testimony(survivor: &Survivor, Losses { lost, hostile }: &Losses) -> Re
 /// The child's part: checks that withdrawing is safe, and prints the unsigned testimony.
 /// Without `losses` it only reads the folder, for a [salvage](super::salvage).
 pub fn examine(dir: &Path, losses: Option<&Losses>) -> Result<()> {
-    let Survivor { folder, config, cluster } = Survivor::before_withdrawal(dir)?;
+    let survivor = Survivor::before_withdrawal(dir)?;
+    let check_disk = losses.map(|_| survivor.disk_check());
+    let Survivor { folder, config, cluster } = survivor;
     if let Some((user, group)) = files::other_owner(folder.path())? {
         let became = setgroups(&[]).and_then(|()| setgid(group)).and_then(|()| setuid(user));
         became.with_context(|| format!("cannot become user {user}, who owns the site"))?;
@@ -83,7 +87,9 @@ pub fn examine(dir: &Path, losses: Option<&Losses>) -> Result<()> {
     for gap in septet_warden::confine_to(&[folder.data_dir()], &[])? {
         note(format_args!("warning: {}", gap.warning()));
     }
-    let Remains { version, blocks, certificates } = Remains::read(&cluster, &folder.data_dir())?;
+    let remains = Remains::read(&cluster, &folder.data_dir())?;
+    check_disk.map_or(Ok(()), |check| check(&remains))?;
+    let Remains { version, blocks, certificates, .. } = remains;
     let version = version.filter(|version| version.seal().claim.whole);
     let version = version.context("this site holds no sealed zone, and so is no survivor")?;
     if let Some(losses) = losses {

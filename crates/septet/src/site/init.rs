@@ -40,13 +40,26 @@ pub struct Options {
     #[arg(long, value_name = "PORT", default_value_t = 5320)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=65532))]
     peer_port: u16,
+    /// A folder for its witness, on a volume that the machine's snapshots leave out
+    #[arg(long, value_name = "DIR")]
+    witness: Option<PathBuf>,
     #[command(flatten)]
     token: Option<super::token::Options>,
 }
 
 pub(super) fn run(options: Options) -> Result<()> {
-    let Options { id, dir, host, administrator, listen, dns_port, http_port, peer_port, token } =
-        options;
+    let Options {
+        id,
+        dir,
+        host,
+        administrator,
+        listen,
+        dns_port,
+        http_port,
+        peer_port,
+        witness,
+        token,
+    } = options;
     ensure!(!host.is_unspecified(), "others cannot reach {host}: give that as --listen instead");
     let administrator = files::read_json::<Operator>(&administrator)?.public_key;
     let folder = claim(dir)?;
@@ -77,6 +90,7 @@ pub(super) fn run(options: Options) -> Result<()> {
         workers: None,
         export_to: Vec::new(),
         serve_stale: false,
+        witness: witness.map(std::path::absolute).transpose()?,
         transfer_mb_per_s: None,
         memory_mb: None,
         stop_first: false,

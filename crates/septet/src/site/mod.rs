@@ -64,6 +64,8 @@ pub enum Command {
         #[arg(long, requires = "cold")]
         erase_fork: bool,
     },
+    /// Vouch that a running site's disk was not restored, so that it can be one of three survivors
+    ConfirmDisk(Target),
     /// Compare a site's disk with its peers. Only `recover --cold` does this
     #[command(hide = true)]
     Compare {
@@ -120,6 +122,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Compare { dir } => forks::compare(&Folder::open(dir)?),
         Command::Run(options) => run_warden(options),
         Command::Start(target) => ask(&target, Request::Start),
+        Command::ConfirmDisk(target) => ask(&target, Request::ConfirmDisk),
         Command::Stop(target) => ask(&target, Request::Stop),
         Command::Recover { target, erase_fork: true, .. } => ask(&target, Request::EraseFork),
         Command::Recover { target, cold, .. } => {
@@ -179,7 +182,7 @@ fn ask(&Target { id, ref dir }: &Target, request: Request) -> Result<()> {
     match (report, request) {
         (Some(report), _) => say(format_args!("site {id}: {report}")),
         (None, Request::Stop) => say(format_args!("site {id}: nothing runs")),
-        (None, Request::Start | Request::Recover { .. } | Request::EraseFork) => {
+        (None, _) => {
             bail!("site {id} has no warden running: use `septet up` or `septet site run`")
         }
     }

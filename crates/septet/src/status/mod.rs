@@ -1,6 +1,7 @@
 //! `septet status`: the whole cluster on one screen, and an exit status for a monitor.
 
 mod dates;
+mod disks;
 pub mod distances;
 pub mod outage;
 pub mod releases;

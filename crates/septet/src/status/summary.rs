@@ -277,6 +277,7 @@ impl Summary {
             (witnesses.stands_still() && self.faults_to_spare >= 0)
                 .then(|| (Health::Critical, standstill.into())),
             replacing.map(|advice| (Health::Warning, advice)),
+            super::disks::finding(&witnesses.reports, witnesses.threshold),
             self.rescue_advice().or(too_many).map(|advice| (Health::Critical, advice)),
         ];
         let of_upkeep = [
@@ -539,6 +540,7 @@ fn advice_on(kind: ProblemKind) -> &'static str {
             "had an incarnation that its disk does not know: if it was restored or reinstalled, \
              restart its warden. If not, see docs/runbooks/replace-a-site.md"
         }
+        ProblemKind::WitnessUnavailable => "has no working witness on disk: see docs/witness.md",
         ProblemKind::Stalled => "stores no new versions: if others do, check its disk and links",
         ProblemKind::Unfit => {
             "has lost its votes or secrets: a new incarnation takes over once the others are a quorum"

@@ -19,6 +19,8 @@ use std::{
 };
 
 const MAX_SITES: Site = 10;
+/// Beside the sites' folders, so that a copy of one of those leaves its witness out.
+pub(super) const WITNESSES: &str = "witnesses";
 
 /// Where `septet up` keeps site `id`.
 pub(crate) fn site_folder(dir: &Path, id: Site) -> Folder {
@@ -107,6 +109,7 @@ impl Dir {
             self.registrars_dir(),
             self.operators_dir(),
             self.administrators_dir(),
+            self.path.join(WITNESSES),
         ];
         let is_ours = self.unfinished_file().exists();
         // The marker may have come with a copy of another folder.

@@ -169,7 +169,11 @@ fn configure(dir: &Dir, genesis: &Genesis, port: u16, options: &Options) -> Resu
     for card in &genesis.sites {
         let (folder, ports) = (dir.site(card.id), Ports::of(card.id, port));
         let before = Config::load(&folder)?;
+        if before.witness.is_none() {
+            files::create_private_dir(&dir.path().join(dir::WITNESSES))?;
+        }
         let config = Config {
+            witness: before.witness.or_else(|| Some(["..", dir::WITNESSES].iter().collect())),
             dns_listen: ports.dns_addresses(),
             dns_redirected: ports.dns != card.dns_port,
             http_listen: (HOST, ports.http).into(),

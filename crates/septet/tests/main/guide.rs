@@ -43,6 +43,7 @@ impl Host {
         ));
         let empty = "mkdir -p etc/systemd/system && cp /etc/passwd /etc/ld.so.cache etc
             mount --bind etc /etc && mount -t tmpfs none /var/lib && mount -t tmpfs none /usr/local
+            mkdir /var/lib/septet-witness && mount -t tmpfs none /var/lib/septet-witness
             mkdir /usr/local/bin && ip link set lo up && touch booted && exec sleep infinity";
         let mut unshare = Command::new("unshare");
         unshare.args(["--net", "--mount", "sh", "-ec", empty]).current_dir(home.path(""));

@@ -14,6 +14,7 @@ impl Warden {
         let outcome = match call.request {
             Request::Start => self.start(),
             Request::Stop => Ok(self.stop()),
+            Request::ConfirmDisk => self.confirm_disk(),
             Request::Recover { cold } => return self.recover(call, cold),
             Request::EraseFork => return self.recover(call, true),
         };

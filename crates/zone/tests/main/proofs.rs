@@ -226,7 +226,7 @@ fn the_vectors_of_the_document_hold() {
         ("seal-message", claim.message(zone.origin(), zone.key())),
         ("query", asked.clone()),
         ("reply", carry(&asked, &Body::Proof(proof.clone().into()), Transport::Tcp)),
-        ("witness", Body::Digest(witness).encode()),
+        ("attestation", Body::Digest(witness).encode()),
     ];
     for (label, bytes) in vectors {
         assert_eq!(hex::encode(bytes), block(label).replace('\n', ""), "{label}");

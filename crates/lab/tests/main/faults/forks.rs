@@ -5,18 +5,18 @@ use septet_lab::cluster::{PATIENCE, Process, poll};
 use septet_ledger::{CannotVote, PausesProof, handover::Report};
 use std::process::{Command, Stdio};
 
-const SAVED: &str = "saved.quill.";
+pub const SAVED: &str = "saved.quill.";
 const NEWER: &str = "newer.quill.";
 
-fn add(cluster: &Cluster, name: &str) {
+pub fn add(cluster: &Cluster, name: &str) {
     cluster.save("r1", &format!("update add {name} 3600 NS ns.example."));
 }
 
-fn has(cluster: &Cluster, site: Site, name: &str) -> bool {
+pub fn has(cluster: &Cluster, site: Site, name: &str) -> bool {
     cluster.ask(site, name, Rtype::NS).is_ok_and(|it| it.records(Rtype::NS).count() == 1)
 }
 
-fn shell(cluster: &Cluster, site: Site, script: &str) {
+pub fn shell(cluster: &Cluster, site: Site, script: &str) {
     let mut command = Command::new("sh");
     command.args(["-ec", script]).current_dir(cluster.site_dir(site));
     assert!(command.status().unwrap().success());
@@ -28,9 +28,15 @@ fn kill_for_good(cluster: &Cluster, number: u64) {
 }
 
 /// Exchanges the site's data and secrets with those that are set aside.
-fn swap(cluster: &Cluster, site: Site) {
+pub fn swap(cluster: &Cluster, site: Site) {
     let script = "for it in data secrets; do mv $it old; mv $it.aside $it; mv old $it.aside; done";
     shell(cluster, site, script);
+}
+
+/// The same, at a site that has no witness to tell it of that.
+fn swap_unseen(cluster: &Cluster, site: Site) {
+    cluster.lose_witness(site);
+    swap(cluster, site);
 }
 
 /// Saves a name after a snapshot, and puts the `restored` sites back to that snapshot. They run
@@ -67,7 +73,7 @@ fn restore_after(restored: &[Site], stop: impl FnOnce(&Cluster)) -> (Cluster, u6
     }
     let height = status(&cluster, 4).height;
     stop(&cluster);
-    restored.iter().for_each(|site| swap(&cluster, *site));
+    restored.iter().for_each(|site| swap_unseen(&cluster, *site));
     (cluster, height)
 }
 
@@ -106,7 +112,7 @@ fn an_old_disk_that_is_up_first_after_a_power_cut_makes_no_third_survivor() {
     [5, 6].into_iter().for_each(|site| cluster.kill(site));
     add(&cluster, SAVED);
     [1, 2, 3, 4, 7].into_iter().for_each(|site| cluster.kill(site));
-    swap(&cluster, 7);
+    swap_unseen(&cluster, 7);
 
     cluster.start(7);
     wait_until("it has loaded its version", || status(&cluster, 7).serial.is_some());
@@ -223,7 +229,7 @@ fn restore_a_quorum(recovers: bool) {
         wait_until("it has stored an idle version", || status(&cluster, 4).height > height + 5);
     }
     cluster.sites().for_each(|site| cluster.stop(site));
-    (1..=3).for_each(|site| swap(&cluster, site));
+    (1..=3).for_each(|site| swap_unseen(&cluster, site));
     cluster.start(4);
     wait_until("it has loaded", || status(&cluster, 4).height > 0);
     let logged = Vec::from_iter((1..=3).map(|site| cluster.log(site).len()));
@@ -368,7 +374,7 @@ fn a_quorum_whose_restore_no_mark_shows_goes_on_from_what_a_site_in_reach_has() 
     let height = cluster.sites().map(|site| status(&cluster, site).height).max().unwrap();
     wait_until("it has stored the update", || status(&cluster, 4).height > height + 5);
     cluster.sites().for_each(|site| cluster.stop(site));
-    (1..=3).for_each(|site| swap(&cluster, site));
+    (1..=3).for_each(|site| swap_unseen(&cluster, site));
     shell(&cluster, 4, "cp secrets.aside/1/mark secrets/1/; mkdir data/1/lost-votes");
     cluster.start(4);
     wait_until("it has loaded", || status(&cluster, 4).height > 0);

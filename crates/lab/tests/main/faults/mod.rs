@@ -10,6 +10,7 @@ pub mod load;
 mod outages;
 mod recovery;
 mod stalls;
+mod witnesses;
 
 use load::{Load, Weight};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};

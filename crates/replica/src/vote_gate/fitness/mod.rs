@@ -4,7 +4,8 @@
 //! The one exception is for a cluster that has no quorum without it: see [`rejoin`].
 //! An old copy of a journal looks as sound as the real one, so the replica keeps a [`Mark`] of how
 //! far its journal reaches in two other places: with its secrets, and with its peers. It signs the
-//! peers' copies, so one peer is enough to convict the disk, and no peer can frame it.
+//! peers' copies, so one peer is enough to convict the disk, and no peer can frame it. The site's
+//! [`witness`] convicts it in the same way.
 //!
 //! Rule: a replica that has lost stored versions does not vote until it has them again. If all sites
 //! had lost them, say to a backup, their votes would otherwise begin a second history.
@@ -21,6 +22,7 @@
 //! restored with its memory.
 
 pub mod rejoin;
+pub mod witness;
 
 use crate::{
     Runtime,
@@ -241,7 +243,8 @@ async fn run(ctx: impl Runtime, shared: Arc<Shared>, keyring: Arc<Keyring>) -> a
     let run = shared.date_ms();
     let own = sign_mark(kept, run, &shared, keyring.identity());
     let (first, (unsealed, loading, seals)) = (own.clone(), Default::default());
-    let marks = Marks { first, own, highest_heard: kept, unsealed, loading, seals };
+    let highest_heard = kept.and(shared.witnessed.lost());
+    let marks = Marks { first, own, highest_heard, unsealed, loading, seals };
     let marks = Watched::new(marks);
     let fitness = Fitness { ctx: &ctx, shared: &shared, keyring: &keyring, marks: &marks };
     let vouch_and_mark = async {
@@ -327,7 +330,7 @@ impl<E: Runtime> Fitness<'_, E> {
         if heard != own {
             // The evidence must outlast the peer that has shown it.
             self.keyring.set_mark(heard)?;
-            check(self.ctx, self.shared, heard, "a peer shows").await?;
+            check(self.ctx, self.shared, heard, "its witness or a peer shows").await?;
             self.publish(heard);
         }
         regain(self.shared, heard.height).await;

@@ -1,0 +1,118 @@
+//! Sites that come back from a power cut with old copies of their whole disks, beside two that had
+//! been down. No site in reach remembers what they have lost (bugs 372 and 373).
+
+use super::{
+    Outcome, Plot, Promise, Violation, clients,
+    faults::crash,
+    machine::Crash,
+    world::{TICK, World},
+};
+use septet_ledger::Site;
+use std::time::Duration;
+
+/// They miss the last updates.
+const DOWN: [Site; 2] = [2, 3];
+const FOR_GOOD: Duration = Duration::from_secs(3_600);
+const REBOOT: Duration = Duration::from_millis(200);
+/// The most that is promised.
+const WITNESS_LAG: Duration = Duration::from_secs(1);
+/// Several times what three sites need to begin serving in an outage.
+const WATCHED: Duration = Duration::from_secs(8);
+
+/// A seed is a sum of these constants and any multiple of 8. With this one no site has a witness on disk.
+pub const NO_WITNESSES: u64 = 1;
+/// Site 1 is recovered after its snapshot, while its old replica is down.
+pub const RECOVERED: u64 = 2;
+/// All sites keep their own disks.
+pub const CONTROL: u64 = 4;
+
+/// Site 1 is restored, and only sites 1 to 3 return.
+pub fn one(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(tell_one(world))), None, None)
+}
+
+/// Sites 1, 4 and 5 are restored, and sites 1 to 5 return.
+pub fn three(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(strike(world, &[1, 4, 5], 5))), None, None)
+}
+
+/// Every site that has the last updates is restored, and all seven return.
+pub fn five(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(strike(world, &[1, 4, 5, 6, 7], 7))), None, None)
+}
+
+async fn tell_one(world: &World) -> Result<(), Violation> {
+    let (is_control, survivors) = (world.seed & CONTROL != 0, [1, 2, 3]);
+    let replica = |site| world.warden(site).answering().map(|it| it.replica.clone());
+    let serves = |site| replica(site).is_some_and(|it| it.exposed().view().outage.is_some());
+    let expect = |expected: bool, when: &str| match survivors.map(serves) {
+        found if found == [expected; 3] => Ok(()),
+        found => {
+            Err(Violation { promise: Promise::Live, problem: format!("{found:?} serve {when}") })
+        }
+    };
+    strike(world, &[1], 3).await?;
+    expect(is_control && world.seed & NO_WITNESSES == 0, "after the reboot")?;
+    if !is_control {
+        return Ok(());
+    }
+    survivors.into_iter().filter_map(replica).for_each(|it| it.confirm_disk());
+    world.time.sleep(Duration::from_secs(1)).await;
+    expect(true, "once they are confirmed")?;
+    for site in survivors {
+        world.warden(site).kill(true, world.time.now() + TICK);
+    }
+    world.time.sleep(WATCHED).await;
+    expect(true, "after their replicas have restarted")
+}
+
+/// The clients go on asking all the while, and the checkers judge each answer.
+async fn strike(world: &World, restored: &[Site], last_to_return: Site) -> Result<(), Violation> {
+    let has = |flag| world.seed & flag != 0;
+    for site in world.sites().filter(|_| has(NO_WITNESSES)) {
+        world.warden(site).witness.file = None;
+    }
+    clients::wait_until_all_is_well(world).await?;
+    world.time.sleep(WITNESS_LAG).await;
+    let snapshot = |site: &Site| {
+        let disk = &world.warden(*site).machine.disk;
+        (*site, ["data", "secrets", "warden"].map(|path| (path, disk.backup(path))))
+    };
+    let mut snapshots = Vec::new();
+    if has(RECOVERED) {
+        world.warden(1).incarnation().is_neglected.set(true);
+        world.warden(1).kill(true, world.time.now());
+        world.time.sleep(REBOOT).await;
+        // The two are needed for the recovery, so they go back as well, witnesses and all.
+        snapshots.extend(restored.iter().chain(&DOWN).map(snapshot));
+        let (old, files) =
+            (world.warden(1).incarnation(), DOWN.map(|it| world.warden(it).witness.file.take()));
+        world.warden(1).recover(false);
+        world.wait_for("a recovery", || world.warden(1).incarnation().number > 1).await?;
+        old.is_neglected.set(false);
+        for (site, file) in DOWN.into_iter().zip(files) {
+            world.warden(site).witness.file = file;
+        }
+    }
+    DOWN.into_iter().for_each(|site| crash(world, site, Crash::Kill, world.time.now() + FOR_GOOD));
+    if !has(RECOVERED) {
+        snapshots.extend(restored.iter().map(snapshot));
+    }
+    let (age, sent) = (world.time.now() + WITNESS_LAG, world.progress.sent[0].get());
+    let is_old = || world.time.now() > age && world.progress.saved[0].get() > sent;
+    world.wait_for("a saved update", is_old).await?;
+
+    let back_at = world.time.now() + REBOOT;
+    for site in world.sites() {
+        crash(world, site, Crash::TornPowerLoss, back_at);
+        world.warden(site).keep_down_until(if site > last_to_return { FOR_GOOD } else { back_at });
+    }
+    for (site, folders) in snapshots.into_iter().filter(|_| !has(CONTROL)) {
+        world.checkers.borrow_mut().deletions.forget(site);
+        let mut warden = world.warden(site);
+        warden.note_damage(false);
+        folders.into_iter().for_each(|(path, backup)| warden.machine.disk.restore(path, backup));
+    }
+    world.time.sleep(WATCHED).await;
+    Ok(())
+}

@@ -1,0 +1,78 @@
+//! Old disks that no peer can find out, and sound ones that look the same.
+
+use super::{
+    forks::{SAVED, add, has, shell, swap},
+    *,
+};
+use septet_ledger::ProblemKind;
+
+/// With `serve_stale` even one site would answer by itself.
+#[test]
+fn sites_that_are_all_restored_neither_vote_nor_answer_nor_testify() {
+    let mut cluster = small_cluster().sites(4).args(["--serve-stale"]).start();
+    for site in cluster.sites() {
+        cluster.stop(site);
+        shell(&cluster, site, "cp -a data data.aside; cp -a secrets secrets.aside");
+    }
+    cluster.sites().for_each(|site| cluster.start(site));
+    add(&cluster, SAVED);
+    let height = status(&cluster, 4).height;
+    wait_until("all have stored an idle version", || {
+        cluster.sites().all(|site| status(&cluster, site).height > height + 5)
+    });
+    let swap_all = |cluster: &Cluster| {
+        cluster.sites().for_each(|site| cluster.stop(site));
+        cluster.sites().for_each(|site| swap(cluster, site));
+        cluster.sites().for_each(|site| cluster.start(site));
+    };
+
+    swap_all(&cluster);
+    for site in cluster.sites() {
+        wait_until("it knows of its loss, and the log stands still", || {
+            assert_eq!(
+                cluster.first_reply(site, SAVED, Rtype::NS).rcode,
+                septet_lab::Rcode::SERVFAIL
+            );
+            let kinds = Vec::from_iter(status(&cluster, site).problems.iter().map(|it| it.kind));
+            kinds.contains(&ProblemKind::Unfit) && kinds.contains(&ProblemKind::Stalled)
+        });
+    }
+    let refusal = cluster.site_command("confirm-disk", 1).output().unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("known to be old"), "{refusal:?}");
+
+    swap_all(&cluster);
+    add(&cluster, "later.quill.");
+    wait_until("all have the name", || cluster.sites().all(|site| has(&cluster, site, SAVED)));
+
+    cluster.terminate();
+    swap(&cluster, 1);
+    let withdraw = |site| {
+        let mut command = cluster.septet();
+        command.args(["rescue", "withdraw", "--lost", "3,4", "--for-good", "--dir"]);
+        let testimony = cluster.dir().join(format!("testimony-{site}"));
+        command.arg(cluster.site_dir(site)).arg("--out").arg(testimony).output().unwrap()
+    };
+    let [old, sound] = [1, 2].map(withdraw);
+    assert!(String::from_utf8_lossy(&old.stderr).contains("is an old copy"), "{old:?}");
+    assert!(!old.status.success() && sound.status.success(), "{sound:?}");
+}
+
+#[test]
+fn survivors_without_a_witness_serve_after_the_command_that_status_names() {
+    let cluster = small_cluster().sites(4).start();
+    let serves = |site| cluster.ask(site, "quill.", Rtype::DNSKEY).is_ok_and(|it| it.marked);
+    cluster.sites().for_each(|site| cluster.stop(site));
+    cluster.lose_witness(1);
+    (1..=2).for_each(|site| cluster.start(site));
+    wait_until("status names the command", || {
+        assert!(!serves(1) && !serves(2));
+        let output = cluster.septet().args(["status", "--cluster"]).arg(cluster.file()).output();
+        let is_stalled =
+            status(&cluster, 1).problems.iter().any(|it| it.kind == ProblemKind::Stalled);
+        is_stalled && String::from_utf8_lossy(&output.unwrap().stdout).contains("confirm-disk")
+    });
+    for site in 1..=2 {
+        assert!(cluster.site_command("confirm-disk", site).output().unwrap().status.success());
+    }
+    wait_until("both serve", || serves(1) && serves(2));
+}

@@ -1,0 +1,59 @@
+//! How far a replica's disk has come. The replica tells its warden, which keeps that as the site's
+//! *witness*, and shows it to the replica's next run (journal/witness.md).
+
+use crate::{Cluster, SealedPauses};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A genuine one has under half of this.
+const MAX_BYTES: usize = 2 << 10;
+
+/// What is known of whether a replica's disk has gone back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DiskState {
+    /// Nothing is.
+    #[default]
+    Unconfirmed,
+    /// It has not, or the replica has caught up with a quorum since.
+    Confirmed,
+    /// It lacks something that the site's witness remembers.
+    Old,
+}
+
+/// Rule: it names only what has been flushed, so no crash or power cut leaves a disk below it.
+///
+/// Witnesses store this encoding.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Watermark {
+    /// The public key of the incarnation. It says nothing about any other.
+    pub identity: [u8; 32],
+    /// The latest epoch and view in the vote journal, or zeros before the first vote.
+    pub round: (u64, u64),
+    /// The seal of the newest stored version.
+    pub stored: SealedPauses,
+    /// Only a confirmed watermark confirms a disk, or two restarts would confirm any.
+    pub disk: DiskState,
+}
+
+impl Watermark {
+    /// Reads one, unless it is malformed or too long.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        borsh::from_slice(bytes).ok().filter(|_| bytes.len() <= MAX_BYTES)
+    }
+
+    /// Whether the incarnation has ever voted.
+    pub fn has_votes(&self) -> bool {
+        self.round != (0, 0)
+    }
+
+    /// The height of its version, if the zone key that `cluster` has pinned has sealed that.
+    pub fn proven_height(&self, cluster: &Cluster) -> Option<u64> {
+        let is_genuine = self.stored.seal.verify(&cluster.origin, cluster.pinned_key()?);
+        is_genuine.then(|| self.stored.height())
+    }
+
+    /// Whether a disk lacks something of it. That has a version of this `height` and `epoch`, and its
+    /// vote journals reach `round`. No replica needs its votes from before that epoch.
+    pub fn is_beyond(&self, (height, epoch): (u64, u64), round: (u64, u64)) -> bool {
+        self.stored.height() > height || (self.round.0 >= epoch && self.round > round)
+    }
+}

@@ -1,0 +1,53 @@
+//! What the warden does as its replicas' [witness](crate::witness).
+
+use super::Warden;
+use anyhow::{Result, ensure};
+use septet_ledger::{DiskState, handover::Order};
+
+impl Warden {
+    /// Fails if incarnation `number` must not run, whatever is in its folders.
+    pub(super) fn check_against_witness(&self, number: u64, is_new: bool) -> Result<()> {
+        self.witness.with(|record| {
+            ensure!(
+                record.rescue_steps == 0,
+                "its disk has gone back: its witness shows that the site has withdrawn"
+            );
+            ensure!(
+                is_new || !record.has_replaced(number),
+                "its disk has gone back: its witness shows that a later incarnation has taken over"
+            );
+            Ok(())
+        })
+    }
+
+    /// What a process of incarnation `number` is told at its start.
+    pub(super) fn witness_args(&self, number: u64) -> Result<Vec<String>> {
+        let record = self.witness.with(|record| record.clone());
+        let height = Some(record.proven_height(self.releases.cluster())).filter(|it| *it > 0);
+        let watermark = record.watermark(number).map(borsh::to_vec).transpose()?;
+        let height = height.map(|height| format!("--witnessed-height={height}"));
+        let watermark = watermark.map(|it| format!("--watermark={}", hex::encode(it)));
+        Ok(height.into_iter().chain(watermark).collect())
+    }
+
+    pub(super) fn follow_witness(&mut self) {
+        if self.witness.take_news() && !self.machine.is_down() {
+            self.start_over("its witness has shown later votes", true);
+        }
+    }
+
+    /// For `septet site confirm-disk`. Rule: the administrator's word is never written to the site's
+    /// own disk, where a snapshot would keep it.
+    pub(super) fn confirm_disk(&mut self) -> Result<String> {
+        let active = self.machine.active();
+        let disk = self.witness.with(|record| record.watermark(active).map(|it| it.disk));
+        ensure!(
+            disk != Some(DiskState::Old) && self.unfit.as_ref().is_none_or(|it| it.0 != active),
+            "its disk is known to be old or damaged: see docs/runbooks/unfit-sites.md"
+        );
+        ensure!(!self.children.is_empty(), "no replica runs: use `septet site start` first");
+        ensure!(!self.mounts.has_stand_in, "its folders are not in place: mount them first");
+        self.children.values().for_each(|child| child.order(&Order::ConfirmDisk));
+        Ok("its disk is confirmed".into())
+    }
+}

@@ -1,0 +1,130 @@
+//! A site's *witness*: a [`Record`] of how far it has voted, which no restore of the site takes back.
+//!
+//! An old copy of a disk looks as sound as the real one. So each replica keeps telling its warden its
+//! [`Watermark`], and the warden shows the last one to that incarnation's next process. The warden's
+//! memory is a witness for as long as it runs. A [`WitnessFile`] on another volume outlasts a reboot.
+//!
+//! Rule: no vote waits for the witness. A thread of its own copies the record to the file.
+//!
+//! Rule: a file that may be out of date confirms no disk, but can still show that one is old.
+
+mod file;
+mod record;
+mod rescue;
+#[cfg(test)]
+mod tests;
+
+pub use file::WitnessFile;
+pub use record::Record;
+
+use anyhow::Result;
+use septet_ledger::{Problem, ProblemKind, Watermark};
+use std::{
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    thread,
+    time::{Duration, Instant},
+};
+use tracing::warn;
+
+/// With the replica's 100 ms between reports, this leaves half of the promised second for the writes.
+pub const WRITE_INTERVAL: Duration = Duration::from_millis(400);
+/// A volume that has finished no write for this long is reported.
+const HUNG_AFTER: Duration = Duration::from_secs(10);
+
+/// A running warden's witness. Clones share it.
+#[derive(Clone, Default)]
+pub(crate) struct Witness(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    record: Record,
+    /// The file has shown more than the replicas were checked against.
+    has_news: bool,
+    failure: Option<String>,
+    /// When the last attempt to bring the file up to date began.
+    tried_at: Option<Instant>,
+    writer: Option<thread::Thread>,
+}
+
+impl Witness {
+    /// Begins with what `file` holds, and keeps that up to date.
+    pub fn start(file: Option<WitnessFile>) -> Self {
+        let Some(file) = file else { return Self::default() };
+        let mut record = file.recall();
+        let mut known = Some(record.clone());
+        let copy = record.clone();
+        let rewrite = move |file: &WitnessFile| file.check_place().and_then(|()| file.write(&copy));
+        if record != Record::default() && file.in_time(rewrite).is_err() {
+            record = record.without_confirmations();
+        }
+        let witness = Self(Arc::new(Mutex::new(State { record, ..State::default() })));
+        let shared = Arc::downgrade(&witness.0);
+        let writer = thread::spawn(move || {
+            while let Some(witness) = shared.upgrade().map(Self) {
+                let began = *witness.state().tried_at.insert(Instant::now());
+                witness.note_outcome(witness.update(&file, &mut known));
+                drop(witness);
+                thread::park_timeout(WRITE_INTERVAL.saturating_sub(began.elapsed()));
+            }
+        });
+        witness.state().writer = Some(writer.thread().clone());
+        witness
+    }
+
+    /// `known` is what the file held when this warden last read or wrote it. If it holds something
+    /// else, its volume has come late, or this machine was restored with its memory.
+    fn update(&self, file: &WitnessFile, known: &mut Option<Record>) -> Result<()> {
+        let (place, found) = (file.check_place(), file.read()?);
+        let mut state = self.state();
+        if std::mem::replace(known, found.clone()) != found {
+            state.has_news |= state.record.catch_up_with(found.unwrap_or_default());
+        }
+        let record = state.record.clone();
+        drop(state);
+        if known.as_ref() == Some(&record) {
+            return place;
+        }
+        place.and(file.write(&record).map(|()| *known = Some(record)))
+    }
+
+    fn note_outcome(&self, outcome: Result<()>) {
+        let failure = outcome.err().map(|error| format!("{error:#}"));
+        let before = std::mem::replace(&mut self.state().failure, failure.clone());
+        if let Some(failure) = failure.filter(|it| before.as_ref() != Some(it)) {
+            warn!("the site has no witness on disk for now, since {failure}");
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Reads or changes the record. This never waits for a disk.
+    pub fn with<T>(&self, action: impl FnOnce(&mut Record) -> T) -> T {
+        action(&mut self.state().record)
+    }
+
+    /// Takes a replica's report. A confirmation is written at once, since the power may fail again soon.
+    pub fn note(&self, number: u64, report: &[u8]) {
+        let Some(new) = Watermark::decode(report) else { return };
+        let State { record, writer, .. } = &mut *self.state();
+        let is_news = record.watermark(number).is_none_or(|old| old.disk != new.disk);
+        record.note(number, new);
+        writer.iter().filter(|_| is_news).for_each(thread::Thread::unpark);
+    }
+
+    /// Whether the replicas must be checked again, since the last call.
+    pub fn take_news(&self) -> bool {
+        std::mem::take(&mut self.state().has_news)
+    }
+
+    pub fn problem(&self) -> Option<Problem> {
+        let state = self.state();
+        let hangs = state.tried_at.is_some_and(|at| at.elapsed() > HUNG_AFTER);
+        let text = hangs.then(|| "the witness's volume does not respond".into());
+        Some(Problem {
+            kind: ProblemKind::WitnessUnavailable,
+            text: text.or(state.failure.clone())?,
+        })
+    }
+}

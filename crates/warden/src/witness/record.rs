@@ -1,0 +1,83 @@
+//! What a witness remembers. There is no I/O here, so the simulator runs the same code.
+//!
+//! Rule: a replica's word counts only against its own incarnation, whose files it could destroy
+//! anyway. What counts against another needs a seal. So a thief can leave nothing to its successor.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_ledger::{Cluster, DiskState, Watermark};
+use std::collections::BTreeMap;
+
+/// The incarnation in force, and the candidates that a warden may have parked or be running.
+const MAX_WATERMARKS: usize = 6;
+
+/// How far each incarnation of one site has come.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    /// The last incarnation that a seal has shown in force.
+    in_force: u64,
+    /// Of that one and of later ones.
+    pub(super) watermarks: BTreeMap<u64, Watermark>,
+    /// How many steps of a rescue the site has taken. The first is its withdrawal.
+    pub(crate) rescue_steps: u64,
+}
+
+impl Record {
+    /// Takes the word of the process that runs incarnation `number`.
+    pub fn note(&mut self, number: u64, new: Watermark) {
+        // After a restore, a candidate gets the number of an incarnation that the disk has forgotten.
+        let outweighs = |old: &Watermark| old.has_votes() && !new.has_votes();
+        if self.has_replaced(number) || self.watermark(number).is_some_and(outweighs) {
+            return;
+        }
+        self.watermarks.insert(number, new);
+        if self.watermarks.len() > MAX_WATERMARKS {
+            let candidates = self.watermarks.iter().skip(1);
+            let least = candidates.map(|(number, it)| (it.has_votes(), *number)).min();
+            least.map(|(_, number)| self.watermarks.remove(&number));
+        }
+    }
+
+    /// A seal has shown incarnation `number` in force, and the site's own disk says so already.
+    pub fn note_in_force(&mut self, number: u64) {
+        // The numbers go back only with the whole cluster, and the higher ones will be used again.
+        let last = if number < self.in_force { number } else { u64::MAX };
+        self.watermarks.retain(|kept, _| (number..=last).contains(kept));
+        self.in_force = number;
+    }
+
+    /// Whether only an old disk can want incarnation `number` to run.
+    pub fn has_replaced(&self, number: u64) -> bool {
+        number < self.in_force
+    }
+
+    /// What the disk of incarnation `number` must reach.
+    pub fn watermark(&self, number: u64) -> Option<&Watermark> {
+        self.watermarks.get(&number)
+    }
+
+    /// The height of a version that the incarnation in force has stored, as a seal proves.
+    pub fn proven_height(&self, cluster: &Cluster) -> u64 {
+        self.watermarks.values().next().and_then(|it| it.proven_height(cluster)).unwrap_or(0)
+    }
+
+    /// For one that may be out of date. It can still show that a disk is old.
+    pub fn without_confirmations(mut self) -> Self {
+        let confirmed = self.watermarks.values_mut().filter(|it| it.disk == DiskState::Confirmed);
+        confirmed.for_each(|it| it.disk = DiskState::Unconfirmed);
+        self
+    }
+
+    /// Takes from `other` whatever has come further. True if anything has.
+    pub(crate) fn catch_up_with(&mut self, other: Self) -> bool {
+        let before = self.clone();
+        self.note_in_force(self.in_force.max(other.in_force));
+        self.rescue_steps = self.rescue_steps.max(other.rescue_steps);
+        for (number, theirs) in other.without_confirmations().watermarks {
+            let round = self.watermark(number).map(|it| it.round);
+            if theirs.round > round.unwrap_or_default() {
+                self.note(number, theirs);
+            }
+        }
+        *self != before
+    }
+}

@@ -1,0 +1,46 @@
+//! Keeps a restore from taking back a step of a rescue.
+//!
+//! A site that has withdrawn casts no votes, so its folder and its witness count its steps instead.
+//! The folder's count rises first, so that no crash leaves it the lower one.
+
+use super::WitnessFile;
+use crate::{Folder, files};
+use anyhow::{Result, ensure};
+use std::path::PathBuf;
+
+fn count_file(folder: &Folder) -> PathBuf {
+    folder.warden_dir().join("rescue-steps")
+}
+
+fn steps_in(folder: &Folder) -> u64 {
+    files::read(&count_file(folder)).ok().and_then(|it| it.trim().parse().ok()).unwrap_or(0)
+}
+
+impl WitnessFile {
+    /// The site in `folder` has just withdrawn, or has taken a later step.
+    pub fn note_rescue_step(&self, folder: &Folder) -> Result<()> {
+        let steps = steps_in(folder) + 1;
+        files::write(&count_file(folder), format!("{steps}\n"))?;
+        self.in_time(move |file| {
+            let mut record = file.read()?.unwrap_or_default();
+            record.rescue_steps = record.rescue_steps.max(steps);
+            file.write(&record)
+        })
+    }
+
+    /// Fails if `folder` is from before a step that the site has taken.
+    pub fn check_rescue_steps(&self, folder: &Folder) -> Result<()> {
+        self.refuse_if(self.recall().rescue_steps > steps_in(folder), "a step of its rescue")
+    }
+
+    /// Fails if the site's folder `is_old`, and says that it `lacks` this.
+    pub fn refuse_if(&self, is_old: bool, lacks: &str) -> Result<()> {
+        ensure!(
+            !is_old,
+            "this folder is an old copy, which lacks {lacks}, as the witness {} shows: put the \
+             site's own folder back, or see docs/runbooks/rollback.md",
+            self.path().display()
+        );
+        Ok(())
+    }
+}

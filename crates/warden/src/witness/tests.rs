@@ -1,0 +1,149 @@
+use super::*;
+use crate::{Config, Folder};
+use septet_ledger::{Cluster, DiskState, SealedPauses, Watermark, testing::Log};
+use std::fs;
+
+/// A cluster, and the genuine watermark of a replica that has voted in view 9.
+fn founded() -> (Arc<Cluster>, Watermark) {
+    let mut log = Log::new(1, 1);
+    log.make_key();
+    log.append(|block| block.sign_more = true);
+    let (version, disk) = (log.versions.pop().unwrap().0, DiskState::Confirmed);
+    log.cluster.pin(version.key());
+    (
+        log.cluster,
+        Watermark { identity: [1; 32], round: (0, 9), stored: SealedPauses::of(&version), disk },
+    )
+}
+
+/// A site's folder with a folder `witness` beside it, and what is kept at `place`.
+fn site_with_witness(place: &str, host: &str) -> (tempfile::TempDir, WitnessFile, Record) {
+    let (dir, (cluster, watermark)) = (tempfile::tempdir().unwrap(), founded());
+    ["site/data", "witness"].iter().for_each(|it| fs::create_dir_all(dir.path().join(it)).unwrap());
+    let rest = "id = 1\ndns_listen = []\nhttp_listen = '127.0.0.1:1'";
+    let config: Config =
+        toml::from_str(&format!("{rest}\npeer_listen = '{host}'\nwitness = '{place}'")).unwrap();
+    let file = WitnessFile::of(&Folder::new(dir.path().join("site")), &config, &cluster).unwrap();
+    let mut record = Record::default();
+    record.note(1, watermark);
+    file.write(&record).unwrap();
+    (dir, file, record)
+}
+
+fn record_of(witness: &Witness) -> Record {
+    witness.with(|record| record.clone())
+}
+
+fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !condition() {
+        assert!(Instant::now() < deadline, "it has waited in vain");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn a_thief_leaves_nothing_that_counts_against_another_incarnation() {
+    let ((cluster, honest), mut record) = (founded(), Record::default());
+    let mut lie = Watermark { round: (u64::MAX, u64::MAX), ..honest.clone() };
+    lie.stored.seal.claim.height = u64::MAX;
+    // It has the replica in force, and names its successor's identity.
+    record.note(2, honest.clone());
+    record.note(1, lie.clone());
+    assert_eq!((record.watermark(2), record.proven_height(&cluster)), (Some(&honest), 0));
+    record.note_in_force(2);
+    // Its last words come late, and it then has one candidate after another.
+    [1].into_iter().chain(3..100).for_each(|number| record.note(number, lie.clone()));
+    assert_eq!((record.watermark(1), record.watermark(2)), (None, Some(&honest)));
+    assert_eq!(record.proven_height(&cluster), honest.stored.height());
+    assert!(record.has_replaced(1) && !record.has_replaced(2) && record.watermarks.len() < 10);
+}
+
+#[test]
+fn a_candidate_on_a_restored_disk_does_not_erase_the_votes_of_its_namesake() {
+    let ((_, voter), mut record) = (founded(), Record::default());
+    record.note(2, voter.clone());
+    record.note_in_force(2);
+    let candidate = Watermark { identity: [2; 32], round: (0, 0), ..voter.clone() };
+    (2..20).for_each(|number| record.note(number, candidate.clone()));
+    assert_eq!(record.watermark(2), Some(&voter));
+}
+
+#[test]
+fn the_next_warden_knows_what_the_last_one_was_told() {
+    let (_dir, file, mut record) = site_with_witness("../witness", "127.0.0.1");
+    let first = Witness::start(Some(file.clone()));
+    record.note_in_force(1);
+    first.with(|record| record.note_in_force(1));
+    wait_until(|| file.recall() == record);
+    assert_eq!((record_of(&Witness::start(Some(file))), first.problem()), (record, None));
+}
+
+#[test]
+fn a_witness_that_a_snapshot_would_restore_confirms_no_disk() {
+    let places =
+        [("data", "127.0.0.1", "own folder"), ("../witness", "192.0.2.1", "own file systems")];
+    for (place, host, objection) in places {
+        let (_dir, file, record) = site_with_witness(place, host);
+        assert!(file.check().unwrap_err().to_string().contains(objection));
+        let witness = Witness::start(Some(file));
+        assert_eq!(record_of(&witness), record.without_confirmations());
+        wait_until(|| witness.problem().is_some_and(|it| it.text.contains(objection)));
+    }
+}
+
+#[test]
+fn a_witness_that_takes_no_writes_confirms_no_disk() {
+    let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
+    // Unlike a mode, this stops root too.
+    fs::create_dir(file.path().with_added_extension("new")).unwrap();
+    let witness = Witness::start(Some(file));
+    assert_eq!(record_of(&witness), record.without_confirmations());
+    wait_until(|| witness.problem().is_some());
+}
+
+#[test]
+fn a_damaged_witness_counts_as_none() {
+    let (_dir, file, _) = site_with_witness("../witness", "127.0.0.1");
+    let whole = fs::read(file.path()).unwrap();
+    for at in 0..whole.len() {
+        let mut flipped = whole.clone();
+        flipped[at] ^= 0x80;
+        for bytes in [&flipped[..], &whole[..at]] {
+            fs::write(file.path(), bytes).unwrap();
+            assert_eq!(file.recall(), Record::default());
+        }
+    }
+}
+
+#[test]
+fn a_witness_that_hangs_holds_nothing_up_and_is_heard_when_it_answers() {
+    let (dir, file, record) = site_with_witness("../witness", "127.0.0.1");
+    let [aside, pipe] = ["aside", "pipe"].map(|name| dir.path().join(name));
+    fs::rename(file.path(), &aside).unwrap();
+    nix::unistd::mkfifo(&pipe, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    fs::hard_link(&pipe, file.path()).unwrap();
+    let silent_writer = fs::File::options().read(true).write(true).open(pipe).unwrap();
+    let witness = Witness::start(Some(file.clone()));
+    let restored = Watermark { round: (0, 3), ..record.watermark(1).unwrap().clone() };
+    witness.with(|record| record.note(1, restored));
+
+    fs::rename(aside, file.path()).unwrap();
+    drop(silent_writer);
+    wait_until(|| witness.take_news());
+    assert_eq!(record_of(&witness), record.without_confirmations());
+}
+
+#[test]
+fn a_folder_from_before_a_step_of_a_rescue_is_refused() {
+    let (dir, file, _) = site_with_witness("../witness", "127.0.0.1");
+    let folder = Folder::new(dir.path().join("site"));
+    let count = folder.warden_dir().join("rescue-steps");
+    fs::create_dir(folder.warden_dir()).unwrap();
+    file.note_rescue_step(&folder).unwrap();
+    let snapshot = fs::read(&count).unwrap();
+    file.note_rescue_step(&folder).unwrap();
+    file.check_rescue_steps(&folder).unwrap();
+    fs::write(count, snapshot).unwrap();
+    assert!(file.check_rescue_steps(&folder).unwrap_err().to_string().contains("an old copy"));
+}

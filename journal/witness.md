@@ -1,0 +1,43 @@
+# A witness of each site's votes
+
+## The problem
+
+An old copy of a site's disk was found out only by a peer that had seen later votes. In bugs [372](bug-372-one-old-disk.md) and
+[373](bug-373-three-restored-sites.md) every such peer is down, and the sites that are up see just what they would see after a power cut at the moment of the
+snapshot. No rule between sites can tell the two apart. Something at the site has to survive the restore.
+
+## Options
+
+Only the last was built. The others were rejected by argument.
+
+| Option | For | Against |
+|---|---|---|
+| Flush each vote to the witness before sending it | Finds every restore | A second flush in every vote, and a hung volume stops the site |
+| The replica writes the witness | No new message | Its sandbox would have to open a place that outlasts it, and nothing helps a site that has no second volume |
+| A counter in the TPM or the PKCS#11 token | No volume | Their memory is not made for several writes a second, and a virtual TPM is in the snapshot |
+| **The replica reports to its warden, which keeps the report in memory and copies it to a file** | No vote waits. Every site has a witness through restarts of its replica, with no setting | It trails by up to 0.5 s |
+
+## The rules, and why
+
+- **A watermark names only what is flushed.** So it can be too low and never too high, and a power cut convicts nobody.
+- **It counts only against the incarnation that reported it.** The warden files it under the number of the process that it started. Two things count
+  against other incarnations, and both need a seal: that a later one is in force, and the lowest version that `serve_stale` may serve.
+- **A replaced incarnation is not started at all.** The first design kept its last watermark instead. But a replica that is down while it is replaced, as under `stop_first`, has a last watermark
+  that matches the snapshot exactly.
+- **It says whether its own run was confirmed.** Otherwise an old disk would be confirmed by its second start, against the watermark of its first.
+- **A file that may be stale can convict, and cannot confirm.** That is one that takes no writes, lies on the site's own file system (as under a mount point), or is far behind the disk.
+- **A watermark of another history says nothing,** as with the peers' marks. A conviction is noted in the folder for good, and operators who go back to the earlier history after a rollback must not damage its only copies.
+- **The warden reads the file before each write.** If it finds more than it wrote, the volume has come late or the machine was restored with its memory, and it starts its replicas again.
+- **A site that has withdrawn counts the steps of the rescue,** since it has no votes.
+
+## The default
+
+A real site has no default, because a witness that is restored with the site is worse than none: it confirms the old disk. Only the administrator knows
+what the snapshots leave out. So `site check` warns of a site without one, and the guide sets one up.
+
+`septet up` has one folder for each site, and people copy those. So it keeps witnesses beside them, and a copy of the whole cluster still goes back as a whole.
+
+## Cost
+
+Up to ten lines a second on the pipe to the warden, and five flushes a second on the witness's volume. A replica reads its vote journal once more at its start.
+A hung volume delays the start of a warden by 3 s, or 6 s at most.
