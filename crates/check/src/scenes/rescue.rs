@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use rand::RngExt;
 
 use super::network::{Ports, ports};
-use super::{Scene, Stage, Step, WATCH, listed, sites_of};
+use super::{Absence, Scene, Stage, Step, WATCH, listed, sites_of};
 use crate::faults::Effect;
 use crate::history::FOUNDING;
 
@@ -34,7 +34,8 @@ pub fn play(stage: &mut Stage) -> Result<()> {
         return Ok(());
     }
     rescue.renew()?;
-    rescue.found(1, "")?;
+    rescue.deal(1, "", "")?;
+    rescue.start(1)?;
     if founds_twice {
         rescue.found_again(count)?;
     }
@@ -103,11 +104,15 @@ impl Rescue<'_> {
         self.reach(Step::Renew).map(drop)
     }
 
-    /// `deal_options` are added to `rescue deal`.
-    fn found(&mut self, founding: u8, deal_options: &str) -> Result<()> {
+    /// The survivors whose machines get a new site.
+    fn replaced(&self) -> Vec<u8> {
+        if self.stage.scene == Scene::RescueInPlace { self.survivors.clone() } else { Vec::new() }
+    }
+
+    /// Steps 1 to 4, with these further options for `propose-founding` and for `deal`.
+    fn deal(&mut self, founding: u8, propose_options: &str, deal_options: &str) -> Result<()> {
         let (new, first) = (sites_of(founding), self.survivors[0]);
-        let in_place = self.stage.scene == Scene::RescueInPlace;
-        let replaced = if in_place { self.survivors.clone() } else { Vec::new() };
+        let replaced = self.replaced();
         let fleet = &self.stage.fleet;
         for site in new {
             // Its port for queries stays its own, since the recorder tells servers apart by that.
@@ -124,7 +129,7 @@ impl Rescue<'_> {
         self.stage.set_witnesses(&new)?;
         let (proposal, genesis) =
             (format!("founding-{founding}.json"), format!("genesis-{founding}.json"));
-        let cards = format!("site-{founding}0?/card.json");
+        let cards = format!("site-{founding}0?/card.json {propose_options}");
         fleet.run(
             first,
             &format!("rescue propose-founding --dir $DIR --out {proposal} --cards {cards}"),
@@ -135,8 +140,13 @@ impl Rescue<'_> {
             fleet.run(site, &format!("rescue deal --dir $DIR {proposal} {out} {deal_options}"))?;
         }
         fleet.run(0, &format!("rescue found dealing-{founding}-*.json --out {genesis}"))?;
-        self.reach(Step::Deal)?;
+        self.reach(Step::Deal).map(drop)
+    }
 
+    /// Steps 5 and 6.
+    fn start(&mut self, founding: u8) -> Result<()> {
+        let (new, first, replaced) = (sites_of(founding), self.survivors[0], self.replaced());
+        let genesis = format!("genesis-{founding}.json");
         let join = format!(
             "rescue join --dir $DIR --genesis {genesis} --estate site-{first}/rescue/estate"
         );
@@ -165,17 +175,29 @@ impl Rescue<'_> {
         self.stage.fleet.switch_on(new)
     }
 
-    /// Two of the first founding's sites stay in reach. Two more may return, which is no quorum,
-    /// and so may `count` of the original cluster's.
+    /// Two of the first founding's sites stay in reach until the second is dealt to. Some of the
+    /// others return, too few for a quorum, and so do `count` of the original cluster's.
     fn found_again(&mut self, count: usize) -> Result<()> {
-        let lost: Vec<_> = self.stage.cast[..5].iter().map(|id| id + FOUNDING).collect();
-        self.stage.lose(&lost)?;
-        self.stage.begin("two sites are left", Effect::Dark, &lost);
+        let cast = self.stage.cast.map(|id| id + FOUNDING);
+        let (lost, left) = cast.split_at(5);
+        self.stage.lose(lost)?;
+        self.stage.begin("two sites are left", Effect::Dark, left);
         sleep(WATCH / 2);
-        self.returning = [&lost[..2], &self.lost[..count]].concat();
+        // Any three folders have every saved update. A restored site's own is set aside already.
+        let copied = &lost[2..];
+        if self.stage.absence != Absence::Restored {
+            self.stage.fleet.at_each(copied, "cp -a --sparse=always $DIR $DIR.other")?;
+        }
+        let returning = if self.stage.after < Step::Join { 2 } else { 4 };
+        self.returning = [&lost[..returning], &self.lost[..count]].concat();
         self.reach(Step::Renew)?;
-        self.found(2, "--abandon")?;
-        self.stage.end(Effect::Dark, &lost);
+
+        let folders: String = copied.iter().map(|it| format!(" --from site-{it}.other")).collect();
+        let salvage = format!("--abandon --from site-{}/rescue/salvage", self.survivors[0]);
+        self.deal(2, &folders, &salvage)?;
+        self.stage.switch_off(left);
+        self.start(2)?;
+        self.stage.end(Effect::Dark, left);
         Ok(())
     }
 
