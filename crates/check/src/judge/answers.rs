@@ -25,8 +25,8 @@ pub enum Fact {
     Soa,
     /// A seal's height, time in Unix milliseconds, and root.
     Seal(u64, i64, String),
-    /// The hash of the whole zone.
-    Zone(String),
+    /// A seal's height, and the hash of the whole zone with its signatures.
+    Zone(u64, String),
     /// Whether it is the known key, alone.
     Key(bool),
     /// A denial without EDNS, which has no signatures.
@@ -72,7 +72,7 @@ impl Answer<'_> {
     /// The serial of the version that it claims to come from.
     pub fn claimed_serial(&self) -> Option<u32> {
         match self.content.fact {
-            Fact::Soa | Fact::Seal(..) | Fact::Zone(_) => self.content.signed_serial,
+            Fact::Soa | Fact::Seal(..) | Fact::Zone(..) => self.content.signed_serial,
             _ => self.content.zone_version,
         }
     }
@@ -85,7 +85,7 @@ impl Answer<'_> {
 
     /// The claimed serial, if it can be believed.
     pub fn serial(&self) -> Option<u32> {
-        let signed = matches!(self.content.fact, Fact::Soa | Fact::Seal(..) | Fact::Zone(_));
+        let signed = matches!(self.content.fact, Fact::Soa | Fact::Seal(..) | Fact::Zone(..));
         self.claimed_serial().filter(|_| signed || self.honest)
     }
 }
@@ -204,7 +204,9 @@ impl Resolver {
                 let proof = proof::parse(body, origin, &self.dnssec.dnskey)?;
                 self.dnssec.section(&proof.seal, None, now_s)?;
                 signed_serial = Some(proof.serial);
-                Fact::Zone(hex::encode(proof.zone_hash))
+                let seal = select(proof.seal.iter(), &origin.child("_seal"), TXT);
+                let height = field(seal.first().context("no seal")?, "height=")?.parse()?;
+                Fact::Zone(height, hex::encode(proof.zone_hash))
             }
             Question::Hot(hot, _) => Fact::Hot(hot, self.hot(hot, &message, &nsec3s)?),
             Question::Receipt(id, _) => Fact::Receipt(id, self.receipt(id, &message, &nsec3s)?),
@@ -249,7 +251,7 @@ impl Resolver {
 
     fn check_unsigned(&self, round: &Round, message: &Message, content: &Content) -> Result<()> {
         ensure!(round.zone_version == content.zone_version.is_some(), "ZONEVERSION is amiss");
-        if let (Fact::Soa | Fact::Seal(..) | Fact::Zone(_), Some(serial)) =
+        if let (Fact::Soa | Fact::Seal(..) | Fact::Zone(..), Some(serial)) =
             (&content.fact, content.zone_version)
         {
             ensure!(content.signed_serial == Some(serial), "ZONEVERSION is not the serial");

@@ -18,19 +18,21 @@ pub fn check(
     windows: &Windows,
     report: &mut Report,
 ) {
-    check_contents(answers, report);
+    check_contents(answers, windows.terms.scene, report);
     check_seals(history, answers, windows, report);
     check_linear(answers, report);
     check_prefixes(fates, report);
 }
 
-fn check_contents(answers: &[Answer], report: &mut Report) {
+fn check_contents(answers: &[Answer], is_scene: bool, report: &mut Report) {
     let mut first_seen = HashMap::new();
     for answer in answers {
         let subject = match answer.content.fact {
             Fact::Hot(hot, _) => ("hot", hot.into()),
             Fact::Receipt(id, _) => ("receipt", id),
-            Fact::Zone(_) => ("zone", 0),
+            // A rescue renews the signatures, and so changes the hash, without a new serial.
+            Fact::Zone(height, _) if is_scene && answer.content.marked => ("zone", height),
+            Fact::Zone(..) => ("zone", 0),
             Fact::Soa | Fact::Seal(..) | Fact::Plain => continue,
             Fact::Key(same) => {
                 report.expect(Check::SameKey, same, || answer.to_string());
@@ -39,7 +41,10 @@ fn check_contents(answers: &[Answer], report: &mut Report) {
         };
         let Some(serial) = answer.serial() else { continue };
         if let Some(other) = first_seen.insert((subject, serial), answer) {
-            let same = other.content.fact == answer.content.fact;
+            let same = match (&other.content.fact, &answer.content.fact) {
+                (Fact::Zone(_, one), Fact::Zone(_, another)) => one == another,
+                (one, another) => one == another,
+            };
             report.expect(Check::OneContent, same, || format!("{other}; but {answer}"));
         }
     }
