@@ -15,7 +15,8 @@ use std::{
 };
 
 /// Withdraws all sites. Only 3 and 4 hold the last update, since 1 and 2 have lost it from their
-/// disks. So the testimonies of 1 and 2 give one estate, and those of 3 and 4 a later one.
+/// disks, and their witnesses too. So the testimonies of 1 and 2 give one estate, and those of 3 and 4
+/// a later one.
 fn survivors() -> (Cluster, Shell) {
     survivors_after(|_, _| {})
 }
@@ -44,7 +45,7 @@ fn survivors_with(interlude: impl FnOnce(&mut Cluster, &Shell), further: u32) ->
     (0..further).for_each(|number| cluster.save("r1", &add(&format!("further{number}"))));
     store_everywhere(&cluster, "last");
     cluster.kill_all();
-    run("for n in 1 2; do rm -r site-$n/data; mv old-$n site-$n/data; done");
+    run("for n in 1 2; do rm -rf site-$n/data witnesses/site-$n-*; mv old-$n site-$n/data; done");
     for (site, lost) in [(1, "3,4"), (2, "3,4"), (3, "1,2"), (4, "1,2")] {
         let withdraw = "rescue withdraw --dir $DIR --out testimony-$N --for-good --lost";
         shell.at(site).succeed(&format!("{withdraw} {lost}"));
@@ -476,7 +477,7 @@ fn a_survivor_does_not_take_a_version_of_a_lost_history_for_its_estate() {
         store_everywhere(cluster, "lost");
         cluster.kill_all();
         shell.at(1).succeed("rescue withdraw --dir $DIR --out kept --for-good --lost 3,4");
-        run_script(shell, "rm -r site-[1-4]; mv backup/* .");
+        run_script(shell, "rm -r site-[1-4] witnesses/*; mv backup/* .");
     });
     let serial = give_version(&cluster, "kept", 3);
     let refuses_both = |when| {
