@@ -8,6 +8,7 @@ mod levels;
 mod operators;
 mod pauses;
 mod quotas;
+mod recorded_log;
 mod renewal;
 mod replacement;
 mod rescue;

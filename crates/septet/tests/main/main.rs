@@ -11,6 +11,7 @@ mod harness;
 mod liars;
 mod long_stop;
 mod monitoring;
+mod old_release;
 mod panic;
 mod restore;
 mod rollback;

@@ -1,0 +1,63 @@
+//! The blocks of a real cluster of commit 9c93cd50 lead to the very versions that it sealed.
+//!
+//! If this fails, execution at level 6 has changed. Put the change behind a higher level.
+
+use septet_ledger::{Block, Cluster, Executed, Finalized, Ledger, State, Step};
+use septet_zone::trie::{Prefix, Subtree, Trie};
+use std::{collections::BTreeMap, process::Command, sync::Arc};
+
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/9c93cd50/stored.tar.xz");
+
+fn fixture(name: &str) -> Vec<u8> {
+    let output = Command::new("tar").args(["-xOf", ARCHIVE, name]).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    output.stdout
+}
+
+/// The signatures for `executed`, out of the recorded `step`. Markers in their place show where each lies.
+fn signatures(state: &State, executed: &Executed, step: &Step) -> Vec<[u8; 64]> {
+    let marker =
+        |message: &Vec<u8>| std::array::from_fn(|at| blake3::hash(message).as_bytes()[at % 32]);
+    let markers: Vec<[u8; 64]> = executed.zone.messages().iter().map(marker).collect();
+    let leaves = executed.zone.signed(&state.zone, &markers);
+    let recorded = |marker: &[u8; 64]| {
+        leaves.iter().find_map(|(key, leaf)| {
+            let at = leaf.as_ref()?.windows(64).position(|bytes| bytes == marker)?;
+            step.zone.get(key)?.as_ref()?.get(at..)?.first_chunk().copied()
+        })
+    };
+    markers.iter().map(|marker| recorded(marker).unwrap_or(*marker)).collect()
+}
+
+#[test]
+fn recorded_blocks_reach_the_recorded_roots() {
+    let genesis = serde_json::from_slice(&fixture("stopped/genesis.json")).unwrap();
+    let cluster = Arc::new(Cluster::new(genesis).unwrap());
+    let zone = Trie::default().graft(Subtree::decode(Prefix::ALL, &fixture("log/zone")).unwrap());
+    let mut state = State::at_genesis(&cluster, zone).unwrap();
+    let mut steps: Vec<Step> = borsh::from_slice(&fixture("log/steps")).unwrap();
+    steps.sort_by_key(|step| step.after);
+    let follow = |state: State, step| state.follow(&cluster, step).unwrap().state().clone();
+    let last = steps.iter().fold(state.clone(), follow);
+
+    // The journal also holds blocks that never became final.
+    let blocks: Vec<Arc<Block>> = borsh::from_slice(&fixture("log/blocks")).unwrap();
+    let blocks = BTreeMap::from_iter(blocks.into_iter().map(|block| (block.digest(), block)));
+    let chain =
+        std::iter::successors(blocks.get(&last.progress.digest), |it| blocks.get(&it.parent));
+    let (mut ledger, mut steps) = (Ledger::new(cluster.clone(), &state), steps.iter());
+    for block in Vec::from_iter(chain).into_iter().rev() {
+        let finalized = Finalized::by_consensus(block.clone(), block.digest());
+        let Some(executed) = ledger.execute(&finalized, |_| None) else { continue };
+        let step = steps.next().unwrap();
+        let signatures = signatures(&state, &executed, step);
+        let signed = state.assemble(&executed, &signatures).signed();
+        assert_eq!(signed.claim, step.seal.claim, "after {block:?}");
+        for (message, signature) in executed.zone.messages().iter().zip(&signatures) {
+            assert!(septet_simd::Signed { key: &signed.key.0, message, signature }.verify());
+        }
+        state = signed.state;
+        ledger.rebase(&state);
+    }
+    assert!(state.height() == last.height() && state.height() > 200);
+}

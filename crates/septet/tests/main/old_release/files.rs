@@ -1,0 +1,48 @@
+//! Files that are kept apart from the sites.
+
+use super::{content, unpack};
+use crate::harness::Ports;
+use septet_ledger::{Cluster, Roster, operators::Mandate};
+use septet_warden::files;
+
+#[test]
+fn receipts_still_prove_their_outcomes() {
+    let machine = unpack("stopped");
+    let receipts = machine.shell("ls receipts/*");
+    let proven = machine.succeed(&format!("receipt verify --cluster c/cluster.json {receipts}"));
+    assert!(proven.contains("valid: saved") && proven.contains("add new.quill."), "{proven}");
+    assert!(proven.contains("valid: refused") && proven.contains("delete ink.quill."), "{proven}");
+}
+
+#[test]
+fn proposals_keep_their_approvals() {
+    let machine = unpack("stopped");
+    let genesis = files::read_genesis(&machine.path("c/genesis.json")).unwrap();
+    let (roster, cluster) = (Roster::at_genesis(&genesis), Cluster::new(genesis).unwrap());
+    for file in machine.shell("ls proposals/*").lines() {
+        let mandate: Mandate = files::read_json(&machine.path(file)).unwrap();
+        assert_eq!(mandate.check_approvals(&cluster, &roster), Ok(()), "{file}");
+    }
+}
+
+fn restore(export: &str) {
+    let (machine, ports) = (unpack("stopped"), Ports::claim());
+    let [zone, owners] = ["zone", "owners"].map(|kind| format!("exports/{export}.{kind}"));
+    let _up = machine
+        .up(&format!("--dir new --sites 4 --zone {zone} --owners {owners} --port {}", ports.base));
+    let restored = machine.succeed("export --cluster new/cluster.json --owners owners");
+    let [restored, kept] = [restored, machine.read(&zone)].map(|zone| content(&zone));
+    let is_of_the_key = |line: &&String| line.contains("DNSKEY ") || line.contains(" CDS ");
+    assert_eq!(restored.symmetric_difference(&kept).find(|line| !is_of_the_key(line)), None);
+    assert!(content(&machine.read("owners")).is_superset(&content(&machine.read(&owners))));
+}
+
+#[test]
+fn an_export_is_restored_whole() {
+    restore("plain");
+}
+
+#[test]
+fn so_is_one_with_records_that_could_no_longer_be_ordered() {
+    restore("odd");
+}

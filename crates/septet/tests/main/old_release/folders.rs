@@ -1,0 +1,86 @@
+//! Sites' folders, however they were left.
+
+use super::{PORT, approve, content, raise_level, resume, status, take_ports, unpack};
+use crate::harness::{Machine, wait_for, wait_for_answer};
+use nix::sys::signal::Signal;
+
+/// The zone has all of the first export, and the names that had been acknowledged in `fixture`.
+fn assert_whole(machine: &Machine, fixture: &str) {
+    let zone = content(&machine.succeed("export --cluster c/cluster.json --owners owners"));
+    assert!(zone.is_superset(&content(&machine.read("exports/odd.zone"))));
+    assert!(
+        content(&machine.read("owners")).is_superset(&content(&machine.read("exports/odd.owners")))
+    );
+    for name in machine.read(&format!("{fixture}.saved")).lines() {
+        assert!(zone.contains(&format!("{name} 60 IN NS ns.example.net.")), "{name} is lost");
+    }
+}
+
+/// The sites go on at level 6, rise to level 7, and start again at that.
+fn upgrade(fixture: &str, incarnation_of_site_1: u64) {
+    let (_ports, machine) = (take_ports(), unpack(fixture));
+    let register = |name: &str| {
+        let added =
+            machine.update("c", "r2", "", &format!("update add {name} 60 NS ns.example.\nsend\n"));
+        assert_eq!(added.code, Some(0), "{added:?}");
+    };
+    let mut up = resume(&machine);
+    assert_whole(&machine, fixture);
+    register("before.quill.");
+    let before = wait_for("the recovery to end", || {
+        Some(status(&machine, ""))
+            .filter(|it| it["replicas"][0]["incarnation"] == incarnation_of_site_1)
+    });
+    assert!(before["level"] == 6 && before["health"] == "warning", "{before}");
+    // A site that could not read its folder would have been replaced, or have fetched the zone.
+    assert_eq!([1, 2, 3].map(|index| &before["replicas"][index]["incarnation"]), [2, 1, 1]);
+    assert_eq!(machine.shell("grep -E 'damaged|not to be believed' c/*/site.log || true"), "");
+
+    machine.fail("operator propose --genesis c/genesis.json raise-level 8", "not know level 8");
+    raise_level(&machine);
+    up.stop(Signal::SIGTERM);
+    let _up = resume(&machine);
+    machine.succeed("site recover 3 --dir c --cold");
+    register("after.quill.");
+    assert_whole(&machine, fixture);
+    assert_eq!(status(&machine, "")["level"], 7);
+}
+
+#[test]
+fn sites_that_were_stopped_go_on() {
+    upgrade("stopped", 1);
+}
+
+#[test]
+fn sites_that_were_killed_under_load_have_every_saved_update() {
+    upgrade("killed", 1);
+}
+
+#[test]
+fn a_recovery_that_the_old_release_began_is_finished() {
+    upgrade("recovering", 2);
+}
+
+#[test]
+fn a_guards_state_still_shows_a_rollback() {
+    let (_ports, machine) = (take_ports(), unpack("stopped"));
+    let _up = resume(&machine);
+    let guard = format!("guard --cluster c/cluster.json --listen 127.0.0.1:{PORT}");
+    let _guard = machine.spawn(&format!("{guard} --state-dir guard-at-stop"));
+    wait_for_answer("127.0.0.1", PORT, "ink.quill. DS", "ABABABAB");
+    assert!(status(&machine, "--state-dir guard-at-stop")["rollback"].is_null());
+    assert!(!status(&machine, "--state-dir guard-at-end")["rollback"].is_null());
+}
+
+#[test]
+fn a_rescue_that_the_old_release_began_goes_on() {
+    let (_ports, machine) = (take_ports(), unpack("withdrawn"));
+    let settled = machine.succeed("rescue settle --dir c/site-2 c/testimony-1 c/testimony-2");
+    assert!(settled.contains(machine.read("c/settled.txt").lines().last().unwrap()), "{settled}");
+    machine.succeed("rescue propose-renewal --dir c/site-1 --signers 1,2 --out renewal.json");
+    approve(&machine, "renewal.json");
+    let renew = |site| machine.spawn(&format!("rescue renew --dir c/site-{site} renewal.json"));
+    for mut signer in [1, 2].map(renew) {
+        assert!(signer.wait().success());
+    }
+}
