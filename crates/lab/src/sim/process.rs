@@ -65,7 +65,11 @@ impl Incarnation {
 
 /// What all replicas of a run are given.
 pub struct Setup {
+    /// As the checkers know it, and the sites that have been [upgraded](super::upgrade).
     pub cluster: Arc<Cluster>,
+    /// As this release knows it.
+    pub released: Arc<Cluster>,
+    pub upgraded: RefCell<std::collections::BTreeSet<septet_ledger::Site>>,
     pub policy: Policy,
     pub store_limits: StoreLimits,
     pub bug: Option<Bug>,
@@ -109,8 +113,9 @@ impl Process {
         let vault = open_secrets_on(files, &mut keys, secrets_dir, data_dir, owner, is_new)?;
         let calendar = machine.clone();
         let tap = Arc::new(Tap::new(site, setup.bug));
+        let is_upgraded = setup.upgraded.borrow().contains(&site);
         let replica = Arc::new(Replica::new(Config {
-            cluster: setup.cluster.clone(),
+            cluster: Arc::clone(if is_upgraded { &setup.cluster } else { &setup.released }),
             site,
             incarnation: incarnation.number,
             is_new,

@@ -222,7 +222,11 @@ fn draw_mandate(dice: &mut Dice, number: u8, world: &World) -> Mandate {
 }
 
 /// Submits an order until f + 1 honest sites have stored its decision.
-async fn order(world: &World, mandate: &Mandate, deadline: Duration) -> Result<(), Violation> {
+pub(super) async fn order(
+    world: &World,
+    mandate: &Mandate,
+    deadline: Duration,
+) -> Result<(), Violation> {
     let proposal = &mandate.proposal;
     tracing::info!(action = ?proposal.action, "an order is given");
     loop {

@@ -13,3 +13,4 @@ mod latency;
 mod operators;
 mod search;
 mod simulation;
+mod upgrade;
