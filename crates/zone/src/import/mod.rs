@@ -57,7 +57,8 @@ pub struct Imported {
 /// What an earlier signer added is dropped: RRSIG, NSEC and NSEC3 records, an old seal, and the apex's
 /// DNSKEY, NSEC3PARAM, CDS, CDNSKEY and ZONEMD. `file_name` is only for errors.
 ///
-/// A file that shows itself to be incomplete is refused, and so is one that is not [`loadable`].
+/// A file that shows itself to be incomplete is refused, and so is one that is not [`loadable`],
+/// unless it is an export.
 pub fn import(
     origin: &Name,
     file_name: &str,
@@ -118,7 +119,12 @@ fn build(
         let line = contents.server_lines[server.as_slice()];
         Reason::from(Unloadable::NoAddress(server)).at(line)
     });
-    Ok((zone, gap.or(contents.unloadable).or(remarks.unloadable).or(lame)))
+    let mut unloadable = contents.unloadable.or(remarks.unloadable).or(lame);
+    // Rule: every backup can be restored. A cluster at level 6 may hold such records.
+    if let Some(Fault { line, reason }) = unloadable.take_if(|_| zone.was_sealed) {
+        zone.notes.push(Note::Unloadable { line, why: reason.to_string() });
+    }
+    Ok((zone, gap.or(unloadable)))
 }
 
 /// One record of an order for the zone `origin`, as execution reads it at every level. Every name

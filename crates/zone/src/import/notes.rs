@@ -22,6 +22,11 @@ pub enum Note {
     OptOut,
     Duplicates(Lines),
     LoweredTtls(Lines),
+    /// The first record of an export that any other file would be refused for.
+    Unloadable {
+        line: u64,
+        why: String,
+    },
     MissingGlue {
         names: usize,
         first: String,
@@ -78,6 +83,9 @@ impl Display for Note {
                 "warning: the file's NSEC3 chain uses opt-out, so it cannot show whether delegations \
                  without a DS are missing: check their number. The new chain has no opt-out",
             ),
+            Self::Unloadable { line, why } => {
+                write!(f, "warning: line {line} of this export is kept, and should be corrected: {why}")
+            }
             Self::Duplicates(lines) => write!(f, "dropped duplicate records: {lines}"),
             Self::LoweredTtls(lines) => {
                 write!(f, "warning: records whose TTL was lowered to their RRset's lowest: {lines}")
