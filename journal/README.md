@@ -7,6 +7,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 
 - [clocks](clocks.md): why no timer runs on the wall clock.
 - [wrong-dates](wrong-dates.md): the log's date and its steady time, confirmations, and replay floors.
+- [upgrades](upgrades.md): the level, protocols in the handshakes, and the step from commit 9c93cd50.
 - [ordering-engine](ordering-engine.md): Simplex, without marshal, and with a clock that slows down.
 - [overlapping-rounds](overlapping-rounds.md): each delay and flush of an update, and the one that could go.
 - [slow-leaders](slow-leaders.md): who loses its turns, and what each attack costs.
