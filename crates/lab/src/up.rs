@@ -9,12 +9,13 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::ValueEnum;
 use futures::future::BoxFuture;
+use septet_follower::{Honest, Hooks};
 use septet_ledger::{Block, Delays, Genesis, Site};
 use septet_protocol::{
     Peer,
     wire::{BatchId, Lane, Reply},
 };
-use septet_replica::{Conduct, Honest, Inside};
+use septet_replica::{Conduct, Inside, VoterHooks};
 use septet_server::{Edge, View};
 use septet_threshold::Share;
 use std::{
@@ -203,22 +204,16 @@ struct LabConduct {
 }
 
 impl Conduct for LabConduct {
-    fn route(&self, to: SocketAddr) -> SocketAddr {
-        self.detour.map_or(to, |site| delay::detour(site, to))
-    }
-
-    fn publish(&self, view: View) -> View {
-        self.inner.publish(if self.no_fences { hostile::unfenced(view) } else { view })
-    }
-
     fn run(self: Arc<Self>, inside: Inside) -> Option<BoxFuture<'static, ()>> {
         self.inner.clone().run(inside)
     }
 
-    fn heeds_dates(&self) -> bool {
-        self.inner.heeds_dates()
+    fn edge(&self) -> Option<Arc<dyn Edge>> {
+        self.inner.edge()
     }
+}
 
+impl VoterHooks for LabConduct {
     fn diverts(&self) -> bool {
         self.inner.diverts()
     }
@@ -227,12 +222,22 @@ impl Conduct for LabConduct {
         self.inner.divert(lane, to, message);
     }
 
+    fn heeds_dates(&self) -> bool {
+        self.inner.heeds_dates()
+    }
+
     fn propose(&self, block: &mut Block) {
         self.inner.propose(block);
     }
 
     fn sign(&self, batch: BatchId, share: &Arc<Share>, messages: &[Vec<u8>]) {
         self.inner.sign(batch, share, messages);
+    }
+}
+
+impl Hooks for LabConduct {
+    fn route(&self, to: SocketAddr) -> SocketAddr {
+        self.detour.map_or(to, |site| delay::detour(site, to))
     }
 
     fn transfer(&self, reply: Reply) -> Option<Reply> {
@@ -243,7 +248,7 @@ impl Conduct for LabConduct {
         self.inner.transfer_delay(reply)
     }
 
-    fn edge(&self) -> Option<Arc<dyn Edge>> {
-        self.inner.edge()
+    fn publish(&self, view: View) -> View {
+        self.inner.publish(if self.no_fences { hostile::unfenced(view) } else { view })
     }
 }

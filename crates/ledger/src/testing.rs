@@ -447,3 +447,12 @@ impl Log {
         batches[0].1.signatures().expect("five honest sites sign").to_vec()
     }
 }
+
+/// The newest versions of two logs that went on after different pauses. The second is the higher.
+pub fn two_histories(delegations: usize) -> [Arc<crate::Version>; 2] {
+    [1, 2].map(|versions| {
+        let mut log = Log::serving(1, delegations);
+        (0..versions).for_each(|_| drop(log.idle(versions * 5_000)));
+        log.versions.pop().unwrap().0.into()
+    })
+}

@@ -1,36 +1,24 @@
-//! The edges of a replica, which the lab wraps to put it on a slow network or turn it hostile.
+//! The edges that a replica has beyond a follower's. The lab wraps them to turn it hostile.
 
-use crate::Inside;
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use septet_follower::{Honest, Hooks};
 use septet_ledger::Block;
 use septet_protocol::{
     Peer,
     outage::{Answer, Question},
-    wire::{BatchId, Lane, Reply},
+    wire::{BatchId, Lane},
 };
-use septet_server::{Edge, View};
 use septet_threshold::Share;
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::sync::Arc;
 
 /// Every method's default is what an honest replica does.
-pub trait Conduct: Send + Sync + 'static {
-    /// The address to dial in order to reach a peer at `to`.
-    fn route(&self, to: SocketAddr) -> SocketAddr {
-        to
-    }
-
-    /// A task to run beside the replica's own, from when its links are up until it ends.
-    fn run(self: Arc<Self>, _inside: Inside) -> Option<BoxFuture<'static, ()>> {
-        None
-    }
-
+pub trait VoterHooks: Hooks {
     /// Whether messages for peers go to [`Self::divert`], and not onto the links.
     fn diverts(&self) -> bool {
         false
     }
 
-    /// Takes one message for one peer. [`Inside::send`] would send it.
+    /// Takes one message for one peer. [`Inside::send`](crate::Inside::send) would send it.
     fn divert(&self, _lane: Lane, _to: Peer, _message: Bytes) {}
 
     /// Whether the replica proposes only blocks for whose date it would vote.
@@ -51,29 +39,6 @@ pub trait Conduct: Send + Sync + 'static {
     fn pledge(&self, _question: &Question) -> Option<Answer> {
         None
     }
-
-    /// May change a reply on the transfer port. With none, the connection is left to idle.
-    fn transfer(&self, reply: Reply) -> Option<Reply> {
-        Some(reply)
-    }
-
-    /// How long such a reply is held back.
-    fn transfer_delay(&self, _reply: &Reply) -> Duration {
-        Duration::ZERO
-    }
-
-    /// May change the view that queries are about to get.
-    fn publish(&self, view: View) -> View {
-        view
-    }
-
-    /// What stands between the DNS sockets and the server. It is asked for once, at the start.
-    fn edge(&self) -> Option<Arc<dyn Edge>> {
-        None
-    }
 }
 
-/// The only conduct in `septet`.
-pub struct Honest;
-
-impl Conduct for Honest {}
+impl VoterHooks for Honest {}

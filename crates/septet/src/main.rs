@@ -6,7 +6,7 @@ use septet::{
     cluster_file, export, genesis, guard, help, history, operator, process, receipt, registrar,
     replica, rescue, site, status, up, update, wait_for_clock,
 };
-use septet_replica::Honest;
+use septet_follower::Honest;
 use std::{
     io::{self, Write},
     process::ExitCode,

@@ -12,9 +12,10 @@ use commonware_runtime::{Handle, Spawner, Supervisor};
 use commonware_utils::sync::Mutex;
 use domain::base::iana::Rcode;
 use futures::FutureExt;
+use septet_follower::store::StoreLimits;
 use septet_ledger::{Cluster, DiskState, Member, Notice, handover::Report};
 use septet_protocol::outage::Policy;
-use septet_replica::{Config, Replica, StoreLimits, process::open_secrets_on};
+use septet_replica::{Config, Replica, process::open_secrets_on};
 use septet_server::{Edge, Response, Wait};
 use septet_warden::witness::Record;
 use septet_zone::answer::Transport;
@@ -131,7 +132,7 @@ impl Process {
             uptime: Arc::new(move || clock.uptime()),
             date: Arc::new(move || calendar.wall_clock()),
             store_limits: setup.store_limits,
-            room: septet_replica::Room::unknown(),
+            room: septet_follower::store::Room::unknown(),
         })?);
         replica.note_boot(machine.condition.lock().booted_at.as_millis() as u32);
         let confirmation = machine.condition.lock().confirmation;

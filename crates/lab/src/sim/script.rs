@@ -6,9 +6,9 @@
 use super::{disk_faults::DiskFault, faults::Fault, planted::Bug};
 use crate::zone::{Dice, dice};
 use rand::{RngExt, seq::IndexedRandom};
+use septet_follower::store::StoreLimits;
 use septet_ledger::{Delays, Site};
 use septet_protocol::outage::Policy;
-use septet_replica::StoreLimits;
 use std::{num::NonZeroU32, time::Duration};
 
 /// With these a short run closes a segment about twice a second, and writes several images. Even

@@ -1,7 +1,7 @@
 //! What Simplex asks of the application: propose a block, judge one, and vouch for having it.
 
 use super::{
-    Blocks, Held, Leaders, Order,
+    Blocks, Leaders, Notarized, Order,
     backoff::Backoff,
     monitor::{LeaderMonitor, Turn},
     throttle,
@@ -9,11 +9,11 @@ use super::{
     votes::Votes,
 };
 use crate::{
-    Runtime,
-    clock::now_ms,
-    mempool::{Fingerprint, Intake},
-    shared::Shared,
-    votes::Scheme,
+    dates::Dates,
+    hooks::VoterHooks,
+    mempool::{Fingerprint, Held, Intake},
+    vote_gate::VoteGate,
+    votes::{Finalizations, Scheme},
 };
 use commonware_actor::Feedback;
 use commonware_consensus::{
@@ -27,6 +27,10 @@ use commonware_consensus::{
 use commonware_cryptography::{ed25519::PublicKey, sha256::Digest};
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
+use septet_follower::{
+    Chain, Node,
+    runtime::{Runtime, now_ms},
+};
 use septet_ledger::{Block, Flaw};
 use septet_protocol::timing::MAX_OVERRUN_IF_DATES_DIFFER;
 use septet_zone::trie::Hash;
@@ -48,7 +52,13 @@ pub struct Voter<E>(Arc<Inner<E>>);
 
 struct Inner<E> {
     ctx: E,
-    shared: Arc<Shared>,
+    node: Arc<Node>,
+    chain: Arc<Chain>,
+    gate: Arc<VoteGate>,
+    dates: Arc<Dates>,
+    hooks: Arc<dyn VoterHooks>,
+    finalizations: Arc<Finalizations>,
+    notarized: Arc<Notarized>,
     blocks: Arc<Blocks>,
     intake: Arc<Intake>,
     leaders: Leaders,
@@ -75,7 +85,13 @@ impl<E: Runtime> Voter<E> {
     ) -> Self {
         Self(Arc::new(Inner {
             ctx,
-            shared: order.shared.clone(),
+            node: order.node.clone(),
+            chain: order.chain.clone(),
+            gate: order.gate.clone(),
+            dates: order.dates.clone(),
+            hooks: order.hooks.clone(),
+            finalizations: order.finalizations.clone(),
+            notarized: order.notarized.clone(),
             blocks: order.blocks.clone(),
             intake: order.intake.clone(),
             leaders: leaders.clone(),
@@ -113,7 +129,7 @@ impl<E: Runtime> Inner<E> {
                 None => self.wait_for_date().await,
             }
         };
-        self.shared.conduct.propose(&mut block);
+        self.hooks.propose(&mut block);
         let held = Held::new(Arc::new(block));
         self.accept(&held);
         Digest(held.digest)
@@ -121,7 +137,7 @@ impl<E: Runtime> Inner<E> {
 
     async fn wait_for_date(&self) {
         self.backoff.lock().limit(MAX_OVERRUN_IF_DATES_DIFFER);
-        self.ctx.sleep(self.shared.timing.exchange).await;
+        self.ctx.sleep(self.node.timing.exchange).await;
     }
 
     /// This replica's block for `view`, unless it would not vote for that block's date.
@@ -132,7 +148,7 @@ impl<E: Runtime> Inner<E> {
         self.wait_to_vote(view.round, view.parent.0.get()).await;
         let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
         let parent_at = self.proposed_at(self.blocks.get(&parent).as_deref(), parent_time_ms);
-        let since_parent = self.shared.meter.now().saturating_sub(parent_at);
+        let since_parent = self.node.meter.now().saturating_sub(parent_at);
         self.ctx.sleep(self.intake.block_gap().saturating_sub(since_parent)).await;
 
         let mut block = Block {
@@ -140,16 +156,16 @@ impl<E: Runtime> Inner<E> {
             view: view.round.view().get(),
             height: parent_height + 1,
             parent,
-            leader: self.shared.site,
+            leader: self.node.site,
             accusations: self.monitor.lock().accusations(),
             ..Block::default()
         };
         loop {
             let (executed, sealed) =
-                (self.shared.head.get().progress.height, self.shared.sealed.height());
-            let max_batches = self.shared.head.with(|head| {
+                (self.chain.head.get().progress.height, self.chain.sealed.height());
+            let max_batches = self.chain.head.with(|head| {
                 let renewal = &head.progress.renewal;
-                match head.affairs.zone_key(&self.shared.cluster) {
+                match head.affairs.zone_key(&self.node.cluster) {
                     Some(_) if !renewal.whole => MAX_FIRST_BATCHES,
                     Some(_) if renewal.wants_batches() => MAX_BATCHES,
                     _ => 0,
@@ -168,8 +184,8 @@ impl<E: Runtime> Inner<E> {
             select! {
                 _ = &mut time_is_up => break,
                 _ = self.intake.arrival_after(arrivals) => {},
-                _ = self.shared.sealed.after(sealed) => {},
-                _ = self.shared.head.until(|head| head.progress.height > executed) => {},
+                _ = self.chain.sealed.after(sealed) => {},
+                _ = self.chain.head.until(|head| head.progress.height > executed) => {},
             }
         }
         let finalized_view = self.blocks.finalized_view(block.epoch);
@@ -183,8 +199,8 @@ impl<E: Runtime> Inner<E> {
         {
             block.updates.clear();
         }
-        let is_timely = self.shared.stamp(&mut block, parent_time_ms);
-        (is_timely || !self.shared.conduct.heeds_dates()).then_some(block)
+        let is_timely = self.dates.stamp(&mut block, parent_time_ms);
+        (is_timely || !self.hooks.heeds_dates()).then_some(block)
     }
 
     fn accept(&self, held: &Arc<Held>) {
@@ -192,16 +208,15 @@ impl<E: Runtime> Inner<E> {
         if !held.block.updates.is_empty() {
             self.timer.note_accepted_updates(held.block.view);
         }
-        let retry_ms = self.shared.timing.retry.as_millis() as u64;
+        let retry_ms = self.node.timing.retry.as_millis() as u64;
         self.intake.note_proposal(held, now_ms(&self.ctx) + retry_ms);
     }
 
     /// When a block of this date was proposed, on this replica's uptime.
     fn proposed_at(&self, held: Option<&Held>, date_ms: u64) -> Duration {
-        let (now, age_ms) =
-            (self.shared.meter.now(), self.shared.date_ms().saturating_sub(date_ms));
+        let (now, age_ms) = (self.node.meter.now(), self.node.date_ms().saturating_sub(date_ms));
         let came_at = held.and_then(|held| held.kept_at.get().copied()).unwrap_or(now);
-        self.shared.timing.sent_at(now.saturating_sub(Duration::from_millis(age_ms)), came_at)
+        self.node.timing.sent_at(now.saturating_sub(Duration::from_millis(age_ms)), came_at)
     }
 
     /// The block `digest` and its ancestors, as far as they are above `height`.
@@ -226,7 +241,7 @@ impl<E: Runtime> Inner<E> {
     async fn verify(&self, view: View, digest: Hash) -> bool {
         self.timer.permit(view.round.view().get()).await;
         // The leader's own copy is usually just behind its vote.
-        let held = self.blocks.obtain(&self.ctx, digest, self.shared.timing.retry / 2).await;
+        let held = self.blocks.obtain(&self.ctx, digest, self.node.timing.retry / 2).await;
         let (block, parent) = (&held.block, view.parent.1.0);
         let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
         let in_place = (block.epoch, block.view) == turn(view.round)
@@ -240,7 +255,7 @@ impl<E: Runtime> Inner<E> {
         if let Err(flaw) = self.intake.check(&held, self.ctx.child("sample")) {
             tracing::debug!(leader = block.leader, "no vote for {flaw}");
             let has_stalled = block.view.saturating_sub(view.parent.0.get())
-                > self.shared.cluster.faults() as u64 + 1;
+                > self.node.cluster.faults() as u64 + 1;
             if has_stalled && matches!(flaw, Flaw::OutOfMemory) {
                 self.timer.refuse_updates(block.view);
             }
@@ -249,15 +264,15 @@ impl<E: Runtime> Inner<E> {
         // Rule: voters bound a block's date from both sides. Clocks differ, so one that disagrees
         // abstains, and does not call the block invalid. It looks again while the view lasts, which
         // can be long after an outage, since its clock may be set right meanwhile.
-        while !self.shared.accepts_date(block, parent_time_ms) {
+        while !self.gate.accepts_date(block, parent_time_ms) {
             self.wait_for_date().await;
         }
         self.wait_to_vote(view.round, view.parent.0.get()).await;
         // An honest leader may have seen a seal a little sooner.
-        let mut sealed = self.shared.sealed.height();
+        let mut sealed = self.chain.sealed.height();
         while !self.intake.has_room_for(&held, self.ancestors(parent, sealed)) {
-            self.shared.sealed.after(sealed).await;
-            sealed = self.shared.sealed.height();
+            self.chain.sealed.after(sealed).await;
+            sealed = self.chain.sealed.height();
         }
         self.accept(&held);
         tracing::debug!(height = block.height, updates = block.updates.len(), "accepted a block");
@@ -266,14 +281,14 @@ impl<E: Runtime> Inner<E> {
         true
     }
 
-    fn review(&self, held: &Held) -> super::Proposal {
-        let (proposed, grace) = (self.proposed(held.block.parent), self.shared.timing.retry);
+    fn review(&self, held: &Held) -> crate::mempool::Proposal {
+        let (proposed, grace) = (self.proposed(held.block.parent), self.node.timing.retry);
         let review = self.intake.review(held, &proposed, (now_ms(&self.ctx), grace));
         // A leader with much unsealed may have run out of room.
-        let unsealed = self.ancestors(held.digest, self.shared.sealed.height());
+        let unsealed = self.ancestors(held.digest, self.chain.sealed.height());
         let own_us = self.intake.cost_us_of(held.block.leader, unsealed);
         let had_room = own_us + Block::MAX_SIGNER_COST_US <= Block::MAX_COST_US;
-        super::Proposal { censors: review.censors && had_room, ..review }
+        crate::mempool::Proposal { censors: review.censors && had_room, ..review }
     }
 
     fn view_ended(&self, round: Round, has_block: bool) {
@@ -283,7 +298,7 @@ impl<E: Runtime> Inner<E> {
     }
 
     async fn certify(self: Arc<Self>, round: Round, digest: Hash) -> bool {
-        let sealed = self.shared.sealed.get();
+        let sealed = self.chain.sealed.get();
         if sealed.is_none_or(|version| version.state().progress.digest != digest) {
             // What a vote to finalize decides is what a child of the block would go on from.
             self.wait_to_vote(round, round.view().get()).await;
@@ -292,7 +307,7 @@ impl<E: Runtime> Inner<E> {
             if !held.block.updates.is_empty() {
                 self.timer.note_updates(round.view().get());
             }
-            self.shared.notarized.set(Some(held.clone()));
+            self.notarized.set(Some(held.clone()));
             let voter = self.clone();
             self.ctx.child("forward").spawn(move |_| async move { voter.forward(&held).await });
             self.blocks.written(&digest).await;
@@ -304,9 +319,9 @@ impl<E: Runtime> Inner<E> {
     /// all honest sites enter the next view within one delay of the first, and fetch nothing.
     /// Candidates with a ticket get it too, since they must be ready to vote in the next epoch.
     async fn forward(&self, held: &Held) {
-        self.ctx.sleep(self.shared.timing.straggler).await;
+        self.ctx.sleep(self.node.timing.straggler).await;
         let mut lacking: BTreeSet<_> = self
-            .shared
+            .chain
             .head
             .with(|head| head.affairs.incarnations().map(|(_, member)| member.identity).collect());
         for (peer, voter) in self.leaders.members() {
@@ -314,14 +329,14 @@ impl<E: Runtime> Inner<E> {
                 lacking.remove(&peer.identity);
             }
         }
-        lacking.remove(&self.shared.identity);
+        lacking.remove(&self.node.identity);
         lacking.iter().for_each(|identity| self.blocks.forward(held, identity));
     }
 
     /// Of a block that may be known only as the one that made the newest version.
     async fn height_and_time(&self, digest: Hash) -> (u64, u64) {
         let executed =
-            self.shared.head.wait(|head| Some(head.progress).filter(|p| p.digest == digest));
+            self.chain.head.wait(|head| Some(head.progress).filter(|p| p.digest == digest));
         select! {
             progress = executed => (progress.height, progress.time_ms),
             held = self.blocks.obtain(&self.ctx, digest, Duration::ZERO) => {
@@ -335,15 +350,15 @@ impl<E: Runtime> Inner<E> {
         let finalized = self.blocks.finalized_height(round.epoch().get()).unwrap_or(0);
         let height = finalized.saturating_sub(MAX_UNSEALED_BLOCKS);
         // Nothing can be sealed before the key is made.
-        (1..=height).contains(&self.shared.sealed.height()).then_some(height)
+        (1..=height).contains(&self.chain.sealed.height()).then_some(height)
     }
 
     /// Every vote for a block waits here. It is a vote to go on from the block of view `parent`.
     async fn wait_to_vote(&self, round: Round, parent: u64) {
         if let Some(height) = self.awaited_seal(round) {
-            self.shared.sealed.after(height).await;
+            self.chain.sealed.after(height).await;
         }
-        self.shared.wait_after_leap(round.epoch().get(), parent).await;
+        self.gate.wait_after_leap(round.epoch().get(), parent).await;
     }
 }
 
@@ -394,20 +409,19 @@ impl<E: Runtime> Reporter for Voter<E> {
             // Its own vote is reported only once it is on disk.
             Activity::Nullify(vote) => {
                 timer.note_vote(vote.signer(), vote.view().get(), true);
-                let Inner { shared, leaders, .. } = &*self.0;
+                let Inner { node, gate, leaders, .. } = &*self.0;
                 let mut members = leaders.members().iter();
                 if members
-                    .any(|(it, voter)| it.identity == shared.identity && *voter == vote.signer())
+                    .any(|(it, voter)| it.identity == node.identity && *voter == vote.signer())
                 {
-                    let given_up = &mut shared.rejoining.lock().given_up;
-                    *given_up = Some(turn(vote.round)).max(*given_up);
+                    gate.note_given_up(turn(vote.round));
                 }
             }
             Activity::Finalization(finalization) => {
                 let (round, digest) = (finalization.proposal.round, finalization.proposal.payload);
                 blocks.finalize(round.epoch().get(), round.view().get(), digest.0);
                 timer.view_finalized(round.view().get());
-                self.0.shared.finalizations.note(finalization);
+                self.0.finalizations.note(finalization);
             }
             Activity::Notarization(votes) => self.0.view_ended(votes.round(), true),
             Activity::Certification(votes) => timer.view_ended(votes.view().get(), true),

@@ -5,21 +5,23 @@
 //! hold every finalized block. Nobody waits for a disk after that.
 
 use crate::{
-    Runtime,
-    mempool::{Fingerprint, fingerprint, notice_fingerprint},
+    mempool::Held,
     net::{inbox::Inbox, lane::Ration, links::Outbox},
-    shared::Shared,
-    store::Journal,
-    watched::Watched,
+    votes::Finalizations,
 };
 use commonware_macros::select;
 use commonware_runtime::Clock;
+use septet_follower::{
+    Chain, Node, Peers,
+    runtime::{Runtime, Watched, Writer},
+    store::Journal,
+};
 use septet_ledger::{Block, Finalized, Progress, Site};
 use septet_protocol::{Identity, Peer, encode, wire::BlockMessage as Message};
 use septet_zone::trie::Hash;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::{Arc, OnceLock},
+    sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
 use tokio::sync::mpsc;
@@ -36,43 +38,14 @@ const WANTED_BYTES_PER_S: u64 = 8 << 20;
 const MIN_WANTED_BYTES: usize = 2 << 10;
 const SEGMENT_BYTES: u64 = 1 << 20;
 
-/// A block, with what is worked out from it once.
-pub struct Held {
-    pub block: Arc<Block>,
-    pub digest: Hash,
-    pub bytes: usize,
-    /// Of its updates, in order.
-    pub fingerprints: Vec<Fingerprint>,
-    /// Of its notices.
-    pub notices: Vec<Fingerprint>,
-    /// When this replica first kept it, and when it knew it to be finalized.
-    pub kept_at: OnceLock<Duration>,
-    pub finalized_at: OnceLock<Duration>,
-    /// See [`Intake::cost_us`](crate::mempool::Intake::cost_us).
-    pub cost_us: OnceLock<u32>,
-}
-
-impl Held {
-    pub fn new(block: Arc<Block>) -> Arc<Self> {
-        let fingerprints = block.updates.iter().map(|update| fingerprint(update)).collect();
-        let notices = block.notices.iter().map(notice_fingerprint).collect();
-        let (digest, (kept_at, finalized_at, cost_us)) = (block.digest(), Default::default());
-        let bytes = borsh::object_length(&block).unwrap_or(Block::MAX_BYTES);
-        Arc::new(Self {
-            digest,
-            bytes,
-            fingerprints,
-            notices,
-            kept_at,
-            finalized_at,
-            cost_us,
-            block,
-        })
-    }
-}
+/// The block that is likely to be finalized next. Consensus puts it here, and the pipeline takes it out.
+pub type Notarized = Watched<Option<Arc<Held>>>;
 
 pub struct Blocks {
-    shared: Arc<Shared>,
+    node: Arc<Node>,
+    chain: Arc<Chain>,
+    peers: Arc<Peers>,
+    highest: Arc<Writer<u64>>,
     outbox: Outbox<Message>,
     shelf: Watched<Shelf>,
 }
@@ -131,13 +104,17 @@ impl Shelf {
 
 impl Blocks {
     /// Reads the blocks that an earlier run kept. The journal is for [`Self::write`].
+    /// Reads its journal. `highest` is kept at the height of the highest block there.
     pub async fn open<E: Runtime>(
         ctx: E,
-        shared: Arc<Shared>,
+        node: Arc<Node>,
+        chain: Arc<Chain>,
+        peers: Arc<Peers>,
+        highest: Arc<Writer<u64>>,
+        finalizations: &Finalizations,
         outbox: Outbox<Message>,
     ) -> anyhow::Result<(Self, Journal<E>)> {
-        let mut shelf =
-            Shelf { last_vote: *shared.finalizations.last_vote.lock(), ..Shelf::default() };
+        let mut shelf = Shelf { last_vote: *finalizations.last_vote.lock(), ..Shelf::default() };
         let read = |record: bytes::Bytes| {
             let held = Held::new(borsh::from_slice(&record).ok()?);
             shelf.kept.insert(held.digest, (held.clone(), true));
@@ -146,8 +123,8 @@ impl Blocks {
         };
         let journal = Journal::open(ctx, "blocks", SEGMENT_BYTES, read).await?;
         let heights = shelf.kept.values().map(|(held, _)| held.block.height);
-        *shared.highest_block.lock() = heights.max().unwrap_or(0);
-        Ok((Self { shared, outbox, shelf: Watched::new(shelf) }, journal))
+        highest.set(heights.max().unwrap_or(0));
+        Ok((Self { node, chain, peers, highest, outbox, shelf: Watched::new(shelf) }, journal))
     }
 
     pub fn get(&self, digest: &Hash) -> Option<Arc<Held>> {
@@ -168,15 +145,15 @@ impl Blocks {
     ) -> Arc<Held> {
         let ask = async {
             clock.sleep(grace).await;
-            let peers: Vec<Site> = self.shared.peers().collect();
+            let peers: Vec<Site> = self.node.peers().collect();
             let mut turns = peers.iter().cycle().skip(usize::from(digest[0]));
             loop {
-                let roster = self.shared.head.with(|head| head.affairs.roster.clone());
-                let asked = turns.by_ref().take(self.shared.cluster.faults() + 1);
+                let roster = self.chain.head.with(|head| head.affairs.roster.clone());
+                let asked = turns.by_ref().take(self.node.cluster.faults() + 1);
                 for card in asked.filter_map(|site| roster.card(*site)) {
                     self.outbox.send(&card.member.identity, &Message::Want(digest, ancestors));
                 }
-                clock.sleep(self.shared.timing.retry).await;
+                clock.sleep(self.node.timing.retry).await;
             }
         };
         select! {
@@ -187,7 +164,7 @@ impl Blocks {
 
     /// Keeps a block, and starts to write it.
     pub fn keep(&self, held: &Arc<Held>) {
-        held.kept_at.get_or_init(|| self.shared.meter.now());
+        held.kept_at.get_or_init(|| self.node.meter.now());
         self.shelf.update(|shelf| {
             shelf.kept.entry(held.digest).or_insert_with(|| {
                 shelf.unwritten.push(held.clone());
@@ -289,7 +266,7 @@ impl Blocks {
         let mut ration = Ration::new(WANTED_BYTES_PER_S);
         let take = inbox.serve(ctx, move |peer, message, _| match message {
             Message::Want(digest, ancestors) => {
-                let now = UNIX_EPOCH + self.shared.meter.now();
+                let now = UNIX_EPOCH + self.node.meter.now();
                 let affordable = |held: &Arc<Held>| {
                     ration.take(peer.site, held.bytes.max(MIN_WANTED_BYTES), now)
                 };
@@ -307,7 +284,7 @@ impl Blocks {
 
     fn take(&self, site: Site, blocks: Vec<Arc<Block>>) {
         if blocks.len() > MAX_ANCESTORS || !blocks.iter().all(|block| block.is_within_limits()) {
-            return self.shared.blame(site, "an oversized block");
+            return self.peers.blame(site, "an oversized block");
         }
         let held: Vec<_> = blocks.into_iter().map(Held::new).collect();
         // Those that give way are freed outside the lock, which the thread that votes takes too.
@@ -333,11 +310,10 @@ impl Blocks {
             let records: Vec<_> =
                 batch.iter().map(|h| (h.block.height, encode(&h.block))).collect();
             journal.append(&records).await?;
-            let before = *self.shared.highest_block.lock();
-            *self.shared.highest_block.lock() = records.iter().fold(before, |a, b| a.max(b.0));
+            self.highest.set(records.iter().fold(self.highest.get(), |a, b| a.max(b.0)));
 
-            let needless = self.shared.stored.height().saturating_sub(RETAINED_BLOCKS);
-            let epoch = self.shared.head.with(|head| head.progress.epoch);
+            let needless = self.chain.stored.height().saturating_sub(RETAINED_BLOCKS);
+            let epoch = self.chain.head.with(|head| head.progress.epoch);
             self.shelf.update(|shelf| {
                 for held in &batch {
                     shelf.kept.entry(held.digest).and_modify(|kept| kept.1 = true);
@@ -352,12 +328,12 @@ impl Blocks {
 
     /// Sends on each finalized block that follows the head, in order.
     pub async fn deliver(&self, clock: impl Clock, to: mpsc::Sender<(Finalized, Arc<Held>)>) {
-        let mut sent = self.shared.head.with(|head| head.progress);
+        let mut sent = self.chain.head.with(|head| head.progress);
         let mut reached = None;
         loop {
             // The head jumps when versions come from peers, and when an epoch ends.
             let (epoch, height) = (sent.epoch, sent.height);
-            let overtaken = self.shared.head.wait(|head| {
+            let overtaken = self.chain.head.wait(|head| {
                 Some(head.progress).filter(|head| head.height > height || head.epoch > epoch)
             });
             let next = self.next_chain(&clock, epoch, reached, (height, sent.digest));
@@ -371,7 +347,7 @@ impl Blocks {
                     reached = Some(latest);
                     for held in chain.into_iter().rev() {
                         (sent.height, sent.digest) = (held.block.height, held.digest);
-                        held.finalized_at.get_or_init(|| self.shared.meter.now());
+                        held.finalized_at.get_or_init(|| self.node.meter.now());
                         let finalized = Finalized::by_consensus(held.block.clone(), held.digest);
                         let _ = to.send((finalized, held)).await;
                     }
@@ -396,7 +372,7 @@ impl Blocks {
             // One that was away hears of old finalizations first, whose blocks nobody has kept.
             let stale = latest;
             let superseded = async move {
-                clock.sleep(self.shared.timing.exchange).await;
+                clock.sleep(self.node.timing.exchange).await;
                 newer_than(Some(stale)).await
             };
             let keep = |held: &Arc<Held>| {

@@ -4,13 +4,14 @@
 //! view. One that lags takes the wrong site for the leader of some views. That costs its vote in
 //! them. Simplex is safe whoever proposes, but [may accuse](super::simplex::TolerantBlocker) that site.
 
-use crate::{shared::Shared, votes::Scheme};
+use crate::votes::Scheme;
 use commonware_consensus::{
     simplex::elector,
     types::{Participant, Round},
 };
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::{ordered::Set, sync::Mutex};
+use septet_follower::{Head, runtime::Reader};
 use septet_ledger::{Affairs, Schedule, Site, SiteCard};
 use septet_protocol::Peer;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 /// The leaders of one epoch.
 #[derive(Clone)]
 pub struct Leaders {
-    shared: Arc<Shared>,
+    head: Reader<Head>,
     epoch: u64,
     /// The newest of this epoch that was seen. The engine runs on after the log has left the epoch.
     schedule: Arc<Mutex<Arc<Schedule>>>,
@@ -28,7 +29,7 @@ pub struct Leaders {
 
 impl Leaders {
     pub fn new(
-        shared: &Arc<Shared>,
+        head: &Reader<Head>,
         epoch: u64,
         affairs: &Affairs,
         participants: &Set<PublicKey>,
@@ -40,7 +41,7 @@ impl Leaders {
         };
         let members = affairs.roster.sites.iter().map(member).collect();
         Self {
-            shared: shared.clone(),
+            head: head.clone(),
             epoch,
             schedule: Arc::new(Mutex::new(affairs.schedule.clone())),
             members,
@@ -63,7 +64,7 @@ impl Leaders {
     }
 
     fn member(&self, view: u64) -> (Peer, Participant) {
-        let newest = self.shared.head.with(|head| {
+        let newest = self.head.with(|head| {
             (head.progress.epoch == self.epoch).then(|| head.affairs.schedule.clone())
         });
         let mut schedule = self.schedule.lock();

@@ -10,6 +10,7 @@ mod application;
 mod attendance;
 mod backoff;
 mod blocks;
+mod health;
 mod laggards;
 mod leaders;
 mod monitor;
@@ -21,20 +22,19 @@ mod throttle;
 mod timer;
 mod votes;
 
-pub use blocks::{Blocks, Held, RETAINED_BLOCKS};
-pub use monitor::Proposal;
-pub use returns::Returns;
-pub use slowness::Slowness;
+pub use blocks::{Blocks, Notarized, RETAINED_BLOCKS};
+pub use health::PeerHealth;
 pub use throttle::SMALL_BLOCK_BYTES;
 
 use crate::{
-    Runtime,
+    dates::Dates,
+    hooks::VoterHooks,
     mempool::Intake,
-    net::{link_pair::LinkBlocker, links::RawChannel},
+    net::{budget::Budgets, link_pair::LinkBlocker, links::RawChannel},
     secrets::Keyring,
-    shared::{Head, Shared},
+    vote_gate::VoteGate,
     votes::{
-        Alarm, Reminder, Scheme,
+        Alarm, Finalizations, Reminder, Scheme,
         journal::{Sections, VoteJournal},
         journal_of,
     },
@@ -56,6 +56,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use leaders::Leaders;
 use monitor::LeaderMonitor;
 use observer::{Observer, Shortcut};
+use septet_follower::{Chain, Head, Node, runtime::Runtime};
 use septet_ledger::{Affairs, Progress};
 use simplex::{EngineRuntime, TolerantBlocker};
 use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
@@ -72,7 +73,15 @@ const MAILBOX_SIZE: NonZeroUsize = NZUsize!(8);
 
 pub struct Order<E: Runtime> {
     pub ctx: E,
-    pub shared: Arc<Shared>,
+    pub node: Arc<Node>,
+    pub chain: Arc<Chain>,
+    pub gate: Arc<VoteGate>,
+    pub dates: Arc<Dates>,
+    pub hooks: Arc<dyn VoterHooks>,
+    pub finalizations: Arc<Finalizations>,
+    pub notarized: Arc<Notarized>,
+    pub budgets: Arc<Budgets>,
+    pub health: Arc<PeerHealth>,
     pub keyring: Arc<Keyring>,
     pub blocks: Arc<Blocks>,
     pub intake: Arc<Intake>,
@@ -90,15 +99,13 @@ impl<E: Runtime> Order<E> {
             muxer.start();
             handle
         });
-        // Rule: a replica catches up with the peers in reach before it votes.
-        self.shared.caught_up.until(|caught_up| *caught_up).await;
-        self.shared.may_vote.until(|may_vote| *may_vote).await;
+        self.gate.opened().await;
 
-        let Shared { cluster, timing, site, .. } = &*self.shared;
+        let Node { cluster, timing, site, .. } = &*self.node;
         let backoff = Arc::new(Mutex::new(Backoff::new(cluster.genesis.sites.len())));
-        let probed = (self.shared.clone(), backoff.clone());
+        let (slack, health, probed) = (timing.slack, self.health.clone(), backoff.clone());
         self.ctx.child("probe").spawn(move |ctx| async move {
-            slowness::probe_disk(ctx, &probed.0, &probed.1).await;
+            slowness::probe_disk(ctx, slack, &health.slowness, &probed).await;
         });
         let monitor = Arc::new(Mutex::new(LeaderMonitor::new(*timing, *site, cluster.faults())));
         let mut engines: BTreeMap<u64, (Handle<()>, Alarm)> = BTreeMap::new();
@@ -106,7 +113,7 @@ impl<E: Runtime> Order<E> {
         let mut cleaned_below = self.stored_epoch().saturating_sub(STALE_JOURNALS);
         loop {
             let (Head { progress, affairs, .. }, stored_epoch) =
-                (self.shared.head.get(), self.stored_epoch());
+                (self.chain.head.get(), self.stored_epoch());
             let epoch = progress.epoch;
             if ahead.as_ref().is_none_or(|ahead| ahead.0 <= epoch) {
                 let channels = match ahead.take().filter(|ahead| ahead.0 == epoch) {
@@ -153,18 +160,15 @@ impl<E: Runtime> Order<E> {
             select! {
                 error = raised => return Err(error),
                 _ = current => bail!("the ordering engine of epoch {epoch} stopped"),
-                _ = self.shared.head.until(|head| head.progress.epoch > epoch) => {},
-                _ = self.shared.stored.until(|v| v.as_ref().is_some_and(|v| is_later(&v.state().progress))) => {},
+                _ = self.chain.head.until(|head| head.progress.epoch > epoch) => {},
+                _ = self.chain.stored.until(|v| v.as_ref().is_some_and(|v| is_later(&v.state().progress))) => {},
             }
         }
     }
 
     async fn open_journal(&self, epoch: u64, alarm: &Alarm) -> anyhow::Result<Sections<E>> {
-        let shared = self.shared.clone();
-        let on_flushed = move |view| {
-            let mut latest = shared.journaled_view.lock();
-            *latest = (epoch, view).max(*latest);
-        };
+        let gate = self.gate.clone();
+        let on_flushed = move |view| gate.note_journaled((epoch, view));
         let file_bytes = self.segment_bytes.min(crate::votes::journal::FILE_BYTES);
         let journal = VoteJournal::open(self.ctx.child("votes"), epoch, file_bytes, on_flushed);
         Ok(Sections::new(self.ctx.child("sections"), journal.await?, alarm.clone()))
@@ -173,12 +177,13 @@ impl<E: Runtime> Order<E> {
     /// Follows the epoch of `progress` without a vote, until it has ended.
     fn observe(&self, progress: &Progress, affairs: &Affairs, channels: EpochChannels<E>) {
         let (epoch, [votes, proofs, _]) = (progress.epoch, channels);
-        let (shared, blocks) = (self.shared.clone(), self.blocks.clone());
+        let (head, blocks) = (self.chain.head.clone(), self.blocks.clone());
+        let finalizations = self.finalizations.clone();
         let scheme = Scheme::verifier(&progress.anchor, &affairs.roster);
         self.ctx.child("observer").spawn(move |ctx| async move {
             select! {
-                _ = Observer::new(ctx, scheme, epoch).run(votes.1, proofs.1, (&blocks, &shared.finalizations)) => {},
-                _ = shared.head.until(|head| head.progress.epoch > epoch) => {},
+                _ = Observer::new(ctx, scheme, epoch).run(votes.1, proofs.1, (&blocks, &finalizations)) => {},
+                _ = head.until(|head| head.progress.epoch > epoch) => {},
             }
         });
     }
@@ -189,14 +194,14 @@ impl<E: Runtime> Order<E> {
         &Progress { epoch, anchor, .. }: &Progress,
         Affairs { roster, .. }: &Affairs,
     ) -> anyhow::Result<Option<Scheme>> {
-        let Shared { site, identity, .. } = &*self.shared;
+        let Node { site, identity, .. } = &*self.node;
         let Some(card) = roster.card(*site).filter(|card| card.member.identity == *identity) else {
             return Ok(None);
         };
         match self.keyring.voting_key(&card.member.voting_key) {
             Ok(key) => {
                 let began = self.blocks.get(&anchor).map(|it| (it.block.epoch, it.block.view));
-                let rejoined = self.shared.rejoining.lock().view_in(epoch, began)?;
+                let rejoined = self.gate.rejoined_in(epoch, began)?;
                 let scheme = Scheme::signer(&anchor, roster, *site, key);
                 Ok(scheme.map(|scheme| scheme.rejoined_in(rejoined)))
             }
@@ -207,7 +212,7 @@ impl<E: Runtime> Order<E> {
     }
 
     fn stored_epoch(&self) -> u64 {
-        self.shared.stored_epoch()
+        self.chain.stored_epoch()
     }
 
     fn engine(
@@ -219,10 +224,18 @@ impl<E: Runtime> Order<E> {
         sections: Sections<E>,
         [votes, certificates, repairs]: EpochChannels<E>,
     ) -> Handle<()> {
-        let (epoch, timing) = (progress.epoch, self.shared.timing);
+        let (epoch, timing) = (progress.epoch, self.node.timing);
         tracing::info!(epoch, height = progress.height, not_leading = ?Vec::from_iter(affairs.schedule.out()), "voting");
-        let leaders = Leaders::new(&self.shared, epoch, affairs, scheme.participants());
-        let timer = Arc::new(ViewTimer::new(self.shared.clone(), leaders.clone(), backoff.clone()));
+        let leaders = Leaders::new(&self.chain.head, epoch, affairs, scheme.participants());
+        let timer = Arc::new(ViewTimer::new(
+            self.node.clone(),
+            self.chain.clone(),
+            self.dates.clone(),
+            self.budgets.clone(),
+            self.health.clone(),
+            leaders.clone(),
+            backoff.clone(),
+        ));
         let ctx = self.ctx.child("epoch").with_attribute("number", epoch);
         let voter = Voter::new(ctx.child("voter"), self, &leaders, &timer, backoff, monitor);
         let certificates = (
@@ -233,15 +246,17 @@ impl<E: Runtime> Order<E> {
                 laggards: timer.laggards.clone(),
             },
         );
-        let floor = self.shared.finalizations.floor(&mut ctx.child("floor"), progress, &scheme);
+        let floor = self.finalizations.floor(&mut ctx.child("floor"), progress, &scheme);
         let observer = Observer::new(ctx.child("shortcut"), scheme.clone(), epoch);
-        let (blocks, shared) = (self.blocks.clone(), self.shared.clone());
-        let inner = Shortcut { inner: certificates.1, observer, blocks, shared: shared.clone() };
-        let certificates = (certificates.0, Reminder { inner, shared, epoch, view: 0 });
+        let (blocks, finalizations) = (self.blocks.clone(), self.finalizations.clone());
+        let inner = Shortcut { inner: certificates.1, observer, blocks, finalizations };
+        let (finalizations, identity) = (self.finalizations.clone(), self.node.identity);
+        let certificates =
+            (certificates.0, Reminder { inner, finalizations, identity, epoch, view: 0 });
         let config = Config {
             scheme,
             elector: leaders,
-            blocker: TolerantBlocker::new(self.blocker.clone(), self.shared.clone()),
+            blocker: TolerantBlocker::new(self.blocker.clone(), self.node.clone()),
             automaton: voter.clone(),
             relay: voter.clone(),
             reporter: voter,

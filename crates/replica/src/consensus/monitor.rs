@@ -7,6 +7,7 @@
 //!
 //! Stalls of a busy machine or network fall on any leader's turn. So what most leaders waste is forgiven all.
 
+use crate::mempool::Proposal;
 use septet_ledger::{Gravity, Site};
 use septet_protocol::Timing;
 use std::{collections::BTreeMap, time::Duration};
@@ -27,15 +28,6 @@ const WEIGHT: f64 = 0.25;
 
 /// An epoch and a view in it.
 pub type Turn = (u64, u64);
-
-/// What a voter saw of a proposal.
-#[derive(Clone, Copy, Default)]
-pub struct Proposal {
-    /// Since when its leader has had an update to propose, as far as this replica can be sure.
-    pub had_work_since_ms: Option<u64>,
-    /// It has room for an update that its leader must have had, and lacks it.
-    pub censors: bool,
-}
 
 pub struct LeaderMonitor {
     timing: Timing,

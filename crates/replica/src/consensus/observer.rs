@@ -5,10 +5,7 @@
 //! replaced incarnation goes on fencing in time, so its last queries are answered unmarked.
 
 use super::Blocks;
-use crate::{
-    shared::Shared,
-    votes::{Finalization, Finalizations, Scheme},
-};
+use crate::votes::{Finalization, Finalizations, Scheme};
 use commonware_codec::{Decode, DecodeExt};
 use commonware_consensus::simplex::types::{Attributable, Certificate, Finalize, Proposal, Vote};
 use commonware_cryptography::{
@@ -42,7 +39,7 @@ pub struct Shortcut<C, R> {
     pub inner: C,
     pub observer: Observer<R>,
     pub blocks: Arc<Blocks>,
-    pub shared: Arc<Shared>,
+    pub finalizations: Arc<Finalizations>,
 }
 
 impl<C, R> Receiver for Shortcut<C, R>
@@ -55,7 +52,7 @@ where
 
     async fn recv(&mut self) -> Result<Message<PublicKey>, C::Error> {
         let (peer, bytes) = self.inner.recv().await?;
-        let Self { observer, blocks, shared, .. } = self;
+        let Self { observer, blocks, finalizations, .. } = self;
         // An engine that keeps up has counted the votes by now, and nothing is verified twice.
         observer.finalized_view = blocks.finalized_view(observer.epoch);
         let limits = observer.scheme.certificate_codec_config();
@@ -64,7 +61,7 @@ where
             && let Some(proof) = observer.on_certificate(from, certificate)
         {
             let Proposal { round, payload, .. } = proof.proposal;
-            shared.finalizations.note(proof);
+            finalizations.note(proof);
             blocks.finalize(observer.epoch, round.view().get(), payload.0);
         }
         Ok((peer, bytes))

@@ -8,9 +8,9 @@
 //! has a quorum. That counts a few times for each site between finalizations, since a hostile one can feign it.
 
 use super::{backoff::Backoff, returns::MAX_RETURNS};
-use crate::{Runtime, shared::Shared, store};
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
+use septet_follower::{runtime::Runtime, store};
 use septet_ledger::Site;
 use std::{collections::BTreeMap, pin::pin, time::Duration};
 
@@ -65,8 +65,13 @@ impl Slowness {
 }
 
 /// Times this replica's disk for as long as its timeouts are lengthened.
-pub(super) async fn probe_disk(ctx: impl Runtime, shared: &Shared, backoff: &Mutex<Backoff>) {
-    let report = |is_slow| shared.slowness.lock().own_disk_is_slow = is_slow;
+pub(super) async fn probe_disk(
+    ctx: impl Runtime,
+    slack: Duration,
+    slowness: &Mutex<Slowness>,
+    backoff: &Mutex<Backoff>,
+) {
+    let report = |is_slow| slowness.lock().own_disk_is_slow = is_slow;
     loop {
         ctx.sleep(PROBE_INTERVAL).await;
         if backoff.lock().extra().is_zero() {
@@ -76,7 +81,7 @@ pub(super) async fn probe_disk(ctx: impl Runtime, shared: &Shared, backoff: &Mut
         let mut probe = pin!(store::probe_small(&ctx));
         select! {
             written = &mut probe => report(written.is_err()),
-            _ = ctx.sleep(2 * shared.timing.slack) => {
+            _ = ctx.sleep(2 * slack) => {
                 report(true);
                 let _late = probe.await;
             },

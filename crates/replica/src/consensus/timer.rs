@@ -17,13 +17,14 @@
 //! given up, since it cannot be finalized.
 
 use super::{
-    attendance::Attendance, backoff::Backoff, laggards::Laggards, leaders::Leaders,
+    PeerHealth, attendance::Attendance, backoff::Backoff, laggards::Laggards, leaders::Leaders,
     throttle::Throttle,
 };
-use crate::{shared::Shared, watched::Watched};
+use crate::{dates::Dates, net::budget::Budgets};
 use commonware_consensus::types::Participant;
 use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
+use septet_follower::{Chain, Node, runtime::Watched};
 use septet_protocol::{Identity, Peer, timing::MAX_EXTRA_SILENCE};
 use std::{
     cmp::Ordering,
@@ -42,7 +43,11 @@ pub enum Awaited {
 
 /// The timer of one epoch's engine.
 pub struct ViewTimer {
-    shared: Arc<Shared>,
+    node: Arc<Node>,
+    chain: Arc<Chain>,
+    dates: Arc<Dates>,
+    budgets: Arc<Budgets>,
+    health: Arc<PeerHealth>,
     leaders: Leaders,
     backoff: Arc<Mutex<Backoff>>,
     /// The view that the engine is in, and its timing once the engine has begun to wait in it.
@@ -81,11 +86,22 @@ struct Timed {
 }
 
 impl ViewTimer {
-    pub fn new(shared: Arc<Shared>, leaders: Leaders, backoff: Arc<Mutex<Backoff>>) -> Self {
-        let throttle =
-            Mutex::new(Throttle::new(shared.timing.short_pause(shared.cluster.faults())));
+    pub fn new(
+        node: Arc<Node>,
+        chain: Arc<Chain>,
+        dates: Arc<Dates>,
+        budgets: Arc<Budgets>,
+        health: Arc<PeerHealth>,
+        leaders: Leaders,
+        backoff: Arc<Mutex<Backoff>>,
+    ) -> Self {
+        let throttle = Mutex::new(Throttle::new(node.timing.short_pause(node.cluster.faults())));
         Self {
-            shared,
+            node,
+            chain,
+            dates,
+            budgets,
+            health,
             leaders,
             backoff,
             current: Mutex::new((1, None)),
@@ -106,14 +122,14 @@ impl ViewTimer {
         }
         self.throttle.lock().view_ended(view);
         if let (_, Some(timed)) = std::mem::replace(&mut *current, (view + 1, None)) {
-            self.laggards.lock().view_ended(view, self.shared.meter.now());
+            self.laggards.lock().view_ended(view, self.node.meter.now());
             if !has_block && timed.has_updates && timed.is_refused {
                 *self.refused_view.lock() = view;
             }
             let overrun = self.overrun(&timed);
             let mut backoff = self.backoff.lock();
-            if has_block && self.shared.meter.now() <= timed.votes_due {
-                backoff.limit(self.shared.timing.overrun_once_on_time());
+            if has_block && self.node.meter.now() <= timed.votes_due {
+                backoff.limit(self.node.timing.overrun_once_on_time());
             }
             backoff.record(timed.leader.site, overrun);
         }
@@ -124,7 +140,7 @@ impl ViewTimer {
     /// The limit keeps the first step as short as what a view on time leaves. So disks are being
     /// probed before timeouts get long, and the end of their slowness is seen.
     fn overrun(&self, timed: &Timed) -> Duration {
-        let Shared { timing, meter, .. } = &*self.shared;
+        let Node { timing, meter, .. } = &*self.node;
         let extra = timed.extra.min(self.extra());
         let least = if timed.has_expired { extra + timing.slack } else { Duration::ZERO };
         let most = 2 * extra + timing.overrun_once_on_time();
@@ -137,14 +153,14 @@ impl ViewTimer {
         let mut throttle = self.throttle.lock();
         throttle.finalized(view);
         if throttle.keeps_up() {
-            self.shared.returns.lock().renew();
-            self.shared.slowness.lock().renew();
+            self.health.returns.lock().renew();
+            self.health.slowness.lock().renew();
         }
     }
 
     /// `voter` has voted in `view`, for its block or to give it up.
     pub fn note_vote(&self, voter: Participant, view: u64, nullifies: bool) {
-        let now = self.shared.meter.now();
+        let now = self.node.meter.now();
         // A late block is refused late. A site that only lacks time waits about as long as this one.
         let is_early = |timed: &Timed| now < timed.votes_due + timed.extra / 2;
         self.change(view, |timed| timed.is_refused |= nullifies && is_early(timed));
@@ -153,7 +169,7 @@ impl ViewTimer {
         let Some(site) = self.leaders.site_at(voter).filter(|_| is_recent) else { return };
         let missed = self.attendance.lock().note(site, view, nullifies);
         if missed >= self.leaders.members().len() as u64 {
-            self.shared.returns.lock().count(site, self.shared.meter.now());
+            self.health.returns.lock().count(site, self.node.meter.now());
         }
     }
 
@@ -203,7 +219,7 @@ impl ViewTimer {
     /// Returns once the leader of `view` must propose, even if it has nothing. A voter that is not
     /// idle has passed on the block that made it so, and the leader then stops idling too.
     pub fn proposal_time<'a>(&'a self, clock: &impl Clock, view: u64) -> impl Future + Send + 'a {
-        let timing = self.shared.timing;
+        let timing = self.node.timing;
         let (paced, idled) = (clock.sleep(timing.pace), clock.sleep(timing.idle));
         async move {
             paced.await;
@@ -216,7 +232,7 @@ impl ViewTimer {
 
     /// Hostile leaders alone cannot leave more than f views in a row without updates.
     fn is_idle(&self, view: u64, busy_view: u64) -> bool {
-        view.saturating_sub(busy_view) > self.shared.cluster.faults() as u64 + 1
+        view.saturating_sub(busy_view) > self.node.cluster.faults() as u64 + 1
     }
 
     /// Returns when the engine should give its current view up.
@@ -226,9 +242,9 @@ impl ViewTimer {
         awaited: Awaited,
     ) -> impl Future<Output = ()> + Send + 'static + use<C> {
         let (timer, timed) = (self.clone(), self.timed());
-        let shared = self.shared.clone();
+        let dates = self.dates.clone();
         let timeout = async move {
-            let Shared { timing, meter, budgets, identity, site: me, .. } = &*timer.shared;
+            let Node { timing, meter, identity, site: me, .. } = &*timer.node;
             let Peer { site, identity: leader } = timed.leader;
             let awaits_peer = awaited == Awaited::Proposal && leader != *identity;
             let due = if awaits_peer { timed.proposal_due } else { timed.votes_due };
@@ -244,7 +260,7 @@ impl ViewTimer {
                     break tracing::debug!(site, "the leader's view has timed out");
                 } else if timer.current.lock().1.is_some_and(|it| it.refuses) {
                     break tracing::debug!(site, "a view is given up for lack of memory");
-                } else if awaits_peer && budgets.silence(&leader) > longest_silence {
+                } else if awaits_peer && timer.budgets.silence(&leader) > longest_silence {
                     break tracing::debug!(site, "a silent leader's turn is cut short");
                 } else if awaits_peer && timer.is_behind(&leader, longest_silence) {
                     break tracing::debug!(site, "a lagging leader's turn is cut short");
@@ -256,13 +272,13 @@ impl ViewTimer {
         };
         async move {
             timeout.await;
-            shared.dates.quorum.is_lacking.until(|is_lacking| !*is_lacking).await;
+            dates.quorum.is_lacking.until(|is_lacking| !*is_lacking).await;
         }
     }
 
     /// What is now added to the time that the table of delays gives this view.
     fn patience(&self, timed: &Timed) -> Duration {
-        let Shared { timing, budgets, cluster, site: me, .. } = &*self.shared;
+        let (Node { timing, cluster, site: me, .. }, budgets) = (&*self.node, &self.budgets);
         let extra = self.extra().min(timed.extra);
         let given_up = self.attendance.lock().given_up(timed.view);
         if given_up > cluster.faults() {
@@ -288,24 +304,25 @@ impl ViewTimer {
 
     /// Older views prove nothing: a broken link may have lost their certificates, and stalled ordering.
     fn is_behind(&self, leader: &Identity, allowance: Duration) -> bool {
-        let Shared { timing, meter, .. } = &*self.shared;
+        let Node { timing, meter, .. } = &*self.node;
         let latest = meter.now().saturating_sub(allowance);
         let earliest = latest.saturating_sub(timing.longest_view(timing.idle));
         self.laggards.lock().is_behind(leader, earliest..latest)
     }
 
     fn is_paused(&self, timed: &Timed) -> bool {
-        let now = self.shared.meter.now();
+        let now = self.node.meter.now();
         now < timed.began + timed.pause
-            && self.shared.sealed.height() <= timed.sealed_height
+            && self.chain.sealed.height() <= timed.sealed_height
             && self.throttle.lock().pause(timed.view).is_some()
-            && !self.shared.returns.lock().ends_pause(timed.began, now)
+            && !self.health.returns.lock().ends_pause(timed.began, now)
     }
 
     /// What the back-off adds now.
     fn extra(&self) -> Duration {
         let mut backoff = self.backoff.lock();
-        let Shared { timing, returns, slowness, meter, .. } = &*self.shared;
+        let PeerHealth { returns, slowness } = &*self.health;
+        let Node { timing, meter, .. } = &*self.node;
         // A lost packet looks like a short slowness, and what is kept for those stays.
         let is_long = backoff.extra() > 2 * timing.overrun_once_on_time();
         let is_over = is_long && slowness.lock().has_just_ended(meter.now());
@@ -316,7 +333,7 @@ impl ViewTimer {
     }
 
     fn timed(&self) -> Timed {
-        let Shared { timing, meter, site: me, .. } = &*self.shared;
+        let Node { timing, meter, site: me, .. } = &*self.node;
         let (view, timed) = &mut *self.current.lock();
         *timed.get_or_insert_with(|| {
             let leader = self.leaders.of(*view);
@@ -330,7 +347,7 @@ impl ViewTimer {
                 extra: self.extra(),
                 began: meter.now(),
                 pause: self.pause(*view),
-                sealed_height: self.shared.sealed.height(),
+                sealed_height: self.chain.sealed.height(),
                 has_expired: false,
                 has_updates: false,
                 is_refused: false,
@@ -343,21 +360,22 @@ impl ViewTimer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{meter::Meter, net::links::public_key};
+    use crate::{Replica, net::links::public_key};
     use commonware_runtime::{Runner, Spawner, Supervisor, deterministic};
     use commonware_utils::ordered::Set;
     use septet_ledger::{Affairs, Site};
 
     /// The timer of site 7, which is 25 ms from all others.
     fn timer_on(ctx: &deterministic::Context) -> Arc<ViewTimer> {
-        let mut shared = Shared::for_test();
         let (clock, start) = (ctx.child("meter"), ctx.current());
         let uptime = Arc::new(move || clock.current().duration_since(start).unwrap());
-        Arc::get_mut(&mut shared).unwrap().meter = Meter::new(uptime);
-        let affairs = Affairs::at_genesis(&shared.cluster);
+        let Replica { node, chain, dates, net, health, .. } =
+            Replica::for_test_with(|config| config.uptime = uptime);
+        let affairs = Affairs::at_genesis(&node.cluster);
         let members = Set::from_iter_dedup(affairs.roster.identities().iter().map(public_key));
-        let leaders = Leaders::new(&shared, 0, &affairs, &members);
-        Arc::new(ViewTimer::new(shared, leaders, Arc::new(Mutex::new(Backoff::new(7)))))
+        let leaders = Leaders::new(&chain.head, 0, &affairs, &members);
+        let (budgets, backoff) = (net.budgets.clone(), Arc::new(Mutex::new(Backoff::new(7))));
+        Arc::new(ViewTimer::new(node, chain, dates, budgets, health, leaders, backoff))
     }
 
     /// How long it waits in `view`, after `before`.
@@ -368,7 +386,7 @@ mod tests {
             timer.view_ended(view - 1, true);
             before(&timer);
             timer.expiry(Arc::new(ctx), awaited).await;
-            timer.shared.meter.now().as_millis() / 5 * 5
+            timer.node.meter.now().as_millis() / 5 * 5
         })
     }
 
@@ -384,7 +402,7 @@ mod tests {
     fn a_silent_leader_is_waited_for_only_once_it_has_proposed() {
         let silence_site_2 = |timer: &ViewTimer| {
             for view in [1, 3, 4, 5, 6] {
-                timer.shared.budgets.charge(timer.leaders.of(view), 1, Duration::from_secs(1));
+                timer.budgets.charge(timer.leaders.of(view), 1, Duration::from_secs(1));
             }
         };
         assert_eq!(wait_ms(2, Awaited::Proposal, silence_site_2), 0);
@@ -396,7 +414,7 @@ mod tests {
     fn beside_two_silent_sites_a_leader_is_given_more_time() {
         let silence_sites_2_and_6 = |timer: &ViewTimer| {
             for view in [1, 3, 4, 5] {
-                timer.shared.budgets.charge(timer.leaders.of(view), 1, Duration::from_secs(1));
+                timer.budgets.charge(timer.leaders.of(view), 1, Duration::from_secs(1));
             }
         };
         assert_eq!(wait_ms(3, Awaited::Votes, silence_sites_2_and_6), 160 + 400);
@@ -408,7 +426,7 @@ mod tests {
         let only_the_leaders_certificate_is_late = |timer: &ViewTimer| {
             timer.laggards.lock().view_ended(2, Duration::ZERO);
             for peer in [1, 3, 4, 5].map(|view| timer.leaders.of(view)) {
-                timer.shared.budgets.charge(peer, 1, Duration::from_secs(1));
+                timer.budgets.charge(peer, 1, Duration::from_secs(1));
                 timer
                     .laggards
                     .lock()
@@ -434,12 +452,12 @@ mod tests {
     fn most_seconds_without_a_finalization(flickering: &'static [Site]) -> u64 {
         deterministic::Runner::default().start(|ctx| async move {
             let (timer, clock) = (timer_on(&ctx), Arc::new(ctx.child("views")));
-            let shared = timer.shared.clone();
+            let (node, health) = (timer.node.clone(), timer.health.clone());
             ctx.child("leases").spawn(move |ctx| async move {
                 for tick in 0..usize::MAX {
                     let slow = flickering.iter().cycle().nth(tick / 80).filter(|_| tick % 80 == 0);
                     let heard = [2, 3, 4, 5, 7].map(|site| (site, slow == Some(&site)));
-                    shared.slowness.lock().note(&heard, 5, shared.meter.now());
+                    health.slowness.lock().note(&heard, 5, node.meter.now());
                     ctx.sleep(Duration::from_millis(50)).await;
                 }
             });
@@ -456,10 +474,10 @@ mod tests {
                 let is_final = !timer.timed().has_expired && timed.pause.is_zero();
                 ctx.sleep_until(notarized).await;
                 timer.view_ended(view, true);
-                longest = longest.max(timer.shared.meter.now() - finalized_at);
+                longest = longest.max(timer.node.meter.now() - finalized_at);
                 if is_final {
                     timer.view_finalized(view);
-                    finalized_at = timer.shared.meter.now();
+                    finalized_at = timer.node.meter.now();
                 }
             }
             longest.as_secs()
@@ -508,7 +526,7 @@ mod tests {
         let slow_and_silent = |timer: &ViewTimer| {
             (1..=7).for_each(|site| timer.backoff.lock().record(site, Duration::from_secs(6)));
             for view in [1, 3, 4, 5, 6] {
-                timer.shared.budgets.charge(timer.leaders.of(view), 1, Duration::from_secs(5));
+                timer.budgets.charge(timer.leaders.of(view), 1, Duration::from_secs(5));
             }
         };
         assert_eq!(wait_ms(2, Awaited::Proposal, slow_and_silent), 0);

@@ -6,14 +6,21 @@
 
 pub mod quorum;
 
-use crate::{Runtime, dates::quorum::DateQuorum, shared::Shared};
+use crate::dates::quorum::DateQuorum;
 use commonware_utils::sync::Mutex;
+use septet_follower::{Chain, Node, runtime::Runtime};
 use septet_ledger::{
     Block, CONFIRMATION_SLACK_MS, CannotVote, Clock, DateRange, MAX_CLOCK_SKEW_MS, Witness,
     operators::Mandate,
 };
 use septet_protocol::wire::DateReport;
-use std::{fmt, str::FromStr, sync::OnceLock, time::Duration};
+use septet_zone::Claim;
+use std::{
+    fmt,
+    str::FromStr,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 const WATCH_PERIOD: Duration = Duration::from_millis(250);
 /// A log that has not moved for this long has stopped.
@@ -64,7 +71,7 @@ fn date_by_own_uptime(clock: &Clock, own: &Block) -> u64 {
     clock.expected_by_leader(own).map_or(0, |(_, expected_ms)| expected_ms.min(own.time_ms))
 }
 
-/// As [`Shared::believed_date_ms`], for a process that hears no peer's date. `own` has its clocks.
+/// As [`Dates::believed_date_ms`], for a process that hears no peer's date. `own` has its clocks.
 pub fn date_believed_alone(clock: &Clock, own: &Block, confirmation: Option<Confirmation>) -> u64 {
     let is_confirmed = confirmation.is_some_and(|it| it.allows(clock, own.time_ms, own.uptime_ms));
     match clock.range_of(own.time_ms) {
@@ -75,8 +82,9 @@ pub fn date_believed_alone(clock: &Clock, own: &Block, confirmation: Option<Conf
 }
 
 /// What one run of a replica knows of dates, besides the log's clock.
-#[derive(Default)]
 pub struct Dates {
+    node: Arc<Node>,
+    chain: Arc<Chain>,
     pub confirmation: OnceLock<Confirmation>,
     pub boot_id: OnceLock<u32>,
     /// Its warden's, which this run carries on.
@@ -92,14 +100,40 @@ pub struct Dates {
     warned_at_ms: Mutex<Option<u64>>,
 }
 
-impl Shared {
-    pub fn uptime_ms(&self) -> u64 {
-        self.meter.now().as_millis() as u64
+impl Dates {
+    pub fn new(node: Arc<Node>, chain: Arc<Chain>) -> Self {
+        let (confirmation, boot_id, vigil, quorum) = Default::default();
+        let (last_new_block, witnessed, recalled, warned_at_ms) = Default::default();
+        Self {
+            node,
+            chain,
+            confirmation,
+            boot_id,
+            vigil,
+            quorum,
+            last_new_block,
+            witnessed,
+            recalled,
+            warned_at_ms,
+        }
+    }
+
+    /// The time by which it judges whether a signature has expired: that of the highest seal that
+    /// it has made or seen, or the [date since](Self::believed_date_ms). Until it has heard from the
+    /// peers in reach, it assumes that they have a seal of today.
+    pub fn expiry_time_s(&self) -> Option<u32> {
+        let own = || self.chain.sealed.with(|version| version.as_ref().map(|it| it.seal().claim));
+        let newest = self.chain.seal_ahead().or_else(own)?;
+        let assumed_ms = match self.chain.has_surveyed.get() {
+            true => self.believed_date_ms(newest.time_ms),
+            false => self.node.date_ms(),
+        };
+        Some(Claim { time_ms: newest.time_ms.max(assumed_ms), ..newest }.time_s())
     }
 
     /// The date for this replica's own block, which carries `mandates`.
     pub fn date_to_propose(&self, parent_ms: u64, mandates: &[Mandate]) -> u64 {
-        let date_ms = self.date_ms();
+        let date_ms = self.node.date_ms();
         // The log goes back only for a step of the clocks, and not for their usual differences.
         let is_just_behind = date_ms <= parent_ms && parent_ms - date_ms <= MAX_CLOCK_SKEW_MS;
         if is_just_behind || !self.may_follow(date_ms, mandates) { parent_ms + 1 } else { date_ms }
@@ -119,7 +153,7 @@ impl Shared {
     }
 
     pub fn boot_id(&self) -> u32 {
-        self.dates.boot_id.get().copied().unwrap_or_default()
+        self.boot_id.get().copied().unwrap_or_default()
     }
 
     /// Whether its own uptime shows that a block of `time_ms` would be [judged by too early a
@@ -127,18 +161,18 @@ impl Shared {
     fn knows_of_missed_stall(&self, time_ms: u64) -> bool {
         let own = self.own_block(time_ms);
         // A date that is too early gets its vote only with an order, which must not be held back.
-        self.head.with(|head| head.progress.clock.has_missed_stall(&own))
+        self.chain.head.with(|head| head.progress.clock.has_missed_stall(&own))
             && self.range_of(time_ms) == DateRange::Plausible
     }
 
     fn range_of(&self, date_ms: u64) -> DateRange {
         let own = self.own_block(date_ms);
-        self.head.with(|head| head.progress.clock.range_by_leader(&own))
+        self.chain.head.with(|head| head.progress.clock.range_by_leader(&own))
     }
 
     /// An empty one, as this replica would make it now.
     fn own_block(&self, time_ms: u64) -> Block {
-        let (leader, uptime_ms, boot_id) = (self.site, self.uptime_ms(), self.boot_id());
+        let (leader, uptime_ms, boot_id) = (self.node.site, self.node.uptime_ms(), self.boot_id());
         let is_later =
             |it: &Witness| it.date_ms.max(it.latest.date_ms) > time_ms + MAX_CLOCK_SKEW_MS;
         let witness = Some(self.witness().0).filter(is_later);
@@ -148,42 +182,45 @@ impl Shared {
     /// Looks at the log's clock. What it saw there is no later than the log's date then, however old
     /// the block was, and rests on no word of this site's earlier incarnations.
     fn witness(&self) -> (Witness, u64) {
-        let mut witnessed = self.dates.witnessed.lock();
-        let (clock, now_ms) = (self.head.with(|head| head.progress.clock), self.uptime_ms());
-        let look = |(earlier, at_ms)| clock.witness(self.site, earlier, [at_ms, now_ms]);
+        let mut witnessed = self.witnessed.lock();
+        let (clock, now_ms) =
+            (self.chain.head.with(|head| head.progress.clock), self.node.uptime_ms());
+        let look = |(earlier, at_ms)| clock.witness(self.node.site, earlier, [at_ms, now_ms]);
         let is_due = |it: &mut (Witness, u64)| it.0.given_ms == look(*it).given_ms;
-        *witnessed =
-            (look(self.dates.recalled.lock().take_if(is_due).unwrap_or(*witnessed)), now_ms);
+        *witnessed = (look(self.recalled.lock().take_if(is_due).unwrap_or(*witnessed)), now_ms);
         *witnessed
     }
 
     /// Takes over what an earlier run of this incarnation had witnessed at an uptime of this boot.
     pub fn recall(&self, witness: Witness, at_ms: u64) {
-        *self.dates.recalled.lock() = Some((witness, at_ms));
+        if at_ms <= self.node.uptime_ms() {
+            *self.recalled.lock() = Some((witness, at_ms));
+        }
     }
 
     /// What the next run is to [recall](Self::recall), unless that of the last run may be better.
     pub fn witness_to_keep(&self) -> Option<(Witness, u64)> {
-        let (is_caught_up, witnessed) = (self.caught_up.get(), self.witness());
-        (is_caught_up || self.dates.recalled.lock().is_none()).then_some(witnessed)
+        let (is_caught_up, witnessed) = (self.chain.caught_up.get(), self.witness());
+        (is_caught_up || self.recalled.lock().is_none()).then_some(witnessed)
     }
 
     /// Whether this replica may vote for the date of `block`.
     pub fn accepts_date(&self, block: &Block, parent_ms: u64) -> bool {
-        let date_ms = self.date_ms();
+        let date_ms = self.node.date_ms();
         // A hostile leader can put the log ahead by the whole skew, and the next one builds on that.
         let is_least_step = block.time_ms == parent_ms + 1;
         let is_timely = is_near(block.time_ms, date_ms)
             || (is_least_step && is_near(block.time_ms, date_ms + MAX_CLOCK_SKEW_MS));
-        let shows_stall = || self.head.with(|head| head.progress.clock.has_missed_stall(block));
+        let shows_stall =
+            || self.chain.head.with(|head| head.progress.clock.has_missed_stall(block));
         let accepts = is_timely
             && self.may_follow(block.time_ms, &block.mandates)
             && (!self.knows_of_missed_stall(block.time_ms) || (block.is_idle() && shows_stall()));
         if !accepts {
-            self.dates.quorum.note_refusal(self.head.with(|head| head.progress.height));
+            self.quorum.note_refusal(self.chain.head.with(|head| head.progress.height));
         }
 
-        let (now_ms, mut warned_at_ms) = (self.uptime_ms(), self.dates.warned_at_ms.lock());
+        let (now_ms, mut warned_at_ms) = (self.node.uptime_ms(), self.warned_at_ms.lock());
         if !accepts && warned_at_ms.is_none_or(|at_ms| at_ms + WARNING_GAP_MS <= now_ms) {
             *warned_at_ms = Some(now_ms);
             tracing::warn!(
@@ -197,36 +234,38 @@ impl Shared {
 
     /// What this replica tells its peers of its date, while it holds `mandates`.
     pub fn date_report(&self, mandates: &[Mandate]) -> DateReport {
-        let date_ms = self.date_ms();
+        let date_ms = self.node.date_ms();
         let would_vote = |their_ms| is_near(their_ms, date_ms) && self.may_follow(their_ms, &[]);
         DateReport {
             date_ms,
-            accepts: self.dates.quorum.accepted(self.uptime_ms(), would_vote),
+            accepts: self.quorum.accepted(self.node.uptime_ms(), would_vote),
             holds_order: !self.may_follow(date_ms, &[]) && self.may_follow(date_ms, mandates),
         }
     }
 
     /// Whether `mandate` is an unused order that allows `date_ms`, its approvals aside.
     pub fn may_take_date_back(&self, mandate: &Mandate, date_ms: u64) -> bool {
-        self.head.with(|head| mandate.date_taken_back(&head.progress.clock, date_ms)).is_some()
-            && self.sealed.get().is_none_or(|it| !it.state().has_decided(&mandate.proposal))
+        self.chain
+            .head
+            .with(|head| mandate.date_taken_back(&head.progress.clock, date_ms))
+            .is_some()
+            && self.chain.sealed.get().is_none_or(|it| !it.state().has_decided(&mandate.proposal))
     }
 
     /// Whether the log may move to `date_ms` with a block that carries `mandates`.
     pub fn may_follow(&self, date_ms: u64, mandates: &[Mandate]) -> bool {
-        let clock = self.head.with(|head| head.progress.clock);
+        let clock = self.chain.head.with(|head| head.progress.clock);
         match self.range_of(date_ms) {
             DateRange::Plausible => true,
             DateRange::TooLate => {
-                let allows = |it: &Confirmation| it.allows(&clock, date_ms, self.uptime_ms());
-                self.dates.confirmation.get().is_some_and(allows)
-                    || self.has_run_until(&clock, date_ms)
+                let allows = |it: &Confirmation| it.allows(&clock, date_ms, self.node.uptime_ms());
+                self.confirmation.get().is_some_and(allows) || self.has_run_until(&clock, date_ms)
             }
-            DateRange::TooEarly => self.sealed.get().is_some_and(|sealed| {
+            DateRange::TooEarly => self.chain.sealed.get().is_some_and(|sealed| {
                 mandates.iter().any(|mandate| {
                     self.may_take_date_back(mandate, date_ms)
                         && mandate
-                            .check_approvals(&self.cluster, &sealed.state().affairs.roster)
+                            .check_approvals(&self.node.cluster, &sealed.state().affairs.roster)
                             .is_ok()
                 })
             }),
@@ -244,13 +283,16 @@ impl Shared {
     }
 
     fn keep_vigil(&self) -> Option<Duration> {
-        self.dates.vigil.lock().as_mut().map(|vigil| vigil.keep(self.meter.now()))
+        self.vigil.lock().as_mut().map(|vigil| vigil.keep(self.node.meter.now()))
     }
 
     /// How far the wall clock is ahead of the log's date, if this run has seen the log move.
     pub fn skew_ms(&self) -> Option<i64> {
-        let (date_ms, at_ms) = (*self.dates.last_new_block.lock())?;
-        Some(difference_ms(self.date_ms(), date_ms + self.uptime_ms().saturating_sub(at_ms)))
+        let (date_ms, at_ms) = (*self.last_new_block.lock())?;
+        Some(difference_ms(
+            self.node.date_ms(),
+            date_ms + self.node.uptime_ms().saturating_sub(at_ms),
+        ))
     }
 
     /// The latest date of which it is sure enough to withhold what has expired by then, if the newest
@@ -259,35 +301,35 @@ impl Shared {
     /// Rule: that is its wall clock's only if its uptime bears that out, or if the next seal would have
     /// that date too: this site would vote for it, and most of the sites in reach share it.
     pub fn believed_date_ms(&self, sealed_ms: u64) -> u64 {
-        let (date_ms, now_ms) = (self.date_ms(), self.uptime_ms());
-        let last_new_block = *self.dates.last_new_block.lock();
+        let (date_ms, now_ms) = (self.node.date_ms(), self.node.uptime_ms());
+        let last_new_block = *self.last_new_block.lock();
         let by_uptime = last_new_block.map_or(0, |(ms, at_ms)| ms + now_ms.saturating_sub(at_ms));
         if date_ms.max(by_uptime) <= sealed_ms + MAX_CLOCK_SKEW_MS {
             return sealed_ms;
         }
         let [near, far] = [true, false]
-            .map(|it| self.dates.quorum.accepted(now_ms, |ms| is_near(ms, date_ms) == it).len());
-        let is_believed = self.head.with(|head| head.progress.height > 0)
+            .map(|it| self.quorum.accepted(now_ms, |ms| is_near(ms, date_ms) == it).len());
+        let is_believed = self.chain.head.with(|head| head.progress.height > 0)
             && self.may_follow(date_ms, &[])
             && self.date_objection().is_none()
             && (far == 0 || near > far);
-        let clock = self.head.with(|head| head.progress.clock);
+        let clock = self.chain.head.with(|head| head.progress.clock);
         let borne_out_ms = date_by_own_uptime(&clock, &self.own_block(date_ms)).max(sealed_ms);
         by_uptime.max(if is_believed { date_ms } else { borne_out_ms })
     }
 
     /// If so, its clock is not to blame for a block's date. That block has come late, as after an outage.
     fn shares_date_with_quorum(&self) -> bool {
-        let own_ms = self.date_ms();
-        let near = self.dates.quorum.accepted(self.uptime_ms(), |ms| is_near(ms, own_ms));
-        near.len() >= self.cluster.quorum()
+        let own_ms = self.node.date_ms();
+        let near = self.quorum.accepted(self.node.uptime_ms(), |ms| is_near(ms, own_ms));
+        near.len() >= self.node.cluster.quorum()
     }
 
     /// Why the wall clock keeps this replica from voting, if it does.
     pub fn date_objection(&self) -> Option<CannotVote> {
-        let date_ms = self.date_ms();
-        let last_new_block = *self.dates.last_new_block.lock();
-        let is_moving = last_new_block.is_some_and(|(_, at)| self.uptime_ms() < at + STILL_MS);
+        let date_ms = self.node.date_ms();
+        let last_new_block = *self.last_new_block.lock();
+        let is_moving = last_new_block.is_some_and(|(_, at)| self.node.uptime_ms() < at + STILL_MS);
         let is_skewed = self.skew_ms().is_some_and(|ms| ms.unsigned_abs() > MAX_CLOCK_SKEW_MS);
         match self.range_of(date_ms) {
             DateRange::TooEarly if !is_moving || !is_skewed => Some(CannotVote::DateBehindLog),
@@ -310,27 +352,28 @@ fn difference_ms(later_ms: u64, earlier_ms: u64) -> i64 {
 }
 
 /// Measures the wall clock against the log, and says in the log file when it costs the vote.
-pub async fn watch(ctx: impl Runtime, shared: &Shared) {
+pub async fn watch(ctx: impl Runtime, dates: &Dates) {
     let (mut height, mut moved_at_ms, mut logged) = (0, None, None);
-    while !shared.caught_up.get() {
-        shared.keep_vigil();
-        shared.witness();
+    while !dates.chain.caught_up.get() {
+        dates.keep_vigil();
+        dates.witness();
         ctx.sleep(WATCH_PERIOD).await;
     }
     loop {
-        shared.keep_vigil();
-        shared.witness();
-        let (progress, now_ms) = (shared.head.with(|head| head.progress), shared.uptime_ms());
+        dates.keep_vigil();
+        dates.witness();
+        let (progress, now_ms) =
+            (dates.chain.head.with(|head| head.progress), dates.node.uptime_ms());
         let height_before = std::mem::replace(&mut height, progress.height);
         if height_before > 0 && height > height_before {
             // A lone block may be an old one that comes late.
             if moved_at_ms.replace(now_ms).is_some_and(|at_ms| now_ms < at_ms + STILL_MS) {
-                *shared.dates.last_new_block.lock() = Some((progress.time_ms, now_ms));
+                *dates.last_new_block.lock() = Some((progress.time_ms, now_ms));
             }
         }
-        let objection = shared.date_objection().filter(|_| shared.fetched.lock().is_none());
+        let objection = dates.date_objection().filter(|_| dates.chain.fetched.get().is_none());
         if std::mem::replace(&mut logged, objection) != objection {
-            let ahead_of_log_s = difference_ms(shared.date_ms(), progress.time_ms) / 1000;
+            let ahead_of_log_s = difference_ms(dates.node.date_ms(), progress.time_ms) / 1000;
             match objection {
                 Some(why) => {
                     tracing::warn!(ahead_of_log_s, "this site cannot vote: {}", why.advice())
@@ -345,71 +388,87 @@ pub async fn watch(ctx: impl Runtime, shared: &Shared) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::process::clock_evidence::WitnessFile;
+    use crate::{Replica, process::clock_evidence::WitnessFile};
+    use septet_follower::Head;
     use septet_ledger::testing::Log;
-    use std::{sync::Arc, time::UNIX_EPOCH};
+    use std::time::UNIX_EPOCH;
 
     const DAY_MS: u64 = 86_400_000;
     const UPTIME: Duration = Duration::from_secs(20 * 86_400);
 
     #[test]
     fn a_clock_that_a_quorum_shares_is_not_blamed_for_blocks_that_come_late() {
-        let shared = crate::Replica::for_test(0).shared;
-        let (date_ms, now_ms) = (shared.date_ms(), shared.uptime_ms());
-        *shared.dates.last_new_block.lock() = Some((date_ms - 60_000, now_ms));
-        for site in 1..=shared.cluster.quorum() as u8 {
-            assert_eq!(shared.date_objection(), Some(CannotVote::WrongDate));
-            shared.dates.quorum.hear(site, DateReport { date_ms, ..Default::default() }, now_ms);
+        let replica = Replica::for_test(0);
+        let (date_ms, now_ms) = (replica.node.date_ms(), replica.node.uptime_ms());
+        *replica.dates.last_new_block.lock() = Some((date_ms - 60_000, now_ms));
+        for site in 1..=replica.node.cluster.quorum() as u8 {
+            assert_eq!(replica.dates.date_objection(), Some(CannotVote::WrongDate));
+            replica.dates.quorum.hear(site, DateReport { date_ms, ..Default::default() }, now_ms);
         }
-        assert_eq!(shared.date_objection(), None);
+        assert_eq!(replica.dates.date_objection(), None);
     }
 
     /// A site that has heard from its peers, and whose newest seal is `age_ms` old by its wall clock.
-    fn after_a_stop(age_ms: u64) -> (Shared, u32) {
-        let (replica, log) = (crate::Replica::for_test_at(0, UPTIME), Log::serving(1, 1));
-        let version = log.versions.last().unwrap().0.clone();
-        let (claim, shared) = (version.seal().claim, replica.shared.clone());
-        drop(replica);
-        let mut shared = Arc::into_inner(shared).unwrap();
-        shared.date = Arc::new(move || UNIX_EPOCH + Duration::from_millis(claim.time_ms + age_ms));
-        shared.head.set(crate::shared::Head::of(version.state()));
-        shared.sealed.set(Some(version.into()));
-        assert_eq!(shared.expiry_time_s(), Some(claim.time_s() + (age_ms / 1000) as u32));
-        shared.has_surveyed.set(true);
-        (shared, claim.time_s())
+    fn after_a_stop(age_ms: u64) -> (Replica, u32) {
+        let version = Log::serving(1, 1).versions.pop().unwrap().0;
+        let claim = version.seal().claim;
+        let replica = Replica::for_test_with(|config| {
+            config.uptime = Arc::new(|| UPTIME);
+            config.date =
+                Arc::new(move || UNIX_EPOCH + Duration::from_millis(claim.time_ms + age_ms));
+        });
+        replica.follower.tip.head.set(Head::of(version.state()));
+        replica.follower.tip.sealed.set(Some(version.into()));
+        assert_eq!(replica.dates.expiry_time_s(), Some(claim.time_s() + (age_ms / 1000) as u32));
+        replica.follower.progress.has_surveyed.set(true);
+        (replica, claim.time_s())
+    }
+
+    #[test]
+    fn signatures_expire_by_the_highest_genuine_seal_that_a_peer_has_shown() {
+        let (replica, mut log) = (Replica::for_test(0), Log::serving(1, 0));
+        let own = log.versions.last().unwrap().0.clone();
+        log.idle(5_000).unwrap();
+        let newer = &log.versions.last().unwrap().0;
+        let [own_s, newer_s] = [&own, newer].map(|it| it.seal().claim.time_s());
+        replica.follower.tip.sealed.set(Some(own.into()));
+        replica.follower.progress.has_surveyed.set(true);
+        assert_eq!(replica.dates.expiry_time_s(), Some(own_s));
+        replica.follower.progress.peers_seal.set(Some(septet_ledger::SealedPauses::of(newer)));
+        assert!(replica.dates.expiry_time_s() == Some(newer_s) && newer_s > own_s);
     }
 
     #[test]
     fn after_a_stop_signatures_expire_by_a_date_that_the_next_seal_would_have() {
-        let (shared, sealed_s) = after_a_stop(3_600_000);
-        assert_eq!(shared.expiry_time_s(), Some(sealed_s + 3_600));
+        let (replica, sealed_s) = after_a_stop(3_600_000);
+        assert_eq!(replica.dates.expiry_time_s(), Some(sealed_s + 3_600));
 
-        let (shared, sealed_s) = after_a_stop(30 * DAY_MS);
+        let (replica, sealed_s) = after_a_stop(30 * DAY_MS);
         let confirmation =
-            Confirmation { date_ms: shared.date_ms(), uptime_ms: shared.uptime_ms() };
-        shared.dates.confirmation.set(confirmation).unwrap();
-        assert_eq!(shared.expiry_time_s(), Some(sealed_s + 30 * 86_400));
+            Confirmation { date_ms: replica.node.date_ms(), uptime_ms: replica.node.uptime_ms() };
+        replica.dates.confirmation.set(confirmation).unwrap();
+        assert_eq!(replica.dates.expiry_time_s(), Some(sealed_s + 30 * 86_400));
     }
 
     #[test]
     fn a_wall_clock_that_is_ahead_of_the_others_makes_no_signature_expire() {
-        let (shared, sealed_s) = after_a_stop(3_600_000);
+        let (replica, sealed_s) = after_a_stop(3_600_000);
         let hear = |site, date_ms| {
             let report = DateReport { date_ms, ..Default::default() };
-            shared.dates.quorum.hear(site, report, shared.uptime_ms());
+            replica.dates.quorum.hear(site, report, replica.node.uptime_ms());
         };
-        [7, 6].into_iter().for_each(|site| hear(site, shared.date_ms()));
+        [7, 6].into_iter().for_each(|site| hear(site, replica.node.date_ms()));
         [1, 2].into_iter().for_each(|site| hear(site, 1_000 * u64::from(sealed_s)));
-        assert_eq!(shared.expiry_time_s(), Some(sealed_s));
-        hear(5, shared.date_ms());
-        assert_eq!(shared.expiry_time_s(), Some(sealed_s + 3_600), "two liars are too few");
+        assert_eq!(replica.dates.expiry_time_s(), Some(sealed_s));
+        hear(5, replica.node.date_ms());
+        assert_eq!(replica.dates.expiry_time_s(), Some(sealed_s + 3_600), "two liars are too few");
     }
 
     #[test]
     fn while_a_site_runs_through_an_outage_signatures_expire_by_its_uptime() {
-        let (shared, sealed_s) = after_a_stop(0);
-        *shared.dates.last_new_block.lock() = Some((1_000 * u64::from(sealed_s), 0));
-        assert_eq!(shared.expiry_time_s(), Some(sealed_s + UPTIME.as_secs() as u32));
+        let (replica, sealed_s) = after_a_stop(0);
+        *replica.dates.last_new_block.lock() = Some((1_000 * u64::from(sealed_s), 0));
+        assert_eq!(replica.dates.expiry_time_s(), Some(sealed_s + UPTIME.as_secs() as u32));
     }
 
     #[test]
@@ -417,16 +476,16 @@ mod tests {
         const STOP_MS: u64 = 30 * DAY_MS;
         let days_believed = |boot_id: u32, uptime_ms: u64| {
             let uptime = Duration::from_millis(DAY_MS + uptime_ms);
-            let (shared, mut log) = (crate::Replica::for_test_at(0, uptime).shared, Log::new(1, 1));
-            log.time_ms = shared.date_ms() - STOP_MS;
+            let (replica, mut log) = (Replica::for_test_at(0, uptime), Log::new(1, 1));
+            log.time_ms = replica.node.date_ms() - STOP_MS;
             log.make_key();
             for leader in 1..=7 {
                 log.append(|it| (it.leader, it.uptime_ms, it.sign_more) = (leader, DAY_MS, true));
                 log.time_ms += 2_000 * u64::from(leader == 6);
             }
-            shared.head.set(crate::shared::Head::of(log.state()));
-            shared.dates.boot_id.get_or_init(|| boot_id);
-            (shared.believed_date_ms(log.time_ms) - log.time_ms + DAY_MS / 2) / DAY_MS
+            replica.follower.tip.head.set(Head::of(log.state()));
+            replica.dates.boot_id.get_or_init(|| boot_id);
+            (replica.dates.believed_date_ms(log.time_ms) - log.time_ms + DAY_MS / 2) / DAY_MS
         };
         assert_eq!(days_believed(0, STOP_MS), 30);
         assert_eq!(days_believed(0, 2 * DAY_MS), 2, "the wall clock was stepped");
@@ -437,10 +496,10 @@ mod tests {
     #[test]
     #[should_panic(expected = "expired signatures are sent")]
     fn known_bug_60_after_a_long_stop_expired_signatures_are_sent_until_the_date_is_confirmed() {
-        let (shared, _) = after_a_stop(30 * DAY_MS);
-        let expiration = shared.sealed.get().unwrap().seal().claim.validity.expiration;
-        assert!(u64::from(expiration) < shared.date_ms() / 1000, "this log is of the past");
-        assert!(shared.expiry_time_s() > Some(expiration), "expired signatures are sent");
+        let (replica, _) = after_a_stop(30 * DAY_MS);
+        let expiration = replica.chain.sealed.get().unwrap().seal().claim.validity.expiration;
+        assert!(u64::from(expiration) < replica.node.date_ms() / 1000, "this log is of the past");
+        assert!(replica.dates.expiry_time_s() > Some(expiration), "expired signatures are sent");
     }
 
     /// The log stood still for an hour, and the wall clocks were stepped back by as much.
@@ -449,21 +508,21 @@ mod tests {
         const HOUR_MS: u64 = 3_600_000;
         for stall_ms in [0, HOUR_MS] {
             let uptime = Duration::from_millis(DAY_MS + stall_ms);
-            let (shared, mut log) = (crate::Replica::for_test_at(0, uptime).shared, Log::new(1, 1));
-            log.time_ms = shared.date_ms();
+            let (replica, mut log) = (Replica::for_test_at(0, uptime), Log::new(1, 1));
+            log.time_ms = replica.node.date_ms();
             log.make_key();
             for leader in 1..=7 {
                 log.append(|it| (it.leader, it.uptime_ms, it.sign_more) = (leader, DAY_MS, true));
                 log.time_ms += 2_000 * u64::from(leader == 6);
             }
-            shared.head.set(crate::shared::Head::of(log.state()));
+            replica.follower.tip.head.set(Head::of(log.state()));
 
             let updates = vec![bytes::Bytes::new()];
             let mut own =
-                Block { leader: shared.site, updates: updates.clone(), ..Block::default() };
-            assert!(shared.stamp(&mut own, log.time_ms));
+                Block { leader: replica.node.site, updates: updates.clone(), ..Block::default() };
+            assert!(replica.dates.stamp(&mut own, log.time_ms));
             assert_eq!(own.is_idle(), stall_ms > 0);
-            let accepts = |block: Block| shared.accepts_date(&block, log.time_ms);
+            let accepts = |block: Block| replica.dates.accepts_date(&block, log.time_ms);
             assert!(accepts(Block { leader: 1, ..own.clone() }));
             assert_eq!(accepts(Block { leader: 1, updates, ..own.clone() }), stall_ms == 0);
             assert_eq!(accepts(Block { leader: 1, uptime_ms: DAY_MS, ..own }), stall_ms == 0);
@@ -475,21 +534,21 @@ mod tests {
     fn a_site_that_has_not_led_yet_knows_of_a_stall_that_it_has_witnessed() {
         for stall_ms in [0, 3_600_000] {
             let uptime = Duration::from_millis(DAY_MS);
-            let (shared, mut log) = (crate::Replica::for_test_at(0, uptime).shared, Log::new(1, 1));
-            log.time_ms = shared.date_ms();
+            let (replica, mut log) = (Replica::for_test_at(0, uptime), Log::new(1, 1));
+            log.time_ms = replica.node.date_ms();
             log.make_key();
             for leader in 1..=6 {
                 log.append(|it| (it.leader, it.sign_more) = (leader, true));
             }
-            shared.head.set(crate::shared::Head::of(log.state()));
-            shared.witness();
-            shared.dates.witnessed.lock().1 -= stall_ms;
+            replica.follower.tip.head.set(Head::of(log.state()));
+            replica.dates.witness();
+            replica.dates.witnessed.lock().1 -= stall_ms;
 
-            let time_ms = shared.date_ms();
+            let time_ms = replica.node.date_ms();
             let block = Block { leader: 1, time_ms, sign_more: true, ..Block::default() };
-            assert_eq!(shared.accepts_date(&block, log.time_ms), stall_ms == 0);
-            let mut own = Block { leader: shared.site, ..block };
-            assert!(shared.stamp(&mut own, log.time_ms));
+            assert_eq!(replica.dates.accepts_date(&block, log.time_ms), stall_ms == 0);
+            let mut own = Block { leader: replica.node.site, ..block };
+            assert!(replica.dates.stamp(&mut own, log.time_ms));
             assert_eq!(own.is_idle(), stall_ms > 0);
         }
     }
@@ -500,22 +559,22 @@ mod tests {
         const STALL_MS: u64 = 3_600_000;
         let folder = tempfile::tempdir().unwrap();
         let mut log = Log::new(1, 1);
-        log.time_ms = crate::Replica::for_test(0).shared.date_ms();
+        log.time_ms = Replica::for_test(0).node.date_ms();
         log.make_key();
         for leader in 1..=6 {
             log.append(|it| (it.leader, it.sign_more) = (leader, true));
         }
         let votes_in_a_run = |boot_id: u32, stall_ms: u64| {
             let uptime = Duration::from_millis(DAY_MS + stall_ms);
-            let shared = crate::Replica::for_test_at(0, uptime).shared;
-            shared.dates.boot_id.get_or_init(|| boot_id);
-            let mut file = WitnessFile::open(folder.path(), &shared).unwrap();
-            file.update(&shared);
-            shared.head.set(crate::shared::Head::of(log.state()));
-            file.update(&shared);
-            let time_ms = shared.date_ms();
+            let replica = Replica::for_test_at(0, uptime);
+            replica.dates.boot_id.get_or_init(|| boot_id);
+            let mut file = WitnessFile::open(folder.path(), &replica.dates).unwrap();
+            file.update(&replica.dates);
+            replica.follower.tip.head.set(Head::of(log.state()));
+            file.update(&replica.dates);
+            let time_ms = replica.node.date_ms();
             let block = Block { leader: 1, time_ms, sign_more: true, ..Block::default() };
-            shared.accepts_date(&block, log.time_ms)
+            replica.dates.accepts_date(&block, log.time_ms)
         };
         assert!(votes_in_a_run(1, 0));
         for _ in 0..2 {
@@ -535,24 +594,24 @@ mod tests {
     #[test]
     fn a_site_knows_of_a_stall_that_begins_before_a_power_cut_is_believed() {
         for stall_ms in [0, 3_600_000] {
-            let (shared, mut log) = (crate::Replica::for_test_at(0, UPTIME).shared, Log::new(1, 1));
-            log.time_ms = shared.date_ms() - 7_200_000;
+            let (replica, mut log) = (Replica::for_test_at(0, UPTIME), Log::new(1, 1));
+            log.time_ms = replica.node.date_ms() - 7_200_000;
             log.make_key();
             (1..=7).for_each(|leader| _ = log.append(|it| it.leader = leader));
-            log.time_ms = shared.date_ms();
+            log.time_ms = replica.node.date_ms();
             for leader in 1..=4 {
                 log.append(|it| (it.leader, it.boot_id, it.sign_more) = (leader, 1, true));
             }
-            shared.head.set(crate::shared::Head::of(log.state()));
-            shared.dates.boot_id.get_or_init(|| 1);
-            shared.witness();
-            shared.dates.witnessed.lock().1 -= stall_ms;
+            replica.follower.tip.head.set(Head::of(log.state()));
+            replica.dates.boot_id.get_or_init(|| 1);
+            replica.dates.witness();
+            replica.dates.witnessed.lock().1 -= stall_ms;
 
-            let time_ms = shared.date_ms();
+            let time_ms = replica.node.date_ms();
             let block = Block { leader: 1, time_ms, sign_more: true, ..Block::default() };
-            assert_eq!(shared.accepts_date(&block, log.time_ms), stall_ms == 0);
-            let mut own = Block { leader: shared.site, ..block };
-            assert!(shared.stamp(&mut own, log.time_ms));
+            assert_eq!(replica.dates.accepts_date(&block, log.time_ms), stall_ms == 0);
+            let mut own = Block { leader: replica.node.site, ..block };
+            assert!(replica.dates.stamp(&mut own, log.time_ms));
             assert_eq!(own.is_idle(), stall_ms > 0);
         }
     }
@@ -563,8 +622,8 @@ mod tests {
         const HOUR_MS: u64 = 3_600_000;
         for step_ms in [23 * HOUR_MS, 25 * HOUR_MS] {
             let uptime = Duration::from_millis(DAY_MS + 2 * HOUR_MS);
-            let (shared, mut log) = (crate::Replica::for_test_at(0, uptime).shared, Log::new(1, 1));
-            let date_ms = shared.date_ms();
+            let (replica, mut log) = (Replica::for_test_at(0, uptime), Log::new(1, 1));
+            let date_ms = replica.node.date_ms();
             log.time_ms = date_ms + step_ms - 2 * HOUR_MS;
             log.make_key();
             for leader in 1..=7 {
@@ -573,20 +632,27 @@ mod tests {
                 });
                 log.time_ms += 2_000 * u64::from(leader == 6);
             }
-            shared.head.set(crate::shared::Head::of(log.state()));
-            shared.sealed.set(Some(log.versions.last().unwrap().0.clone().into()));
-            shared.dates.boot_id.get_or_init(|| 1);
+            replica.follower.tip.head.set(Head::of(log.state()));
+            replica.follower.tip.sealed.set(Some(log.versions.last().unwrap().0.clone().into()));
+            replica.dates.boot_id.get_or_init(|| 1);
 
-            let (own, is_beyond) = (shared.own_block(date_ms), step_ms > DAY_MS);
-            assert_eq!(shared.accepts_date(&own, log.time_ms), !is_beyond, "the stall is lost");
-            assert_eq!(shared.date_objection(), is_beyond.then_some(CannotVote::DateBehindLog));
+            let (own, is_beyond) = (replica.dates.own_block(date_ms), step_ms > DAY_MS);
+            assert_eq!(
+                replica.dates.accepts_date(&own, log.time_ms),
+                !is_beyond,
+                "the stall is lost"
+            );
+            assert_eq!(
+                replica.dates.date_objection(),
+                is_beyond.then_some(CannotVote::DateBehindLog)
+            );
 
             let parent_ms = std::mem::replace(&mut log.time_ms, date_ms);
             let mut order = log.take_date_back();
-            order.proposal.cluster = shared.cluster.id;
+            order.proposal.cluster = replica.node.cluster.id;
             septet_ledger::testing::approve(&mut order);
             let mut ordering = Block { mandates: vec![order], ..own };
-            assert!(shared.stamp(&mut ordering, parent_ms));
+            assert!(replica.dates.stamp(&mut ordering, parent_ms));
             assert_eq!(ordering.is_idle(), !is_beyond);
         }
     }
@@ -597,8 +663,8 @@ mod tests {
     fn a_leader_proposes_no_date_that_its_uptime_shows_to_be_over_a_day_early() {
         let mut log = Log::new(1, 1);
         let uptime = Duration::from_millis(2 * DAY_MS + 3_600_000);
-        let [ran, rebooted] = [0, 0].map(|seed| crate::Replica::for_test_at(seed, uptime).shared);
-        log.time_ms = ran.date_ms();
+        let [ran, rebooted] = [0, 0].map(|seed| Replica::for_test_at(seed, uptime));
+        log.time_ms = ran.node.date_ms();
         log.make_key();
         for leader in 1..=7 {
             log.append(|it| {
@@ -606,28 +672,28 @@ mod tests {
             });
             log.time_ms += 2_000 * u64::from(leader == 6);
         }
-        for (shared, boot_id) in [(&ran, 1), (&rebooted, 2)] {
-            shared.head.set(crate::shared::Head::of(log.state()));
-            shared.dates.boot_id.get_or_init(|| boot_id);
+        for (replica, boot_id) in [(&ran, 1), (&rebooted, 2)] {
+            replica.follower.tip.head.set(Head::of(log.state()));
+            replica.dates.boot_id.get_or_init(|| boot_id);
         }
-        assert_eq!(ran.date_objection(), Some(CannotVote::DateBehindLog));
+        assert_eq!(ran.dates.date_objection(), Some(CannotVote::DateBehindLog));
 
-        let mut block = Block { leader: ran.site, sign_more: true, ..Block::default() };
-        assert!(rebooted.stamp(&mut block.clone(), log.time_ms));
-        assert!(!ran.stamp(&mut block, log.time_ms), "its proposal is the fifth vote");
-        let mut empty = Block { leader: ran.site, ..Block::default() };
-        assert!(!ran.stamp(&mut empty, log.time_ms), "that block would replace its reading");
+        let mut block = Block { leader: ran.node.site, sign_more: true, ..Block::default() };
+        assert!(rebooted.dates.stamp(&mut block.clone(), log.time_ms));
+        assert!(!ran.dates.stamp(&mut block, log.time_ms), "its proposal is the fifth vote");
+        let mut empty = Block { leader: ran.node.site, ..Block::default() };
+        assert!(!ran.dates.stamp(&mut empty, log.time_ms), "that block would replace its reading");
     }
 
     /// After a long power cut its clock is right, and unconfirmed. Two honest sites whose clocks came
     /// back at the last seal and two hostile ones lack only its vote.
     #[test]
     fn a_leader_whose_date_is_unconfirmed_does_not_propose_that_of_the_last_block() {
-        let (shared, sealed_s) = after_a_stop(30 * DAY_MS);
-        shared.dates.boot_id.get_or_init(|| 1);
-        let mut block = Block { leader: shared.site, sign_more: true, ..Block::default() };
+        let (replica, sealed_s) = after_a_stop(30 * DAY_MS);
+        replica.dates.boot_id.get_or_init(|| 1);
+        let mut block = Block { leader: replica.node.site, sign_more: true, ..Block::default() };
         assert!(
-            !shared.stamp(&mut block, 1000 * u64::from(sealed_s)),
+            !replica.dates.stamp(&mut block, 1000 * u64::from(sealed_s)),
             "its proposal is the fifth vote"
         );
     }
@@ -637,17 +703,19 @@ mod tests {
         const STALL_MS: u64 = DAY_MS + 3_600_000;
         let [led_at, now] = [DAY_MS, DAY_MS + STALL_MS].map(Duration::from_millis);
         let accepts = |[since, seen]: [Duration; 2], boot_id: u32, error_ms: u64| {
-            let (shared, mut log) = (crate::Replica::for_test_at(0, now).shared, Log::new(1, 1));
-            log.time_ms = shared.date_ms() - STALL_MS - error_ms;
+            let (replica, mut log) = (Replica::for_test_at(0, now), Log::new(1, 1));
+            log.time_ms = replica.node.date_ms() - STALL_MS - error_ms;
             log.make_key();
             for leader in 1..=7 {
                 log.append(|it| (it.leader, it.uptime_ms, it.sign_more) = (leader, DAY_MS, true));
                 log.time_ms += 2_000 * u64::from(leader == 6);
             }
-            shared.head.set(crate::shared::Head::of(log.state()));
-            shared.dates.boot_id.get_or_init(|| boot_id);
-            *shared.dates.vigil.lock() = Some(septet_server::Vigil::kept(since, seen));
-            shared.accepts_date(&shared.own_block(shared.date_ms()), log.time_ms)
+            replica.follower.tip.head.set(Head::of(log.state()));
+            replica.dates.boot_id.get_or_init(|| boot_id);
+            *replica.dates.vigil.lock() = Some(septet_server::Vigil::kept(since, seen));
+            replica
+                .dates
+                .accepts_date(&replica.dates.own_block(replica.node.date_ms()), log.time_ms)
         };
         assert!(accepts([led_at, now], 0, 0), "the true date needs a confirmation");
         assert!(!accepts([led_at, now], 0, 3_600_000), "the wall clock was stepped");

@@ -14,9 +14,11 @@
 //!
 //! Rule: this module has no tolerance of its own. A report is judged by the rule that judges a block.
 
-use crate::{Runtime, mempool::Intake, net::links::Outbox, shared::Shared, watched::Watched};
+use super::Dates;
+use crate::net::links::Outbox;
 use commonware_utils::sync::Mutex;
-use septet_ledger::Site;
+use septet_follower::runtime::{Runtime, Watched};
+use septet_ledger::{Site, operators::Mandate};
 use septet_protocol::wire::{DateReport, Gossip};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -81,24 +83,30 @@ impl DateQuorum {
     }
 }
 
-/// Never ends.
-pub async fn run(ctx: impl Runtime, shared: &Shared, intake: &Intake, gossip: &Outbox<Gossip>) {
-    shared.caught_up.until(|is_caught_up| *is_caught_up).await;
-    let (quorum, mut all_waited) = (&shared.dates.quorum, false);
+/// Tells the peers its date. `mandates` gives the orders that it holds. Never ends.
+pub async fn run(
+    ctx: impl Runtime,
+    dates: &Dates,
+    mandates: impl Fn() -> Vec<Mandate>,
+    gossip: &Outbox<Gossip>,
+) {
+    dates.chain.caught_up.until(|is_caught_up| *is_caught_up).await;
+    let (quorum, mut all_waited) = (&dates.quorum, false);
     loop {
-        let (now_ms, report) = (shared.uptime_ms(), shared.date_report(&intake.mandates()));
+        let (now_ms, report) = (dates.node.uptime_ms(), dates.date_report(&mandates()));
         // If all do, none proposes a block that the others could refuse.
-        let refuses_own = shared.is_in_force() && !shared.may_follow(report.date_ms, &[]);
-        if shared.is_in_force() {
-            quorum.hear(shared.site, report.clone(), now_ms);
+        let refuses_own = dates.chain.is_in_force() && !dates.may_follow(report.date_ms, &[]);
+        if dates.chain.is_in_force() {
+            quorum.hear(dates.node.site, report.clone(), now_ms);
             gossip.broadcast(&Gossip::Date(report));
         }
-        let (height, benched) = shared
+        let (height, benched) = dates
+            .chain
             .head
             .with(|head| (head.progress.height, Vec::from_iter(head.affairs.schedule.out())));
         let has_refused = refuses_own || *quorum.refused_at.lock() == Some(height);
-        let members = quorum.members(shared.cluster.quorum(), &benched, now_ms);
-        let is_lacking = has_refused && !members.contains(&shared.site);
+        let members = quorum.members(dates.node.cluster.quorum(), &benched, now_ms);
+        let is_lacking = has_refused && !members.contains(&dates.node.site);
         if is_lacking != quorum.is_lacking.get() {
             quorum.is_lacking.set(is_lacking);
         }

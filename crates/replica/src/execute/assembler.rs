@@ -3,7 +3,8 @@
 //! That takes as long as executing them. One thread for both would be the first to run out of time
 //! under load, and the next block's round 1 would wait behind it.
 
-use crate::{Runtime, signing::Signature};
+use crate::signing::Signature;
+use septet_follower::runtime::Runtime;
 use septet_ledger::{Executed, State, Unsealed};
 use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};

@@ -8,43 +8,43 @@ mod assembler;
 mod speculations;
 
 use crate::{
-    Runtime,
-    consensus::Held,
-    mempool::Intake,
-    meter::Stage,
+    consensus::Notarized,
+    mempool::{Held, Intake},
+    outage::Standing,
     publish::Freshness,
     secrets::Keyring,
-    shared::{Head, Shared},
     signing::{Signature, Signer, Signers},
-    store::ToStore,
-    sync::History,
 };
 use anyhow::Context as _;
 use assembler::Assembler;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use septet_follower::{
+    Head, Node, Tip,
+    meter::Stage,
+    runtime::Runtime,
+    store::ToStore,
+    sync::{History, deltas::Fetched},
+};
 use septet_ledger::{Executed, Finalized, Ledger, Period, Roster, State, Step, Unsealed, Version};
 use septet_protocol::{encode, leases::Fence, outage::Lineup, served};
+use septet_server::Serials;
 use septet_zone::Fact;
 use speculations::{Speculation, Speculations};
 use std::{collections::VecDeque, sync::Arc};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
 /// No block is executed while this many versions, or signatures, are on their way.
 const MAX_VERSIONS: usize = 64;
 const MAX_SIGNATURES: usize = 32_768;
 
-/// What comes from peers.
-pub enum Fetched {
-    /// Checked steps, each with the version that it leads to. The answer says whether any was new.
-    Steps(Vec<(Step, Arc<Version>)>, oneshot::Sender<bool>),
-    /// A whole version, already checked.
-    Whole(Arc<Version>),
-}
-
 /// The neighbouring stages.
 pub struct Stages<E> {
-    pub shared: Arc<Shared>,
+    pub node: Arc<Node>,
+    pub tip: Arc<Tip>,
+    pub serials: Arc<Serials>,
+    pub notarized: Arc<Notarized>,
+    pub outage: Arc<Standing>,
     pub intake: Arc<Intake>,
     pub freshness: Arc<Freshness>,
     pub keyring: Arc<Keyring>,
@@ -86,7 +86,7 @@ enum Finished {
 impl<E: Runtime> Pipeline<E> {
     pub fn new(ctx: E, stages: Stages<E>, state: State) -> Self {
         Self {
-            ledger: Ledger::new(stages.shared.cluster.clone(), &state),
+            ledger: Ledger::new(stages.node.cluster.clone(), &state),
             stages,
             speculations: Speculations::default(),
             signing: VecDeque::new(),
@@ -106,7 +106,7 @@ impl<E: Runtime> Pipeline<E> {
     ) -> anyhow::Result<()> {
         loop {
             let (has_room, is_signing) = (self.has_room(), !self.batches.is_empty());
-            let (shared, last) = (self.stages.shared.clone(), *self.ledger.progress());
+            let (notarized, last) = (self.stages.notarized.clone(), *self.ledger.progress());
             let follows = |held: &mut Arc<Held>| self.speculations.can_add(held, &last);
             select! {
                 finished = only_if(is_signing, self.batches.next()) => {
@@ -120,13 +120,13 @@ impl<E: Runtime> Pipeline<E> {
                     Fetched::Steps(steps, verdict) => _ = verdict.send(self.follow(steps).await),
                     Fetched::Whole(version) => self.install(version).await,
                 },
-                held = only_if(has_room, shared.notarized.wait(|held| held.take_if(follows))) => {
+                held = only_if(has_room, notarized.wait(|held| held.take_if(follows))) => {
                     self.rehearse(&held)?;
                 },
             }
             if let Some(lineup) = self.unnoted.take() {
                 self.stages.keyring.note_lineup(lineup)?;
-                shared.outage.end_hold_for_lineup();
+                self.stages.outage.end_hold_for_lineup();
                 self.stages.freshness.resume();
             }
             self.advance().await;
@@ -140,8 +140,8 @@ impl<E: Runtime> Pipeline<E> {
 
     /// Runs round 1, which is safe for any input, beside the votes that finalize the block.
     fn rehearse(&mut self, held: &Held) -> anyhow::Result<()> {
-        let Stages { shared, intake, signer, .. } = &self.stages;
-        if shared.cluster.is_outgrown_by(&held.block, &self.ledger.affairs().roster) {
+        let Stages { node, intake, signer, .. } = &self.stages;
+        if node.cluster.is_outgrown_by(&held.block, &self.ledger.affairs().roster) {
             return Ok(());
         }
         let (block, checked) = (&held.block, intake.checked(held));
@@ -162,13 +162,13 @@ impl<E: Runtime> Pipeline<E> {
     }
 
     fn signers(&self, period: &Period, roster: &Arc<Roster>) -> anyhow::Result<Option<Signers>> {
-        let Stages { shared, keyring, .. } = &self.stages;
-        let share = shared.is_in(roster).then(|| keyring.share(shared.site, period)).transpose()?;
+        let Stages { node, keyring, .. } = &self.stages;
+        let share = node.is_in(roster).then(|| keyring.share(node.site, period)).transpose()?;
         Ok(share.map(|share| Signers { share, roster: roster.clone() }))
     }
 
     fn execute(&mut self, finalized: &Finalized, held: &Held) -> anyhow::Result<()> {
-        let Stages { shared, intake, freshness, signer, .. } = &self.stages;
+        let Stages { node, tip, outage, intake, freshness, signer, .. } = &self.stages;
         let (block, progress) = (finalized.block(), self.ledger.progress());
         if (block.parent, block.epoch) != (progress.digest, progress.epoch) {
             let is_void = block.epoch < progress.epoch && block.height > progress.height;
@@ -176,15 +176,15 @@ impl<E: Runtime> Pipeline<E> {
             tracing::debug!(height = block.height, "a finalized block is passed over: {why}");
             return Ok(());
         }
-        if shared.cluster.is_outgrown_by(block, &self.ledger.affairs().roster) {
+        if node.cluster.is_outgrown_by(block, &self.ledger.affairs().roster) {
             tracing::warn!(
                 height = block.height,
                 "a block orders a level that this release does not know"
             );
             return Ok(());
         }
-        let begun_at = shared.meter.now();
-        shared.meter.blocks.inc();
+        let begun_at = node.meter.now();
+        node.meter.blocks.inc();
         let executed = match self.speculations.finalize(finalized, held.digest) {
             Some(speculation) => self.ledger.adopt(speculation.result, finalized),
             None => {
@@ -192,17 +192,17 @@ impl<E: Runtime> Pipeline<E> {
                 self.ledger.execute(finalized, |at| checked[at].clone())
             }
         };
-        shared.meter.updates.inc_by(block.updates.len() as u64);
+        node.meter.updates.inc_by(block.updates.len() as u64);
         if let Some(executed) = &executed {
             let lineup = Lineup::of(self.ledger.progress(), self.ledger.affairs());
-            shared.hold_for_lineup(lineup, &mut self.unnoted);
+            outage.hold_for_lineup(lineup, &mut self.unnoted);
             let fence = Fence::executed(self.ledger.progress(), self.ledger.affairs());
             intake.note_rooms(self.ledger.rooms());
             freshness.fence(fence, Some(executed.zone.touched().to_vec()));
         }
         freshness.executed(block, held.digest);
         intake.executed(held, executed.as_ref());
-        shared.head.update(|head| {
+        tip.head.update(|head| {
             head.progress = *self.ledger.progress();
             head.affairs = self.ledger.affairs().clone();
             head.version_height = executed.as_ref().map_or(head.version_height, Executed::height);
@@ -211,7 +211,7 @@ impl<E: Runtime> Pipeline<E> {
         let [kept_at, finalized_at] =
             [&held.kept_at, &held.finalized_at].map(|at| at.get().copied().unwrap_or_default());
         let arrivals = intake.asked_at(&held.fingerprints);
-        shared.meter.executed(block.height, arrivals, [kept_at, finalized_at, begun_at]);
+        node.meter.executed(block.height, arrivals, [kept_at, finalized_at, begun_at]);
 
         let (signers, height) = (self.signers(&executed.period, &executed.signers)?, block.height);
         if let Some(signers) = &signers {
@@ -225,7 +225,7 @@ impl<E: Runtime> Pipeline<E> {
     }
 
     fn note(&mut self, finished: Option<Finished>) {
-        let meter = &self.stages.shared.meter;
+        let meter = &self.stages.node.meter;
         match finished {
             Some(Finished::Records { height, signatures }) => {
                 meter.passed(Stage::Signing, height);
@@ -275,7 +275,7 @@ impl<E: Runtime> Pipeline<E> {
         let height = unsealed.state.height();
         let first = self.signing.pop_front_if(|first| first.executed.height() == height);
         let Some(Signing { executed, signers: Some(signers), .. }) = first else { return };
-        self.stages.shared.meter.passed(Stage::Assembling, height);
+        self.stages.node.meter.passed(Stage::Assembling, height);
         let signature = self.stages.signer.sign_seal(&unsealed, &signers);
         let finished = async move { Some(Finished::Seal { height, signature: signature.await? }) };
         self.batches.push(finished.boxed());
@@ -315,12 +315,12 @@ impl<E: Runtime> Pipeline<E> {
         self.sealing.retain(|waiting| waiting.0.state.height() > height);
         if self.ledger.progress().height < height {
             let lineup = Lineup::of(&sealed.progress, &sealed.affairs);
-            self.stages.shared.hold_for_lineup(lineup, &mut self.unnoted);
+            self.stages.outage.hold_for_lineup(lineup, &mut self.unnoted);
             self.speculations = Speculations::default();
-            self.ledger = Ledger::new(self.stages.shared.cluster.clone(), sealed);
+            self.ledger = Ledger::new(self.stages.node.cluster.clone(), sealed);
             self.stages.intake.note_rooms(self.ledger.rooms());
             self.stages.freshness.fence(Fence::fetched(sealed), touched());
-            self.stages.shared.head.set(Head::of(sealed));
+            self.stages.tip.head.set(Head::of(sealed));
         }
         if self.signed.height() < height {
             self.stages.freshness.signed(height);
@@ -331,21 +331,21 @@ impl<E: Runtime> Pipeline<E> {
     }
 
     async fn pass_on(&mut self, version: Arc<Version>, step: Option<&Step>) {
-        let Stages { shared, history, store, .. } = &self.stages;
-        shared.meter.passed(Stage::Sealing, version.height());
-        shared.meter.versions.inc();
+        let Stages { node, tip, serials, history, store, .. } = &self.stages;
+        node.meter.passed(Stage::Sealing, version.height());
+        node.meter.versions.inc();
         let serial = |version: &Version| version.seal().claim.serial;
         if let Some(step) = step
-            && shared.serials.is_on()
-            && shared.sealed.get().is_none_or(|before| serial(&before) != serial(&version))
-            && let Some(first) = served(&shared.cluster, &version)
+            && serials.is_on()
+            && tip.sealed.get().is_none_or(|before| serial(&before) != serial(&version))
+            && let Some(first) = served(&node.cluster, &version)
         {
-            shared.serials.push(first, step.zone.len());
+            serials.push(first, step.zone.len());
         }
         let step = step.map(encode);
         history.push(self.sealed.height(), &version, step.clone());
         self.sealed = version.state().clone();
-        shared.sealed.set(Some(version.clone()));
+        tip.sealed.set(Some(version.clone()));
         // The store's own task reports its failure.
         let _ = store.send(ToStore { version, step }).await;
     }

@@ -4,7 +4,7 @@
 //! notarized and not finalized, so that it becomes final only together with a later one. That later
 //! one is executed on top of it, or round 1 of its signing would begin a network delay late.
 
-use crate::consensus::Held;
+use crate::mempool::Held;
 use septet_ledger::{Finalized, Progress, Rehearsal, State};
 use septet_zone::trie::Hash;
 

@@ -5,7 +5,7 @@
 //! It is no later in a block for that, and no thread is woken for it.
 
 use super::{
-    Fingerprint, Intake,
+    Fingerprint, Held, Intake,
     fairness::Source,
     fingerprint,
     pool::{Pending, Waiter},
@@ -14,7 +14,6 @@ use super::{
         judge_unsigned, may_be_signed_by,
     },
 };
-use crate::consensus::Held;
 use bytes::Bytes;
 use septet_ledger::{
     Account, State,
@@ -53,7 +52,7 @@ impl Intake {
     pub fn submit(&self, bytes: Bytes, now_ms: u64) -> oneshot::Receiver<Reply> {
         let (enclosed, (sender, reply)) = (acknowledgment::asked_for(&bytes), oneshot::channel());
         let waiter = Waiter {
-            asked_at: self.shared.meter.now(),
+            asked_at: self.node.meter.now(),
             give_up_ms: now_ms + OUTCOME_WAIT_MS,
             wants_signature: enclosed.is_some(),
             is_first: false,
@@ -85,7 +84,7 @@ impl Intake {
         if acknowledgment::asked_for(bytes).is_some() {
             return Prospect::SentToAll;
         }
-        let request = Request::parse(bytes.clone(), &self.shared.cluster.origin).ok();
+        let request = Request::parse(bytes.clone(), &self.node.cluster.origin).ok();
         let Some((request, exposed)) = request.zip(self.exposed()) else {
             return Prospect::HARMLESS;
         };
@@ -136,7 +135,7 @@ impl Intake {
         }
         let fingerprints = Vec::from_iter(updates.iter().map(|update| fingerprint(&update.bytes)));
         let checked = self.check_signatures(&updates, &fingerprints);
-        let (now, mut turned_away) = (self.shared.meter.now(), Vec::new());
+        let (now, mut turned_away) = (self.node.meter.now(), Vec::new());
         let answers = self.pool.update(|pool| {
             let all = updates.into_iter().zip(fingerprints).zip(checked);
             let enter = |((Unchecked { mut waiter, .. }, fingerprint), checked): (_, Checked)| {
@@ -160,7 +159,7 @@ impl Intake {
         fingerprints: &[Fingerprint],
     ) -> Vec<Checked> {
         let (exposed, known) = self.find_all(fingerprints);
-        let Some(exposed) = exposed.filter(|_| self.shared.disk_fault.get().is_none()) else {
+        let Some(exposed) = exposed.filter(|_| self.disk_fault.get().is_none()) else {
             return vec![Err(Err(Unknown::NotReady)); updates.len()];
         };
         let screen = |(update, known)| self.screen(update, known, &exposed);
@@ -190,7 +189,7 @@ impl Intake {
         known: Option<Verified>,
         exposed: &State,
     ) -> Result<Screened, Answer> {
-        let (origin, refused) = (&self.shared.cluster.origin, |refusal| Ok(Err(refusal)));
+        let (origin, refused) = (&self.node.cluster.origin, |refusal| Ok(Err(refusal)));
         let request = match &known {
             Some(update) => update.request().clone(),
             None => Request::parse(bytes.clone(), origin).map_err(refused)?,
@@ -228,7 +227,7 @@ impl Intake {
         let Some(exposed) = exposed else { return known };
         let to_check = |(at, bytes): (usize, &Bytes)| {
             known[at].is_none().then_some(())?;
-            let request = Request::parse(bytes.clone(), &self.shared.cluster.origin).ok()?;
+            let request = Request::parse(bytes.clone(), &self.node.cluster.origin).ok()?;
             let key = may_be_signed_by(&exposed, &request)?.registrar.public_key;
             judge(&exposed, &request).is_none().then_some((at, (request, key)))
         };

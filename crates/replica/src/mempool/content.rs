@@ -1,14 +1,13 @@
 //! Which updates a leader puts into its block, and what a voter asks of another's.
 
 use super::{
-    Fingerprint, Intake,
+    Fingerprint, Held, Intake,
     fairness::QUANTUM_US,
     notice_fingerprint,
     pool::{ExecutedBlock, Pool},
     response::{judge, may_be_signed_by},
     window::{InFlight, Signers},
 };
-use crate::consensus::{Held, Proposal};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use rand::{Rng, RngExt};
@@ -30,6 +29,15 @@ const RESERVED_US: u32 = 100_000;
 /// taken just below this, leaves some of the above.
 const RESERVED_FOR_BACKLOGS_US: u32 = 20_000;
 
+/// What a voter saw of a proposal.
+#[derive(Clone, Copy, Default)]
+pub struct Proposal {
+    /// Since when its leader has had an update to propose, as far as this replica can be sure.
+    pub had_work_since_ms: Option<u64>,
+    /// It has room for an update that its leader must have had, and lacks it.
+    pub censors: bool,
+}
+
 impl Intake {
     /// Fills `block` with what is waiting and not among the `proposed`, which its unpublished
     /// ancestors hold. `own_us` is the cost of this leader's unsealed blocks among them. Returns a
@@ -42,10 +50,10 @@ impl Intake {
         own_us: u32,
     ) -> u64 {
         self.try_check_waiting();
-        let shared = &*self.shared;
-        let (affairs, signers) = (shared.head.with(|h| h.affairs.clone()), Signers::of(shared));
+        let (affairs, signers) =
+            (self.chain.head.with(|h| h.affairs.clone()), Signers::of(&self.node, &self.chain));
         let arrivals = self.pool.with(|pool| {
-            pool.notices.retain(|_, n| affairs.signer_of(&shared.cluster, n).is_some());
+            pool.notices.retain(|_, n| affairs.signer_of(&self.node.cluster, n).is_some());
             let notices =
                 pool.notices.values().filter(|n| !proposed.contains(&notice_fingerprint(n)));
             block.notices = up_to(notices.cloned(), Block::MAX_NOTICES, NOTICE_BYTES);
@@ -54,9 +62,11 @@ impl Intake {
             pool.arrivals
         });
         // While the log is ahead of the date, no block wins votes without such an order.
-        block.mandates.sort_by_cached_key(|it| !shared.may_take_date_back(it, shared.date_ms()));
+        block
+            .mandates
+            .sort_by_cached_key(|it| !self.dates.may_take_date_back(it, self.node.date_ms()));
         block.mandates.truncate(Block::MAX_MANDATES);
-        let time_ms = shared.date_to_propose(parent_time_ms, &block.mandates);
+        let time_ms = self.dates.date_to_propose(parent_time_ms, &block.mandates);
         if !self.is_out_of_memory() {
             let limits = BlockLimits::at(time_ms).beside(own_us + block.batch_cost_us());
             block.updates = self.pool.with(|pool| pool.choose(proposed, signers, limits));
@@ -70,16 +80,12 @@ impl Intake {
             return Err(Flaw::OutOfMemory);
         }
         for mandate in &held.block.mandates {
-            let level = self.shared.head.with(|head| head.progress.level);
-            mandate
-                .proposal
-                .action
-                .check_level(&self.shared.cluster, level)
-                .or(Err(Flaw::Level))?;
+            let level = self.chain.head.with(|head| head.progress.level);
+            mandate.proposal.action.check_level(&self.node.cluster, level).or(Err(Flaw::Level))?;
         }
         self.try_check_waiting();
         let ((exposed, known), origin) =
-            (self.find_all(&held.fingerprints), &self.shared.cluster.origin);
+            (self.find_all(&held.fingerprints), &self.node.cluster.origin);
         let mut limits = BlockLimits::at(held.block.time_ms).beside(held.block.batch_cost_us());
         let mut unchecked = Vec::new();
         for (bytes, known) in held.block.updates.iter().zip(known) {
@@ -97,7 +103,7 @@ impl Intake {
 
     /// What a block that has won votes costs a replica at most.
     pub fn cost_us(&self, held: &Held) -> u32 {
-        let parse = |bytes: &Bytes| Request::parse(bytes.clone(), &self.shared.cluster.origin);
+        let parse = |bytes: &Bytes| Request::parse(bytes.clone(), &self.node.cluster.origin);
         let updates = held.block.updates.iter().flat_map(parse).map(|update| update.cost_us());
         *held.cost_us.get_or_init(|| updates.fold(held.block.batch_cost_us(), u32::saturating_add))
     }
@@ -141,10 +147,10 @@ impl Intake {
         if self.is_out_of_memory() {
             return Proposal::default();
         }
-        let (shared, included) = (&*self.shared, BTreeSet::from_iter(&held.fingerprints));
-        let (mut review, signers) = (Proposal::default(), Signers::of(shared));
+        let included = BTreeSet::from_iter(&held.fingerprints);
+        let (mut review, signers) = (Proposal::default(), Signers::of(&self.node, &self.chain));
         let cost_us = |bytes: &Bytes| {
-            Request::parse(bytes.clone(), &shared.cluster.origin).map_or(0, |it| it.cost_us())
+            Request::parse(bytes.clone(), &self.node.cluster.origin).map_or(0, |it| it.cost_us())
         };
         let mut block_us = held.block.updates.iter().map(cost_us).scan(0, |sum, cost_us| {
             *sum += u64::from(cost_us);

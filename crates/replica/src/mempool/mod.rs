@@ -4,6 +4,7 @@
 mod admission;
 mod content;
 mod fairness;
+mod held;
 mod load;
 mod notary;
 mod pool;
@@ -13,20 +14,20 @@ mod tests;
 mod window;
 
 use crate::{
-    Runtime,
-    clock::now_ms,
-    consensus::Held,
+    dates::Dates,
     net::{inbox::Inbox, links::Outbox},
-    shared::Shared,
-    store::image_bytes,
-    watched::Watched,
 };
 use commonware_utils::sync::Mutex;
 use content::NOTICE_BYTES;
 use pool::{Pool, Waiter};
 use response::{Answer, Unknown, is_for_stranger, verdict};
+use septet_follower::{
+    Chain, Node,
+    runtime::{Reader, Runtime, Watched, now_ms},
+    store::image_bytes,
+};
 use septet_ledger::{
-    Executed, Notice, Rooms, Site, State, Tenure,
+    CannotVote, Executed, Notice, Rooms, Site, State, Tenure,
     operators::{Action, Mandate},
     update::acknowledgment::{self, Room},
 };
@@ -38,6 +39,8 @@ use std::{
 };
 use window::Signers;
 
+pub use content::Proposal;
+pub use held::Held;
 pub use notary::Notary;
 pub use response::Reply;
 
@@ -61,7 +64,10 @@ pub fn notice_fingerprint(notice: &Notice) -> Fingerprint {
 }
 
 pub struct Intake {
-    shared: Arc<Shared>,
+    node: Arc<Node>,
+    chain: Arc<Chain>,
+    dates: Arc<Dates>,
+    disk_fault: Reader<Option<CannotVote>>,
     pub notary: Arc<Notary>,
     pool: Watched<Pool>,
     /// Held while clients' updates are checked, so that they enter the pool in their order.
@@ -72,9 +78,15 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn new(shared: Arc<Shared>, notary: Arc<Notary>) -> Self {
+    pub fn new(
+        node: Arc<Node>,
+        chain: Arc<Chain>,
+        dates: Arc<Dates>,
+        disk_fault: Reader<Option<CannotVote>>,
+        notary: Arc<Notary>,
+    ) -> Self {
         let (pool, checking, max_state_bytes, rooms) = Default::default();
-        Self { shared, notary, pool, checking, max_state_bytes, rooms }
+        Self { node, chain, dates, disk_fault, notary, pool, checking, max_state_bytes, rooms }
     }
 
     /// From this size of the state on, the replica has no part in ordering updates.
@@ -84,7 +96,7 @@ impl Intake {
 
     /// The size of the sealed state, against that limit.
     pub fn state_percent(&self) -> u64 {
-        let both = self.max_state_bytes.get().zip(self.shared.sealed.get());
+        let both = self.max_state_bytes.get().zip(self.chain.sealed.get());
         both.map_or(0, |(max, it)| 100 * image_bytes([&it.state().zone, &it.state().books]) / max)
     }
 
@@ -136,7 +148,7 @@ impl Intake {
     pub fn block_gap(&self) -> Duration {
         let (rate, turnaround) =
             self.pool.with(|it| (it.load.updates_per_s(), it.load.turnaround()));
-        self.shared.timing.block_gap(rate, turnaround)
+        self.node.timing.block_gap(rate, turnaround)
     }
 
     /// When clients handed these updates in, for those that they handed in here.
@@ -153,8 +165,8 @@ impl Intake {
 
     /// Holds `notice` for a leader, if the log has use for it. True if so.
     pub fn post(&self, notice: Notice) -> bool {
-        let shared = &self.shared;
-        let (affairs, cluster) = (shared.head.with(|head| head.affairs.clone()), &shared.cluster);
+        let (affairs, cluster) =
+            (self.chain.head.with(|head| head.affairs.clone()), &self.node.cluster);
         let signer = affairs.signer_of(cluster, &notice);
         let fits = borsh::object_length(&notice).is_ok_and(|bytes| bytes <= NOTICE_BYTES);
         let genuine = fits && affairs.accepts(cluster, &notice);
@@ -238,7 +250,7 @@ impl Intake {
     /// Acknowledges, or refuses for good, all updates whose outcome `exposed` holds.
     pub fn settle(&self, exposed: Arc<State>) {
         // The version before is freed, and the senders are woken, outside the lock.
-        let signers = Signers::of(&self.shared);
+        let signers = Signers::of(&self.node, &self.chain);
         let (settled, _before) = self.pool.with(|pool| {
             if let Some(came_at) = pool.decided.get(&exposed.height()).and_then(|it| it.came_at) {
                 pool.load.note_turnaround(signers.now.saturating_sub(came_at));
@@ -255,7 +267,7 @@ impl Intake {
             Gossip::Hello(hello) => self.hello(peer.site, hello),
             // A report that has waited would otherwise pass for a wrong date.
             Gossip::Date(report) => {
-                self.shared.dates.quorum.hear(peer.site, report, came_at.as_millis() as u64)
+                self.dates.quorum.hear(peer.site, report, came_at.as_millis() as u64)
             }
             Gossip::Notice(notice) => drop(self.post(*notice)),
             Gossip::Updates(updates) => {
@@ -268,12 +280,12 @@ impl Intake {
     /// Passes on the updates for which clients wait here, since `nsupdate` tells only one
     /// replica, and sends away the clients that have waited too long.
     pub async fn tend(&self, ctx: impl Runtime, outbox: &Outbox<Gossip>) {
-        let Shared { meter, timing, .. } = &*self.shared;
+        let Node { meter, timing, .. } = &*self.node;
         loop {
             self.pool.until(|pool| !pool.pending.is_empty() || !pool.unchecked.is_empty()).await;
             ctx.sleep(GOSSIP_PERIOD).await;
             self.try_check_waiting();
-            let signers = Signers::of(&self.shared);
+            let signers = Signers::of(&self.node, &self.chain);
             let (late, due) = self.pool.update(|pool| {
                 pool.watch_for_overload(signers);
                 let now_ms = now_ms(&ctx);

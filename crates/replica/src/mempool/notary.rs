@@ -3,9 +3,10 @@
 //!
 //! Rule: both use the voting key. An attacker who moves never has f + 1 of one key period.
 
-use crate::{secrets::Keyring, shared::Shared};
+use crate::secrets::Keyring;
 use commonware_utils::sync::Mutex;
 use domain::base::iana::Rcode;
+use septet_follower::{Milestone, Node};
 use septet_ledger::{
     SizeClaim, Version,
     update::acknowledgment::{self, Acknowledgment, Finding, Room, SealedRoster, TreeSignature},
@@ -20,21 +21,22 @@ use std::sync::Arc;
 const STRANGERS_PER_S: u32 = 500;
 
 pub struct Notary {
-    shared: Arc<Shared>,
+    node: Arc<Node>,
+    stored: Milestone,
     pub keyring: Arc<Keyring>,
     /// The current second, and the strangers served in it.
     strangers: Mutex<(u64, u32)>,
 }
 
 impl Notary {
-    pub fn new(shared: Arc<Shared>, keyring: Arc<Keyring>) -> Self {
-        Self { shared, keyring, strangers: Mutex::default() }
+    pub fn new(node: Arc<Node>, stored: Milestone, keyring: Arc<Keyring>) -> Self {
+        Self { node, stored, keyring, strangers: Mutex::default() }
     }
 
     /// Whether one more stranger may have a signature.
     pub fn has_time_for_stranger(&self) -> bool {
         let (now_s, (second, served)) =
-            (self.shared.meter.now().as_secs(), &mut *self.strangers.lock());
+            (self.node.meter.now().as_secs(), &mut *self.strangers.lock());
         if *second != now_s {
             (*second, *served) = (now_s, 0);
         }
@@ -45,7 +47,7 @@ impl Notary {
     /// Gives the server the key of the stored version. A guard learns the keys from the version that
     /// is served, so the server keeps its old one until that has the new one, or is out of date.
     pub async fn keep_key_current(&self, exposed: &Exposed, tls: &ServerKey) {
-        let (stored, mut views) = (&self.shared.stored, exposed.subscribe());
+        let (stored, mut views) = (&self.stored, exposed.subscribe());
         let mut version = stored.after(0).await;
         loop {
             let roster = &version.state().affairs.roster;
@@ -58,7 +60,7 @@ impl Notary {
             while tls.is_set() && serves_older() {
                 let _ = views.changed().await;
             }
-            tls.set(self.keyring.statement_key(self.shared.site, roster));
+            tls.set(self.keyring.statement_key(self.node.site, roster));
             let has_other_keys =
                 |it: &Arc<Version>| it.state().affairs.roster.voting_keys() != keys;
             drop(version);
@@ -68,10 +70,10 @@ impl Notary {
 
     /// The size of the stored version for a scout, if this incarnation is in force.
     pub fn sign_size(&self) -> Option<SizeClaim> {
-        let (Shared { cluster, site, .. }, version) = (&*self.shared, self.shared.stored.get()?);
+        let (Node { cluster, site, .. }, version) = (&*self.node, self.stored.get()?);
         let state = version.state();
         let key = self.keyring.statement_key(*site, &state.affairs.roster)?;
-        let bytes = crate::store::image_bytes([&state.zone, &state.books]);
+        let bytes = septet_follower::store::image_bytes([&state.zone, &state.books]);
         Some(with_clean_stack(|| SizeClaim::sign(cluster, &version, *site, bytes, &key)))
     }
 
@@ -88,7 +90,7 @@ impl Notary {
         nonce: u64,
         version: &Version,
     ) -> Option<(TreeSignature, Vec<VotingKey>)> {
-        let (site, roster) = (self.shared.site, &version.state().affairs.roster);
+        let (site, roster) = (self.node.site, &version.state().affairs.roster);
         let key = self.keyring.statement_key(site, roster)?;
         let update = acknowledgment::newest_digest(nonce, version.seal());
         let finding = Finding { zone_key: version.key(), update, rcode: 0, extended_error: 0 };
@@ -99,10 +101,10 @@ impl Notary {
     /// with the [digest](acknowledgment::digest) of its update, and the room in its quota.
     pub fn sign(&self, mut verdicts: Vec<(Hash, Option<Room>, &mut Verdict)>) {
         verdicts.retain(|(.., verdict)| verdict.rcode != Rcode::SERVFAIL);
-        let Some(version) = self.shared.stored.get().filter(|_| !verdicts.is_empty()) else {
+        let Some(version) = self.stored.get().filter(|_| !verdicts.is_empty()) else {
             return;
         };
-        let (site, roster) = (self.shared.site, &version.state().affairs.roster);
+        let (site, roster) = (self.node.site, &version.state().affairs.roster);
         let Some(key) = self.keyring.statement_key(site, roster) else { return };
         let zone_key = version.key();
         let findings = Vec::from_iter(verdicts.iter().map(|(update, room, verdict)| {

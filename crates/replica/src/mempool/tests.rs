@@ -500,7 +500,7 @@ fn an_order_that_takes_the_date_back_passes_all_others() {
     let order = |action, nonce: usize| {
         let mut mandate = log.mandate(action);
         mandate.proposal.nonce[0] = nonce as u8;
-        mandate.proposal.expires_s = (intake.shared.date_ms() / 1000 + 600) as u32;
+        mandate.proposal.expires_s = (intake.node.date_ms() / 1000 + 600) as u32;
         intake.order(&mandate);
         mandate
     };
@@ -820,7 +820,7 @@ fn attempt(log: &Log, id: u8, label: &[u8; 2]) -> Bytes {
 /// All that waits in the fair queue.
 fn queued(intake: &Intake) -> Vec<Bytes> {
     intake.check_waiting();
-    let later = intake.shared.meter.now() + Duration::from_secs(1);
+    let later = intake.node.meter.now() + Duration::from_secs(1);
     intake.pool.with(|pool| {
         let bytes = |arrival| pool.pending[&arrival].update.request().bytes().clone();
         pool.queue.due(later).into_iter().map(|due| bytes(due.arrival)).collect()
@@ -834,7 +834,7 @@ fn every_loser_of_a_race_is_refused_for_good_even_while_the_signers_are_behind()
     log.append(|block| block.updates.push(winner));
     intake.settle(Arc::new(log.state().clone()));
     // A crowd has just been refused, in a block that has waited for its seal for a long time.
-    let (id, now) = (request(&ordinary(&log, 99, 0)).id(), intake.shared.meter.now());
+    let (id, now) = (request(&ordinary(&log, 99, 0)).id(), intake.node.meter.now());
     let refused = |k: u32| Decided { id, owner: Owner(10 + k), cost_us: 0, is_saved: false };
     intake.pool.with(|pool| {
         pool.executed(1_000, &[refused(0)], Duration::ZERO);

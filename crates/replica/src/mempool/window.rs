@@ -15,7 +15,7 @@
 //! much then keeps waiting, that is an *overload*, and the queue is cut to twice what is proven.
 //! A longer one would only add to the work for each block.
 
-use crate::shared::Shared;
+use septet_follower::{Chain, Node};
 use septet_ledger::Block;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -54,9 +54,9 @@ pub struct Signers {
 }
 
 impl Signers {
-    pub fn of(shared: &Shared) -> Self {
-        let (sealed_height, now) = (shared.sealed.height(), shared.meter.now());
-        Self { sealed_height, usual_time: shared.timing.backlog, now }
+    pub fn of(node: &Node, chain: &Chain) -> Self {
+        let (sealed_height, now) = (chain.sealed.height(), node.meter.now());
+        Self { sealed_height, usual_time: node.timing.backlog, now }
     }
 
     /// Also about the longest that proven work can make an update wait in the log, on any machine.

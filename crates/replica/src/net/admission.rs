@@ -3,18 +3,16 @@
 //! A new one is admitted as soon as its ticket is executed. One that is replaced has no vote any
 //! more, but may have queries to finish and leases to give back, and so is cut off later.
 
-use crate::{
-    Runtime,
-    net::{
-        link_pair::Aliases,
-        links::{Directory, public_key},
-    },
-    shared::Shared,
+use super::Net;
+use crate::net::{
+    link_pair::Aliases,
+    links::{Directory, public_key},
 };
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_macros::select;
 use commonware_p2p::{Address, AddressableManager, AddressableTrackedPeers, authenticated::lookup};
 use commonware_utils::ordered::Map;
+use septet_follower::runtime::Runtime;
 use septet_ledger::Site;
 use septet_protocol::Identity;
 use std::{
@@ -53,7 +51,7 @@ impl Admitted {
 
 pub async fn follow_rosters(
     ctx: impl Runtime,
-    shared: &Shared,
+    net: &Net,
     mut oracle: lookup::Oracle<PublicKey>,
     names: &Directory,
     aliases: &Aliases,
@@ -61,17 +59,17 @@ pub async fn follow_rosters(
     let mut admitted = Admitted::default();
     for generation in 0.. {
         let (height, stored_height) =
-            (shared.head.with(|head| head.progress.height), shared.stored.height());
-        if admitted.follow(named(shared), shared.timing.farewell, ctx.current()) {
+            (net.chain.head.with(|head| head.progress.height), net.chain.stored.height());
+        if admitted.follow(named(net), net.node.timing.farewell, ctx.current()) {
             let named = admitted.peers.iter().map(|(id, (site, _))| (*id, (*site, public_key(id))));
             *names.write() = named.collect();
-            let others = admitted.peers.keys().filter(|id| **id != shared.identity);
+            let others = admitted.peers.keys().filter(|id| **id != net.node.identity);
             aliases.assign(others.map(public_key));
             // Only one end of a link dials. A dialer refuses calls from the peer that it dials,
             // so on a slow network two would refuse each other for ever.
             let [dialed, awaited] = [true, false].map(|dials| {
                 let peers =
-                    admitted.peers.iter().filter(|(id, _)| (**id > shared.identity) == dials);
+                    admitted.peers.iter().filter(|(id, _)| (**id > net.node.identity) == dials);
                 Map::from_iter_dedup(peers.flat_map(|(id, (_, at))| {
                     let peer = public_key(id);
                     let connections = aliases.of(&peer).into_iter().chain([peer]);
@@ -81,25 +79,25 @@ pub async fn follow_rosters(
             oracle.track(generation, AddressableTrackedPeers::new(dialed, awaited));
         }
         select! {
-            _ = shared.head.until(|head| head.progress.height != height) => {},
-            _ = shared.stored.after(stored_height) => {},
-            _ = ctx.sleep(shared.timing.retry) => {},
+            _ = net.chain.head.until(|head| head.progress.height != height) => {},
+            _ = net.chain.stored.after(stored_height) => {},
+            _ = ctx.sleep(net.node.timing.retry) => {},
         }
     }
 }
 
-fn named(shared: &Shared) -> Peers {
-    let (head, stored) = (shared.head.get(), shared.stored.get());
+fn named(net: &Net) -> Peers {
+    let (head, stored) = (net.chain.head.get(), net.chain.stored.get());
     let in_force_on_disk = stored.iter().flat_map(|v| &v.state().affairs.roster.sites);
     let at_head = head
         .affairs
         .incarnations()
         .filter_map(|(site, member)| Some((head.affairs.roster.machine_of(site, member)?, member)));
     (in_force_on_disk.map(|card| (card, &card.member)).chain(at_head))
-        .filter(|(card, member)| !shared.is_forked_peer(card.id, &member.identity))
+        .filter(|(card, member)| !net.peers.is_forked_peer(card.id, &member.identity))
         .map(|(card, member)| {
             let address = card.link_address(member.incarnation);
-            (member.identity, (card.id, shared.conduct.route(address)))
+            (member.identity, (card.id, net.hooks.route(address)))
         })
         .collect()
 }

@@ -5,12 +5,14 @@
 //! first. Where a message can be dear, it is [served](Inbox::serve) on a thread of that lane's own,
 //! and its sender is charged the CPU time that it has really taken, whatever its form.
 
-use crate::{Runtime, net::lane::Receiving, shared::Shared, watched::Watched};
+use super::Net;
+use crate::net::lane::Receiving;
 use borsh::BorshDeserialize;
 use commonware_macros::select;
 use commonware_p2p::Receiver as _;
 use commonware_runtime::IoBuf;
 use futures::FutureExt as _;
+use septet_follower::runtime::{Runtime, Watched};
 use septet_protocol::{Identity, Peer, wire::Lane};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -44,7 +46,7 @@ impl<M: BorshDeserialize + 'static> Inbox<M> {
     /// The next well-formed message, from each peer in turn. Safe to cancel. It is for lanes whose
     /// messages cost little more than to copy them.
     pub async fn recv(&mut self) -> (Peer, M) {
-        let shared = self.receiver.ends.shared.clone();
+        let net = self.receiver.ends.net.clone();
         loop {
             if self.queue.next().is_none() {
                 self.queue.push(arrival(&mut self.receiver).await);
@@ -52,8 +54,8 @@ impl<M: BorshDeserialize + 'static> Inbox<M> {
             let arrived = std::iter::from_fn(|| arrival(&mut self.receiver).now_or_never());
             arrived.take(MAX_QUEUED).for_each(|it| self.queue.push(it));
             let Some(queued) = self.queue.pop() else { continue };
-            self.queue.charge(&queued.peer, MIN_WORK, shared.meter.now());
-            if let Some(message) = queued.decode(&shared) {
+            self.queue.charge(&queued.peer, MIN_WORK, net.node.meter.now());
+            if let Some(message) = queued.decode(&net) {
                 return (queued.peer, message);
             }
         }
@@ -67,11 +69,11 @@ impl<M: BorshDeserialize + 'static> Inbox<M> {
         mut handle: impl FnMut(Peer, M, Duration) + Send + 'static,
     ) {
         let Self { mut receiver, queue, .. } = self;
-        let (shared, queue) = (receiver.ends.shared.clone(), Arc::new(Watched::new(queue)));
+        let (net, queue) = (receiver.ends.net.clone(), Arc::new(Watched::new(queue)));
         let sorted = queue.clone();
         let work = ctx.child("work").dedicated().spawn(move |ctx| async move {
             loop {
-                let (now, due_at) = (shared.meter.now(), queue.with(|it| it.due_at()));
+                let (now, due_at) = (net.node.meter.now(), queue.with(|it| it.due_at()));
                 let Some(due_at) = due_at else {
                     queue.until(|it| it.due_at().is_some()).await;
                     continue;
@@ -83,11 +85,11 @@ impl<M: BorshDeserialize + 'static> Inbox<M> {
                     }
                 } else if let Some(queued) = queue.with(FairQueue::pop) {
                     let (peer, used) = (queued.peer, septet_server::thread_time());
-                    if let Some(message) = queued.decode(&shared) {
+                    if let Some(message) = queued.decode(&net) {
                         handle(peer, message, queued.came_at);
                     }
                     drop(queued);
-                    let (used, ended) = (septet_server::thread_time() - used, shared.meter.now());
+                    let (used, ended) = (septet_server::thread_time() - used, net.node.meter.now());
                     queue.with(|it| it.charge_for_time(&peer, used, now..ended));
                 }
             }
@@ -113,7 +115,7 @@ async fn arrival(receiver: &mut Receiving) -> Queued {
             return std::future::pending().await;
         };
         if let Some(peer) = receiver.ends.peer(&key) {
-            return Queued { peer, bytes, came_at: receiver.ends.shared.meter.now() };
+            return Queued { peer, bytes, came_at: receiver.ends.net.node.meter.now() };
         }
     }
 }
@@ -125,13 +127,13 @@ struct Queued {
 }
 
 impl Queued {
-    fn decode<M: BorshDeserialize>(&self, shared: &Shared) -> Option<M> {
+    fn decode<M: BorshDeserialize>(&self, net: &Net) -> Option<M> {
         let Peer { site, identity } = self.peer;
-        if shared.is_forked_peer(site, &identity) {
+        if net.peers.is_forked_peer(site, &identity) {
             return None;
         }
         let decoded = borsh::from_slice(self.bytes.as_ref());
-        decoded.inspect_err(|_| shared.blame(site, "a malformed message")).ok()
+        decoded.inspect_err(|_| net.peers.blame(site, "a malformed message")).ok()
     }
 }
 

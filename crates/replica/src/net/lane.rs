@@ -4,13 +4,10 @@
 //! more bytes than any honest one would is cut off for a while, before its messages are queued
 //! a second time or looked at.
 
-use crate::{
-    Runtime,
-    net::{
-        link_pair::{Aliases, LinkBlocker},
-        links::Directory,
-    },
-    shared::Shared,
+use super::Net;
+use crate::net::{
+    link_pair::{Aliases, LinkBlocker},
+    links::Directory,
 };
 use bytes::{Buf, Bytes};
 use commonware_actor::{Feedback, Unreliable};
@@ -20,6 +17,7 @@ use commonware_p2p::{
     utils::mux,
 };
 use commonware_runtime::{Clock, IoBuf, IoBufs};
+use septet_follower::runtime::Runtime;
 use septet_protocol::{Identity, Peer, wire::Lane};
 use std::{
     collections::BTreeMap,
@@ -88,7 +86,7 @@ impl Early {
 #[derive(Clone)]
 pub struct Ends {
     pub lane: Lane,
-    pub shared: Arc<Shared>,
+    pub net: Arc<Net>,
     pub directory: Directory,
     pub aliases: Arc<Aliases>,
 }
@@ -101,7 +99,7 @@ impl Ends {
             Recipients::Some(peers) => peers,
             Recipients::All => {
                 let directory = self.directory.read();
-                let others = directory.iter().filter(|(id, _)| **id != self.shared.identity);
+                let others = directory.iter().filter(|(id, _)| **id != self.net.node.identity);
                 others.map(|(_, (_, key))| key.clone()).collect()
             }
         };
@@ -115,7 +113,7 @@ impl Ends {
         let identity = Identity::try_from(&key[..]).expect("an Ed25519 key has 32 bytes");
         let site = self.directory.read().get(&identity)?.0;
         // Its link is about to be closed, but messages may be queued already.
-        (!self.shared.is_forked_peer(site, &identity)).then_some(Peer { site, identity })
+        (!self.net.peers.is_forked_peer(site, &identity)).then_some(Peer { site, identity })
     }
 }
 
@@ -148,14 +146,14 @@ impl<C: CheckedSender<PublicKey = PublicKey>> CheckedSender for Checked<'_, C> {
 
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
         let ends = self.1;
-        if !ends.shared.conduct.diverts() {
+        if !ends.net.hooks.diverts() {
             // Gossip can wait: a block or a version may hold up queries, and gossip only an update.
             return self.0.send(message, priority && ends.lane != Lane::Gossip);
         }
         let mut message: IoBufs = message.into();
         let message: Bytes = message.copy_to_bytes(message.remaining());
         for to in self.recipients().iter().filter_map(|key| ends.peer(key)) {
-            ends.shared.conduct.divert(ends.lane, to, message.clone());
+            ends.net.hooks.divert(ends.lane, to, message.clone());
         }
         Unreliable::new(Feedback::Ok)
     }
@@ -190,7 +188,7 @@ impl Receiving {
     }
 
     fn has_room_for(&mut self, from: Identity, message: &IoBuf) -> bool {
-        let epoch = || self.ends.shared.head.with(|head| head.progress.epoch);
+        let epoch = || self.ends.net.chain.head.with(|head| head.progress.epoch);
         !matches!(self.ends.lane, Lane::Votes | Lane::Certificates | Lane::Repairs)
             || self.early.admits(from, message, epoch())
     }
@@ -206,15 +204,15 @@ impl Receiver for Receiving {
             let key = self.ends.aliases.peer(&key);
             let Some(Peer { site, identity }) = self.ends.peer(&key) else { continue };
             if message.len() > self.ends.lane.max_bytes() {
-                self.ends.shared.blame(site, "an oversized message");
+                self.ends.net.peers.blame(site, "an oversized message");
             } else if self.bytes.take(site, message.len(), (self.now)()) {
-                self.ends.shared.meter.peer_bytes.inc_by(message.len() as u64);
+                self.ends.net.node.meter.peer_bytes.inc_by(message.len() as u64);
                 if !self.has_room_for(identity, &message) {
                     continue;
                 }
                 return Ok((key, message));
             } else {
-                self.ends.shared.suspect(site, "a flood");
+                self.ends.net.peers.suspect(site, "a flood");
             }
             self.blocker.block(key);
         }

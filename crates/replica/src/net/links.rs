@@ -2,18 +2,15 @@
 //!
 //! A link may drop any message. Each stage repeats what it must.
 
-use crate::{
-    Runtime,
-    net::{
-        admission::{MAX_INCARNATIONS_PER_SITE, follow_rosters},
-        inbox::Inbox,
-        lane::{Ends, Receiving, Sending},
-        link_pair::{Aliases, LinkBlocker, Paired},
-        metered::Metered,
-        negotiation::Negotiating,
-        watchdog::Watchdog,
-    },
-    shared::Shared,
+use super::Net;
+use crate::net::{
+    admission::{MAX_INCARNATIONS_PER_SITE, follow_rosters},
+    inbox::Inbox,
+    lane::{Ends, Receiving, Sending},
+    link_pair::{Aliases, LinkBlocker, Paired},
+    metered::Metered,
+    negotiation::Negotiating,
+    watchdog::Watchdog,
 };
 use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -31,6 +28,7 @@ use commonware_utils::{
     NZU32, NZUsize,
     sync::{Mutex, RwLock},
 };
+use septet_follower::runtime::Runtime;
 use septet_ledger::Site;
 use septet_protocol::{Identity, Peer, encode, wire::Lane};
 use std::{collections::BTreeMap, marker::PhantomData, net::SocketAddr, sync::Arc, time::Duration};
@@ -66,7 +64,7 @@ pub fn public_key(identity: &Identity) -> PublicKey {
 /// Starts the links. The task ends only if they fail.
 pub fn start<E: Runtime>(
     mut ctx: E,
-    shared: &Arc<Shared>,
+    net: &Arc<Net>,
     key: PrivateKey,
     listen: SocketAddr,
 ) -> (Links<E>, Handle<anyhow::Result<()>>) {
@@ -77,19 +75,17 @@ pub fn start<E: Runtime>(
     let handshake = sake::Sake { signer, synchrony_bound: any, max_handshake_age: any, version };
     let handshake = cups::Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1);
     let directory = Directory::default();
-    let handshake =
-        Watchdog::new(handshake, ctx.child("watchdog"), shared.clone(), directory.clone());
-    let handshake = Negotiating(handshake, shared.cluster.protocols);
-    let handshake =
-        Metered::new(handshake, ctx.child("metered"), shared.clone(), directory.clone());
+    let handshake = Watchdog::new(handshake, ctx.child("watchdog"), net.clone(), directory.clone());
+    let handshake = Negotiating(handshake, net.node.cluster.protocols);
+    let handshake = Metered::new(handshake, ctx.child("metered"), net.clone(), directory.clone());
     let aliases = Aliases::new(&mut ctx);
     let handshake = Paired(handshake, aliases.clone());
-    let max_peers = 2 * shared.cluster.genesis.sites.len() * MAX_INCARNATIONS_PER_SITE + 1;
-    let handshake_limit = Duration::from_secs(2) + shared.timing.retry;
+    let max_peers = 2 * net.node.cluster.genesis.sites.len() * MAX_INCARNATIONS_PER_SITE + 1;
+    let handshake_limit = Duration::from_secs(2) + net.node.timing.retry;
     // What one address can keep open, with its burst of a second: for each hostile site, and once
     // more for strangers and honest sites. So hostile sites cannot take all places.
     let of_one_address = HANDSHAKES_PER_S * (handshake_limit.as_secs() as u32 + 2);
-    let handshakes = (shared.cluster.faults() as u32 + 1) * of_one_address;
+    let handshakes = (net.node.cluster.faults() as u32 + 1) * of_one_address;
     let config = lookup::Config {
         // A restarted peer may be the fifth vote, so it must be found again at once.
         dial_frequency: Duration::from_millis(5),
@@ -97,7 +93,7 @@ pub fn start<E: Runtime>(
         handshake_timeout: handshake_limit,
         max_concurrent_handshakes: NZU32!(handshakes),
         // Also how long the dialer may take to notice that a link has gone.
-        peer_connection_cooldown: shared.timing.redial,
+        peer_connection_cooldown: net.node.timing.redial,
         // A reader takes one ping in half this time, and holds up all that is behind the next. So
         // a stalled link must be dead before two can pile up. Leases keep a live one busy.
         ping_frequency: Duration::from_secs(60),
@@ -108,7 +104,7 @@ pub fn start<E: Runtime>(
         tracked_peer_sets: NZUsize!(1),
         ..lookup::Config::local(
             handshake,
-            &shared.cluster.id,
+            &net.node.cluster.id,
             listen,
             NZUsize!(max_peers),
             MAX_MESSAGE_BYTES as u32,
@@ -125,7 +121,7 @@ pub fn start<E: Runtime>(
         let quota = Quota::per_second(NZU32!(per_second)).allow_burst(NZU32!(burst));
         let (sender, receiver) = network.register(lane as u64, quota);
         let (directory, aliases) = (directory.clone(), aliases.clone());
-        let ends = Ends { lane, shared: shared.clone(), directory, aliases };
+        let ends = Ends { lane, net: net.clone(), directory, aliases };
         senders.insert(lane, (sender.clone(), ends.clone()));
         let receiving = Receiving::new(ctx.child("lane"), receiver, ends.clone(), blocker.clone());
         (Sending(sender, ends), receiving)
@@ -148,12 +144,12 @@ pub fn start<E: Runtime>(
             sender.clone().send(to, bytes, true);
         }),
     };
-    let (network, shared) = (network.start(), shared.clone());
+    let (network, net) = (network.start(), net.clone());
     let task = ctx.child("rosters").spawn(move |ctx| async move {
         select! {
             _ = network => {},
-            _ = beat(ctx.child("heartbeats"), heartbeats.0, shared.timing.renewal) => {},
-            _ = follow_rosters(ctx, &shared, oracle, &directory, &aliases) => {},
+            _ = beat(ctx.child("heartbeats"), heartbeats.0, net.node.timing.renewal) => {},
+            _ = follow_rosters(ctx, &net, oracle, &directory, &aliases) => {},
         }
         None.with_context(|| format!("the peer links on {listen} failed: is the port free?"))
     });
@@ -208,9 +204,9 @@ impl<M: BorshSerialize> Outbox<M> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::meter::Meter;
     use commonware_p2p::Blocker as _;
     use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
+    use septet_follower::{Follower, Honest, Node, runtime::Writer};
     use septet_ledger::{Cluster, Protocols, testing::Log};
     use septet_protocol::wire::Gossip;
 
@@ -221,20 +217,24 @@ mod tests {
         ctx: &Context,
         site: Site,
         [oldest, newest]: [u16; 2],
-    ) -> (Links<Context>, Arc<Shared>) {
-        let (log, mut shared) = (Log::new(1, 0), Shared::for_test());
+    ) -> (Links<Context>, Arc<Net>) {
+        let log = Log::new(1, 0);
         let card = &log.cluster.genesis.sites[usize::from(site) - 1];
         let (clock, began) = (ctx.child("meter"), ctx.current());
-        let own = Arc::get_mut(&mut shared).unwrap();
-        own.meter = Meter::new(Arc::new(move || clock.current().duration_since(began).unwrap()));
+        let uptime = Arc::new(move || clock.current().duration_since(began).unwrap());
         let mut cluster = Cluster::new(log.cluster.genesis.clone()).unwrap();
         cluster.protocols = Protocols { oldest, newest };
-        own.cluster = cluster.into();
-        (own.site, own.identity) = (site, card.member.identity);
+        let date = Arc::new(std::time::SystemTime::now);
+        let mut own = Node::new(cluster.into(), site, uptime, date).unwrap();
+        (own.incarnation, own.identity) = (1, card.member.identity);
         let seed = Bytes::copy_from_slice(log.keys.identities[&own.identity].as_bytes());
         let ctx = ctx.child("links").with_attribute("site", site);
         let key = PrivateKey::decode(seed).unwrap();
-        (start(ctx, &shared, key, card.link_address(1)).0, shared)
+        let links_made = Writer::default();
+        let Follower { node, chain, peers, .. } =
+            Follower::new(own, Arc::default(), links_made.reader());
+        let net = Arc::new(Net::new(node, chain, peers, Arc::new(Honest), links_made));
+        (start(ctx, &net, key, card.link_address(1)).0, net)
     }
 
     #[test]
@@ -247,13 +247,13 @@ mod tests {
                     ends.iter().for_each(|end| end.0.gossip.0.broadcast(&Gossip::Hello([0; 16])));
                     ctx.sleep(Duration::from_millis(2)).await;
                 }
-                for (links, shared) in &mut ends {
+                for (links, net) in &mut ends {
                     let heard = select! {
                         _ = links.gossip.1.recv() => true,
                         _ = ctx.sleep(Duration::from_secs(1)) => false,
                     };
                     assert_eq!(heard, is_heard, "{theirs:?}");
-                    assert!(shared.lies.lock().is_empty() && shared.suspicions.lock().is_empty());
+                    assert!(net.peers.lies().is_empty() && net.peers.suspicions().is_empty());
                 }
             });
         }
@@ -279,7 +279,7 @@ mod tests {
                 }
             };
             assert!(heard_in(2).await > 0);
-            victim.blocker.block(public_key(&peer.identity));
+            victim.blocker.block(public_key(&peer.node.identity));
             let _on_their_way = heard_in(1).await;
             assert_eq!(heard_in(8).await, 0, "it is still heard");
             assert!(heard_in(4).await > 0, "its link stays dead");

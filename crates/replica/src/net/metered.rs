@@ -1,9 +1,7 @@
 //! Holds the reading end of every link to its peer's [budget](crate::net::budget).
 
-use crate::{
-    net::{budget::Verdict, links::Directory},
-    shared::Shared,
-};
+use super::Net;
+use crate::net::{budget::Verdict, links::Directory};
 use bytes::Buf;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_runtime::{Clock, IoBufs, Sink, Stream};
@@ -18,7 +16,7 @@ use std::{sync::Arc, time::Duration};
 pub struct Metered<U>(U, Arc<Meter>);
 
 struct Meter {
-    shared: Arc<Shared>,
+    net: Arc<Net>,
     directory: Directory,
     sleep: Box<dyn Fn(Duration) -> BoxFuture<'static, ()> + Send + Sync>,
 }
@@ -42,16 +40,16 @@ pub enum Error<E> {
 }
 
 impl<U> Metered<U> {
-    pub fn new(inner: U, clock: impl Clock, shared: Arc<Shared>, directory: Directory) -> Self {
+    pub fn new(inner: U, clock: impl Clock, net: Arc<Net>, directory: Directory) -> Self {
         let sleep = Box::new(move |length| Box::pin(clock.sleep(length)) as _);
-        Self(inner, Arc::new(Meter { shared, directory, sleep }))
+        Self(inner, Arc::new(Meter { net, directory, sleep }))
     }
 }
 
 impl<R> Reader<R> {
     fn new(inner: R, meter: Arc<Meter>, peer: &PublicKey) -> Self {
         let peer = Identity::try_from(&peer[..]).expect("an Ed25519 key has 32 bytes");
-        let made_at = meter.shared.meter.now();
+        let made_at = meter.net.node.meter.now();
         Self { inner, meter, peer, made_at, verdict: Verdict::Read, has_spoken: false }
     }
 }
@@ -60,7 +58,7 @@ impl<R: Receiver> Receiver for Reader<R> {
     type Error = Error<R::Error>;
 
     async fn recv(&mut self) -> Result<IoBufs, Self::Error> {
-        let Meter { shared, directory, sleep } = &*self.meter;
+        let Meter { net, directory, sleep } = &*self.meter;
         match std::mem::replace(&mut self.verdict, Verdict::Read) {
             Verdict::Read => {}
             Verdict::Wait(length) => sleep(length).await,
@@ -71,7 +69,7 @@ impl<R: Receiver> Receiver for Reader<R> {
             }
         }
         // Both connections go. What has piled up on the other would pass for a relapse.
-        if shared.budgets.was_closed_after(&self.peer, self.made_at) {
+        if net.budgets.was_closed_after(&self.peer, self.made_at) {
             return Err(Error::OverBudget);
         }
         let message = self.inner.recv().await.map_err(Error::Link)?;
@@ -79,15 +77,15 @@ impl<R: Receiver> Receiver for Reader<R> {
         if let Some(site) = directory.read().get(&self.peer).map(|known| known.0) {
             // Only a message shows that the other end is ready for messages too.
             if !std::mem::replace(&mut self.has_spoken, true) {
-                shared.links_made.update(|made| *made.entry(site).or_default() += 1);
+                net.links_made.update(|made| *made.entry(site).or_default() += 1);
             }
             let peer = Peer { site, identity: self.peer };
-            self.verdict = shared.budgets.charge(peer, message.remaining(), shared.meter.now());
+            self.verdict = net.budgets.charge(peer, message.remaining(), net.node.meter.now());
             match self.verdict {
                 Verdict::Close => {
                     tracing::info!(site, "closing a link that is far over its budget")
                 }
-                Verdict::Shun(_) => shared.suspect(site, "a flood"),
+                Verdict::Shun(_) => net.peers.suspect(site, "a flood"),
                 Verdict::Read | Verdict::Wait(_) => {}
             }
         }
@@ -162,23 +160,22 @@ mod tests {
     #[test]
     fn a_backlog_on_both_connections_costs_one_link_and_no_suspicion_and_a_second_one_does() {
         deterministic::Runner::default().start(|ctx| async move {
-            let (mut shared, clock, began) =
-                (Shared::for_test(), ctx.child("uptime"), ctx.current());
+            let (clock, began) = (ctx.child("uptime"), ctx.current());
             let uptime = Arc::new(move || clock.current().duration_since(began).unwrap());
-            Arc::get_mut(&mut shared).unwrap().meter = crate::meter::Meter::new(uptime);
+            let net = crate::Replica::for_test_with(|config| config.uptime = uptime).net;
             let (identity, directory) =
-                (shared.cluster.genesis.sites[1].member.identity, Directory::default());
+                (net.node.cluster.genesis.sites[1].member.identity, Directory::default());
             directory.write().insert(identity, (2, public_key(&identity)));
-            let Metered((), meter) = Metered::new((), ctx, shared.clone(), directory);
+            let Metered((), meter) = Metered::new((), ctx, net.clone(), directory);
             let read = async || {
                 let mut reader =
                     Reader::new(Backlog(25_000), meter.clone(), &public_key(&identity));
                 while reader.recv().await.is_ok() {}
             };
             futures::join!(read(), read());
-            assert!(shared.suspicions.lock().is_empty(), "an honest site is shunned");
+            assert!(net.peers.suspicions().is_empty(), "an honest site is shunned");
             futures::join!(read(), read());
-            assert!(shared.suspicions.lock().contains_key(&2), "a flood is borne");
+            assert!(net.peers.suspicions().contains_key(&2), "a flood is borne");
         });
     }
 }

@@ -13,3 +13,34 @@ pub mod links;
 mod metered;
 mod negotiation;
 mod watchdog;
+
+use crate::hooks::VoterHooks;
+use budget::Budgets;
+use septet_follower::{Chain, Node, Peers, runtime::Writer};
+use septet_ledger::Site;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// What all of a replica's links have in common.
+pub struct Net {
+    node: Arc<Node>,
+    chain: Arc<Chain>,
+    peers: Arc<Peers>,
+    hooks: Arc<dyn VoterHooks>,
+    /// What is read from each peer's link.
+    pub budgets: Arc<Budgets>,
+    /// By site: how many links have come up. What was sent between two of them is lost.
+    links_made: Writer<BTreeMap<Site, u64>>,
+}
+
+impl Net {
+    pub fn new(
+        node: Arc<Node>,
+        chain: Arc<Chain>,
+        peers: Arc<Peers>,
+        hooks: Arc<dyn VoterHooks>,
+        links_made: Writer<BTreeMap<Site, u64>>,
+    ) -> Self {
+        let budgets = Arc::new(Budgets::new(node.cluster.faults()));
+        Self { node, chain, peers, hooks, budgets, links_made }
+    }
+}

@@ -8,7 +8,8 @@
 //! A link's patience doubles each time that it has run out, for the peer may be short of processor
 //! time, or farther away than the settings say.
 
-use crate::{net::links::Directory, shared::Shared};
+use super::Net;
+use crate::net::links::Directory;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_macros::select;
 use commonware_runtime::{Clock, Error, IoBufs, Sink, Stream};
@@ -16,6 +17,7 @@ use commonware_stream::Upgrader;
 use commonware_utils::sync::Mutex;
 use futures::future::BoxFuture;
 use rand_core::CryptoRng;
+use septet_follower::Node;
 use septet_protocol::Identity;
 use std::{
     collections::BTreeMap,
@@ -35,7 +37,7 @@ const FORGET: Duration = Duration::from_secs(30);
 pub struct Watchdog<U>(U, Arc<Timers>);
 
 struct Timers {
-    shared: Arc<Shared>,
+    net: Arc<Net>,
     directory: Directory,
     sleep: Box<dyn Fn(Duration) -> BoxFuture<'static, ()> + Send + Sync>,
     /// By peer: when its link was last closed, on the uptime, and the patience with its next one.
@@ -51,9 +53,9 @@ pub struct TimedStream<I> {
 }
 
 impl<U> Watchdog<U> {
-    pub fn new(inner: U, clock: impl Clock, shared: Arc<Shared>, directory: Directory) -> Self {
+    pub fn new(inner: U, clock: impl Clock, net: Arc<Net>, directory: Directory) -> Self {
         let sleep = Box::new(move |length| Box::pin(clock.sleep(length)) as _);
-        Self(inner, Arc::new(Timers { shared, directory, sleep, closed: Mutex::default() }))
+        Self(inner, Arc::new(Timers { net, directory, sleep, closed: Mutex::default() }))
     }
 }
 
@@ -62,7 +64,7 @@ impl Timers {
     async fn run_out(&self, peer: Option<Identity>) {
         let known = peer.and_then(|peer| Some((peer, self.directory.read().get(&peer)?.0)));
         let Some((peer, site)) = known else { return std::future::pending().await };
-        let Shared { timing, meter, site: me, .. } = &*self.shared;
+        let Node { timing, meter, site: me, .. } = &*self.net.node;
         let raised =
             self.closed.lock().get(&peer).copied().filter(|it| meter.now() < it.0 + FORGET);
         let patience = raised.map_or(timing.dead_link(*me, site), |(_, patience)| patience);

@@ -3,7 +3,10 @@
 //! Too few sites cannot sign, and after a crash they may not even know which blocks are final. But
 //! each can execute the blocks that it has, on a copy, and see what they would change.
 
-use crate::consensus::{Blocks, Held, SMALL_BLOCK_BYTES};
+use crate::{
+    consensus::{Blocks, SMALL_BLOCK_BYTES},
+    mempool::Held,
+};
 use septet_ledger::{Affairs, Cluster, Ledger, Progress, Rehearsal, Version};
 use septet_protocol::outage::{Change, MAX_BLOCKS};
 use septet_zone::trie::Hash;

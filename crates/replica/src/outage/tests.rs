@@ -2,14 +2,10 @@
 
 use crate::{
     Replica,
-    consensus::{Blocks, Held},
-    execute::{Fetched, Pipeline, Stages},
+    execute::Pipeline,
+    mempool::Held,
     net::links::Outbox,
     secrets::{self, Folder, Vault as _},
-    shared::Head,
-    signing::Signer,
-    store::Writer,
-    sync::{self, Source},
     votes::{Scheme, store_vote_to_finalize},
 };
 use commonware_codec::{DecodeExt as _, Encode as _};
@@ -26,6 +22,11 @@ use commonware_runtime::{
 };
 use commonware_utils::iter::NonEmpty;
 use ed25519_dalek::SigningKey;
+use septet_follower::{
+    Head,
+    store::Writer,
+    sync::{self, Source, deltas::Fetched},
+};
 use septet_ledger::{
     Block, Finalized, Notice, PausesProof, SiteCard, Statement, Version, operators::Action,
     testing::Log,
@@ -50,28 +51,30 @@ async fn start(ctx: &Context, version: &Arc<Version>) -> Replica {
 }
 
 async fn start_as(replica: Replica, ctx: &Context, version: &Arc<Version>) -> Replica {
-    let (shared, mut head) = (&replica.shared, Head::of(version.state()));
-    Arc::make_mut(&mut head.affairs.roster).sites[6].member.identity = shared.identity;
-    shared.finalizations.read(ctx, head.progress.epoch).await;
-    shared.head.set(head);
-    [&shared.sealed, &shared.stored].iter().for_each(|it| it.set(Some(version.clone())));
-    let blocks = Blocks::open(ctx.child("blocks"), shared.clone(), Outbox::without_links());
-    assert!(replica.blocks.set((blocks.await.unwrap().0.into(), 0)).is_ok());
-    shared.has_surveyed.set(true);
-    shared.outage.set_vouching(false);
+    let mut head = Head::of(version.state());
+    Arc::make_mut(&mut head.affairs.roster).sites[6].member.identity = replica.node.identity;
+    replica.finalizations.read(ctx, head.progress.epoch).await;
+    replica.follower.tip.head.set(head);
+    [&replica.follower.tip.sealed, &*replica.follower.stored]
+        .iter()
+        .for_each(|it| it.set(Some(version.clone())));
+    let blocks = replica.open_blocks(ctx, Outbox::without_links());
+    assert!(replica.watcher.blocks.set((blocks.await.unwrap().0.into(), 0)).is_ok());
+    replica.follower.progress.has_surveyed.set(true);
+    replica.outage.set_vouching(false);
     replica
 }
 
 /// What it pledges after a moment, and whether its queries wait for the pledges of others.
 async fn stance(ctx: &Context, replica: &Replica) -> (Option<Arc<Doubts>>, bool) {
     select! {
-        _ = replica.watch_for_outage(ctx.child("outage")) => unreachable!("it never ends"),
+        _ = replica.watcher.watch_for_outage(ctx.child("outage")) => unreachable!("it never ends"),
         _ = ctx.sleep(MOMENT) => {},
     }
     let mut witness = Witness::default();
-    let question = witness.question(replica.shared.identity, u64::MAX, [0; 16]);
-    let word = witness.hear(&question, &[], replica.shared.answer(&question), Duration::MAX);
-    let Conclusion { awaits_pledges, .. } = replica.shared.outage.take_conclusion().0;
+    let question = witness.question(replica.node.identity, u64::MAX, [0; 16]);
+    let word = witness.hear(&question, &[], replica.outage.answer(&question), Duration::MAX);
+    let Conclusion { awaits_pledges, .. } = replica.outage.take_conclusion().0;
     (if let Word::Pledges(_, doubts) = word { Some(doubts) } else { None }, awaits_pledges)
 }
 
@@ -86,7 +89,7 @@ async fn show(ctx: &Context, replica: &Replica, shown: &Version, proven: &Versio
         sync::send(&mut sink, &reply).await.unwrap();
         (sink, stream)
     };
-    let mut source = Source::new(ctx.child("source"), replica.shared.clone(), 1);
+    let mut source = Source::new(ctx.child("source"), replica.follower.transfers.clone(), 1);
     let _ends = futures::join!(source.newest(MOMENT), answer);
 }
 
@@ -141,8 +144,8 @@ fn a_seal_of_a_lost_history_neither_darkens_an_outage_nor_expires_the_signatures
         Runner::default().start(|ctx| async move {
             let replica = start(&ctx, version).await;
             show(&ctx, &replica, lost, proven).await;
-            replica.shared.sealed.set(Some(own.clone()));
-            let is_expired = replica.shared.expiry_time_s() >= Some(lost.seal().claim.time_s());
+            replica.follower.tip.sealed.set(Some(own.clone()));
+            let is_expired = replica.dates.expiry_time_s() >= Some(lost.seal().claim.time_s());
             (!stance(&ctx, &replica).await.1, is_expired)
         })
     });
@@ -232,7 +235,7 @@ fn pledges_after_restart(has_finalization: bool) -> bool {
         Writer::create(&ctx, "blocks", 0).await.unwrap().append(&records).await.unwrap();
         let replica = start(&ctx, &before).await;
         if has_finalization {
-            replica.shared.finalizations.note(proof);
+            replica.finalizations.note(proof);
         }
         stance(&ctx, &replica).await.0.is_some()
     })
@@ -255,12 +258,12 @@ fn pledges_while_it_waits(blocks_held: usize, final_at: usize) -> bool {
     Runner::default().start(|ctx| async move {
         Writer::create(&ctx, "blocks", 0).await.unwrap().append(&records).await.unwrap();
         let replica = start(&ctx, &own).await;
-        let (shared, key) = (&replica.shared, |site: u8| PrivateKey::from_seed(site.into()));
-        let mut head = shared.head.get();
+        let key = |site: u8| PrivateKey::from_seed(site.into());
+        let mut head = replica.chain.head.get();
         for card in &mut Arc::make_mut(&mut head.affairs.roster).sites {
             card.member.voting_key.copy_from_slice(key(card.id).public_key().as_ref());
         }
-        shared.head.set(head.clone());
+        replica.follower.tip.head.set(head.clone());
         let round = Round::new(Epoch::new(head.progress.epoch), ViewNumber::new(1));
         let proposal = Proposal::new(round, ViewNumber::zero(), Digest(blocks[final_at].digest()));
         let (anchor, roster) = (&head.progress.anchor, &head.affairs.roster);
@@ -268,9 +271,8 @@ fn pledges_while_it_waits(blocks_held: usize, final_at: usize) -> bool {
         let votes = [1, 2, 3, 4, 5].map(|it| Finalize::sign(&scheme(it), proposal.clone()));
         let votes = NonEmpty::try_new(votes.iter().flatten()).unwrap();
         let proof = Finalization::from_finalizes(&scheme(1), votes, &Sequential).unwrap();
-        shared.finalizations.hear(vec![commonware_codec::Encode::encode(&proof)], 7);
-        shared.rejoining.lock().may_lack_saved_updates = true;
-        shared.rejoining.lock().lacks_only = vec![blocks[1].digest()];
+        replica.finalizations.hear(vec![commonware_codec::Encode::encode(&proof)], 7);
+        replica.gate.lack_only(blocks[1].digest());
         stance(&ctx, &replica).await.0.is_some()
     })
 }
@@ -336,9 +338,8 @@ fn pledges_around_handover(waits_for_handover: bool, last: Last) -> bool {
     Runner::default().start(|ctx| async move {
         Writer::create(&ctx, "blocks", 0).await.unwrap().append(&records).await.unwrap();
         let replica = start_as(replica, &ctx, &own).await;
-        replica.shared.finalizations.hear(shown, 7);
-        replica.shared.rejoining.lock().may_lack_saved_updates = true;
-        replica.shared.rejoining.lock().lacks_only = vec![withheld];
+        replica.finalizations.hear(shown, 7);
+        replica.gate.lack_only(withheld);
         stance(&ctx, &replica).await.0.is_some()
     })
 }
@@ -370,20 +371,18 @@ fn run_of_site_7(log: &Log, folder: &Path) -> Replica {
         let summands = period.resharing.receive(&period.dealings, 7, secret).unwrap();
         vault.write(&format!("summands-{}", period.number), &summands.to_bytes()).unwrap();
     }
-    Replica::for_test_on(Arc::new(vault), 0, Duration::ZERO)
+    Replica::for_test_on(Arc::new(vault))
 }
 
 /// It takes the last version of `log` after `before`, by its `block` or else from a peer, and stores
 /// neither. True if it may then release that version.
 fn releases(replica: Replica, log: &Log, before: &Arc<Version>, block: Option<&Finalized>) -> bool {
     Runner::default().start(|ctx| async move {
-        let Replica { shared, intake, freshness, keyring, server, .. } =
-            start_as(replica, &ctx, before).await;
-        let signer = Signer::new(ctx.child("signer"), shared.clone(), Outbox::without_links());
-        let ((store, _unstored), history) = (mpsc::channel(1), server.history.clone());
-        let (signer, outage, head) = (Arc::new(signer), &shared.outage, &shared.head);
-        let shared = shared.clone();
-        let stages = Stages { shared, intake, freshness, keyring, signer, history, store };
+        let replica = start_as(replica, &ctx, before).await;
+        let (outage, head) = (&replica.outage, &replica.chain.head);
+        let (store, _unstored) = mpsc::channel(1);
+        let signer = Arc::new(replica.signer(&ctx, Outbox::without_links()));
+        let stages = replica.around_pipeline(signer, store);
         let ((order, blocks), (peer, fetched)) = (mpsc::channel(1), mpsc::channel(1));
         assert!(match block {
             Some(it) => order.try_send((it.clone(), Held::new(it.block().clone().into()))).is_ok(),
@@ -468,16 +467,16 @@ fn a_handover_of_a_lost_history_keeps_no_saved_update_out_of_a_pledge() {
     Runner::default().start(|ctx| async move {
         let replica =
             start_as(run_of_site_7(&lost, tempfile::tempdir().unwrap().path()), &ctx, &first).await;
-        let (shared, (blocks, _)) = (&replica.shared, replica.blocks.get().unwrap());
+        let (blocks, _) = replica.watcher.blocks.get().unwrap();
         let borrowed = of_lost.into_iter().map(|it| Held::new(it.into())).map(|it| (it.digest, it));
-        shared.outage.borrowed.lock().extend(borrowed);
-        shared.finalizations.note(proof);
+        replica.outage.borrowed.lock().extend(borrowed);
+        replica.finalizations.note(proof);
         let pledge = async || stance(&ctx, &replica).await.0.unwrap();
         let earlier = pledge().await;
         assert_eq!(earlier.position.epoch, lost.state().progress.epoch);
         blocks.certify(&held);
         let voted = pledge().await;
-        shared.head.set(Head::of(restored.state()));
+        replica.follower.tip.head.set(Head::of(restored.state()));
         let executed = pledge().await;
         let lists = |doubts: &Doubts| {
             let is_new = |it: &&Change| !earlier.changes.contains(it);

@@ -1,41 +1,50 @@
 //! A replica's part: while it cannot vouch, it asks for pledges, and has one ready for others.
 
 use super::doubts::{Borrowed, Branches, Outcome, Rehearsed};
-use crate::{
-    Replica, Runtime,
-    secrets::Keyring,
-    shared::{Head, Shared},
-    sync::{Source, seal_watch},
-    watched::Watched,
-};
+use crate::{consensus::Blocks, secrets::Keyring, vote_gate::VoteGate, votes::Finalizations};
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use futures::future::{join_all, join3};
+use septet_follower::{
+    Chain, Head, Node, Peers,
+    runtime::{Reader, Runtime, Watched},
+    sync::{Source, Transfers, seal_watch},
+};
 use septet_ledger::{CannotVote, DiskState, Progress, Site, SiteCard, Version};
 use septet_protocol::{
     Identity,
     outage::{
-        Answer, Conclusion, Doubts, Encoded, Inquiry, Lineup, MAX_BLOCKS, Pledges, Position,
-        Question, Tally, Witness, Word,
+        Answer, Conclusion, Doubts, Encoded, Inquiry, Lineup, MAX_BLOCKS, Pledges, Policy,
+        Position, Question, Tally, Witness, Word,
     },
     wire::{Reply, Request},
 };
+use septet_server::Exposed;
 use septet_zone::trie::Hash;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 /// What this module shares with the publisher and with the transfer port.
-#[derive(Default)]
 pub struct Standing {
+    node: Arc<Node>,
+    chain: Arc<Chain>,
+    gate: Arc<VoteGate>,
+    finalizations: Arc<Finalizations>,
+    /// The height of the newest version that a quorum is known to have released.
+    released: Reader<u64>,
     /// Set once it is known that the replica cannot vouch.
     is_unsure: Watched<bool>,
     offer: Mutex<Option<Offer>>,
-    /// See [`Replica::has_gone_back`].
+    /// See [`Watcher::has_gone_back`].
     has_gone_back: Mutex<bool>,
     pledges: Mutex<Pledges>,
     pub(super) borrowed: Mutex<Borrowed>,
     /// The blocks that it has wanted, and has found to be no higher than its seal.
     passed: Mutex<BTreeSet<Hash>>,
-    /// The last that it has [found to be final](Replica::final_handover).
+    /// The last that it has [found to be final](Watcher::final_handover).
     handover: Watched<Option<Handover>>,
     /// With whether no view has it yet.
     conclusion: Watched<(Conclusion, bool)>,
@@ -67,6 +76,32 @@ struct Offer {
 }
 
 impl Standing {
+    pub fn new(
+        node: Arc<Node>,
+        chain: Arc<Chain>,
+        gate: Arc<VoteGate>,
+        finalizations: Arc<Finalizations>,
+        released: Reader<u64>,
+    ) -> Self {
+        let (is_unsure, offer, has_gone_back, pledges) = Default::default();
+        let (borrowed, passed, handover, conclusion) = Default::default();
+        Self {
+            node,
+            chain,
+            gate,
+            finalizations,
+            released,
+            is_unsure,
+            offer,
+            has_gone_back,
+            pledges,
+            borrowed,
+            passed,
+            handover,
+            conclusion,
+        }
+    }
+
     /// Tells whether the replica can vouch for its answers.
     pub fn set_vouching(&self, vouches: bool) {
         if self.is_unsure.get() == vouches {
@@ -113,21 +148,19 @@ impl Standing {
             self.conclusion.set((new, true));
         }
     }
-}
 
-impl Shared {
     /// Its head, or what follows a handover that it knows to be final and has yet to execute.
     pub fn known_head(&self) -> Head {
-        self.outage.beyond(&self.head.get())
+        self.beyond(&self.chain.head.get())
     }
 
     /// To be called before the version after its head is fenced. If that one's `lineup` is new, it is
     /// put into `unnoted`, and nothing more is released [for now](Standing::end_hold_for_lineup).
-    pub(crate) fn hold_for_lineup(&self, lineup: Lineup, unnoted: &mut Option<Lineup>) {
+    pub fn hold_for_lineup(&self, lineup: Lineup, unnoted: &mut Option<Lineup>) {
         let (old, height) =
-            self.head.with(|it| (Lineup::of(&it.progress, &it.affairs), it.version_height));
+            self.chain.head.with(|it| (Lineup::of(&it.progress, &it.affairs), it.version_height));
         if !lineup.is_same_as(&old) {
-            self.outage.pledges.lock().last_noted.get_or_insert(height);
+            self.pledges.lock().last_noted.get_or_insert(height);
             *unnoted = Some(lineup);
         }
     }
@@ -135,18 +168,18 @@ impl Shared {
     /// Nothing, if the question is not for this incarnation, or if that [is faulty](Self::is_faulty).
     pub fn answer(&self, question: &Question) -> Option<Answer> {
         let Head { progress: Progress { epoch, .. }, affairs, .. } = self.known_head();
-        let is_in_force = self.is_in(&affairs.roster);
+        let is_in_force = self.node.is_in(&affairs.roster);
         if question.wants_proof
-            && (self.stored_epoch()..epoch).contains(&question.epoch)
+            && (self.chain.stored_epoch()..epoch).contains(&question.epoch)
             && let Some(proof) = self.finalizations.proof(question.epoch)
         {
             return Some(Answer::HandedOver(proof));
         }
         let is_meant =
-            if epoch > question.epoch { is_in_force } else { question.to == self.identity };
+            if epoch > question.epoch { is_in_force } else { question.to == self.node.identity };
         match is_meant.then(|| self.pledge())? {
             Some(offer) => Some(offer.doubts.pledge(question, offer.keyring.identity())),
-            None if self.outage.is_unsure.get() || self.released.get() == 0 => {
+            None if self.is_unsure.get() || self.released.get() == 0 => {
                 (!self.is_faulty()).then_some(Answer::Abstains)
             }
             None => Some(Answer::Vouches),
@@ -157,15 +190,15 @@ impl Shared {
     /// as one of the faults anyway, and must not keep three others from serving by abstaining.
     fn is_faulty(&self) -> bool {
         self.released.get() == 0
-            || self.disk_fault.get().is_some()
-            || *self.outage.has_gone_back.lock()
+            || self.gate.disk_fault().get().is_some()
+            || *self.has_gone_back.lock()
     }
 
     /// Gives the pledge that is ready, if one is.
     fn pledge(&self) -> Option<Offer> {
-        let offer = self.outage.offer.lock().clone().filter(|_| self.outage.is_unsure.get())?;
-        let (length, now) = (self.timing.longest_lease(), self.meter.now());
-        self.outage.pledges.lock().give(offer.height, length, now).then_some(offer)
+        let offer = self.offer.lock().clone().filter(|_| self.is_unsure.get())?;
+        let (length, now) = (self.node.timing.longest_lease(), self.node.meter.now());
+        self.pledges.lock().give(offer.height, length, now).then_some(offer)
     }
 }
 
@@ -200,25 +233,43 @@ struct Hearing {
     successors: Mutex<BTreeSet<(Site, Identity)>>,
 }
 
-impl Replica {
+/// The task that asks for pledges and prepares this replica's own. It outlasts the stages.
+pub struct Watcher {
+    pub node: Arc<Node>,
+    pub chain: Arc<Chain>,
+    pub peers: Arc<Peers>,
+    pub transfers: Arc<Transfers>,
+    pub gate: Arc<VoteGate>,
+    pub finalizations: Arc<Finalizations>,
+    pub outage: Arc<Standing>,
+    pub keyring: Arc<Keyring>,
+    pub policy: Policy,
+    pub exposed: Exposed,
+    /// The sites that this one does not hear.
+    pub silent: Reader<Vec<Site>>,
+    /// Once they are loaded, with the height that earlier runs are known to have stored.
+    pub blocks: OnceLock<(Arc<Blocks>, u64)>,
+}
+
+impl Watcher {
     /// Never ends.
-    pub(crate) async fn watch_for_outage(&self, ctx: impl Runtime) {
-        let (shared, standing) = (&self.shared, &self.shared.outage);
-        shared.stored.until(|it| it.as_ref().is_some_and(|it| it.seal().claim.whole)).await;
+    pub async fn watch_for_outage(&self, ctx: impl Runtime) {
+        let standing = &self.outage;
+        self.chain.stored.until(|it| it.as_ref().is_some_and(|it| it.seal().claim.whole)).await;
         let mut earlier: Option<Tally> = None;
         loop {
             standing.is_unsure.until(|is_unsure| *is_unsure).await;
-            let executed = shared.head.get();
+            let executed = self.chain.head.get();
             standing.handover.with(|it| it.take_if(|it| !it.is_ahead_of(&executed)));
             let head = standing.beyond(&executed);
             let (epoch, roster) = (head.progress.epoch, head.affairs.roster.clone());
-            let (cluster, now) = (shared.cluster.clone(), shared.meter.now());
+            let (cluster, now) = (self.node.cluster.clone(), self.node.meter.now());
             let mut inquiry = Inquiry::new(cluster, self.outage_policy(), &roster, now);
             earlier.iter().for_each(|earlier| inquiry.tally.go_on_from(earlier));
             let inquiry = Mutex::new(inquiry);
             let (is_heard, shown, wanted, successors) = Default::default();
             let hearing = &Hearing { head, inquiry, is_heard, shown, wanted, successors };
-            let others = roster.sites.iter().filter(|it| it.member.identity != shared.identity);
+            let others = roster.sites.iter().filter(|it| it.member.identity != self.node.identity);
             let asking = join_all(others.map(|card| self.ask(&ctx, card, hearing)));
             let deliberating = async {
                 loop {
@@ -229,13 +280,13 @@ impl Replica {
                     standing.withdraw();
                     hearing.wanted.set(Vec::new());
                     standing.is_unsure.until(|is_unsure| *is_unsure).await;
-                    hearing.inquiry.lock().tally.begin_again(shared.meter.now());
+                    hearing.inquiry.lock().tally.begin_again(self.node.meter.now());
                 }
             };
             let is_later = |it: &Handover| it.after.progress.epoch > epoch;
             select! {
                 // Rule: a replaced incarnation's pledge does not bind its successor.
-                _ = shared.head.until(|head| standing.beyond(head).progress.epoch != epoch) => {},
+                _ = self.chain.head.until(|head| standing.beyond(head).progress.epoch != epoch) => {},
                 _ = standing.handover.until(|it| it.as_ref().is_some_and(is_later)) => {},
                 _ = join3(deliberating, asking, self.borrow_what_is_wanted(&ctx, hearing)) => {},
             }
@@ -244,31 +295,38 @@ impl Replica {
         }
     }
 
+    /// A predecessor's seal, which may be of a lost history, does not bind one that has taken over.
+    fn outage_policy(&self) -> Policy {
+        match self.chain.is_in_force() && self.gate.witnessed.disk() == DiskState::Confirmed {
+            true => Policy { witnessed_height: 0, ..self.policy },
+            false => self.policy,
+        }
+    }
+
     /// Asks for seals whenever it cannot vouch. Never ends.
     pub(crate) async fn watch_seals(&self, ctx: &impl Runtime) {
-        let is_unsure = &self.shared.outage.is_unsure;
+        let is_unsure = &self.outage.is_unsure;
         loop {
             is_unsure.until(|is_unsure| *is_unsure).await;
             select! {
                 _ = is_unsure.until(|is_unsure| !*is_unsure) => {},
-                _ = seal_watch::keep_asking(ctx, &self.shared) => {},
+                _ = seal_watch::keep_asking(ctx, &self.transfers) => {},
             }
         }
     }
 
     /// In an outage, waits until it has found the silent sites absent. A replica that was restarted
     /// would otherwise take the queries back from a candidate that serves, and refuse them meanwhile.
-    pub(crate) async fn wait_for_absences(&self, ctx: &impl Runtime) {
-        let shared = &self.shared;
-        let deadline = shared.meter.now() + shared.timing.absence + shared.timing.silence;
+    pub async fn wait_for_absences(&self, ctx: &impl Runtime) {
+        let deadline = self.node.meter.now() + self.node.timing.absence + self.node.timing.silence;
         let is_undecided = || {
-            let view = self.exposed().view();
-            shared.silent.lock().len() > shared.cluster.faults()
+            let view = self.exposed.view();
+            self.silent.with(Vec::len) > self.node.cluster.faults()
                 && view.awaits_pledges
                 && view.outage.is_none()
         };
-        while shared.is_in_force() && is_undecided() && shared.meter.now() < deadline {
-            ctx.sleep(shared.timing.renewal).await;
+        while self.chain.is_in_force() && is_undecided() && self.node.meter.now() < deadline {
+            ctx.sleep(self.node.timing.renewal).await;
         }
     }
 
@@ -276,25 +334,27 @@ impl Replica {
     /// sites that grant a lease now and then do not make it wait for the absent ones each time.
     async fn ask(&self, ctx: &impl Runtime, card: &SiteCard, hearing: &Hearing) {
         let (site, to) = (card.id, card.member.identity);
-        let (shared, mut witness, mut dice) =
-            (&self.shared, Witness::default(), ctx.child("nonce"));
-        let new_source = || Source::new(ctx.child("source"), shared.clone(), site);
+        let (mut witness, mut dice) = (Witness::default(), ctx.child("nonce"));
+        let new_source = || Source::new(ctx.child("source"), self.transfers.clone(), site);
         let (mut source, mut wants_proof) = (new_source(), true);
         loop {
             let mut nonce = [0; 16];
             rand_core::Rng::fill_bytes(&mut dice, &mut nonce);
             let mut question = witness.question(to, hearing.head.progress.epoch, nonce);
             question.wants_proof = wants_proof;
-            let asked_at = shared.meter.now();
+            let asked_at = self.node.meter.now();
             hearing.inquiry.lock().tally.note_question(site, asked_at);
-            let reply =
-                source.ask_either_port(|| Request::Pledge(question), shared.timing.silence).await;
+            let reply = source
+                .ask_either_port(|| Request::Pledge(question), self.node.timing.silence)
+                .await;
             let answer = match reply {
                 // Its heights and serials are those of another history.
-                Ok(Reply::Pledge(Answer::Pledges(..))) if shared.is_forked_peer(site, &to) => None,
+                Ok(Reply::Pledge(Answer::Pledges(..))) if self.peers.is_forked_peer(site, &to) => {
+                    None
+                }
                 Ok(Reply::Pledge(Answer::HandedOver(proof))) if wants_proof => {
-                    let Shared { cluster, finalizations, .. } = &**shared;
-                    if !shared.is_forked_peer(site, &to)
+                    let (cluster, finalizations) = (&self.node.cluster, &self.finalizations);
+                    if !self.peers.is_forked_peer(site, &to)
                         && finalizations.take_proof(&mut dice, cluster, &hearing.head, proof)
                     {
                         *hearing.shown.lock() = finalizations.last_block(question.epoch);
@@ -307,16 +367,16 @@ impl Replica {
             };
             let successors = hearing.successors.lock().clone().into_iter();
             let successors = Vec::from_iter(successors.filter(|it| it.0 == site).map(|it| it.1));
-            let until = asked_at + shared.timing.longest_lease();
+            let until = asked_at + self.node.timing.longest_lease();
             let word = witness.hear(&question, &successors, answer, until);
-            let (pause, now) = (word.pause(&shared.timing), shared.meter.now());
+            let (pause, now) = (word.pause(&self.node.timing), self.node.meter.now());
             let has_answered = !matches!(word, Word::Nothing);
             hearing.inquiry.lock().tally.hear(site, word, now);
             hearing.is_heard.set(true);
             ctx.sleep((asked_at + pause).saturating_sub(now)).await;
-            if has_answered && !shared.outage.is_unsure.get() {
+            if has_answered && !self.outage.is_unsure.get() {
                 (source, witness) = (new_source(), Witness::default());
-                shared.outage.is_unsure.until(|is_unsure| *is_unsure).await;
+                self.outage.is_unsure.until(|is_unsure| *is_unsure).await;
             }
         }
     }
@@ -325,12 +385,12 @@ impl Replica {
     async fn borrow_what_is_wanted(&self, ctx: &impl Runtime, hearing: &Hearing) {
         let borrow = |digest: Hash| async move {
             let (sealed, (blocks, _)) =
-                (self.shared.sealed.get()?.state().progress, self.blocks.get()?);
+                (self.chain.sealed.get()?.state().progress, self.blocks.get()?);
             if blocks.obtain(ctx, digest, Duration::ZERO).await.block.height <= sealed.height {
-                self.shared.outage.passed.lock().insert(digest);
+                self.outage.passed.lock().insert(digest);
             }
             let chain = blocks.borrow(ctx, digest, &sealed, MAX_BLOCKS as u64).await;
-            self.shared.outage.borrowed.lock().extend(chain.into_iter().map(|it| (it.digest, it)));
+            self.outage.borrowed.lock().extend(chain.into_iter().map(|it| (it.digest, it)));
             Some(())
         };
         loop {
@@ -348,13 +408,12 @@ impl Replica {
     /// Rule: the newest that a peer has proven final is among them. Updates are saved before they are
     /// sealed, so a restored quorum would otherwise outvote the sites that have the last of them.
     fn withheld(&self, ctx: &impl Runtime, sealed: &Version) -> Vec<Hash> {
-        let shared = &self.shared;
-        let mut blocks = shared.rejoining.lock().lacks_only.clone();
+        let mut blocks = self.gate.rejoining().lacks_only.clone();
         if !blocks.is_empty() {
             let is_above = |it: &Hash| {
-                *it != sealed.state().progress.digest && !shared.outage.passed.lock().contains(it)
+                *it != sealed.state().progress.digest && !self.outage.passed.lock().contains(it)
             };
-            let last = shared.finalizations.shown_block(&mut ctx.child("floor"), shared);
+            let last = self.finalizations.shown_block(&mut ctx.child("floor"), &self.chain.head);
             blocks.extend(last.filter(is_above));
         }
         blocks
@@ -366,7 +425,7 @@ impl Replica {
     /// executes nothing until a quorum has answered, and its peers may have executed the block.
     fn final_handover(&self, own: &Own, executed: &Head, last: &Hash) -> Option<Handover> {
         let (blocks, _) = self.blocks.get()?;
-        let borrowed = self.shared.outage.borrowed.lock();
+        let borrowed = self.outage.borrowed.lock();
         let get = |digest: &Hash| blocks.get(digest).or_else(|| borrowed.get(digest).cloned());
         let mut chain = std::iter::successors(get(last), |held| get(&held.block.parent))
             .take_while(|held| held.block.height > executed.progress.height)
@@ -382,26 +441,26 @@ impl Replica {
     async fn deliberate(&self, ctx: &impl Runtime, hearing: &Hearing) {
         let Hearing { inquiry, is_heard, successors, .. } = hearing;
         let epoch = hearing.head.progress.epoch;
-        let (shared, mut own) = (&self.shared, None);
+        let mut own = None;
         loop {
             let sealed =
-                shared.sealed.get().or(shared.stored.get()).expect("it has waited for one");
-            let (executed, began) = (shared.head.get(), shared.meter.now());
-            let head = shared.outage.beyond(&executed);
+                self.chain.sealed.get().or(self.chain.stored.get()).expect("it has waited for one");
+            let (executed, began) = (self.chain.head.get(), self.node.meter.now());
+            let head = self.outage.beyond(&executed);
             // Rule: a site that hears f + 1 others vouch gives no pledge. It only lags.
             let lags = inquiry.lock().tally.do_others_vouch(began);
             let missing =
                 if lags { None } else { self.reconsider(&mut own, &sealed, [&executed, &head]) };
             let own = own.as_ref().filter(|_| !lags);
             let withheld = self.withheld(ctx, &sealed);
-            let last = shared.finalizations.last_block(head.progress.epoch);
+            let last = self.finalizations.last_block(head.progress.epoch);
             let proven = withheld.iter().chain(&last);
             let mut handovers =
                 proven.filter_map(|last| self.final_handover(own?, &executed, last));
             if let Some(found) = handovers.find(|it| it.after.progress.epoch > epoch) {
                 let epoch = found.after.progress.epoch;
                 tracing::info!(epoch, "a handover is final, and not executed");
-                shared.outage.handover.set(Some(found));
+                self.outage.handover.set(Some(found));
                 // That ends this hearing.
                 return std::future::pending().await;
             }
@@ -422,41 +481,43 @@ impl Replica {
                 doubts: own.encoded.clone(),
                 keyring: self.keyring.clone(),
             });
-            *shared.outage.offer.lock() = offer;
-            *shared.outage.has_gone_back.lock() = self.has_gone_back(lists);
+            *self.outage.offer.lock() = offer;
+            *self.outage.has_gone_back.lock() = self.has_gone_back(lists);
             *successors.lock() = successors_after(&head, own);
-            let (doubts, now) = (own.map(|own| &own.doubts), shared.meter.now());
-            if shared.is_in(&head.affairs.roster) {
-                let pledged = shared.pledge().and(doubts.cloned());
-                let until = now + shared.timing.longest_lease();
-                let otherwise = if shared.is_faulty() { Word::Nothing } else { Word::Abstains };
+            let (doubts, now) = (own.map(|own| &own.doubts), self.node.meter.now());
+            if self.node.is_in(&head.affairs.roster) {
+                let pledged = self.outage.pledge().and(doubts.cloned());
+                let until = now + self.node.timing.longest_lease();
+                let otherwise =
+                    if self.outage.is_faulty() { Word::Nothing } else { Word::Abstains };
                 let word = pledged.map_or(otherwise, |doubts| Word::Pledges(until, doubts));
                 let tally = &mut inquiry.lock().tally;
-                tally.note_question(shared.site, now);
-                tally.hear(shared.site, word, now);
+                tally.note_question(self.node.site, now);
+                tally.hear(self.node.site, word, now);
             }
             let is_complete = doubts.is_some() && missing.is_none();
             inquiry.lock().tally.note_executed(if is_complete { head.progress.height } else { 0 });
-            inquiry.lock().tally.proven = shared.proven(&sealed, sealed.seal().claim.serial);
+            inquiry.lock().tally.proven =
+                self.transfers.proven(&sealed, sealed.seal().claim.serial);
             let conclusion = inquiry.lock().conclude(&sealed, epoch, doubts, now);
-            shared.outage.conclude(conclusion);
+            self.outage.conclude(conclusion);
             // Executing blocks again must not take the time that a busy replica lacks already.
-            ctx.sleep(shared.meter.now() - began).await;
+            ctx.sleep(self.node.meter.now() - began).await;
             if let (Some(digest), Some((blocks, _))) = (missing, self.blocks.get()) {
                 select! {
                     held = blocks.obtain(ctx, digest, Duration::ZERO) => blocks.keep(&held),
-                    _ = ctx.sleep(shared.timing.renewal) => {},
+                    _ = ctx.sleep(self.node.timing.renewal) => {},
                 }
             }
             select! {
                 _ = is_heard.wait(|is_heard| std::mem::take(is_heard).then_some(())) => {},
-                _ = ctx.sleep(shared.timing.renewal / 2) => {},
+                _ = ctx.sleep(self.node.timing.renewal / 2) => {},
             }
         }
     }
 
     /// Brings its own doubts up to date. Returns a block for want of which they are incomplete.
-    /// `head` is the [known one](Shared::known_head).
+    /// `head` is the [known one](Standing::known_head).
     fn reconsider(
         &self,
         own: &mut Option<Own>,
@@ -466,24 +527,24 @@ impl Replica {
         let (blocks, _) = self.blocks.get()?;
         let unsealed =
             |it: &Head| (it.progress.height > sealed.height()).then_some(it.progress.digest);
-        let mut borrowed = self.shared.outage.borrowed.lock();
+        let mut borrowed = self.outage.borrowed.lock();
         borrowed.retain(|_, held| held.block.height > sealed.height());
         // Rule: a handover that it has not executed makes no block void that it has voted for.
         let (heads, epoch) = ([executed, head].map(unsealed), executed.progress.epoch);
-        let branches = Branches::of(&self.shared.cluster, blocks, &borrowed, sealed, heads, epoch);
+        let branches = Branches::of(&self.node.cluster, blocks, &borrowed, sealed, heads, epoch);
         drop(borrowed);
         let digests: Vec<_> = branches.blocks.keys().map(|(_, digest)| *digest).collect();
         let lineup = self.lineup(head);
         let position = Position::of(sealed, lineup.since.0);
-        let has_lost_votes = self.shared.rejoining.lock().has_lost_votes();
-        let is_disk_confirmed = self.shared.witnessed.disk() == DiskState::Confirmed;
+        let has_lost_votes = self.gate.rejoining().has_lost_votes();
+        let is_disk_confirmed = self.gate.witnessed.disk() == DiskState::Confirmed;
         if own.as_ref().is_none_or(|own| {
             (own.doubts.position, &own.blocks) != (position, &digests)
                 || own.doubts.has_lost_votes != has_lost_votes
                 || own.doubts.is_disk_confirmed != is_disk_confirmed
         }) {
             let mut rehearsed = own.take().map(|own| own.rehearsed).unwrap_or_default();
-            let changes = branches.changes(&self.shared.cluster, sealed, &mut rehearsed);
+            let changes = branches.changes(&self.node.cluster, sealed, &mut rehearsed);
             let later = rehearsed.values().filter(|it| it.progress.height > head.progress.height);
             let mut moves = later.filter_map(|it| it.affairs.moving());
             let leaving = lineup.leaving.or_else(|| moves.next().map(|[old, _]| old));
@@ -507,21 +568,19 @@ impl Replica {
         if noted.since > own.since { noted } else { own }
     }
 
-    pub(crate) fn may_pledge(&self, head: &Head, lists: impl Fn(&Hash) -> bool) -> bool {
-        let shared = &self.shared;
-        shared.is_in(&head.affairs.roster)
-            && self.lineup(head).roster.contains(&shared.identity)
+    pub fn may_pledge(&self, head: &Head, lists: impl Fn(&Hash) -> bool) -> bool {
+        self.node.is_in(&head.affairs.roster)
+            && self.lineup(head).roster.contains(&self.node.identity)
             && !self.has_gone_back(lists)
     }
 
     /// Rule: a disk that is known to have gone back may have lost the very block that matters.
     /// `lists` says which blocks its doubts cover.
     fn has_gone_back(&self, lists: impl Fn(&Hash) -> bool) -> bool {
-        let shared = &self.shared;
-        self.blocks.get().is_none_or(|(_, stored)| shared.sealed.height() < *stored)
-            || shared.rejoining.lock().may_lack_more_than(lists)
-            || (shared.disk_fault.get() == Some(CannotVote::LostVersions)
-                && !shared.has_lost_files.get())
-            || shared.is_forked()
+        self.blocks.get().is_none_or(|(_, stored)| self.chain.sealed.height() < *stored)
+            || self.gate.rejoining().may_lack_more_than(lists)
+            || (self.gate.disk_fault().get() == Some(CannotVote::LostVersions)
+                && !self.gate.has_lost_files().get())
+            || self.peers.is_forked()
     }
 }

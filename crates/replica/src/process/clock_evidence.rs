@@ -3,7 +3,7 @@
 //! Rule: the file is in the incarnation's own data folder, and no other incarnation reads it. So a
 //! thief can leave nothing to its successor. It is never flushed, since a reboot voids it anyway.
 
-use crate::shared::Shared;
+use crate::dates::Dates;
 use septet_ledger::Witness;
 use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration};
 
@@ -19,8 +19,8 @@ pub struct WitnessFile {
 }
 
 impl WitnessFile {
-    /// Gives `shared` what an earlier run has left in `folder`, if that is whole and of this boot.
-    pub fn open(folder: &Path, shared: &Shared) -> std::io::Result<Self> {
+    /// Gives `dates` what an earlier run has left in `folder`, if that is whole and of this boot.
+    pub fn open(folder: &Path, dates: &Dates) -> std::io::Result<Self> {
         let path = folder.join("witness");
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
@@ -29,20 +29,19 @@ impl WitnessFile {
             && let Ok((record, _)) = borsh::from_slice::<(Record, [u8; 32])>(&bytes)
             && encode(&record) == bytes
             && let (boot_id @ 1.., witness, at_ms) = record
-            && boot_id == shared.boot_id()
-            && at_ms <= shared.uptime_ms()
+            && boot_id == dates.boot_id()
         {
-            shared.recall(witness, at_ms);
+            dates.recall(witness, at_ms);
         }
         Ok(Self { file, seen_ms: [0; 2] })
     }
 
     /// A write that fails is tried again the next time.
-    pub fn update(&mut self, shared: &Shared) {
-        let Some((witness, at_ms)) = shared.witness_to_keep() else { return };
+    pub fn update(&mut self, dates: &Dates) {
+        let Some((witness, at_ms)) = dates.witness_to_keep() else { return };
         let seen_ms = [witness.seen_ms, witness.latest.seen_ms];
         if seen_ms != self.seen_ms
-            && self.file.write_all_at(&encode(&(shared.boot_id(), witness, at_ms)), 0).is_ok()
+            && self.file.write_all_at(&encode(&(dates.boot_id(), witness, at_ms)), 0).is_ok()
         {
             self.seen_ms = seen_ms;
         }
@@ -55,10 +54,10 @@ fn encode(record: &Record) -> Vec<u8> {
 }
 
 /// Goes on with that on a thread of its own, which a slow disk may hold up.
-pub fn keep(folder: &Path, shared: &Arc<Shared>) -> std::io::Result<()> {
-    let (mut file, shared) = (WitnessFile::open(folder, shared)?, Arc::downgrade(shared));
+pub fn keep(folder: &Path, dates: &Arc<Dates>) -> std::io::Result<()> {
+    let (mut file, dates) = (WitnessFile::open(folder, dates)?, Arc::downgrade(dates));
     let work = move || {
-        while shared.upgrade().map(|shared| file.update(&shared)).is_some() {
+        while dates.upgrade().map(|dates| file.update(&dates)).is_some() {
             std::thread::sleep(PERIOD);
         }
     };

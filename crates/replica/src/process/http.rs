@@ -170,7 +170,7 @@ async fn converse(stream: TcpStream, from: SocketAddr, routes: Router, slot: Arc
 /// Loopback, the sites where they are now, and whoever the site's operator has listed.
 pub fn is_trusted(replica: &Replica, export_to: &[IpAddr], from: SocketAddr) -> bool {
     let from = from.ip().to_canonical();
-    let roster = replica.shared.head.with(|head| head.affairs.roster.clone());
+    let roster = replica.chain.head.with(|head| head.affairs.roster.clone());
     from.is_loopback() || export_to.contains(&from) || roster.sites.iter().any(|c| c.host == from)
 }
 
@@ -216,7 +216,7 @@ async fn signed_fence(
 /// says so in time. Like an unmarked answer, it is what was fenced when a lease covered the arrival.
 async fn fence(State(port): State<Arc<Port>>) -> Json<Option<u64>> {
     let (replica, exposed) = (&port.replica, port.replica.exposed());
-    let (arrived, mut views) = ((replica.uptime)(), exposed.subscribe());
+    let (arrived, mut views) = ((replica.node.uptime)(), exposed.subscribe());
     let covered = async {
         loop {
             match exposed.view() {
@@ -226,7 +226,7 @@ async fn fence(State(port): State<Arc<Port>>) -> Json<Option<u64>> {
             }
         }
     };
-    Json(tokio::time::timeout(replica.shared.timing.query_wait, covered).await.ok().flatten())
+    Json(tokio::time::timeout(replica.node.timing.query_wait, covered).await.ok().flatten())
 }
 
 async fn metrics(State(port): State<Arc<Port>>) -> impl IntoResponse {
@@ -271,9 +271,11 @@ async fn zone(
     };
     let has = Summary::from_bytes(query.and_then(|it| hex::decode(it).ok()).unwrap_or(request));
     // An update may be acknowledged before its version is sealed, and the export must have it.
-    let shared = &port.replica.shared;
-    let executed = shared.head.with(|head| head.version_height).saturating_sub(1);
-    let _ = tokio::time::timeout(shared.timing.query_wait, shared.stored.after(executed)).await;
+    let replica = &port.replica;
+    let executed = replica.chain.head.with(|head| head.version_height).saturating_sub(1);
+    let _ =
+        tokio::time::timeout(replica.node.timing.query_wait, replica.chain.stored.after(executed))
+            .await;
     let Some(version) = port.replica.stored().filter(|version| version.seal().claim.whole) else {
         return (StatusCode::SERVICE_UNAVAILABLE, "no zone yet\n").into_response();
     };

@@ -30,7 +30,7 @@ pub fn limit(replica: Arc<Replica>, memory_bytes: u64) -> impl Future<Output = (
                 _ => None,
             };
             if std::mem::replace(&mut told, finding) != finding {
-                let problems = &replica.shared.problems;
+                let problems = &replica.node.problems;
                 problems.clear(ProblemKind::ShortOfMemory);
                 finding.inspect(|text| problems.raise(ProblemKind::ShortOfMemory, text));
             }

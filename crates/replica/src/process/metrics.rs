@@ -1,19 +1,20 @@
 //! `/metrics`, for Prometheus. docs/monitoring.md explains them.
 
-use crate::{Replica, meter::STAGES};
+use crate::Replica;
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric, text},
     metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
 };
+use septet_follower::meter::STAGES;
 use septet_ledger::{CannotVote, Cluster, Phase, ProblemKind, Site, Status};
 use std::{fmt, sync::Arc};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub fn render(replica: Arc<Replica>, status: Status) -> String {
-    let cluster = replica.shared.cluster.clone();
+    let cluster = replica.node.cluster.clone();
     render_from(Scrape { own: Own { cluster, status }, replica })
 }
 
@@ -133,7 +134,7 @@ impl Own {
 impl Scrape {
     /// Every site has a series from the start, so that its first lie shows as an increase.
     fn sites(&self, page: &mut Page) -> fmt::Result {
-        let (status, group) = (&self.own.status, self.replica.shared.cluster.group);
+        let (status, group) = (&self.own.status, self.replica.node.cluster.group);
         let sites = || group.sites().map(|site: Site| (vec![("site", site.to_string())], site));
         let counters = [
             ("lies", "Times that this replica has caught a site lying.", &status.lies),
@@ -158,14 +159,14 @@ impl Scrape {
     }
 
     fn distances(&self, page: &mut Page) -> fmt::Result {
-        let (status, shared) = (&self.own.status, &self.replica.shared);
-        let settings = &shared.cluster.genesis.settings;
+        let (status, node) = (&self.own.status, &self.replica.node);
+        let settings = &node.cluster.genesis.settings;
         let seconds = |ms: u64| ConstGauge::new(ms as f64 / 1000.0);
         let row = |site: Site, ms| (vec![("site", site.to_string())], seconds(ms));
         let measured = status.round_trips_ms.iter().map(|(site, ms)| row(*site, (*ms).into()));
         page.family("site_round_trip_seconds", "To a site: the median of 5 s.", measured)?;
-        let configured_ms = |to| settings.delays.round_trip(shared.site, to).as_millis() as u64;
-        let configured = shared.peers().map(|site| row(site, configured_ms(site)));
+        let configured_ms = |to| settings.delays.round_trip(node.site, to).as_millis() as u64;
+        let configured = node.peers().map(|site| row(site, configured_ms(site)));
         page.family("site_configured_round_trip_seconds", "The same, by the genesis.", configured)?;
         let help = "How far a measured round trip may exceed the configured one.";
         let tolerance = seconds(settings.round_trip_tolerance_ms());
@@ -178,7 +179,7 @@ impl Scrape {
     }
 
     fn updates(&self, page: &mut Page) -> fmt::Result {
-        let meter = &self.replica.shared.meter;
+        let meter = &self.replica.node.meter;
         page.one("update_seconds", "From an update's arrival here to its outcome.", &meter.total)?;
         let stages = STAGES.iter().zip(meter.stages.clone());
         let stages = stages.map(|(stage, times)| (vec![("stage", stage.to_string())], times));
@@ -243,7 +244,7 @@ mod tests {
     fn a_process_that_stands_in_has_metrics_that_say_so() {
         let cannot_vote = Some(CannotVote::FoldersAway);
         let status = Status { state: Phase::CutOff, cannot_vote, ..Status::default() };
-        let page = render_status(crate::shared::Shared::for_test().cluster.clone(), status);
+        let page = render_status(Replica::for_test(0).node.cluster.clone(), status);
         assert!(page.contains("\nseptet_can_vote 0\n"), "{page}");
     }
 }

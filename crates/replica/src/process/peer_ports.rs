@@ -13,16 +13,16 @@
 //! port cannot be limited so, since a hostile replica shares its address with its scout and its
 //! successor. Its connections have a reactor of their own instead, as their server has a thread.
 
-use super::DEAD_CONNECTION;
 use anyhow::Context as _;
+use commonware_runtime as runtime;
 use commonware_runtime::{
-    self as runtime, BlobVersion, Clock, Error, IoBufs, Metrics, Resolver, Spawner, Storage,
-    Supervisor,
+    BlobVersion, Clock, Error, IoBufs, Metrics, Resolver, Spawner, Storage, Supervisor,
 };
 use commonware_utils::{NZU32, sync::Mutex};
 use futures::{StreamExt, stream::FuturesUnordered};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use rand_core::CryptoRng;
+use septet_follower::runtime::DEAD_CONNECTION;
 use socket2::{Domain, Socket, Type};
 use std::{
     collections::BTreeMap,
@@ -327,11 +327,11 @@ impl<E: Storage> Storage for OnPeerPorts<E> {
     }
 }
 
-crate::pass_through!([E: Supervisor] Supervisor(ports) for OnPeerPorts<E>);
-crate::pass_through!([E: Spawner] Spawner(ports) for OnPeerPorts<E>);
-crate::pass_through!([E: Clock] RateClock for OnPeerPorts<E>);
-crate::pass_through!([E: Metrics] Metrics for OnPeerPorts<E>);
-crate::pass_through!([E: CryptoRng] CryptoRng for OnPeerPorts<E>);
+septet_follower::pass_through!([E: Supervisor] Supervisor(ports) for OnPeerPorts<E>);
+septet_follower::pass_through!([E: Spawner] Spawner(ports) for OnPeerPorts<E>);
+septet_follower::pass_through!([E: Clock] RateClock for OnPeerPorts<E>);
+septet_follower::pass_through!([E: Metrics] Metrics for OnPeerPorts<E>);
+septet_follower::pass_through!([E: CryptoRng] CryptoRng for OnPeerPorts<E>);
 
 #[cfg(test)]
 mod tests {

@@ -7,17 +7,16 @@
 //! then keeps a [`Mirror`] of its peers' versions.
 
 use super::{Setup, UPDATE_GRACE, client_threads, http, warden};
-use crate::{
-    Confirmation,
-    dates::date_believed_alone,
-    store::{self, DataFolder, FolderOnDisk, Room},
-    sync::{self, Mirror},
-};
+use crate::{Confirmation, dates::date_believed_alone};
 use anyhow::{Context as _, Result, bail};
 use commonware_macros::select;
 use commonware_runtime::{Storage, tokio as runtime};
 use commonware_utils::sync::Mutex;
 use rustix::{fs::OFlags, io::Errno};
+use septet_follower::{
+    store::{self, DataFolder, FolderOnDisk, Room},
+    sync::{self, Mirror},
+};
 use septet_ledger::{
     Block, CannotVote, Cluster, Phase, Roster, Site, Status, Version,
     handover::{Order, Report},

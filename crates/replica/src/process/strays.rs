@@ -5,7 +5,7 @@ use std::{fs, io, path::Path};
 
 /// Removes whatever has the name of the store's probe, which would fail on a file there for ever.
 pub fn remove_probe(data: &Path) {
-    let path = data.join(crate::store::PROBE);
+    let path = data.join(septet_follower::store::PROBE);
     let _absent = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
 }
 

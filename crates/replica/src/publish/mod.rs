@@ -7,24 +7,31 @@
 
 mod contention;
 mod fence_queue;
+mod findings;
 mod seal_age;
 mod stall;
 mod unsealed;
 
+pub use findings::Findings;
+
 use crate::{
-    Runtime,
-    consensus::RETAINED_BLOCKS,
+    consensus::{PeerHealth, RETAINED_BLOCKS},
+    dates::Dates,
     mempool::Intake,
     net::links::{Channel, Outbox},
+    outage::Standing,
     secrets::Keyring,
-    shared::Shared,
-    watched::Watched,
+    vote_gate::fitness::witness::Witnessed,
 };
 use commonware_macros::select;
 use contention::Contention;
 use fence_queue::FenceQueue;
 use futures::FutureExt;
 use seal_age::SealAge;
+use septet_follower::{
+    Chain, Node,
+    runtime::{Runtime, Uptime, Watched},
+};
 use septet_ledger::{Block, Signed, State, Version};
 use septet_protocol::{
     Peer, Timing,
@@ -46,9 +53,6 @@ const MAX_UNACKNOWLEDGED: usize = 64;
 const MIN_SLEEP: Duration = Duration::from_millis(1);
 /// Messages taken in before conclusions are drawn.
 const MAX_BURST: usize = 64;
-
-/// A monotonic clock that goes on while the machine sleeps. The server must read the same one.
-pub type Uptime = Arc<dyn Fn() -> Duration + Send + Sync>;
 
 /// The facts that a version changes, or nothing if it may change any.
 type Touched = Option<Vec<Fact>>;
@@ -144,7 +148,13 @@ impl Freshness {
 }
 
 pub struct Exposer {
-    pub shared: Arc<Shared>,
+    pub node: Arc<Node>,
+    pub chain: Arc<Chain>,
+    pub dates: Arc<Dates>,
+    pub outage: Arc<Standing>,
+    pub health: Arc<PeerHealth>,
+    pub witnessed: Arc<Witnessed>,
+    pub findings: Arc<Findings>,
     pub freshness: Arc<Freshness>,
     pub keyring: Arc<Keyring>,
     pub intake: Arc<Intake>,
@@ -179,8 +189,8 @@ impl Exposer {
         (outbox, mut inbox): Channel<Message>,
         on_disk: Fence,
     ) {
-        let (shared, timing) = (&self.shared, self.shared.timing);
-        let me = Peer { site: shared.site, identity: shared.identity };
+        let timing = self.node.timing;
+        let me = Peer { site: self.node.site, identity: self.node.identity };
         let mut view = View {
             fenced: on_disk.height,
             wait_limit: timing.query_wait,
@@ -188,7 +198,7 @@ impl Exposer {
             ..View::default()
         };
         let mut leases =
-            Leases::new(me, random(&mut ctx), shared.cluster.quorum(), timing, on_disk);
+            Leases::new(me, random(&mut ctx), self.node.cluster.quorum(), timing, on_disk);
         match self.is_first_run {
             true => leases.on_first_run(),
             false => leases.on_restart((self.uptime)()),
@@ -203,25 +213,29 @@ impl Exposer {
                 renew_at = now + timing.renewal;
                 leases.renew(outbox.linked(), now);
                 self.note_silence(&leases);
-                self.note_slowness(&leases, now);
-                let faults = shared.cluster.faults();
-                leases.stretch_by(shared.round_trips.lock().growth(shared.site, &timing, faults));
+                self.health.note_paces(me.site, leases.paces(now), self.node.cluster.quorum(), now);
+                let faults = self.node.cluster.faults();
+                leases.stretch_by(self.findings.round_trips.lock().growth(
+                    self.node.site,
+                    &timing,
+                    faults,
+                ));
             }
             // The first goes out at once: with f sites down, all leases hang on its return.
             if let Some(hello) = hello.filter(|it| is_renewing || said_hello != Some(*it)) {
                 said_hello = Some(hello);
-                self.intake.hello(shared.site, hello);
+                self.intake.hello(self.node.site, hello);
                 self.gossip.broadcast(&Gossip::Hello(hello));
             }
-            leases.limit_releases(shared.outage.admit(leases.fenced().records, now));
+            leases.limit_releases(self.outage.admit(leases.fenced().records, now));
             leases.settle(now);
             self.publish(&mut leases, &mut unexposed, &mut view, now);
             let released = leases.agreed().records.min(leases.agreed().nsec3);
-            shared.released.set(released);
+            self.findings.released.set(released);
             self.intake.note_lease(view.lease_until);
             self.acknowledge(released, &mut unexposed.unacknowledged);
             // Only now that queries see the fences may peers hear of them.
-            let disk_is_slow = shared.slowness.lock().own_disk_is_slow;
+            let disk_is_slow = self.health.own_disk_is_slow();
             for (to, message) in leases.take_messages() {
                 let message = Message { disk_is_slow, ..message };
                 match to {
@@ -239,8 +253,8 @@ impl Exposer {
             let wake_at = leases.next_expiry(now).map_or(renew_at, |at| at.min(renew_at));
             select! {
                 _ = self.freshness.0.until(|news| news.unread) => {},
-                _ = shared.stored.after(unexposed.stored_height) => {},
-                _ = shared.outage.news() => {},
+                _ = self.chain.stored.after(unexposed.stored_height) => {},
+                _ = self.outage.news() => {},
                 (peer, message) = inbox.recv() => self.receive(&mut leases, peer, message),
                 _ = ctx.sleep((wake_at - now).max(MIN_SLEEP)) => {},
             }
@@ -268,15 +282,15 @@ impl Exposer {
         unexposed: &mut Unexposed,
     ) -> (bool, Option<Run>) {
         let stored =
-            self.shared.stored.get().filter(|version| version.height() > unexposed.stored_height);
+            self.chain.stored.get().filter(|version| version.height() > unexposed.stored_height);
         if let Some(version) = stored {
             unexposed.stored_height = version.height();
             unexposed.contention.fit(version.state().zone.len());
             unexposed.stored.truncate(MAX_UNEXPOSED - 1);
-            unexposed.stored.push_back((version.clone(), served(&self.shared.cluster, &version)));
+            unexposed.stored.push_back((version.clone(), served(&self.node.cluster, &version)));
         }
-        let (sealed, date_ms) = (self.shared.sealed.get(), self.shared.date_ms());
-        let is_in_force = self.shared.is_in_force();
+        let (sealed, date_ms) = (self.chain.sealed.get(), self.node.date_ms());
+        let is_in_force = self.chain.is_in_force();
         self.freshness.0.with(|news| {
             news.unread = false;
             let now = (self.uptime)();
@@ -328,22 +342,15 @@ impl Exposer {
 
     /// A missing link between two sites shows in nothing else until two more have failed.
     fn note_silence(&self, leases: &Leases) {
-        let silent: Vec<_> = self.shared.peers().filter(|site| !leases.hears(*site)).collect();
-        let before = std::mem::replace(&mut *self.shared.silent.lock(), silent.clone());
-        let behind = self.shared.peers().filter(|site| leases.trails(*site, RETAINED_BLOCKS));
-        self.shared.returns.lock().note(&silent, behind.collect(), self.shared.meter.now());
+        let silent: Vec<_> = self.node.peers().filter(|site| !leases.hears(*site)).collect();
+        let before = self.findings.silent.update(|old| std::mem::replace(old, silent.clone()));
+        let behind = self.node.peers().filter(|site| leases.trails(*site, RETAINED_BLOCKS));
+        self.health.note_absent(&silent, behind.collect(), self.node.meter.now());
         if before != silent {
             tracing::info!(?silent, "the sites in reach have changed");
         }
-        let is_peer = |site| site != self.shared.site && leases.hears(site);
-        self.shared.round_trips.lock().note(leases.round_trips().filter(|it| is_peer(it.0)));
-    }
-
-    fn note_slowness(&self, leases: &Leases, now: Duration) {
-        let mut slowness = self.shared.slowness.lock();
-        let own = (self.shared.site, slowness.own_disk_is_slow);
-        let heard = Vec::from_iter(leases.paces(now).chain([own]));
-        slowness.note(&heard, self.shared.cluster.quorum(), now);
+        let is_peer = |site| site != self.node.site && leases.hears(site);
+        self.findings.round_trips.lock().note(leases.round_trips().filter(|it| is_peer(it.0)));
     }
 
     fn publish(
@@ -353,7 +360,7 @@ impl Exposer {
         view: &mut View,
         now: Duration,
     ) {
-        let (shared, agreed) = (&self.shared, leases.agreed().records);
+        let agreed = leases.agreed().records;
         let mut newly_exposed = None;
         while let Some(next) = unexposed.stored.pop_front_if(|(v, _)| v.height() <= agreed) {
             newly_exposed = Some(next);
@@ -365,7 +372,7 @@ impl Exposer {
             unexposed.exposed_height = version.height();
             unexposed.unsealed.supersede(version.height(), version.state().progress.epoch);
         }
-        let ahead = unexposed.unsealed.take(&shared.cluster, agreed);
+        let ahead = unexposed.unsealed.take(&self.node.cluster, agreed);
         if let Some((_, served)) = &ahead {
             view.unsealed = Some(Unsealed { served: served.clone(), fences: Fences::default() });
         }
@@ -393,7 +400,7 @@ impl Exposer {
         let published = gist(view);
         view.lease_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
         if view.lease_until > now {
-            shared.witnessed.note_lease();
+            self.witnessed.note_lease();
         }
         let query_wait = leases.query_wait();
         unexposed.stall.allow(query_wait);
@@ -403,30 +410,30 @@ impl Exposer {
         view.awaits_grants = !(leases.is_cut_off() || is_roster_old || newest.is_none());
         view.cut_off = is_stalled || !view.awaits_grants;
         if was_cut_off != (view.cut_off && view.exposed.is_some()) {
-            let (has_lease, is_in_force) = (!leases.is_cut_off(), shared.is_in_force());
+            let (has_lease, is_in_force) = (!leases.is_cut_off(), self.chain.is_in_force());
             match was_cut_off {
                 false => tracing::info!(has_lease, is_stalled, is_in_force, "queries wait no more"),
                 true => tracing::info!("queries wait for fresh answers again"),
             }
         }
         // A candidate has no lease until it follows the blocks, and that is no outage.
-        let is_outage = view.cut_off && view.exposed.is_some() && shared.is_in_force();
+        let is_outage = view.cut_off && view.exposed.is_some() && self.chain.is_in_force();
         let is_unsteady = unexposed.stall.is_unsteady(is_outage);
-        view.wait_limit = match is_unsteady && query_wait == shared.timing.query_wait {
-            true => shared.timing.unsteady_query_wait,
+        view.wait_limit = match is_unsteady && query_wait == self.node.timing.query_wait {
+            true => self.node.timing.unsteady_query_wait,
             false => query_wait,
         };
         view.is_catching_up =
-            shared.fetched.lock().is_some() || !(shared.caught_up.get() || view.cut_off);
-        shared.outage.set_vouching(!view.cut_off && !leases.has_lapsed());
-        let (conclusion, is_new) = shared.outage.take_conclusion();
-        conclusion.complete(view, newest, shared.expiry_time_s());
+            self.chain.fetched.get().is_some() || !(self.chain.caught_up.get() || view.cut_off);
+        self.outage.set_vouching(!view.cut_off && !leases.has_lapsed());
+        let (conclusion, is_new) = self.outage.take_conclusion();
+        conclusion.complete(view, newest, self.dates.expiry_time_s());
         if has_moved
             || is_new
             || gist(view) != published
             || self.exposed.view().fenced != view.fenced
         {
-            self.exposed.publish(shared.conduct.publish(view.clone()));
+            self.exposed.publish(self.node.hooks.publish(view.clone()));
         }
     }
 
@@ -436,7 +443,7 @@ impl Exposer {
         if let Some(state) = due.last() {
             let height = state.height();
             self.intake.settle(Arc::new(state));
-            self.shared.meter.exposed(height);
+            self.node.meter.exposed(height);
         }
     }
 }

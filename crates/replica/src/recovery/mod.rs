@@ -3,3 +3,5 @@
 
 pub mod remains;
 mod succession;
+
+pub use succession::Succession;

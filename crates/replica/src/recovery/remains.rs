@@ -1,10 +1,7 @@
 //! What a site's disk holds once its replica has stopped for good, for a rescue.
 
 use crate::{
-    Runtime,
-    process::runner,
     secrets::{self, Folder, Keyring},
-    store::{Journal, stored_version},
     votes::{Scheme, StoredVotes, journal_of},
 };
 use anyhow::Context as _;
@@ -14,6 +11,10 @@ use commonware_consensus::simplex::types::Artifact;
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
 use commonware_parallel::Sequential;
 use commonware_runtime::Runner as _;
+use septet_follower::{
+    runtime::{Runtime, runner},
+    store::{Journal, stored_version},
+};
 use septet_ledger::{Block, Cluster, Progress, Roster, Site, Version, rescue::Tip};
 use std::{fs, path::Path, sync::Arc};
 

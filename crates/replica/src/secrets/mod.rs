@@ -10,10 +10,7 @@ mod vault;
 
 pub use vault::{Folder, Vault};
 
-use crate::{
-    unfit::{OrUnfit, Unfit},
-    vote_gate::fitness::PeersMarks,
-};
+use crate::unfit::{OrUnfit, Unfit};
 use anyhow::Context as _;
 use commonware_cryptography::ed25519::PrivateKey;
 use commonware_utils::{sync::Mutex, sys_rng};
@@ -25,7 +22,7 @@ use septet_protocol::{
     Tag,
     leases::{Grant, Message},
     outage::Lineup,
-    wire::Mark,
+    wire::{Mark, SignedMark},
 };
 use septet_threshold::{OneTimeKey, OneTimeSecret, Share, Summands, with_clean_stack};
 use series::{Series, VotingSecret};
@@ -78,6 +75,10 @@ fn key_in(vault: &dyn Vault, name: &str) -> anyhow::Result<Zeroizing<[u8; 32]>> 
     let bytes = <[u8; 32]>::try_from(&vault.read(name)?[..]).map(Zeroizing::new);
     bytes.with_context(|| format!("the secret {name} is no key"))
 }
+
+/// The highest mark of each peer. They are stored with this replica's own.
+#[derive(Default)]
+pub struct PeersMarks(pub(crate) Mutex<BTreeMap<Site, SignedMark>>);
 
 /// All that an incarnation must keep to itself.
 pub struct Keyring {

@@ -5,12 +5,15 @@
 //! batch. So a task outlives its signatures, and ends only when it is retired.
 
 use crate::{
-    Runtime,
+    hooks::VoterHooks,
     net::{inbox::Inbox, links::Outbox},
-    shared::Shared,
 };
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
+use septet_follower::{
+    Chain, Node, Peers,
+    runtime::{Reader, Runtime},
+};
 use septet_ledger::{Executed, Roster, Site, Unsealed};
 use septet_protocol::{
     Identity, Peer,
@@ -49,7 +52,11 @@ pub struct Signers {
 
 pub struct Signer<E> {
     ctx: E,
-    shared: Arc<Shared>,
+    node: Arc<Node>,
+    chain: Arc<Chain>,
+    peers: Arc<Peers>,
+    hooks: Arc<dyn VoterHooks>,
+    links_made: Reader<BTreeMap<Site, u64>>,
     outbox: Arc<Outbox<Message>>,
     routes: Mutex<Routes>,
 }
@@ -87,8 +94,25 @@ impl Route {
 }
 
 impl<E: Runtime> Signer<E> {
-    pub fn new(ctx: E, shared: Arc<Shared>, outbox: Outbox<Message>) -> Self {
-        Self { ctx, shared, outbox: Arc::new(outbox), routes: Mutex::default() }
+    pub fn new(
+        ctx: E,
+        node: Arc<Node>,
+        chain: Arc<Chain>,
+        peers: Arc<Peers>,
+        hooks: Arc<dyn VoterHooks>,
+        links_made: Reader<BTreeMap<Site, u64>>,
+        outbox: Outbox<Message>,
+    ) -> Self {
+        Self {
+            ctx,
+            node,
+            chain,
+            peers,
+            hooks,
+            links_made,
+            outbox: Arc::new(outbox),
+            routes: Mutex::default(),
+        }
     }
 
     /// Starts round 1 for the records of a block that is not yet final.
@@ -124,7 +148,7 @@ impl<E: Runtime> Signer<E> {
         let progress = &unsealed.state.progress;
         let id =
             BatchId { height: progress.height, block: progress.digest, part: BatchId::SEAL_PART };
-        let signatures = self.commit(id, &[&unsealed.message(&self.shared.cluster)], signers);
+        let signatures = self.commit(id, &[&unsealed.message(&self.node.cluster)], signers);
         async move { signatures.await.ok()?.pop() }
     }
 
@@ -165,9 +189,11 @@ impl<E: Runtime> Signer<E> {
         routes.running.insert(id, route);
         drop(routes);
 
-        let (shared, outbox) = (self.shared.clone(), self.outbox.clone());
+        let (node, chain, peers) = (self.node.clone(), self.chain.clone(), self.peers.clone());
+        let (hooks, links_made, outbox) =
+            (self.hooks.clone(), self.links_made.clone(), self.outbox.clone());
         let Signers { share, roster } = signers.clone();
-        shared.conduct.sign(id, &share, &messages);
+        self.hooks.sign(id, &share, &messages);
         let ctx = self.ctx.child("batch");
         let ctx = match messages.len() {
             LARGE_BATCH_MESSAGES.. => ctx.dedicated(),
@@ -175,13 +201,21 @@ impl<E: Runtime> Signer<E> {
         };
         let signing = ctx.spawn(move |mut ctx| async move {
             let mut batch = Batch::start(share, messages, &mut ctx);
-            batch.suspect(shared.lies.lock().keys().copied());
-            let sealed = shared.clone();
-            let mut rounds =
-                Rounds { id, batch, roster, shared, outbox, repeated_at: BTreeMap::new() };
+            batch.suspect(peers.lies().into_keys());
+            let mut rounds = Rounds {
+                id,
+                batch,
+                roster,
+                node,
+                peers,
+                hooks,
+                links_made,
+                outbox,
+                repeated_at: BTreeMap::new(),
+            };
             select! {
                 _ = rounds.run(ctx, &mut packets, committed) => {},
-                _ = sealed.sealed.after(id.height - 1) => {},
+                _ = chain.sealed.after(id.height - 1) => {},
             }
             (rounds, packets)
         });
@@ -200,7 +234,7 @@ impl<E: Runtime> Signer<E> {
         let mut stored_height = 0;
         loop {
             select! {
-                version = self.shared.stored.after(stored_height) => {
+                version = self.chain.stored.after(stored_height) => {
                     stored_height = version.height();
                     self.routes.lock().retire(stored_height);
                 },
@@ -248,7 +282,10 @@ struct Rounds {
     id: BatchId,
     batch: Batch,
     roster: Arc<Roster>,
-    shared: Arc<Shared>,
+    node: Arc<Node>,
+    peers: Arc<Peers>,
+    hooks: Arc<dyn VoterHooks>,
+    links_made: Reader<BTreeMap<Site, u64>>,
     outbox: Arc<Outbox<Message>>,
     repeated_at: BTreeMap<Site, SystemTime>,
 }
@@ -260,7 +297,7 @@ impl Rounds {
         packets: &mut mpsc::UnboundedReceiver<Queued>,
         mut committed: oneshot::Receiver<Done>,
     ) {
-        let mut links_made = self.shared.links_made.get();
+        let mut links_made = self.links_made.get();
         self.tell_all(1, false);
         let done = loop {
             select! {
@@ -274,10 +311,10 @@ impl Rounds {
                 },
             }
         };
-        self.shared.conduct.commit(self.id);
+        self.hooks.commit(self.id);
         self.batch.commit(Committed::by_finalized_block());
 
-        let mut patience = self.shared.timing.retry * 2;
+        let mut patience = self.node.timing.retry * 2;
         let mut retry_at = ctx.current() + patience;
         let mut rounds_sent = 1;
         let signatures = loop {
@@ -298,9 +335,9 @@ impl Rounds {
                     patience = (patience * 2).min(MAX_RETRY.max(patience));
                     retry_at = ctx.current() + patience;
                 },
-                _ = self.shared.links_made.until(|made| *made != links_made) => {
-                    let before = std::mem::replace(&mut links_made, self.shared.links_made.get());
-                    let is_new = |id| id != self.shared.site && before.get(&id) != links_made.get(&id);
+                _ = self.links_made.until(|made| *made != links_made) => {
+                    let before = std::mem::replace(&mut links_made, self.links_made.get());
+                    let is_new = |id| id != self.node.site && before.get(&id) != links_made.get(&id);
                     for card in self.roster.sites.iter().filter(|card| is_new(card.id)) {
                         self.tell(card.id, &card.member.identity, 1, true);
                     }
@@ -313,14 +350,14 @@ impl Rounds {
         };
         let _ = done.send(signatures);
         for liar in self.batch.liars() {
-            self.shared.blame(liar, "a wrong nonce point or signature share");
+            self.peers.blame(liar, "a wrong nonce point or signature share");
         }
     }
 
     fn hear(&mut self, (peer, message, _place): Queued, now: SystemTime) {
         if self.roster.site_of(&peer.identity) == Some(peer.site) {
             // An honest site waits twice as long before it asks again.
-            let is_due = |at: &SystemTime| !(*at..*at + self.shared.timing.retry).contains(&now);
+            let is_due = |at: &SystemTime| !(*at..*at + self.node.timing.retry).contains(&now);
             if message.again && self.repeated_at.get(&peer.site).is_none_or(is_due) {
                 self.repeated_at.insert(peer.site, now);
                 self.tell(peer.site, &peer.identity, 1, false);
@@ -330,7 +367,7 @@ impl Rounds {
     }
 
     fn tell_all(&self, from_round: u8, again: bool) {
-        for card in self.roster.sites.iter().filter(|card| card.id != self.shared.site) {
+        for card in self.roster.sites.iter().filter(|card| card.id != self.node.site) {
             self.tell(card.id, &card.member.identity, from_round, again);
         }
     }

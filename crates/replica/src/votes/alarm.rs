@@ -3,7 +3,7 @@
 //! Simplex panics when it cannot write, and a panic is reported as a bug. So the engine never
 //! sees the failure: its write hangs, and with it the vote, until the replica has stopped.
 
-use crate::watched::Watched;
+use septet_follower::runtime::Watched;
 use std::sync::Arc;
 
 #[derive(Clone, Default)]

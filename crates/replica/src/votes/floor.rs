@@ -8,12 +8,7 @@
 //! votes for no block that would undo it. Its machine may have been restored with its memory.
 
 use super::{Scheme, StoredVotes};
-use crate::{
-    Runtime,
-    net::links::public_key,
-    shared::{Head, Shared},
-    watched::Watched,
-};
+use crate::net::links::public_key;
 use bytes::Bytes;
 use commonware_codec::{Decode, Encode};
 use commonware_consensus::{
@@ -29,7 +24,12 @@ use commonware_p2p::{Message, Receiver};
 use commonware_parallel::Sequential;
 use commonware_utils::sync::Mutex;
 use rand_core::CryptoRng;
+use septet_follower::{
+    Head,
+    runtime::{Reader, Runtime, Watched},
+};
 use septet_ledger::{Cluster, Progress};
+use septet_protocol::Identity;
 use septet_zone::trie::Hash;
 use std::{cmp::Reverse, collections::BTreeMap, fmt, num::NonZeroUsize, sync::Arc};
 
@@ -136,16 +136,16 @@ impl Finalizations {
     }
 
     /// Takes what the peers have shown into account in the engine that runs.
-    pub fn prove_for_head(&self, rng: &mut impl CryptoRng, shared: &Shared) {
-        let head = shared.head.get();
+    pub fn prove_for_head(&self, rng: &mut impl CryptoRng, head: &Reader<Head>) {
+        let head = head.get();
         let scheme = Scheme::verifier(&head.progress.anchor, &head.affairs.roster);
         self.prove(rng, head.progress.epoch, &scheme);
     }
 
     /// The block of the newest genuine one of its head's epoch that a peer has shown.
-    pub fn shown_block(&self, rng: &mut impl CryptoRng, shared: &Shared) -> Option<Hash> {
-        self.prove_for_head(rng, shared);
-        let epoch = shared.head.with(|head| head.progress.epoch);
+    pub fn shown_block(&self, rng: &mut impl CryptoRng, head: &Reader<Head>) -> Option<Hash> {
+        self.prove_for_head(rng, head);
+        let epoch = head.with(|head| head.progress.epoch);
         self.proven.with(|proven| of_epoch(proven, epoch).map(|it| it.proposal.payload.0))
     }
 
@@ -192,7 +192,9 @@ fn of_epoch(finalization: &Option<Finalization>, epoch: u64) -> Option<&Finaliza
 /// An engine's channel for certificates, which also brings the finalizations that peers have shown.
 pub struct Reminder<R> {
     pub inner: R,
-    pub shared: Arc<Shared>,
+    pub finalizations: Arc<Finalizations>,
+    /// This replica, which passes for their sender.
+    pub identity: Identity,
     pub epoch: u64,
     /// The view of the last that it has brought.
     pub view: u64,
@@ -204,10 +206,10 @@ impl<R: Receiver<PublicKey = PublicKey>> Receiver for Reminder<R> {
 
     async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
         select! {
-            shown = self.shared.finalizations.proven_after(self.epoch, self.view) => {
+            shown = self.finalizations.proven_after(self.epoch, self.view) => {
                 self.view = shown.view().get();
                 let bytes = Certificate::Finalization(shown).encode();
-                Ok((public_key(&self.shared.identity), bytes.into()))
+                Ok((public_key(&self.identity), bytes.into()))
             },
             message = self.inner.recv() => message,
         }

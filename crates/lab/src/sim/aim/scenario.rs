@@ -7,9 +7,9 @@ use crate::sim::{
     script::{SMALL_STORE, Script},
     world::World,
 };
+use septet_follower::store::StoreLimits;
 use septet_ledger::{Affairs, Site};
 use septet_protocol::wire::{BatchId, Lane, SigningMessage};
-use septet_replica::StoreLimits;
 use std::{
     sync::{Arc, OnceLock},
     time::Duration,

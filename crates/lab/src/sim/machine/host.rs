@@ -113,7 +113,7 @@ impl Spawner for Host {
     }
 }
 
-septet_replica::pass_through!([] Supervisor(life) for Host);
-septet_replica::pass_through!([] RateClock for Host);
-septet_replica::pass_through!([] Metrics for Host);
-septet_replica::pass_through!([] CryptoRng for Host);
+septet_follower::pass_through!([] Supervisor(life) for Host);
+septet_follower::pass_through!([] RateClock for Host);
+septet_follower::pass_through!([] Metrics for Host);
+septet_follower::pass_through!([] CryptoRng for Host);

@@ -5,11 +5,12 @@ use super::{Host, Time};
 use crate::{sim::check::Fingerprint, zone::Dice};
 use bytes::{Buf, Bytes, BytesMut};
 use commonware_macros::select;
-use commonware_runtime::{self as runtime, Error, IoBufs};
+use commonware_runtime as runtime;
+use commonware_runtime::{Error, IoBufs};
 use commonware_utils::sync::Mutex;
 use rand::RngExt;
+use septet_follower::runtime::DEAD_CONNECTION;
 use septet_ledger::Site;
-use septet_replica::process::DEAD_CONNECTION;
 use std::{
     collections::{BTreeMap, VecDeque},
     net::{IpAddr, SocketAddr},

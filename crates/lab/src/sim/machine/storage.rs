@@ -9,7 +9,7 @@ use super::{
 use commonware_runtime::{
     Blob, BlobVersion, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions,
 };
-use septet_replica::{DataFolder, ReadOnlyFile};
+use septet_follower::store::{DataFolder, ReadOnlyFile};
 use std::{io, ops::RangeInclusive, sync::Arc};
 
 impl Life {

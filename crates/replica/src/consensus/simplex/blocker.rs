@@ -5,11 +5,11 @@
 //! Its link carries leases and signatures too, so cutting it would count as a third fault. Such
 //! mistakes happen once in a view at most. Invalid signatures are worth cutting off only in a flood.
 
-use crate::shared::Shared;
 use commonware_actor::Feedback;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{BlockedSubscription, Blocker};
 use commonware_utils::sync::Mutex;
+use septet_follower::Node;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// A site leads fewer views than this in a second, even as a substitute.
@@ -18,14 +18,14 @@ const TOLERATED_PER_S: u32 = 32;
 #[derive(Clone)]
 pub struct TolerantBlocker<B> {
     inner: B,
-    shared: Arc<Shared>,
+    node: Arc<Node>,
     /// For each peer: a second of the uptime, and the accusations in it.
     counts: Arc<Mutex<BTreeMap<PublicKey, (u64, u32)>>>,
 }
 
 impl<B> TolerantBlocker<B> {
-    pub fn new(inner: B, shared: Arc<Shared>) -> Self {
-        Self { inner, shared, counts: Arc::default() }
+    pub fn new(inner: B, node: Arc<Node>) -> Self {
+        Self { inner, node, counts: Arc::default() }
     }
 }
 
@@ -33,7 +33,7 @@ impl<B: Blocker<PublicKey = PublicKey>> Blocker for TolerantBlocker<B> {
     type PublicKey = PublicKey;
 
     fn block(&mut self, peer: PublicKey) -> Feedback {
-        let (now_s, mut counts) = (self.shared.meter.now().as_secs(), self.counts.lock());
+        let (now_s, mut counts) = (self.node.meter.now().as_secs(), self.counts.lock());
         let (second, count) = counts.entry(peer.clone()).or_default();
         *count = if std::mem::replace(second, now_s) == now_s { *count + 1 } else { 1 };
         if *count > TOLERATED_PER_S { self.inner.block(peer) } else { Feedback::Ok }
@@ -67,10 +67,10 @@ mod tests {
 
     #[test]
     fn only_a_flood_of_accusations_cuts_a_link() {
-        let (cuts, shared) = (Cuts::default(), Shared::for_test());
-        let peers = shared.head.get().affairs.roster.identities();
+        let (cuts, replica) = (Cuts::default(), crate::Replica::for_test(0));
+        let peers = replica.chain.head.get().affairs.roster.identities();
         let [mistaken, flooding] = [0, 1].map(|index| public_key(&peers[index]));
-        let mut blocker = TolerantBlocker::new(cuts.clone(), shared);
+        let mut blocker = TolerantBlocker::new(cuts.clone(), replica.node.clone());
         for (peer, times) in [(&mistaken, TOLERATED_PER_S), (&flooding, TOLERATED_PER_S + 1)] {
             (0..times).for_each(|_| _ = blocker.block(peer.clone()));
         }

@@ -14,12 +14,10 @@ mod blocker;
 pub use blocker::TolerantBlocker;
 
 use super::timer::{Awaited, ViewTimer};
-use crate::{
-    Runtime,
-    votes::journal::{Section, Sections},
-};
+use crate::votes::journal::{Section, Sections};
 use commonware_runtime::{BlobVersion, Clock, Error, Storage};
 use futures::future::Either;
+use septet_follower::runtime::Runtime;
 use std::{
     ops::RangeInclusive,
     sync::Arc,
@@ -89,8 +87,8 @@ impl<E: Runtime> Storage for EngineRuntime<E> {
     }
 }
 
-crate::pass_through!([E: Runtime] Supervisor(sections, timer, clock) for EngineRuntime<E>);
-crate::pass_through!([E: Runtime] Spawner(sections, timer, clock) for EngineRuntime<E>);
-crate::pass_through!([E: Runtime] RateClock for EngineRuntime<E>);
-crate::pass_through!([E: Runtime] Metrics for EngineRuntime<E>);
-crate::pass_through!([E: Runtime] CryptoRng for EngineRuntime<E>);
+septet_follower::pass_through!([E: Runtime] Supervisor(sections, timer, clock) for EngineRuntime<E>);
+septet_follower::pass_through!([E: Runtime] Spawner(sections, timer, clock) for EngineRuntime<E>);
+septet_follower::pass_through!([E: Runtime] RateClock for EngineRuntime<E>);
+septet_follower::pass_through!([E: Runtime] Metrics for EngineRuntime<E>);
+septet_follower::pass_through!([E: Runtime] CryptoRng for EngineRuntime<E>);

@@ -23,15 +23,15 @@ pub fn routes(replica: Arc<Replica>) -> Router {
 }
 
 async fn sites(State(replica): State<Arc<Replica>>) -> Json<Value> {
-    let shared = &replica.shared;
-    let roster = shared.head.with(|head| head.affairs.roster.clone());
+    let (node, chain) = (&replica.node, &replica.chain);
+    let roster = chain.head.with(|head| head.affairs.roster.clone());
     let http = roster.sites.iter().map(|card| SocketAddr::new(card.host, card.http_port));
-    let origin = shared.cluster.origin.fmt_with_dot().to_string();
-    let (settings, sites) = (&shared.cluster.genesis.settings, || shared.cluster.group.sites());
+    let origin = node.cluster.origin.fmt_with_dot().to_string();
+    let (settings, sites) = (&node.cluster.genesis.settings, || node.cluster.group.sites());
     let row = |a| Vec::from_iter(sites().map(|b| settings.delays.round_trip(a, b).as_millis()));
     Json(json!({
         "origin": origin,
-        "me": shared.site,
+        "me": node.site,
         "http": http.collect::<Vec<_>>(),
         "round_trips_ms": Vec::from_iter(sites().map(row)),
         "tolerance_ms": settings.round_trip_tolerance_ms(),

@@ -17,12 +17,16 @@
 //! never rejoins if one of its own marks says that it has, and ends if it is shown such a mark later.
 //! `septet-model rejoin` checks this argument.
 
-use super::{Mark, Marks, Unfit};
-use crate::{Runtime, secrets::Keyring, shared::Shared, store::Writer, sync, watched::Watched};
+use super::{Mark, Marks, Unfit, exchange::ask_standings};
+use crate::{secrets::Keyring, vote_gate::VoteGate};
 use commonware_macros::select;
 use commonware_runtime::Error;
 use commonware_utils::sync::Mutex;
 use ed25519_dalek::{Signature, Signer, VerifyingKey};
+use septet_follower::{
+    runtime::{Runtime, Watched},
+    store::Writer,
+};
 use septet_ledger::{ProblemKind, Site, handover::LOST_VOTES};
 use septet_protocol::{
     encode,
@@ -83,24 +87,24 @@ impl Rejoining {
     }
 }
 
-fn message(shared: &Shared, nonce: Nonce, standing: Standing) -> [u8; 32] {
-    blake3::derive_key("septet 1 standing", &encode(&(shared.cluster.id, nonce, standing)))
+fn message(gate: &VoteGate, nonce: Nonce, standing: Standing) -> [u8; 32] {
+    blake3::derive_key("septet 1 standing", &encode(&(gate.node.cluster.id, nonce, standing)))
 }
 
 /// This replica's, if it is in force and has one.
-pub(crate) fn standing(shared: &Shared, keyring: &Keyring, nonce: Nonce) -> Option<SignedStanding> {
-    let Rejoining { is_waiting, given_up, .. } = *shared.rejoining.lock();
-    let given_up = given_up.filter(|round| *round == *shared.journaled_view.lock());
+pub(crate) fn standing(gate: &VoteGate, keyring: &Keyring, nonce: Nonce) -> Option<SignedStanding> {
+    let Rejoining { is_waiting, given_up, .. } = *gate.rejoining.lock();
+    let given_up = given_up.filter(|round| *round == *gate.journaled_view.lock());
     let standing = is_waiting.then_some(Standing::HasLostVotes);
     let standing = standing.or(given_up.map(Standing::HasGivenUp))?;
-    let signature = keyring.identity().sign(&message(shared, nonce, standing));
-    shared.is_in_force().then_some(SignedStanding(standing, signature.to_bytes()))
+    let signature = keyring.identity().sign(&message(gate, nonce, standing));
+    gate.chain.is_in_force().then_some(SignedStanding(standing, signature.to_bytes()))
 }
 
-fn verify(signed: SignedStanding, shared: &Shared, site: Site, nonce: Nonce) -> Option<Standing> {
-    let card = shared.head.with(|head| head.affairs.roster.card(site).cloned())?;
+fn verify(signed: SignedStanding, gate: &VoteGate, site: Site, nonce: Nonce) -> Option<Standing> {
+    let card = gate.chain.head.with(|head| head.affairs.roster.card(site).cloned())?;
     let key = VerifyingKey::from_bytes(&card.member.identity).ok()?;
-    key.verify_strict(&message(shared, nonce, signed.0), &Signature::from(signed.1)).ok()?;
+    key.verify_strict(&message(gate, nonce, signed.0), &Signature::from(signed.1)).ok()?;
     Some(signed.0)
 }
 
@@ -122,39 +126,38 @@ pub(super) async fn convict(ctx: &impl Runtime, finding: anyhow::Error) -> anyho
 /// Returns the view in which it may vote again. Fails if the others go on without it, and so can replace it.
 pub(super) async fn wait(
     ctx: &impl Runtime,
-    shared: &Arc<Shared>,
+    gate: &Arc<VoteGate>,
     marks: &Watched<Marks>,
 ) -> anyhow::Result<Round> {
     let text = "its disk has gone back, and it waits to hear whether the others need its vote";
-    shared.problems.raise(ProblemKind::Unfit, text);
-    *shared.rejoining.lock() =
+    gate.node.problems.raise(ProblemKind::Unfit, text);
+    *gate.rejoining.lock() =
         Rejoining { is_waiting: true, may_lack_saved_updates: true, ..Default::default() };
-    shared.disk_is_sound.set(true);
-    shared.caught_up.until(|caught_up| *caught_up).await;
+    gate.disk_is_sound.set(true);
+    gate.chain.caught_up.until(|caught_up| *caught_up).await;
 
     let (mut nonce, standings) = (Nonce::default(), Mutex::new(BTreeMap::new()));
     rand_core::Rng::fill_bytes(&mut ctx.child("nonce"), &mut nonce);
     let hear = |site, signed: SignedStanding| {
-        standings.lock().extend(verify(signed, shared, site, nonce).map(|it| (site, it)));
+        standings.lock().extend(verify(signed, gate, site, nonce).map(|it| (site, it)));
     };
-    let at_start = shared.sealed.height();
+    let at_start = gate.chain.sealed.height();
     let stuck = async {
         loop {
-            ctx.sleep(shared.timing.retry).await;
+            ctx.sleep(gate.node.timing.retry).await;
             // To catch up with a peer that stands still is not to see the log move.
-            let (shown, heard) = marks.with(|it| {
-                (it.proven(shared).map(|it| it.0).max().unwrap_or(0), it.unsealed.len())
-            });
-            if shared.sealed.height() > at_start.max(shown) + MOVING_BLOCKS {
+            let (shown, heard) = marks
+                .with(|it| (it.proven(gate).map(|it| it.0).max().unwrap_or(0), it.unsealed.len()));
+            if gate.chain.sealed.height() > at_start.max(shown) + MOVING_BLOCKS {
                 let finding = "its disk has gone back, and the others can admit a new incarnation";
                 return Err(anyhow::anyhow!(finding).context(Unfit));
             }
-            if heard == shared.peers().count() && shown <= shared.sealed.height() {
-                shared.rejoining.lock().may_lack_saved_updates = false;
+            if heard == gate.node.peers().count() && shown <= gate.chain.sealed.height() {
+                gate.rejoining.lock().may_lack_saved_updates = false;
             }
             let heard = Vec::from_iter(standings.lock().values().copied());
-            if let Some(round) = stuck_in(shared, &heard)
-                && !shared.rejoining.lock().may_lack_saved_updates
+            if let Some(round) = stuck_in(gate, &heard)
+                && !gate.rejoining.lock().may_lack_saved_updates
                 && fits(marks.with(|it| it.highest_heard), round)
             {
                 return Ok(round);
@@ -163,24 +166,24 @@ pub(super) async fn wait(
     };
     let round @ (epoch, view) = select! {
         round = stuck => round?,
-        _ = sync::ask_standings(ctx, shared, nonce, hear) => unreachable!("it has peers"),
+        _ = ask_standings(ctx, gate, nonce, hear) => unreachable!("it has peers"),
     };
     tracing::warn!(epoch, view, "no quorum is left without lost votes, so it votes again");
-    *shared.rejoining.lock() = Rejoining { rejoined: Some(round), ..Default::default() };
-    shared.has_rejoined.set(true);
-    shared.problems.clear(ProblemKind::Unfit);
+    *gate.rejoining.lock() = Rejoining { rejoined: Some(round), ..Default::default() };
+    gate.has_rejoined.set(true);
+    gate.node.problems.clear(ProblemKind::Unfit);
     Ok(round)
 }
 
 /// The view in which it may rejoin, by the Rule above. A quorum that has given a view up goes on.
-fn stuck_in(shared: &Shared, standings: &[Standing]) -> Option<Round> {
+fn stuck_in(gate: &VoteGate, standings: &[Standing]) -> Option<Round> {
     let given_up = standings.iter().filter_map(|standing| match standing {
         Standing::HasLostVotes => None,
         Standing::HasGivenUp(round) => Some(*round),
     });
-    let (rounds, epoch) = (Vec::from_iter(given_up), shared.head.with(|it| it.progress.epoch));
-    let is_known = standings.len() == shared.peers().count()
-        && (2 * shared.cluster.faults()..shared.cluster.quorum()).contains(&rounds.len())
+    let (rounds, epoch) = (Vec::from_iter(given_up), gate.chain.head.with(|it| it.progress.epoch));
+    let is_known = standings.len() == gate.node.peers().count()
+        && (2 * gate.node.cluster.faults()..gate.node.cluster.quorum()).contains(&rounds.len())
         && rounds.iter().all(|round| *round == rounds[0] && round.0 == epoch);
     is_known.then(|| rounds[0])
 }
@@ -197,8 +200,9 @@ mod tests {
 
     #[test]
     fn it_rejoins_only_when_all_sites_are_heard_and_2f_stand_in_one_view() {
-        let (shared, lost, at) = (Shared::for_test(), HasLostVotes, |view| HasGivenUp((0, view)));
-        let stuck = |standings: &[Standing]| stuck_in(&shared, standings);
+        let (gate, lost, at) =
+            (crate::Replica::for_test(0).gate, HasLostVotes, |view| HasGivenUp((0, view)));
+        let stuck = |standings: &[Standing]| stuck_in(&gate, standings);
         assert_eq!(stuck(&[at(9), at(9), at(9), at(9), lost, lost]), Some((0, 9)));
         // Four lost sites and one liar may have been a quorum.
         assert_eq!(stuck(&[at(9), at(9), at(9), lost, lost, lost]), None);
@@ -212,8 +216,8 @@ mod tests {
 
     #[test]
     fn it_does_not_rejoin_a_quorum_that_has_just_given_a_view_up() {
-        let (shared, at) = (Shared::for_test(), HasGivenUp((0, 9)));
-        assert_eq!(stuck_in(&shared, &[at; 6]), None);
-        assert_eq!(stuck_in(&shared, &[at, at, at, at, at, HasLostVotes]), None);
+        let (gate, at) = (crate::Replica::for_test(0).gate, HasGivenUp((0, 9)));
+        assert_eq!(stuck_in(&gate, &[at; 6]), None);
+        assert_eq!(stuck_in(&gate, &[at, at, at, at, at, HasLostVotes]), None);
     }
 }

@@ -7,10 +7,11 @@
 //! Rule: a disk is confirmed only by something that no restore brings back. That is a witness, the
 //! site's administrator, a lease, or the fact that the incarnation has never had a ticket.
 
-use crate::{Replica, Runtime, votes::StoredVotes, watched::Watched};
+use crate::{vote_gate::VoteGate, votes::StoredVotes};
 use commonware_utils::sync::Mutex;
+use septet_follower::runtime::{Runtime, Watched};
 use septet_ledger::{DiskState, SealedPauses, Watermark, handover::Report};
-use septet_protocol::{encode, outage::Policy, wire::Mark};
+use septet_protocol::{encode, wire::Mark};
 use std::time::Duration;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -62,11 +63,11 @@ impl Witnessed {
     }
 }
 
-impl Replica {
+impl VoteGate {
     /// Tells it, before it runs, what the site's witness remembers under its number.
     pub fn note_watermark(&self, watermark: Watermark) {
-        let is_own = watermark.identity == self.shared.identity;
-        let witnessed = &self.shared.witnessed;
+        let is_own = watermark.identity == self.node.identity;
+        let witnessed = &self.witnessed;
         if is_own && witnessed.disk() == DiskState::Unconfirmed {
             *witnessed.watermark.lock() = Some(watermark);
         }
@@ -74,44 +75,49 @@ impl Replica {
 
     /// Passes on an administrator's word that the disk was not restored. A witness outweighs that.
     pub fn confirm_disk(&self) {
-        self.shared.witnessed.confirm();
+        self.witnessed.confirm();
     }
 
     /// To be called once it has loaded its version, and before it pledges or votes. It writes nothing.
     pub(crate) async fn compare_with_witness(&self, ctx: &impl Runtime) -> anyhow::Result<()> {
-        let (shared, witnessed) = (&self.shared, &self.shared.witnessed);
+        let witnessed = &self.witnessed;
         // After a rollback, operators may put back the folders of the other history.
-        witnessed.watermark.lock().take_if(|it| !shared.agrees_with(&it.stored));
+        witnessed.watermark.lock().take_if(|it| !self.chain.agrees_with(&it.stored));
         let Some(watermark) = witnessed.watermark.lock().clone() else { return Ok(()) };
-        let (epoch, stored_epoch) = (watermark.round.0, shared.stored_epoch());
+        let (epoch, stored_epoch) = (watermark.round.0, self.chain.stored_epoch());
         let last_view = match epoch < stored_epoch {
             true => None,
             false => StoredVotes::read(ctx, epoch).await?.last_view(),
         };
-        let own = shared.stored.get().map(|it| it.seal().claim).unwrap_or_default();
+        let own = self.chain.stored.get().map(|it| it.seal().claim).unwrap_or_default();
         let theirs = watermark.stored.seal.claim;
         let has_lagged = own.time_ms.abs_diff(theirs.time_ms) > MAX_LAG_MS
             && own.height.saturating_sub(theirs.height) > MAX_LAG_BLOCKS;
         if watermark.is_beyond((own.height, stored_epoch), (epoch, last_view.unwrap_or(0))) {
             tracing::warn!(theirs.height, own.height, "its witness remembers more than its disk");
             witnessed.disk.set(DiskState::Old);
-            shared.rejoining.lock().is_contradicted = true;
+            self.rejoining.lock().is_contradicted = true;
         } else if watermark.disk == DiskState::Confirmed && !has_lagged {
             witnessed.confirm();
         }
         Ok(())
     }
 
-    /// Never ends.
-    pub(crate) async fn report_watermarks(&self, ctx: &impl Runtime, report: &impl Fn(Report)) {
+    /// Reports nothing until the disk `is_compared` with the witness. Never ends.
+    pub(crate) async fn report_watermarks(
+        &self,
+        ctx: &impl Runtime,
+        is_compared: impl Fn() -> bool,
+        report: &impl Fn(Report),
+    ) {
         let mut told = None;
         for interval in 0.. {
-            let (disk, before) = (&self.shared.witnessed.disk, self.shared.witnessed.disk());
+            let (disk, before) = (&self.witnessed.disk, self.witnessed.disk());
             commonware_macros::select! {
                 _ = ctx.sleep(REPORT_INTERVAL) => {},
                 _ = disk.until(|now| *now != before) => {},
             }
-            let watermark = self.watermark();
+            let watermark = is_compared().then(|| self.watermark()).flatten();
             if watermark != told || interval % REPEAT_INTERVALS == 0 {
                 watermark.iter().for_each(|it| report(Report::Watermark(encode(it).into())));
                 told = watermark;
@@ -121,22 +127,12 @@ impl Replica {
 
     /// Rule: it is never below that of an earlier run, or an old disk would erase the evidence.
     fn watermark(&self) -> Option<Watermark> {
-        // Until the blocks are loaded, the disk has not been compared.
-        let (shared, _) = (&self.shared, self.blocks.get()?);
         let (mut round, mut stored) =
-            (*shared.journaled_view.lock(), SealedPauses::of(&*shared.stored.get()?));
-        if let Some(earlier) = shared.witnessed.watermark.lock().clone() {
+            (*self.journaled_view.lock(), SealedPauses::of(&*self.chain.stored.get()?));
+        if let Some(earlier) = self.witnessed.watermark.lock().clone() {
             round = round.max(earlier.round);
             stored = std::cmp::max_by_key(earlier.stored, stored, SealedPauses::height);
         }
-        Some(Watermark { identity: shared.identity, round, stored, disk: shared.witnessed.disk() })
-    }
-
-    /// A predecessor's seal, which may be of a lost history, does not bind one that has taken over.
-    pub(crate) fn outage_policy(&self) -> Policy {
-        match self.shared.is_in_force() && self.shared.witnessed.disk() == DiskState::Confirmed {
-            true => Policy { witnessed_height: 0, ..self.policy },
-            false => self.policy,
-        }
+        Some(Watermark { identity: self.node.identity, round, stored, disk: self.witnessed.disk() })
     }
 }

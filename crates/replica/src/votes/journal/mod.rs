@@ -18,16 +18,17 @@ pub(super) mod tests;
 pub use section::{Section, Sections};
 
 use super::{Alarm, Scheme};
-use crate::{
-    Runtime, Unfit,
-    store::{FROM_DISK, Flaw, Reader, Writer, unlink},
-};
+use crate::Unfit;
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_consensus::simplex::types::Artifact;
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
 use commonware_runtime::{Clock, Storage, buffer::paged::CacheRef};
 use commonware_storage::journal::segmented::variable;
 use commonware_utils::{NZU16, NZUsize, sync::Mutex};
+use septet_follower::{
+    runtime::Runtime,
+    store::{FROM_DISK, Flaw, Reader, Writer, unlink},
+};
 use septet_protocol::encode;
 use std::{
     collections::BTreeMap,

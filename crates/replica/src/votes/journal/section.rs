@@ -56,8 +56,8 @@ impl<S: Storage + Clock> Storage for Sections<S> {
     }
 }
 
-crate::pass_through!([S: Storage + Metrics] Supervisor(journal, alarm) for Sections<S>);
-crate::pass_through!([S: Storage + Metrics] Metrics for Sections<S>);
+septet_follower::pass_through!([S: Storage + Metrics] Supervisor(journal, alarm) for Sections<S>);
+septet_follower::pass_through!([S: Storage + Metrics] Metrics for Sections<S>);
 
 fn view_of(name: &[u8]) -> u64 {
     u64::from_be_bytes(name.try_into().expect("Simplex names each file by its view"))

@@ -1,5 +1,5 @@
 use super::*;
-use crate::{consensus::Held, votes::Alarm};
+use crate::{mempool::Held, votes::Alarm};
 use commonware_consensus::{
     simplex::types::{Finalize, Proposal},
     types::{Epoch, Round, View},
@@ -50,7 +50,7 @@ async fn views(sections: &Sections<Disk>) -> Vec<u64> {
 /// Flips a bit so many bytes before the end of the only file.
 async fn flip(disk: &Disk, from_end: u64) {
     let number = u64::from_be_bytes(disk.scan(FOLDER).await.unwrap().remove(0).try_into().unwrap());
-    let (file, size) = crate::store::open_records(disk, FOLDER, number).await.unwrap();
+    let (file, size) = septet_follower::store::open_records(disk, FOLDER, number).await.unwrap();
     let byte = file.read_at(size - from_end, 1, FROM_DISK).await.unwrap().coalesce().as_ref()[0];
     file.write_at(size - from_end, vec![byte ^ 1], WriteOptions::SYNC).await.unwrap();
 }

@@ -1,0 +1,90 @@
+//! What stays the same for as long as one process runs.
+
+use crate::{
+    hooks::{Honest, Hooks},
+    meter::Meter,
+    problems::Problems,
+    runtime::{Date, Uptime},
+};
+use anyhow::Context as _;
+use commonware_utils::sync::Mutex;
+use septet_ledger::{Cluster, Roster, Site, SiteCard};
+use septet_protocol::{Identity, Timing, timing::as_ms};
+use std::sync::Arc;
+
+/// Who a process is, which clocks it reads, and where it reports.
+pub struct Node {
+    /// The cluster that it follows.
+    pub cluster: Arc<Cluster>,
+    /// Its site.
+    pub site: Site,
+    /// See [`Self::card`]. Only [`Follower::use_cards`](crate::Follower::use_cards) changes it.
+    pub(crate) card: Mutex<SiteCard>,
+    /// Its number at that site, which chooses its ports.
+    pub incarnation: u64,
+    /// All zero for a process that has no keys. No roster names that.
+    pub identity: Identity,
+    /// The cluster's timeouts.
+    pub timing: Timing,
+    /// Rule: no timer and no duration is on this clock.
+    pub date: Date,
+    /// The clock of its leases and timers.
+    pub uptime: Uptime,
+    /// [`Honest`], except in the lab.
+    pub hooks: Arc<dyn Hooks>,
+    /// Its counters.
+    pub meter: Meter,
+    /// What it has found wrong at its own site.
+    pub problems: Problems,
+}
+
+impl Node {
+    /// An honest process at `site` that has no keys. A replica then sets its incarnation and identity.
+    pub fn new(
+        cluster: Arc<Cluster>,
+        site: Site,
+        uptime: Uptime,
+        date: Date,
+    ) -> anyhow::Result<Self> {
+        let card = cluster.genesis.sites.iter().find(|card| card.id == site);
+        let card = card.with_context(|| format!("the genesis file has no site {site}"))?;
+        Ok(Self {
+            site,
+            card: card.clone().into(),
+            incarnation: 0,
+            identity: Identity::default(),
+            timing: Timing::new(&cluster.genesis.settings),
+            date,
+            meter: Meter::new(uptime.clone()),
+            uptime,
+            hooks: Arc::new(Honest),
+            problems: Problems::default(),
+            cluster,
+        })
+    }
+
+    /// The wall clock, since 1970.
+    pub fn date_ms(&self) -> u64 {
+        as_ms((self.date)())
+    }
+
+    /// The monotonic clock.
+    pub fn uptime_ms(&self) -> u64 {
+        self.meter.now().as_millis() as u64
+    }
+
+    /// The card of this machine, which may not be in the roster yet, or any more.
+    pub fn card(&self) -> SiteCard {
+        self.card.lock().clone()
+    }
+
+    /// The other sites' numbers.
+    pub fn peers(&self) -> impl Iterator<Item = Site> + '_ {
+        self.cluster.genesis.sites.iter().map(|card| card.id).filter(|&id| id != self.site)
+    }
+
+    /// Whether `roster` puts this incarnation in force.
+    pub fn is_in(&self, roster: &Roster) -> bool {
+        roster.site_of(&self.identity).is_some()
+    }
+}

@@ -1,0 +1,321 @@
+//! Finds the newest version that verifies in a data folder, without writing to it.
+//!
+//! The replica's own folder and another incarnation's are read alike. The order of images and
+//! steps comes from the seals in them, and never from a file's name.
+
+use super::{
+    STEPS,
+    image::{self, Image},
+    leap,
+    prune::StoredFile,
+    records::{FROM_DISK, Flaw, Reader},
+    source::DataFolder,
+};
+use crate::sync::History;
+use commonware_runtime::{Blob, Storage};
+use septet_ledger::{Cluster, State, Step, UnknownLevel, Unsound, Version};
+use septet_protocol::served;
+use septet_server::Serials;
+use septet_zone::{
+    Seal,
+    trie::{Changes, Trie},
+};
+use std::{cmp::Reverse, sync::Arc};
+
+/// Steps are merged up to this many changes and applied at once, on several cores.
+/// Each change holds some 3 kB twice meanwhile, and the allocator gives little of that back.
+const REPLAY_CHANGES: usize = 8192;
+/// How many of a folder's images are tried, newest first.
+const MAX_IMAGES: usize = 4;
+/// Each gap in a journal costs a verification. Beyond so many, steps are taken as they come.
+const MAX_GAPS: usize = 64;
+/// How often a folder is read whose owner replaces its image meanwhile.
+const MAX_READINGS: usize = 3;
+
+/// What a data folder holds.
+#[allow(clippy::large_enum_variant, reason = "there is one for each start")]
+pub enum Found {
+    /// Nothing that can be believed. Parts of it may still spare a transfer some work.
+    Remains([Trie; 2]),
+    /// The imported zone, which has no seal yet.
+    Genesis(State),
+    /// A version that has been verified.
+    Sealed(Arc<Version>),
+}
+
+impl Found {
+    /// That of the version, or else zero.
+    pub fn height(&self) -> u64 {
+        if let Self::Sealed(version) = self { version.height() } else { 0 }
+    }
+
+    /// Greater is better.
+    pub(super) fn rank(&self) -> (u8, u64) {
+        match self {
+            Self::Remains([zone, _]) => (0, zone.size_bytes()),
+            Self::Genesis(_) => (1, 0),
+            Self::Sealed(version) => (2, version.height()),
+        }
+    }
+
+    fn keep_better(&mut self, other: Self) {
+        if other.rank() > self.rank() {
+            *self = other;
+        }
+    }
+}
+
+/// The outcome of reading one folder.
+pub struct Loaded {
+    pub found: Found,
+    /// Whether an image and all steps after it verified, so that nothing newer is in the folder.
+    pub is_complete: bool,
+    /// The image from which the complete version was loaded, if it is in the own folder.
+    pub base: Option<StoredFile>,
+    /// The own folder's images and segments.
+    pub files: Vec<StoredFile>,
+}
+
+/// Reads folders.
+#[derive(Clone, Copy)]
+pub struct Loader<'a> {
+    /// The cluster whose seals count.
+    pub cluster: &'a Cluster,
+    /// Gets the latest steps, for peers that are behind.
+    pub history: Option<&'a History>,
+    /// Gets the latest versions, for the secondaries. The number is the date in milliseconds.
+    pub serials: Option<(&'a Serials, u64)>,
+}
+
+/// What a start would load from this folder alone, if that is a sealed version.
+pub async fn stored_version(
+    storage: &impl Storage,
+    cluster: &Cluster,
+) -> anyhow::Result<Option<Arc<Version>>> {
+    let loaded = Loader { cluster, history: None, serials: None }.own(storage).await?;
+    Ok(if let Found::Sealed(version) = loaded.found { Some(version) } else { None })
+}
+
+/// The newest sealed version in other incarnations' `folders`.
+pub async fn foreign_version<B: Blob>(
+    folders: &[impl DataFolder],
+    cluster: &Cluster,
+) -> anyhow::Result<Option<Arc<Version>>> {
+    let (loader, mut found) =
+        (Loader { cluster, history: None, serials: None }, Found::Remains(<_>::default()));
+    for folder in folders {
+        found.keep_better(loader.foreign::<B>(folder).await?);
+    }
+    Ok(if let Found::Sealed(version) = found { Some(version) } else { None })
+}
+
+impl Loader<'_> {
+    /// Reads the replica's own folder.
+    pub async fn own(self, storage: &impl Storage) -> anyhow::Result<Loaded> {
+        let images = Reader::own_files(storage, image::PARTITION).await?;
+        self.read(images, Reader::own_files(storage, STEPS).await?).await
+    }
+
+    /// Reads another incarnation's folder. Its steps are not passed on to peers: only their result
+    /// is verified, and a peer would blame this site for a false one.
+    pub async fn foreign<B: Blob>(self, folder: &dyn DataFolder) -> anyhow::Result<Found> {
+        let (loader, mut found) = (Self { history: None, ..self }, Found::Remains(<_>::default()));
+        let mut seen = Vec::new();
+        for _ in 0..MAX_READINGS {
+            let images = Reader::<B>::foreign_files(folder, image::PARTITION);
+            let listing: Vec<_> = images.iter().map(|it| (it.name.clone(), it.size)).collect();
+            if std::mem::replace(&mut seen, listing) == seen {
+                break;
+            }
+            let loaded = loader.read(images, Reader::foreign_files(folder, STEPS)).await?;
+            found.keep_better(loaded.found);
+            if loaded.is_complete {
+                break;
+            }
+        }
+        Ok(found)
+    }
+
+    async fn read<B: Blob>(
+        self,
+        image_files: Vec<Reader<B>>,
+        segment_files: Vec<Reader<B>>,
+    ) -> anyhow::Result<Loaded> {
+        let mut images = Vec::new();
+        for file in image_files {
+            images.push(Image::open(file).await?);
+        }
+        images.sort_by_key(|image| Reverse((image.height(), image.is_finished, image.file.size)));
+        let segment = |file| Segment { file, height: 0, next_after: None };
+        let mut segments: Vec<_> = segment_files.into_iter().map(segment).collect();
+
+        let (mut found, mut base) = (Found::Remains(<_>::default()), None);
+        // With no image at all the steps are read all the same, for the heights in each segment.
+        for index in 0..images.len().clamp(1, MAX_IMAGES) {
+            let (tries, seal) = match images.get_mut(index) {
+                Some(image) => (image.read().await?, image.seal.clone()),
+                None => Default::default(),
+            };
+            let mut replay = Replay::new(self, tries, seal);
+            replay.run(&mut segments).await?;
+            let (result, is_complete) = replay.finish()?;
+            let is_best = result.rank() >= found.rank();
+            found.keep_better(result);
+            if is_complete && is_best {
+                base = Some(index);
+                break;
+            }
+        }
+        if base.is_none() {
+            self.history.inspect(|history| history.clear());
+        }
+
+        let describe = |image: &Image<B>| {
+            let file = StoredFile::of(image::PARTITION, &image.file, image.height())?;
+            Some(StoredFile {
+                flaw: file.flaw.or((!image.is_finished).then_some(Flaw::Torn)),
+                ..file
+            })
+        };
+        let segments = segments.iter().filter_map(|it| StoredFile::of(STEPS, &it.file, it.height));
+        Ok(Loaded {
+            found,
+            is_complete: base.is_some(),
+            base: base.and_then(|index| describe(images.get(index)?)),
+            files: images.iter().filter_map(describe).chain(segments).collect(),
+        })
+    }
+}
+
+struct Segment<B> {
+    file: Reader<B>,
+    /// The greatest height that has been read from it.
+    height: u64,
+    /// The height that its next step follows, or zero if that is unknown. Nothing at its end.
+    next_after: Option<u64>,
+}
+
+/// An image, with the steps after it that have been read so far.
+struct Replay<'a> {
+    loader: Loader<'a>,
+    height: u64,
+    tries: [Trie; 2],
+    seal: Option<Seal>,
+    changes: [Changes; 2],
+    /// The newest state on the way that verified.
+    verified: Option<Found>,
+    gaps: usize,
+    /// Whether this release can read every genuine state on the way.
+    level: Result<(), UnknownLevel>,
+}
+
+impl<'a> Replay<'a> {
+    fn new(loader: Loader<'a>, tries: [Trie; 2], seal: Option<Seal>) -> Self {
+        loader.history.inspect(|history| history.clear());
+        let height = seal.as_ref().map_or(0, |seal| seal.claim.height);
+        let changes = Default::default();
+        let mut replay =
+            Self { loader, height, tries, seal, changes, verified: None, gaps: 0, level: Ok(()) };
+        let _ = replay.verify();
+        replay
+    }
+
+    /// Merges the segments by height. They may overlap, and be listed in any order.
+    ///
+    /// A gap that no segment fills is crossed. Steps hold whole values, so those after it bring the
+    /// tries closer to the peers', and they restore an image that has lost only its seal.
+    async fn run(&mut self, segments: &mut [Segment<impl Blob>]) -> anyhow::Result<()> {
+        for segment in segments.iter_mut() {
+            (segment.file.offset, segment.next_after) = (0, Some(0));
+        }
+        loop {
+            let unfinished = segments.iter_mut().filter(|segment| segment.next_after.is_some());
+            let Some(segment) = unfinished.min_by_key(|segment| segment.next_after) else {
+                return Ok(());
+            };
+            let after = segment.next_after.take().unwrap_or_default();
+            if after > self.height {
+                let _ = self.verify();
+                self.loader.history.inspect(|history| history.clear());
+                (self.height, self.gaps) = (after, self.gaps + 1);
+            }
+            self.read_to_next_gap(segment).await?;
+        }
+    }
+
+    async fn read_to_next_gap(&mut self, segment: &mut Segment<impl Blob>) -> anyhow::Result<()> {
+        while let Some(records) = segment.file.read(FROM_DISK).await? {
+            for (offset, record) in records {
+                let Some((step, is_leap)) = leap::decode(&record) else { continue };
+                segment.height = segment.height.max(step.seal.claim.height);
+                if step.after > self.height && self.gaps < MAX_GAPS {
+                    (segment.file.offset, segment.next_after) = (offset, Some(step.after));
+                    return Ok(());
+                }
+                if step.seal.claim.height > self.height {
+                    self.loader.history.inspect(|history| match is_leap {
+                        true => history.clear(),
+                        false => history.push_step(step.after, &record),
+                    });
+                    self.take(step);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, step: Step) {
+        let Loader { cluster, serials, .. } = self.loader;
+        if step.after == 0 {
+            // The image of the imported zone lacks the books that follow from genesis.
+            self.tries[1] = State::books_at_genesis(cluster, &self.tries[1]);
+        }
+        let (claim, leaves) = (&step.seal.claim, step.zone.len());
+        let is_new_serial = self.seal.as_ref().is_none_or(|it| it.claim.serial != claim.serial);
+        let serials =
+            serials.filter(|(all, now_ms)| is_new_serial && all.wants(claim.time_ms, *now_ms));
+        self.height = claim.height;
+        self.seal = Some(step.seal);
+        self.changes[0].extend(step.zone);
+        self.changes[1].extend(step.books);
+        let is_full = self.changes[0].len() + self.changes[1].len() > REPLAY_CHANGES;
+        if (is_full || serials.is_some())
+            && self.verify().is_ok()
+            && let (Some((serials, _)), Some(Found::Sealed(version))) = (serials, &self.verified)
+            && let Some(first) = served(cluster, version)
+        {
+            serials.push(first, leaves);
+        }
+    }
+
+    /// Applies the merged steps, and keeps the result if it verifies.
+    fn verify(&mut self) -> Result<(), Unsound> {
+        for (trie, changes) in self.tries.iter_mut().zip(&mut self.changes) {
+            *trie = trie.apply(&std::mem::take(changes));
+        }
+        let (cluster, tries) = (self.loader.cluster, self.tries.clone());
+        self.verified = Some(match self.seal.clone() {
+            Some(seal) => {
+                let version = Version::verify(cluster, tries, seal);
+                if let Err(Unsound::Level(unknown)) = version {
+                    self.level = Err(unknown);
+                }
+                Found::Sealed(version?.into())
+            }
+            None => Found::Genesis(State::at_start(cluster, tries)?),
+        });
+        Ok(())
+    }
+
+    /// Gives the best state, and whether that is the one after the last step.
+    ///
+    /// Rule: a version of an unknown level is not damage. The start fails before any file is removed.
+    fn finish(mut self) -> Result<(Found, bool), UnknownLevel> {
+        let outcome = self.verify();
+        self.level?;
+        if let (Err(unsound), false) = (outcome, self.tries[0].is_empty()) {
+            tracing::warn!(height = self.height, "a stored state is not to be believed: {unsound}");
+        }
+        Ok((self.verified.unwrap_or(Found::Remains(self.tries)), outcome.is_ok()))
+    }
+}

@@ -1,0 +1,401 @@
+//! Keeps sealed versions on disk: an image of one, and a journal of the steps since.
+//!
+//! Storing a version is one append and one flush, and another for its [`Seals`]. When the journal has grown to a fixed part of
+//! the state, a new image is written beside the traffic, and all before it is dropped, both at
+//! a [`Pace`] that leaves the disk to the traffic. [`load`] does all reading, and [`prune`] all
+//! deleting.
+
+mod image;
+mod journal;
+mod leap;
+mod load;
+mod pace;
+mod prune;
+mod records;
+mod room;
+mod seals;
+mod source;
+#[cfg(test)]
+mod tests;
+
+pub use journal::Journal;
+pub use load::{Found, Loader, foreign_version, stored_version};
+pub use prune::unlink;
+pub use records::FROM_DISK;
+pub use records::open as open_records;
+pub use records::{Flaw, Reader, Writer};
+pub use room::{NoRoom, Room, image_bytes};
+pub use seals::Seals;
+pub use source::{DataFolder, FolderOnDisk, ReadOnlyFile};
+
+use crate::{
+    meter::Stage,
+    node::Node,
+    problems::Problems,
+    runtime::{self, Runtime},
+};
+use anyhow::Context as _;
+use bytes::Bytes;
+use commonware_macros::select;
+use commonware_runtime::{Clock, Handle, Storage};
+use commonware_utils::sync::Mutex;
+use load::Loaded;
+use pace::Pace;
+use prune::StoredFile;
+use septet_ledger::{ProblemKind, State, Version};
+use septet_zone::{Seal, trie::Trie};
+use std::sync::Arc;
+use tokio::sync::mpsc;
+
+/// Versions that may wait for the disk before the pipeline does.
+pub const MAX_QUEUED_VERSIONS: usize = 1024;
+const STEPS: &str = "steps";
+/// The folder in which [`probe`] writes.
+pub const PROBE: &str = "probe";
+
+/// When the store begins a new segment or image. Only tests and the simulator change the defaults.
+#[derive(Clone, Copy, Debug)]
+pub struct StoreLimits {
+    /// A segment of the journal is closed at this size.
+    pub segment_bytes: u64,
+    /// The journal may grow to this, or to a quarter of the state if that is more.
+    pub min_journal_bytes: u64,
+    /// A peer that fetches a stored version gets it in chunks of at most this size.
+    pub chunk_bytes: usize,
+}
+
+impl Default for StoreLimits {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 64 << 20,
+            min_journal_bytes: 4 << 20,
+            chunk_bytes: crate::sync::CHUNK_BYTES,
+        }
+    }
+}
+
+/// One entry of the store's queue.
+pub struct ToStore {
+    /// The sealed version.
+    pub version: Arc<Version>,
+    /// The encoded step to it, unless it was fetched whole.
+    pub step: Option<Bytes>,
+}
+
+/// Writes the versions of one data folder.
+pub struct Store<E: Runtime> {
+    ctx: E,
+    limits: StoreLimits,
+    room: Room,
+    /// The version at which the journal ends, unless a damaged file may hold steps beyond it.
+    newest: Option<Arc<Version>>,
+    /// No state can be loaded from this folder.
+    has_only_remains: bool,
+    journal: Journal<E>,
+    /// The images, and the segments that the journal has given up for deletion.
+    files: Arc<Mutex<Vec<StoredFile>>>,
+    /// What earlier runs had left in the journal, until the first image is begun.
+    inherited_bytes: u64,
+    /// A file was found damaged, and the next image will make up for it.
+    is_damaged: bool,
+    /// Writes an image, and removes what that makes needless.
+    imaging: Option<(Handle<anyhow::Result<()>>, Pace)>,
+    /// Only a real process has a warden that reads them.
+    pub seals: Option<Seals>,
+}
+
+/// Writes the zone from which a founding incarnation starts.
+pub async fn store_imported(storage: &(impl Storage + Clock), zone: &Trie) -> anyhow::Result<()> {
+    store_unsealed(storage, [zone, &Trie::default()]).await
+}
+
+/// As [`store_imported`], with the books that a re-founded cluster carries over.
+pub async fn store_unsealed(ctx: &(impl Storage + Clock), tries: [&Trie; 2]) -> anyhow::Result<()> {
+    image::write(ctx, tries, None, &Pace::hurried(), &Room::unknown()).await.map(drop)
+}
+
+/// Whether the disk takes and flushes as large a write as the store makes for an image.
+pub async fn probe(storage: &impl Storage) -> anyhow::Result<()> {
+    let write = async {
+        let mut file = records::Writer::create(storage, PROBE, 0).await?;
+        file.append([&vec![1; image::FLUSH_BYTES].into()]).await
+    };
+    write.await.and(storage.remove(PROBE, None).await.context("cannot remove the probe"))
+}
+
+/// Makes, flushes and removes a small file, for a caller that times that.
+pub async fn probe_small(storage: &impl Storage) -> anyhow::Result<()> {
+    const PARTITION: &str = "small-probe";
+    let write = async {
+        let mut file = records::Writer::create(storage, PARTITION, 0).await?;
+        file.append([&vec![1].into()]).await
+    };
+    write.await.and(storage.remove(PARTITION, None).await.context("cannot remove the probe"))
+}
+
+/// Whether no image is left in the folder. One that has ever held a version always has one.
+pub async fn is_gone(storage: &impl Storage) -> bool {
+    records::list(storage, image::PARTITION).await.is_ok_and(|images| images.is_empty())
+}
+
+impl<E: Runtime> Store<E> {
+    /// Reads the replica's own folder, which is known to have held a version at `stored_before`.
+    /// It needs no room on the disk.
+    pub async fn open(
+        ctx: E,
+        limits: StoreLimits,
+        room: Room,
+        loader: Loader<'_>,
+        stored_before: u64,
+        problems: &Problems,
+    ) -> anyhow::Result<(Self, Found)> {
+        let Loaded { found, is_complete, base, files } = loader.own(&ctx).await?;
+        // A crash tears only what was never flushed, so a tear that has cost something is damage.
+        let has_lost = found.height() < stored_before || (!is_complete && stored_before > 0);
+        let is_base = |file: &StoredFile| base.as_ref().is_some_and(|it| it.name() == file.name());
+        let (mut files, damaged): (Vec<_>, Vec<_>) = files.into_iter().partition(|file| {
+            file.flaw.is_none_or(|flaw| flaw == Flaw::Torn && !has_lost && !is_base(file))
+        });
+        // A power cut can also spare a later step of the last write, and leave a hole before it.
+        let has_all_flushed = (1..=found.height()).contains(&stored_before);
+        let has_only_a_hole = |file: &StoredFile| {
+            file.partition == STEPS && file.height > found.height() && has_all_flushed
+        };
+        for file in damaged.iter().filter(|file| !has_only_a_hole(file)) {
+            problems.raise(ProblemKind::DamagedFile, format!("{} is damaged", file.name()));
+        }
+        // Otherwise each crash while writing an image would leave less room for the next attempt.
+        if let Some(base) = base.as_ref().filter(|_| !has_lost) {
+            files = prune::superseded_by(&ctx, base, files, &Pace::hurried()).await;
+        }
+        let is_damaged = !damaged.is_empty();
+        let (segments, images) =
+            files.into_iter().chain(damaged).partition(|f| f.partition == STEPS);
+        let journal = Journal::resume(ctx.child("journal"), STEPS, limits.segment_bytes, segments);
+        let (files, inherited_bytes) = (Arc::new(Mutex::new(images)), journal.size_bytes());
+        let newest = match &found {
+            Found::Sealed(version) if is_complete => Some(version.clone()),
+            _ => None,
+        };
+        let has_only_remains = matches!(found, Found::Remains(_));
+        let store = Self {
+            ctx,
+            limits,
+            room,
+            newest,
+            has_only_remains,
+            journal,
+            files,
+            inherited_bytes,
+            is_damaged,
+            imaging: None,
+            seals: None,
+        };
+        Ok((store, found))
+    }
+
+    /// Takes the best that the site's other folders hold, if that is better than `own`.
+    ///
+    /// Rule: an inherited version counts as stored only once it is flushed in this folder. It is
+    /// written anew from the verified tries, so no name or stray byte comes with it.
+    ///
+    /// Rule: a replica that has a sealed version starts even if there is no room for a better one.
+    pub async fn inherit(
+        &mut self,
+        own: Found,
+        sources: &[Arc<dyn DataFolder>],
+        loader: Loader<'_>,
+    ) -> anyhow::Result<Found> {
+        let fallback = if let Found::Sealed(version) = &own { Some(version.clone()) } else { None };
+        let (mut best, mut origin) = (own, None);
+        for source in sources {
+            let found = loader.foreign::<E::Blob>(&**source).await?;
+            if found.rank() > best.rank() {
+                (best, origin) = (found, Some(source.name()));
+            }
+        }
+        let Some(from) = origin else { return Ok(best) };
+        loader.history.inspect(|history| history.clear());
+        match &best {
+            Found::Sealed(version) => match (self.advance_to(version).await, fallback) {
+                (Err(error), Some(own)) if error.is::<NoRoom>() => {
+                    tracing::warn!(from, "it goes on from its own, older version: {error:#}");
+                    return Ok(Found::Sealed(own));
+                }
+                (outcome, _) => outcome?,
+            },
+            Found::Genesis(state) => {
+                self.write_image(tries_of(state), None, Pace::hurried()).await??;
+                self.has_only_remains = false;
+            }
+            Found::Remains(_) => return Ok(best),
+        }
+        tracing::info!(height = best.height(), from, "inherited a version");
+        Ok(best)
+    }
+
+    /// Keeps what a transfer has fetched so far, in place of the last such checkpoint.
+    pub fn keep_remains(&self, tries: [Trie; 2]) -> impl Future<Output = ()> + use<E> {
+        let written = self.write_image(tries, None, Pace::hurried());
+        // A disk that fails here fails again when the version is stored.
+        async move { drop(written.await) }
+    }
+
+    /// Stores a version to which it has no steps. The difference goes into the journal if it fits
+    /// there, so that the disk needs no room for another image.
+    pub async fn advance_to(&mut self, version: &Arc<Version>) -> anyhow::Result<()> {
+        let old =
+            self.newest.as_ref().filter(|old| !self.is_damaged && old.height() < version.height());
+        match old.and_then(|old| leap::between(old, version, self.max_journal_bytes(version))) {
+            Some(leap) => self.journal.append(&[(version.height(), leap)]).await?,
+            None => self.replace(version).await?,
+        }
+        self.newest = Some(version.clone());
+        Ok(())
+    }
+
+    /// Stores `version` as an image, in place of all that is no newer.
+    async fn replace(&mut self, version: &Version) -> anyhow::Result<()> {
+        if let Some((imaging, pace)) = self.imaging.take() {
+            pace.hurry();
+            let _superseded = imaging.await?;
+        }
+        if self.has_only_remains && self.check_room(version).is_err() {
+            let files = std::mem::take(&mut *self.files.lock());
+            let kept = prune::leftovers(&self.ctx, files).await;
+            self.files.lock().extend(kept);
+        }
+        self.check_room(version)?;
+        self.begin_image(version, Pace::hurried()).await??;
+        self.has_only_remains = false;
+        Ok(())
+    }
+
+    /// Stores versions in order. Those that came during one flush share the next.
+    pub async fn run(
+        mut self,
+        node: &Node,
+        stored: &runtime::Writer<Option<Arc<Version>>>,
+        mut queue: mpsc::Receiver<ToStore>,
+    ) -> anyhow::Result<()> {
+        loop {
+            let imaged = async {
+                match &mut self.imaging {
+                    Some((imaging, _)) => imaging.await,
+                    None => std::future::pending().await,
+                }
+            };
+            let mut batch = Vec::new();
+            select! {
+                outcome = imaged => {
+                    self.imaging = None;
+                    // The journal still holds everything. Another image is due when it has grown
+                    // by as much again.
+                    match outcome? {
+                        Ok(()) => node.problems.clear(ProblemKind::DiskFull),
+                        Err(error) => node.problems.raise(ProblemKind::DiskFull, format!("{error:#}")),
+                    }
+                },
+                _ = queue.recv_many(&mut batch, MAX_QUEUED_VERSIONS) => {
+                    let newest = batch.last().context("the pipeline has stopped")?.version.clone();
+                    let heights: Vec<_> = batch.iter().map(|next| next.version.height()).collect();
+                    self.store(batch).await?;
+                    self.note_seal(&newest)?;
+                    heights.into_iter().for_each(|h| node.meter.passed(Stage::Storing, h));
+                    stored.set(Some(newest.clone()));
+                    self.image_if_due(&newest, &node.problems);
+                },
+            }
+        }
+    }
+
+    /// To be called once `version` is flushed, and before it counts as stored.
+    pub fn note_seal(&mut self, version: &Version) -> anyhow::Result<()> {
+        self.seals.as_mut().map_or(Ok(()), |seals| seals.note(version))
+    }
+
+    async fn store(&mut self, batch: Vec<ToStore>) -> anyhow::Result<()> {
+        let (mut steps, last) = (Vec::new(), batch.last().map(|next| next.version.clone()));
+        for ToStore { version, step } in batch {
+            match step {
+                Some(step) => steps.push((version.height(), step)),
+                None => {
+                    steps.clear();
+                    self.advance_to(&version).await?;
+                }
+            }
+        }
+        self.journal.append(&steps).await?;
+        if self.newest.is_some() {
+            self.newest = last;
+        }
+        Ok(())
+    }
+
+    fn max_journal_bytes(&self, version: &Version) -> u64 {
+        let State { zone, books, .. } = version.state();
+        self.limits.min_journal_bytes.max((zone.size_bytes() + books.size_bytes()) / 4)
+    }
+
+    fn check_room(&self, version: &Version) -> Result<(), NoRoom> {
+        self.room.check(room::image_bytes([&version.state().zone, &version.state().books]))
+    }
+
+    fn image_if_due(&mut self, version: &Version, problems: &Problems) {
+        let limit = self.max_journal_bytes(version);
+        // The first signing rewrites every leaf once, so one image at its end is enough.
+        if !version.seal().claim.whole || (self.journal.size_bytes() <= limit && !self.is_damaged) {
+            return;
+        }
+        match &self.imaging {
+            // The next one is due already, and rests would let the journal grow without bound.
+            Some((_, pace)) => pace.hurry(),
+            // During a recovery the room comes back when the old incarnation's data is removed.
+            None if self.check_room(version).is_err() => {
+                if self.journal.size_bytes() > 2 * limit {
+                    let text =
+                        "the disk is too small for a new image, so the journal keeps growing";
+                    problems.raise(ProblemKind::DiskFull, text);
+                }
+            }
+            None => {
+                // If the last run did not get through with rests, this one may not either.
+                let is_overdue = std::mem::take(&mut self.inherited_bytes) > limit;
+                let pace = if is_overdue { Pace::hurried() } else { Pace::restful() };
+                self.imaging = Some((self.begin_image(version, pace.clone()), pace));
+            }
+        }
+    }
+
+    fn begin_image(&mut self, version: &Version, pace: Pace) -> Handle<anyhow::Result<()>> {
+        self.is_damaged = false;
+        self.journal.close_segment();
+        self.files.lock().extend(self.journal.disown(version.height()));
+        self.write_image(tries_of(version.state()), Some(version.seal().clone()), pace)
+    }
+
+    /// Once the image is on disk, the files that it supersedes go. One image is written at a time.
+    fn write_image(
+        &self,
+        tries: [Trie; 2],
+        seal: Option<Seal>,
+        pace: Pace,
+    ) -> Handle<anyhow::Result<()>> {
+        let (files, room) = (self.files.clone(), self.room.clone());
+        self.ctx.child("image").dedicated().spawn(move |ctx| async move {
+            let image = image::write(&ctx, tries.each_ref(), seal.as_ref(), &pace, &room).await?;
+            tracing::debug!(height = image.height, "wrote an image");
+            // They keep in memory all that has changed since.
+            drop(tries);
+            let older = std::mem::take(&mut *files.lock());
+            let kept = prune::superseded_by(&ctx, &image, older, &pace).await;
+            tracing::debug!(height = image.height, "removed all before the image");
+            files.lock().extend(kept.into_iter().chain([image]));
+            Ok(())
+        })
+    }
+}
+
+fn tries_of(state: &State) -> [Trie; 2] {
+    [state.zone.clone(), state.books.clone()]
+}

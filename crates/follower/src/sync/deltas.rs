@@ -1,0 +1,294 @@
+//! Keeps up with the peers' sealed versions when this replica's own pipeline does not.
+//!
+//! Every site is asked now and then, and at once when the pipeline is stuck. Whichever site's
+//! answer gets this replica further is asked again, so a source that stalls costs only its turn.
+//!
+//! Rule: the pipeline gets only steps that have been applied and checked here. A genuine seal can
+//! be put on any changes, and what those cost to apply is the source's choice.
+
+use super::{Reply, Request, Role, client::Source, server::WAIT_FOR_STEP, snapshot};
+use crate::{
+    runtime::{Runtime, Watched},
+    sync::{Transfers, forks::Forked},
+};
+use anyhow::{Context as _, ensure};
+use bytes::Bytes;
+use futures::future::{join, join_all, join3};
+use septet_ledger::{ProblemKind, Site, State, Step, Unsound, Version};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::sync::{Mutex, mpsc, oneshot};
+
+/// A source is asked at least every so many pauses, however well things seem to go.
+const PAUSES_BETWEEN_POLLS: u32 = 8;
+/// Only applying a step shows that it is false, and that holds up the other sources.
+const REST_AFTER_LIE: Duration = Duration::from_secs(10);
+/// A step with more changes is not tried, and its version is fetched instead. Each false change can
+/// cost 160 hashes and 2 kB.
+const MAX_CHANGES: usize = 1 << 16;
+const STEPS_LIMIT: Duration = Duration::from_secs(5);
+
+#[derive(Debug, thiserror::Error)]
+#[error("a step has too many changes")]
+struct TooLarge;
+
+/// What comes from peers.
+pub enum Fetched {
+    /// Checked steps, each with the version that it leads to. The answer says whether any was new.
+    Steps(Vec<(Step, Arc<Version>)>, oneshot::Sender<bool>),
+    /// A whole version, already checked.
+    Whole(Arc<Version>),
+}
+
+/// Polls every peer for the steps after its newest version, and passes on those that verify.
+pub struct Poller {
+    transfers: Arc<Transfers>,
+    role: Arc<dyn Role>,
+    pipeline: mpsc::Sender<Fetched>,
+    /// The sources that, when last asked, no longer had the steps that this replica needs,
+    /// each with the height that it asked from.
+    lacking: Watched<BTreeMap<Site, u64>>,
+    /// How many whole versions it has fetched.
+    fetches: Watched<u64>,
+    /// The state with which the replica began, until it has a sealed one. The lock is held while
+    /// steps are checked and taken, so that those of several sources are applied only once.
+    unsealed: Mutex<Option<State>>,
+}
+
+impl Poller {
+    /// `state` is what the `pipeline` begins with.
+    pub fn new(
+        transfers: Arc<Transfers>,
+        role: Arc<dyn Role>,
+        pipeline: mpsc::Sender<Fetched>,
+        state: &State,
+    ) -> Self {
+        let unsealed = Mutex::new(transfers.chain.sealed.get().is_none().then(|| state.clone()));
+        Self {
+            transfers,
+            role,
+            pipeline,
+            lacking: Watched::default(),
+            fetches: Watched::default(),
+            unsealed,
+        }
+    }
+
+    /// Finds out when the process has caught up, and keeps it so. Never ends.
+    pub async fn run(&self, ctx: impl Runtime) {
+        join(self.catch_up(&ctx), self.keep_up(&ctx)).await;
+    }
+
+    /// Only fetches, and never finds that the replica has caught up.
+    pub async fn keep_up(&self, ctx: &impl Runtime) {
+        let following = join_all(self.transfers.node.peers().map(|site| self.follow(ctx, site)));
+        let looking =
+            join_all(self.transfers.node.peers().map(|site| self.try_other_port(ctx, site)));
+        join3(following, looking, self.close_gaps(ctx)).await;
+    }
+
+    /// Waits for a height that f + 1 peers have. What fewer have may be a liar's to withhold, and
+    /// then it is this replica's vote that the others need in order to seal it again.
+    async fn catch_up(&self, ctx: &impl Runtime) {
+        let (transfers, limit) = (&self.transfers, 2 * self.transfers.node.timing.exchange);
+        let offered = || async {
+            let offers = snapshot::survey(ctx, transfers, limit).await;
+            offers
+                .get(transfers.node.cluster.faults())
+                .map(|(_, summary)| summary.seal.claim.height)
+        };
+        let mut goal = offered().await.unwrap_or(0);
+        transfers.progress.has_surveyed.set(true);
+        while transfers.chain.sealed.height() < goal {
+            let before = transfers.chain.sealed.height();
+            commonware_macros::select! {
+                _ = transfers.chain.sealed.after(before) => continue,
+                _ = ctx.sleep(limit) => {},
+            }
+            // The peers may have lost power before they had stored what they offered.
+            if transfers.chain.fetched.get().is_none() {
+                goal = goal.min(offered().await.unwrap_or(goal));
+            }
+        }
+        self.role.disk_is_sound().until(|is_sound| *is_sound).await;
+        self.transfers.progress.caught_up.set(true);
+    }
+
+    async fn follow(&self, ctx: &impl Runtime, site: Site) {
+        let mut source = Source::new(ctx.child("source"), self.transfers.clone(), site);
+        let transfers = &self.transfers;
+        let (mut was_in_force, mut hurry_until) = (transfers.chain.is_in_force(), ctx.current());
+        loop {
+            let (is_in_force, sealed) =
+                (transfers.chain.is_in_force(), transfers.chain.sealed.get());
+            if std::mem::replace(&mut was_in_force, is_in_force) != is_in_force {
+                hurry_until = ctx.current() + transfers.node.timing.farewell;
+            }
+            // An incarnation signs only the versions after the one that names it, and only while it
+            // is in force. It long-polls its peers for all others.
+            let before = sealed.as_ref().map_or(0, |sealed| sealed.height());
+            let signs = is_in_force
+                && sealed.is_none_or(|sealed| transfers.node.is_in(&sealed.state().affairs.roster));
+            let fetches = self.fetches.get();
+            let is_best = self.poll(ctx, &mut source, !signs).await;
+            // At its own handover queries wait for those. So it then keeps asking every source,
+            // and not only the fastest, which may be hostile and stop.
+            let hurries =
+                !signs && ctx.current() < hurry_until && transfers.chain.sealed.height() > before;
+            if !is_best && !hurries {
+                commonware_macros::select! {
+                    _ = self.pause(ctx) => {},
+                    _ = transfers.chain.head.until(|it| transfers.node.is_in(&it.affairs.roster) != is_in_force) => {},
+                    // That version is as old as the fetch was long, and its epoch may have ended.
+                    _ = self.fetches.until(|now| *now != fetches) => {
+                        source = Source::new(ctx.child("source"), transfers.clone(), site);
+                    },
+                }
+            }
+        }
+    }
+
+    /// While no new version comes, also asks the site's other incarnation, which may be the only
+    /// one that holds the next.
+    async fn try_other_port(&self, ctx: &impl Runtime, site: Site) {
+        loop {
+            let before = self.transfers.chain.sealed.height();
+            ctx.sleep(self.transfers.node.timing.retry * PAUSES_BETWEEN_POLLS).await;
+            if self.transfers.chain.sealed.height() == before {
+                let mut source =
+                    Source::on_other_port(ctx.child("other"), self.transfers.clone(), site);
+                while self.poll(ctx, &mut source, false).await {}
+            }
+        }
+    }
+
+    /// Asks for steps once. True if the source is worth asking again at once.
+    async fn poll(
+        &self,
+        ctx: &impl Runtime,
+        source: &mut Source<impl Runtime>,
+        wait: bool,
+    ) -> bool {
+        let (after, site) = (self.transfers.chain.sealed.height(), source.site);
+        if self.transfers.peers.forked().contains_key(&site) {
+            return false;
+        }
+        match source.ask(Request::Steps { after, wait }, WAIT_FOR_STEP + STEPS_LIMIT).await {
+            Ok(Reply::Steps(steps, more)) => {
+                // What one port of the site has just said is not undone by the other's silence.
+                self.lacking.with(|sites| sites.retain(|of, asked| *of != site || *asked == after));
+                match self.offer(steps).await {
+                    Ok(is_further) => return is_further && (more || wait),
+                    Err(lie) if lie.is::<TooLarge>() => {
+                        self.lacking.update(|sites| sites.insert(site, after));
+                        ctx.sleep(REST_AFTER_LIE).await;
+                    }
+                    Err(lie) => {
+                        // An honest site's steps do not fit either, if it holds another history.
+                        if !source.newest(STEPS_LIMIT).await.is_err_and(|it| it.is::<Forked>()) {
+                            self.transfers.peers.suspect(site, lie);
+                        }
+                        ctx.sleep(REST_AFTER_LIE).await;
+                    }
+                }
+            }
+            Ok(_) => _ = self.lacking.update(|sites| sites.insert(site, after)),
+            Err(_) => {}
+        }
+        false
+    }
+
+    /// True if the steps got this replica further.
+    async fn offer(&self, steps: Vec<Bytes>) -> anyhow::Result<bool> {
+        let mut unsealed = self.unsealed.lock().await;
+        let sealed = self.transfers.chain.sealed.get().inspect(|_| *unsealed = None);
+        let Some(state) = sealed.as_deref().map(Version::state).or(unsealed.as_ref()) else {
+            return Ok(false);
+        };
+        let mut checked = Vec::new();
+        let outcome = self.check(state, &steps, &mut checked);
+        if checked.is_empty() {
+            return outcome.map(|()| false);
+        }
+        let (verdict, judged) = oneshot::channel();
+        let _ = self.pipeline.send(Fetched::Steps(checked, verdict)).await;
+        let is_further = judged.await.unwrap_or(false);
+        outcome.map(|()| is_further)
+    }
+
+    /// Applies those of `steps` that go on from `state`, as far as they are sound.
+    fn check(
+        &self,
+        state: &State,
+        steps: &[Bytes],
+        checked: &mut Vec<(Step, Arc<Version>)>,
+    ) -> anyhow::Result<()> {
+        for step in steps {
+            let state = checked.last().map_or(state, |(_, version)| version.state());
+            let mut step: Step = borsh::from_slice(step).context("a malformed step")?;
+            if step.after != state.height() || step.seal.claim.height <= step.after {
+                continue;
+            }
+            ensure!(step.zone.len() + step.books.len() <= MAX_CHANGES, TooLarge);
+            // The seal covers only the result, so a source could pad what we store and pass on.
+            step.zone.retain(|key, value| state.zone.get(key) != value.as_deref());
+            step.books.retain(|key, value| state.books.get(key) != value.as_deref());
+            let version = state.follow(&self.transfers.node.cluster, &step);
+            if let Err(Unsound::Level(unknown)) = version {
+                self.transfers.node.problems.raise(ProblemKind::UnknownLevel, unknown);
+                break;
+            }
+            checked.push((step, version.context("a step that is not the sealed one")?.into()));
+        }
+        Ok(())
+    }
+
+    async fn pause(&self, ctx: &impl Runtime) {
+        let transfers = &self.transfers;
+        for _ in 0..PAUSES_BETWEEN_POLLS {
+            let (height, executed) =
+                (transfers.chain.sealed.height(), transfers.chain.head.with(|h| h.version_height));
+            ctx.sleep(transfers.node.timing.retry).await;
+            // A replica that does not vote hears of no block, and its vote may wait for a version.
+            let expects_more = executed > height || !self.role.votes();
+            if expects_more && transfers.chain.sealed.height() == height {
+                break;
+            }
+        }
+    }
+
+    /// Fetches a whole version when no source's steps help, or when f + 1 lack them. So a liar can
+    /// neither cause that much work, nor prevent it by handing out old steps one at a time.
+    async fn close_gaps(&self, ctx: &impl Runtime) {
+        let (transfers, mut fetcher, mut unfinished) =
+            (&self.transfers, snapshot::Fetcher::default(), None);
+        loop {
+            self.lacking.until(|sites| !sites.is_empty()).await;
+            let before = transfers.chain.sealed.height();
+            // With f + 1 the outcome is known, and at a handover queries wait for the version.
+            commonware_macros::select! {
+                _ = ctx.sleep(transfers.node.timing.retry * (PAUSES_BETWEEN_POLLS + 2)) => {},
+                _ = self.lacking.until(|sites| sites.len() > transfers.node.cluster.faults()) => {},
+            }
+            let (height, lacking) =
+                (transfers.chain.sealed.height(), self.lacking.with(std::mem::take));
+            let is_stuck = height == before && !lacking.is_empty();
+            if !is_stuck && lacking.len() <= transfers.node.cluster.faults() {
+                unfinished = None;
+                continue;
+            }
+            let own =
+                || Some(transfers.chain.sealed.get()?.state().clone()).map(|s| [s.zone, s.books]);
+            let mut tries = unfinished.take().or_else(own).unwrap_or_default();
+            match fetcher.newer_than(ctx, transfers, height, &mut tries, |_| async {}).await {
+                Some(version) => {
+                    let height = version.height();
+                    let _ = self.pipeline.send(Fetched::Whole(version)).await;
+                    transfers.chain.sealed.after(height - 1).await;
+                    self.lacking.with(BTreeMap::clear);
+                    self.fetches.update(|fetches| *fetches += 1);
+                }
+                None => unfinished = Some(tries),
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The recent past, kept in memory for peers that are behind.
+
+use bytes::Bytes;
+use commonware_utils::sync::Mutex;
+use septet_ledger::Version;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
+    sync::{Arc, Weak},
+};
+
+/// Steps are kept up to a part of the state's size, since beyond that a transfer is as cheap.
+const MIN_STEP_BYTES: usize = 2 << 20;
+const MAX_STEP_BYTES: usize = 32 << 20;
+/// While a peer is catching up they are kept up to the state's whole size, within these bounds.
+const HELD_STEP_BYTES: RangeInclusive<usize> = 64 << 20..=1 << 30;
+/// How long after its last request a peer counts as catching up.
+pub const HOLD_MS: u64 = 8_000;
+const REPLY_BYTES: usize = 1 << 20;
+/// A larger one might not fit into a reply behind others, and its version is fetched instead.
+const MAX_SERVED_STEP_BYTES: usize = super::MAX_REPLY_BYTES - 2 * REPLY_BYTES;
+/// A version must last from when a peer hears of it until it asks for its first part.
+const VERSION_AGE_MS: u64 = 2_000;
+const MIN_VERSIONS: usize = 4;
+const MAX_VERSIONS: usize = 128;
+
+/// The recent steps and versions.
+#[derive(Default)]
+pub struct History(Mutex<Recent>);
+
+#[derive(Default)]
+struct Recent {
+    /// An unbroken run, each with the height before it.
+    steps: VecDeque<(u64, Bytes)>,
+    step_bytes: usize,
+    versions: VecDeque<Arc<Version>>,
+    /// Those that were handed out. Each lasts only while some connection pins it.
+    lent: BTreeMap<u64, Weak<Version>>,
+    /// In block time.
+    held_until_ms: u64,
+}
+
+impl Recent {
+    fn trim_steps(&mut self, max_bytes: usize) {
+        while self.step_bytes > max_bytes && self.steps.len() > 1 {
+            self.step_bytes -= self.steps.pop_front().map_or(0, |oldest| oldest.1.len());
+        }
+    }
+}
+
+fn steady_ms(version: &Version) -> u64 {
+    version.state().progress.clock.steady_ms
+}
+
+impl History {
+    /// `step` leads to `version` from the one at height `after`.
+    pub fn push(&self, after: u64, version: &Arc<Version>, step: Option<Bytes>) {
+        match step {
+            Some(step) => self.push_step(after, &step),
+            None => self.clear(),
+        }
+        self.push_version(version);
+    }
+
+    /// It keeps a copy, since `step` may lie in a far larger buffer.
+    pub fn push_step(&self, after: u64, step: &[u8]) {
+        let step = Bytes::copy_from_slice(step);
+        let mut recent = self.0.lock();
+        recent.step_bytes += step.len();
+        recent.steps.push_back((after, step));
+        let is_held = recent.held_until_ms > 0;
+        recent.trim_steps(if is_held { *HELD_STEP_BYTES.end() } else { MAX_STEP_BYTES });
+    }
+
+    /// Offers `version` to the peers that fetch a whole one.
+    pub fn push_version(&self, version: &Arc<Version>) {
+        let mut recent = self.0.lock();
+        let zone_bytes = version.state().zone.size_bytes() as usize;
+        if recent.held_until_ms > steady_ms(version) {
+            recent.trim_steps(zone_bytes.clamp(*HELD_STEP_BYTES.start(), *HELD_STEP_BYTES.end()));
+        } else {
+            recent.held_until_ms = 0;
+            recent.trim_steps((zone_bytes / 4).clamp(MIN_STEP_BYTES, MAX_STEP_BYTES));
+        }
+        recent.versions.push_back(version.clone());
+        let is_old = |old: &Version| steady_ms(old) + VERSION_AGE_MS < steady_ms(version);
+        while recent.versions.len() > MAX_VERSIONS
+            || (recent.versions.len() > MIN_VERSIONS && is_old(&recent.versions[0]))
+        {
+            recent.versions.pop_front();
+        }
+    }
+
+    /// Keeps its steps for a while, because a peer is about to need them.
+    pub fn hold(&self) {
+        let mut recent = self.0.lock();
+        if let Some(newest) = recent.versions.back() {
+            recent.held_until_ms = steady_ms(newest) + HOLD_MS;
+        }
+    }
+
+    /// Forgets all that it has.
+    pub fn clear(&self) {
+        *self.0.lock() = Recent::default();
+    }
+
+    /// A recent version, or one that another connection still pins. A busy peer may begin its
+    /// first connection in time, and the others only when the version is no longer recent.
+    pub fn version(&self, height: u64) -> Option<Arc<Version>> {
+        let mut recent = self.0.lock();
+        let version = recent.versions.iter().find(|version| version.height() == height).cloned();
+        let version = version.or_else(|| recent.lent.get(&height)?.upgrade())?;
+        recent.lent.retain(|_, lent| lent.strong_count() > 0);
+        recent.lent.insert(height, Arc::downgrade(&version));
+        Some(version)
+    }
+
+    /// One reply's worth of the steps after `height`, and whether there are more.
+    pub fn steps_after(&self, height: u64) -> Option<(Vec<Bytes>, bool)> {
+        let recent = self.0.lock();
+        let first = recent.steps.binary_search_by_key(&height, |step| step.0).ok()?;
+        let (mut steps, mut bytes) = (Vec::new(), 0);
+        for (_, step) in recent.steps.range(first..) {
+            if bytes > REPLY_BYTES || step.len() > MAX_SERVED_STEP_BYTES {
+                return (!steps.is_empty()).then_some((steps, true));
+            }
+            bytes += step.len();
+            steps.push(step.clone());
+        }
+        Some((steps, false))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use septet_ledger::testing::Log;
+
+    /// Two updates make such a step, if their new names follow another registrar's large ones.
+    #[test]
+    fn a_step_of_9_mb_is_handed_out() {
+        let history = History::default();
+        history.push_step(1, &vec![0; 9 << 20]);
+        assert!(history.steps_after(1).is_some(), "no peer gets this step");
+    }
+
+    #[test]
+    fn an_old_version_is_found_for_as_long_as_it_is_pinned() {
+        let (mut log, history) = (Log::serving(1, 5), History::default());
+        let newest = |log: &Log| Arc::new(log.versions.last().unwrap().0.clone());
+        let height = newest(&log).height();
+        history.push_version(&newest(&log));
+        let pinned = history.version(height).unwrap();
+        for _ in 0..MIN_VERSIONS {
+            log.idle(100_000);
+            history.push_version(&newest(&log));
+        }
+        assert!(history.version(height).is_some());
+        drop(pinned);
+        assert!(history.version(height).is_none());
+    }
+}

@@ -1,0 +1,158 @@
+//! Asks other sites for their newest seals, for [the rule on stale answers](septet_protocol::outage::KnownSeals).
+//!
+//! The question is answered at any transfer port, also at that of another cluster, since a successor
+//! may have taken a site's address. A firewall may keep that port from this site. So where no
+//! transfer port answers, the DNS port is asked for the seal, as any client could.
+
+use super::Transfers;
+use crate::runtime::Runtime;
+use bytes::Buf;
+use commonware_macros::select;
+use commonware_runtime::{Sink, Stream};
+use domain::base::{Message, MessageBuilder, Name as DomainName, Rtype, UnknownRecordData};
+use futures::{StreamExt, stream::FuturesUnordered};
+use septet_ledger::{Site, SiteCard, Version};
+use septet_protocol::{
+    outage::{Proven, Seals},
+    wire::{Reply, Request},
+};
+use septet_zone::{Name, Seal, seal::SEAL_LABEL};
+use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
+
+/// From one question to the next, at a port that answers at once.
+pub const ASK_INTERVAL: Duration = Duration::from_millis(250);
+/// Several times what [`Seals`] take.
+const MAX_REPLY_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Port {
+    Transfer(SocketAddr),
+    Dns(SocketAddr),
+}
+
+impl Transfers {
+    /// Takes seals from anyone.
+    pub fn hear_seals(&self, seals: Seals) {
+        if let Some(own) = self.chain.sealed.get() {
+            self.known_seals.lock().hear(&self.node.cluster, &own, seals);
+        }
+    }
+
+    /// See [`septet_protocol::outage::KnownSeals::proven`].
+    pub fn proven(&self, own: &Version, covered: u32) -> Proven {
+        self.known_seals.lock().proven(own, covered)
+    }
+
+    /// The answer to a caller whose own seal is `callers`.
+    pub(super) fn show_seals(&self, callers: Seal) -> Option<Reply> {
+        let seals = self.known_seals.lock().to_show(&*self.chain.sealed.get()?, &callers);
+        self.hear_seals(Seals { successor: Some(callers), ..Seals::default() });
+        Some(Reply::Seals(seals.into()))
+    }
+}
+
+/// Asks the sites of its roster. Never ends.
+pub async fn keep_asking(ctx: &impl Runtime, transfers: &Transfers) {
+    let (mut asks, mut busy) = (FuturesUnordered::new(), BTreeSet::new());
+    let mut failed = BTreeSet::new();
+    loop {
+        let mut pause = std::pin::pin!(ctx.sleep(ASK_INTERVAL));
+        loop {
+            let next = async {
+                let Some(ended) = asks.next().await else { return std::future::pending().await };
+                ended
+            };
+            select! {
+                _ = &mut pause => break,
+                (port, has_answered) = next => {
+                    busy.remove(&port);
+                    if has_answered { failed.remove(&port) } else { failed.insert(port) };
+                },
+            }
+        }
+        let (roster, own) = (transfers.chain.head.get().affairs.roster, transfers.node.card());
+        for card in roster.cards().filter(|card| card.site_key != own.site_key) {
+            for port in ports_of(card, &failed).filter(|port| busy.insert(*port)) {
+                let site = card.id;
+                asks.push(async move { (port, ask(ctx, transfers, site, port).await) });
+            }
+        }
+    }
+}
+
+fn ports_of(card: &SiteCard, failed: &BTreeSet<Port>) -> impl Iterator<Item = Port> + use<> {
+    let ports = [0, 1].map(|incarnation| Port::Transfer(card.transfer_address(incarnation)));
+    let is_silent = ports.iter().all(|port| failed.contains(port));
+    ports.into_iter().chain(is_silent.then_some(Port::Dns((card.host, card.dns_port).into())))
+}
+
+/// True if it was answered.
+async fn ask(ctx: &impl Runtime, transfers: &Transfers, site: Site, port: Port) -> bool {
+    let Some(own_seal) = transfers.chain.sealed.get().map(|own| own.seal().clone()) else {
+        return true;
+    };
+    let exchange = async {
+        match port {
+            Port::Transfer(address) => ask_transfer_port(ctx, transfers, address, own_seal).await,
+            Port::Dns(address) => {
+                let successor =
+                    Some(ask_dns_port(ctx, &transfers.node.cluster.origin, address).await?);
+                Some(Seals { successor, ..Seals::default() })
+            }
+        }
+    };
+    let seals = select! {
+        seals = exchange => seals,
+        _ = ctx.sleep(transfers.node.timing.silence) => None,
+    };
+    let (has_answered, Some(own)) = (seals.is_some(), transfers.chain.sealed.get()) else {
+        return true;
+    };
+    let mut known = transfers.known_seals.lock();
+    let shown = known.hear(&transfers.node.cluster, &own, seals.unwrap_or_default());
+    if let Port::Transfer(address) = port {
+        known.note_shown(site, address, shown);
+    }
+    has_answered
+}
+
+/// On a new connection, since a stranger gets only one reply.
+async fn ask_transfer_port(
+    ctx: &impl Runtime,
+    transfers: &Transfers,
+    address: SocketAddr,
+    own: Seal,
+) -> Option<Seals> {
+    let (mut sink, mut stream) = ctx.dial(transfers.node.hooks.route(address)).await.ok()?;
+    super::send(&mut sink, &(transfers.node.cluster.greeting(), Request::Seals(own.into())))
+        .await
+        .ok()?;
+    match super::receive(&mut stream, MAX_REPLY_BYTES).await.ok()? {
+        Reply::Seals(seals) => Some(*seals),
+        // It has no place for the connection.
+        Reply::Newest(summary, own) => {
+            Some(Seals { own: Some(*own), successor: Some(summary.seal), ..Seals::default() })
+        }
+        _ => None,
+    }
+}
+
+async fn ask_dns_port(ctx: &impl Runtime, origin: &Name, address: SocketAddr) -> Option<Seal> {
+    let name = DomainName::from_octets([SEAL_LABEL, origin.as_slice()].concat()).ok()?;
+    let mut query = MessageBuilder::new_stream_vec().question();
+    query.push((name, Rtype::TXT)).ok()?;
+    let mut query = query.additional();
+    let ask_for_signatures = query.opt(|opt| {
+        opt.set_dnssec_ok(true);
+        Ok(())
+    });
+    ask_for_signatures.ok()?;
+    let (mut sink, mut stream) = ctx.dial(address).await.ok()?;
+    sink.send(query.finish().as_stream_slice().to_vec()).await.ok()?;
+    let length = stream.recv(2).await.ok()?.get_u16();
+    let reply = stream.recv(length.into()).await.ok()?.coalesce();
+    let reply = Message::from_octets(reply.as_ref()).ok()?;
+    let mut records = reply.answer().ok()?.limit_to::<UnknownRecordData<_>>();
+    let (txt, rrsig) = (records.next()?.ok()?, records.next()?.ok()?);
+    Seal::parse(txt.data().data(), rrsig.data().data())
+}

@@ -1,0 +1,419 @@
+//! The source's side: hands out sealed versions to the other sites.
+//!
+//! Rule: whatever else comes from its address, a site can learn the newest seal. The scout of an
+//! overdue recovery depends on that, and calls from the address of the replica that is to go.
+
+use super::{
+    Allowance, Control, Envelope, History, MAX_REQUEST_BYTES, Reply, Request,
+    gateways::{self, Gateways},
+    history::HOLD_MS,
+    places::Places,
+    work::Place,
+};
+use crate::{
+    runtime::{Runtime, Watched},
+    sync::Transfers,
+};
+use anyhow::{Context as _, ensure};
+use commonware_macros::select;
+use commonware_runtime::{Listener, Sink, Stream};
+use commonware_utils::sync::Mutex;
+use futures::StreamExt as _;
+use septet_ledger::{Unwelcome, Version};
+use septet_protocol::Identity;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::{IpAddr, SocketAddr},
+    sync::{Arc, Weak},
+    time::{Duration, SystemTime},
+};
+
+/// For each site at an address: two incarnations, each following and fetching.
+const CONNECTIONS_PER_SITE: usize = 24;
+/// What each site at an address may have of the server's thread. Chunks are made
+/// elsewhere, so they count only as a request.
+const BYTES_PER_SITE_S: u64 = 16 << 20;
+const BYTES_PER_REQUEST: usize = 16 << 10;
+/// How long a request for steps may wait for one.
+pub const WAIT_FOR_STEP: Duration = Duration::from_millis(500);
+/// A connection that is quiet for this long is closed, and lets go of its version.
+const IDLE: Duration = Duration::from_secs(10);
+/// A stranger has so long to send its request, and again to take the reply.
+const STRANGERS_TIME: Duration = Duration::from_secs(3);
+/// The peer ports let in fewer within that time, unless their addresses are listed.
+const MAX_STRANGERS: usize = 256;
+/// For how long one thread serves parts, before the hold on the history is renewed.
+const PARTS_STRETCH: Duration = Duration::from_millis(HOLD_MS / 4);
+
+/// Answers on one transfer port.
+pub struct Server {
+    transfers: Arc<Transfers>,
+    history: Arc<History>,
+    /// Until the replica has loaded its version it answers only marks, and from where it calls.
+    pub is_loading: Watched<bool>,
+    control: Arc<dyn Control>,
+    chunk_bytes: usize,
+    shares: Mutex<BTreeMap<IpAddr, Share>>,
+    gateways: Gateways,
+    /// The address of each stranger's connection, for as long as that lasts.
+    strangers: Mutex<Vec<Weak<IpAddr>>>,
+    /// The sites' addresses from which another release has called. Each is logged once.
+    other_releases: Mutex<BTreeSet<IpAddr>>,
+}
+
+/// What the sites at one address may use.
+#[derive(Clone)]
+struct Share {
+    places: Arc<Mutex<Places>>,
+    bytes: Arc<Allowance>,
+}
+
+impl Share {
+    fn of(sites: usize) -> Self {
+        let bytes = Arc::<Allowance>::default();
+        bytes.limit((sites as u64 * BYTES_PER_SITE_S).try_into().ok(), || {});
+        Self { places: Arc::new(Mutex::new(Places::new(sites * CONNECTIONS_PER_SITE))), bytes }
+    }
+}
+
+impl Server {
+    pub(crate) fn new(
+        transfers: Arc<Transfers>,
+        history: Arc<History>,
+        control: Arc<dyn Control>,
+        chunk_bytes: usize,
+    ) -> Self {
+        Self {
+            transfers,
+            history,
+            is_loading: Default::default(),
+            control,
+            chunk_bytes,
+            shares: Default::default(),
+            gateways: Default::default(),
+            strangers: Default::default(),
+            other_releases: Default::default(),
+        }
+    }
+
+    /// Listens on the port of this incarnation. Ends only if it cannot bind that.
+    pub async fn run(self: Arc<Self>, ctx: impl Runtime, listen: IpAddr) -> anyhow::Result<()> {
+        let port =
+            self.transfers.node.card().transfer_address(self.transfers.node.incarnation).port();
+        let address = SocketAddr::new(listen, port);
+        let listener = ctx.bind(address).await;
+        let mut listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+        let callers = futures::stream::unfold(&mut listener, |listener| async {
+            loop {
+                match listener.accept().await {
+                    Ok(caller) => return Some((caller, listener)),
+                    Err(_) => ctx.sleep(WAIT_FOR_STEP).await,
+                }
+            }
+        });
+        // Rule: all connections share this task. One of their own would run on the thread that votes.
+        let attend = |(from, sink, stream)| self.attend(&ctx, from, sink, stream);
+        callers.for_each_concurrent(None, attend).await;
+        Ok(())
+    }
+
+    async fn attend(
+        self: &Arc<Self>,
+        ctx: &impl Runtime,
+        from: SocketAddr,
+        mut sink: impl Sink,
+        stream: impl Stream,
+    ) {
+        let address = from.ip().to_canonical();
+        let sites = self.sites_at(address);
+        let ended = if sites > 0 {
+            self.attend_site(ctx, self.share(address, sites, ctx.current()), sink, stream).await
+        } else if self.gateways.has(address, ctx.current()) {
+            let share = self.share(address, 1, ctx.current());
+            select! {
+                ended = self.attend_site(ctx, share, sink, stream) => ended,
+                _ = self.gateways.lapse(ctx, &self.transfers, address) => Ok(()),
+            }
+        } else if let Some(_place) = self.place_for_stranger(address) {
+            self.attend_stranger(ctx, address, sink, stream).await
+        } else {
+            self.turn_away(&mut sink).await
+        };
+        ended.unwrap_or_else(|error| {
+            let is_other_release = matches!(error.downcast_ref(), Some(Unwelcome::OtherRelease(_)));
+            if is_other_release && sites > 0 && self.other_releases.lock().insert(address) {
+                tracing::warn!("the site at {address} is not answered: {error}");
+            }
+            tracing::trace!(%from, "a transfer connection ended: {error:#}");
+        });
+    }
+
+    async fn attend_site(
+        self: &Arc<Self>,
+        ctx: &impl Runtime,
+        Share { places, bytes }: Share,
+        mut sink: impl Sink,
+        stream: impl Stream,
+    ) -> anyhow::Result<()> {
+        let place = places.lock().take(ctx.current());
+        match place {
+            Some(place) => select! {
+                ended = self.clone().converse(ctx, bytes, sink, stream) => ended,
+                _ = place => Err(anyhow::anyhow!("another has taken its place")),
+            },
+            None => self.turn_away(&mut sink).await,
+        }
+    }
+
+    fn place_for_stranger(&self, from: IpAddr) -> Option<Arc<IpAddr>> {
+        let mut strangers = self.strangers.lock();
+        strangers.retain(|it| it.strong_count() > 0);
+        let there = strangers.iter().filter_map(Weak::upgrade).filter(|it| **it == from).count();
+        let has_room = there < CONNECTIONS_PER_SITE && strangers.len() < MAX_STRANGERS;
+        has_room.then(|| Arc::new(from)).inspect(|place| strangers.push(Arc::downgrade(place)))
+    }
+
+    /// It gets one reply, with nothing that is not public. That is all that a scout needs.
+    async fn attend_stranger(
+        &self,
+        ctx: &impl Runtime,
+        from: IpAddr,
+        mut sink: impl Sink,
+        mut stream: impl Stream,
+    ) -> anyhow::Result<()> {
+        let request = super::receive::<Envelope>(&mut stream, MAX_REQUEST_BYTES);
+        let request = self.open(within(ctx, STRANGERS_TIME, request).await?)?;
+        let reply = match request {
+            Request::Claim { site, incarnation } => {
+                self.gateways.check_claim(ctx, &self.transfers, from, (site, incarnation)).await;
+                Reply::Noted
+            }
+            Request::Newest | Request::Size | Request::Address { .. } | Request::Seals(_) => {
+                self.reply(ctx, request, &mut None).await.unwrap_or(Reply::Lacking)
+            }
+            _ => Reply::Stranger(from),
+        };
+        let reply = self.transfers.node.hooks.transfer(reply).context("no reply")?;
+        let farewell = async {
+            super::send(&mut sink, &reply).await?;
+            // Closing the connection would reset it, and might lose the reply.
+            Ok(stream.recv(1).await.map(drop)?)
+        };
+        within(ctx, STRANGERS_TIME, farewell).await
+    }
+
+    fn open(&self, (greeting, request): Envelope) -> Result<Request, Unwelcome> {
+        match self.transfers.node.cluster.welcome(&greeting) {
+            Err(Unwelcome::OtherCluster) if matches!(request, Request::Seals(_)) => Ok(request),
+            welcome => welcome.map(|_| request),
+        }
+    }
+
+    /// How many sites have `address` on their cards. The zone is not for strangers.
+    fn sites_at(&self, address: IpAddr) -> usize {
+        let roster = self.transfers.chain.head.get().affairs.roster;
+        let there = roster.cards().filter(|card| card.host == address).count();
+        // On one machine a site may call from any loopback address.
+        let is_local = address.is_loopback() && roster.sites.iter().any(|c| c.host.is_loopback());
+        there.max(is_local.into())
+    }
+
+    /// One address cannot use up another's connections.
+    fn share(&self, from: IpAddr, sites: usize, now: SystemTime) -> Share {
+        let mut shares = self.shares.lock();
+        if !shares.contains_key(&from) {
+            let counts = |address| self.sites_at(address) > 0 || self.gateways.has(address, now);
+            shares.retain(|address, it| Arc::strong_count(&it.places) > 1 || counts(*address));
+        }
+        shares.entry(from).or_insert_with(|| Share::of(sites)).clone()
+    }
+
+    /// The reply fits into the socket's buffer, so the caller cannot make this wait.
+    async fn turn_away(&self, sink: &mut impl Sink) -> anyhow::Result<()> {
+        let newest = self.transfers.chain.sealed.get().and_then(|version| Reply::newest(&version));
+        let reply = newest.and_then(|reply| self.transfers.node.hooks.transfer(reply));
+        super::send(sink, &reply.context("it has no place")?).await
+    }
+
+    /// Parts of the pinned version are served by a thread of low priority. It does nothing else,
+    /// since it must not hold a lock that the pipeline waits for, such as the history's.
+    async fn converse(
+        self: Arc<Self>,
+        ctx: &impl Runtime,
+        allowance: Arc<Allowance>,
+        sink: impl Sink,
+        stream: impl Stream,
+    ) -> anyhow::Result<()> {
+        let mut talk =
+            Conversation { server: self, allowance, sink, stream, pinned: None, is_new: true };
+        let mut request = within(ctx, IDLE, talk.receive()).await?;
+        loop {
+            while !talk.pin_for(&request) {
+                request = within(ctx, IDLE, talk.answer(ctx, request)).await?;
+            }
+            let until = ctx.current() + PARTS_STRETCH;
+            let parts = ctx.child("parts").dedicated().spawn(move |ctx| async move {
+                talk.server.transfers.allowance.give_way();
+                while talk.has_pinned_for(&request) && ctx.current() < until {
+                    request = within(&ctx, IDLE, talk.answer(&ctx, request)).await?;
+                }
+                anyhow::Ok((talk, request))
+            });
+            (talk, request) = parts.abort_on_drop().join().await??;
+        }
+    }
+
+    async fn reply(
+        &self,
+        ctx: &impl Runtime,
+        request: Request,
+        pinned: &mut Option<Arc<Version>>,
+    ) -> Option<Reply> {
+        let sealed = &self.transfers.chain.sealed;
+        match request {
+            Request::Newest => {
+                let newest = sealed.get()?;
+                *pinned = self.history.version(newest.height());
+                Reply::newest(&newest)
+            }
+            Request::Steps { after, wait } => {
+                if wait {
+                    select! {
+                        _ = sealed.after(after) => {},
+                        _ = ctx.sleep(WAIT_FOR_STEP) => {},
+                    }
+                }
+                if sealed.height() <= after {
+                    return Some(Reply::Steps(Vec::new(), false));
+                }
+                self.history.steps_after(after).map(|(steps, more)| Reply::Steps(steps, more))
+            }
+            Request::Hold => {
+                self.history.hold();
+                Some(Reply::Noted)
+            }
+            Request::Ticket(_)
+            | Request::Mark(_)
+            | Request::Size
+            | Request::Pledge(_)
+            | Request::Standing(_) => self.control.answer(request, self.is_loading.get()),
+            // Only a stranger has anything to claim.
+            Request::Claim { .. } => Some(Reply::Noted),
+            Request::Address { told_by } => {
+                gateways::address_told_by(&self.transfers, told_by, ctx.current())
+            }
+            Request::Seals(callers) => self.transfers.show_seals(*callers),
+            Request::Identify => Some(Reply::Identity(self.transfers.node.identity)),
+            Request::CallBack { incarnation } => select! {
+                identity = self.call_back(ctx, incarnation) => identity.map(Reply::Identity),
+                _ = ctx.sleep(super::snapshot::part_limit(&self.transfers)) => None,
+            },
+            Request::Part { height, table, prefix } => {
+                self.part(ctx, pinned, height, (table, prefix), None).await
+            }
+            Request::Patch { height, table, prefix, digests } => {
+                self.part(ctx, pinned, height, (table, prefix), Some(&digests)).await
+            }
+        }
+    }
+
+    async fn part(
+        &self,
+        ctx: &impl Runtime,
+        pinned: &Option<Arc<Version>>,
+        height: u64,
+        place: Place,
+        digests: Option<&[u64]>,
+    ) -> Option<Reply> {
+        let version = pinned.as_ref().filter(|version| version.height() == height)?;
+        let reply = super::part(version, place, digests, self.chunk_bytes);
+        if let Reply::Chunk(chunk) | Reply::Patch(_, chunk) = &reply {
+            self.transfers.allowance.spend(ctx, chunk.len()).await;
+        }
+        Some(reply)
+    }
+
+    /// Rule: the address is the roster's, so no caller can have this replica dial a stranger.
+    async fn call_back(&self, ctx: &impl Runtime, incarnation: u64) -> Option<Identity> {
+        let roster = self.transfers.chain.head.get().affairs.roster;
+        let address = roster.pending.as_ref()?.card.transfer_address(incarnation);
+        let (mut sink, mut stream) =
+            ctx.dial(self.transfers.node.hooks.route(address)).await.ok()?;
+        super::send(&mut sink, &(self.transfers.node.cluster.greeting(), Request::Identify))
+            .await
+            .ok()?;
+        let reply = super::receive(&mut stream, MAX_REQUEST_BYTES).await.ok()?;
+        if let Reply::Identity(identity) = reply { Some(identity) } else { None }
+    }
+}
+
+/// One connection. Requests that were sent ahead wait in its socket, and are answered in order.
+struct Conversation<Out, In> {
+    server: Arc<Server>,
+    allowance: Arc<Allowance>,
+    sink: Out,
+    stream: In,
+    pinned: Option<Arc<Version>>,
+    /// Nothing has been answered on it yet.
+    is_new: bool,
+}
+
+impl<Out: Sink, In: Stream> Conversation<Out, In> {
+    async fn receive(&mut self) -> anyhow::Result<Request> {
+        let request =
+            self.server.open(super::receive(&mut self.stream, MAX_REQUEST_BYTES).await?)?;
+        let needs_no_zone = matches!(request, Request::Mark(_) | Request::Address { .. });
+        ensure!(needs_no_zone || !self.server.is_loading.get(), "this replica is still loading");
+        Ok(request)
+    }
+
+    fn has_pinned_for(&self, request: &Request) -> bool {
+        let pinned = self.pinned.as_ref().map(|version| version.height());
+        pinned.is_some() && request.part_of() == pinned
+    }
+
+    /// If `request` is for a part of a version that is at hand, keeps that and the steps after it.
+    fn pin_for(&mut self, request: &Request) -> bool {
+        let Some(height) = request.part_of() else { return false };
+        if !self.has_pinned_for(request) {
+            self.pinned = self.server.history.version(height);
+        }
+        self.pinned.as_ref().inspect(|_| self.server.history.hold()).is_some()
+    }
+
+    /// Returns the next request.
+    async fn answer(&mut self, ctx: &impl Runtime, request: Request) -> anyhow::Result<Request> {
+        // It would have got this much without a place.
+        let is_free = std::mem::take(&mut self.is_new) && matches!(request, Request::Newest);
+        let reply = self.server.reply(ctx, request, &mut self.pinned).await;
+        let (reply, conduct) = (reply.unwrap_or(Reply::Lacking), &self.server.transfers.node.hooks);
+        let steps = if let Reply::Steps(steps, _) = &reply { &steps[..] } else { &[] };
+        let doubts = if let Reply::Pledge(answer) = &reply { answer.size_bytes() } else { 0 };
+        let bytes = doubts + steps.iter().map(|step| step.len()).sum::<usize>();
+        if !is_free {
+            self.allowance.spend(ctx, bytes.max(BYTES_PER_REQUEST)).await;
+        }
+        let delay = conduct.transfer_delay(&reply);
+        if !delay.is_zero() {
+            ctx.sleep(delay).await;
+        }
+        if let Some(reply) = conduct.transfer(reply) {
+            super::send(&mut self.sink, &reply).await?;
+        }
+        self.receive().await
+    }
+}
+
+async fn within<T>(
+    ctx: &impl Runtime,
+    limit: Duration,
+    exchange: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    select! {
+        done = exchange => done,
+        _ = ctx.sleep(limit) => anyhow::bail!("it is idle"),
+    }
+}
+
+#[cfg(test)]
+mod tests;

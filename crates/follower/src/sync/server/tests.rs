@@ -1,0 +1,351 @@
+//! A hostile replica calls from the same address as its candidate and its scout.
+
+use super::{
+    super::{Source, places::MIN_STAY},
+    *,
+};
+use commonware_runtime::{
+    Clock, Network, Runner, SinkOf, Spawner, StreamOf, Supervisor, deterministic, mocks,
+};
+use futures::FutureExt as _;
+use septet_ledger::{Site, testing::Log};
+
+type Context = deterministic::Context;
+
+const LIMIT: Duration = Duration::from_millis(500);
+
+/// A running server, and a source that asks it. All callers have the address of site 1.
+async fn serve(ctx: &Context) -> (Arc<Server>, Source<Context>) {
+    let follower = crate::Follower::for_test(0);
+    let transfers = &follower.transfers;
+    transfers
+        .chain
+        .sealed
+        .set(Some(Arc::new(Log::serving(1, 0).versions.last().unwrap().0.clone())));
+    let (server, host) =
+        (follower.server(Arc::new(crate::sync::Bystander), 1), transfers.node.card().host);
+    let loopback = [127, 0, 0, 1].into();
+    transfers
+        .chain
+        .head
+        .update(|head| Arc::make_mut(&mut head.affairs.roster).sites[0].host = loopback);
+    let running = server.clone();
+    ctx.child("server").spawn(move |ctx| running.run(ctx, host));
+    ctx.sleep(Duration::from_millis(10)).await;
+    (server, Source::new(ctx.child("source"), transfers.clone(), transfers.node.site))
+}
+
+/// Opens more connections than there are places, and says nothing on them.
+async fn crowd(ctx: &Context, server: &Server) -> Vec<(SinkOf<Context>, StreamOf<Context>)> {
+    let (address, mut connections) = (server.transfers.node.card().transfer_address(1), Vec::new());
+    for _ in 0..2 * CONNECTIONS_PER_SITE {
+        connections.push(ctx.dial(address).await.unwrap());
+    }
+    connections
+}
+
+#[test]
+fn a_caller_that_finds_no_place_learns_the_newest_seal_and_mistakes_it_for_nothing_else() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let (server, mut source) = serve(&ctx).await;
+        let _crowd = crowd(&ctx, &server).await;
+        assert!(source.newest(LIMIT).await.is_ok());
+        assert!(source.ask(Request::Steps { after: 0, wait: false }, LIMIT).await.is_err());
+    });
+}
+
+#[test]
+fn connections_that_were_left_behind_give_way() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let (server, mut source) = serve(&ctx).await;
+        let mut crowd = crowd(&ctx, &server).await;
+        ctx.sleep(MIN_STAY).await;
+        let began = ctx.current();
+        assert!(matches!(source.ask(Request::Hold, LIMIT).await, Ok(Reply::Noted)));
+        assert!(crowd[0].1.recv(1).await.is_err() && ctx.current() < began + LIMIT);
+    });
+}
+
+#[test]
+fn others_at_the_address_cannot_make_the_seal_wait_and_leave_no_debt() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let (server, mut source) = serve(&ctx).await;
+        source.ask(Request::Hold, LIMIT).await.unwrap();
+        let bytes = server.shares.lock().values().next().unwrap().bytes.clone();
+        let second = bytes.bytes_per_s().unwrap() as usize;
+        bytes.spend(&ctx, 2 * second).await;
+        assert!(source.twin().newest(LIMIT).await.is_ok());
+        select! {
+            _ = bytes.spend(&ctx, 100 * second) => panic!("it has not had to wait"),
+            _ = ctx.sleep(LIMIT) => {},
+        }
+        assert!(source.ask(Request::Hold, 4 * LIMIT).await.is_ok());
+    });
+}
+
+/// Moves every card away from the address that all calls come from. The server also listens there.
+async fn move_cards(ctx: &Context, server: &Arc<Server>) {
+    let elsewhere = |card: &mut septet_ledger::SiteCard| card.host = [192, 0, 2, card.id].into();
+    let (head, site) = (&server.transfers.chain.head, server.transfers.node.site);
+    head.update(|it| Arc::make_mut(&mut it.affairs.roster).sites.iter_mut().for_each(elsewhere));
+    let running = server.clone();
+    ctx.child("moved").spawn(move |ctx| running.run(ctx, [192, 0, 2, site].into()));
+    ctx.sleep(Duration::from_millis(10)).await;
+}
+
+#[test]
+fn a_site_that_calls_from_another_address_than_its_cards_is_served() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let (server, mut source) = serve(&ctx).await;
+        assert!(source.newest(LIMIT).await.is_ok());
+        move_cards(&ctx, &server).await;
+        let mut source =
+            Source::new(ctx.child("again"), server.transfers.clone(), server.transfers.node.site);
+        assert!(source.newest(LIMIT).await.is_ok(), "it can neither catch up nor recover");
+        let steps = source.ask(Request::Steps { after: u64::MAX, wait: false }, LIMIT).await;
+        assert!(matches!(steps, Ok(Reply::Steps(..))), "it can neither catch up nor recover");
+    });
+}
+
+#[test]
+fn a_stranger_gains_nothing_by_a_claim_and_a_named_address_counts_only_for_a_while() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let (server, _) = serve(&ctx).await;
+        move_cards(&ctx, &server).await;
+        let transfers = &server.transfers;
+        let ask = async |request: Request| {
+            let (mut sink, mut stream) =
+                ctx.dial(transfers.node.card().transfer_address(1)).await.unwrap();
+            super::super::send(&mut sink, &(transfers.node.cluster.greeting(), request))
+                .await
+                .unwrap();
+            super::super::receive::<Reply>(&mut stream, 1 << 20).await.unwrap()
+        };
+        let is_served_if_site_names = async |address: Option<[u8; 4]>| {
+            let told = |it: [u8; 4]| crate::sync::transfers::Told {
+                address: it.into(),
+                by: Some(1),
+                at: ctx.current(),
+            };
+            transfers
+                .seen_as
+                .set(address.map(|it| (transfers.node.site, told(it))).into_iter().collect());
+            ctx.sleep(Duration::from_secs(1)).await;
+            ask(Request::Claim { site: transfers.node.site, incarnation: 1 }).await;
+            !matches!(ask(Request::Hold).await, Reply::Stranger(_))
+        };
+        assert!(!is_served_if_site_names(None).await);
+        assert!(!is_served_if_site_names(Some([203, 0, 113, 1])).await);
+        ctx.sleep(Duration::from_secs(20)).await;
+        assert!(is_served_if_site_names(Some([127, 0, 0, 1])).await);
+        ctx.sleep(Duration::from_secs(20)).await;
+        assert!(!is_served_if_site_names(None).await);
+    });
+}
+
+const GATEWAY: [u8; 4] = [198, 51, 100, 1];
+const HOSTILE: Site = 2;
+const HONEST: Site = 3;
+
+/// A server whose callers can have any address.
+struct Port {
+    ctx: Context,
+    server: Arc<Server>,
+}
+
+type Call = (mocks::Sink, mocks::Stream);
+
+impl Port {
+    async fn new(ctx: Context) -> Self {
+        let (server, _) = serve(&ctx).await;
+        move_cards(&ctx, &server).await;
+        Self { ctx, server }
+    }
+
+    /// From now on the first incarnation of `site` answers, a little late, with the address returned.
+    async fn answer_at(&self, site: Site, address: [u8; 4]) -> Arc<Mutex<[u8; 4]>> {
+        let card =
+            self.server.transfers.chain.head.get().affairs.roster.card(site).unwrap().clone();
+        let mut listener = self.ctx.bind(card.transfer_address(1)).await.unwrap();
+        let address = Arc::new(Mutex::new(address));
+        let named = address.clone();
+        self.ctx.child("site").spawn(move |ctx| async move {
+            while let Ok((_, mut sink, _stream)) = listener.accept().await {
+                ctx.sleep(LIMIT / 5).await;
+                let reply = Reply::Address((*named.lock()).into());
+                let _closed = super::super::send(&mut sink, &reply).await;
+                ctx.sleep(LIMIT / 5).await;
+            }
+        });
+        address
+    }
+
+    fn call(&self, from: [u8; 4]) -> Call {
+        let (there, back) = (mocks::Channel::init(), mocks::Channel::init());
+        let server = self.server.clone();
+        self.ctx.child("call").spawn(move |ctx| async move {
+            server.attend(&ctx, (from, 1).into(), back.0, there.1).await;
+        });
+        (there.0, back.1)
+    }
+
+    async fn ask(&self, (sink, stream): &mut Call, request: Request) -> Option<Reply> {
+        let _closed =
+            super::super::send(sink, &(self.server.transfers.node.cluster.greeting(), request))
+                .await;
+        super::super::receive(stream, 1 << 20).await.ok()
+    }
+
+    async fn claim(&self, from: [u8; 4], site: Site) {
+        self.ask(&mut self.call(from), Request::Claim { site, incarnation: 1 }).await;
+    }
+
+    async fn serves(&self, call: &mut Call) -> bool {
+        matches!(self.ask(call, Request::Hold).await, Some(Reply::Noted))
+    }
+}
+
+/// The honest site could otherwise get no pledge, and would take all honest sites for absent.
+#[test]
+fn a_hostile_site_that_names_anothers_gateway_cannot_take_its_places() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let port = Port::new(ctx).await;
+        for site in [HOSTILE, HONEST] {
+            port.answer_at(site, GATEWAY).await;
+            port.claim([203, 0, 113, 1], site).await;
+        }
+        let _crowd = [(); CONNECTIONS_PER_SITE].map(|()| port.call([192, 0, 2, HOSTILE]));
+        port.ctx.sleep(LIMIT).await;
+        assert!(port.serves(&mut port.call(GATEWAY)).await);
+    });
+}
+
+#[test]
+fn a_stranger_that_claims_at_its_last_moment_wastes_no_call() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let port = Port::new(ctx).await;
+        port.answer_at(HONEST, GATEWAY).await;
+        let mut stranger = port.call([203, 0, 113, 1]);
+        port.ctx.sleep(STRANGERS_TIME - LIMIT / 10).await;
+        port.ask(&mut stranger, Request::Claim { site: HONEST, incarnation: 1 }).await;
+        port.claim(GATEWAY, HONEST).await;
+        assert!(port.serves(&mut port.call(GATEWAY)).await);
+    });
+}
+
+#[test]
+fn two_claims_at_once_are_both_answered_only_when_the_address_counts() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let port = Port::new(ctx).await;
+        port.answer_at(HONEST, GATEWAY).await;
+        let is_served = async || {
+            port.claim(GATEWAY, HONEST).await;
+            port.serves(&mut port.call(GATEWAY)).await
+        };
+        assert_eq!(futures::join!(is_served(), is_served()), (true, true));
+    });
+}
+
+/// A thief's accomplice would otherwise be sent every version, long after the thief was put out.
+#[test]
+fn a_connection_from_a_gateway_lasts_just_as_long_as_a_site_names_that() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let port = Port::new(ctx).await;
+        let named = port.answer_at(HOSTILE, GATEWAY).await;
+        port.claim(GATEWAY, HOSTILE).await;
+        let mut call = port.call(GATEWAY);
+        let mut seconds_served = async || {
+            let mut seconds = 0;
+            while seconds < 200 && port.serves(&mut call).await {
+                port.ctx.sleep(Duration::from_secs(1)).await;
+                seconds += 1;
+            }
+            seconds
+        };
+        assert_eq!(seconds_served().await, 200);
+        *named.lock() = [203, 0, 113, 1];
+        assert!(seconds_served().await <= 21);
+    });
+}
+
+#[test]
+fn a_site_that_names_ever_new_addresses_gets_no_more_shares() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let port = Port::new(ctx).await;
+        let named = port.answer_at(HOSTILE, GATEWAY).await;
+        let mut served = 0;
+        for address in (1..=200).map(|last| [203, 0, 113, last]) {
+            *named.lock() = address;
+            port.claim(address, HOSTILE).await;
+            served += usize::from(port.serves(&mut port.call(address)).await);
+            port.ctx.sleep(LIMIT).await;
+        }
+        assert!((2..=10).contains(&served), "{served}");
+        assert!(port.server.shares.lock().len() <= 2);
+    });
+}
+
+/// The peer ports let in the calls of a listed client at any rate.
+#[test]
+fn strangers_hold_few_connections_and_one_of_them_keeps_no_other_out() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let port = Port::new(ctx).await;
+        let open_of = async |mut calls: Vec<Call>| {
+            port.ctx.sleep(LIMIT).await;
+            calls.retain_mut(|call| call.1.recv(1).now_or_never().is_none());
+            calls
+        };
+        let first = open_of(Vec::from_iter((0..1_000).map(|_| port.call(GATEWAY)))).await;
+        assert!(first.len() <= 24, "{}", first.len());
+        let other = port.ask(&mut port.call([203, 0, 113, 1]), Request::Hold).await;
+        assert!(matches!(other, Some(Reply::Stranger(_))));
+        let calls = (0..1_000).map(|number| port.call([203, 0, 113, number as u8]));
+        let rest = open_of(calls.collect()).await;
+        assert!(rest.len() <= 256, "{}", rest.len());
+        let scout = port.ask(&mut port.call(GATEWAY), Request::Newest).await;
+        assert!(matches!(scout, Some(Reply::Newest(..))));
+    });
+}
+
+/// A thief says that this replica calls from its accomplice's address. The thief's successor would
+/// serve that address on this replica's word, and never tell it another.
+#[test]
+fn a_site_names_an_address_only_while_the_incarnation_that_told_it_so_is_in_force() {
+    for is_retiring in [false, true] {
+        deterministic::Runner::default().start(|ctx| async move {
+            let port = Port::new(ctx).await;
+            let (ctx, transfers) = (&port.ctx, &port.server.transfers);
+            transfers.chain.sealed.set(None);
+            transfers.progress.caught_up.set(true);
+            let card = transfers.chain.head.get().affairs.roster.card(HOSTILE).unwrap().clone();
+            let mut listener = ctx.bind(card.transfer_address(1)).await.unwrap();
+            ctx.child("thief").spawn(move |ctx| async move {
+                let (_, mut sink, _stream) = listener.accept().await.unwrap();
+                super::super::send(&mut sink, &Reply::Stranger(GATEWAY.into())).await.unwrap();
+                ctx.sleep(LIMIT).await;
+            });
+            let put_out = || {
+                transfers.chain.head.update(|head| {
+                    let roster = Arc::make_mut(&mut head.affairs.roster);
+                    roster.sites[usize::from(HOSTILE) - 1].member.incarnation = 2;
+                })
+            };
+            let is_named_in_a_minute = async || {
+                ctx.sleep(Duration::from_secs(60)).await;
+                let question = Request::Address { told_by: HOSTILE };
+                let reply = port.ask(&mut port.call([192, 0, 2, HOSTILE]), question).await;
+                matches!(reply, Some(Reply::Address(_)))
+            };
+            let mut source = Source::new(ctx.child("source"), transfers.clone(), HOSTILE);
+            if is_retiring {
+                put_out();
+                source = Source::on_other_port(ctx.child("other"), transfers.clone(), HOSTILE);
+            }
+            let _unanswered = source.ask(Request::Hold, LIMIT).await;
+            assert!(transfers.seen_as.get().contains_key(&HOSTILE));
+            assert_eq!(is_named_in_a_minute().await, !is_retiring);
+            put_out();
+            assert!(!is_named_in_a_minute().await, "the accomplice keeps getting the zone");
+        });
+    }
+}

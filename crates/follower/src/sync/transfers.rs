@@ -1,0 +1,74 @@
+//! What all of one process's transfers have in common.
+
+use super::allowance::Allowance;
+use crate::{
+    chain::{Chain, SyncProgress},
+    node::Node,
+    peers::Peers,
+    runtime::{Reader, Watched},
+};
+use commonware_utils::sync::Mutex;
+use septet_ledger::{SealedPauses, Site};
+use septet_protocol::outage::KnownSeals;
+use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::SystemTime};
+
+/// Whoever has this can ask a peer's transfer port, through a [`Source`](super::Source).
+pub struct Transfers {
+    pub(super) node: Arc<Node>,
+    pub(super) chain: Arc<Chain>,
+    pub(super) peers: Arc<Peers>,
+    pub(super) progress: Arc<SyncProgress>,
+    /// By site: how many links have come up.
+    pub links_made: Reader<BTreeMap<Site, u64>>,
+    /// By site: the address from which that has seen its calls come, if that is not its card's.
+    pub(super) seen_as: Watched<BTreeMap<Site, Told>>,
+    pub(super) transferred_bytes: Mutex<u64>,
+    /// The seals that may prove its answers stale, while it has no lease.
+    pub(super) known_seals: Mutex<KnownSeals>,
+    /// What they may use.
+    pub allowance: Allowance,
+}
+
+/// The address from which a source says that it sees this replica's calls come.
+#[derive(Clone, Copy)]
+pub struct Told {
+    pub address: IpAddr,
+    /// The incarnation that said so, if it was the one in force.
+    pub by: Option<u64>,
+    pub at: SystemTime,
+}
+
+impl Transfers {
+    pub(crate) fn new(
+        node: Arc<Node>,
+        chain: Arc<Chain>,
+        peers: Arc<Peers>,
+        progress: Arc<SyncProgress>,
+        links_made: Reader<BTreeMap<Site, u64>>,
+    ) -> Self {
+        let (seen_as, transferred_bytes, known_seals, allowance) = Default::default();
+        Self {
+            node,
+            chain,
+            peers,
+            progress,
+            links_made,
+            seen_as,
+            transferred_bytes,
+            known_seals,
+            allowance,
+        }
+    }
+
+    /// The size of all replies that the process has received.
+    pub fn received_bytes(&self) -> u64 {
+        *self.transferred_bytes.lock()
+    }
+
+    /// Notes a verified seal from a peer.
+    pub(super) fn note_seal(&self, seal: SealedPauses) {
+        if self.chain.seal_ahead().is_none_or(|known| known.height < seal.height()) {
+            self.progress.peers_seal.set(Some(seal));
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Answers the requests on the transfer port that need a voter's keys or state.
+
+use crate::{
+    hooks::VoterHooks,
+    mempool::Intake,
+    outage::Standing,
+    secrets::Keyring,
+    vote_gate::{VoteGate, fitness},
+};
+use septet_follower::{Chain, sync::Control};
+use septet_protocol::wire::{Reply, Request};
+use std::sync::Arc;
+
+/// The stages that those requests are for.
+pub struct Requests {
+    pub chain: Arc<Chain>,
+    pub gate: Arc<VoteGate>,
+    pub outage: Arc<Standing>,
+    pub hooks: Arc<dyn VoterHooks>,
+    pub intake: Arc<Intake>,
+    pub keyring: Arc<Keyring>,
+}
+
+impl Control for Requests {
+    fn answer(&self, request: Request, is_loading: bool) -> Option<Reply> {
+        let Self { chain, gate, outage, hooks, intake, keyring } = self;
+        match request {
+            Request::Ticket(ticket) => {
+                // If it proposes no block, the ticket must go to another.
+                let proposes = chain.is_in_force() && gate.disk_fault().get().is_none();
+                (proposes && intake.post(*ticket)).then_some(Reply::Noted)
+            }
+            Request::Mark(mark) => fitness::answer_mark(gate, keyring, mark, is_loading),
+            Request::Size => Some(Reply::Size(intake.notary.sign_size()?.into())),
+            Request::Pledge(question) => {
+                hooks.pledge(&question).or_else(|| outage.answer(&question)).map(Reply::Pledge)
+            }
+            Request::Standing(nonce) => {
+                fitness::rejoin::standing(gate, keyring, nonce).map(Reply::Standing)
+            }
+            _ => None,
+        }
+    }
+}

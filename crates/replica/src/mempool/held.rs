@@ -1,0 +1,44 @@
+//! A block as the stages pass it on.
+
+use super::{Fingerprint, fingerprint, notice_fingerprint};
+use septet_ledger::Block;
+use septet_zone::trie::Hash;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+/// A block, with what is worked out from it once.
+pub struct Held {
+    pub block: Arc<Block>,
+    pub digest: Hash,
+    pub bytes: usize,
+    /// Of its updates, in order.
+    pub fingerprints: Vec<Fingerprint>,
+    /// Of its notices.
+    pub notices: Vec<Fingerprint>,
+    /// When this replica first kept it, and when it knew it to be finalized.
+    pub kept_at: OnceLock<Duration>,
+    pub finalized_at: OnceLock<Duration>,
+    /// See [`Intake::cost_us`](crate::mempool::Intake::cost_us).
+    pub cost_us: OnceLock<u32>,
+}
+
+impl Held {
+    pub fn new(block: Arc<Block>) -> Arc<Self> {
+        let fingerprints = block.updates.iter().map(|update| fingerprint(update)).collect();
+        let notices = block.notices.iter().map(notice_fingerprint).collect();
+        let (digest, (kept_at, finalized_at, cost_us)) = (block.digest(), Default::default());
+        let bytes = borsh::object_length(&block).unwrap_or(Block::MAX_BYTES);
+        Arc::new(Self {
+            digest,
+            bytes,
+            fingerprints,
+            notices,
+            kept_at,
+            finalized_at,
+            cost_us,
+            block,
+        })
+    }
+}
