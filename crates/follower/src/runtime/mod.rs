@@ -5,6 +5,7 @@ mod pass_through;
 mod watched;
 
 pub use clock::{Clocked, Date, Uptime, now_ms, steady};
+pub use pass_through::spawn_boxed;
 pub use watched::{Reader, Watched, Writer};
 
 use commonware_runtime::{Clock, Metrics, Network, Resolver, Spawner, Storage, tokio as runtime};

@@ -1,5 +1,17 @@
 //! What every wrapper around a runtime has to say alike.
 
+use commonware_runtime::{Handle, Spawner};
+use futures::future::BoxFuture;
+
+/// Spawns a task whose type is erased. The runtime's code for spawning is then compiled once for
+/// each type of result, and not for each task (journal/build-time.md).
+pub fn spawn_boxed<E: Spawner, T: Send + 'static>(
+    context: E,
+    task: Box<dyn FnOnce(E) -> BoxFuture<'static, T> + Send>,
+) -> Handle<T> {
+    context.spawn(task)
+}
+
 /// Implements a trait for a wrapper, whose generic parameters go in the brackets. `Metrics` and
 /// `CryptoRng` are those of its field `inner`. So are `Supervisor` and `Spawner`, whose children and
 /// tasks get the other fields, which go in the parentheses. `RateClock` has rate limits read its
@@ -38,7 +50,8 @@ macro_rules! pass_through {
                 T: Send + 'static,
             {
                 let Self { inner, $($field),* } = self;
-                inner.spawn(move |inner| f(Self { inner, $($field),* }))
+                let task = move |inner| f(Self { inner, $($field),* });
+                $crate::runtime::spawn_boxed(inner, Box::new(|inner| Box::pin(task(inner))))
             }
 
             async fn stop(

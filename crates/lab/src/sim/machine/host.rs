@@ -3,7 +3,7 @@
 use super::{Machine, wakes::Orderly};
 use crate::sim::log;
 use commonware_runtime::{Clock, Error, Handle, Spawner, deterministic::Context, signal::Signal};
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use std::{
     future::poll_fn,
     sync::{
@@ -46,8 +46,8 @@ impl Life {
         (!self.is_dead()).then_some(())
     }
 
-    async fn run<T>(self: Arc<Self>, task: impl Future<Output = T>) -> T {
-        let (mut task, mut pause) = (Box::pin(task), None);
+    async fn run<T>(self: Arc<Self>, mut task: BoxFuture<'static, T>) -> T {
+        let mut pause = None;
         let poll = |cx: &mut std::task::Context| {
             while let Some(moment) = self.machine.paused_until() {
                 let pause = pause.insert(self.machine.time.until(moment).boxed());
@@ -101,7 +101,8 @@ impl Spawner for Host {
         T: Send + 'static,
     {
         let Self { inner, life } = self;
-        inner.spawn(move |inner| Orderly::new(life.clone().run(f(Self { inner, life }))))
+        let task = |inner| Orderly::new(life.clone().run(f(Self { inner, life }).boxed())).boxed();
+        septet_follower::runtime::spawn_boxed(inner, Box::new(task))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
