@@ -23,11 +23,19 @@ struct Case {
     faults: Vec<Fault>,
 }
 
+/// One recording for all tests of a run. Under nextest each is a process, so they share a folder.
 static REAL: LazyLock<Case> = LazyLock::new(|| {
-    let dir = tempfile::tempdir().unwrap();
-    assert!(super::run(dir.path(), "--seed 2 --kinds stop -- --refresh off"));
-    let history = History::read(&dir.path().join("history.jsonl")).unwrap();
-    Case { history, faults: faults::read(&dir.path().join("faults.jsonl")).unwrap() }
+    let dir = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("planted");
+    let lock = std::fs::File::create(dir.with_extension("lock")).unwrap();
+    lock.lock().unwrap();
+    let run = std::env::var("NEXTEST_RUN_ID").ok();
+    if run.is_none() || std::fs::read_to_string(dir.join("run")).ok() != run {
+        let _ = std::fs::remove_dir_all(&dir);
+        assert!(super::run(&dir, "--seed 2 --kinds stop -- --refresh off"));
+        std::fs::write(dir.join("run"), run.unwrap_or_default()).unwrap();
+    }
+    let history = History::read(&dir.join("history.jsonl")).unwrap();
+    Case { history, faults: faults::read(&dir.join("faults.jsonl")).unwrap() }
 });
 
 impl Case {
