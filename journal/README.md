@@ -349,6 +349,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 364](bug-364-no-pledge-at-a-withheld-handover.md): a replica that waits for a version gives no pledge at a handover.
 - [Bug 365](bug-365-pledge-without-the-next-epoch.md): a replica that waited for a version pledged without the next epoch's final blocks.
 - [Bug 366](bug-366-second-founding.md): a second founding goes back behind a first one that has served.
+- [Bugs 376 and 378](bug-376-names-without-records.md): a name with an owner and no delegation.
+- [Bugs 377 and 387](bug-377-unshown-effects.md): orders with effects that nobody meant, and orders that could have none.
 - [Bug 374](bug-374-cut-files.md): a backup that was cut short founded a cluster.
 - [Bug 375](bug-375-unloadable-records.md): records were signed that secondaries could not load.
 - [Bug 383](bug-383-sibling-glue.md): glue for other delegations kept a zone from being imported.

@@ -58,7 +58,7 @@ A seal alone does not show that a version is a successor's: a hostile site could
 differ from the survivor's own, and the height must be above its testimony's. Serials are not compared, since they wrap after 165 days at 150 versions a second.
 
 **Test.** `a_later_founding_keeps_what_one_site_or_one_folder_of_a_lost_one_has` founds three clusters in a row on real processes. With the programs of `9c93cd50` it fails, since a saved name is lost.
-`a_second_founding_begins_above_any_serial_that_is_named` replaces the two tests that expected the serial to fall.
+`a_second_founding_begins_above_any_serial_that_is_named` replaces the test of a first founding that has served for long.
 
 **Cost.** A proposal and a dealing each wait up to 6 s for sites that do not answer. A survivor stores one more copy of the state.
 

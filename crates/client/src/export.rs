@@ -6,7 +6,7 @@
 use crate::{Cluster, ReplicaEntry, http, status, trust::Vouched};
 use borsh::BorshDeserialize;
 use septet_ledger::{
-    Account,
+    Account, Level, undelegated,
     update::acknowledgment::{Acknowledgment, Finding, fence_digest},
 };
 use septet_zone::{
@@ -14,7 +14,8 @@ use septet_zone::{
     key::DnskeyError,
     proof::ProvenLeaf,
     seal,
-    trie::{Download, DownloadError, Hash, Summary},
+    trie::{Download, DownloadError, Excerpt, Hash, Summary},
+    undelegated::Undelegated,
 };
 use std::{
     cmp::Reverse,
@@ -38,6 +39,8 @@ const FENCE_TRIES: u32 = 3;
 const FENCE_PAUSE: Duration = Duration::from_millis(200);
 /// Room for some 50,000 registrars.
 const MAX_ACCOUNTS_BYTES: u64 = 64 << 20;
+/// Room for some four million names without a delegation.
+const MAX_UNDELEGATED_BYTES: u64 = 256 << 20;
 
 /// Stands for the registry in an owners file.
 pub const REGISTRY_AS_OWNER: &str = "@";
@@ -98,12 +101,20 @@ pub fn export_with_owners(
     let key = cluster.zone_key()?;
     let saved_height = saved_height(cluster, key);
     let (origin, (download, serials)) = (&cluster.origin, Default::default());
-    let fetcher = Fetcher { origin, key, wants_owners: owners.is_some(), download, serials };
-    let (snapshot, names) = fetcher.newest(cluster, saved_height.unwrap_or(0))?;
+    let fetcher = Fetcher {
+        origin,
+        key,
+        wants_owners: owners.is_some(),
+        has_undelegated: true,
+        download,
+        serials,
+    };
+    let (snapshot, names, undelegated) = fetcher.newest(cluster, saved_height.unwrap_or(0))?;
     septet_zone::export(&snapshot, out).map_err(ExportError::Write)?;
     if let Some(out) = owners {
         let name_of = |owner: Owner| names[&owner.0].as_str();
-        septet_zone::export_owners(&snapshot, name_of, out).map_err(ExportError::Write)?;
+        septet_zone::export_owners(&snapshot, &undelegated, name_of, out)
+            .map_err(ExportError::Write)?;
     }
     let seal = snapshot.seal().clone();
     Ok(Exported { is_fresh: saved_height.is_some_and(|it| it <= seal.claim.height), seal })
@@ -136,13 +147,16 @@ fn saved_height(cluster: &Cluster, zone_key: ZoneKey) -> Option<u64> {
     })
 }
 
-/// A version, and if they are wanted the names of its owners, by their numbers.
-type Fetched = (Snapshot, BTreeMap<u32, String>);
+/// A version, and if they are wanted the names of its owners, by their numbers, and the names that
+/// have an owner and no delegation.
+type Fetched = (Snapshot, BTreeMap<u32, String>, Vec<Undelegated>);
 
 struct Fetcher<'a> {
     origin: &'a Name,
     key: ZoneKey,
     wants_owners: bool,
+    /// False at level 6, which has no such names, and whose sites may send no proof of that.
+    has_undelegated: bool,
     download: Download,
     /// Of the versions that it has begun to read.
     serials: BTreeSet<u32>,
@@ -151,7 +165,11 @@ struct Fetcher<'a> {
 impl Fetcher<'_> {
     /// Goes on for as long as a round brings anything, or longer turns might, up to [`MAX_ROUNDS`].
     fn newest(mut self, cluster: &Cluster, saved_height: u64) -> Result<Fetched, ExportError> {
-        let heights = status(cluster).into_iter().map(|status| status.map(|status| status.height));
+        let reports = status(cluster);
+        let count =
+            |is_old| reports.iter().flatten().filter(|it| (it.level < Level::V7) == is_old).count();
+        self.has_undelegated = count(false) >= count(true).min(cluster.threshold());
+        let heights = reports.into_iter().map(|status| status.map(|status| status.height));
         let mut sources: Vec<_> = heights.zip(&cluster.replicas).collect();
         sources.sort_by_key(|(height, _)| Reverse(*height));
 
@@ -223,6 +241,7 @@ impl Fetcher<'_> {
         let zone = self.download.read_from(&mut body, is_sealed)?;
 
         let mut names = BTreeMap::from([(Owner::REGISTRY.0, REGISTRY_AS_OWNER.to_owned())]);
+        let mut undelegated = Vec::new();
         if self.wants_owners {
             let mut body = body.take(MAX_ACCOUNTS_BYTES);
             for _ in 0..u32::deserialize_reader(&mut body)? {
@@ -230,10 +249,19 @@ impl Fetcher<'_> {
                 let account = Account::proven_by(&entry, &books).ok_or(Failure::NoOwners)?;
                 names.insert(account.owner.0, account.registrar.name);
             }
-            if zone.iter().any(|(_, leaf)| !names.contains_key(&Leaf::new(leaf).owner().0)) {
+            body.set_limit(MAX_UNDELEGATED_BYTES);
+            let proof = Excerpt::deserialize_reader(&mut body);
+            if proof.is_ok() || self.has_undelegated {
+                undelegated = undelegated::proven_by(&proof?, &books).ok_or(Failure::NoOwners)?;
+            }
+            let owners = zone.iter().map(|(_, leaf)| Leaf::new(leaf).owner());
+            if owners
+                .chain(undelegated.iter().map(|it| it.owner))
+                .any(|it| !names.contains_key(&it.0))
+            {
                 return Err(Failure::NoOwners);
             }
         }
-        Ok((Snapshot::new(self.origin.clone(), self.key, zone, seal), names))
+        Ok((Snapshot::new(self.origin.clone(), self.key, zone, seal), names, undelegated))
     }
 }

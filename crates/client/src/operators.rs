@@ -1,10 +1,11 @@
 //! What operators ask of the HTTP ports. All calls block, and trust no single site.
 
 use crate::{Cluster, ReplicaEntry, http};
+use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{
     Roster, RosterProof, Site,
     history::{Event, History},
-    operators::{Decision, Mandate, SealedDecision},
+    operators::{Action, Decision, Mandate, Preview, SealedDecision},
 };
 use septet_zone::{Name, ZoneKey};
 use std::{
@@ -15,6 +16,7 @@ use std::{
 };
 
 const ASK_AGAIN: Duration = Duration::from_millis(100);
+const PREVIEW_TRIES: u32 = 3;
 const MAX_DECISION_BYTES: u64 = 16 << 10;
 const MAX_ROSTER_BYTES: u64 = 256 << 10;
 const MAX_HISTORY_BYTES: u64 = 1 << 20;
@@ -32,7 +34,7 @@ pub fn submit(
         let (sender, mandate, origin) = (sender.clone(), mandate.clone(), cluster.origin.clone());
         thread::spawn(move || {
             loop {
-                let shown = post(&replica, &mandate);
+                let shown: Option<SealedDecision> = post(&replica, "/mandate", &mandate);
                 let decision = shown.and_then(|it| it.verify(&mandate.proposal, &origin, &key));
                 // The send fails once the caller has what it needs.
                 if sender.send((replica.id, decision)).is_err() || decision.is_some() {
@@ -54,9 +56,37 @@ pub fn submit(
     }
 }
 
-fn post(replica: &ReplicaEntry, mandate: &Mandate) -> Option<SealedDecision> {
-    let request = http::agent(http::REQUEST_TIMEOUT).post(http::url(replica, "/mandate"));
-    let body = request.send(borsh::to_vec(mandate).ok()?).ok()?.into_body();
+/// What `action` would do now, as f + 1 sites tell alike. Of two such answers the later one counts.
+pub fn preview(cluster: &Cluster, action: &Action) -> Option<Preview> {
+    for tries in 0..PREVIEW_TRIES {
+        thread::sleep(tries * ASK_AGAIN);
+        let began = Instant::now();
+        let mut told: Vec<Preview> = thread::scope(|scope| {
+            let ask = |replica| scope.spawn(move || post(replica, "/preview", action));
+            let asked = Vec::from_iter(cluster.replicas.iter().map(ask));
+            asked.into_iter().filter_map(|thread| thread.join().ok()?).collect()
+        });
+        told.sort_by_key(|preview| std::cmp::Reverse(preview.height));
+        told.iter_mut().for_each(|preview| preview.height = 0);
+        let is_vouched = |k: &usize| {
+            told[..=*k].iter().filter(|it| **it == told[*k]).count() == cluster.threshold()
+        };
+        let found = (0..told.len()).find(is_vouched);
+        // Sites may have been busy, or between two versions. Silent ones are not worth another wait.
+        if found.is_some() || (told.is_empty() && began.elapsed() > 10 * ASK_AGAIN) {
+            return found.map(|k| told.swap_remove(k));
+        }
+    }
+    None
+}
+
+fn post<T: BorshDeserialize>(
+    replica: &ReplicaEntry,
+    path: &str,
+    body: &impl BorshSerialize,
+) -> Option<T> {
+    let request = http::agent(http::REQUEST_TIMEOUT).post(http::url(replica, path));
+    let body = request.send(borsh::to_vec(body).ok()?).ok()?.into_body();
     borsh::from_slice(&body.into_with_config().limit(MAX_DECISION_BYTES).read_to_vec().ok()?).ok()
 }
 

@@ -167,6 +167,11 @@ fn actions() -> Vec<Action> {
         Action::Suspend { registrar: "r1".into() },
         Action::Reinstate { registrar: "r1".into() },
         Action::ChangeKey(registrar("r1")),
+        Action::Disown { name: "d2.quill.".into() },
+        Action::IfUnchanged {
+            prior: septet_ledger::operators::Prior::Owner(None),
+            order: Action::Move { delegation: "d2.quill.".into(), to: Some("r1".into()) }.into(),
+        },
         Action::Freeze,
         Action::Thaw,
         Action::ReplaceSite(septet_ledger::SiteCard { site_key: public_key, ..card }),

@@ -36,6 +36,7 @@ pub(crate) const FORGETTING: Key = key(0x6e);
 pub(crate) const DECISIONS: Key = key(0x70);
 /// Present while updates are frozen.
 pub(crate) const FROZEN: Key = key(0x78);
+pub(crate) const UNDELEGATED: Key = key(0x7c);
 pub(crate) const HISTORY: Key = key(0x80);
 pub(crate) const HISTORY_QUEUE: Key = key(0x88);
 pub(crate) const HISTORY_PAGES: Key = key(0x90);

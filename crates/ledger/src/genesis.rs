@@ -128,7 +128,8 @@ impl Genesis {
         self.settings.check(self.sites.len())
     }
 
-    fn check_sites(&self) -> Result<(), InvalidGenesis> {
+    /// The part of [`Self::check`] that concerns the sites' cards.
+    pub fn check_sites(&self) -> Result<(), InvalidGenesis> {
         let n = self.sites.len();
         ensure(
             u8::try_from(n).ok().and_then(Group::new).is_some(),

@@ -39,6 +39,7 @@ mod status;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tickets;
+pub mod undelegated;
 pub mod update;
 mod version;
 mod watermark;

@@ -44,7 +44,7 @@ impl Quota {
     /// Over a million more delegations, and 6,000 updates a second that are signed for five minutes.
     pub const DEFAULT: Self = Self { growth_mib: 512, outcomes: 2_000_000 };
 
-    fn of<'a>(books: impl Fn(&Key) -> Option<&'a [u8]>, owner: Owner) -> Self {
+    pub(crate) fn of<'a>(books: impl Fn(&Key) -> Option<&'a [u8]>, owner: Owner) -> Self {
         let set_for = |owner| books(&books::owner_key(QUOTAS, owner));
         set_for(owner).or_else(|| set_for(Owner::REGISTRY)).map_or(Self::DEFAULT, books::decode)
     }

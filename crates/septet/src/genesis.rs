@@ -149,7 +149,10 @@ pub(crate) fn load_cluster(path: &Path) -> Result<septet_ledger::Cluster> {
 /// Reads an owners file that may name only the registrars of `genesis`.
 pub(crate) fn owners_in(genesis: &Genesis, file: Option<&Path>) -> Result<Owners> {
     let names = genesis.registrars.iter().map(|registrar| registrar.name.clone()).collect();
-    Owners::load(file, &import::parse_name(&genesis.origin)?, names, Strangers::Refuse)
+    let mut owners =
+        Owners::load(file, &import::parse_name(&genesis.origin)?, names, Strangers::Refuse)?;
+    owners.level = genesis.first_level();
+    Ok(owners)
 }
 
 /// The line that operators compare, to know that they all hold the same genesis.

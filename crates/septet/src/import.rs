@@ -4,6 +4,7 @@ use crate::{owners::Owners, process::note, progress::Metered};
 use anyhow::{Context, Result};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use indicatif::HumanCount;
+use septet_ledger::Level;
 use septet_zone::{Imported, Name, import::import_with_flaw};
 use std::{
     fs::File,
@@ -56,8 +57,13 @@ pub(crate) fn from_text(
     flaws: Flaws,
 ) -> Result<Imported> {
     let started = Instant::now();
-    let (zone, flaw) = import_with_flaw(origin, name, &mut text, |cut| owners.owner_of(cut))?;
+    let (mut zone, flaw) = import_with_flaw(origin, name, &mut text, |cut| owners.owner_of(cut))?;
     drop(text); // and with it the progress bar
+    let undelegated = match owners.level >= Level::V7 {
+        true => crate::undelegated::find(origin, &zone, owners),
+        false => Vec::new(),
+    };
+    zone.trie = septet_zone::undelegated::attach(&zone.trie, &undelegated);
     match (flaw.map(anyhow::Error::from).or_else(|| owners.check_whole(&zone).err()), flaws) {
         (Some(flaw), Flaws::Refuse) => return Err(flaw),
         (Some(flaw), Flaws::Warn) => note(format_args!("warning: {flaw:#}")),
@@ -69,6 +75,16 @@ pub(crate) fn from_text(
         started.elapsed().as_secs_f64()
     ));
     zone.notes.iter().for_each(note);
+    if let Some(first) = undelegated.first() {
+        let registrar =
+            first.owner.0.checked_sub(1).and_then(|k| owners.registrars().get(k as usize));
+        note(format_args!(
+            "names with an owner and no delegation: {}, such as {} of {}",
+            undelegated.len(),
+            first.name.fmt_with_dot(),
+            registrar.map_or("the registry", String::as_str)
+        ));
+    }
     if let unused @ 1.. = owners.unused() {
         note(format_args!("warning: names in the owners file that are not delegated: {unused}"));
     }

@@ -26,6 +26,7 @@ mod scout;
 pub mod site;
 pub mod status;
 mod text;
+mod undelegated;
 pub mod up;
 pub mod update;
 pub mod wait_for_clock;

@@ -2,11 +2,13 @@
 
 use crate::import::decoded;
 use anyhow::{Context, Result, bail, ensure};
+use septet_ledger::Level;
 use septet_zone::{
     Imported, Name, Owner,
     frame::{Frame, Incomplete},
     nsec3,
     trie::Key,
+    undelegated::KEYWORD,
 };
 use std::{
     collections::HashMap,
@@ -26,6 +28,8 @@ pub(crate) struct Owners {
     source: Option<Source>,
     /// How many delegations were asked about and are not listed.
     unlisted: AtomicU64,
+    /// That at which the cluster begins. Below level 7 only a delegation has an owner.
+    pub level: Level,
 }
 
 /// What shows whether the file is whole.
@@ -41,6 +45,8 @@ struct Source {
 
 struct Listing {
     owner: Owner,
+    /// The line says that the name has this owner even without a delegation.
+    is_explicit: bool,
     asked_for: AtomicBool,
 }
 
@@ -58,8 +64,13 @@ impl Owners {
         registrars: Vec<String>,
         strangers: Strangers,
     ) -> Result<Self> {
-        let mut owners =
-            Self { registrars, listed: HashMap::new(), source: None, unlisted: AtomicU64::new(0) };
+        let mut owners = Self {
+            registrars,
+            listed: HashMap::new(),
+            source: None,
+            unlisted: AtomicU64::new(0),
+            level: Level::NEWEST,
+        };
         if let Some(path) = file {
             let file =
                 File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -92,7 +103,9 @@ impl Owners {
                     frame.check()?;
                 }
                 let line = String::from_utf8_lossy(&bytes);
-                let Some((name, registrar)) = parse_line(&line, origin)? else { return Ok(()) };
+                let Some((name, registrar, has_keyword)) = parse_line(&line, origin)? else {
+                    return Ok(());
+                };
                 exported_up_to = exported_up_to.filter(|_| line.contains(". ")).and_then(|last| {
                     Some(nsec3::hash(name.as_slice())).filter(|hash| *hash > last)
                 });
@@ -101,7 +114,7 @@ impl Owners {
                     self.registrars.push(crate::registrar::parse_name(&registrar)?);
                     numbers.insert(registrar.clone(), self.registrars.len() as u32);
                 }
-                self.list(&name, Owner(numbers[&registrar]))
+                self.list(&name, Owner(numbers[&registrar]), has_keyword)
             };
             take_line().with_context(place)?;
         }
@@ -110,8 +123,9 @@ impl Owners {
         Ok(())
     }
 
-    fn list(&mut self, name: &Name, owner: Owner) -> Result<()> {
-        let listing = Listing { owner, asked_for: AtomicBool::new(false) };
+    fn list(&mut self, name: &Name, owner: Owner, has_keyword: bool) -> Result<()> {
+        let is_explicit = has_keyword || owner == Owner::REGISTRY;
+        let listing = Listing { owner, is_explicit, asked_for: AtomicBool::new(false) };
         let listed = self.listed.entry(name.as_slice().into()).or_insert(listing);
         ensure!(listed.owner == owner, "{name} is already listed with another registrar");
         Ok(())
@@ -135,7 +149,18 @@ impl Owners {
         listing.owner
     }
 
-    /// Counts the listed names that [`Self::owner_of`] was never asked about.
+    /// Offers each listed name that is not delegated, with its owner and [`Listing::is_explicit`].
+    pub fn take_unused<T>(&self, take: impl Fn(Name, Owner, bool) -> Option<T>) -> Vec<T> {
+        let unused = self.listed.iter().filter(|(_, it)| !it.asked_for.load(Ordering::Relaxed));
+        let taken = unused.filter_map(|(name, listing)| {
+            let name = Name::from_octets(name.to_vec().into()).ok()?;
+            take(name, listing.owner, listing.is_explicit)
+                .inspect(|_| listing.asked_for.store(true, Ordering::Relaxed))
+        });
+        taken.collect()
+    }
+
+    /// Counts the listed names that were neither asked about nor taken.
     pub fn unused(&self) -> usize {
         self.listed.values().filter(|listing| !listing.asked_for.load(Ordering::Relaxed)).count()
     }
@@ -180,11 +205,12 @@ impl Owners {
 }
 
 /// A name is relative to the origin unless it ends with the origin or with a dot.
-fn parse_line(line: &str, origin: &Name) -> Result<Option<(Name, String)>> {
+fn parse_line(line: &str, origin: &Name) -> Result<Option<(Name, String, bool)>> {
     let line = line.split(['#', ';']).next().unwrap_or_default().to_ascii_lowercase();
-    let (text, registrar) = match line.split_whitespace().collect::<Vec<_>>()[..] {
+    let (text, registrar, has_keyword) = match line.split_whitespace().collect::<Vec<_>>()[..] {
         [] => return Ok(None),
-        [name, registrar] => (name, registrar),
+        [name, registrar] => (name, registrar, false),
+        [name, registrar, KEYWORD] => (name, registrar, true),
         _ => bail!("expected a name and a registrar"),
     };
     let parse = |text: &str| Name::from_str(text).with_context(|| format!("{text} is not a name"));
@@ -193,7 +219,7 @@ fn parse_line(line: &str, origin: &Name) -> Result<Option<(Name, String)>> {
         ensure!(!text.ends_with('.'), "{text} lies outside the zone {}", origin.fmt_with_dot());
         name = parse(&format!("{text}.{origin}"))?;
     }
-    Ok(Some((name, registrar.trim_end_matches('.').into())))
+    Ok(Some((name, registrar.trim_end_matches('.').into(), has_keyword)))
 }
 
 #[cfg(test)]
@@ -234,7 +260,7 @@ mod tests {
         let snapshot = Snapshot::new(origin.clone(), signer.key(), zone, seal);
         let (mut zone, mut framed) = (Vec::new(), Vec::new());
         septet_zone::export(&snapshot, &mut zone).unwrap();
-        septet_zone::export_owners(&snapshot, |_| "r12", &mut framed).unwrap();
+        septet_zone::export_owners(&snapshot, &[], |_| "r12", &mut framed).unwrap();
         let is_taken = |text: &str| {
             read(text, Strangers::Admit).is_ok_and(|owners| {
                 import::from_text(&zone[..], "zone", &origin, &owners, Flaws::Refuse).is_ok()

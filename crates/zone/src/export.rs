@@ -16,6 +16,7 @@ use domain::base::iana::Rtype;
 use rayon::prelude::*;
 
 use crate::frame::{OPENING, Sum};
+use crate::undelegated::{self, Undelegated};
 use crate::{Leaf, Owner, Record, Records, Snapshot, nsec3};
 
 /// How many leaves one thread writes out at a time, and how many such pieces wait at most.
@@ -59,19 +60,27 @@ pub fn export(snapshot: &Snapshot, mut out: impl Write) -> io::Result<()> {
     out.flush()
 }
 
-/// Writes a line of `name registrar` for each delegation, with what `name_of` calls its owner.
+/// Writes a line of `name registrar` for each delegation and each of the `undelegated` names, with
+/// what `name_of` calls its owner.
 pub fn export_owners<'a>(
     snapshot: &Snapshot,
+    undelegated: &[Undelegated],
     name_of: impl Fn(Owner) -> &'a str,
     mut out: impl Write,
 ) -> io::Result<()> {
     let leaves = snapshot.trie().iter().map(|(_, value)| Leaf::new(value));
     let (mut line, mut total) = (String::new(), Sum::default());
     writeln!(out, "{OPENING}")?;
-    for leaf in leaves.filter(Leaf::is_delegation) {
+    let cuts = leaves.filter(Leaf::is_delegation).map(|leaf| (leaf.name(), leaf.owner(), true));
+    let others = undelegated.iter().map(|it| (it.name.as_slice(), it.owner, false));
+    for (mut name, owner, is_cut) in cuts.chain(others) {
         line.clear();
-        write_name(&mut line, &mut leaf.name()).map_err(io::Error::other)?;
-        line.extend([" ", name_of(leaf.owner()), "\n"]);
+        write_name(&mut line, &mut name).map_err(io::Error::other)?;
+        line.extend([" ", name_of(owner)]);
+        if !is_cut && owner != Owner::REGISTRY {
+            line.extend([" ", undelegated::KEYWORD]);
+        }
+        line.push('\n');
         out.write_all(line.as_bytes())?;
         total += Sum::of_line(line.as_bytes());
     }

@@ -24,6 +24,7 @@ pub mod seal;
 #[cfg(feature = "testing")]
 pub mod testing;
 pub mod trie;
+pub mod undelegated;
 
 pub use answer::Snapshot;
 pub use draft::{Delegation, Draft, Place, Unsigned, differences, touched};

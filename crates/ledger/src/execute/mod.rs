@@ -11,6 +11,7 @@ use crate::{
     operators::{Mandate, Office},
     outcomes,
     reckoning::MAX_JITTER_MS,
+    undelegated,
     update::{UpdateId, Verified},
 };
 use septet_zone::{
@@ -277,6 +278,7 @@ impl Ledger {
         let (whole, mut changed) = (self.progress.renewal.whole, false);
         if self.written.0.height == 0 {
             self.zone.publish_key(&key);
+            undelegated::take_from_import(&mut self.books, &mut self.zone);
             changed = true;
         }
         let (mut results, mut next_level) = (updates::Results::default(), self.progress.level);
@@ -305,6 +307,9 @@ impl Ledger {
         let updates::Results { decided, deferred, crowded_out, .. } = results;
         history::drop_oldest_pages(&mut self.books);
         outcomes::forget_expired(&mut self.books, &self.progress, decided.len());
+        if self.progress.level < Level::V7 && next_level >= Level::V7 {
+            undelegated::adopt_orphan_glue(&mut self.books, &self.zone);
+        }
         self.progress.level = next_level;
         Some(Executed {
             decided,

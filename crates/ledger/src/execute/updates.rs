@@ -146,9 +146,15 @@ impl Run<'_> {
         let (time_ms, author) = (self.progress.time_ms, Author::Registrar(account.owner));
         Refusal::Frozen.unless(!self.is_frozen)?;
         budget.spend(&mut self.pool, self.progress.clock.steady_ms, |allowance| {
-            update.apply_within(allowance, account.owner, self.zone, |name, change| {
-                history::note(self.books, time_ms, author, name, change);
-            })
+            update.apply_within(
+                allowance,
+                account.owner,
+                self.zone,
+                self.books,
+                |books, name, change| {
+                    history::note(books, time_ms, author, name, change);
+                },
+            )
         })
     }
 }

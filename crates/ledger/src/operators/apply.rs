@@ -5,6 +5,7 @@ use crate::{
     Account, Affairs, Cluster, Level, Progress, Registrar, Usage, books,
     history::{self, Author, Change},
     outcomes,
+    undelegated::{self, Entry},
     update::{held_bytes, records_bytes},
 };
 use bytes::Bytes;
@@ -43,8 +44,12 @@ impl Office<'_> {
         is_due
     }
 
-    fn act(&mut self, mandate: &Mandate) -> Decision {
-        match &mandate.proposal.action {
+    pub(super) fn act(&mut self, mandate: &Mandate) -> Decision {
+        if let Action::IfUnchanged { prior, order } = &mandate.proposal.action {
+            Objection::Changed.unless(self.prior(order).as_ref() == Some(prior))?;
+        }
+        match mandate.proposal.action.plain() {
+            Action::IfUnchanged { .. } => Err(Objection::Invalid)?,
             Action::AddRegistrar(registrar) => self.add(registrar)?,
             Action::ChangeKey(registrar) => self.change_key(registrar)?,
             Action::Suspend { registrar } => {
@@ -56,12 +61,21 @@ impl Office<'_> {
             Action::Move { delegation, to } => {
                 let owner =
                     to.as_ref().map_or(Ok(Owner::REGISTRY), |to| Ok(self.account(to)?.owner))?;
-                let cut = self.move_delegation(delegation, owner)?;
+                let cut = books::parse_name(delegation).ok_or(Objection::Invalid)?;
+                self.move_name(&cut, owner)?;
                 self.note(mandate, &cut, Change::MovedTo(owner));
             }
             Action::SetRecords { name, rtype, ttl, data } => {
-                let (name, change) = records::set(self.zone, name, rtype, *ttl, data)?;
+                let (name, change) = self.set_records(name, rtype, *ttl, data)?;
                 self.note(mandate, &name, change);
+            }
+            Action::Disown { name } => {
+                let name = books::parse_name(name).ok_or(Objection::Invalid)?;
+                let entry = Entry::read(self.books, name.as_slice());
+                let is_bare = entry.owner.is_some() && entry.records(self.zone).is_empty();
+                Objection::NotUndelegated.unless(is_bare)?;
+                undelegated::set_owner(self.books, &name, self.zone.origin(), None);
+                self.note(mandate, &name, Change::Deleted);
             }
             Action::SetQuota { registrar, quota } => {
                 let account = registrar.as_ref().map(|name| self.account(name)).transpose()?;
@@ -116,11 +130,11 @@ impl Office<'_> {
         Ok(())
     }
 
-    fn accounts(&self) -> impl Iterator<Item = Account> {
+    pub(super) fn accounts(&self) -> impl Iterator<Item = Account> {
         books::accounts(self.books.iter_from(&books::REGISTRARS))
     }
 
-    fn account(&self, name: &str) -> Result<Account, Objection> {
+    pub(super) fn account(&self, name: &str) -> Result<Account, Objection> {
         self.accounts().find(|a| a.registrar.name == name).ok_or(Objection::NoSuchRegistrar)
     }
 
@@ -155,22 +169,27 @@ impl Office<'_> {
         Ok(())
     }
 
-    fn move_delegation(&mut self, name: &str, owner: Owner) -> Result<Name, Objection> {
-        let name = books::parse_name(name).ok_or(Objection::Invalid)?;
-        match self.zone.find(&name) {
-            Place::Delegation { cut, delegation } if cut == name => {
-                let bytes = held_bytes(
-                    cut.as_slice(),
-                    self.zone.origin().as_slice(),
-                    records_bytes(&delegation.records),
-                );
-                Usage::change(self.books, delegation.owner, |usage| usage.growth_bytes -= bytes);
-                Usage::change(self.books, owner, |usage| usage.growth_bytes += bytes);
-                self.zone.set_delegation(&cut, Some(Delegation { owner, ..delegation }));
-                Ok(cut)
+    fn move_name(&mut self, name: &Name, owner: Owner) -> Decision {
+        let entry = Entry::read(self.books, name.as_slice());
+        let (from, records) = match (self.zone.find(name), entry.owner) {
+            (Place::Delegation { cut, delegation }, _) if cut == *name => {
+                self.zone.set_delegation(name, Some(Delegation { owner, ..delegation.clone() }));
+                (delegation.owner, delegation.records)
             }
-            _ => Err(Objection::NoSuchDelegation),
-        }
+            (_, Some(from)) => {
+                let records = entry.records(self.zone);
+                let is_delegable = entry.below == 0 && records.iter().all(records::is_address);
+                Objection::NotDelegable.unless(is_delegable || owner == Owner::REGISTRY)?;
+                undelegated::set_owner(self.books, name, self.zone.origin(), Some(owner));
+                (from, records)
+            }
+            _ => return Err(Objection::NoSuchDelegation),
+        };
+        let bytes =
+            held_bytes(name.as_slice(), self.zone.origin().as_slice(), records_bytes(&records));
+        Usage::change(self.books, from, |usage| usage.growth_bytes -= bytes);
+        Usage::change(self.books, owner, |usage| usage.growth_bytes += bytes);
+        Ok(())
     }
 
     fn note(&mut self, mandate: &Mandate, name: &Name, change: Change) {

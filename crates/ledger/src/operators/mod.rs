@@ -8,9 +8,11 @@
 
 mod apply;
 mod membership;
+mod preview;
 mod records;
 
 pub(crate) use apply::{Office, is_key};
+pub use preview::{Preview, Prior};
 
 use crate::{Clock, Cluster, Level, Quota, Registrar, Roster, Site, SiteCard, books};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -103,6 +105,14 @@ pub enum Action {
         sites: Vec<SiteCard>,
         operators: Vec<Operator>,
         serial: u32,
+    },
+    /// Takes a name that has no records from its owner, so that any registrar can register it.
+    Disown { name: String },
+    /// Carries out `order` only if what that replaces is still `prior`, which its approvers were shown.
+    IfUnchanged {
+        prior: Prior,
+        #[borsh(deserialize_with = "preview::read_plain_action")]
+        order: Box<Action>,
     },
 }
 
@@ -210,9 +220,25 @@ pub enum Objection {
     AddressInUse,
     #[error("the cluster is at that level, or a higher one, already")]
     LevelReached,
+    #[error("the name still has records or glue, or has no owner")]
+    NotUndelegated,
+    #[error("the name has other records than addresses, or names below it have an owner")]
+    NotDelegable,
+    #[error(
+        "a name server of the zone would be inside the zone and have no address, so other name \
+         servers would not load the zone: give it an address first"
+    )]
+    ServerWithoutAddress,
+    #[error("what it replaces has changed since it was proposed: propose it again")]
+    Changed,
 }
 
 impl Action {
+    /// It without the condition of [`Self::IfUnchanged`].
+    pub fn plain(&self) -> &Self {
+        if let Self::IfUnchanged { order, .. } = self { order } else { self }
+    }
+
     /// The lowest level that permits it. Below that it is void.
     pub fn min_level(&self) -> Level {
         match self {
@@ -234,6 +260,7 @@ impl Action {
             | Self::TakeDateBack { .. }
             | Self::SetQuota { .. }
             | Self::RaiseLevel { .. } => Level::V6,
+            Self::Disown { .. } | Self::IfUnchanged { .. } => Level::V7,
         }
     }
 
@@ -252,7 +279,7 @@ impl Action {
     /// sites' administrators. A limit on the rate would not do: f hostile sites need one share.
     pub fn needs_administrators(&self) -> bool {
         matches!(
-            self,
+            self.plain(),
             Self::ReplaceSite(_)
                 | Self::ChangeOperator(_)
                 | Self::ChangeAdministrator { .. }
@@ -263,7 +290,7 @@ impl Action {
 
     /// The keys that it would put in the place of approvers' keys in `roster`.
     pub fn new_keys(&self, roster: &Roster) -> Vec<[u8; 32]> {
-        let named = match self {
+        let named = match self.plain() {
             Self::ChangeOperator(Operator { public_key, .. })
             | Self::ChangeAdministrator { public_key, .. } => return vec![*public_key],
             Self::ReplaceSite(card) => vec![card.administrator],

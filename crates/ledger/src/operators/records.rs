@@ -1,69 +1,173 @@
 //! Changes the registry's own records, and the delegations that it holds itself.
 
-use super::Objection;
-use crate::{books, history::Change};
+use super::{Decision, Objection, Office};
+use crate::{
+    Level, books,
+    history::Change,
+    undelegated::{self, Entry},
+    update::records_bytes,
+};
 use domain::base::iana::Rtype;
-use septet_zone::{Delegation, Draft, Name, Owner, Place, Record, import, nsec3, proof};
+use septet_zone::{Delegation, Name, Owner, Place, Record, import, loadable, nsec3, proof};
 
 /// Keeps every answer within one message.
 const MAX_BYTES_AT_NAME: usize = 32 << 10;
 
-/// Replaces one RRset. Gives the name, or the delegation, that has changed.
-pub(super) fn set(
-    zone: &mut Draft,
-    name: &str,
-    rtype: &str,
-    ttl: u32,
-    data: &[String],
-) -> Result<(Name, Change), Objection> {
-    let origin = zone.origin().clone();
-    let name = books::parse_name(name).filter(|name| name.ends_with(&origin));
-    let (name, rtype) = name.zip(rtype.parse::<Rtype>().ok()).ok_or(Objection::Invalid)?;
-    let kept_by_signing = [Rtype::DNSKEY, Rtype::NSEC3PARAM, Rtype::CDS, Rtype::CDNSKEY];
-    Objection::Invalid.unless(!kept_by_signing.contains(&rtype))?;
-    let read = |data: &String| import::record(&origin, &name, ttl, rtype, data).ok();
-    let new: Vec<Record> =
-        data.iter().map(read).collect::<Option<_>>().ok_or(Objection::Invalid)?;
-
-    let (leaf, is_cut, old) = match zone.find(&name) {
-        Place::Delegation { cut, delegation } => {
-            Objection::NotTheRegistrys.unless(delegation.owner == Owner::REGISTRY)?;
-            (cut, true, delegation.records)
-        }
-        Place::Registry(records) => (name.clone(), false, records),
-        Place::EmptyNonTerminal => (name.clone(), false, Vec::new()),
-        Place::Absent => (name.clone(), rtype == Rtype::NS, Vec::new()),
-    };
-    let is_kept = |record: &&Record| record.rtype != rtype || record.name != name;
-    let records: Vec<Record> = old.iter().filter(is_kept).cloned().chain(new).collect();
-    let bytes: usize = records.iter().map(|r| r.name.len() + 10 + r.rdata.len()).sum();
-    let parts = records.iter().map(|it| (it.name.as_slice(), it.rtype, &it.rdata[..]));
-    let fits = bytes <= MAX_BYTES_AT_NAME && proof::check_size(is_cut, parts).is_ok();
-    Objection::TooManyRecords.unless(fits || data.is_empty())?;
-
-    let change = Change::between(!old.is_empty(), !records.is_empty());
-    if is_cut {
-        check_delegation(&leaf, &records)?;
-        let delegation =
-            (!records.is_empty()).then_some(Delegation { owner: Owner::REGISTRY, records });
-        zone.set_delegation(&leaf, delegation);
-    } else {
-        match leaf == origin {
-            true => check_apex(&old, &records)?,
-            false => Objection::BadShape.unless(![Rtype::NS, Rtype::DS].contains(&rtype))?,
-        }
-        zone.set_records(&leaf, records);
-    }
-    Ok((leaf, change))
+/// The RRset in an order.
+pub(super) struct Rrset {
+    pub name: Name,
+    pub rtype: Rtype,
+    records: Vec<Record>,
 }
 
-fn check_delegation(cut: &Name, records: &[Record]) -> Result<(), Objection> {
+impl Rrset {
+    pub fn read(
+        origin: &Name,
+        name: &str,
+        rtype: &str,
+        ttl: u32,
+        data: &[String],
+    ) -> Result<Self, Objection> {
+        let name = books::parse_name(name).filter(|name| name.ends_with(origin));
+        let (name, rtype) = name.zip(rtype.parse::<Rtype>().ok()).ok_or(Objection::Invalid)?;
+        let kept_by_signing = [Rtype::DNSKEY, Rtype::NSEC3PARAM, Rtype::CDS, Rtype::CDNSKEY];
+        Objection::Invalid.unless(!kept_by_signing.contains(&rtype))?;
+        let read = |data: &String| import::record(origin, &name, ttl, rtype, data).ok();
+        let records = data.iter().map(read).collect::<Option<_>>().ok_or(Objection::Invalid)?;
+        Ok(Self { name, rtype, records })
+    }
+
+    pub fn replaces(&self, record: &Record) -> bool {
+        record.rtype == self.rtype && record.name == self.name
+    }
+}
+
+impl Office<'_> {
+    /// Replaces one RRset. Gives the name, or the delegation, that has changed.
+    pub(super) fn set_records(
+        &mut self,
+        name: &str,
+        rtype: &str,
+        ttl: u32,
+        data: &[String],
+    ) -> Result<(Name, Change), Objection> {
+        let new = Rrset::read(self.zone.origin(), name, rtype, ttl, data)?;
+        let (leaf, is_cut, old) = self.place_of(&new)?;
+        let kept = old.iter().filter(|record| !new.replaces(record));
+        let records: Vec<Record> = kept.chain(&new.records).cloned().collect();
+        let level = self.progress.level;
+        // An imported delegation may have more glue than fits. It can be changed, and gains none.
+        let stays_large = || {
+            let [before, after] =
+                [&old, &records].map(|it| it.iter().filter(|it| is_address(it)).count());
+            level >= Level::V7
+                && is_cut
+                && !fits(is_cut, &old)
+                && after <= before
+                && proof::check_large_delegation(parts(&records)).is_ok()
+        };
+        Objection::TooManyRecords
+            .unless(fits(is_cut, &records) || data.is_empty() || stays_large())?;
+
+        if is_cut {
+            check_delegation(&leaf, &records, level)?;
+        } else if leaf == *self.zone.origin() {
+            check_apex(&old, &records)?;
+        } else {
+            Objection::BadShape.unless(![Rtype::NS, Rtype::DS].contains(&new.rtype))?;
+        }
+        let change = Change::between(!old.is_empty(), !records.is_empty());
+        if level < Level::V7 {
+            self.write_leaf(&leaf, is_cut, records);
+        } else if !(old.is_empty() && records.is_empty()) {
+            let is_loadable = |it: &Record| loadable::check_data(it.rtype, &it.rdata).is_ok();
+            Objection::Invalid.unless(new.records.iter().all(is_loadable))?;
+            Objection::TooManyRecords
+                .unless(data.is_empty() || loadable::check_counts(&records).is_ok())?;
+            self.unless_a_server_loses_its_address(|office| {
+                office.write_and_keep(&leaf, is_cut, records)
+            })?;
+        }
+        Ok((leaf, change))
+    }
+
+    /// The leaf that `new` belongs in, whether that is a delegation, and the records that it has.
+    pub(super) fn place_of(&self, new: &Rrset) -> Result<(Name, bool, Vec<Record>), Objection> {
+        let (name, is_ns) = (new.name.clone(), new.rtype == Rtype::NS);
+        let mut owners =
+            new.name.iter_suffixes().filter_map(|it| Entry::read(self.books, it.as_slice()).owner);
+        Objection::NotTheRegistrys.unless(owners.all(|owner| owner == Owner::REGISTRY))?;
+        let entry = Entry::read(self.books, name.as_slice());
+        Ok(match self.zone.find(&name) {
+            Place::Delegation { cut, delegation } => {
+                Objection::NotTheRegistrys.unless(delegation.owner == Owner::REGISTRY)?;
+                (cut, true, delegation.records)
+            }
+            _ if is_ns && entry.below > 0 => return Err(Objection::NotDelegable),
+            _ if is_ns && entry.owner.is_some() => (name, true, entry.records(self.zone)),
+            Place::Registry(records) => (name, false, records),
+            Place::EmptyNonTerminal => (name, false, Vec::new()),
+            Place::Absent => (name, is_ns, Vec::new()),
+        })
+    }
+
+    fn write_leaf(&mut self, leaf: &Name, is_cut: bool, records: Vec<Record>) {
+        if is_cut {
+            let delegation =
+                (!records.is_empty()).then_some(Delegation { owner: Owner::REGISTRY, records });
+            self.zone.set_delegation(leaf, delegation);
+        } else {
+            self.zone.set_records(leaf, records);
+        }
+    }
+
+    /// Rule: a name that is the registry's stays so when its records go.
+    fn write_and_keep(&mut self, leaf: &Name, is_cut: bool, records: Vec<Record>) {
+        if is_cut {
+            return undelegated::rewrite(self.books, self.zone, leaf, Owner::REGISTRY, records);
+        }
+        self.zone.set_records(leaf, records);
+        undelegated::note_host(self.books, self.zone, leaf);
+        // A name with others below it, such as `co`, cannot be registered, and must stay open.
+        let (origin, is_gone) = (self.zone.origin(), self.zone.leaf(leaf.as_slice()).is_none());
+        if is_gone && !undelegated::is_covered(self.books, leaf, origin) {
+            undelegated::set_owner(self.books, leaf, origin, Some(Owner::REGISTRY));
+        }
+    }
+
+    fn unless_a_server_loses_its_address(&mut self, write: impl FnOnce(&mut Self)) -> Decision {
+        let (zone, books) = (self.zone.clone(), self.books.clone());
+        write(self);
+        let [before, after] = [&zone, &*self.zone].map(loadable::servers_without_address);
+        if after.iter().all(|server| before.contains(server)) {
+            return Ok(());
+        }
+        (*self.zone, *self.books) = (zone, books);
+        Err(Objection::ServerWithoutAddress)
+    }
+}
+
+fn parts(records: &[Record]) -> impl Iterator<Item = (&[u8], Rtype, &[u8])> {
+    records.iter().map(|it| (it.name.as_slice(), it.rtype, &it.rdata[..]))
+}
+
+fn fits(is_cut: bool, records: &[Record]) -> bool {
+    records_bytes(records) <= MAX_BYTES_AT_NAME && proof::check_size(is_cut, parts(records)).is_ok()
+}
+
+pub(super) fn is_address(record: &Record) -> bool {
+    [Rtype::A, Rtype::AAAA].contains(&record.rtype)
+}
+
+fn check_delegation(cut: &Name, records: &[Record], level: Level) -> Result<(), Objection> {
     let belongs = |record: &Record| match record.rtype {
         Rtype::NS | Rtype::DS => record.name == *cut,
-        rtype => [Rtype::A, Rtype::AAAA].contains(&rtype),
+        _ => is_address(record),
     };
-    let has_ns = records.iter().any(|record| record.rtype == Rtype::NS);
-    Objection::BadShape.unless(records.is_empty() || has_ns && records.iter().all(belongs))
+    Objection::BadShape.unless(match records.iter().any(|record| record.rtype == Rtype::NS) {
+        true => records.iter().all(belongs),
+        false => records.iter().all(|record| level >= Level::V7 && is_address(record)),
+    })
 }
 
 fn check_apex(old: &[Record], new: &[Record]) -> Result<(), Objection> {

@@ -9,7 +9,10 @@ use super::{
     Estate,
     estate::{advanced, carried},
 };
-use crate::{Cluster, Genesis, InvalidGenesis, Period, Site, SiteCard, Spans, operators::Operator};
+use crate::{
+    Cluster, Delays, Genesis, InvalidGenesis, Period, Settings, Site, SiteCard, Spans,
+    operators::Operator,
+};
 use borsh::BorshSerialize;
 use septet_threshold::{Dealing, OneTimeKey, Resharing, Sharing};
 use septet_zone::{
@@ -67,11 +70,8 @@ impl Estate {
             sharing: period.sharing.clone(),
             dealings: Vec::new(),
         };
-        // The table of delays says nothing of a site at a new address.
-        let mut settings = cluster.genesis.settings;
-        if !sites.iter().map(|card| card.host).eq(cluster.genesis.sites.iter().map(|c| c.host)) {
-            settings.delays = crate::Delays::uniform(settings.delays.longest());
-        }
+        let settings =
+            Settings { delays: cluster.genesis.delays_for(&sites), ..cluster.genesis.settings };
         Genesis {
             format: state.progress.level.0,
             settings,
@@ -100,6 +100,14 @@ impl Heritage {
 }
 
 impl Genesis {
+    /// The delays of a successor with these `sites`. The table says nothing of a new address.
+    pub fn delays_for(&self, sites: &[SiteCard]) -> Delays {
+        match sites.iter().map(|card| card.host).eq(self.sites.iter().map(|card| card.host)) {
+            true => self.settings.delays,
+            false => Delays::uniform(self.settings.delays.longest()),
+        }
+    }
+
     /// This file without its dealings, which are bound to all the rest.
     pub fn undealt(&self) -> Self {
         let mut draft = self.clone();

@@ -19,6 +19,8 @@ pub(super) struct Edit<'a> {
     pub cut: &'a [u8],
     pub before: Rc<Records<'a>>,
     pub after: Records<'a>,
+    /// The name is the sender's although it has no delegation. `before` is then its orphan glue.
+    pub is_undelegated: bool,
 }
 
 /// Keyed by the cut.
@@ -38,10 +40,14 @@ pub(super) fn edits<'a>(
         Refusal::ForbiddenType.unless(allowed.contains(&change.record.rtype))?;
         let found = zone.find(change.record.name);
         let records = match found.standing {
-            Standing::Delegated { cut, owner } if owner == sender => {
-                records_after(&mut edits, cut, found.records)
+            Standing::Delegated { cut, owner } | Standing::Undelegated { top: cut, owner }
+                if owner == sender =>
+            {
+                records_after(&mut edits, cut, found)
             }
-            Standing::Delegated { .. } => return Err(Refusal::NotOwner),
+            Standing::Delegated { .. } | Standing::Undelegated { .. } => {
+                return Err(Refusal::NotOwner);
+            }
             Standing::Registry => return Err(Refusal::RegistryName),
             Standing::AboveOthers | Standing::Free => &mut unclaimed,
         };
@@ -88,9 +94,9 @@ fn claim<'a>(
         let cut = path(rrset[0].name, zone.origin())
             .find(|name| !unclaimed.rrset(name, Rtype::NS).is_empty())
             .ok_or(Refusal::WithoutNs)?;
-        let Found { standing, records: none } = zone.find(cut);
-        Refusal::AboveOtherNames.unless(matches!(standing, Standing::Free))?;
-        let records = records_after(edits, cut, none);
+        let found = zone.find(cut);
+        Refusal::AboveOtherNames.unless(matches!(found.standing, Standing::Free))?;
+        let records = records_after(edits, cut, found);
         rrset.iter().for_each(|record| records.add(*record));
     }
     Ok(())
@@ -99,10 +105,11 @@ fn claim<'a>(
 fn records_after<'a, 'e>(
     edits: &'e mut Edits<'a>,
     cut: &'a [u8],
-    before: Rc<Records<'a>>,
+    Found { standing, records: before }: Found<'a>,
 ) -> &'e mut Records<'a> {
+    let is_undelegated = matches!(standing, Standing::Undelegated { .. });
     &mut edits
         .entry(cut)
-        .or_insert_with(|| Edit { cut, after: Records::clone(&before), before })
+        .or_insert_with(|| Edit { cut, after: Records::clone(&before), before, is_undelegated })
         .after
 }

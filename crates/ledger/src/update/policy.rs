@@ -35,10 +35,15 @@ pub(super) fn check(edits: &[Edit], zone: &View) -> Result<(), Refusal> {
     Ok(())
 }
 
-fn check_shape(Edit { cut, after, .. }: &Edit) -> Result<(), Refusal> {
+fn check_shape(Edit { cut, before, after, is_undelegated }: &Edit) -> Result<(), Refusal> {
     let mut below_cut = after.iter().filter(|record| record.name != *cut);
     Refusal::Nested.unless(below_cut.all(|it| matches!(it.rtype, Rtype::A | Rtype::AAAA)))?;
-    Refusal::WithoutNs.unless(after.is_empty() || !after.rrset(cut, Rtype::NS).is_empty())
+    // Orphan glue is signed, so it may change and shrink, and gains no hosts.
+    let is_orphan_glue = |it: &Record| {
+        *is_undelegated && matches!(it.rtype, Rtype::A | Rtype::AAAA) && before.has_name(it.name)
+    };
+    Refusal::WithoutNs
+        .unless(after.iter().all(is_orphan_glue) || !after.rrset(cut, Rtype::NS).is_empty())
 }
 
 fn check_counts(edit: &Edit) -> Result<(), Refusal> {

@@ -28,20 +28,22 @@ impl<'a> Record<'a> {
 pub(super) struct Records<'a>(Vec<Record<'a>>);
 
 impl<'a> Records<'a> {
-    /// Those at the leaf's name, and its glue.
-    pub fn of(leaf: &Leaf<'a>) -> Self {
+    /// Those at the leaves' names, and their glue.
+    pub fn of(leaves: impl IntoIterator<Item = Leaf<'a>>) -> Self {
         let mut all = Vec::with_capacity(8);
-        for rrset in leaf.rrsets() {
-            let (name, rtype, ttl) = (leaf.name(), rrset.rtype, rrset.ttl);
-            all.extend(rrset.rdatas().map(|rdata| Record { name, rtype, ttl, rdata }));
+        for leaf in leaves {
+            for rrset in leaf.rrsets() {
+                let (name, rtype, ttl) = (leaf.name(), rrset.rtype, rrset.ttl);
+                all.extend(rrset.rdatas().map(|rdata| Record { name, rtype, ttl, rdata }));
+            }
+            let glue = leaf.glue();
+            all.extend(glue.map(|it| Record {
+                name: it.name,
+                rtype: it.rtype,
+                ttl: it.ttl,
+                rdata: it.rdata,
+            }));
         }
-        let glue = leaf.glue();
-        all.extend(glue.map(|it| Record {
-            name: it.name,
-            rtype: it.rtype,
-            ttl: it.ttl,
-            rdata: it.rdata,
-        }));
         all.sort_unstable_by_key(Record::key);
         Self(all)
     }

@@ -6,19 +6,20 @@ use super::{
     cost, held_bytes,
     limits::{MAX_MESSAGE_BYTES, MAX_RECORDS},
     policy, prerequisites,
-    records::to_name,
+    records::{Records, to_name},
     sig0::{self, Sig0},
     view::{View, below},
     wire::{self, Fields, HEADER_BYTES, Reader, Sections},
 };
 use crate::history::Change;
+use crate::undelegated;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use domain::base::{
     HeaderCounts, HeaderSection, ParsedName,
     iana::{Class, Opcode, Rtype},
 };
-use septet_zone::{Draft, Name, Owner, Validity, nsec3, trie::Key};
+use septet_zone::{Draft, Name, Owner, Validity, nsec3, trie::Key, trie::Overlay};
 use std::{fmt, sync::Arc};
 
 /// Names an update: a hash of the bytes that its signature covers.
@@ -196,7 +197,8 @@ impl Verified {
 
     /// Applies the update on behalf of `owner`: all of it, or, if it is refused, none.
     pub fn apply(&self, owner: Owner, draft: &mut Draft) -> Result<(), Refusal> {
-        self.apply_within(&mut { Allowance::UNLIMITED }, owner, draft, |_, _| {})
+        let books = &mut Overlay::new(Default::default());
+        self.apply_within(&mut { Allowance::UNLIMITED }, owner, draft, books, |_, _, _| {})
     }
 
     /// As [`Self::apply`], but takes from `allowance`, and tells `note` of each delegation that
@@ -206,16 +208,17 @@ impl Verified {
         allowance: &mut Allowance,
         owner: Owner,
         draft: &mut Draft,
-        mut note: impl FnMut(&Name, Change),
+        books: &mut Overlay,
+        mut note: impl FnMut(&mut Overlay, &Name, Change),
     ) -> Result<(), Refusal> {
         let sections = self.request.sections()?;
-        let mut zone = View::new(draft, allowance.rewrite_bytes);
+        let mut zone = View::new(draft, books, allowance.rewrite_bytes);
         let edits = edits(&sections, owner, &mut zone);
         allowance.rewrite_bytes = zone.rewrite_bytes;
         Refusal::TooMuchRewriting.unless(allowance.rewrite_bytes >= 0)?;
         let edits = edits?;
 
-        let growth = |Edit { cut, before, after }: &Edit| {
+        let growth = |Edit { cut, before, after, .. }: &Edit| {
             let held = |records_bytes| held_bytes(cut, zone.origin(), records_bytes);
             held(after.bytes()) - held(before.bytes())
         };
@@ -223,14 +226,23 @@ impl Verified {
         Refusal::OverQuota.unless(growth_bytes <= allowance.growth_bytes.max(0))?;
         allowance.growth_bytes -= growth_bytes;
 
-        let unborrow = |Edit { cut, before, after }| {
-            let (cut, change) =
-                (to_name(cut), Change::between(!before.is_empty(), !after.is_empty()));
-            note(&cut, change);
-            (after.to_delegation(&cut, owner), cut)
+        let unborrow = |Edit { cut, before, after, is_undelegated }| {
+            let has_ns = |records: &Records| !records.rrset(cut, Rtype::NS).is_empty();
+            let existed = !before.is_empty() && (has_ns(&before) || !has_ns(&after));
+            let (cut, change) = (to_name(cut), Change::between(existed, !after.is_empty()));
+            (after.to_delegation(&cut, owner), cut, change, is_undelegated)
         };
-        for (delegation, cut) in edits.into_iter().map(unborrow).collect::<Vec<_>>() {
-            draft.set_delegation(&cut, delegation);
+        for (after, cut, change, is_undelegated) in Vec::from_iter(edits.into_iter().map(unborrow))
+        {
+            note(books, &cut, change);
+            match after {
+                _ if !is_undelegated => draft.set_delegation(&cut, after),
+                Some(after) => undelegated::rewrite(books, draft, &cut, owner, after.records),
+                None => {
+                    undelegated::rewrite(books, draft, &cut, owner, Vec::new());
+                    undelegated::set_owner(books, &cut, draft.origin(), None);
+                }
+            }
         }
         Ok(())
     }

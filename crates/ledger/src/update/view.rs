@@ -5,8 +5,9 @@
 //! however often compression repeats them. All names here are in wire form and lower case.
 
 use super::{allowance::excess_bytes, changes::Edit, records::Records};
+use crate::undelegated::Entry;
 use domain::base::iana::Rtype;
-use septet_zone::{Draft, Owner, seal::SEAL_LABEL};
+use septet_zone::{Draft, Leaf, Owner, seal::SEAL_LABEL, trie::Overlay};
 use std::{collections::BTreeMap, rc::Rc};
 
 /// Whose a name is.
@@ -14,7 +15,9 @@ use std::{collections::BTreeMap, rc::Rc};
 pub(super) enum Standing<'a> {
     /// At or below a zone cut.
     Delegated { cut: &'a [u8], owner: Owner },
-    /// The apex, or at or below another name that has the registry's own data.
+    /// At or below a name that is a registrar's, and has no delegation.
+    Undelegated { top: &'a [u8], owner: Owner },
+    /// The apex, or at or below another name that is the registry's.
     Registry,
     /// Nobody's, but with other names below it.
     AboveOthers,
@@ -26,12 +29,14 @@ pub(super) enum Standing<'a> {
 #[derive(Clone)]
 pub(super) struct Found<'a> {
     pub standing: Standing<'a>,
-    /// Includes all records at the name. For a delegated name, it is the whole delegation.
+    /// Includes all records at the name. For a registrar's name, it is the whole delegation, or all
+    /// of its orphan glue.
     pub records: Rc<Records<'a>>,
 }
 
 pub(super) struct View<'a> {
     draft: &'a Draft,
+    books: &'a Overlay,
     seen: BTreeMap<&'a [u8], Found<'a>>,
     /// See [`Allowance`](super::Allowance). Once it is negative the zone is read no more, and
     /// looks empty: the caller must then refuse the update.
@@ -39,8 +44,8 @@ pub(super) struct View<'a> {
 }
 
 impl<'a> View<'a> {
-    pub fn new(draft: &'a Draft, rewrite_bytes: i64) -> Self {
-        Self { draft, seen: BTreeMap::new(), rewrite_bytes }
+    pub fn new(draft: &'a Draft, books: &'a Overlay, rewrite_bytes: i64) -> Self {
+        Self { draft, books, seen: BTreeMap::new(), rewrite_bytes }
     }
 
     pub fn origin(&self) -> &'a [u8] {
@@ -70,7 +75,7 @@ impl<'a> View<'a> {
         for step in path(name, self.origin()) {
             let here = self.step(step);
             match here.standing {
-                Standing::Delegated { .. } => return here,
+                Standing::Delegated { .. } | Standing::Undelegated { .. } => return here,
                 Standing::Registry => below_registry = true,
                 Standing::AboveOthers | Standing::Free => {}
             }
@@ -89,7 +94,7 @@ impl<'a> View<'a> {
     ///
     /// A name that comes or goes also rewrites the leaf before it in the NSEC3 chain. That counts
     /// only if it is the sender's, or one registrar could use up another's allowance.
-    pub fn count_rewriting(&mut self, Edit { cut, before, after }: &Edit, sender: Owner) {
+    pub fn count_rewriting(&mut self, Edit { cut, before, after, .. }: &Edit, sender: Owner) {
         self.rewrite_bytes -= (excess_bytes(after.bytes()) - excess_bytes(before.bytes())).max(0);
         if before.is_empty() != after.is_empty() {
             let neighbours = below(cut, self.origin()).map(|name| self.draft.neighbour(name));
@@ -102,15 +107,13 @@ impl<'a> View<'a> {
     fn step(&mut self, name: &'a [u8]) -> Found<'a> {
         let read = || {
             let leaf = if self.rewrite_bytes < 0 { None } else { self.draft.leaf(name) };
-            let standing = match leaf {
+            let (standing, records) = match leaf {
                 Some(leaf) if leaf.is_delegation() => {
-                    Standing::Delegated { cut: name, owner: leaf.owner() }
+                    (Standing::Delegated { cut: name, owner: leaf.owner() }, Records::of([leaf]))
                 }
-                Some(leaf) if leaf.is_empty_non_terminal() => Standing::AboveOthers,
-                Some(_) => Standing::Registry,
-                None => Standing::Free,
+                _ if self.rewrite_bytes < 0 => (Standing::Free, Records::default()),
+                _ => outside_delegations(self.draft, name, leaf, &Entry::read(self.books, name)),
             };
-            let records = leaf.as_ref().map(Records::of).unwrap_or_default();
             // The apex is the registry's, and its size is no registrar's doing.
             if name != self.draft.origin().as_slice() {
                 self.rewrite_bytes -= excess_bytes(records.bytes());
@@ -119,6 +122,28 @@ impl<'a> View<'a> {
         };
         self.seen.entry(name).or_insert_with(read).clone()
     }
+}
+
+/// Whose a name without a delegation is, by its `leaf` in the zone and its `entry` in the books.
+fn outside_delegations<'a>(
+    draft: &'a Draft,
+    name: &'a [u8],
+    leaf: Option<Leaf<'a>>,
+    entry: &Entry,
+) -> (Standing<'a>, Records<'a>) {
+    let standing = match (entry.owner, leaf) {
+        (Some(Owner::REGISTRY), _) => Standing::Registry,
+        (Some(owner), _) if entry.below == 0 => {
+            let hosts = entry.hosts.iter().filter_map(|host| draft.leaf(host));
+            return (Standing::Undelegated { top: name, owner }, Records::of(hosts));
+        }
+        // Its registrar could delegate over another's name, so it is left to the operators.
+        (Some(_), _) => Standing::Registry,
+        (None, Some(leaf)) if !leaf.is_empty_non_terminal() => Standing::Registry,
+        (None, None) if entry.below == 0 => Standing::Free,
+        (None, _) => Standing::AboveOthers,
+    };
+    (standing, Records::of(leaf))
 }
 
 /// `name`, and each name above it up to the root.

@@ -34,7 +34,7 @@ fn add_as(log: &Log, signer: &str, key: &SigningKey, label: &str, from_s: i64) -
     update::sign(message(label, true, 0), &name(signer), key, validity(log, from_s, 600)).into()
 }
 
-fn set(log: &mut Log, name: &str, rtype: &str, data: &[&str]) -> Decision {
+pub fn set(log: &mut Log, name: &str, rtype: &str, data: &[&str]) -> Decision {
     let data = data.iter().map(|data| data.to_string()).collect();
     order(log, Action::SetRecords { name: name.into(), rtype: rtype.into(), ttl: 60, data })
 }

@@ -115,6 +115,15 @@ fn a_survivor_does_not_overlook_the_seventh_cluster_after_its_own() {
     assert!(7 * u64::from(first - old) < 1 << 31, "the serial wraps");
 }
 
+/// Its dealers have all missed the first founding, and so take the same step. Nobody gives them
+/// anything of it, or names a serial.
+#[test]
+#[should_panic(expected = "the serial falls")]
+fn known_bug_366_a_second_founding_by_other_survivors_begins_above_the_first() {
+    let (_, [first, second]) = serials_of_foundings([1, 1]);
+    assert!(second > first + 3, "the serial falls");
+}
+
 /// The first may have had the same step, or may have served for long enough that its serial wrapped.
 #[test]
 fn a_second_founding_begins_above_any_serial_that_is_named() {

@@ -310,6 +310,7 @@ fn write_zone(version: &Version, has: Option<Summary>, mut out: impl Write) -> i
         None => state.zone.write_to(&mut out)?,
     }
     out.write_all(&encode(&state.prove_accounts()))?;
+    out.write_all(&encode(&septet_ledger::undelegated::prove(&state.books)))?;
     out.flush()
 }
 

@@ -13,7 +13,7 @@ use commonware_utils::sync::Mutex;
 use septet_ledger::{
     RosterProof,
     history::History,
-    operators::{Mandate, SealedDecision},
+    operators::{Action, Mandate, Preview, SealedDecision},
 };
 use septet_protocol::encode;
 use std::{
@@ -33,12 +33,14 @@ struct Desk {
 }
 
 type Failure = (StatusCode, &'static str);
+const BUSY: Failure = (StatusCode::TOO_MANY_REQUESTS, "busy with strangers: see export_to\n");
 const NOT_READY: Failure = (StatusCode::SERVICE_UNAVAILABLE, "not serving: see /status\n");
 
 pub fn routes(replica: Arc<Replica>, export_to: Vec<IpAddr>) -> Router {
     let next_stranger = Mutex::new(Instant::now());
     Router::new()
         .route("/mandate", post(mandate).layer(DefaultBodyLimit::max(Mandate::MAX_BYTES)))
+        .route("/preview", post(preview).layer(DefaultBodyLimit::max(Mandate::MAX_BYTES)))
         .route("/roster", get(roster))
         .route("/history/{name}", get(history))
         .with_state(Arc::new(Desk { replica, export_to, next_stranger }))
@@ -52,7 +54,7 @@ async fn mandate(
 ) -> Result<(StatusCode, Bytes), Failure> {
     let Desk { replica, export_to, .. } = &*desk;
     if !is_trusted(replica, export_to, from) && !desk.has_time_for_stranger() {
-        return Err((StatusCode::TOO_MANY_REQUESTS, "busy with strangers: see export_to\n"));
+        return Err(BUSY);
     }
     let void = (StatusCode::BAD_REQUEST, "no mandate that is in force here\n");
     let mandate: Mandate = borsh::from_slice(&body).map_err(|_| void)?;
@@ -64,6 +66,31 @@ async fn mandate(
     }
     replica.order(&mandate).map_err(|_| void)?;
     Ok((StatusCode::ACCEPTED, Bytes::new()))
+}
+
+/// What an order would do now. A stranger learns nothing about the registrars.
+async fn preview(
+    State(desk): State<Arc<Desk>>,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    body: Bytes,
+) -> Result<Bytes, Failure> {
+    let is_stranger = !is_trusted(&desk.replica, &desk.export_to, from);
+    if is_stranger && !desk.has_time_for_stranger() {
+        return Err(BUSY);
+    }
+    let action: Action =
+        borsh::from_slice(&body).map_err(|_| (StatusCode::BAD_REQUEST, "that is no order\n"))?;
+    if is_stranger && !action.has_public_preview() {
+        return Err(NOT_FOR_STRANGERS);
+    }
+    let exposed = desk.replica.intake.exposed().ok_or(NOT_READY)?;
+    let began = Instant::now();
+    let preview = Preview::of(&desk.replica.node.cluster, &exposed, action);
+    if is_stranger {
+        // Its cost depends on the order and the zone, and must stay within that 1% too.
+        *desk.next_stranger.lock() += 100 * began.elapsed();
+    }
+    Ok(encode(&preview))
 }
 
 async fn roster(State(desk): State<Arc<Desk>>) -> Result<Bytes, Failure> {

@@ -2,7 +2,9 @@
 
 mod action;
 mod key;
+mod propose;
 mod raise_level;
+mod words;
 
 pub(crate) use key::{Role, create};
 
@@ -49,6 +51,9 @@ pub enum Command {
         /// The cluster's genesis file
         #[arg(long, value_name = "FILE", default_value = "genesis.json", global = true)]
         genesis: PathBuf,
+        #[command(flatten)]
+        #[allow(missing_docs)]
+        inquiry: propose::Inquiry,
         #[command(flatten)]
         #[allow(missing_docs)]
         terms: Terms,
@@ -107,9 +112,9 @@ pub fn run(command: Command) -> Result<ExitCode> {
             say(format_args!("keep secret:   {}.secret", dir.join(&name).display()));
             say(format_args!("hand on:       {}", role.public_file(&name, &dir).display()));
         }
-        Command::Propose { genesis, terms, wish } => {
+        Command::Propose { genesis, inquiry, terms, wish } => {
             let cluster = genesis::load_cluster(&genesis)?;
-            terms.propose(&cluster, wish.into_action(&cluster, &genesis)?)?;
+            terms.propose(&cluster, inquiry.action(&cluster, &genesis, wish)?)?;
         }
         Command::Approve { file, key, genesis, yes } => {
             approve(&genesis::load_cluster(&genesis)?, &file, &key, yes)?;
@@ -127,6 +132,7 @@ impl Terms {
         let (out, lifetime_s) = (self.out.display(), self.valid_for.as_secs());
         paths::ensure_free(&self.out)?;
         ensure!(lifetime_s <= Mandate::MAX_LIFETIME_S, "--valid-for can be a week at most");
+        ensure!(lifetime_s > 0, "--valid-for must be a second at least");
         let expires_s = (now_s() + lifetime_s).try_into()?;
         let proposal = Proposal { action, cluster: cluster.id, expires_s, nonce: rand::random() };
         show(cluster, &proposal);
@@ -147,7 +153,7 @@ impl Terms {
 
 fn show(cluster: &Cluster, proposal: &Proposal) {
     say(format_args!("proposal {} for {}", hex::encode(&proposal.id()[..8]), cluster.origin));
-    say(format_args!("  to {}", action::describe(&proposal.action, &cluster.origin)));
+    say(format_args!("  to {}", words::describe(&proposal.action, cluster)));
     say(format_args!("  void after {}", date(proposal.expires_s.into())));
 }
 
@@ -155,6 +161,7 @@ fn approve(cluster: &Cluster, file: &Path, key_file: &Path, yes: bool) -> Result
     let (mut mandate, key): (Mandate, _) = (files::read_json(file)?, key::load(key_file)?);
     ensure!(mandate.proposal.cluster == cluster.id, "it is for another cluster's genesis file");
     mandate.check_time(now_s())?;
+    propose::check_offline(cluster, mandate.proposal.action.plain())?;
     let founders = Roster::at_genesis(&cluster.genesis);
     let signer = signer(&founders, &mandate.proposal.action, key.verifying_key().as_bytes());
     show(cluster, &mandate.proposal);

@@ -9,20 +9,6 @@ use septet_ledger::{
     Cluster, Level, Site, Status,
     operators::{Action, Void},
 };
-use std::path::{Path, PathBuf};
-
-/// Where to ask: by the cluster `file`, by the one beside the genesis file, or by the latter.
-pub(super) fn sites(
-    cluster: &Cluster,
-    genesis_file: &Path,
-    file: Option<PathBuf>,
-) -> Result<septet_client::Cluster> {
-    let beside = Some(genesis_file.with_file_name("cluster.json")).filter(|file| file.exists());
-    match file.or(beside) {
-        Some(file) => Ok(septet_client::Cluster::load(&file)?),
-        None => Ok(crate::roster::sites_at(cluster, &cluster.genesis.sites)),
-    }
-}
 
 /// Fails if the levels that the sites report stand against submitting `action`.
 pub(super) fn check_order(

@@ -41,6 +41,10 @@ pub enum Command {
         out: PathBuf,
         #[command(flatten)]
         losses: Losses,
+        /// The card.json of each site of the new cluster, which must have as many as the old. The site
+        /// withdraws only if they will do
+        #[arg(long, value_name = "FILE", num_args = 1..)]
+        cards: Vec<PathBuf>,
         /// Confirms that this site will never vote in this cluster again
         #[arg(long, required = true)]
         for_good: bool,
@@ -166,7 +170,12 @@ pub fn run(command: Command) -> Result<()> {
     let survivor = |at: At| Survivor::open(&at.dir);
     let for_step = |at| survivor(at).inspect(Survivor::note_step);
     match command {
-        Command::Withdraw { at, out, losses, .. } => withdraw::run(&at.dir, &out, &losses),
+        Command::Withdraw { at, out, losses, cards, .. } => {
+            if !cards.is_empty() {
+                refound::read_cards(&Survivor::before_withdrawal(&at.dir)?.cluster, &cards)?;
+            }
+            withdraw::run(&at.dir, &out, &losses)
+        }
         Command::Examine { at, losses, only_read } => {
             withdraw::examine(&at.dir, (!only_read).then_some(&losses))
         }
@@ -178,7 +187,7 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Renew { at, file } => renew::run(&for_step(at)?, &file),
         Command::ProposeFounding { at, cards, operators, above_serial, sources, terms } => {
-            refound::propose(&survivor(at)?, &cards, &operators, above_serial, &sources, &terms)
+            refound::propose(&at.dir, &cards, &operators, above_serial, &sources, &terms)
         }
         Command::Deal { at, file, out, abandon, after, sources } => {
             refound::deal(&for_step(at)?, &file, &out, abandon, after.as_deref(), &sources)

@@ -18,7 +18,7 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use rand::{rand_core::UnwrapErr, rngs::SysRng};
 use septet_ledger::{
-    Cluster, Genesis, SiteCard, State, Tenure,
+    Cluster, Genesis, Roster, SiteCard, State, Tenure,
     operators::{Action, Mandate, Operator},
     rescue::{Estate, Heritage},
 };
@@ -38,27 +38,43 @@ fn draft(
     sites: &[SiteCard],
     operators: &[Operator],
 ) -> Result<Genesis> {
-    let old = &estate.state().affairs.roster;
-    ensure!(sites.len() == old.sites.len(), "the new cluster must have {} sites", old.sites.len());
-    let founders = &estate.cluster().genesis.sites;
-    let is_old =
-        |card: &&SiteCard| old.tenure(&card.site_key) == Tenure::InForce || founders.contains(card);
-    if let Some(card) = sites.iter().find(is_old) {
-        bail!("site {}'s card is of the old cluster: make a new one with `site init`", card.id);
-    }
+    check_sites(estate.cluster(), &estate.state().affairs.roster, sites)?;
     let draft = estate.draft(step, sites.to_vec(), operators.to_vec());
     draft.check().context("cannot found this cluster")?;
     Ok(draft)
 }
 
+/// Reads the cards of a successor, and checks what can be checked before a withdrawal.
+pub fn read_cards(cluster: &Cluster, cards: &[PathBuf]) -> Result<Vec<SiteCard>> {
+    let mut sites: Vec<SiteCard> = read_all(cards)?;
+    sites.sort_by_key(|card| card.id);
+    check_sites(cluster, &Roster::at_genesis(&cluster.genesis), &sites)?;
+    let draft = Genesis { sites, ..cluster.genesis.clone() };
+    draft.check_sites().context("cannot found this cluster")?;
+    Ok(draft.sites)
+}
+
+fn check_sites(cluster: &Cluster, old: &Roster, sites: &[SiteCard]) -> Result<()> {
+    ensure!(sites.len() == old.sites.len(), "the new cluster must have {} sites", old.sites.len());
+    let founders = &cluster.genesis.sites;
+    let is_old =
+        |card: &&SiteCard| old.tenure(&card.site_key) == Tenure::InForce || founders.contains(card);
+    if let Some(card) = sites.iter().find(is_old) {
+        bail!("site {}'s card is of the old cluster: make a new one with `site init`", card.id);
+    }
+    Ok(())
+}
+
 pub fn propose(
-    survivor: &Survivor,
+    dir: &Path,
     cards: &[PathBuf],
     operators: &[PathBuf],
     above_serial: Option<u32>,
     sources: &Sources,
     terms: &Terms,
 ) -> Result<()> {
+    let sites = read_cards(&Survivor::before_withdrawal(dir)?.cluster, cards)?;
+    let survivor = &Survivor::open(dir)?;
     survivor.check_successor_is_down()?;
     let (settled, step) = (survivor.estate()?, survivor.next_step()?);
     let salvaged = salvage::gather(survivor, &settled, sources)?;
@@ -77,8 +93,6 @@ pub fn propose(
     let base = salvaged.unwrap_or_else(|| settled.clone());
     let estate = serials.fold(base, |estate, serial| estate.leading(serial, step));
     let old = &estate.state().affairs.roster;
-    let mut sites: Vec<SiteCard> = read_all(cards)?;
-    sites.sort_by_key(|card| card.id);
     let operators = if operators.is_empty() { old.operators.clone() } else { read_all(operators)? };
     draft(&estate, step, &sites, &operators)?;
     let (serial, estate) = (estate.serial(), estate.id());

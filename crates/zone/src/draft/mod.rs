@@ -25,6 +25,7 @@ use crate::key::DNSKEY_TTL_S;
 use crate::leaf::{Rrset, Signer, edit};
 use crate::seal::SEAL_LABEL;
 use crate::trie::{Changes, Key, Overlay, Trie};
+use crate::undelegated::{self, Undelegated};
 use crate::{Leaf, Name, Node, Owner, Record, Validity, ZoneKey, nsec3};
 
 /// All that a registrar controls at one zone cut.
@@ -85,6 +86,24 @@ impl Draft {
     /// it has mean nothing.
     pub fn leaf(&self, name: &[u8]) -> Option<Leaf<'_>> {
         self.value(&nsec3::hash(name)).map(Leaf::new)
+    }
+
+    /// Every leaf, with all edits so far, in no particular order.
+    pub fn leaves(&self) -> impl Iterator<Item = Leaf<'_>> {
+        let kept =
+            self.finished.iter_from(&[0; 20]).filter(|(key, _)| !self.edited.contains_key(*key));
+        let edited = self.edited.values().flatten().map(|value| &value[..]);
+        kept.map(|(_, value)| value).chain(edited).map(Leaf::new)
+    }
+
+    /// Takes out the names that [`undelegated::attach`] has added to an import.
+    pub fn take_undelegated(&mut self) -> Vec<Undelegated> {
+        let read = |(key, value): (&Key, _)| Some((*key, undelegated::attached(key, value)?));
+        let (keys, names): (Vec<Key>, _) =
+            self.finished.iter_from(&[0; 20]).map_while(read).unzip();
+        // They are no links of the chain, and to look for each one's neighbours takes quadratic time.
+        keys.into_iter().for_each(|key| self.finished.put(key, None));
+        names
     }
 
     /// As [`Trie::prefetch`].

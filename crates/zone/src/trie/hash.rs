@@ -56,12 +56,16 @@ impl Path {
 
     /// As [`Self::root`], for an entry whose hash is known.
     pub(crate) fn root_above(&self, key: &Key, leaf_hash: Hash) -> Hash {
-        let upwards = self.siblings.iter().enumerate().rev();
-        upwards.fold(leaf_hash, |hash, (depth, sibling)| match bit(key, depth) {
-            0 => inner(&hash, sibling),
-            _ => inner(sibling, &hash),
-        })
+        climb(leaf_hash, key, &self.siblings)
     }
+}
+
+/// The root above `hash`, which is that of the first bits of `key`, one for each of the `siblings`.
+pub(super) fn climb(hash: Hash, key: &Key, siblings: &[Hash]) -> Hash {
+    siblings.iter().enumerate().rev().fold(hash, |hash, (depth, sibling)| match bit(key, depth) {
+        0 => inner(&hash, sibling),
+        _ => inner(sibling, &hash),
+    })
 }
 
 /// Reads borsh's encoding of a `Vec`, and refuses one of more than `LIMIT` items.

@@ -24,6 +24,7 @@
 mod bucket;
 mod diff;
 mod download;
+mod excerpt;
 mod hash;
 mod image;
 mod iter;
@@ -41,6 +42,7 @@ use std::fmt;
 use bytes::Bytes;
 
 pub use download::{Download, DownloadError, Summary};
+pub use excerpt::Excerpt;
 pub use hash::{EMPTY_HASH, Path};
 pub(crate) use hash::{LEAF_HASH_KEY, read_at_most};
 pub use iter::Iter;

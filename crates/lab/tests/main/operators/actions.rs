@@ -22,7 +22,7 @@ fn try_order(shell: &Shell, action: &str) -> (Option<i32>, String) {
 }
 
 #[track_caller]
-fn order(shell: &Shell, action: &str) {
+pub(super) fn order(shell: &Shell, action: &str) {
     let (code, printed) = try_order(shell, action);
     assert!(code == Some(0) && printed.contains("done"), "{action}: {printed}");
 }
@@ -107,7 +107,7 @@ fn a_suspension_and_a_quota_stop_one_registrar_and_only_what_is_remembered_is_fi
     order(&shell, "set-quota r1");
     assert!(send(&cluster, &refused).contains("quota"));
     cluster.save("r1", &add("d"));
-    let (code, printed) = try_order(&shell, "suspend nobody");
+    let (code, printed) = try_order(&shell, "--unchecked suspend nobody");
     assert!(code == Some(1) && printed.contains("no registrar of that name"), "{printed}");
 }
 
@@ -223,6 +223,10 @@ fn moves_and_the_registrys_own_records_validate_and_are_in_the_history() {
 fn approvers_see_the_records_that_will_be_served() {
     let cluster = cluster();
     let (shell, file) = (Shell::of(&cluster), cluster.dir().join("proposal.json"));
+    ["a", "b"]
+        .iter()
+        .for_each(|it| order(&shell, &format!("set-records {it}.nic.quill A 192.0.2.1")));
+    fs::remove_file(&file).unwrap();
     shell.succeed("operator propose set-records quill NS a.nic.quill --ttl 60");
     // Whoever proposes can also write the file by hand.
     let by_hand =

@@ -91,6 +91,8 @@ impl Founding {
 fn a_later_founding_keeps_what_one_site_or_one_folder_of_a_lost_one_has() {
     let mut cluster = Cluster::builder().zone(&Zone::new(20)).sites(4).no_restart().start();
     let (shell, key) = (Shell::of(&cluster), cluster.key_file("r1"));
+    actions::order(&shell, "set-records kept.quill. NS ns.example.");
+    actions::order(&shell, "set-records kept.quill. NS");
     cluster.kill_all();
     for (site, lost) in [(1, "3,4"), (2, "3,4"), (3, "1,2"), (4, "1,2")] {
         let withdraw = "rescue withdraw --dir $DIR --out testimony-$N --for-good --lost";
@@ -134,4 +136,6 @@ fn a_later_founding_keeps_what_one_site_or_one_folder_of_a_lost_one_has() {
     let (_wardens, third_serial) = third.serve(4, &key);
     third.assert_has(&["first", "second", "third"]);
     assert!(third_serial > named);
+    let (_, printed) = shell.update("third-cluster.json", &key, &add("kept"));
+    assert!(printed.contains("the registry's own"), "{printed}");
 }

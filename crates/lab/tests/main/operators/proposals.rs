@@ -1,0 +1,81 @@
+//! What `operator propose` learns from the sites, and names that have an owner and no delegation.
+
+use super::{actions::order, *};
+
+const ZONE: &str = "$ORIGIN quill.\n$TTL 86400\n@ SOA ns.example. ops 1 1800 900 604800 900
+@ 172800 NS ns.example.\nbank NS ns1.bank\nns1.bank A 192.0.2.7\nplain NS ns.example.
+ns1.held A 192.0.2.8\nns2.held A 192.0.2.8\nns1.unlisted A 192.0.2.9\nwww A 192.0.2.1
+shop NS ns1.bank\nshop NS ns1.held\nshop NS ns1.unlisted\n";
+
+fn start(zone: &str, owners: &str) -> Cluster {
+    let builder = Cluster::builder().zone_text("quill.", zone).owners_text(owners);
+    builder.sites(4).args(["--refresh", "off"]).start()
+}
+
+#[test]
+fn a_name_keeps_its_owner_and_its_glue_without_a_delegation_and_through_a_backup() {
+    let cluster = start(ZONE, "held r2\nwww r2\ngone r2\n");
+    let shell = Shell::of(&cluster);
+    for name in ["bank.quill.", "plain.quill."] {
+        order(&shell, &format!("move {name} --to-registry"));
+        order(&shell, &format!("set-records {name} NS"));
+    }
+    let zone = shell.succeed("export --cluster cluster.json --owners backup");
+    let owners = fs::read_to_string(cluster.dir().join("backup")).unwrap();
+    let check = |cluster: Cluster| {
+        let servers = Vec::from_iter(cluster.sites().map(|site| cluster.dns_address(site)));
+        let unbound = Unbound::start(&cluster.description().dnskey, &servers, "");
+        for (name, rcode, count) in [("ns1.bank", Rcode::NOERROR, 1), ("plain", Rcode::NXDOMAIN, 0)]
+        {
+            let (security, reply) = unbound.resolve(&format!("{name}.quill."), Rtype::A);
+            assert_eq!(
+                (security, reply.rcode, reply.records(Rtype::A).count()),
+                (Security::Secure, rcode, count)
+            );
+        }
+        let takes = |registrar, label| cluster.update(registrar, &add(label)).status.success();
+        assert_eq!(["bank", "plain", "held"].map(|label| takes("r1", label)), [false; 3]);
+        assert_eq!(
+            ["unlisted", "www", "held"].map(|label| takes("r2", label)),
+            [false, false, true]
+        );
+        order(&Shell::of(&cluster), "move plain.quill. --to-nobody");
+        assert_eq!(["unlisted", "gone", "plain"].map(|label| takes("r1", label)), [true; 3]);
+    };
+    check(cluster);
+    check(start(&zone, &owners));
+}
+
+#[test]
+fn a_proposal_keeps_what_it_leaves_out_and_is_refused_if_it_could_not_take_effect() {
+    let mut cluster = start(ZONE, "shop r2\n");
+    let shell = Shell::of(&cluster);
+    let shown = |wish: &str| {
+        let _absent = fs::remove_file(shell.folder.join("early.json"));
+        shell.succeed(&format!("operator propose --out early.json {wish}"))
+    };
+    order(&shell, "set-quota r1 --growth-mib 7");
+    assert!(shown("set-quota r1 --outcomes 9").contains("7 MiB of growth and 9 remembered"));
+    assert!(shown("--unchecked suspend later").contains("have not checked"));
+    assert!(shown("set-records quill. NS a.example.").contains("quill. 172800 IN NS a.example."));
+    ["o1", "o2"].iter().for_each(|it| shell.approve("operator approve early.json --key $KEY", it));
+    order(&shell, "set-records quill. NS ns.example. --ttl 60");
+    shell.fail("operator submit early.json", "has changed since it was proposed");
+
+    let refuses = |wish, why| shell.fail(&format!("operator propose --out no.json {wish}"), why);
+    refuses("suspend nobody", "no registrar of that name");
+    refuses("move none.quill. r1", "no delegation");
+    refuses("set-records shop.quill. NS a.example.", "move that to the registry first");
+    refuses("set-records www.quill. AAAA", "no AAAA records to delete");
+    refuses("cancel-replacement 2", "no replacement");
+    cluster.kill_all();
+    refuses("cancel-replacement 5", "sites 1 to 4");
+    refuses("set-records quill. NS a.example.", "give --ttl");
+    for step in ["withdraw --out testimony --lost 3,4 --for-good", "propose-founding"] {
+        shell.fail(
+            &format!("rescue {step} --dir site-1 --cards site-2/card.json"),
+            "must have 4 sites",
+        );
+    }
+    assert!(!cluster.site_dir(1).join("warden/withdrawn").exists());
+}

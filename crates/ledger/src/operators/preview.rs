@@ -1,0 +1,175 @@
+//! What an order would do, before anyone approves it.
+//!
+//! A preview runs the code that executes orders, on a copy of the state, so the two cannot differ.
+//! It also gives what the order would replace. That goes into [`Action::IfUnchanged`], since up to a
+//! week may pass before the order is submitted.
+
+use super::{Action, Decision, Mandate, Objection, Office, Proposal, is_key, records::Rrset};
+use crate::{Cluster, Level, Quota, SiteCard, State, books, undelegated::Entry};
+use borsh::{BorshDeserialize, BorshSerialize, de::EnumExt, io};
+use domain::base::iana::Rtype;
+use septet_zone::{
+    Draft, Name, Owner, Place, Record,
+    trie::{Hash, Overlay},
+};
+use serde::{Deserialize, Serialize};
+use std::net::IpAddr;
+
+/// The first byte of an encoded [`Action::IfUnchanged`].
+const IF_UNCHANGED_TAG: u8 = 19;
+/// The serial is the first of the five numbers that end an SOA's data.
+const SERIAL_FROM_END_BYTES: usize = 20;
+
+/// What an order replaces.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Prior {
+    /// An RRset, which has no TTL if it does not exist. Its data may be too large for an order.
+    Records {
+        ttl: Option<u32>,
+        count: u32,
+        #[serde(with = "hex")]
+        digest: Hash,
+    },
+    /// A name's registrar, or with none the registry.
+    Owner(Option<String>),
+    /// The quota in force.
+    Quota(Quota),
+    /// The key of a registrar, an operator or an administrator.
+    Key(#[serde(with = "hex")] [u8; 32]),
+    /// A site's machine, or its pending replacement.
+    Machine {
+        host: IpAddr,
+        #[serde(with = "hex")]
+        site_key: [u8; 32],
+        #[serde(with = "hex")]
+        administrator: [u8; 32],
+    },
+}
+
+/// What one site says that an order would do.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Preview {
+    /// That of the state on which it was tried.
+    pub height: u64,
+    /// The cluster's level.
+    pub level: Level,
+    /// What the log would decide.
+    pub decision: Decision,
+    /// What it would replace, if it is of a kind that replaces anything.
+    pub prior: Option<Prior>,
+}
+
+impl Preview {
+    /// Tries `action` on a copy of `state`, as if it had all its approvals.
+    pub fn of(cluster: &Cluster, state: &State, action: Action) -> Self {
+        let level = state.progress.level;
+        let mut office = Office {
+            cluster,
+            zone: &mut Draft::new(cluster.origin.clone(), state.zone.clone()),
+            books: &mut Overlay::new(state.books.clone()),
+            affairs: &mut state.affairs.clone(),
+            time_ms: state.progress.time_ms,
+            progress: &mut { state.progress },
+            next_level: &mut { level },
+        };
+        let prior = office.prior(action.plain());
+        let proposal = Proposal { action, cluster: cluster.id, expires_s: 0, nonce: [0; 16] };
+        let decision = match proposal.action {
+            // It is never refused, and does what it does by its block's date.
+            Action::TakeDateBack { .. } => Ok(()),
+            _ => office.act(&Mandate { proposal, approvals: Vec::new() }),
+        };
+        Self { height: state.height(), level, decision, prior }
+    }
+}
+
+impl Action {
+    /// Whether its preview tells nothing that the zone and the roster do not show to anyone.
+    pub fn has_public_preview(&self) -> bool {
+        self.needs_administrators()
+            || matches!(self, Self::SetRecords { .. } | Self::CancelReplacement { .. })
+    }
+
+    /// Refuses a name, key or record that no state of the zone `origin` would take.
+    pub fn check_form(&self, origin: &Name) -> Decision {
+        Objection::Invalid.unless(match self {
+            Self::AddRegistrar(new) | Self::ChangeKey(new) => is_key(&new.public_key),
+            Self::ChangeOperator(new) => is_key(&new.public_key),
+            Self::ChangeAdministrator { public_key, .. } => is_key(public_key),
+            Self::ReplaceSite(card) => is_key(&card.site_key) && is_key(&card.administrator),
+            Self::Move { delegation: name, .. } | Self::Disown { name } => {
+                books::parse_name(name).is_some_and(|it| it.ends_with(origin) && it != *origin)
+            }
+            Self::SetRecords { name, rtype, ttl, data } => {
+                Rrset::read(origin, name, rtype, *ttl, data).is_ok()
+            }
+            _ => true,
+        })
+    }
+}
+
+impl Office<'_> {
+    pub(super) fn prior(&self, action: &Action) -> Option<Prior> {
+        let roster = &self.affairs.roster;
+        let machine = |&SiteCard { host, site_key, administrator, .. }: &SiteCard| Prior::Machine {
+            host,
+            site_key,
+            administrator,
+        };
+        Some(match action {
+            Action::SetRecords { name, rtype, .. } => {
+                let rrset = Rrset::read(self.zone.origin(), name, rtype, 0, &[]).ok()?;
+                let (.., mut records) = self.place_of(&rrset).ok()?;
+                records.retain(|record| rrset.replaces(record));
+                let data = Vec::from_iter(records.iter().map(without_serial));
+                let (ttl, count) = (records.first().map(|it| it.ttl), records.len() as u32);
+                Prior::Records { ttl, count, digest: crate::digest("septet 1 rrset", &data) }
+            }
+            Action::Move { delegation: name, .. } | Action::Disown { name } => {
+                let name = books::parse_name(name)?;
+                let owner = match self.zone.find(&name) {
+                    Place::Delegation { delegation, .. } => delegation.owner,
+                    _ => Entry::read(self.books, name.as_slice()).owner?,
+                };
+                Prior::Owner(
+                    self.accounts().find(|it| it.owner == owner).map(|it| it.registrar.name),
+                )
+            }
+            Action::SetQuota { registrar, .. } => {
+                let account = registrar.as_ref().map(|name| self.account(name)).transpose().ok()?;
+                let owner = account.map_or(Owner::REGISTRY, |account| account.owner);
+                Prior::Quota(Quota::of(|key| self.books.get(key), owner))
+            }
+            Action::ChangeKey(new) => {
+                Prior::Key(self.account(&new.name).ok()?.registrar.public_key)
+            }
+            Action::ChangeOperator(new) => {
+                Prior::Key(roster.operators.iter().find(|old| old.name == new.name)?.public_key)
+            }
+            Action::ChangeAdministrator { site, .. } => {
+                Prior::Key(roster.card(*site)?.administrator)
+            }
+            Action::ReplaceSite(new) => machine(roster.card(new.id)?),
+            Action::CancelReplacement { .. } => machine(&roster.pending.as_ref()?.card),
+            _ => return None,
+        })
+    }
+}
+
+fn without_serial(record: &Record) -> Vec<u8> {
+    let mut data = record.rdata.to_vec();
+    if record.rtype == Rtype::SOA {
+        data[record.rdata.len() - SERIAL_FROM_END_BYTES..][..4].fill(0);
+    }
+    data
+}
+
+/// Rule: conditions do not nest. A stranger's bytes could otherwise overflow the decoder's stack.
+pub(super) fn read_plain_action(reader: &mut impl io::Read) -> io::Result<Box<Action>> {
+    match u8::deserialize_reader(reader)? {
+        IF_UNCHANGED_TAG => Err(io::ErrorKind::InvalidData.into()),
+        tag => Action::deserialize_variant(reader, tag).map(Box::new),
+    }
+}

@@ -1,0 +1,93 @@
+//! An order replaces only what its approvers were shown.
+
+use crate::{
+    execution::{add, run},
+    operators::order,
+};
+use ed25519_dalek::SigningKey;
+use septet_ledger::{
+    Quota, Registrar, SiteCard,
+    operators::{Action, Objection, Operator, Preview, Prior},
+    testing::{Log, administrator_key},
+};
+
+fn bound(log: &Log, action: Action) -> Action {
+    let preview = Preview::of(&log.cluster, log.state(), action.clone());
+    assert_eq!(preview.decision, Ok(()), "{action:?}");
+    Action::IfUnchanged { prior: preview.prior.unwrap(), order: action.into() }
+}
+
+/// One order of each kind that replaces something. Those of another `k` replace the same things.
+fn orders(log: &Log, k: u8) -> Vec<Action> {
+    let key = |seed: u8| SigningKey::from_bytes(&[seed + k; 32]).verifying_key().to_bytes();
+    let records = |rtype: &str, ttl, data: String| Action::SetRecords {
+        name: "quill.".into(),
+        rtype: rtype.into(),
+        ttl,
+        data: vec![data],
+    };
+    let quota = Quota { growth_mib: k.into(), ..Quota::DEFAULT };
+    vec![
+        records("NS", k.into(), "ns.example.".into()),
+        records("TXT", 60, k.to_string()),
+        records("SOA", 60, format!("ns.example. a.example. 1 9{k} 1 1 1")),
+        Action::Move { delegation: "d0.quill.".into(), to: None },
+        Action::SetQuota { registrar: Some("r1".into()), quota },
+        Action::ChangeKey(Registrar {
+            name: "r1".into(),
+            sig0_name: "r1.".into(),
+            public_key: key(170),
+        }),
+        Action::ChangeOperator(Operator { name: "o3".into(), public_key: key(180) }),
+        Action::ChangeAdministrator { site: 7, public_key: key(180) },
+        Action::ReplaceSite(SiteCard {
+            site_key: key(190),
+            ..log.affairs().roster.sites[6].clone()
+        }),
+    ]
+}
+
+/// With the approval of the keys that [`orders`] name.
+fn submit(log: &mut Log, action: Action, k: u8) -> Result<(), Objection> {
+    let mut mandate = log.mandate(action);
+    mandate.approve(&SigningKey::from_bytes(&[180 + k; 32]));
+    mandate.approve(&administrator_key(7));
+    crate::operators::post(log, &mandate).unwrap()
+}
+
+#[test]
+fn of_two_orders_that_replace_one_thing_the_later_is_refused() {
+    for kind in 0..orders(&Log::new(1, 1), 1).len() {
+        let mut log = Log::serving(1, 1);
+        // A replacement would bring back the administrator that its card names.
+        let [first, second] = [(1, kind.min(7)), (2, kind)]
+            .map(|(k, kind)| bound(&log, orders(&log, k).remove(kind)));
+        assert_eq!(first.needs_administrators(), kind >= 6);
+        let unrelated = add(&log, "new");
+        run(&mut log, &[&unrelated]);
+        assert_eq!(submit(&mut log, first, 1), Ok(()), "kind {kind}");
+        assert_eq!(submit(&mut log, second, 2), Err(Objection::Changed), "kind {kind}");
+    }
+}
+
+#[test]
+fn a_cancellation_ends_no_later_replacement() {
+    let (mut log, cancel) = (Log::serving(1, 1), Action::CancelReplacement { site: 7 });
+    let [first, second] = [1, 2].map(|k| orders(&log, k).pop().unwrap());
+    order(&mut log, first).unwrap();
+    let left_over = bound(&log, cancel.clone());
+    order(&mut log, cancel).unwrap();
+    order(&mut log, second).unwrap();
+    assert_eq!(order(&mut log, left_over), Err(Objection::Changed));
+}
+
+#[test]
+fn a_condition_neither_nests_nor_carries_an_order_of_another_kind() {
+    let wrap =
+        |order: Action| Action::IfUnchanged { prior: Prior::Owner(None), order: order.into() };
+    let decodes = |action| borsh::from_slice::<Action>(&borsh::to_vec(&action).unwrap()).is_ok();
+    let plain = Action::Disown { name: "a.quill.".into() };
+    assert_eq!([wrap(plain.clone()), wrap(wrap(plain))].map(decodes), [true, false]);
+    let action = wrap(Action::TakeDateBack { not_before_s: u32::MAX, odometer_s: 0 });
+    assert_eq!(order(&mut Log::serving(1, 0), action), Err(Objection::Changed));
+}

@@ -1,0 +1,123 @@
+//! What is checked before anyone is asked to approve an order.
+
+use super::action::Wish;
+use crate::{process::note, roster};
+use anyhow::{Context, Result, bail, ensure};
+use septet_client::operators::preview;
+use septet_ledger::{
+    Cluster, Level, SiteCard,
+    operators::{Action, Mandate, Objection, Preview, Prior},
+};
+use std::path::{Path, PathBuf};
+
+/// What a mandate needs besides its plain action: its terms, a condition, and all approvals.
+const OVERHEAD_BYTES: usize = 512;
+const REFUSED: &str = "the sites would refuse this order";
+
+/// How the sites are asked what an order would do.
+#[derive(Debug, clap::Args)]
+pub struct Inquiry {
+    /// The cluster's cluster.json, by which the sites are asked what the order would do
+    /// [default: the one beside the genesis file or in this folder, or else the genesis file's addresses]
+    #[arg(long, value_name = "FILE", global = true)]
+    cluster: Option<PathBuf>,
+    /// Do not ask the sites, as for an order that depends on another which is not submitted yet
+    #[arg(long, global = true)]
+    unchecked: bool,
+}
+
+impl Inquiry {
+    /// The action for `wish`, unless it could not take effect.
+    pub(super) fn action(
+        &self,
+        cluster: &Cluster,
+        genesis_file: &Path,
+        mut wish: Wish,
+    ) -> Result<Action> {
+        let sites = self.sites(cluster, genesis_file)?;
+        let mut action = wish.clone().into_action(cluster, &sites)?;
+        check_offline(cluster, &action)?;
+        if matches!(
+            action,
+            Action::Freeze | Action::Thaw | Action::TakeDateBack { .. } | Action::RaiseLevel { .. }
+        ) {
+            return Ok(action);
+        }
+        let ask = |action: &Action| (!self.unchecked).then(|| preview(&sites, action)).flatten();
+        let advice = "check --cluster, and that this machine is in the sites' export_to";
+        if let Some(option) = wish.kept_option() {
+            let Some(Preview { prior, .. }) = ask(&action) else {
+                bail!("give {option}: the sites have not told its present value. Or {advice}")
+            };
+            wish.keep(prior.as_ref());
+            action = wish.into_action(cluster, &sites)?;
+        }
+        let Some(preview) = ask(&action) else {
+            note(format_args!(
+                "warning: the sites have not checked this order. It may be refused, and it replaces \
+                 whatever is there when it is submitted. To avoid that, {}",
+                if self.unchecked { "leave out --unchecked" } else { advice }
+            ));
+            return Ok(action);
+        };
+        bind(cluster, action, preview)
+    }
+
+    fn sites(&self, cluster: &Cluster, genesis_file: &Path) -> Result<septet_client::Cluster> {
+        if let Some(file) = &self.cluster {
+            let sites = septet_client::Cluster::load(file)?;
+            ensure!(sites.origin == cluster.origin, "{} is of another zone", file.display());
+            return Ok(sites);
+        }
+        let usual = [genesis_file.with_file_name("cluster.json"), "cluster.json".into()];
+        let mut found = usual.iter().flat_map(septet_client::Cluster::load);
+        let found = found.find(|sites| sites.origin == cluster.origin);
+        Ok(found.unwrap_or_else(|| roster::sites_at(cluster, &cluster.genesis.sites)))
+    }
+}
+
+/// Fails if the genesis file alone shows that `action` could never take effect.
+pub(super) fn check_offline(cluster: &Cluster, action: &Action) -> Result<()> {
+    let (count, operators) = (cluster.genesis.sites.len(), &cluster.genesis.operators);
+    match action {
+        Action::ReplaceSite(SiteCard { id: site, .. })
+        | Action::CancelReplacement { site }
+        | Action::ChangeAdministrator { site, .. } => ensure!(
+            (1..=count).contains(&usize::from(*site)),
+            "there is no site {site}: this cluster has sites 1 to {count}, and their number cannot change"
+        ),
+        Action::ChangeOperator(new) if operators.iter().all(|old| old.name != new.name) => {
+            return Err(Objection::NoSuchOperator).context(REFUSED);
+        }
+        _ => {}
+    }
+    ensure!(
+        borsh::object_length(action)? + OVERHEAD_BYTES <= Mandate::MAX_BYTES,
+        "with its approvals the order would have over {} bytes",
+        Mandate::MAX_BYTES
+    );
+    action.check_form(&cluster.origin).context(REFUSED)
+}
+
+/// `action`, bound to what it replaces if the cluster's level permits that.
+fn bind(cluster: &Cluster, action: Action, preview: Preview) -> Result<Action> {
+    let Preview { level, decision, prior, .. } = preview;
+    action.check_level(cluster, level).context(REFUSED)?;
+    decision.context(REFUSED)?;
+    if let Action::SetRecords { name, rtype, data, .. } = &action
+        && data.is_empty()
+    {
+        let is_absent = matches!(prior, Some(Prior::Records { count: 0, .. }));
+        ensure!(!is_absent, "{name} has no {rtype} records to delete");
+        ensure!(
+            level >= Level::V7 || rtype != "NS",
+            "at level {level} any registrar could then register {name} Order raise-level {} first, \
+             or add --unchecked if the name is to be free",
+            Level::V7
+        );
+    }
+    Ok(match prior.filter(|_| level >= Level::V7) {
+        Some(prior) => Action::IfUnchanged { prior, order: action.into() },
+        None => action,
+    })
+}

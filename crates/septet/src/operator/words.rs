@@ -1,0 +1,161 @@
+//! From an action to words.
+//!
+//! Rule: an order changes nothing that these words leave out.
+
+use super::raise_level;
+use crate::{
+    import,
+    text::{date, printable},
+};
+use anyhow::{Context, Result};
+use domain::base::iana::Rtype;
+use septet_ledger::{
+    Cluster, Quota, SiteCard,
+    operators::{Action, Operator, Prior},
+};
+use septet_zone::{Name, import::typed_record, rdata_text};
+
+/// The records of an order, one a line. Its file may have been written by hand, so its text is
+/// never shown in their place.
+fn records(origin: &Name, name: &str, rtype: &str, ttl: u32, data: &[String]) -> Result<String> {
+    let name = import::parse_name(name)?;
+    let rtype: Rtype = rtype.parse().ok().context("that is no record type")?;
+    let owner = printable(&name.fmt_with_dot().to_string());
+    let mut words = match data {
+        [] => format!("delete the {rtype} records of {owner}"),
+        _ => format!("make these the only {rtype} records of {owner}"),
+    };
+    for data in data {
+        let data = rdata_text(&typed_record(origin, &name, ttl, rtype, data)?);
+        words += &format!("\n    {owner} {ttl} IN {rtype} {data}");
+    }
+    if rtype == Rtype::SOA {
+        words += "\n    but with the zone's own next serial";
+    }
+    if rtype == Rtype::NS && name != *origin {
+        words += match data {
+            [] => {
+                "\n    from level 7 on it stays the registry's, and its glue stays in the zone, signed"
+            }
+            _ => "\n    the addresses at and below it are then its glue",
+        };
+    }
+    Ok(words)
+}
+
+/// All of an action, for one who is to approve it. Its author must not steer the terminal.
+pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
+    let keyed = |r: &septet_ledger::Registrar| {
+        format!("{}, who signs as {}, the key {}", r.name, r.sig0_name, hex::encode(r.public_key))
+    };
+    let words = match action {
+        Action::IfUnchanged { prior, order } => {
+            return format!(
+                "{}\n    provided that {}",
+                describe(order, cluster),
+                printable(&condition(prior))
+            );
+        }
+        Action::Disown { name } => format!("let any registrar register {}", as_read(name)),
+        Action::AddRegistrar(new) => format!("admit, and give to registrar {}", keyed(new)),
+        Action::ChangeKey(new) => format!("void the old key, and give to {}", keyed(new)),
+        Action::Suspend { registrar } => format!("suspend registrar {registrar}"),
+        Action::Reinstate { registrar } => format!("reinstate registrar {registrar}"),
+        Action::SetQuota { registrar, quota: Quota { growth_mib, outcomes } } => format!(
+            "allow {} {growth_mib} MiB of growth and {outcomes} remembered outcomes",
+            registrar.as_ref().map_or("each registrar without a quota of its own".into(), |name| {
+                format!("registrar {name}, whatever the default quota is or becomes,")
+            })
+        ),
+        Action::Move { delegation, to: None } => {
+            format!("move {} to the registry", as_read(delegation))
+        }
+        Action::Move { delegation, to: Some(to) } => {
+            format!("move {} to registrar {to}", as_read(delegation))
+        }
+        Action::SetRecords { name, rtype, ttl, data } => {
+            match records(&cluster.origin, name, rtype, *ttl, data) {
+                Ok(words) => return words,
+                Err(error) => format!("set records that the log will refuse: {error:#}"),
+            }
+        }
+        Action::RaiseLevel { level, without } => raise_level::describe(*level, without),
+        Action::Freeze => "freeze all updates".into(),
+        Action::Thaw => "thaw updates".into(),
+        Action::TakeDateBack { not_before_s, .. } => format!(
+            "take the log back to the sites' date, which must be {} or later, and sign the zone anew",
+            date((*not_before_s).into())
+        ),
+        Action::ReplaceSite(card) => {
+            format!("give a share of the zone key to a new {}", site(card))
+        }
+        Action::CancelReplacement { site } => format!("cancel the replacement of site {site}"),
+        Action::ChangeOperator(Operator { name, public_key }) => {
+            format!("void the key of operator {name}, and trust {}", hex::encode(public_key))
+        }
+        Action::ChangeAdministrator { site, public_key } => format!(
+            "void the key of site {site}'s administrator, and trust {}",
+            hex::encode(public_key)
+        ),
+        Action::Renew { estate, step, signed_at_s, signers } => format!(
+            "have sites {signers:?} sign all of estate {} anew, as of {} (step {step})",
+            hex::encode(estate),
+            date(*signed_at_s)
+        ),
+        Action::Refound { estate, step, sites, operators }
+        | Action::RefoundAbove { estate, step, sites, operators, .. } => {
+            let above = match action {
+                Action::RefoundAbove { serial, .. } => format!(", above serial {serial}"),
+                _ => String::new(),
+            };
+            let first = format!(
+                "deal the zone key and estate {} (step {step}{above}) to",
+                hex::encode(estate)
+            );
+            let operator =
+                |o: &Operator| format!("operator {}: key {}", o.name, hex::encode(o.public_key));
+            let delays = (cluster.genesis.delays_for(sites) != cluster.genesis.settings.delays)
+                .then(|| {
+                    "the sites have moved, so each delay in the table becomes its longest".into()
+                });
+            let lines = sites.iter().map(site).chain(operators.iter().map(operator)).chain(delays);
+            return lines.fold(first, |all, line| format!("{all}\n    {}", printable(&line)));
+        }
+    };
+    printable(&words)
+}
+
+/// An approver checks the card's digest with whoever runs that site.
+fn site(card: &SiteCard) -> String {
+    let SiteCard { id, host, dns_port, http_port, peer_port, administrator, .. } = card;
+    format!(
+        "site {id}: card {}, at {host} with ports {dns_port}, {http_port} and {peer_port}, and \
+         administrator's key {}",
+        crate::site::card_digest(card),
+        hex::encode(administrator)
+    )
+}
+
+/// A name as the log will read it, whatever escapes its text has.
+fn as_read(text: &str) -> String {
+    import::parse_name(text).map_or(text.into(), |name| name.fmt_with_dot().to_string())
+}
+
+fn condition(prior: &Prior) -> String {
+    match prior {
+        Prior::Records { ttl: None, .. } => "it still has no such records".into(),
+        Prior::Records { ttl: Some(ttl), count, .. } => {
+            format!("it still has the same records of that type: {count}, with TTL {ttl}")
+        }
+        Prior::Owner(None) => "it is still the registry's".into(),
+        Prior::Owner(Some(registrar)) => format!("it still belongs to registrar {registrar}"),
+        Prior::Quota(Quota { growth_mib, outcomes }) => {
+            format!("the quota is still {growth_mib} MiB and {outcomes} outcomes")
+        }
+        Prior::Key(key) => format!("the old key is still {}", hex::encode(key)),
+        Prior::Machine { host, administrator, .. } => format!(
+            "the machine that goes is still that at {host}, with administrator's key {}",
+            hex::encode(administrator)
+        ),
+    }
+}

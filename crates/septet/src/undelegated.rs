@@ -1,0 +1,55 @@
+//! Which names of an import have an owner and no delegation.
+
+use crate::owners::Owners;
+use septet_zone::{
+    Draft, Imported, Name, Owner, Place, names,
+    seal::SEAL_LABEL,
+    undelegated::{Undelegated, above_orphan_glue, hosts_by_name},
+};
+use std::collections::BTreeSet;
+
+/// Those that the owners file lists, and those above orphan glue, in canonical order.
+pub(crate) fn find(origin: &Name, zone: &Imported, owners: &Owners) -> Vec<Undelegated> {
+    let draft = Draft::new(origin.clone(), zone.trie.clone());
+    let hosts = hosts_by_name(draft.leaves());
+    let mut found = owners.take_unused(|name, owner, is_explicit| {
+        names::check(&name.as_slice()[..name.len() - origin.len()], origin.len()).ok()?;
+        let hosts = match (draft.find(&name), hosts.get(&name)) {
+            (Place::EmptyNonTerminal, Some(hosts)) => hosts.clone(),
+            // The line may only be left over from a name that was deleted.
+            _ if !is_explicit => return None,
+            (_, Some(hosts)) => hosts.clone(),
+            (Place::Absent, None) => BTreeSet::new(),
+            (Place::Registry(_) | Place::EmptyNonTerminal, None)
+                if owner == Owner::REGISTRY
+                    && name != *origin
+                    && !name.as_slice().starts_with(SEAL_LABEL) =>
+            {
+                hosts_within(&draft, &name)
+            }
+            _ => return None,
+        };
+        Some(Undelegated { name, owner, hosts })
+    });
+
+    // An export lists each registrar's names, so what it leaves out is the registry's own data.
+    let default_owner = if zone.was_sealed { Owner::REGISTRY } else { Owner(1) };
+    let mut unlisted = above_orphan_glue(|| draft.leaves(), default_owner);
+    let taken: BTreeSet<Name> = found.iter().flat_map(|it| it.name.iter_suffixes()).collect();
+    unlisted.retain(|it| !taken.contains(&it.name));
+    found.extend(unlisted);
+    found.sort_by(|a, b| a.name.cmp(&b.name));
+    found
+}
+
+/// The names at or below `top` that have records of any type.
+fn hosts_within(zone: &Draft, top: &Name) -> BTreeSet<Name> {
+    if zone.leaf(top.as_slice()).is_some_and(|leaf| leaf.children() == 0) {
+        return [top.clone()].into();
+    }
+    let leaves = zone
+        .leaves()
+        .filter(|it| it.name().ends_with(top.as_slice()) && !it.is_empty_non_terminal());
+    let names = leaves.flat_map(|leaf| Name::from_octets(leaf.name().to_vec().into()));
+    names.filter(|name| name.ends_with(top)).collect()
+}

@@ -1,0 +1,59 @@
+//! A proof of all entries under one prefix, from which none can be left out.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::prefix::bit;
+use super::{Hash, KEY_BITS, Prefix, Subtree, Trie, hash, read_at_most};
+
+/// The entries under a prefix, and the hashes beside the way down to them, the highest first.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Excerpt {
+    #[borsh(deserialize_with = "read_at_most::<KEY_BITS, _>")]
+    siblings: Vec<Hash>,
+    chunk: Vec<u8>,
+}
+
+impl Excerpt {
+    /// What `trie` has under `prefix`.
+    pub fn of(trie: &Trie, prefix: Prefix) -> Self {
+        let (key, mut span, mut siblings) = (prefix.first(), trie.span(Prefix::ALL), Vec::new());
+        // A lone entry has no inner hashes above it, so the way may end early.
+        while siblings.len() < prefix.bits() && span.has_several() {
+            let (halves, side) = (span.halves(), usize::from(bit(&key, siblings.len()) == 1));
+            siblings.push(halves[1 - side].hash());
+            span = halves[side];
+        }
+        Self { chunk: trie.chunk(Prefix::new(&key, siblings.len())), siblings }
+    }
+
+    /// Exactly the entries under `prefix` of the trie with this `root`, unless it is false.
+    pub fn verify(&self, root: &Hash, prefix: Prefix) -> Option<Trie> {
+        let (key, depth) = (prefix.first(), self.siblings.len());
+        let part = Subtree::decode(Prefix::new(&key, depth), &self.chunk).ok()?;
+        let is_true =
+            depth <= prefix.bits() && hash::climb(part.hash(), &key, &self.siblings) == *root;
+        is_true.then(|| Trie::default().graft(Trie::default().graft(part).subtree(prefix)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_proves_every_prefix_and_no_entry_can_be_left_out() {
+        let keys = [[0x10; 20], [0x7c; 20], [0x7d; 20], [0x7e; 20], [0xc0; 20]];
+        let trie_of = |set: usize| {
+            let picked = keys.iter().enumerate().filter(|(k, _)| set >> k & 1 == 1);
+            Trie::from_sorted(picked.map(|(_, key)| (*key, [1])))
+        };
+        for (set, bits) in (0..32).flat_map(|set| [4, 7, 8].map(|bits| (set, bits))) {
+            let (trie, prefix) = (trie_of(set), Prefix::new(&keys[1], bits));
+            let proven = Excerpt::of(&trie, prefix).verify(&trie.root(), prefix).unwrap();
+            assert!(proven.iter().eq(trie.iter().filter(|(key, _)| prefix.contains(key))));
+            let chunk = Excerpt::of(&trie_of(set & !2), prefix).chunk;
+            let short = Excerpt { chunk, ..Excerpt::of(&trie, prefix) };
+            assert_eq!(short.verify(&trie.root(), prefix).is_some(), set & 2 == 0);
+        }
+    }
+}

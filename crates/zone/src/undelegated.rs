@@ -1,0 +1,116 @@
+//! Names that have an owner and no delegation.
+//!
+//! Every leaf of a served zone is a link of the NSEC3 chain, so such a name has no leaf, and the
+//! ledger keeps it. Its glue stays in the zone as ordinary signed addresses: *orphan glue*.
+//!
+//! An import hands these names to the ledger as extra entries of its trie, which the zone's digest
+//! in the genesis file then covers. The first block takes them out, before anything is sealed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use domain::base::iana::Rtype;
+
+use crate::draft::is_address;
+use crate::trie::{Changes, Key};
+use crate::{Leaf, Name, Node, Owner, Record, Trie};
+
+/// The keys of the extra entries start so. No name has such a hash.
+const ENTRY_PREFIX: [u8; 12] = [0; 12];
+
+/// In an owners file, this word after a registrar says that the name is its own without a delegation.
+pub const KEYWORD: &str = "undelegated";
+
+/// A name with an owner and no delegation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Undelegated {
+    /// In lower case.
+    pub name: Name,
+    /// Who may delegate it.
+    pub owner: Owner,
+    /// The names at or below it that have records. A trie that is keyed by hash cannot list them.
+    pub hosts: BTreeSet<Name>,
+}
+
+/// An imported `zone` with an extra entry for each of `names`.
+pub fn attach(zone: &Trie, names: &[Undelegated]) -> Trie {
+    let entry = |(Undelegated { name, owner, hosts }, index): (&Undelegated, u64)| {
+        let mut key = Key::default();
+        key[ENTRY_PREFIX.len()..].copy_from_slice(&index.to_be_bytes());
+        let stub = |host: &Name| Record {
+            name: host.clone(),
+            rtype: Rtype::A,
+            ttl: 0,
+            rdata: Bytes::new(),
+        };
+        let node = Node {
+            owner: *owner,
+            glue: hosts.iter().map(stub).collect(),
+            ..Node::new(name.clone())
+        };
+        (key, Some(node.encode()))
+    };
+    zone.apply(&names.iter().zip(0..).map(entry).collect::<Changes>())
+}
+
+/// The name in an entry that [`attach`] has made.
+pub(crate) fn attached(key: &Key, value: &[u8]) -> Option<Undelegated> {
+    let Node { name, owner, glue, .. } =
+        key.starts_with(&ENTRY_PREFIX).then(|| Node::decode(value))?;
+    Some(Undelegated { name, owner, hosts: glue.into_iter().map(|stub| stub.name).collect() })
+}
+
+/// Each name at and below which there are only addresses, with the names that have them.
+pub fn hosts_by_name<'a>(leaves: impl Iterator<Item = Leaf<'a>>) -> BTreeMap<Name, BTreeSet<Name>> {
+    let has_only_addresses = |leaf: &Leaf| {
+        !leaf.is_delegation() && !leaf.is_seal() && leaf.rrsets().all(|it| is_address(it.rtype))
+    };
+    let mut leaves = Vec::from_iter(leaves.filter(has_only_addresses));
+    leaves.sort_by_key(|leaf| leaf.name().len());
+    let (mut found, mut children) =
+        (BTreeMap::new(), BTreeMap::<Name, (u32, BTreeSet<Name>)>::new());
+    for leaf in leaves.into_iter().rev() {
+        let name =
+            Name::from_octets(Bytes::copy_from_slice(leaf.name())).expect("a leaf has a name");
+        let (count, mut hosts) = children.remove(&name).unwrap_or_default();
+        if count == leaf.children() {
+            hosts.extend(leaf.rrsets().next().map(|_| name.clone()));
+            let siblings = children.entry(name.parent().expect("the apex has an SOA")).or_default();
+            siblings.0 += 1;
+            siblings.1.extend(hosts.iter().cloned());
+            found.insert(name, hosts);
+        }
+    }
+    found
+}
+
+/// The highest names that have no records, and below them only addresses, of which a delegation
+/// uses one and the apex none. If all of them are used the name is `registrar`'s. Otherwise it may
+/// be a name such as `nic`, and is the registry's.
+pub fn above_orphan_glue<'a, I: Iterator<Item = Leaf<'a>>>(
+    leaves: impl Fn() -> I,
+    registrar: Owner,
+) -> Vec<Undelegated> {
+    let all = hosts_by_name(leaves());
+    let is_highest = |name: &Name| name.parent().is_some_and(|parent| !all.contains_key(&parent));
+    let highest = || all.iter().filter(|(name, hosts)| is_highest(name) && !hosts.contains(*name));
+    let hosts: BTreeSet<&[u8]> =
+        highest().flat_map(|(_, hosts)| hosts).map(|it| it.as_slice()).collect();
+    let (mut of_apex, mut used) = (BTreeSet::new(), BTreeSet::new());
+    for leaf in leaves().take_while(|_| !hosts.is_empty()) {
+        let servers = leaf.rrset(Rtype::NS).into_iter().flat_map(|rrset| rrset.rdatas());
+        let users = if leaf.is_delegation() { &mut used } else { &mut of_apex };
+        users.extend(servers.filter(|server| hosts.contains(server)));
+    }
+    let judge = |(name, hosts): (&Name, &BTreeSet<Name>)| {
+        let count =
+            |set: &BTreeSet<&[u8]>| hosts.iter().filter(|it| set.contains(it.as_slice())).count();
+        let owner = if count(&used) == hosts.len() { registrar } else { Owner::REGISTRY };
+        (count(&used) > 0 && count(&of_apex) == 0).then(|| Undelegated {
+            name: name.clone(),
+            owner,
+            hosts: hosts.clone(),
+        })
+    };
+    highest().filter_map(judge).collect()
+}
