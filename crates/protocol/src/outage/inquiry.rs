@@ -278,6 +278,13 @@ impl Tally {
         Finding::Outage(until, pledged)
     }
 
+    /// The facts that more than f sites do not leave in no doubt. None if so many know better.
+    pub(super) fn doubted_by_more_than_f(&self, own: Position, now: Duration) -> Option<BTreeSet<Fact>> {
+        let (knowing_better, pledges) = self.sort(own, now);
+        let needed = (pledges.len() + knowing_better).saturating_sub(self.faults);
+        (knowing_better <= self.faults).then(|| own.doubted(&doubts_of(&pledges), Quota::any(needed)))
+    }
+
     /// For a site that is told to serve: it heeds only those that pledge or know better.
     fn without_the_others(&self, own: Position, now: Duration) -> Pledged {
         let (knowing_better, pledges) = self.sort(own, now);

@@ -33,6 +33,7 @@ mod pledges;
 mod quota;
 mod stale;
 mod view;
+mod withdrawn;
 
 pub use doubts::{Change, Doubts, MAX_BLOCKS};
 pub use inquiry::{Finding, Inquiry, Pledged, Position, Tally, Word};
@@ -41,6 +42,7 @@ pub use message::{Answer, Encoded, Question, Witness};
 pub use pledges::Pledges;
 pub use stale::{KnownSeals, Proven, Seals, Superseded};
 pub use view::Conclusion;
+pub use withdrawn::{Holding, Withdrawn};
 
 /// What an operator chooses about answers that are, or might be, out of date.
 #[derive(Clone, Copy, Debug, Default)]
