@@ -71,6 +71,8 @@ pub enum Order {
     Problems(Vec<Problem>),
     /// The site's administrator vouches that its disk was not restored.
     ConfirmDisk,
+    /// The site has withdrawn for a rescue, and will start no replica again.
+    PledgeForGood,
     /// Stop answering, give the leases back and end.
     Retire,
 }

@@ -43,19 +43,22 @@ pub enum Request {
     EraseFork,
     /// Take the administrator's word that the site's disk was not restored.
     ConfirmDisk,
+    /// Leave the cluster for good. The replica runs on until it is stopped, and tells its peers.
+    Withdraw,
 }
 
 /// Is told what is going on and, if that is known, which fraction of it is done.
 pub type OnProgress<'a> = &'a mut dyn FnMut(&str, Option<f64>);
 
 impl Request {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::Start,
         Self::Stop,
         Self::Recover { cold: false },
         Self::Recover { cold: true },
         Self::EraseFork,
         Self::ConfirmDisk,
+        Self::Withdraw,
     ];
 
     fn word(self) -> &'static str {
@@ -66,6 +69,7 @@ impl Request {
             Self::Recover { cold: true } => "recover-cold",
             Self::EraseFork => "erase-fork",
             Self::ConfirmDisk => "confirm-disk",
+            Self::Withdraw => "withdraw",
         }
     }
 

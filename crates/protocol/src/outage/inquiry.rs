@@ -182,8 +182,10 @@ impl Tally {
     }
 
     fn recent(&self, now: Duration) -> impl Iterator<Item = (Site, &Word)> {
-        let is_recent = move |at: Duration| now < at + self.timing.silence;
-        self.words.iter().filter(move |it| is_recent(it.1.0)).map(|(site, it)| (*site, &it.1))
+        let is_recent = move |(at, word): &(Duration, Word)| {
+            now < *at + self.timing.silence || matches!(word, Word::Pledges(Duration::MAX, _))
+        };
+        self.words.iter().filter(move |it| is_recent(it.1)).map(|(site, it)| (*site, &it.1))
     }
 
     /// Whether there is no outage, whatever the other sites may say.
@@ -279,10 +281,15 @@ impl Tally {
     }
 
     /// The facts that more than f sites do not leave in no doubt. None if so many know better.
-    pub(super) fn doubted_by_more_than_f(&self, own: Position, now: Duration) -> Option<BTreeSet<Fact>> {
+    pub(super) fn doubted_by_more_than_f(
+        &self,
+        own: Position,
+        now: Duration,
+    ) -> Option<BTreeSet<Fact>> {
         let (knowing_better, pledges) = self.sort(own, now);
         let needed = (pledges.len() + knowing_better).saturating_sub(self.faults);
-        (knowing_better <= self.faults).then(|| own.doubted(&doubts_of(&pledges), Quota::any(needed)))
+        (knowing_better <= self.faults)
+            .then(|| own.doubted(&doubts_of(&pledges), Quota::any(needed)))
     }
 
     /// For a site that is told to serve: it heeds only those that pledge or know better.

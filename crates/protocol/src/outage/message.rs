@@ -38,12 +38,18 @@ pub enum Answer {
     Pledges([u8; 64], Option<Bytes>),
     /// A handover that has no seal yet has ended the asker's epoch, as this finalization shows.
     HandedOver(Bytes),
+    /// As `Pledges`, from a site that has withdrawn for a rescue. It never releases another version, so
+    /// this still counts when the site has fallen silent.
+    PledgesForGood([u8; 64], Option<Bytes>),
 }
 
 impl Answer {
     /// What of it has no fixed size.
     pub fn size_bytes(&self) -> usize {
-        if let Self::Pledges(_, Some(doubts)) = self { doubts.len() } else { 0 }
+        match self {
+            Self::Pledges(_, Some(doubts)) | Self::PledgesForGood(_, Some(doubts)) => doubts.len(),
+            _ => 0,
+        }
     }
 }
 
@@ -60,19 +66,36 @@ impl Encoded {
 
     /// Signs them for one question.
     pub fn pledge(&self, question: &Question, key: &SigningKey) -> Answer {
-        let signature = key.sign(&signed(question, &self.0)).to_bytes();
-        Answer::Pledges(signature, (question.known != Some(self.0)).then(|| self.1.clone()))
+        Answer::Pledges(self.sign(FOR_A_LEASE, question, key), self.unless_known(question))
+    }
+
+    /// The same for a site that has withdrawn.
+    pub fn pledge_for_good(&self, question: &Question, key: &SigningKey) -> Answer {
+        Answer::PledgesForGood(self.sign(FOR_GOOD, question, key), self.unless_known(question))
+    }
+
+    fn sign(&self, term: &str, question: &Question, key: &SigningKey) -> [u8; 64] {
+        key.sign(&signed(term, question, &self.0)).to_bytes()
+    }
+
+    fn unless_known(&self, question: &Question) -> Option<Bytes> {
+        (question.known != Some(self.0)).then(|| self.1.clone())
     }
 }
 
-fn signed(question: &Question, digest: &Hash) -> [u8; 32] {
-    blake3::derive_key("septet 1 pledge", &encode(&(question.nonce, digest)))
+const FOR_A_LEASE: &str = "septet 1 pledge";
+const FOR_GOOD: &str = "septet 1 pledge for good";
+
+fn signed(term: &str, question: &Question, digest: &Hash) -> [u8; 32] {
+    blake3::derive_key(term, &encode(&(question.nonce, digest)))
 }
 
 /// The asker's side of its exchanges with one site.
 #[derive(Default)]
 pub struct Witness {
     known: Option<(Hash, Arc<Doubts>)>,
+    /// The incarnation that has pledged for good, and its doubts.
+    for_good: Option<(Identity, Arc<Doubts>)>,
 }
 
 impl Witness {
@@ -91,18 +114,28 @@ impl Witness {
         answer: Option<Answer>,
         until: Duration,
     ) -> Word {
-        match answer {
-            Some(Answer::Vouches) => Word::Vouches,
-            Some(Answer::Pledges(signature, doubts)) => self
-                .check(question, successors, signature, doubts)
-                .map_or(Word::Abstains, |doubts| Word::Pledges(until, doubts)),
-            Some(Answer::Abstains | Answer::HandedOver(_)) => Word::Abstains,
-            None => Word::Nothing,
-        }
+        // Its site may have got a new machine since.
+        self.for_good.take_if(|(giver, _)| answer.is_some() || *giver != question.to);
+        let pledged = match answer {
+            Some(Answer::Vouches) => return Word::Vouches,
+            Some(Answer::Pledges(signature, doubts)) => {
+                self.check(FOR_A_LEASE, question, successors, signature, doubts)
+            }
+            Some(Answer::PledgesForGood(signature, doubts)) => {
+                let doubts = self.check(FOR_GOOD, question, successors, signature, doubts);
+                doubts.inspect(|doubts| self.for_good = Some((question.to, doubts.clone())))
+            }
+            Some(Answer::Abstains | Answer::HandedOver(_)) => None,
+            None if self.for_good.is_none() => return Word::Nothing,
+            None => self.for_good.clone().map(|(_, doubts)| doubts),
+        };
+        let until = if self.for_good.is_some() { Duration::MAX } else { until };
+        pledged.map_or(Word::Abstains, |doubts| Word::Pledges(until, doubts))
     }
 
     fn check(
         &mut self,
+        term: &str,
         question: &Question,
         successors: &[Identity],
         signature: [u8; 64],
@@ -117,7 +150,7 @@ impl Witness {
         let (digest, doubts) = self.known.as_ref()?;
         let giver = successors.iter().find(|it| doubts.roster.contains(it)).unwrap_or(&question.to);
         let key = VerifyingKey::from_bytes(giver).ok()?;
-        key.verify_strict(&signed(question, digest), &Signature::from(signature)).ok()?;
+        key.verify_strict(&signed(term, question, digest), &Signature::from(signature)).ok()?;
         Some(doubts.clone())
     }
 }
@@ -161,6 +194,31 @@ mod tests {
                 other => other,
             }));
         }
+    }
+
+    #[test]
+    fn only_a_pledge_that_was_signed_for_good_outlasts_its_giver() {
+        let key = SigningKey::from_bytes(&[1; 32]);
+        let doubts = Encoded::of(&Doubts {
+            position: Position { height: 5, serial: 1, epoch: 0 },
+            roster: Vec::new(),
+            leaving: None,
+            has_lost_votes: false,
+            is_disk_confirmed: true,
+            changes: Vec::new(),
+        });
+        let question = Witness::default().question(key.verifying_key().to_bytes(), 0, [1; 16]);
+        let outlasts = |answers: &[Answer]| {
+            let mut witness = Witness::default();
+            let answers = answers.iter().cloned().map(Some).chain([None]);
+            let words = answers.map(|it| witness.hear(&question, &[], it, Duration::ZERO));
+            matches!(Vec::from_iter(words)[..], [.., Word::Pledges(Duration::MAX, _)])
+        };
+        let (plain, for_good) =
+            (doubts.pledge(&question, &key), doubts.pledge_for_good(&question, &key));
+        let Answer::Pledges(signature, bytes) = plain.clone() else { unreachable!() };
+        assert!(!outlasts(&[plain]) && !outlasts(&[Answer::PledgesForGood(signature, bytes)]));
+        assert!(!outlasts(&[for_good.clone(), Answer::Vouches]) && outlasts(&[for_good]));
     }
 
     /// Key 1 is asked, and has been replaced by key 2.

@@ -114,6 +114,11 @@ impl Standing {
         self.pledges.lock().admit(fenced, now)
     }
 
+    /// Its site has withdrawn, and will start no replica again.
+    pub fn pledge_for_good(&self) {
+        self.pledges.lock().are_for_good = true;
+    }
+
     /// The new [`Lineup`] is on disk.
     pub fn end_hold_for_lineup(&self) {
         self.pledges.lock().last_noted = None;
@@ -177,7 +182,11 @@ impl Standing {
         }
         let is_meant =
             if epoch > question.epoch { is_in_force } else { question.to == self.node.identity };
+        let is_for_good = self.pledges.lock().are_for_good;
         match is_meant.then(|| self.pledge())? {
+            Some(offer) if is_for_good => {
+                Some(offer.doubts.pledge_for_good(question, offer.keyring.identity()))
+            }
             Some(offer) => Some(offer.doubts.pledge(question, offer.keyring.identity())),
             None if self.is_unsure.get() || self.released.get() == 0 => {
                 (!self.is_faulty()).then_some(Answer::Abstains)
@@ -349,7 +358,9 @@ impl Watcher {
                 .await;
             let answer = match reply {
                 // Its heights and serials are those of another history.
-                Ok(Reply::Pledge(Answer::Pledges(..))) if self.peers.is_forked_peer(site, &to) => {
+                Ok(Reply::Pledge(Answer::Pledges(..) | Answer::PledgesForGood(..)))
+                    if self.peers.is_forked_peer(site, &to) =>
+                {
                     None
                 }
                 Ok(Reply::Pledge(Answer::HandedOver(proof))) if wants_proof => {

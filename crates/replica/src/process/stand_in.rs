@@ -341,7 +341,7 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                     }
                     std::process::exit(0);
                 }
-                Order::Ticket(_) | Order::Alone | Order::ConfirmDisk => {}
+                Order::Ticket(_) | Order::Alone | Order::ConfirmDisk | Order::PledgeForGood => {}
             }
         }
         // What it has not read by then waits in the sockets for the incarnation's next process.

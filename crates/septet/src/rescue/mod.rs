@@ -59,6 +59,9 @@ pub enum Command {
         /// The site is not withdrawing, so ask no other
         #[arg(long)]
         only_read: bool,
+        /// The replica is running, so only check that the site may withdraw
+        #[arg(long)]
+        only_check: bool,
     },
     /// Work out the cluster's last state, its estate, from all survivors' testimonies
     Settle {
@@ -176,7 +179,8 @@ pub fn run(command: Command) -> Result<()> {
             }
             withdraw::run(&at.dir, &out, &losses)
         }
-        Command::Examine { at, losses, only_read } => {
+        Command::Examine { at, losses, only_check: true, .. } => withdraw::check(&at.dir, &losses),
+        Command::Examine { at, losses, only_read, .. } => {
             withdraw::examine(&at.dir, (!only_read).then_some(&losses))
         }
         Command::Settle { at, testimonies, drop_own } => {

@@ -3,6 +3,9 @@
 //! Rule: a site testifies only after it has left. Once f + 1 have, the others are too few to
 //! finalize a block, so nothing can be saved that the testimonies lack.
 //!
+//! A site that is running withdraws before it is stopped. Its replica then pledges for good, so that
+//! the other survivors keep the three pledges that they need to answer.
+//!
 //! Rule: a replica may have been broken into, so what it wrote is parsed only by a child process
 //! that is confined as a replica is. The parent, which loads the site key, signs the child's
 //! output as plain bytes.
@@ -20,14 +23,18 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use nix::unistd::{setgid, setgroups, setuid};
-use septet_replica::remains::Remains;
-use septet_warden::{SiteKey, files, tether};
+use septet_protocol::Timing;
+use septet_replica::{process::newest_version, remains::Remains};
+use septet_warden::{Folder, SiteKey, control::Request, files, tether};
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Seek, Write},
     os::fd::AsFd,
     path::Path,
+    process::Command,
 };
+
+const NO_SURVIVOR: &str = "this site holds no sealed zone, and so is no survivor";
 
 pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
     paths::ensure_free(out)?;
@@ -35,15 +42,19 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
     let Survivor { folder, config, .. } = &survivor;
     let key = SiteKey::load_checked(folder)?;
     survivor.check_steps()?;
-    if !folder.has_withdrawn()? {
+    let mut next = "start";
+    if !folder.has_withdrawn()? || !files::exists(&survivor.path(TESTIMONY))? {
         // A withdrawal cannot be undone, and is of no use without a signed testimony.
         key.test()?;
-        let _lock = folder.lock()?;
         // An old copy may lie under the mount point, and a testimony is given only once.
         septet_warden::check_volumes(folder)?;
+        let lock = folder.lock();
+        if let Err(in_use) = &lock {
+            ensure!(withdraw_while_running(&survivor, losses)?, "{in_use:#}");
+            next = "restart";
+        }
         store_testimony(&survivor, losses)?;
         folder.withdraw()?;
-        survivor.note_step();
     }
     let path = survivor.path(TESTIMONY);
     let mut stored =
@@ -52,24 +63,51 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
     stored.rewind()?;
     files::write_with(out, |file| io::copy(&mut stored, file).and(file.write_all(&signature)))?;
     say(format_args!("site {} has withdrawn", config.id));
-    say("next: start the site, which then only serves; send the testimony to every other survivor");
+    say(format_args!(
+        "next: {next} the site, which then only serves; send the testimony to every other survivor"
+    ));
     Ok(())
 }
 
-/// Has a child process [`examine`] the site, and stores what that prints.
-fn store_testimony(survivor: &Survivor, Losses { lost, hostile }: &Losses) -> Result<()> {
+/// Has the warden note the withdrawal, and then stop its replica. False if no warden runs.
+fn withdraw_while_running(survivor: &Survivor, losses: &Losses) -> Result<bool> {
+    let Survivor { folder, config, cluster } = survivor;
+    let is_safe =
+        || anyhow::Ok(examination(survivor, losses).arg("--only-check").status()?.success());
+    ensure!(folder.has_withdrawn()? || is_safe()?, "site {} has not withdrawn", config.id);
+    if Request::Withdraw.send(folder, &mut |_, _| {})?.is_none() {
+        return Ok(false);
+    }
+    // Its peers ask for a pledge many times in this.
+    std::thread::sleep(Timing::new(&cluster.genesis.settings).silence);
+    Ok(Request::Stop.send(folder, &mut |_, _| {})?.is_some())
+}
+
+fn examination(survivor: &Survivor, Losses { lost, hostile }: &Losses) -> Command {
     let mut command = tether::command(Path::new("/proc/self/exe"));
     command.args(["rescue", "examine", "--dir"]).arg(survivor.folder.path());
     for (option, sites) in [("--lost", lost), ("--hostile", hostile)] {
         command.args(sites.iter().map(|site| format!("{option}={site}")));
     }
+    command
+}
+
+/// Has a child process [`examine`] the site, and stores what that prints.
+fn store_testimony(survivor: &Survivor, losses: &Losses) -> Result<()> {
+    let (mut command, has_withdrawn) =
+        (examination(survivor, losses), survivor.folder.has_withdrawn()?);
+    command.args(has_withdrawn.then_some("--only-read"));
     files::create_private_dir(&survivor.path(""))?;
     let mut has_refused = false;
     let written = files::write_with(&survivor.path(TESTIMONY), |file| {
         has_refused = !command.stdout(file.try_clone()?).status()?.success();
         if has_refused { Err(io::ErrorKind::Other.into()) } else { Ok(()) }
     });
-    ensure!(!has_refused, "site {} has not withdrawn: start its warden again", survivor.config.id);
+    let advice = match has_withdrawn {
+        true => "has withdrawn, and has no testimony yet: run this again",
+        false => "has not withdrawn: start its warden again",
+    };
+    ensure!(!has_refused, "site {} {advice}", survivor.config.id);
     written
 }
 
@@ -79,20 +117,14 @@ pub fn examine(dir: &Path, losses: Option<&Losses>) -> Result<()> {
     let survivor = Survivor::before_withdrawal(dir)?;
     let check_disk = losses.map(|_| survivor.disk_check());
     let Survivor { folder, config, cluster } = survivor;
-    if let Some((user, group)) = files::other_owner(folder.path())? {
-        let became = setgroups(&[]).and_then(|()| setgid(group)).and_then(|()| setuid(user));
-        became.with_context(|| format!("cannot become user {user}, who owns the site"))?;
-    }
-    // No thread has been started yet, so this binds them all.
-    for gap in septet_warden::confine_to(&[folder.data_dir()], &[])? {
-        note(format_args!("warning: {}", gap.warning()));
-    }
+    let has_withdrawn = folder.has_withdrawn()?;
+    confine(&folder)?;
     let remains = Remains::read(&cluster, &folder.data_dir())?;
     check_disk.map_or(Ok(()), |check| check(&remains))?;
     let Remains { version, blocks, certificates, .. } = remains;
     let version = version.filter(|version| version.seal().claim.whole);
-    let version = version.context("this site holds no sealed zone, and so is no survivor")?;
-    if let Some(losses) = losses {
+    let version = version.context(NO_SURVIVOR)?;
+    if let Some(losses) = losses.filter(|_| !has_withdrawn) {
         safety::check_withdrawal(&cluster, &version.state().affairs.roster, config.id, losses)?;
         note(format_args!(
             "without sites {}, this one holds serial {} at height {}, and {} later blocks",
@@ -106,4 +138,25 @@ pub fn examine(dir: &Path, losses: Option<&Losses>) -> Result<()> {
     let testimony = Testimony { cluster: cluster.id, site, summary, blocks, certificates };
     let mut out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     Ok(bundle::write_to(&mut out, TESTIMONY, &testimony, version.state())?)
+}
+
+/// The child's part while the replica still runs: only checks that withdrawing is safe.
+pub fn check(dir: &Path, losses: &Losses) -> Result<()> {
+    let Survivor { folder, config, cluster } = Survivor::before_withdrawal(dir)?;
+    confine(&folder)?;
+    let folders = fs::read_dir(folder.data_dir())?.flatten().map(|entry| entry.path());
+    let version = newest_version(&cluster, folders.collect())?.context(NO_SURVIVOR)?;
+    safety::check_withdrawal(&cluster, &version.state().affairs.roster, config.id, losses)
+}
+
+fn confine(folder: &Folder) -> Result<()> {
+    if let Some((user, group)) = files::other_owner(folder.path())? {
+        let became = setgroups(&[]).and_then(|()| setgid(group)).and_then(|()| setuid(user));
+        became.with_context(|| format!("cannot become user {user}, who owns the site"))?;
+    }
+    // No thread has been started yet, so this binds them all.
+    for gap in septet_warden::confine_to(&[folder.data_dir()], &[])? {
+        note(format_args!("warning: {}", gap.warning()));
+    }
+    Ok(())
 }

@@ -5,7 +5,8 @@ use crate::{
     control::{Call, Request},
     machine::{Event, Reason},
 };
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail};
+use septet_ledger::handover::Order;
 use std::sync::Arc;
 use tracing::{info, warn};
 
@@ -14,6 +15,7 @@ impl Warden {
         let outcome = match call.request {
             Request::Start => self.start(),
             Request::Stop => Ok(self.stop()),
+            Request::Withdraw => self.withdraw(),
             Request::ConfirmDisk => self.confirm_disk(),
             Request::Recover { cold } => return self.recover(call, cold),
             Request::EraseFork => return self.recover(call, true),
@@ -46,6 +48,15 @@ impl Warden {
         self.folder.remove_pid_files();
         self.fail_calls("the site was stopped before the recovery had ended");
         if has_run { "the replica is stopped" } else { "no replica runs" }.into()
+    }
+
+    /// Rule: the withdrawal is on disk before the replica pledges for good.
+    fn withdraw(&mut self) -> Result<String> {
+        self.check_replica_runs_on_its_disk()
+            .context("stop its warden to withdraw without a replica")?;
+        self.folder.withdraw()?;
+        self.children.values().for_each(|child| child.order(&Order::PledgeForGood));
+        Ok("the site has withdrawn".into())
     }
 
     /// An operator who has changed the settings or the release wants a replica that runs on those.

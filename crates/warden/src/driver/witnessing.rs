@@ -39,6 +39,12 @@ impl Warden {
     /// For `septet site confirm-disk`. Rule: the administrator's word is never written to the site's
     /// own disk, where a snapshot would keep it.
     pub(super) fn confirm_disk(&mut self) -> Result<String> {
+        self.check_replica_runs_on_its_disk()?;
+        self.children.values().for_each(|child| child.order(&Order::ConfirmDisk));
+        Ok("its disk is confirmed".into())
+    }
+
+    pub(super) fn check_replica_runs_on_its_disk(&self) -> Result<()> {
         let active = self.machine.active();
         let disk = self.witness.with(|record| record.watermark(active).map(|it| it.disk));
         ensure!(
@@ -47,7 +53,6 @@ impl Warden {
         );
         ensure!(!self.children.is_empty(), "no replica runs: use `septet site start` first");
         ensure!(!self.mounts.has_stand_in, "its folders are not in place: mount them first");
-        self.children.values().for_each(|child| child.order(&Order::ConfirmDisk));
-        Ok("its disk is confirmed".into())
+        Ok(())
     }
 }
