@@ -12,6 +12,7 @@
 //! | [`sync`] | the transfer of versions, in both directions |
 //! | [`store`] | versions on disk |
 //! | [`Follower`] | all of those, put together |
+//! | [`Standby`] | a follower that answers queries without a lease |
 //!
 //! It calls the program that runs it through three traits: [`sync::Role`], [`sync::Control`] and [`Hooks`].
 
@@ -23,6 +24,7 @@ mod node;
 mod peers;
 mod problems;
 pub mod runtime;
+pub mod standby;
 pub mod store;
 pub mod sync;
 
@@ -32,3 +34,4 @@ pub use hooks::{Honest, Hooks};
 pub use node::Node;
 pub use peers::Peers;
 pub use problems::Problems;
+pub use standby::Standby;

@@ -76,7 +76,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     // A predecessor may still hold the ports. Without a report, the warden would blame this executable.
     let peer_ports = PeerPorts::bind(handout.config.peer_listen, &ports)
         .inspect_err(|_| drop(crate::scout::report(&Report::Started(Level::NEWEST))))?;
-    let (cluster, Handout { config, replaced, .. }) = (handout.cluster()?, handout);
+    let (cluster, Handout { config, replaced, predecessors, .. }) = (handout.cluster()?, handout);
     let memory_bytes = septet_warden::memory_bytes(&config)?;
     // Rule: no thread has been started yet, so this binds them all.
     if !options.unconfined {
@@ -89,6 +89,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     }
     septet_replica::process::run(Setup {
         replaced,
+        predecessors,
         cluster,
         site: config.id,
         incarnation: options.incarnation,

@@ -3,7 +3,7 @@
 
 use crate::{Config, Folder, SiteKey, files};
 use anyhow::{Context, Result, ensure};
-use septet_ledger::{Cluster, Genesis, Level, SiteCard};
+use septet_ledger::{Cluster, Genesis, Level, SiteCard, rescue::Predecessors};
 use septet_zone::ZoneKey;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -23,6 +23,9 @@ pub struct Handout {
     /// The highest level that the last pinned executable to have worked knows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pinned_max_level: Option<Level>,
+    /// From predecessors.json, which only a re-founded site has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predecessors: Option<Predecessors>,
 }
 
 /// A handout on its way to a replica.
@@ -42,7 +45,14 @@ impl Handout {
         let (config, genesis) = (Config::load(folder)?, folder.genesis()?);
         let (zone_key, replaced) =
             (folder.zone_key()?.map(|key| key.0), folder.replaced(&genesis)?);
-        Ok(Self { config, genesis, zone_key, replaced, pinned_max_level: None })
+        Ok(Self {
+            config,
+            genesis,
+            zone_key,
+            replaced,
+            pinned_max_level: None,
+            predecessors: folder.predecessors(),
+        })
     }
 
     /// Reads what [`Self::line`] gave.

@@ -306,6 +306,16 @@ impl Folder {
         files::write(&self.withdrawn_file(), warning)
     }
 
+    /// Where a re-founded site keeps the addresses of the cluster before it.
+    pub fn predecessors_file(&self) -> PathBuf {
+        self.0.join("predecessors.json")
+    }
+
+    /// What that file holds. A site runs without it.
+    pub fn predecessors(&self) -> Option<septet_ledger::rescue::Predecessors> {
+        files::read_json(&self.predecessors_file()).ok()
+    }
+
     fn withdrawn_file(&self) -> PathBuf {
         self.warden_dir().join("withdrawn")
     }

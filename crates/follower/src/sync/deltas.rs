@@ -249,7 +249,8 @@ impl Poller {
                 (transfers.chain.sealed.height(), transfers.chain.head.with(|h| h.version_height));
             ctx.sleep(transfers.node.timing.retry).await;
             // A replica that does not vote hears of no block, and its vote may wait for a version.
-            let expects_more = executed > height || !self.role.votes();
+            let expects_more =
+                executed > height || !self.role.votes() || transfers.knows_later_serial();
             if expects_more && transfers.chain.sealed.height() == height {
                 break;
             }

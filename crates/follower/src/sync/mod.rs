@@ -12,7 +12,6 @@ mod errands;
 pub mod forks;
 mod gateways;
 mod history;
-mod mirror;
 mod places;
 pub mod seal_watch;
 pub mod server;
@@ -28,7 +27,7 @@ pub use allowance::Allowance;
 pub use client::Source;
 pub use errands::repeat;
 pub use history::History;
-pub use mirror::{Mirror, ask as ask_blocking};
+
 pub use transfers::Transfers;
 pub use upcalls::{Bystander, Control, Role};
 

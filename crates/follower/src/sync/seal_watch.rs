@@ -10,8 +10,8 @@ use bytes::Buf;
 use commonware_macros::select;
 use commonware_runtime::{Sink, Stream};
 use domain::base::{Message, MessageBuilder, Name as DomainName, Rtype, UnknownRecordData};
-use futures::{StreamExt, stream::FuturesUnordered};
-use septet_ledger::{Site, SiteCard, Version};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use septet_ledger::{Site, SiteCard, Version, rescue::Predecessors};
 use septet_protocol::{
     outage::{Proven, Seals},
     wire::{Reply, Request},
@@ -20,7 +20,7 @@ use septet_zone::{Name, Seal, seal::SEAL_LABEL};
 use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
 /// From one question to the next, at a port that answers at once.
-pub const ASK_INTERVAL: Duration = Duration::from_millis(250);
+const ASK_INTERVAL: Duration = Duration::from_millis(250);
 /// Several times what [`Seals`] take.
 const MAX_REPLY_BYTES: usize = 64 << 10;
 
@@ -38,9 +38,26 @@ impl Transfers {
         }
     }
 
+    /// Also asks these sites for their seals, in place of those that were given before.
+    pub fn also_ask(&self, sites: Vec<SiteCard>) {
+        *self.further_sites.lock() = sites;
+    }
+
+    /// Those of its roster, and the [further ones](Self::also_ask).
+    pub fn known_sites(&self) -> Vec<SiteCard> {
+        let roster = self.chain.head.with(|head| head.affairs.roster.clone());
+        roster.cards().chain(&*self.further_sites.lock()).cloned().collect()
+    }
+
     /// See [`septet_protocol::outage::KnownSeals::proven`].
     pub fn proven(&self, own: &Version, covered: u32) -> Proven {
         self.known_seals.lock().proven(own, covered)
+    }
+
+    /// Whether it has heard of a seal of its log with a later serial than its newest version has.
+    pub fn knows_later_serial(&self) -> bool {
+        let own = self.chain.sealed.get();
+        own.is_some_and(|own| self.proven(&own, own.seal().claim.serial).has_later_serial())
     }
 
     /// The answer to a caller whose own seal is `callers`.
@@ -51,7 +68,28 @@ impl Transfers {
     }
 }
 
-/// Asks the sites of its roster. Never ends.
+/// Shows a re-founded cluster's seal at the addresses of its predecessor, until no signature of that one
+/// is valid any more. A site that was given up may come back there, and knows no address of this cluster.
+pub async fn keep_telling(ctx: &impl Runtime, transfers: &Transfers, predecessors: &Predecessors) {
+    let tell = |address| async move {
+        while transfers.node.date_ms() / 1000 < predecessors.expiry_s {
+            let own = transfers.chain.sealed.after(0).await.seal().clone();
+            let exchange = async {
+                ask_transfer_port(ctx, transfers, address, own).await;
+                ctx.sleep(2 * ASK_INTERVAL).await;
+            };
+            select! {
+                _ = exchange => {},
+                _ = ctx.sleep(transfers.node.timing.silence) => {},
+            }
+        }
+    };
+    let ports = |card: &SiteCard| [0, 1].map(|incarnation| card.transfer_address(incarnation));
+    let addresses = Vec::from_iter(predecessors.sites.iter().flat_map(ports));
+    join_all(addresses.into_iter().map(tell)).await;
+}
+
+/// Asks all sites that it knows. Never ends.
 pub async fn keep_asking(ctx: &impl Runtime, transfers: &Transfers) {
     let (mut asks, mut busy) = (FuturesUnordered::new(), BTreeSet::new());
     let mut failed = BTreeSet::new();
@@ -70,8 +108,8 @@ pub async fn keep_asking(ctx: &impl Runtime, transfers: &Transfers) {
                 },
             }
         }
-        let (roster, own) = (transfers.chain.head.get().affairs.roster, transfers.node.card());
-        for card in roster.cards().filter(|card| card.site_key != own.site_key) {
+        let own = transfers.node.card().site_key;
+        for card in transfers.known_sites().iter().filter(|card| card.site_key != own) {
             for port in ports_of(card, &failed).filter(|port| busy.insert(*port)) {
                 let site = card.id;
                 asks.push(async move { (port, ask(ctx, transfers, site, port).await) });

@@ -121,9 +121,15 @@ type Turn = (u32, Site);
 pub struct Fetcher {
     /// How many attempts each site's offers have had. Empty while all goes well.
     turns: BTreeMap<Site, u32>,
+    is_impatient: bool,
 }
 
 impl Fetcher {
+    /// One whose first attempt does not wait for the offers of f + 1 sites, of which there may be fewer.
+    pub fn impatient() -> Self {
+        Self { is_impatient: true, ..Self::default() }
+    }
+
     /// Chooses among the `offers` above `height`, which come newest first.
     fn choose<'a, E: Runtime>(
         &self,
@@ -172,7 +178,9 @@ impl Fetcher {
             |offers: &[Offer<E>]| offers.partition_point(|it| it.1.seal.claim.height > height);
         // After a failure, quick peers must not keep the only correct holder from being heard.
         let needed = if self.turns.is_empty() { 1 } else { faults + 1 };
-        let enough = |offers: &[Offer<E>]| offers.len() > faults && newer(offers) >= needed;
+        let enough = |offers: &[Offer<E>]| {
+            (self.is_impatient || offers.len() > faults) && newer(offers) >= needed
+        };
         // Nothing else can help now, so this waits even for a network far slower than its setting.
         let mut offers = survey_until(ctx, transfers, part_limit(transfers), enough).await;
         loop {

@@ -8,7 +8,7 @@ use crate::{
     runtime::{Reader, Watched},
 };
 use commonware_utils::sync::Mutex;
-use septet_ledger::{SealedPauses, Site};
+use septet_ledger::{SealedPauses, Site, SiteCard};
 use septet_protocol::outage::KnownSeals;
 use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::SystemTime};
 
@@ -25,6 +25,8 @@ pub struct Transfers {
     pub(super) transferred_bytes: Mutex<u64>,
     /// The seals that may prove its answers stale, while it has no lease.
     pub(super) known_seals: Mutex<KnownSeals>,
+    /// Sites outside its roster that may know of a later seal: those of a predecessor or a successor.
+    pub(super) further_sites: Mutex<Vec<SiteCard>>,
     /// What they may use.
     pub allowance: Allowance,
 }
@@ -46,7 +48,8 @@ impl Transfers {
         progress: Arc<SyncProgress>,
         links_made: Reader<BTreeMap<Site, u64>>,
     ) -> Self {
-        let (seen_as, transferred_bytes, known_seals, allowance) = Default::default();
+        let (seen_as, transferred_bytes, known_seals, further_sites, allowance) =
+            Default::default();
         Self {
             node,
             chain,
@@ -56,6 +59,7 @@ impl Transfers {
             seen_as,
             transferred_bytes,
             known_seals,
+            further_sites,
             allowance,
         }
     }

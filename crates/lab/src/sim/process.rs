@@ -105,8 +105,11 @@ impl Process {
         witness: &Record,
     ) -> Result<Self> {
         let (life, machine) = (&host.life, &host.life.machine);
-        let (site, clock, data) =
-            (machine.site, machine.clone(), format!("data/{}", life.incarnation));
+        let (clock, data) = (machine.clone(), format!("data/{}", life.incarnation));
+        // A re-founded cluster's sites may be on machines with other numbers.
+        let listen = Network::host_of(machine.site);
+        let card = setup.cluster.genesis.sites.iter().find(|card| card.host == listen);
+        let site = card.map_or(machine.site, |card| card.id);
         let mut keys = super::world::key_maker(&mut machine.condition.lock().dice);
         let (files, owner) =
             (Arc::new(Files(life.clone())), (&*setup.cluster, site, life.incarnation));
@@ -122,7 +125,7 @@ impl Process {
             is_new,
             vault,
             sources: if is_cold { Vec::new() } else { life.other_folders() },
-            listen: Network::host_of(site),
+            listen,
             conduct: tap.clone(),
             policy: Policy {
                 witnessed_height: witness.proven_height(&setup.cluster),
@@ -168,7 +171,7 @@ impl Process {
         Ok(process)
     }
 
-    fn spawn<Work: Future<Output = ()> + Send + 'static>(
+    pub fn spawn<Work: Future<Output = ()> + Send + 'static>(
         &self,
         label: &'static str,
         work: impl FnOnce(Arc<Replica>, Host) -> Work + Send + 'static,

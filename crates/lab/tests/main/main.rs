@@ -10,6 +10,7 @@ mod harness;
 mod hostile;
 mod interop;
 mod latency;
+mod leftovers;
 mod operators;
 mod search;
 mod simulation;

@@ -54,6 +54,23 @@ pub struct Heritage {
     pub dealings: Vec<(Site, Dealing)>,
 }
 
+/// What a re-founded site keeps of the cluster before it. Some of that one's sites may still answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Predecessors {
+    /// Those of its estate's roster.
+    pub sites: Vec<SiteCard>,
+    /// The Unix time by which all their signatures have expired.
+    pub expiry_s: u64,
+}
+
+impl Predecessors {
+    /// For a site that joins `heir` at `now_s`. The estate with these `books` must be the one that it names.
+    pub fn of(heir: &Cluster, books: &Trie, now_s: u64) -> Self {
+        let sites = crate::Affairs::read(books, None).roster.cards().cloned().collect();
+        Self { sites, expiry_s: now_s + u64::from(heir.genesis.settings.signature_lifetime_s) }
+    }
+}
+
 impl Estate {
     /// The genesis of a successor, without dealings.
     pub fn draft(&self, step: u32, sites: Vec<SiteCard>, operators: Vec<Operator>) -> Genesis {

@@ -11,5 +11,5 @@ mod successor;
 
 pub(crate) use estate::carried;
 pub use estate::{Estate, SUCCESSORS_LEAD, Tip};
-pub use heritage::Heritage;
+pub use heritage::{Heritage, Predecessors};
 pub use resigning::Resigning;

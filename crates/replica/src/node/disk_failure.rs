@@ -66,9 +66,7 @@ impl Replica {
                 self.gate.close(fault, has_lost_files);
             }
             transfers.get_or_insert_with(|| self.serve_transfers(ctx));
-            if fault == CannotVote::DiskFailing {
-                following.get_or_insert_with(|| self.follow_in_memory(ctx));
-            }
+            following.get_or_insert_with(|| self.follow_in_memory(ctx));
             ctx.sleep(PROBE_INTERVAL).await;
         }
     }
@@ -85,12 +83,8 @@ impl Replica {
         let (server, listen) = (self.server.clone(), self.listen);
         // The pipeline may have been aborted before it had added its last version.
         self.chain.sealed.get().inspect(|version| self.follower.history.push_version(version));
-        ctx.child("transfers").spawn(move |ctx| async move {
-            // The aborted stage may still hold the port.
-            while server.clone().run(ctx.child("serve"), listen).await.is_err() {
-                ctx.sleep(PROBE_INTERVAL).await;
-            }
-        })
+        // The aborted stage may still hold the port.
+        ctx.child("transfers").spawn(move |ctx| server.run_when_port_is_free(ctx, listen))
     }
 
     /// The stage that publishes views has been aborted, but may have been publishing just then.

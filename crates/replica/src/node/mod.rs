@@ -239,6 +239,18 @@ impl Replica {
         self.intake.limit_state(bytes);
     }
 
+    /// Keeps the sites of the cluster before this one from answering, and asks them in an outage
+    /// whether this one has been given up too.
+    pub async fn tell_predecessors(
+        &self,
+        ctx: impl Runtime,
+        predecessors: septet_ledger::rescue::Predecessors,
+    ) {
+        let transfers = &self.follower.transfers;
+        transfers.also_ask(predecessors.sites.clone());
+        septet_follower::sync::seal_watch::keep_telling(&ctx, transfers, &predecessors).await;
+    }
+
     /// What queries see.
     pub fn exposed(&self) -> &Exposed {
         &self.exposed

@@ -3,10 +3,9 @@
 //! Somebody must answer meanwhile. So it loads the zone from whatever data folders the site has, and
 //! takes the queries when it is told to. It has no lease, so it refuses them unless its peers pledge
 //! an [outage](crate::outage). It writes nothing and has no keys. It ends as soon as the disk
-//! is fit again. A missing volume may have taken the zone with it, and may stay away for long, so it
-//! then keeps a [`Mirror`] of its peers' versions.
+//! is fit again. Meanwhile it is a [`Standby`], and keeps up with its peers' versions in memory.
 
-use super::{Setup, UPDATE_GRACE, client_threads, http, warden};
+use super::{Setup, UPDATE_GRACE, client_threads, diskless::start_standby, http, warden};
 use crate::{Confirmation, dates::date_believed_alone};
 use anyhow::{Context as _, Result, bail};
 use commonware_macros::select;
@@ -14,36 +13,27 @@ use commonware_runtime::{Storage, tokio as runtime};
 use commonware_utils::sync::Mutex;
 use rustix::{fs::OFlags, io::Errno};
 use septet_follower::{
+    Node, Standby,
+    standby::ExpiryClock,
     store::{self, DataFolder, FolderOnDisk, Room},
-    sync::{self, Mirror},
 };
 use septet_ledger::{
-    Block, CannotVote, Cluster, Phase, Roster, Site, Status, Version,
+    Block, CannotVote, Cluster, Site, Status, Version,
     handover::{Order, Report},
 };
-use septet_protocol::{
-    Timing,
-    outage::{Inquiry, Policy, Witness},
-    served,
-    timing::as_ms,
-    wire::{Reply, Request},
-};
-use septet_server::{Exposed, Grace, NoUpdates, Options, View, uptime};
+use septet_protocol::timing::as_ms;
+use septet_server::{Grace, NoUpdates, Options, uptime};
 use septet_zone::Claim;
 use std::{
     fs::File,
     io::Write as _,
-    net::TcpStream,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
-/// A mirror rests for this long, and for so many times as long as its last fetch took.
-const MIRROR_PAUSE: Duration = Duration::from_secs(2);
-const MIRROR_PAUSE_RATIO: u32 = 4;
 /// The secrets may lie on a small disk of their own.
 const SECRETS_BYTES: u64 = 256 << 10;
 
@@ -138,177 +128,44 @@ pub fn until_ended(setup: Setup) -> Result<()> {
     run(setup, version, || true)
 }
 
-/// What a process that stands in shows to clients and operators.
-struct Shown {
-    cluster: Arc<Cluster>,
-    timing: Timing,
-    policy: Policy,
-    exposed: Exposed,
-    status: Mutex<Status>,
-    /// Its version, and what its peers say.
-    known: Mutex<(Option<Arc<Version>>, Inquiry)>,
-    /// The uptime at which it got that version.
-    got_at: Mutex<Duration>,
-    boot_id: u32,
-    confirmation: Option<Confirmation>,
-}
-
-impl Shown {
-    fn new(
-        cluster: Arc<Cluster>,
-        policy: Policy,
-        confirmation: Option<Confirmation>,
-        status: Status,
-    ) -> Self {
-        let (exposed, timing) = (Exposed::default(), Timing::new(&cluster.genesis.settings));
-        exposed.publish(View { cut_off: true, ..View::default() });
-        let signature_lifetime_s = cluster.genesis.settings.signature_lifetime_s;
-        let status = Mutex::new(Status { state: Phase::CutOff, signature_lifetime_s, ..status });
-        let founders = Roster::at_genesis(&cluster.genesis);
-        let known = Mutex::new((None, Inquiry::new(cluster.clone(), policy, &founders, uptime())));
-        let (got_at, boot_id) = (Mutex::default(), super::boot_id().unwrap_or_default());
-        Self { cluster, timing, policy, exposed, status, known, got_at, boot_id, confirmation }
-    }
-
-    /// The time by which it judges whether a signature of `version` has expired.
-    fn expiry_time_s(&self, version: &Version) -> u32 {
-        let (claim, now) = (version.seal().claim, uptime());
-        let own = Block {
-            leader: self.status.lock().id,
-            time_ms: as_ms(SystemTime::now()),
-            uptime_ms: now.as_millis() as u64,
-            boot_id: self.boot_id,
-            ..Block::default()
-        };
-        let believed_ms =
-            date_believed_alone(&version.state().progress.clock, &own, self.confirmation);
-        let held_ms = now.saturating_sub(*self.got_at.lock()).as_millis() as u64;
-        Claim { time_ms: believed_ms.max(claim.time_ms + held_ms), ..claim }.time_s()
-    }
-
-    /// Publishes what follows from all that it knows.
-    fn conclude(&self) {
-        let (Some(version), inquiry) = &mut *self.known.lock() else { return };
-        let conclusion = inquiry.conclude(version, version.state().progress.epoch, None, uptime());
-        let (newest, expiry_time_s) = (served(&self.cluster, version), self.expiry_time_s(version));
-        self.exposed.publish(conclusion.unleased_view(newest, Some(expiry_time_s), &self.timing));
-    }
-
-    /// Keeps asking `site` for pledges. Never ends.
-    fn inquire(&self, site: Site) {
-        let (mut witness, mut connection, mut other_port) = (Witness::default(), None, false);
-        loop {
-            let version = self.known.lock().0.clone();
-            let state = version.as_ref().map(|version| version.state());
-            let Some((state, card)) =
-                state.and_then(|it| Some((it, it.affairs.roster.card(site)?)))
-            else {
-                std::thread::sleep(PROBE_INTERVAL);
-                continue;
-            };
-            let (to, asked_at) = (card.member.identity, uptime());
-            let question = witness.question(to, state.progress.epoch, rand::random());
-            self.known.lock().1.tally.note_question(site, asked_at);
-            let address = card.transfer_address(card.member.incarnation ^ u64::from(other_port));
-            let dial = || TcpStream::connect_timeout(&address, self.timing.silence).ok();
-            let answer = connection.take().or_else(dial).and_then(|mut stream| {
-                stream.set_nodelay(true).ok()?;
-                let reply =
-                    sync::ask_blocking(&mut stream, &self.cluster, Request::Pledge(question));
-                let Ok(Reply::Pledge(answer)) = reply else { return None };
-                connection = Some(stream);
-                Some(answer)
-            });
-            // A successor listens on the site's other port.
-            other_port ^= answer.is_none();
-            let successors = state.affairs.incarnations().filter(|it| it.0 == site);
-            let successors = successors.map(|it| it.1.identity).filter(|it| *it != to);
-            let until = asked_at + self.timing.longest_lease();
-            let word = witness.hear(&question, &Vec::from_iter(successors), answer, until);
-            let pause = word.pause(&self.timing);
-            if let (newest, inquiry) = &mut *self.known.lock()
-                && epoch_of(newest) == epoch_of(&version)
-            {
-                inquiry.tally.hear(site, word, uptime());
-            }
-            self.conclude();
-            std::thread::sleep((asked_at + pause).saturating_sub(uptime()));
-        }
-    }
-
-    fn show(&self, version: Arc<Version>) {
-        let mut known = self.known.lock();
-        let before = known.0.replace(version.clone());
-        *self.got_at.lock() = uptime();
-        // Rule: a replaced incarnation's pledge does not bind its successor.
-        if epoch_of(&before) != epoch_of(&known.0) {
-            known.1 = Inquiry::new(
-                self.cluster.clone(),
-                self.policy,
-                &version.state().affairs.roster,
-                uptime(),
-            );
-        }
-        drop(known);
-        self.conclude();
-        let (claim, state) = (version.seal().claim, version.state());
-        let mut status = self.status.lock();
-        (status.serial, status.height) = (Some(claim.serial), claim.height);
-        status.key_period = state.affairs.period.as_ref().map_or(0, |period| period.number);
-        status.earliest_expiry_s =
-            Some(state.progress.renewal.earliest_expiry_s(&self.cluster.genesis.settings));
-    }
-}
-
-fn epoch_of(version: &Option<Arc<Version>>) -> Option<u64> {
-    version.as_ref().map(|version| version.state().progress.epoch)
-}
-
-/// Shows each version that `mirror` gets, from a thread of its own.
-fn follow(mut mirror: Mirror, shown: Arc<Shown>, mut is_loaded: bool) -> Result<()> {
-    let work = move || {
-        loop {
-            let started = Instant::now();
-            if let Some(version) = mirror.newer_version() {
-                shown.show(Arc::new(version));
-                if !std::mem::replace(&mut is_loaded, true) {
-                    warden::report(Report::Loaded);
-                }
-                std::thread::sleep(started.elapsed() * MIRROR_PAUSE_RATIO);
-            }
-            std::thread::sleep(MIRROR_PAUSE);
-        }
-    };
-    std::thread::Builder::new().spawn(work).map(drop).context("cannot start a thread")
+/// The time by which `site` judges whether a signature has expired, while it hears no peer's date.
+fn expiry_clock(site: Site, confirmation: Option<Confirmation>) -> ExpiryClock {
+    let boot_id = super::boot_id().unwrap_or_default();
+    Box::new(move |version, held| {
+        let (claim, time_ms) = (version.seal().claim, as_ms(SystemTime::now()));
+        let uptime_ms = uptime().as_millis() as u64;
+        let own = Block { leader: site, time_ms, uptime_ms, boot_id, ..Block::default() };
+        let believed_ms = date_believed_alone(&version.state().progress.clock, &own, confirmation);
+        Claim { time_ms: believed_ms.max(claim.time_ms + held.as_millis() as u64), ..claim }
+            .time_s()
+    })
 }
 
 /// Answers from `version`, when it is told to, until it is retired or the disk is fit again.
 fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool) -> Result<()> {
-    let Setup { site, incarnation, stands_in, replaced, .. } = setup;
+    let Setup { site, incarnation, stands_in, .. } = setup;
     let reason = if stands_in { CannotVote::FoldersAway } else { CannotVote::DiskFailing };
-    let status = Status { id: site, incarnation, cannot_vote: Some(reason), ..Status::default() };
-    let cluster = Arc::new(setup.cluster);
-    let shown = Arc::new(Shown::new(cluster.clone(), setup.policy, setup.confirmation, status));
-    version.iter().for_each(|version| shown.show(version.clone()));
-    for card in &cluster.genesis.sites {
-        let (shown, site) = (shown.clone(), card.id);
-        std::thread::Builder::new()
-            .spawn(move || shown.inquire(site))
-            .context("cannot start a thread")?;
-    }
-    if stands_in {
-        let mut peers = if replaced.is_empty() { cluster.genesis.sites.clone() } else { replaced };
-        peers.retain(|card| card.id != site);
-        let is_loaded = version.is_some();
-        let mirror = Mirror::new(cluster, peers, version, setup.transfer_bytes_per_s);
-        follow(mirror, shown.clone(), is_loaded)?;
-    }
+    let status = Status { incarnation, cannot_vote: Some(reason), ..Status::default() };
+    let (status, cluster) = (Arc::new(Mutex::new(status)), Arc::new(setup.cluster));
+    let mut node = Node::new(cluster.clone(), site, Arc::new(uptime), Arc::new(SystemTime::now))?;
+    (node.incarnation, node.hooks) = (incarnation, setup.conduct);
+    let standby =
+        Arc::new(Standby::new(node, setup.policy, expiry_clock(site, setup.confirmation)));
+    let follower = &standby.follower;
+    follower.use_cards(&setup.replaced);
+    follower.transfers.also_ask(setup.predecessors.map(|it| it.sites).unwrap_or_default());
+    follower.transfers.allowance.limit(setup.transfer_bytes_per_s, super::lower_priority);
+    let mut is_loaded = version.is_some_and(|version| follower.adopt(&version));
+    start_standby(standby.clone(), setup.peer_ports, setup.listen)?;
     let mut settings = setup.dns_settings;
     settings.nsid.get_or_insert_with(|| format!("site-{site}"));
     let (mut orders, mut server) = (warden::orders(), None);
     let mut doors = Some((setup.dns, setup.http, settings));
     client_threads().context("cannot start the threads for clients")?.block_on(async {
         while is_unfit() {
+            if follower.chain.sealed.height() > 0 && !std::mem::replace(&mut is_loaded, true) {
+                warden::report(Report::Loaded);
+            }
             let order = select! {
                 order = orders.recv() => order.unwrap_or(Order::Retire),
                 _ = tokio::time::sleep(PROBE_INTERVAL) => continue,
@@ -316,14 +173,9 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
             match order {
                 Order::Serve => {
                     let Some((dns, hatch, settings)) = doors.take() else { continue };
-                    let (exposed, shown) = (shown.exposed.clone(), shown.clone());
-                    let cluster = shown.cluster.clone();
-                    let status = move || {
-                        septet_protocol::status_of_view(
-                            &shown.exposed.view(),
-                            shown.status.lock().clone(),
-                        )
-                    };
+                    let (exposed, cluster) = (standby.exposed.clone(), cluster.clone());
+                    let (standby, status) = (standby.clone(), status.clone());
+                    let status = move || standby.status(status.lock().clone());
                     let port = septet_server::Entrance::of_hatch(hatch)?;
                     tokio::spawn(http::serve_status(port, settings.listed(), cluster, status));
                     let options = Options { settings, ..Options::default() };
@@ -333,8 +185,8 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                     server = Some(septet_server::serve_with(options, dns, exposed, updates)?);
                     warden::report(Report::Serving);
                 }
-                Order::Problems(problems) => shown.status.lock().problems = problems,
-                Order::Recovery(progress) => shown.status.lock().recovery = progress,
+                Order::Problems(problems) => status.lock().problems = problems,
+                Order::Recovery(progress) => status.lock().recovery = progress,
                 Order::Retire => {
                     if let Some(server) = server {
                         server.stop(Grace { updates: UPDATE_GRACE, queries: UPDATE_GRACE }).await;
@@ -368,11 +220,8 @@ mod tests {
             log.append(|block| block.sign_more = true);
             let version = Arc::new(log.versions.pop().unwrap().0);
             let confirmation = is_confirmed.then_some(Confirmation { date_ms, uptime_ms });
-            let status = Status { id: 7, ..Status::default() };
-            let shown = Shown::new(log.cluster, Policy::default(), confirmation, status);
-            shown.show(version.clone());
-            let since_s =
-                shown.exposed.view().newest_seal_s.unwrap() - version.seal().claim.time_s();
+            let expiry_time_s = expiry_clock(7, confirmation)(&version, Duration::ZERO);
+            let since_s = expiry_time_s - version.seal().claim.time_s();
             (since_s + 1_800) / 3_600
         };
         assert_eq!([(20, false), (720, true)].map(|it| hours_believed(it.0, it.1)), [20, 720]);

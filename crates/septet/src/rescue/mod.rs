@@ -5,13 +5,11 @@
 
 mod bundle;
 mod mesh;
-mod news;
 mod refound;
 mod renew;
 mod safety;
 mod salvage;
 mod serve;
-mod status;
 mod survivor;
 mod testimony;
 mod withdraw;

@@ -20,7 +20,7 @@ use rand::{rand_core::UnwrapErr, rngs::SysRng};
 use septet_ledger::{
     Cluster, Genesis, Roster, SiteCard, State, Tenure,
     operators::{Action, Mandate, Operator},
-    rescue::{Estate, Heritage},
+    rescue::{Estate, Heritage, Predecessors},
 };
 use septet_replica::remains;
 use septet_threshold::OneTimeKey;
@@ -206,7 +206,8 @@ pub fn join(dir: &Path, genesis_file: &Path, estate_file: &Path) -> Result<()> {
     ensure!(cluster.genesis.sites.contains(&card), "that genesis does not hold this site's card");
 
     let (_, rest) = bundle::open::<EstateHead>(estate_file, ESTATE)?;
-    let tries = heritage.tries(&cluster, rest.tries()?.each_ref());
+    let estate = rest.tries()?;
+    let tries = heritage.tries(&cluster, estate.each_ref());
     let tries = tries.context("that is not the estate that the genesis names")?;
     let state =
         State::at_start(&cluster, tries.clone()).context("the genesis and its estate differ")?;
@@ -219,6 +220,10 @@ pub fn join(dir: &Path, genesis_file: &Path, estate_file: &Path) -> Result<()> {
         checked
             .with_context(|| format!("the dealing of survivor {dealer} is bad: tell all sites"))?;
     }
+    files::write_json(
+        &folder.predecessors_file(),
+        &Predecessors::of(&cluster, &estate[1], now_s()),
+    )?;
     site::install(&folder, &cluster.genesis, tries.each_ref())?;
     say(format_args!(
         "site {} has joined. The parent zone must already have this record:",

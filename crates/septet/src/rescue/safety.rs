@@ -7,7 +7,16 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use septet_ledger::{Cluster, Roster, Site, SiteCard, rescue::Heritage};
-use std::{collections::BTreeSet, net::TcpStream, time::Duration};
+use septet_protocol::{
+    Identity, encode,
+    wire::{Reply, Request},
+};
+use std::{
+    collections::BTreeSet,
+    io::{self, Read, Write},
+    net::TcpStream,
+    time::Duration,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Its candidate listens on the peer ports like any replica, and no survivor can tell them apart.
@@ -26,12 +35,24 @@ pub struct Losses {
 }
 
 /// The sites at which a replica listens. This asks the peer ports, which are open to every site.
-pub fn running(cards: &[SiteCard]) -> Vec<Site> {
+pub fn running(cluster: &Cluster, cards: &[SiteCard]) -> Vec<Site> {
     let listens = |card: &&SiteCard| {
         let ports = [0, 1].map(|incarnation| card.transfer_address(incarnation));
-        ports.par_iter().any(|port| TcpStream::connect_timeout(port, CONNECT_TIMEOUT).is_ok())
+        let calls =
+            ports.par_iter().flat_map(|port| TcpStream::connect_timeout(port, CONNECT_TIMEOUT));
+        calls.any(|stream| !has_no_keys(cluster, stream).unwrap_or(false))
     };
     cards.par_iter().filter(listens).map(|card| card.id).collect()
+}
+
+/// A site that has withdrawn or only stands in listens too, and says that it has no identity.
+fn has_no_keys(cluster: &Cluster, mut stream: TcpStream) -> io::Result<bool> {
+    let frame = |body: &[u8]| [&(body.len() as u32).to_be_bytes(), body].concat();
+    let expected = frame(&encode(&Reply::Identity(Identity::default())));
+    let mut reply = vec![0; expected.len()];
+    stream.set_read_timeout(Some(CONNECT_TIMEOUT))?;
+    stream.write_all(&frame(&encode(&(cluster.greeting(), Request::Identify))))?;
+    stream.read_exact(&mut reply).map(|()| reply == expected)
 }
 
 /// Fails unless the cluster can never again have a quorum, as far as site `me` can find out. A
@@ -43,7 +64,7 @@ pub fn check_withdrawal(
     losses: &Losses,
 ) -> Result<()> {
     let others: Vec<_> = roster.sites.iter().filter(|card| card.id != me).cloned().collect();
-    let (running, faults) = (running(&others), cluster.faults());
+    let (running, faults) = (running(cluster, &others), cluster.faults());
     let Losses { lost, hostile } = losses;
     let given_up: BTreeSet<Site> = lost.iter().chain(hostile).copied().collect();
     let is_other = |site: &Site| others.iter().any(|card| card.id == *site);
@@ -79,7 +100,7 @@ pub fn check_withdrawal(
 /// Fails if a quorum of a successor's `sites` run.
 pub fn check_is_down(cluster: &Cluster, sites: &[SiteCard]) -> Result<()> {
     ensure!(
-        running(sites).len() < cluster.quorum(),
+        running(cluster, sites).len() < cluster.quorum(),
         "the cluster that was dealt to before is running, and a second one would lack what that \
          goes on to save"
     );

@@ -1,26 +1,27 @@
 //! What `site run` does at a site that has withdrawn: it answers queries, and nothing else.
 //!
-//! All answers are marked, since it holds no lease and a successor may already take updates.
+//! All answers are marked, since it holds no lease. This module reads the files of the rescue, and a
+//! [`Standby`] weighs them against what the other sites say. If the site cannot find out what its estate
+//! has changed, it refuses all queries.
 //!
-//! Rule: it shows no serial but that of the estate which it has last settled. The old cluster may have
-//! shown a higher one than its testimony has, but none above the estate's.
-//!
-//! Rule: it refuses what the estate has changed since its version, as a site does in an outage.
-//! If it cannot find out what that is, it refuses all. So it does if [others have gone on](super::news).
+//! Rule: it announces a renewal for [`NOTICE`] before it shows a new serial from that.
 
 use super::{
-    news::{self, News},
-    status::Reporter,
     survivor::{ESTATE, Survivor, is_later},
     testimony,
 };
 use anyhow::Result;
 use ed25519_dalek::SigningKey;
-use septet_ledger::Version;
-use septet_replica::remains;
-use septet_server::{Exposed, Fences, NoUpdates, Options, Outage, Served, View};
-use septet_warden::{Config, Listeners};
-use septet_zone::differences;
+use septet_follower::{Node, Standby, standby::NOTICE};
+use septet_ledger::{SiteCard, Status, Version};
+use septet_protocol::outage::{Holding, Policy};
+use septet_replica::{
+    process::{PeerPorts, serve_status, start_standby},
+    remains,
+};
+use septet_server::{Entrance, NoUpdates, Options};
+use septet_warden::{Config, Listeners, files};
+use septet_zone::{Fact, Seal, differences};
 use std::{
     fs,
     path::Path,
@@ -44,16 +45,22 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         warn!("{error:#}; the last addresses that worked are tried");
         Listeners::bind(&Config::last_good(folder).ok_or(error)?)
     })?;
-    let advice = "the other survivors cannot learn from this one that they are behind";
-    let for_news = news::bind(&survivor).inspect_err(|error| warn!("{error:#}; {advice}")).ok();
+    let card: Option<SiteCard> = files::read_json(&folder.card_file()).ok();
+    let ports = card.iter().flat_map(|card| [0, 1].map(|it| card.transfer_address(it).port()));
+    let no_ports = || PeerPorts::bind(config.peer_listen, &[]);
+    let ports = PeerPorts::bind(config.peer_listen, &Vec::from_iter(ports)).or_else(|error| {
+        warn!("{error:#}; the other sites cannot learn from this one that they are behind");
+        no_ports()
+    })?;
+    let predecessors = folder.predecessors().map(|it| it.sites).unwrap_or_default();
     // Loading may outlast systemd's patience, and a confined process cannot reach its socket.
     septet_warden::systemd::ready(&format!("site {} has withdrawn, and only serves", config.id));
     // Rule: this process faces strangers, beside a share that no refresh will ever make worthless.
     // No thread has been started yet, so this binds them all.
-    for gap in septet_warden::confine_to_reading(survivor.path(""))? {
+    for gap in septet_warden::confine_to_reading(survivor.path(""), &ports.descriptors())? {
         warn!("{}", gap.warning());
     }
-    let (mut seen, exposed) = (Files::of(&survivor), Exposed::default());
+    let mut seen = Files::of(&survivor);
     let renewed = seen.written.and_then(|_| {
         let advice = "the version in the testimony is tried, whose signatures may have expired: \
                       copy rescue/version from another signer, or renew again";
@@ -61,50 +68,70 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     });
     let options = Options { settings: config.dns.clone(), ..Options::default() };
     let tls = options.tls.clone();
-    let hold = |version: Version, is_renewed: bool| {
+    let testified_seal = survivor.testified_seal();
+    let hold = |version: Arc<Version>, is_renewed: bool| {
         let named = version.state().affairs.roster.card(config.id).map(|it| it.member.voting_key);
         let is_named = |key: &&Arc<SigningKey>| Some(key.verifying_key().to_bytes()) == named;
-        let served = septet_protocol::served(&survivor.cluster, &version);
         let voting_key = voting_keys.iter().find(is_named).cloned();
-        Held {
-            version,
-            served,
-            is_renewed,
-            voting_key,
-            doubts: None,
-            estate_serial: None,
-            equals: None,
+        let made_s = |seal: &Seal| seal.claim.validity.inception;
+        let is_recent =
+            testified_seal.as_ref().is_none_or(|it| made_s(version.seal()) >= made_s(it));
+        Held { version, is_renewed, is_recent, voting_key, estate: None, equals: None }
+    };
+    let renewed = renewed.map(Arc::new);
+    let (testified, ports) = match (survivor.testified_version(), &renewed) {
+        (Ok(version), _) => (Arc::new(version), ports),
+        (Err(error), None) => return Err(error),
+        // Rule: a renewal is no version of the log, so no replica may fetch it.
+        (Err(error), Some(renewed)) => {
+            warn!("{error:#}; the other sites cannot learn from this one that they are behind");
+            (renewed.clone(), no_ports()?)
         }
     };
-    let mut held = match renewed {
-        Some(version) => hold(version, true),
-        None => hold(survivor.testified_version()?, false),
+    let (uptime, date) = (Arc::new(septet_server::uptime), Arc::new(SystemTime::now));
+    let mut node = Node::new(survivor.cluster.clone(), config.id, uptime, date)?;
+    let in_roster = testified.state().affairs.roster.card(config.id);
+    node.incarnation = in_roster.map_or(0, |card| card.member.incarnation);
+    let status = Status { incarnation: node.incarnation, has_withdrawn: true, ..Status::default() };
+    let policy = Policy { serve_stale: config.serve_stale, ..Policy::default() };
+    let standby = Arc::new(Standby::withdrawn(node, policy, &testified));
+    standby.follower.use_cards(card.as_slice());
+    start_standby(standby.clone(), ports, config.peer_listen)?;
+
+    let mut held = renewed.map_or(hold(testified, false), |version| hold(version, true));
+    let ask_further = |held: &Held| {
+        let moved = held.estate.as_ref().map_or(&[][..], |estate| &estate.sites);
+        if let Ok(successors) = survivor.successors() {
+            standby.follower.transfers.also_ask([&predecessors, moved, &successors].concat());
+        }
     };
-    let runtime = tokio::runtime::Runtime::new()?;
-    let _inside = runtime.enter();
-    let news = News::start(&survivor, &held.version, for_news, exposed.clone())?;
-    let reporter = Reporter::start(&survivor, http, exposed.clone())?;
     let show = |held: &Held, files: &Files| {
-        reporter.set_version(&survivor, &held.version, held.is_renewed);
-        // A testimony that no estate has taken in is no news.
-        let is_news = held.is_renewed || held.is_of_estate(files);
-        let view = held.view(files, config.serve_stale);
-        news.publish(view, held.version.seal(), held.estate_serial, is_news);
+        tls.set(held.voting_key.clone());
+        standby.hold(held.holding(files, config.serve_stale));
     };
     let judge = |held: &mut Held, files: &Files| {
         let advice = "it cannot tell what it lacks until `rescue settle` is run again";
-        let doubts = held.find_doubts(&survivor, files, &news);
-        held.doubts = doubts.inspect_err(|error| warn!("{error:#}; {advice}")).ok();
+        let estate = held.compare_with_estate(&survivor, files);
+        held.estate = estate.inspect_err(|error| warn!("{error:#}; {advice}")).ok();
     };
+    ask_further(&held);
+    if held.is_renewed {
+        standby.announce(&held.version);
+    }
     judge(&mut held, &seen);
-    tls.set(held.voting_key.clone());
     show(&held, &seen);
 
-    let updates = NoUpdates("this site has left its cluster, and takes no updates");
-    let _server = septet_server::serve_with(options, dns, exposed.clone(), Arc::new(updates))?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    runtime.block_on(standby.until_it_has_listened());
+    let (_inside, reporter) = (runtime.enter(), standby.clone());
+    let status = move || reporter.status(status.clone());
+    let (http, cluster) = (Entrance::of_listener(http)?, survivor.cluster.clone());
+    tokio::spawn(serve_status(http, config.dns.listed(), cluster, status));
+    let updates = Arc::new(NoUpdates("this site has left its cluster, and takes no updates"));
+    let _server = septet_server::serve_with(options, dns, standby.exposed.clone(), updates)?;
     loop {
         thread::sleep(POLL_INTERVAL);
-        news.set_successors(&survivor);
+        ask_further(&held);
         let last = std::mem::replace(&mut seen, Files::of(&survivor));
         if last == seen {
             continue;
@@ -117,15 +144,18 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         }
         match seen.written.map(|_| survivor.renewed_version()) {
             Some(Ok(version)) if version.seal() != held.version.seal() => {
-                let mut new = hold(version, true);
+                let mut new = hold(version.into(), true);
                 judge(&mut new, &seen);
-                if new.replaces(&held, &seen, &news) {
-                    held = new;
-                    tls.set(held.voting_key.clone());
-                    show(&held, &seen);
-                } else {
+                if !new.replaces(&held, &seen) {
                     info!("rescue/version is no newer than what is served");
+                    continue;
                 }
+                standby.announce(&new.version);
+                if new.version.seal().claim.serial != held.version.seal().claim.serial {
+                    thread::sleep(NOTICE);
+                }
+                held = new;
+                show(&held, &seen);
             }
             Some(Err(error)) => warn!("{error:#}"),
             _ => {}
@@ -159,17 +189,23 @@ impl Files {
 
 /// The version from which it answers.
 struct Held {
-    version: Version,
-    served: Option<Arc<Served>>,
+    version: Arc<Version>,
     /// It is not the one in the testimony.
     is_renewed: bool,
+    /// It is dated no earlier than that. Otherwise it may be of a history that was rolled back.
+    is_recent: bool,
     voting_key: Option<Arc<SigningKey>>,
-    /// What has changed since, unless that could not be read.
-    doubts: Option<Fences>,
-    /// That of the estate in which it has found its doubts.
-    estate_serial: Option<u32>,
+    /// None if that could not be read.
+    estate: Option<Comparison>,
     /// The last block of an estate that was found to have just these records and this serial.
     equals: Option<[u8; 32]>,
+}
+
+/// How an estate differs from the version that is held.
+struct Comparison {
+    changed: Arc<[Fact]>,
+    serial: u32,
+    sites: Vec<SiteCard>,
 }
 
 impl Held {
@@ -181,21 +217,23 @@ impl Held {
 
     /// A testimony that was given up with `--drop-own` may be higher than any renewal. And the others
     /// may have renewed a later estate than this site's, which no copy of an earlier one takes back.
-    fn replaces(&self, old: &Self, files: &Files, news: &News) -> bool {
+    fn replaces(&self, old: &Self, files: &Files) -> bool {
         let rank = |it: &Self| (it.is_of_estate(files), it.is_renewed, it.version.height());
         let (new_seal, old_seal) = (self.version.seal(), old.version.seal());
-        let goes_back = old.is_renewed && news.counts(old_seal) && is_later(old_seal, new_seal);
+        let goes_back = old.is_renewed && old.is_recent && is_later(old_seal, new_seal);
         (rank(self) > rank(old) && !goes_back)
             || (is_later(new_seal, old_seal) && new_seal.claim.height > old_seal.claim.height)
     }
 
     /// Until it has settled an estate, it goes by its own last blocks.
-    fn find_doubts(&mut self, survivor: &Survivor, files: &Files, news: &News) -> Result<Fences> {
-        news.add_survivors(&self.version.state().affairs.roster);
-        self.estate_serial = None;
+    fn compare_with_estate(&mut self, survivor: &Survivor, files: &Files) -> Result<Comparison> {
         if self.is_of_estate(files) {
-            self.estate_serial = Some(self.version.seal().claim.serial);
-            return Ok(Fences::default());
+            let sites = self.version.state().affairs.roster.sites.clone();
+            return Ok(Comparison {
+                changed: Arc::default(),
+                serial: self.version.seal().claim.serial,
+                sites,
+            });
         }
         let is_settled = survivor.path(ESTATE).try_exists()?;
         let estate = match (is_settled, self.is_renewed) {
@@ -203,38 +241,42 @@ impl Held {
             (false, true) => testimony::own_estate(survivor, &survivor.testified_version()?)?,
             (false, false) => testimony::own_estate(survivor, &self.version)?,
         };
-        news.add_survivors(&estate.state().affairs.roster);
-        self.estate_serial = Some(estate.serial());
         let facts = differences(&self.version.state().zone, &estate.state().zone);
         if is_settled && facts.is_empty() && estate.serial() == self.version.seal().claim.serial {
             self.equals = Some(estate.state().progress.digest);
         }
-        Ok(Fences::of(&facts))
+        let sites = estate.state().affairs.roster.sites.clone();
+        Ok(Comparison { changed: facts.into(), serial: estate.serial(), sites })
     }
 
-    fn view(&self, files: &Files, serve_stale: bool) -> View {
+    /// None if it must refuse all queries.
+    fn holding(&self, files: &Files, serve_stale: bool) -> Option<Holding> {
         if files.is_succeeded {
             warn!(
                 "rescue/succeeded tells of a new cluster, or cannot be read, so all queries are refused"
             );
-            return View::default();
+            return None;
         }
-        let Some(doubts) = self.doubts.clone().or(serve_stale.then(Fences::default)) else {
-            warn!("this site refuses all queries");
-            return View::default();
-        };
         let serial = self.version.seal().claim.serial;
+        let (changed, mut covered) = match &self.estate {
+            Some(estate) => (estate.changed.clone(), estate.serial),
+            None if serve_stale => (Arc::default(), serial),
+            None => {
+                warn!("this site refuses all queries");
+                return None;
+            }
+        };
+        if self.is_renewed && self.is_recent && serial.wrapping_sub(covered).cast_signed() > 0 {
+            covered = serial;
+        }
         info!(serial, "this site has withdrawn, and only answers queries");
-        let is_serial_sure = serve_stale || self.is_of_estate(files);
-        if !is_serial_sure {
+        let is_of_estate = self.is_of_estate(files);
+        if !is_of_estate && !serve_stale {
             warn!(
                 "no SOA is sent until this site has settled an estate and has its serial, so \
                  BIND cannot resolve unsigned delegations: see docs/runbooks/renew-signatures.md"
             );
         }
-        let fallback = self.served.clone();
-        let outage =
-            fallback.clone().map(|it| Outage { is_serial_sure, doubts, ..Outage::lasting(it) });
-        View { fallback, outage, cut_off: true, ..View::default() }
+        Some(Holding { version: self.version.clone(), changed, covered, is_of_estate })
     }
 }

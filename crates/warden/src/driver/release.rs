@@ -83,8 +83,14 @@ impl Releases {
                 let config = Config::load(folder)?;
                 let genesis = folder.proven_genesis().map_or_else(|| folder.genesis(), Ok)?;
                 let replaced = folder.replaced(&genesis)?;
-                let good =
-                    Handout { config, genesis, zone_key: None, replaced, pinned_max_level: None };
+                let good = Handout {
+                    config,
+                    genesis,
+                    zone_key: None,
+                    replaced,
+                    pinned_max_level: None,
+                    predecessors: folder.predecessors(),
+                };
                 good.site_key(folder)?;
                 crate::check::check_own_addresses(&good.config, None)?;
                 let binary = Binary::load(good.config.binary.as_ref())?;

@@ -98,8 +98,8 @@ pub fn confine_with_calls(
 }
 
 /// As [`confine`], for a process that only reads what lies under `public`.
-pub fn confine_to_reading(public: PathBuf) -> Result<Vec<Gap>> {
-    enter(&[(&[public], AccessFs::ReadFile.into())], &[], &[], None)
+pub fn confine_to_reading(public: PathBuf, listeners: &[RawFd]) -> Result<Vec<Gap>> {
+    enter(&[(&[public], AccessFs::ReadFile.into())], &[], listeners, None)
 }
 
 /// As [`confine`], for a process that needs no file, and only `calls` these TCP ports.

@@ -117,6 +117,13 @@ impl Server {
         Ok(())
     }
 
+    /// The same for a process whose port another stage or process may still hold. Never ends.
+    pub async fn run_when_port_is_free(self: Arc<Self>, ctx: impl Runtime, listen: IpAddr) {
+        while self.clone().run(ctx.child("serve"), listen).await.is_err() {
+            ctx.sleep(WAIT_FOR_STEP).await;
+        }
+    }
+
     async fn attend(
         self: &Arc<Self>,
         ctx: &impl Runtime,
@@ -188,7 +195,11 @@ impl Server {
                 self.gateways.check_claim(ctx, &self.transfers, from, (site, incarnation)).await;
                 Reply::Noted
             }
-            Request::Newest | Request::Size | Request::Address { .. } | Request::Seals(_) => {
+            Request::Newest
+            | Request::Size
+            | Request::Identify
+            | Request::Address { .. }
+            | Request::Seals(_) => {
                 self.reply(ctx, request, &mut None).await.unwrap_or(Reply::Lacking)
             }
             _ => Reply::Stranger(from),

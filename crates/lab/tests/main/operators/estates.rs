@@ -8,7 +8,9 @@ use septet_lab::{
     zone::Zone,
 };
 use septet_ledger::{Block, Summary};
+use septet_protocol::{outage::Seals, wire};
 use std::{
+    io::{Read, Write},
     net::{TcpListener, TcpStream},
     thread,
     time::{Duration, Instant},
@@ -322,10 +324,17 @@ fn a_survivor_believes_no_later_seal_that_the_zone_key_has_not_signed() {
     wait_until("it shows it", || cluster.serial(3) == Some(serial));
     let file = fs::read(cluster.site_dir(3).join("rescue/version")).unwrap();
     let mut seal = septet_zone::Seal::deserialize(&mut &file[VERSION_LINE.len()..]).unwrap();
-    seal.claim.serial += 1;
-    let hostile = TcpListener::bind(cluster.genesis().sites[0].link_address(1)).unwrap();
-    for stream in hostile.incoming().take(3) {
-        borsh::to_writer(stream.unwrap(), &seal).unwrap();
+    seal.claim.serial += septet_ledger::rescue::SUCCESSORS_LEAD;
+    let forged = Seals { successor: Some(seal), ..Seals::default() };
+    let forged = borsh::to_vec(&wire::Reply::Seals(forged.into())).unwrap();
+    let hostile = TcpListener::bind(cluster.genesis().sites[0].transfer_address(1)).unwrap();
+    let asks_for_seals = |mut stream: &TcpStream| {
+        let request = <([u8; 4], [u8; 32], wire::Request)>::deserialize_reader(&mut stream);
+        matches!(request, Ok((.., wire::Request::Seals(_))))
+    };
+    for mut stream in hostile.incoming().flatten().filter(asks_for_seals).take(3) {
+        stream.write_all(&[&(forged.len() as u32).to_be_bytes(), &forged[..]].concat()).unwrap();
+        let _closed_by_the_asker = stream.read(&mut [0]);
     }
     assert_eq!(cluster.first_reply(3, "quill.", Rtype::SOA).serial(), Some(serial));
 }

@@ -307,6 +307,33 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     );
 }
 
+/// Of four sites, two make an outage and three a quorum.
+#[test]
+fn a_withdrawal_darkens_no_other_survivor_and_denies_nothing_if_the_lost_sites_return() {
+    let builder = Cluster::builder().zone(&Zone::new(20)).sites(4);
+    let mut cluster = builder.args(["--refresh", "off"]).start();
+    let shell = Shell::of(&cluster).with("LOST", "3,4");
+    cluster.save("r1", &add("first"));
+    shell.at(1).fail(&step(RENEW, "rescue withdraw"), "the cluster is alive");
+    [3, 4].into_iter().for_each(|site| cluster.stop(site));
+    let [first, second] = [1, 2].map(|site| cluster.dns_address(site));
+    wait_until("there is an outage", || serves(first) && serves(second));
+    shell.at(1).succeed(&step(RENEW, "rescue withdraw"));
+    let is_alone = || cluster.status()[1].as_ref().is_some_and(|it| it.silent.contains(&1));
+    wait_until("the second site hears no other", is_alone);
+    wait_until("it answers all the same", || serves(second));
+    let _fails = cluster.site_command("start", 1).output();
+    assert!(cluster.replica(1).is_none(), "a site that has testified may vote again");
+
+    cluster.kill_all();
+    let _withdrawn = shell.at(1).spawn(&step(RENEW, "site run"));
+    wait_until("the first site serves", || serves(first));
+    let _wardens = [2, 3, 4].map(|site| shell.at(site).spawn("site run --dir $DIR --refresh off"));
+    wait_until("an update is saved", || cluster.update("r1", &add("later")).status.success());
+    let rcode = || cluster.first_reply(1, "later.quill.", Rtype::DS).rcode;
+    wait_until("it stops denying that", || rcode() == Rcode::SERVFAIL);
+}
+
 #[test]
 fn a_survivor_serves_despite_a_bad_version_genesis_log_file_and_log_format() {
     let mut cluster = Cluster::builder().zone(&Zone::new(200)).sites(4).start();

@@ -1,0 +1,301 @@
+//! A process that answers queries and can never get a lease, because it has no keys: one that stands
+//! in for a replica, or a site that has withdrawn for a rescue.
+//!
+//! It writes nothing. It follows its peers' versions in memory and hands them on, and keeps asking for
+//! pledges and seals. [`septet_protocol::outage`] decides from those what it may serve.
+
+use crate::{
+    Follower, Node,
+    runtime::{Clocked, Reader, Runtime, Watched},
+    sync::{Bystander, CHUNK_BYTES, Source, seal_watch, snapshot::Fetcher},
+};
+use commonware_macros::select;
+use commonware_runtime::{Spawner, Supervisor};
+use commonware_utils::sync::Mutex;
+use futures::future::{join, join_all, join3, select_all};
+use septet_ledger::{PausesProof, Phase, Site, Status, Version};
+use septet_protocol::{
+    outage::{Conclusion, Holding, Inquiry, Policy, Position, Seals, Withdrawn, Witness},
+    served, status_of_view,
+    wire::{Reply, Request},
+};
+use septet_server::Exposed;
+use std::{net::IpAddr, sync::Arc, time::Duration};
+
+/// How long it takes the sites in reach to hear of a seal: a pause, and two round trips between continents.
+pub const NOTICE: Duration = Duration::from_secs(1);
+
+/// Gives the time by which a version's signatures expire, if the process has held it for so long.
+pub type ExpiryClock = Box<dyn Fn(&Version, Duration) -> u32 + Send + Sync>;
+
+/// See the [module](self).
+pub struct Standby {
+    /// Give it the first version and the cards before [`Self::run`].
+    pub follower: Follower,
+    /// What queries see.
+    pub exposed: Exposed,
+    policy: Policy,
+    expiry: ExpiryClock,
+    state: Mutex<State>,
+    has_listened: Watched<bool>,
+    has_news: Watched<bool>,
+}
+
+struct State {
+    duty: Duty,
+    /// With the epoch whose incarnations it asks.
+    inquiry: Option<(u64, Inquiry)>,
+    /// The height of the version that it serves, and the uptime at which it got that.
+    got: (u64, Duration),
+    conclusion: Conclusion,
+    has_listened: bool,
+}
+
+enum Duty {
+    /// It serves its newest version while its peers pledge an outage.
+    StandIn,
+    /// It serves what it holds, if anything.
+    Withdrawn { testified_height: u64, holds: Option<Box<Withdrawn>> },
+}
+
+impl Standby {
+    /// One that stands in for a replica.
+    pub fn new(node: Node, policy: Policy, expiry: ExpiryClock) -> Self {
+        let (exposed, has_listened, has_news, got) = Default::default();
+        let state = State {
+            duty: Duty::StandIn,
+            inquiry: None,
+            got,
+            conclusion: Conclusion::REFUSAL,
+            has_listened: false,
+        };
+        let (follower, state) =
+            (Follower::new(node, Arc::default(), Reader::default()), Mutex::new(state));
+        Self { follower, exposed, policy, expiry, state, has_listened, has_news }
+    }
+
+    /// A site that has withdrawn with the version `testified`. It refuses until it is told what to [hold](Self::hold).
+    pub fn withdrawn(node: Node, policy: Policy, testified: &Arc<Version>) -> Self {
+        let standby = Self::new(node, policy, Box::new(|version, _| version.seal().claim.time_s()));
+        standby.follower.adopt(testified);
+        standby.state.lock().duty =
+            Duty::Withdrawn { testified_height: testified.height(), holds: None };
+        standby
+    }
+
+    /// A withdrawn site answers from `holding` from now on. With none it refuses all queries.
+    pub fn hold(&self, holding: Option<Holding>) {
+        if let Duty::Withdrawn { holds, .. } = &mut self.state.lock().duty {
+            *holds = holding.map(|holding| Withdrawn::new(holding).into());
+        }
+        self.publish();
+    }
+
+    /// Shows the seal of `version` to all who ask, and heeds it itself.
+    pub fn announce(&self, version: &Version) {
+        let heard = [PausesProof::of(version), None];
+        self.follower.transfers.hear_seals(Seals { heard, ..Seals::default() });
+    }
+
+    /// Waits until a withdrawn site has heard the sites in reach. It refuses until then.
+    pub async fn until_it_has_listened(&self) {
+        self.has_listened.until(|has_listened| *has_listened).await;
+    }
+
+    /// The port on which it hands out versions and seals.
+    pub fn transfer_port(&self) -> u16 {
+        let node = &self.follower.node;
+        node.card().transfer_address(node.incarnation).port()
+    }
+
+    /// Whether a site that it knows is at `address`.
+    pub fn is_site(&self, address: IpAddr) -> bool {
+        self.follower.transfers.known_sites().iter().any(|card| card.host == address)
+    }
+
+    /// Completes `status` with what it serves.
+    pub fn status(&self, mut status: Status) -> Status {
+        let Node { cluster, site, .. } = &*self.follower.node;
+        let settings = &cluster.genesis.settings;
+        (status.id, status.state) = (*site, Phase::CutOff);
+        status.signature_lifetime_s = settings.signature_lifetime_s;
+        if let Some(version) = self.version(&self.state.lock()) {
+            let (claim, state) = (version.seal().claim, version.state());
+            (status.serial, status.height) = (Some(claim.serial), claim.height);
+            status.key_period = state.affairs.period.as_ref().map_or(0, |period| period.number);
+            status.dnskey = Some(version.key().dnskey_text(&cluster.origin));
+            // A rescue's renewal signs all records at once, and notes nothing in the books.
+            let proof = PausesProof::of(&version);
+            status.earliest_expiry_s =
+                Some(match proof.and_then(|it| it.is_of_renewal(settings)) {
+                    Some(true) => claim.validity.expiration.into(),
+                    _ => state.progress.renewal.earliest_expiry_s(settings),
+                });
+        }
+        status_of_view(&self.exposed.view(), status)
+    }
+
+    /// Returns only if one of its tasks has panicked or could not be started.
+    pub async fn run(self: Arc<Self>, ctx: impl Runtime, listen: IpAddr) {
+        let ctx = Clocked::steady(ctx, self.follower.node.uptime.clone());
+        let (follows, server) =
+            (self.clone(), self.follower.server(Arc::new(Bystander), CHUNK_BYTES));
+        let tasks = [
+            ctx.child("serve")
+                .dedicated()
+                .spawn(move |ctx| server.run_when_port_is_free(ctx, listen)),
+            ctx.child("follow").dedicated().spawn(move |ctx| async move {
+                let following = follows.follower.follow_in_memory(&ctx, Arc::new(Bystander));
+                join(following, follows.fetch_what_is_proven(&ctx)).await;
+            }),
+            ctx.child("outage").dedicated().spawn(move |ctx| async move {
+                let Follower { node, transfers, .. } = &self.follower;
+                let sites = node.cluster.genesis.sites.iter();
+                let pledges = join_all(sites.map(|card| self.ask_for_pledges(&ctx, card.id)));
+                let seals = seal_watch::keep_asking(&ctx, transfers);
+                join3(pledges, seals, self.keep_publishing(&ctx)).await;
+            }),
+        ];
+        let _ended = select_all(tasks).await;
+    }
+
+    /// Fetches its first version. Later it fetches at once what a seal has proven to exist and no steps
+    /// have brought. A replica waits for a second before it does so, since its pipeline may only be slow.
+    async fn fetch_what_is_proven(&self, ctx: &impl Runtime) {
+        let Follower { node, chain, transfers, .. } = &self.follower;
+        let (mut fetcher, mut unfinished, mut before) = (Fetcher::impatient(), None, 0);
+        loop {
+            let (own, height) = (chain.sealed.get(), chain.sealed.height());
+            if std::mem::replace(&mut before, height) != height {
+                unfinished = None;
+            } else if self.is_behind() {
+                let own = own.map(|it| [it.state().zone.clone(), it.state().books.clone()]);
+                let mut tries = unfinished.take().or(own).unwrap_or_default();
+                match fetcher.newer_than(ctx, transfers, height, &mut tries, |_| async {}).await {
+                    Some(version) => _ = self.follower.adopt(&version),
+                    None => unfinished = Some(tries),
+                }
+            }
+            ctx.sleep(2 * node.timing.retry).await;
+        }
+    }
+
+    /// Its own site is asked too, where a candidate may stand in beside the replica.
+    async fn ask_for_pledges(&self, ctx: &impl Runtime, site: Site) {
+        let Follower { node, chain, transfers, .. } = &self.follower;
+        let (mut witness, mut dice) = (Witness::default(), ctx.child("nonce"));
+        let mut source = Source::new(ctx.child("source"), transfers.clone(), site);
+        loop {
+            let version = chain.sealed.after(0).await;
+            let (epoch, affairs) = (version.state().progress.epoch, &version.state().affairs);
+            let Some(to) = affairs.roster.card(site).map(|card| card.member.identity) else {
+                return;
+            };
+            let (mut nonce, asked_at) = ([0; 16], node.meter.now());
+            rand_core::Rng::fill_bytes(&mut dice, &mut nonce);
+            let question = witness.question(to, epoch, nonce);
+            self.with_inquiry(epoch, |it| it.tally.note_question(site, asked_at));
+            let reply = source.ask_either_port(|| Request::Pledge(question), node.timing.silence);
+            let answer =
+                if let Ok(Reply::Pledge(answer)) = reply.await { Some(answer) } else { None };
+            let successors =
+                affairs.incarnations().filter(|it| it.0 == site && it.1.identity != to);
+            let successors = Vec::from_iter(successors.map(|it| it.1.identity));
+            let until = asked_at + node.timing.longest_lease();
+            let word = witness.hear(&question, &successors, answer, until);
+            let (pause, now) = (word.pause(&node.timing), node.meter.now());
+            self.with_inquiry(epoch, |it| it.tally.hear(site, word, now));
+            self.has_news.set(true);
+            ctx.sleep((asked_at + pause).saturating_sub(now)).await;
+        }
+    }
+
+    /// Rule: a replaced incarnation's pledge does not bind its successor.
+    fn with_inquiry(&self, epoch: u64, work: impl FnOnce(&mut Inquiry)) {
+        if let Some((_, inquiry)) = self.state.lock().inquiry.as_mut().filter(|it| it.0 == epoch) {
+            work(inquiry);
+        }
+    }
+
+    async fn keep_publishing(&self, ctx: &impl Runtime) {
+        let node = &self.follower.node;
+        let began = node.meter.now();
+        loop {
+            // A version that it has heard of gets some time to come.
+            let patience = if self.is_behind() { 3 * NOTICE } else { NOTICE };
+            if !self.has_listened.get() && node.meter.now() >= began + patience {
+                self.state.lock().has_listened = true;
+                self.publish();
+                self.has_listened.set(true);
+            }
+            self.publish();
+            select! {
+                _ = self.has_news.wait(|has_news| std::mem::take(has_news).then_some(())) => {},
+                _ = ctx.sleep(node.timing.renewal) => {},
+            }
+        }
+    }
+
+    /// Whether it has no version, or knows of a seal with a later serial.
+    fn is_behind(&self) -> bool {
+        self.follower.chain.sealed.height() == 0 || self.follower.transfers.knows_later_serial()
+    }
+
+    /// The one from which it answers.
+    fn version(&self, state: &State) -> Option<Arc<Version>> {
+        match &state.duty {
+            Duty::Withdrawn { holds: Some(it), .. } => Some(it.holding().version.clone()),
+            _ => self.follower.chain.sealed.get(),
+        }
+    }
+
+    /// Shows queries what follows from all that it knows.
+    fn publish(&self) {
+        let Follower { node, chain, transfers, .. } = &self.follower;
+        let (state, now) = (&mut *self.state.lock(), node.meter.now());
+        let Some((newest, version)) = chain.sealed.get().zip(self.version(state)) else { return };
+        let epoch = newest.state().progress.epoch;
+        state.inquiry.take_if(|it| it.0 != epoch);
+        let begin =
+            || Inquiry::new(node.cluster.clone(), self.policy, &newest.state().affairs.roster, now);
+        let (_, inquiry) = state.inquiry.get_or_insert_with(|| (epoch, begin()));
+        let mut fallback = served(&node.cluster, &version);
+        let conclusion = match &mut state.duty {
+            Duty::StandIn => {
+                inquiry.tally.proven = transfers.proven(&newest, newest.seal().claim.serial);
+                inquiry.conclude(&newest, epoch, None, now)
+            }
+            Duty::Withdrawn { testified_height, holds: Some(holds) } if state.has_listened => {
+                let proven = transfers.proven(&newest, holds.holding().covered);
+                // Its own testimony proves nothing: its administrator may have given that up.
+                let is_shown = newest.height() > *testified_height || proven.has_later_serial();
+                if is_shown
+                    && proven.supersedes(Position::of(&version, epoch)).is_none()
+                    && !self.policy.serve_stale
+                {
+                    holds.note_version(&newest);
+                }
+                inquiry.tally.proven = proven;
+                holds.conclude(
+                    &node.cluster,
+                    self.policy,
+                    &inquiry.tally,
+                    Position::of(&newest, epoch),
+                    now,
+                )
+            }
+            Duty::Withdrawn { .. } => {
+                fallback = None;
+                Conclusion::REFUSAL
+            }
+        };
+        if state.got.0 != version.height() {
+            state.got = (version.height(), now);
+        }
+        let expiry_time_s = (self.expiry)(&version, now.saturating_sub(state.got.1));
+        let view = conclusion.unleased_view(fallback, Some(expiry_time_s), &node.timing);
+        self.exposed.publish(node.hooks.publish(view));
+        conclusion.log_change_from(&state.conclusion);
+        state.conclusion = conclusion;
+    }
+}
