@@ -356,5 +356,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 383](bug-383-sibling-glue.md): glue for other delegations kept a zone from being imported.
 - [Bugs 378, 382 and 389](bug-378-silent-import.md): what the import took in silence, or refused without need.
 - [Bug 379](bug-379-status-hides-an-outage.md): status hid an outage, and called withdrawn sites down.
+- [Bugs 370 and 371](bug-370-stale-leftovers.md): what was left of a rescue denied saved updates, and one rule for all that answers without a lease.
+- [Bug 380](bug-380-dark-at-the-first-withdrawal.md): the first withdrawal left the zone dark.
 - [Bug 372](bug-372-one-old-disk.md): one old disk and two sites that had been down denied a saved update.
 - [Bug 373](bug-373-three-restored-sites.md): three restored sites and two that had been down lost saved updates.

@@ -56,3 +56,5 @@ Never would leave every unsigned delegation dark for BIND throughout a rescue.
 
 **The refusals for a lost history,** by reading. A survivor could also ignore seals that were made before its estate's. But if the estate's seal is dated ahead, a new cluster's seals look the same, and the survivor would go on showing older data.
 That would trade a refusal for a wrong answer, and was not built.
+
+**Later.** [One rule](bug-370-stale-leftovers.md) has replaced `news.rs`. It tells a lost history by its pauses, and has a survivor that has not settled fetch the others' versions.
