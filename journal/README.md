@@ -360,3 +360,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 380](bug-380-dark-at-the-first-withdrawal.md): the first withdrawal left the zone dark.
 - [Bug 372](bug-372-one-old-disk.md): one old disk and two sites that had been down denied a saved update.
 - [Bug 373](bug-373-three-restored-sites.md): three restored sites and two that had been down lost saved updates.
+- [Bug 410](bug-410-fast-uptime-withholds-its-vote.md): a site with a fast uptime withheld its vote after a stall.

@@ -6,7 +6,7 @@
 //! `journal/wrong-dates.md` has the reasons.
 
 use crate::{
-    Block, Reckoning, Settings, Sighting, Site, Spans, Witness,
+    Block, Level, Reckoning, Settings, Sighting, Site, Spans, Witness,
     operators::Mandate,
     reckoning::{Evidence, MAX_JITTER_MS},
 };
@@ -344,7 +344,7 @@ impl Clock {
     }
 
     /// Moves on to a finalized `block`.
-    pub(crate) fn advance(&mut self, block: &Block, faults: usize) {
+    pub(crate) fn advance(&mut self, block: &Block, faults: usize, level: Level) {
         let date_ms = block.time_ms;
         if self.expected_ms == 0 {
             self.set_date(date_ms);
@@ -376,7 +376,7 @@ impl Clock {
                 reached_ms: self.reached(faults, |it| it.date_ms),
                 steady_ms: [self.steady_ms, self.steady_ms + elapsed_ms],
             };
-            self.reckon(&evidence, faults);
+            self.reckon(&evidence, faults, level);
             self.hear_witnesses(block, latest_ms, faults);
             self.insist(last, block);
             self.pass(elapsed_ms, date_ms);
@@ -384,9 +384,9 @@ impl Clock {
     }
 
     /// As [`Self::advance`]. Then tells whether it [has missed a stall](Self::has_missed_stall) still.
-    pub(crate) fn advance_and_check(&mut self, block: &Block, faults: usize) -> bool {
+    pub(crate) fn advance_and_check(&mut self, block: &Block, faults: usize, level: Level) -> bool {
         let readings = self.readings;
-        self.advance(block, faults);
+        self.advance(block, faults, level);
         Self { readings, ..*self }.has_missed_stall(block)
     }
 
@@ -476,7 +476,7 @@ impl Clock {
         reached.into_iter().nth_back(faults)
     }
 
-    fn reckon(&mut self, evidence: &Evidence, faults: usize) {
+    fn reckon(&mut self, evidence: &Evidence, faults: usize, level: Level) {
         let is_believed = self.reckoning.advance(evidence, faults);
         let Some(most_ms) = self.reckoning.most_own_ms(evidence.log_ms) else { return };
         let (date_ms, [_, steady_ms]) = (self.reckoning.date_ms, evidence.steady_ms);
@@ -494,8 +494,12 @@ impl Clock {
                 let since_ms = steady_ms.saturating_sub(reading.steady_ms);
                 let then_ms = reading.own_ms.min(date_ms.saturating_sub(since_ms));
                 reading.date_ms = reading.date_ms.max(then_ms);
+                // A site that insists on more has carried that through the whole stall, and its
+                // uptime may err by a part of all that (journal/bug-410-fast-uptime-withholds-its-vote.md).
+                if level < Level::V7 || reading.reckoned_ms <= then_ms {
+                    reading.agreed_ms = reading.agreed_ms.max(then_ms);
+                }
                 reading.reckoned_ms = reading.reckoned_ms.max(then_ms);
-                reading.agreed_ms = reading.agreed_ms.max(then_ms);
             }
         }
     }
@@ -619,7 +623,7 @@ mod tests {
 
         fn append(&mut self, block: Block) {
             assert_eq!(self.clock.range_of(block.time_ms), DateRange::Plausible);
-            self.clock.advance(&block, 2);
+            self.clock.advance(&block, 2, Level::NEWEST);
             assert!(self.clock.reckoning.earliest_ms <= self.true_ms, "a signature starts late");
             self.last = block;
         }
@@ -901,7 +905,7 @@ mod tests {
                         let range = sites.clock.range_by_leader(&sites.block_of(site, 0));
                         assert_ne!(range, DateRange::TooEarly, "seed {seed}, site {site}");
                     }
-                    sites.clock.advance(&sites.block_of(leader, 0), 2);
+                    sites.clock.advance(&sites.block_of(leader, 0), 2, Level::NEWEST);
                 }
             }
         }
@@ -939,6 +943,20 @@ mod tests {
             sites.append(sites.block_of(site, -HOUR_MS));
         }
         assert!((1..=5).all(|site| !sites.clock.has_missed_stall(&sites.block_of(site, -HOUR_MS))));
+    }
+
+    #[test]
+    fn nor_does_one_if_the_log_has_believed_the_date_between_two_of_its_turns() {
+        let insists = |level| {
+            let mut sites = Sites::new();
+            sites.true_ms += 10 * HOUR_MS as u64;
+            sites.booted_ms[1] -= HOUR_MS as u64 / 10;
+            for site in (1..=7).chain(1..=7) {
+                sites.clock.advance(&sites.block_of(site, -HOUR_MS), 2, level);
+            }
+            sites.clock.has_missed_stall(&sites.block_of(1, -HOUR_MS))
+        };
+        assert_eq!([Level::V6, Level::V7].map(insists), [true, false]);
     }
 
     #[test]
@@ -1131,7 +1149,7 @@ mod tests {
                         Some(Witness { given_ms, seen_ms, date_ms, steady_ms: beside(0), latest });
                     (block.uptime_ms, block.boot_id) = (beside(0), draw(2) as u32);
                 }
-                sites.clock.advance_and_check(&block, 2);
+                sites.clock.advance_and_check(&block, 2, Level::NEWEST);
                 let knows = |site| sites.clock.has_missed_stall(&sites.block_of(site, -10_000));
                 assert!(!(1..=5).any(knows), "seed {seed}: updates wait");
                 let off_ms = sites.clock.presumed_ms().abs_diff(sites.true_ms);

@@ -238,7 +238,11 @@ impl Ledger {
         self.progress.height = block.height;
         self.progress.digest = digest;
         let parent_ms = std::mem::replace(&mut self.progress.time_ms, block.time_ms);
-        let has_missed_stall = self.progress.clock.advance_and_check(block, self.cluster.faults());
+        let has_missed_stall = self.progress.clock.advance_and_check(
+            block,
+            self.cluster.faults(),
+            self.progress.level,
+        );
         Pauses::note_in(&mut self.books, block.height, block.time_ms.abs_diff(parent_ms));
         let steady_ms = self.progress.clock.steady_ms;
         let gap_ms = steady_ms.saturating_sub(self.written.0.clock.steady_ms);
