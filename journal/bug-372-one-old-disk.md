@@ -10,6 +10,9 @@ A disk is confirmed by a lease, by [the site's witness](witness.md), or by `sept
 
 Always asking for four pledges would be simpler, and would end the promise that three survivors serve. Asking for four after every start of a replica would darken three survivors at their next overdue recovery, which restarts them.
 
+Two first versions failed. The replica looked for its lease only every 100 ms, and missed one that a failing disk ended sooner, so two survivors of four stayed dark.
+And the fourth pledge had to be of a site that had not lost votes, which left three rebooted sites dark beside four restored ones that had caught up.
+
 **Tests.** `one_old_disk_makes_no_wrong_answer_whichever_sites_are_down` puts all 4,096 states of the other six sites through the real count.
 `one_old_disk_makes_no_wrong_answer_and_three_sound_ones_serve` plays the scene in the simulator, with and without witnesses, and `survivors_without_a_witness_serve_after_the_command_that_status_names` runs the command.
 

@@ -53,6 +53,10 @@ async fn tell_one(world: &World) -> Result<(), Violation> {
     };
     strike(world, &[1], 3).await?;
     expect(is_control && world.seed & NO_WITNESSES == 0, "after the reboot")?;
+    if world.seed & RECOVERED != 0 && world.warden(1).replica().is_some() {
+        let problem = "site 1 runs an incarnation that has been replaced".into();
+        return Err(Violation { promise: Promise::Saved, problem });
+    }
     if !is_control {
         return Ok(());
     }

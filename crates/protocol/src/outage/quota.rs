@@ -6,7 +6,8 @@
 //!
 //! **Rule:** it must also hold without any one site whose disk is not confirmed. Such a disk may be an
 //! old copy, and the only site that could say so may be down. So f + 1 pledges are enough only if all
-//! their disks are confirmed, and otherwise it takes f + 2 (journal/bug-372-one-old-disk.md).
+//! their disks are confirmed, and otherwise it takes f + 2. If some of those have lost votes, all
+//! sites that are present must agree (journal/bug-372-one-old-disk.md).
 
 use super::Doubts;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ pub(super) struct Quota {
     sound: usize,
     /// Of confirmed disks. One more pledge than this does as well, whatever the disks.
     confirmed: usize,
+    present: usize,
 }
 
 impl Quota {
@@ -28,14 +30,14 @@ impl Quota {
         let (sound, confirmed) = (present.saturating_sub(lost), faults + 1);
         let all_but_f = |sites: usize| sites.saturating_sub(faults).max(faults + 1);
         match sound > faults {
-            true => Self { sites: all_but_f(present), sound: all_but_f(sound), confirmed },
-            false => Self { sites: present.max(faults + 1), sound: 0, confirmed },
+            true => Self { sites: all_but_f(present), sound: all_but_f(sound), confirmed, present },
+            false => Self { sites: present.max(faults + 1), sound: 0, confirmed, present },
         }
     }
 
     /// So many pledges, whoever gives them.
     pub fn any(sites: usize) -> Self {
-        Self { sites, sound: 0, confirmed: 0 }
+        Self { sites, sound: 0, confirmed: 0, present: 0 }
     }
 
     pub fn is_met<'a>(&self, pledges: impl IntoIterator<Item = &'a Arc<Doubts>>) -> bool {
@@ -46,8 +48,9 @@ impl Quota {
             sound += usize::from(is_sound);
             confirmed += usize::from(is_sound && pledge.is_disk_confirmed);
         }
+        let counted = if sites >= self.present { sites } else { sound };
         sites >= self.sites
             && sound >= self.sound
-            && (confirmed >= self.confirmed || sound > self.confirmed)
+            && (confirmed >= self.confirmed || counted > self.confirmed)
     }
 }

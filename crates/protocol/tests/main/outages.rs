@@ -812,6 +812,11 @@ fn three_confirmed_disks_serve_and_so_do_any_four() {
     let on = |words: &[&Word]| served_on(&Vec::from_iter(words.iter().copied().cloned()), 9);
     assert_eq!(on(&[&confirmed, &confirmed, &rebooted]), None);
     assert_eq!(on(&[&confirmed; 3]), EVERYTHING);
+    let Word::Pledges(until, doubts) = &rebooted else { unreachable!() };
+    let lost = Word::Pledges(*until, Doubts { has_lost_votes: true, ..(**doubts).clone() }.into());
+    assert_eq!(on(&[&confirmed, &confirmed, &lost]), None);
+    assert_eq!(on(&[&rebooted, &rebooted, &rebooted, &lost, &lost, &lost, &lost]), EVERYTHING);
+    assert_eq!(on(&[&rebooted, &rebooted, &rebooted, &lost, &lost, &lost, &Word::Abstains]), None);
     assert_eq!(on(&[&rebooted; 4]), EVERYTHING);
     assert_eq!(on(&[&confirmed, &confirmed, &confirmed, &other_lie, &other_lie]), EVERYTHING);
     assert_eq!(on(&[&rebooted, &rebooted, &rebooted, &rebooted, &lie, &other_lie]), EVERYTHING);
