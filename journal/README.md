@@ -274,7 +274,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 246](bug-246-five-sites-with-slow-disks.md): five sites with slow disks hardly finalized a block.
 - [Bug 172](bug-172-dark-handover-on-full-disks.md): a site whose handover met full disks everywhere refused for the whole outage.
 - [Bug 173](bug-173-refusal-as-a-held-up-replica-restarts.md): in an outage, a site refused a query as its old replica was restarted (partly fixed).
-- [Bug 176](bug-176-denials-without-soa.md): BIND and PowerDNS reject denials that have no SOA (open: the fix for four survivors was undone).
+- [Bug 176](bug-176-denials-without-soa.md): BIND and PowerDNS reject denials that have no SOA. The fix is [an older SOA that no other site shows](older-soas.md).
 - [Bug 226](bug-226-two-majorities-of-halts.md): one hostile site completed two majorities of halts, and the serial fell.
 - [Bug 227](bug-227-noted-halt-beside-a-handover.md): a restarted site pledged its noted halt although it could release a later handover.
 - [Bug 228](bug-228-stray-beside-a-halt.md): a stray file in `halt/` kept a replica from starting.

@@ -1,6 +1,6 @@
 # Bug 176: BIND and PowerDNS reject denials that have no SOA
 
-**Open, for three survivors and for four, and early in a rescue.** No answer is wrong. It is the price of a serial that never falls: no rule gives both. A fix for four survivors was built, and undone.
+**Fixed by [older SOAs](older-soas.md),** which also says what is left. This file has the cause, a fix that was undone, and why no site can be sure of a current SOA.
 
 **How it showed.** A site or guard whose serial is in doubt leaves the SOA out of its denials: in most outages under load ([bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md)), and in a rescue
 ([bug 127](bug-127-serial-falls-at-a-rescue.md)). Only Unbound had been tried with that. These validating resolvers were put in front of a survivor, with a root and a child zone of their own:
@@ -25,12 +25,6 @@ With the SOA, all three gave all three answers.
 | An unsigned SOA with a higher serial | BIND resolves, and Unbound and PowerDNS reject every denial |
 
 So it takes a signed SOA, and the sealed one may have a lower serial than a client has seen.
-
-## What protects you
-
-- Unbound is not affected. Referrals need no SOA, so BIND still resolves signed delegations, and PowerDNS resolved an address below an unsigned one too.
-- It ends with the outage, so bring a fifth site back first. In a rescue it ends once a survivor has settled with a version that has the estate's serial, or else with the first renewal.
-- [`serve_stale`](../docs/runbooks/last-sites.md) has a site show its sealed serial anyway, which can then be lower than one that a client has seen. A guard has no such switch, so use Unbound behind one.
 
 ## The fix that was undone
 
@@ -67,17 +61,6 @@ If four survivors always give denials an SOA, then both sides do, and the argume
 
 That takes four faults, one of them hostile. So four survivors can have an SOA only if the serial may fall in that case.
 
-## Tests
+## The wrong guess
 
-These are expected to fail:
-
-- `known_bug_176_three_survivors_give_denials_an_soa`, in the simulator.
-- `known_bug_176_four_survivors_give_denials_the_soa_of_a_version_that_was_never_sealed` and `known_bug_176_four_sites_give_denials_an_soa_whenever_an_outage_begins_and_after_restarts`, which the undone fix passed.
-- Three more with four survivors, which it did not: they cannot sign their last version, or one is hostile, or one was restarted early.
-- `known_bug_176_bind_cannot_resolve_an_unsigned_delegation_while_the_serial_is_in_doubt`, with `delv` in a rescue.
-
-These pass:
-
-- `no_serial_falls_whenever_three_sites_lose_their_power_and_the_others_are_restarted` and `no_serial_falls_whenever_three_sites_are_cut_off_and_the_others_are_restarted` begin an outage at each moment of an update's life.
-- `sites_that_have_acknowledged_an_update_do_not_deny_it_after_a_crash` has Unbound validate the denials of survivors.
-- For the switch: `bind_resolves_an_unsigned_delegation_from_a_survivor_that_is_told_to_serve` and `a_site_that_is_told_to_serve_shows_a_serial_that_is_in_doubt`. Both were seen to fail before the switch had that effect.
+Both arguments assume that the sites on one side show *the same* serial. They need not: a client takes only what three say alike.

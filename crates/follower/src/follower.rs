@@ -104,6 +104,9 @@ impl Follower {
     pub fn adopt(&self, version: &Arc<Version>) -> bool {
         let is_newer = version.height() > self.tip.sealed.height();
         if is_newer {
+            let earlier = self.tip.sealed.get().map(|it| it.state().recent_soas.clone());
+            let version =
+                &Arc::new(Version::clone(version).after_soas(&earlier.unwrap_or_default()));
             if self.tip.head.with(|head| head.progress.height) < version.height() {
                 self.tip.head.set(Head::of(version.state()));
             }

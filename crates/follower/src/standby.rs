@@ -118,11 +118,14 @@ impl Standby {
         let Node { cluster, site, .. } = &*self.follower.node;
         let settings = &cluster.genesis.settings;
         (status.id, status.state) = (*site, Phase::CutOff);
+        status.release = Some(env!("CARGO_PKG_VERSION").into());
+        (status.protocols, status.max_level) = (cluster.protocols, cluster.max_level);
         status.signature_lifetime_s = settings.signature_lifetime_s;
         if let Some(version) = self.version(&self.state.lock()) {
             let (claim, state) = (version.seal().claim, version.state());
             (status.serial, status.height) = (Some(claim.serial), claim.height);
             status.key_period = state.affairs.period.as_ref().map_or(0, |period| period.number);
+            status.level = state.progress.level;
             status.dnskey = Some(version.key().dnskey_text(&cluster.origin));
             // A rescue's renewal signs all records at once, and notes nothing in the books.
             let proof = PausesProof::of(&version);
@@ -256,8 +259,15 @@ impl Standby {
         let Some((newest, version)) = chain.sealed.get().zip(self.version(state)) else { return };
         let epoch = newest.state().progress.epoch;
         state.inquiry.take_if(|it| it.0 != epoch);
-        let begin =
-            || Inquiry::new(node.cluster.clone(), self.policy, &newest.state().affairs.roster, now);
+        let begin = || {
+            Inquiry::new(
+                node.cluster.clone(),
+                node.site,
+                self.policy,
+                &newest.state().affairs.roster,
+                now,
+            )
+        };
         let (_, inquiry) = state.inquiry.get_or_insert_with(|| (epoch, begin()));
         let mut fallback = served(&node.cluster, &version);
         let conclusion = match &mut state.duty {
@@ -279,7 +289,7 @@ impl Standby {
                 holds.conclude(
                     &node.cluster,
                     self.policy,
-                    &inquiry.tally,
+                    inquiry,
                     Position::of(&newest, epoch),
                     now,
                 )

@@ -81,6 +81,11 @@ impl Reply {
         all.filter(move |record| record.rtype == rtype)
     }
 
+    /// Whether it is marked, and has an SOA only to deny something. That SOA may be an older one.
+    pub fn is_marked_denial(&self) -> bool {
+        self.marked && self.answer.is_empty() && self.serial().is_some()
+    }
+
     /// The serial of the SOA record, if there is one.
     pub fn serial(&self) -> Option<u32> {
         let numbers: &[u8; 20] = self.records(Rtype::SOA).next()?.rdata.last_chunk()?;

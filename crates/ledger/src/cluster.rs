@@ -62,4 +62,9 @@ impl Cluster {
     pub fn quorum(&self) -> usize {
         self.group.quorum().into()
     }
+
+    /// The leaf of the origin in `zone`.
+    pub fn apex<'a>(&self, zone: &'a septet_zone::Trie) -> Option<&'a [u8]> {
+        zone.get(&septet_zone::nsec3::hash(self.origin.as_slice()))
+    }
 }

@@ -1,8 +1,8 @@
 //! The replicated state, and the only ways to come by a sealed one.
 
 use crate::{
-    Account, Affairs, Charter, Clock, Cluster, Executed, Pauses, Progress, UnknownLevel, books,
-    rescue,
+    Account, Affairs, Charter, Clock, Cluster, Executed, Pauses, Progress, RecentSoas,
+    UnknownLevel, books, rescue,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
@@ -23,6 +23,8 @@ pub struct State {
     pub progress: Progress,
     /// Read from the books.
     pub affairs: Affairs,
+    /// Only this is not replicated. Execution never reads it.
+    pub recent_soas: RecentSoas,
 }
 
 /// A state that the zone key has sealed.
@@ -201,6 +203,7 @@ impl State {
             books: self.books.apply(&executed.books),
             progress: executed.progress,
             affairs: executed.affairs.clone(),
+            recent_soas: self.recent_soas.after(&zone_changes),
         };
         let root = seal::root(&state.zone.root(), &state.books.root());
         Unsealed {
@@ -230,7 +233,8 @@ impl State {
             return Err(Unsound::Leap);
         }
         let affairs = Affairs::read(&books, Some((&self.affairs, &step.books)));
-        let state = State::read(zone, books, affairs);
+        let recent_soas = self.recent_soas.after(&step.zone);
+        let state = State { recent_soas, ..State::read(zone, books, affairs) };
         if !Pauses::read(self).agree_up_to(self.height(), &Pauses::read(&state)) {
             return Err(Unsound::Fork);
         }
@@ -238,7 +242,13 @@ impl State {
     }
 
     pub(crate) fn read(zone: Trie, books: Trie, affairs: Affairs) -> Self {
-        Self { progress: books::progress(&books), affairs, zone, books }
+        Self {
+            progress: books::progress(&books),
+            affairs,
+            zone,
+            books,
+            recent_soas: RecentSoas::default(),
+        }
     }
 }
 
@@ -272,7 +282,14 @@ impl Version {
         check_seal(cluster, &key, &seal, [zone.root(), books.root()])?;
         check_level(cluster, &books)?;
         let affairs = Affairs::read(&books, None);
-        Ok(Self { state: State::read(zone, books, affairs), seal, key })
+        let recent_soas = RecentSoas::of(cluster.apex(&zone));
+        Ok(Self { state: State { recent_soas, ..State::read(zone, books, affairs) }, seal, key })
+    }
+
+    /// For a version that was read or fetched whole, and so does not know the SOAs before it.
+    pub fn after_soas(mut self, earlier: &RecentSoas) -> Self {
+        self.state.recent_soas = earlier.followed_by(&self.state.recent_soas);
+        self
     }
 
     /// What was sealed.

@@ -32,11 +32,10 @@ pub fn served_unsealed(cluster: &Cluster, version: &Signed) -> Option<Arc<Served
 
 /// `rest`, with what `view` says about an outage.
 pub fn status_of_view(view: &View, rest: Status) -> Status {
-    let in_doubt = view.outage.as_ref().filter(|outage| !outage.is_serial_sure);
     Status {
         is_in_outage: view.outage.is_some(),
-        is_serial_in_doubt: in_doubt.is_some(),
-        denials_lack_soa: in_doubt.is_some(),
+        is_serial_in_doubt: view.outage.as_ref().is_some_and(|outage| !outage.is_serial_sure),
+        denials_lack_soa: view.omits_soa(),
         ..rest
     }
 }

@@ -62,7 +62,7 @@ pub use crate::sockets::{Sockets, listen_even_if_absent, make_room_for_files};
 pub use crate::stop::{Grace, Server};
 use crate::stop::{Phase, UntilClosing};
 pub use crate::sys::is_clock_synchronized;
-pub use crate::view::{Outage, Served, Unsealed, View, thread_time, uptime};
+pub use crate::view::{Denials, Outage, Served, Unsealed, View, thread_time, uptime};
 pub use crate::vigil::Vigil;
 
 /// Bounds on what strangers can make the server hold.

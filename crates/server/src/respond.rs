@@ -24,9 +24,9 @@ use domain::base::iana::{ExtendedErrorCode, OptRcode};
 use septet_zone::answer::{Kind, Leaves, Query, Reply, Shows, TCP_REPLY_BYTES, Transport};
 use septet_zone::proof::{Body, OUTAGE_WITHOUT_SERIAL, Reading, Wants, Witness};
 use septet_zone::trie::Key;
-use septet_zone::{Fact, Snapshot};
+use septet_zone::{Fact, SignedSerial, Snapshot};
 
-use crate::{Fences, Outage, Served, Verdict, View};
+use crate::{Denials, Fences, Outage, Served, Verdict, View};
 
 /// Enough for any reply to an update.
 const VERDICT_BYTES: usize = 1232;
@@ -37,10 +37,12 @@ const IN_DOUBT: &str = "a change to this answer may have been saved before the o
 
 /// What a reply says of its own freshness.
 #[derive(Clone, Copy, PartialEq)]
-enum Mark {
+enum Mark<'a> {
     None,
     Stale,
-    Outage { is_serial_sure: bool },
+    Outage,
+    /// An outage that leaves the serial in doubt, and the SOA that a denial gets instead.
+    WithoutSerial(Option<&'a SignedSerial>),
 }
 
 /// What becomes of a message.
@@ -67,12 +69,21 @@ pub struct Wait {
     need: Option<u64>,
     /// Only a sealed version can answer it.
     needs_seal: bool,
+    /// An outage covers it, but its answer is a denial that [waits](Denials::Wait).
+    needs_soa: bool,
 }
 
 impl Wait {
     /// For a query that had arrived by this time.
     pub fn new(arrived: Duration) -> Wait {
-        Wait { arrived, spent: Duration::ZERO, min_height: 0, need: None, needs_seal: false }
+        Wait {
+            arrived,
+            spent: Duration::ZERO,
+            min_height: 0,
+            need: None,
+            needs_seal: false,
+            needs_soa: false,
+        }
     }
 
     /// For the first query of a connection.
@@ -119,7 +130,7 @@ impl View {
             }
             Kind::Question => match self.fresh(out, wait) {
                 Some(length) => Response::Reply(length),
-                None if self.gives_up(wait, now) => {
+                None if self.gives_up(wait, now) && !self.holds_for_soa(out, wait, now) => {
                     Response::Reply(self.unvouched(out, wait.arrived))
                 }
                 None if is_new && self.overflows(out) => Response::Reply(out.truncated()),
@@ -166,8 +177,23 @@ impl View {
 
     fn gives_up(&self, wait: &Wait, now: Duration) -> bool {
         let has_hope = || self.awaits_pledges || (self.awaits_grants && wait.lacks_lease());
-        (self.cut_off && (self.outage_at(wait.arrived).is_some() || !has_hope()))
+        let is_decided = || match self.outage_at(wait.arrived) {
+            Some(outage) => !(wait.needs_soa && outage.holds_denials()),
+            None => !has_hope(),
+        };
+        (self.cut_off && is_decided())
             || now.saturating_sub(wait.arrived) + wait.spent >= self.wait_limit
+    }
+
+    /// Whether the query turns out to be a denial that has time left to wait for its SOA.
+    #[cold]
+    fn holds_for_soa(&self, out: &mut Out, wait: &mut Wait, now: Duration) -> bool {
+        let outage = self.outage_at(wait.arrived).filter(|outage| outage.holds_denials());
+        // A guard has an SOA of its own.
+        if let Some(outage) = outage.filter(|_| !wait.needs_soa && out.query.ask().is_none()) {
+            wait.needs_soa = out.answer(&outage.version, None, Mark::None).shows == Shows::Denial;
+        }
+        !self.gives_up(wait, now)
     }
 
     fn outage_at(&self, arrived: Duration) -> Option<&Outage> {
@@ -222,9 +248,17 @@ impl View {
     pub(crate) fn unvouched(&self, out: &mut Out, arrived: Duration) -> usize {
         out.newest_seal_s = self.newest_seal_s;
         let outage = self.outage_at(arrived);
-        if let Some(&Outage { ref version, ref doubts, is_serial_sure, .. }) = outage {
-            let answer = out.answer(version, Some(doubts), Mark::Outage { is_serial_sure });
-            if !answer.read_fenced && (is_serial_sure || answer.shows != Shows::Version) {
+        if let Some(Outage { version, doubts, is_serial_sure, denials, .. }) = outage {
+            let (mark, may_show) = match denials {
+                _ if *is_serial_sure => (Mark::Outage, Shows::Version),
+                Denials::WithOlderSoa(soa) => (Mark::WithoutSerial(Some(soa)), Shows::Denial),
+                Denials::Wait { then_refuse: true } if out.query.ask().is_none() => {
+                    (Mark::WithoutSerial(None), Shows::Leaves)
+                }
+                _ => (Mark::WithoutSerial(None), Shows::Denial),
+            };
+            let answer = out.answer(version, Some(doubts), mark);
+            if !answer.read_fenced && answer.shows <= may_show {
                 return answer.length;
             }
         }
@@ -334,22 +368,20 @@ impl<'a> Out<'a> {
     }
 
     #[inline]
-    fn reply(&mut self, mark: Mark) -> Reply<'_> {
+    fn reply<'r>(&'r mut self, mark: Mark<'r>) -> Reply<'r> {
         let mut reply = Reply::new(self.query, self.transport, self.buffer);
         reply.set_options(self.options);
         reply.set_newest_seal_time(self.newest_seal_s);
         if mark != Mark::None {
             let text = match mark {
-                Mark::Outage { is_serial_sure: false } if self.query.ask().is_some() => {
-                    OUTAGE_WITHOUT_SERIAL
-                }
-                Mark::Outage { .. } => OUTAGE,
+                Mark::WithoutSerial(_) if self.query.ask().is_some() => OUTAGE_WITHOUT_SERIAL,
+                Mark::Outage | Mark::WithoutSerial(_) => OUTAGE,
                 _ => "",
             };
             reply.set_extended_error(ExtendedErrorCode::STALE_ANSWER.to_int(), text);
         }
-        if mark == (Mark::Outage { is_serial_sure: false }) {
-            reply.omit_negative_soa();
+        if let Mark::WithoutSerial(other_soa) = mark {
+            reply.withhold_serial(other_soa);
         }
         reply
     }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nix::time::{ClockId, clock_gettime};
-use septet_zone::Snapshot;
 use septet_zone::proof::ProvenLeaf;
 use septet_zone::trie::Hash;
+use septet_zone::{SignedSerial, Snapshot};
 
 use crate::Fences;
 
@@ -65,14 +65,40 @@ pub struct Outage {
     /// What a saved update may have changed since. An answer that reads any of it is refused.
     pub doubts: Fences,
     /// No client has seen a higher serial, or will see a lower one. Otherwise an answer that shows
-    /// the version is refused, and a denial goes without its SOA.
+    /// the version is refused.
     pub is_serial_sure: bool,
+    /// What becomes of denials, whose SOA would show the serial, unless that is sure.
+    pub denials: Denials,
+}
+
+/// How denials are given while the serial is in doubt.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Denials {
+    /// With this SOA, which [fits](SignedSerial::fits) the version and which no other site shows.
+    WithOlderSoa(SignedSerial),
+    /// With no SOA, which some validating resolvers reject.
+    WithoutSoa,
+    /// The doubt may be about to end, so they wait for as long as any query may.
+    Wait {
+        /// Whether they are refused after that. Otherwise they go without an SOA.
+        then_refuse: bool,
+    },
 }
 
 impl Outage {
+    pub(crate) fn holds_denials(&self) -> bool {
+        !self.is_serial_sure && matches!(self.denials, Denials::Wait { .. })
+    }
+
     /// Serves all of `version`, for good.
     pub fn lasting(version: Arc<Served>) -> Outage {
-        Outage { until: Duration::MAX, version, doubts: Fences::default(), is_serial_sure: true }
+        Outage {
+            until: Duration::MAX,
+            version,
+            doubts: Fences::default(),
+            is_serial_sure: true,
+            denials: Denials::WithoutSoa,
+        }
     }
 }
 
@@ -113,6 +139,19 @@ pub struct View {
 }
 
 impl View {
+    /// Whether it gives a validating resolver denials that have no SOA.
+    pub fn omits_soa(&self) -> bool {
+        let Some(outage) = self.outage.as_ref().filter(|it| !it.is_serial_sure) else {
+            return false;
+        };
+        let time_s = self.newest_seal_s.unwrap_or(outage.version.snapshot.seal().claim.time_s());
+        match outage.denials {
+            Denials::WithOlderSoa(soa) => !soa.is_valid_at(time_s),
+            Denials::WithoutSoa => true,
+            Denials::Wait { then_refuse } => !then_refuse,
+        }
+    }
+
     /// The view of a server that has no peer to fall behind: it always answers at once, unmarked.
     pub fn settled(version: Served) -> View {
         let (fenced, exposed) = (version.height(), Some(Arc::new(version)));

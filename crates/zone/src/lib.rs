@@ -21,6 +21,7 @@ pub mod nsec3;
 pub mod proof;
 mod records;
 pub mod seal;
+mod signed_serial;
 #[cfg(feature = "testing")]
 pub mod testing;
 pub mod trie;
@@ -35,6 +36,7 @@ pub use key::{Validity, ZoneKey};
 pub use leaf::{Leaf, Node, Owner, Record};
 pub use records::Records;
 pub use seal::{Claim, Seal};
+pub use signed_serial::SignedSerial;
 pub use trie::Trie;
 
 /// An absolute domain name, in lower case inside the zone.

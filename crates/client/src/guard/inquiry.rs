@@ -14,8 +14,8 @@
 //!
 //! A marked answer must be borne out by f+1 sites too, in either mode. For that, the word of a site
 //! that knows of an outage counts as well. Any other marked reply is only a source of proofs.
-//! If the words do not bear out the serial in a denial, that goes without its SOA, as at a site.
-//! So it does if it is from below the floor, which two liars with an early seal can have raised.
+//! If the words do not bear out the serial in a denial, [`super::denials`] chooses its SOA.
+//! So it does if the denial is from below the floor, which two liars with an early seal can have raised.
 //!
 //! Rule: no answer is marked while f+1 sites may yet vouch for one, until the query's time is up.
 //! So being quick gains a liar nothing.
@@ -101,11 +101,13 @@ pub(super) struct Finding {
     pub proof: Proven,
     pub marked: bool,
     /// It is a denial whose serial is in doubt.
-    pub omits_soa: bool,
+    pub withholds_serial: bool,
     /// The version that the answer counts as.
     pub height: u64,
     /// The highest up to that which f+1 sites say they have exposed.
     pub exposed_height: u64,
+    /// The version that the answer would count as if it were marked and showed its serial.
+    pub serial_height: u64,
 }
 
 pub(super) struct Inquiry<'a> {
@@ -317,9 +319,17 @@ impl<'a> Inquiry<'a> {
             self.count_new_enough(proof, roster, |source| source.any) >= self.threshold
         })?;
         let proof = self.low_proofs.swap_remove(index);
-        let (omits_soa, height) =
+        let serial_height = height(&proof);
+        let (withholds_serial, height) =
             (proof.shows() == Shows::Denial, self.exposed_by_enough(height(&proof), roster));
-        Some(Finding { proof, marked: true, omits_soa, height, exposed_height: height })
+        Some(Finding {
+            proof,
+            marked: true,
+            withholds_serial,
+            height,
+            exposed_height: height,
+            serial_height,
+        })
     }
 
     /// Only words under keys of `roster` count.
@@ -347,19 +357,27 @@ impl<'a> Inquiry<'a> {
     fn finding(&mut self, index: usize, marked: bool, roster: &Vouched) -> Finding {
         let (proof, _) = self.proofs.swap_remove(index);
         let is_borne_out = |of| self.count_new_enough(&proof, roster, of) >= self.threshold;
-        let omits_soa = marked
+        let withholds_serial = marked
             && proof.shows() == Shows::Denial
             && is_borne_out(|source| source.any)
             && !is_borne_out(|source| source.sure);
         // An answer with no serial is just as much that of the witnesses' earlier version.
         let exposed = self.exposed_by_enough(height(&proof), roster);
+        let serial_height = self.first_with_serial_of(&proof);
         let height = match proof.shows() {
             Shows::Leaves if marked || self.needed > 1 => exposed,
-            _ if omits_soa => exposed,
-            _ if marked => self.first_with_serial_of(&proof),
+            _ if withholds_serial => exposed,
+            _ if marked => serial_height,
             _ => height(&proof),
         };
-        Finding { proof, marked, omits_soa, height, exposed_height: exposed.min(height) }
+        Finding {
+            proof,
+            marked,
+            withholds_serial,
+            height,
+            exposed_height: exposed.min(height),
+            serial_height,
+        }
     }
 
     /// The lowest version in hand that has this serial. Only liars may have a later one.

@@ -4,6 +4,7 @@
 //! when it has heard enough. `hearing` checks each reply, and `sites` keeps the score. `gateway`
 //! passes updates on. `docs/guard.md` states what all this guarantees.
 
+mod denials;
 mod errands;
 mod front;
 mod gateway;
@@ -22,6 +23,7 @@ pub use sites::{Excuse, Lie};
 pub use tsig::TsigKey;
 
 use crate::{Cluster, RECENT, RegistrarKey, Rollback, RollbackDetector, trust::Trust};
+use denials::PassedSoa;
 use gateway::Gateway;
 use septet_ledger::Site;
 use septet_server::Sockets;
@@ -90,6 +92,7 @@ struct Core {
     gateway: Gateway,
     tsig_key: Option<TsigKey>,
     rollbacks: RollbackDetector,
+    passed_soa: PassedSoa,
 }
 
 impl Core {
@@ -156,6 +159,7 @@ impl Guard {
             return Err(unread(fault));
         }
         let signed = Signed::open(rollbacks.path()).map_err(|fault| unread(&fault))?;
+        let passed_soa = PassedSoa::open(&rollbacks);
         rollbacks.floor.raise(rollbacks.stored_height());
         let core = Arc::new(Core {
             mode,
@@ -167,6 +171,7 @@ impl Guard {
             tsig_key,
             trust,
             rollbacks,
+            passed_soa,
         });
         let Sockets { udp, tcp, .. } = Sockets::bind(&[listen], workers)?;
         let (address, stop) = (tcp[0].local_addr()?, watch::Sender::new(()));

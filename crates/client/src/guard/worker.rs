@@ -13,6 +13,7 @@ use septet_server::{TRANSFER_PROHIBITED, uptime};
 use septet_zone::{
     Claim,
     answer::{Kind, Query, Reply, Shows, TCP_REPLY_BYTES, Transport, UDP_REPLY_BYTES},
+    proof::Proven,
     seal::SEAL_LABEL,
 };
 use std::{
@@ -128,13 +129,7 @@ impl Worker {
             Kind::Question if !self.is_about_zone(query) => {
                 failure(query, OptRcode::REFUSED, Some((ExtendedErrorCode::NOT_AUTHORITATIVE, "")))
             }
-            Kind::Question => {
-                let finding = self.inquire(query).await;
-                if let Some(finding) = &finding {
-                    self.raise_floor(finding).await;
-                }
-                self.answer(query, transport, finding)
-            }
+            Kind::Question => self.answer(query, transport).await,
             Kind::Error(rcode) => failure(query, rcode, None),
             Kind::Update => {
                 let (rcode, reason) =
@@ -175,37 +170,50 @@ impl Worker {
         }
     }
 
-    fn answer(&self, query: &Query, transport: Transport, finding: Option<Finding>) -> Vec<u8> {
+    async fn answer(&self, query: &Query<'_>, transport: Transport) -> Vec<u8> {
+        let (core, finding) = (&*self.core, self.inquire(query).await);
         let kind = match finding {
             Some(Finding { marked: false, .. }) => Answered::Unmarked,
             Some(_) => Answered::Marked,
             None => Answered::Failed,
         };
         self.answers[kind as usize].fetch_add(1, Ordering::Relaxed);
-        let Some(Finding { proof, marked, omits_soa, .. }) = finding else {
+        let Some(mut finding) = finding else {
             let reason = (ExtendedErrorCode::NO_REACHABLE_AUTHORITY, "too few sites vouch for it");
             return failure(query, OptRcode::SERVFAIL, Some(reason));
         };
+        let (now_s, floor) = (self.expiry_time_s(&finding.proof), core.rollbacks.floor.height());
+        let other_soa = (finding.withholds_serial && query.edns().is_some())
+            .then(|| core.passed_soa.choose(&mut finding, &core.trust, floor, now_s))
+            .flatten();
+        self.raise_floor(&finding).await;
+        core.passed_soa.note(&finding, &core.trust);
+
         let room = if transport == Transport::Udp { UDP_REPLY_BYTES } else { TCP_REPLY_BYTES };
         let mut buffer = vec![0; room];
         let mut reply = Reply::new(query, transport, &mut buffer);
-        if marked {
+        if finding.marked {
             reply.set_extended_error(ExtendedErrorCode::STALE_ANSWER.to_int(), "");
         }
-        if omits_soa {
-            reply.omit_negative_soa();
+        if finding.withholds_serial {
+            reply.withhold_serial(other_soa.as_ref());
         }
+        reply.set_newest_seal_time(Some(now_s));
+        finding.proof.answer(&mut reply);
+        let length = reply.finish();
+        buffer.truncate(length);
+        buffer
+    }
+
+    /// The time by which the signatures in an answer from `proof` are judged.
+    fn expiry_time_s(&self, proof: &Proven) -> u32 {
         let newest = self.core.trust.newest().map(|roster| roster.sealed.seal.claim);
         let newer = newest.filter(|claim| claim.height > proof.seal().claim.height);
         // A guard needs a right clock anyway, and the validator behind it goes by the same.
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let claim = newer.unwrap_or(proof.seal().claim);
         let time_ms = claim.time_ms.max(now.as_millis() as u64);
-        reply.set_newest_seal_time(Some(Claim { time_ms, ..claim }.time_s()));
-        proof.answer(&mut reply);
-        let length = reply.finish();
-        buffer.truncate(length);
-        buffer
+        Claim { time_ms, ..claim }.time_s()
     }
 
     fn open_inquiry(&self, query: &Query, roster: &Vouched) -> Inquiry<'_> {

@@ -9,7 +9,11 @@ use super::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_runtime::{Blob, Clock, ReadOptions, Storage};
-use rayon::prelude::*;
+use rayon::{
+    iter::Either::{Left, Right},
+    prelude::*,
+};
+use septet_ledger::RecentSoas;
 use septet_protocol::{Table, encode};
 use septet_zone::{
     Seal,
@@ -29,6 +33,8 @@ enum Record {
     Chunk(Table, Prefix, Bytes),
     /// The imported zone has no seal, and neither has an unfinished transfer.
     End(Option<Seal>),
+    /// Before the end, if there are any. A release that does not know it passes over it.
+    Soas(RecentSoas),
 }
 
 /// Writes a new image beside the others. Its name is its height if that is free, but only for
@@ -36,14 +42,14 @@ enum Record {
 pub async fn write(
     ctx: &(impl Storage + Clock),
     tries: [&Trie; 2],
-    seal: Option<&Seal>,
+    sealed: Option<&(Seal, RecentSoas)>,
     pace: &Pace,
     room: &Room,
 ) -> anyhow::Result<StoredFile> {
     room.check(image_bytes(tries))?;
-    let height = seal.map_or(0, |seal| seal.claim.height);
+    let height = sealed.map_or(0, |(seal, _)| seal.claim.height);
     let mut file = Writer::create(ctx, PARTITION, height).await?;
-    let written = fill(ctx, &mut file, tries, seal, pace, room).await;
+    let written = fill(ctx, &mut file, tries, sealed, pace, room).await;
     let (number, size) = (file.number, file.size);
     drop(file);
     if written.is_err() {
@@ -56,7 +62,7 @@ async fn fill(
     clock: &impl Clock,
     file: &mut Writer<impl Blob>,
     tries: [&Trie; 2],
-    seal: Option<&Seal>,
+    sealed: Option<&(Seal, RecentSoas)>,
     pace: &Pace,
     room: &Room,
 ) -> anyhow::Result<()> {
@@ -79,9 +85,10 @@ async fn fill(
             }
         }
     }
+    batch.extend(sealed.map(|(_, soas)| encode(&Record::Soas(soas.clone()))));
     // The end is written apart, so that it cannot reach the disk before the rest.
     file.append(&batch).await?;
-    file.append([&encode(&Record::End(seal.cloned()))]).await
+    file.append([&encode(&Record::End(sealed.map(|it| it.0.clone())))]).await
 }
 
 /// An image's file, and what its last record alleges.
@@ -107,20 +114,24 @@ impl<B: Blob> Image<B> {
     }
 
     /// Reads what it can. Only a seal can tell whether that is all.
-    pub async fn read(&mut self) -> anyhow::Result<[Trie; 2]> {
-        let mut tries = <[Trie; 2]>::default();
+    pub async fn read(&mut self) -> anyhow::Result<([Trie; 2], RecentSoas)> {
+        let (mut tries, mut soas) = <([Trie; 2], RecentSoas)>::default();
         // The page cache will do: the last record is written only once these are flushed.
         while let Some(records) = self.file.read(ReadOptions::default()).await? {
             let decode = |(_, record): &(u64, Bytes)| match borsh::from_slice(record).ok()? {
                 Record::Chunk(table, prefix, chunk) => {
-                    Some((table, Subtree::decode(prefix, &chunk).ok()?))
+                    Some(Left((table, Subtree::decode(prefix, &chunk).ok()?)))
                 }
+                Record::Soas(soas) => Some(Right(soas)),
                 Record::End(_) => None,
             };
-            for (table, subtree) in records.par_iter().filter_map(decode).collect::<Vec<_>>() {
-                tries[table as usize] = tries[table as usize].graft(subtree);
+            for part in records.par_iter().filter_map(decode).collect::<Vec<_>>() {
+                match part {
+                    Left((table, it)) => tries[table as usize] = tries[table as usize].graft(it),
+                    Right(stored) => soas = stored,
+                }
             }
         }
-        Ok(tries)
+        Ok((tries, soas))
     }
 }

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::sync::History;
 use commonware_runtime::{Blob, Storage};
-use septet_ledger::{Cluster, State, Step, UnknownLevel, Unsound, Version};
+use septet_ledger::{Cluster, RecentSoas, State, Step, UnknownLevel, Unsound, Version};
 use septet_protocol::served;
 use septet_server::Serials;
 use septet_zone::{
@@ -152,11 +152,11 @@ impl Loader<'_> {
         let (mut found, mut base) = (Found::Remains(<_>::default()), None);
         // With no image at all the steps are read all the same, for the heights in each segment.
         for index in 0..images.len().clamp(1, MAX_IMAGES) {
-            let (tries, seal) = match images.get_mut(index) {
+            let ((tries, soas), seal) = match images.get_mut(index) {
                 Some(image) => (image.read().await?, image.seal.clone()),
                 None => Default::default(),
             };
-            let mut replay = Replay::new(self, tries, seal);
+            let mut replay = Replay::new(self, tries, seal, soas);
             replay.run(&mut segments).await?;
             let (result, is_complete) = replay.finish()?;
             let is_best = result.rank() >= found.rank();
@@ -202,6 +202,7 @@ struct Replay<'a> {
     tries: [Trie; 2],
     seal: Option<Seal>,
     changes: [Changes; 2],
+    soas: RecentSoas,
     /// The newest state on the way that verified.
     verified: Option<Found>,
     gaps: usize,
@@ -210,12 +211,21 @@ struct Replay<'a> {
 }
 
 impl<'a> Replay<'a> {
-    fn new(loader: Loader<'a>, tries: [Trie; 2], seal: Option<Seal>) -> Self {
+    fn new(loader: Loader<'a>, tries: [Trie; 2], seal: Option<Seal>, soas: RecentSoas) -> Self {
         loader.history.inspect(|history| history.clear());
         let height = seal.as_ref().map_or(0, |seal| seal.claim.height);
         let changes = Default::default();
-        let mut replay =
-            Self { loader, height, tries, seal, changes, verified: None, gaps: 0, level: Ok(()) };
+        let mut replay = Self {
+            loader,
+            height,
+            tries,
+            seal,
+            changes,
+            soas,
+            verified: None,
+            gaps: 0,
+            level: Ok(()),
+        };
         let _ = replay.verify();
         replay
     }
@@ -276,6 +286,7 @@ impl<'a> Replay<'a> {
             serials.filter(|(all, now_ms)| is_new_serial && all.wants(claim.time_ms, *now_ms));
         self.height = claim.height;
         self.seal = Some(step.seal);
+        self.soas = self.soas.after(&step.zone);
         self.changes[0].extend(step.zone);
         self.changes[1].extend(step.books);
         let is_full = self.changes[0].len() + self.changes[1].len() > REPLAY_CHANGES;
@@ -300,7 +311,7 @@ impl<'a> Replay<'a> {
                 if let Err(Unsound::Level(unknown)) = version {
                     self.level = Err(unknown);
                 }
-                Found::Sealed(version?.into())
+                Found::Sealed(version?.after_soas(&self.soas).into())
             }
             None => Found::Genesis(State::at_start(cluster, tries)?),
         });

@@ -42,7 +42,7 @@ use commonware_utils::sync::Mutex;
 use load::Loaded;
 use pace::Pace;
 use prune::StoredFile;
-use septet_ledger::{ProblemKind, State, Version};
+use septet_ledger::{ProblemKind, RecentSoas, State, Version};
 use septet_zone::{Seal, trie::Trie};
 use std::sync::Arc;
 use tokio::sync::mpsc;
@@ -371,19 +371,20 @@ impl<E: Runtime> Store<E> {
         self.is_damaged = false;
         self.journal.close_segment();
         self.files.lock().extend(self.journal.disown(version.height()));
-        self.write_image(tries_of(version.state()), Some(version.seal().clone()), pace)
+        let sealed = (version.seal().clone(), version.state().recent_soas.clone());
+        self.write_image(tries_of(version.state()), Some(sealed), pace)
     }
 
     /// Once the image is on disk, the files that it supersedes go. One image is written at a time.
     fn write_image(
         &self,
         tries: [Trie; 2],
-        seal: Option<Seal>,
+        sealed: Option<(Seal, RecentSoas)>,
         pace: Pace,
     ) -> Handle<anyhow::Result<()>> {
         let (files, room) = (self.files.clone(), self.room.clone());
         self.ctx.child("image").dedicated().spawn(move |ctx| async move {
-            let image = image::write(&ctx, tries.each_ref(), seal.as_ref(), &pace, &room).await?;
+            let image = image::write(&ctx, tries.each_ref(), sealed.as_ref(), &pace, &room).await?;
             tracing::debug!(height = image.height, "wrote an image");
             // They keep in memory all that has changed since.
             drop(tries);

@@ -12,9 +12,9 @@ use bytes::Bytes;
 use clap::ValueEnum;
 use septet_ledger::Block;
 use septet_replica::Inside;
-use septet_server::{Outage, Served, View};
+use septet_server::{Denials, Outage, Served, View};
 use septet_warden::machine::{Event, Exit, Report};
-use septet_zone::Snapshot;
+use septet_zone::{SignedSerial, Snapshot};
 use std::{
     iter::successors,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -57,6 +57,8 @@ pub enum Bug {
     NoDoubts,
     /// In an outage a site also shows a serial that may have been passed
     SureSerial,
+    /// Sites that doubt their serial all put their newest SOA into denials
+    SharedSoa,
     /// A site refuses in an outage too
     DarkOutage,
 }
@@ -159,10 +161,19 @@ impl Bug {
             (Self::SureSerial, _) => {
                 View { outage: view.outage.map(|it| Outage { is_serial_sure: true, ..it }), ..view }
             }
+            (Self::SharedSoa, _) => View { outage: view.outage.map(with_newest_soa), ..view },
             (Self::DarkOutage, _) => View { outage: None, ..view },
             _ => view,
         }
     }
+}
+
+fn with_newest_soa(mut outage: Outage) -> Outage {
+    if let Denials::WithOlderSoa(soa) = &mut outage.denials {
+        let mut leaves = outage.version.snapshot.trie().iter();
+        *soa = leaves.find_map(|(_, leaf)| SignedSerial::of(leaf)).expect("a zone has an SOA");
+    }
+    outage
 }
 
 fn with_spoiled_leaf(served: &Served) -> Arc<Served> {

@@ -12,6 +12,7 @@ use super::{
 use crate::{dns::Reply, zone::dice};
 use commonware_macros::select;
 use domain::base::iana::Rcode;
+use futures::future::try_join_all;
 use rand::{RngExt, seq::SliceRandom};
 use septet_ledger::{Delays, Site};
 use septet_protocol::{
@@ -34,6 +35,8 @@ const OUTAGES: u32 = 10;
 /// For the others to find three sites absent, or a restarted one present.
 const SETTLING: Duration = Duration::from_secs(4);
 const LIAR: Site = 7;
+/// From this seed on, the zone has had a serial for each site before its sites are divided.
+pub const OF_AGE: u64 = 40;
 
 /// Three sites lose their power, or with an odd seed are cut off from the four. In every other outage
 /// the four are then restarted, one by one.
@@ -42,7 +45,7 @@ pub fn outages(seed: u64) -> Outcome {
     super::play_at(Some(Delays::uniform(DELAY)), seed, plot, None, None)
 }
 
-/// The same, and the four must give denials an SOA if they have signed their last version's records.
+/// The same, and all sites that run must give denials an SOA.
 pub fn outages_with_soas(seed: u64) -> Outcome {
     let plot = Plot::Story(|world| Box::pin(tell(world, true)));
     super::play_at(Some(Delays::uniform(DELAY)), seed, plot, None, None)
@@ -57,6 +60,9 @@ async fn tell(world: &World, needs_soas: bool) -> Result<(), Violation> {
 
 async fn strike(world: &World, needs_soas: bool) -> Result<(), Violation> {
     let mut blow = Blow { world, dice: dice(world.seed, b'h', 0) };
+    if needs_soas {
+        come_of_age(world).await?;
+    }
     for outage in 0..OUTAGES {
         clients::wait_until_all_is_well(world).await?;
         let sent = world.progress.sent[0].get();
@@ -78,9 +84,7 @@ async fn strike(world: &World, needs_soas: bool) -> Result<(), Violation> {
             }
         }
         world.time.sleep(SETTLING).await;
-        // That is what `unsigned` shows.
-        let is_signed = |it: &Site| tap(world, *it).unsigned_height().is_none();
-        let sure = if needs_soas && four.iter().all(is_signed) { four } else { &[] };
+        let sure = if needs_soas { &sites[..] } else { &[] };
         expect_soas(world, &sites, sure).await?;
         for site in restarts {
             world.warden(*site).kill(true, world.time.now());
@@ -156,6 +160,9 @@ async fn divide_excused(world: &World, last_cut_off: Site) -> Result<(), Violati
 /// transfer ports stay in reach, except that sites 4 to `last_cut_off` are cut off from them.
 async fn divide(world: &World, last_cut_off: Site) -> Result<(), Violation> {
     clients::wait_until_all_is_well(world).await?;
+    if world.seed >= OF_AGE {
+        come_of_age(world).await?;
+    }
     take_over(world, LIAR, [].into());
     let (newest, last) = (Arc::new(AtomicU64::new(0)), Arc::new(AtomicU64::new(u64::MAX)));
     for site in 4..=LIAR {
@@ -208,12 +215,74 @@ pub fn unsigned() -> Outcome {
     super::play(0, Plot::Story(|world| Box::pin(lose(world, 3, 0, |_| {}))), None, None)
 }
 
-/// The first `count` sites get no batch out from `part` on, and then lose their power.
+/// Three sites are lost before the zone has had seven serials.
+pub fn young_zone() -> Outcome {
+    let plot = Plot::Story(|world| Box::pin(lose_at_once(world, 3, 0, |_| {})));
+    super::play(0, plot, None, None)
+}
+
+/// Updates stop, and four sites are recovered. Then updates resume, and the other three are lost.
+pub fn after_recoveries() -> Outcome {
+    async fn tell(world: &World) -> Result<(), Violation> {
+        come_of_age(world).await?;
+        world.stop.is_near.set(true);
+        for site in 4..=7 {
+            world.warden(site).recover(false);
+            let is_over = || world.warden(site).incarnation().number > 1;
+            world.wait_for("a recovery", || is_over() && world.warden(site).is_settled()).await?;
+        }
+        world.stop.is_near.set(false);
+        lose_at_once(world, 3, 0, |_| {}).await
+    }
+    super::play(0, Plot::Story(|world| Box::pin(tell(world))), None, None)
+}
+
+/// All sites lose their power under load, and return together. No denial may lack its SOA.
+pub fn restart_of_all(seed: u64) -> Outcome {
+    async fn tell(world: &World) -> Result<(), Violation> {
+        clients::wait_until_all_is_well(world).await?;
+        let mut blow = Blow { world, dice: dice(world.seed, b'h', 2) };
+        world.time.sleep(blow.dice.random_range(Duration::ZERO..SETTLING / 4)).await;
+        let end = world.time.now() + SETTLING / 4;
+        world.sites().for_each(|site| blow.cut_power(site, end));
+        let ask = |site, step| async move {
+            world.time.until(end + STEP * step).await;
+            expect_soa(world, site, step % 8, true).await
+        };
+        try_join_all(world.sites().flat_map(|site| (0..120).map(move |step| ask(site, step))))
+            .await?;
+        Ok(())
+    }
+    let plot = Plot::Story(|world| Box::pin(tell(world)));
+    super::play_at(Some(Delays::uniform(DELAY)), seed, plot, None, None)
+}
+
+/// Waits until the zone has had a serial for each site.
+async fn come_of_age(world: &World) -> Result<(), Violation> {
+    for _ in world.sites() {
+        clients::wait_until_all_is_well(world).await?;
+    }
+    Ok(())
+}
+
 async fn lose(world: &World, count: usize, part: u32, then: fn(&World)) -> Result<(), Violation> {
+    come_of_age(world).await?;
+    lose_at_once(world, count, part, then).await
+}
+
+/// The first `count` sites get no batch out from `part` on, and then lose their power.
+async fn lose_at_once(
+    world: &World,
+    count: usize,
+    part: u32,
+    then: fn(&World),
+) -> Result<(), Violation> {
     clients::wait_until_all_is_well(world).await?;
     let sites = Vec::from_iter(world.sites());
     let (lost, left) = sites.split_at(count);
     for site in lost {
+        // The checkers cannot see that its messages are lost, and would count it as correct.
+        world.checkers.borrow_mut().live.disturb(&[*site]);
         let is_late = move |it: SigningMessage| it.batch.part >= part;
         tap(world, *site).lose(Some(Arc::new(move |lane, _, bytes: &[u8]| {
             lane == Lane::Signing && borsh::from_slice(bytes).is_ok_and(is_late)
@@ -235,20 +304,32 @@ fn tap(world: &World, site: Site) -> Arc<Tap> {
 /// Asks `sites` twice, so that the checkers see if a serial falls. Those that are `sure` must show one.
 async fn expect_soas(world: &World, sites: &[Site], sure: &[Site]) -> Result<(), Violation> {
     for (site, number) in sites.repeat(2).into_iter().flat_map(|it| (0..8).map(move |n| (it, n))) {
-        let reply = clients::reply_of(world, site, Question::Ds(number)).await?;
-        let reply = reply.and_then(|it| Reply::parse(&it).ok());
-        let Some(denial) = reply.filter(|it| it.rcode == Rcode::NOERROR && it.answer.is_empty())
-        else {
-            continue;
-        };
-        match denial.serial() {
-            None if sure.contains(&site) => {
-                let problem = format!("site {site}: a denial has no SOA");
-                return Err(Violation { promise: Promise::Live, problem });
-            }
-            None => tracing::info!("a denial has no SOA"),
-            Some(_) => tracing::info!("a denial has an SOA"),
+        expect_soa(world, site, number, sure.contains(&site)).await?;
+    }
+    Ok(())
+}
+
+async fn expect_soa(
+    world: &World,
+    site: Site,
+    number: u32,
+    is_needed: bool,
+) -> Result<(), Violation> {
+    let reply = clients::reply_of(world, site, Question::Ds(number as _)).await?;
+    let reply = reply.and_then(|it| Reply::parse(&it).ok());
+    let Some(denial) = reply.filter(|it| it.rcode == Rcode::NOERROR && it.answer.is_empty()) else {
+        return Ok(());
+    };
+    if world.warden(site).answering().is_some_and(|it| it.replica.status().is_serial_in_doubt) {
+        tracing::info!("a denial is given while the serial is in doubt");
+    }
+    match denial.serial() {
+        None if is_needed => {
+            let problem = format!("site {site}: a denial has no SOA");
+            return Err(Violation { promise: Promise::Live, problem });
         }
+        None => tracing::info!("a denial has no SOA"),
+        Some(_) => tracing::info!("a denial has an SOA"),
     }
     Ok(())
 }

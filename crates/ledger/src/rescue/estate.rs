@@ -85,12 +85,12 @@ impl Estate {
     }
 
     pub(super) fn with_sites_of(self, sealed: &Affairs) -> Self {
-        let State { zone, books, progress, affairs: last } = self.state;
+        let State { zone, books, progress, affairs: last, recent_soas } = self.state;
         let operators = last.roster.operators.clone();
         let roster = Arc::new(Roster { operators, ..Roster::clone(&sealed.roster) });
         let affairs = Affairs { roster, ..sealed.clone() };
         let books = books.apply(&affairs.changes(Some(&last)));
-        Self { state: State { zone, books, progress, affairs }, ..self }
+        Self { state: State { zone, books, progress, affairs, recent_soas }, ..self }
     }
 
     /// The estate with these tries, if their id is `id` and this release knows their level.

@@ -80,7 +80,7 @@ impl Resigning {
             whole: true,
             validity: self.validity,
         };
-        let state = State { zone: self.zone, books, progress, affairs: old.affairs.clone() };
+        let state = State { zone: self.zone, books, progress, ..old.clone() };
         Unsealed { state, claim, key, after: old.height(), changes: Default::default() }
     }
 }

@@ -1,6 +1,6 @@
 //! What follows from the words of the sites.
 
-use super::{Change, Conclusion, Doubts, Proven, Superseded, quota::Quota};
+use super::{Change, Conclusion, Doubts, Proven, Superseded, denials::DenialRule, quota::Quota};
 use crate::{Identity, Timing, leases::with_drift, outage::Policy, served};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{Cluster, Roster, Site, Version};
@@ -181,6 +181,16 @@ impl Tally {
         self.listened = (total + elapsed, last.max(now));
     }
 
+    fn absent(&self) -> usize {
+        let is_absent = |since: &&Duration| self.listened.0 >= **since + self.timing.absence;
+        self.unanswered.values().filter(is_absent).count()
+    }
+
+    /// How many sites have not lately answered as replicas do.
+    pub(super) fn silent(&self, now: Duration) -> usize {
+        self.roster.len() - self.recent(now).filter(|it| !matches!(it.1, Word::Nothing)).count()
+    }
+
     fn recent(&self, now: Duration) -> impl Iterator<Item = (Site, &Word)> {
         let is_recent = move |(at, word): &(Duration, Word)| {
             now < *at + self.timing.silence || matches!(word, Word::Pledges(Duration::MAX, _))
@@ -247,8 +257,7 @@ impl Tally {
             return Finding::Superseded(why);
         }
         // Rule: a site that is slow, abstains or says anything else may know of a saved update.
-        let is_absent = |since: &&Duration| self.listened.0 >= **since + self.timing.absence;
-        let present = self.roster.len() - self.unanswered.values().filter(is_absent).count();
+        let present = self.roster.len() - self.absent();
         let lost = pledges.iter().filter(|it| it.2.has_lost_votes).count();
         let quota = Quota::of_outage(self.faults, present, lost);
         let end_of = |set: &Vec<Pledge>| {
@@ -386,13 +395,21 @@ pub struct Inquiry {
     last: Option<(Pledged, Option<Arc<Doubts>>, Outage)>,
     /// Until then the outage may have only just ended.
     is_ending_until: Duration,
+    pub(super) denials: DenialRule,
 }
 
 impl Inquiry {
     /// For a site that begins to ask the incarnations of `roster` now.
-    pub fn new(cluster: Arc<Cluster>, policy: Policy, roster: &Roster, now: Duration) -> Self {
+    pub fn new(
+        cluster: Arc<Cluster>,
+        site: Site,
+        policy: Policy,
+        roster: &Roster,
+        now: Duration,
+    ) -> Self {
         let tally = Tally::new(Timing::new(&cluster.genesis.settings), roster.identities(), now);
-        Self { tally, cluster, policy, last: None, is_ending_until: Duration::ZERO }
+        let denials = DenialRule::new(cluster.clone(), site);
+        Self { tally, denials, cluster, policy, last: None, is_ending_until: Duration::ZERO }
     }
 
     /// What may be served of `sealed`, by a site that has doubts of its `own` about that version.
@@ -435,12 +452,14 @@ impl Inquiry {
             && let Some(version) = served(&self.cluster, sealed)
         {
             let (facts, is_sure) = pledged.weigh(position, own);
-            // Without the SOA, BIND takes no denial of a DS, and so resolves no unsigned delegation.
             let is_serial_sure = is_sure || serve_stale;
-            let outage = Outage { until, version, doubts: Fences::of(&facts), is_serial_sure };
+            let outage =
+                Outage { doubts: Fences::of(&facts), is_serial_sure, ..Outage::lasting(version) };
             self.last = Some((pledged, own.cloned(), outage));
         }
-        let outage = self.last.as_ref().map(|(.., outage)| Outage { until, ..outage.clone() });
+        let denials = self.denials.decide(sealed, self.tally.absent(), now);
+        let outage =
+            self.last.as_ref().map(|(.., outage)| Outage { until, denials, ..outage.clone() });
         Conclusion { awaits_pledges: outage.is_some(), outage, superseded: None }
     }
 }

@@ -25,6 +25,7 @@
 //!
 //! [`Pledges`] is the giver's side and [`Inquiry`] the holder's. Neither has a clock or a socket.
 
+mod denials;
 mod doubts;
 mod inquiry;
 mod lineup;
@@ -35,6 +36,7 @@ mod stale;
 mod view;
 mod withdrawn;
 
+pub use denials::DenialRule;
 pub use doubts::{Change, Doubts, MAX_BLOCKS};
 pub use inquiry::{Finding, Inquiry, Pledged, Position, Tally, Word};
 pub use lineup::Lineup;

@@ -8,12 +8,12 @@
 //! what more than f sites doubt.
 //!
 //! **Rule:** it shows no serial but its estate's. The cluster may have shown a higher one than its version
-//! has, but none above that.
+//! has, but none above that. Until then its denials get [an older SOA](super::DenialRule).
 
-use super::{Conclusion, Policy, Position, Tally};
+use super::{Conclusion, Inquiry, Policy, Position};
 use crate::served;
 use septet_ledger::{Cluster, Version};
-use septet_server::{Fences, Outage};
+use septet_server::{Denials, Fences, Outage};
 use septet_zone::{Fact, differences};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -64,7 +64,7 @@ impl Withdrawn {
         &mut self,
         cluster: &Cluster,
         policy: Policy,
-        tally: &Tally,
+        Inquiry { tally, denials, .. }: &mut Inquiry,
         newest: Position,
         now: Duration,
     ) -> Conclusion {
@@ -85,7 +85,18 @@ impl Withdrawn {
         let is_passed = tally.proven.has_later_serial()
             || self.later.as_ref().is_some_and(|it| is_later(it.0, *covered));
         let is_serial_sure = policy.serve_stale || (*is_of_estate && !is_passed);
-        let outage = self.last.as_ref().map(|it| Outage { is_serial_sure, ..it.1.clone() });
+        // It is itself a fault, so it need not wait to find the silent sites absent. It has no date to
+        // judge by, so its SOA must last as long as the zone's other signatures.
+        let expiry_s =
+            version.state().progress.renewal.earliest_expiry_s(&cluster.genesis.settings);
+        let denials = match denials.decide(version, tally.silent(now), now) {
+            Denials::WithOlderSoa(soa) if soa.is_valid_at(expiry_s as u32) => {
+                Denials::WithOlderSoa(soa)
+            }
+            _ => Denials::WithoutSoa,
+        };
+        let outage =
+            self.last.as_ref().map(|it| Outage { is_serial_sure, denials, ..it.1.clone() });
         Conclusion { outage, ..Conclusion::REFUSAL }
     }
 }

@@ -1,5 +1,6 @@
 //! The state machines, stepped in memory, and the encodings of messages.
 
+mod denials;
 mod freshness;
 mod lease_timing;
 mod moved_site;

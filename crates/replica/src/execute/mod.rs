@@ -303,6 +303,7 @@ impl<E: Runtime> Pipeline<E> {
 
     async fn install(&mut self, version: Arc<Version>) {
         if version.height() > self.sealed.height() {
+            let version = Arc::new(Version::clone(&version).after_soas(&self.sealed.recent_soas));
             self.skip_to(version.state(), || None);
             self.pass_on(version, None).await;
         }

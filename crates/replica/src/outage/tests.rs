@@ -131,7 +131,7 @@ fn a_site_that_is_told_to_serve_shows_a_serial_that_is_in_doubt() {
         is_disk_confirmed: true,
         changes: vec![next],
     });
-    let mut inquiry = Inquiry::new(log.cluster.clone(), policy, roster, Duration::ZERO);
+    let mut inquiry = Inquiry::new(log.cluster.clone(), 1, policy, roster, Duration::ZERO);
     let conclusion = inquiry.conclude(&version, 0, Some(&own), Duration::from_secs(10));
     assert!(conclusion.outage.unwrap().is_serial_sure);
 }

@@ -273,7 +273,8 @@ impl Watcher {
             let head = standing.beyond(&executed);
             let (epoch, roster) = (head.progress.epoch, head.affairs.roster.clone());
             let (cluster, now) = (self.node.cluster.clone(), self.node.meter.now());
-            let mut inquiry = Inquiry::new(cluster, self.outage_policy(), &roster, now);
+            let mut inquiry =
+                Inquiry::new(cluster, self.node.site, self.outage_policy(), &roster, now);
             earlier.iter().for_each(|earlier| inquiry.tally.go_on_from(earlier));
             let inquiry = Mutex::new(inquiry);
             let (is_heard, shown, wanted, successors) = Default::default();

@@ -419,7 +419,8 @@ impl Exposer {
         // A candidate has no lease until it follows the blocks, and that is no outage.
         let is_outage = view.cut_off && view.exposed.is_some() && self.chain.is_in_force();
         let is_unsteady = unexposed.stall.is_unsteady(is_outage);
-        view.wait_limit = match is_unsteady && query_wait == self.node.timing.query_wait {
+        let is_hurried = !unexposed.stall.awaits_outage(view) && is_unsteady;
+        view.wait_limit = match is_hurried && query_wait == self.node.timing.query_wait {
             true => self.node.timing.unsteady_query_wait,
             false => query_wait,
         };

@@ -5,6 +5,7 @@
 //! since most of its queries still get their version in time.
 
 use septet_protocol::Timing;
+use septet_server::{Denials, Outage, View};
 use std::time::Duration;
 
 pub struct Stall {
@@ -16,11 +17,14 @@ pub struct Stall {
     exposed: u64,
     was_waiting: bool,
     steady_at: Duration,
+    /// Until then it has lately served in an outage.
+    outage_past_at: Duration,
 }
 
 impl Stall {
     pub fn new(timing: Timing) -> Self {
-        let (waited, looked_at, exposed, was_waiting, steady_at) = Default::default();
+        let (waited, looked_at, exposed, was_waiting, steady_at, outage_past_at) =
+            Default::default();
         Self {
             timing,
             limit: timing.query_wait,
@@ -29,6 +33,7 @@ impl Stall {
             exposed,
             was_waiting,
             steady_at,
+            outage_past_at,
         }
     }
 
@@ -52,6 +57,16 @@ impl Stall {
             self.steady_at = self.looked_at + self.timing.unsteady;
         }
         self.looked_at < self.steady_at
+    }
+
+    /// Whether it is cut off, and has yet to serve in an outage. Queries then wait for their full time:
+    /// a resolver that is refused sooner has tried all survivors before any of them answers.
+    pub fn awaits_outage(&mut self, view: &View) -> bool {
+        let is_served = |it: &Outage| it.denials != Denials::Wait { then_refuse: true };
+        if view.outage.as_ref().is_some_and(is_served) {
+            self.outage_past_at = self.looked_at + self.timing.unsteady;
+        }
+        view.cut_off && self.looked_at >= self.outage_past_at
     }
 }
 

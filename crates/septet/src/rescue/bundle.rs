@@ -1,8 +1,9 @@
 //! The large files of a rescue: a line that says what it is, a head, and a state's two tries.
+//! A testimony goes on with its site's recent SOAs, unless an earlier release wrote it.
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_ledger::State;
+use septet_ledger::{RecentSoas, State};
 use septet_warden::files;
 use septet_zone::Trie;
 use std::{
@@ -51,10 +52,14 @@ pub fn open<Head: BorshDeserialize>(path: &Path, kind: &str) -> Result<(Head, Re
 }
 
 impl Rest {
-    pub fn tries(mut self) -> Result<[Trie; 2]> {
+    pub fn tries(self) -> Result<[Trie; 2]> {
+        Ok(self.tries_and_soas()?.0)
+    }
+
+    pub fn tries_and_soas(mut self) -> Result<([Trie; 2], RecentSoas)> {
         let mut read = || {
             Trie::read_from(&mut self.0).with_context(|| format!("{} is damaged", self.1.display()))
         };
-        Ok([read()?, read()?])
+        Ok(([read()?, read()?], RecentSoas::deserialize_reader(&mut self.0).unwrap_or_default()))
     }
 }

@@ -272,9 +272,8 @@ impl Held {
         info!(serial, "this site has withdrawn, and only answers queries");
         let is_of_estate = self.is_of_estate(files);
         if !is_of_estate && !serve_stale {
-            warn!(
-                "no SOA is sent until this site has settled an estate and has its serial, so \
-                 BIND cannot resolve unsigned delegations: see docs/runbooks/renew-signatures.md"
+            info!(
+                "queries for the SOA are refused until it has settled an estate, and has its serial"
             );
         }
         Some(Holding { version: self.version.clone(), changed, covered, is_of_estate })

@@ -184,7 +184,9 @@ impl Survivor {
     }
 
     fn verified(&self, path: &Path, seal: Seal, rest: bundle::Rest) -> Result<Version> {
-        Version::verify(&self.cluster, rest.tries()?, seal)
+        let (tries, soas) = rest.tries_and_soas()?;
+        Version::verify(&self.cluster, tries, seal)
+            .map(|version| version.after_soas(&soas))
             .with_context(|| format!("{} is not to be believed", path.display()))
     }
 

@@ -137,7 +137,8 @@ pub fn examine(dir: &Path, losses: Option<&Losses>) -> Result<()> {
     let (site, summary) = (config.id, version.summary());
     let testimony = Testimony { cluster: cluster.id, site, summary, blocks, certificates };
     let mut out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-    Ok(bundle::write_to(&mut out, TESTIMONY, &testimony, version.state())?)
+    bundle::write_to(&mut out, TESTIMONY, &testimony, version.state())?;
+    Ok(borsh::to_writer(out, &version.state().recent_soas)?)
 }
 
 /// The child's part while the replica still runs: only checks that withdrawing is safe.

@@ -5,7 +5,7 @@ use domain::base::iana::{Opcode, OptRcode, OptionCode, Rtype};
 use super::query::Query;
 use super::wire::{Mark, Wire};
 use super::{FLAG_AA, FLAG_CD, FLAG_QR, FLAG_RD, FLAG_TC, HEADER_BYTES, OPCODE_MASK, ZONEVERSION};
-use crate::proof;
+use crate::{SignedSerial, proof};
 
 /// The largest reply over UDP. It is not fragmented on any IPv6 path (RFC 9715).
 pub const UDP_REPLY_BYTES: usize = 1232;
@@ -68,7 +68,9 @@ pub struct Reply<'a> {
     /// Encoded, and the same whatever the answer.
     options: &'a [u8],
     shows: Shows,
-    pub(super) omits_negative_soa: bool,
+    pub(super) withholds_serial: bool,
+    /// What a denial then shows instead.
+    pub(super) other_soa: Option<&'a SignedSerial>,
     /// The time of the newest seal that the server knows, if it has said.
     pub(super) newest_seal_s: Option<u32>,
 }
@@ -115,7 +117,8 @@ impl<'a> Reply<'a> {
             evidence: None,
             options: &[],
             shows: Shows::Leaves,
-            omits_negative_soa: false,
+            withholds_serial: false,
+            other_soa: None,
             newest_seal_s: None,
         }
     }
@@ -169,10 +172,15 @@ impl<'a> Reply<'a> {
         self.limit_bytes
     }
 
-    /// A denial then has no SOA, and so shows no serial. Resolvers need not cache it (RFC 2308 §2.1
-    /// and §2.2, type 3). BIND rejects one of a type that has NSEC3 records: see bug 176.
-    pub fn omit_negative_soa(&mut self) {
-        self.omits_negative_soa = true;
+    /// Keeps the version's serial out of a denial, in a reply that the caller has marked. The denial
+    /// gets `other_soa` instead, which must [fit](SignedSerial::fits) the version.
+    ///
+    /// Rule: it does so only if the query has EDNS, since otherwise the mark is lost, and only while
+    /// that signature is valid. Otherwise it has no SOA. RFC 2308 §2.1 and §2.2 allow that, but BIND
+    /// and PowerDNS Recursor reject it when they validate.
+    pub fn withhold_serial(&mut self, other_soa: Option<&'a SignedSerial>) {
+        self.withholds_serial = true;
+        self.other_soa = other_soa.filter(|_| self.query.edns().is_some());
     }
 
     /// What the answer so far tells.

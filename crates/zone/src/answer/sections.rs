@@ -10,10 +10,11 @@ use domain::base::iana::{Class, ExtendedErrorCode, OptRcode, Rtype};
 use super::lookup::{Apex, Entry, Found, Leaves, Lookup};
 use super::reply::{Reply, Section, Shows};
 use super::wire::{is_within, name_at};
+use crate::draft::SERIAL_FROM_END_BYTES;
 use crate::key::ZoneKey;
 use crate::leaf::{Leaf, Node, Rrset, RrsetView, Signature, label_count};
 use crate::seal::{SEAL_TTL_S, Seal};
-use crate::{Name, nsec3};
+use crate::{Name, SignedSerial, nsec3};
 
 /// How many hosts of one RRset are looked up for their addresses. It bounds the work of a query.
 const MAX_HOSTS: usize = 32;
@@ -227,11 +228,27 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
     /// Returns the TTL that it used.
     fn put_negative_soa(&mut self) -> Option<u32> {
         let (soa, ttl) = self.soa()?;
-        if !self.reply.omits_negative_soa {
-            self.reply.show(Shows::Denial);
+        self.reply.show(Shows::Denial);
+        if !self.reply.withholds_serial {
             self.put_rrset(Section::Authority, self.lookup.origin, &soa, ttl);
+        } else if let Some(other) = self.reply.other_soa.filter(|it| it.is_valid_at(self.now_s)) {
+            self.put_other_soa(&soa, other, ttl)?;
         }
         Some(ttl)
+    }
+
+    #[cold]
+    fn put_other_soa(&mut self, soa: &RrsetView<'a>, other: &SignedSerial, ttl: u32) -> Option<()> {
+        let (origin, rdata) = (self.lookup.origin, soa.rdatas().next()?);
+        let wire = &mut self.reply.wire;
+        wire.put_name(origin);
+        wire.put_fields(Rtype::SOA, ttl, |wire| wire.put_rdata(Rtype::SOA, rdata));
+        wire.put_at(wire.length() - SERIAL_FROM_END_BYTES, &other.serial.to_be_bytes());
+        self.reply.count(Section::Authority);
+        if self.dnssec {
+            self.put_signature(Section::Authority, origin, soa, ttl, other.signature);
+        }
+        Some(())
     }
 
     fn put_rrset(&mut self, section: Section, name: &'a [u8], rrset: &RrsetView<'a>, ttl: u32) {
@@ -249,7 +266,20 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
     }
 
     fn put_rrsig(&mut self, section: Section, name: &'a [u8], rrset: &RrsetView, ttl: u32) {
-        let Some(Signature { validity, bytes }) = rrset.signature() else { return };
+        if let Some(signature) = rrset.signature() {
+            self.put_signature(section, name, rrset, ttl, signature);
+        }
+    }
+
+    #[inline]
+    fn put_signature(
+        &mut self,
+        section: Section,
+        name: &'a [u8],
+        rrset: &RrsetView,
+        ttl: u32,
+        Signature { validity, bytes }: Signature,
+    ) {
         self.has_expired |= validity.has_expired_by(self.now_s);
         let labels = label_count(name);
         let header = validity.rrsig_header(rrset.rtype, labels, rrset.ttl, self.zone.key_tag);

@@ -12,7 +12,7 @@ use crate::trie::Key;
 use crate::{Fact, Leaf, Name, Node, Owner, Record};
 
 /// The serial is the first of the five numbers that end an SOA's rdata.
-const SERIAL_FROM_END_BYTES: usize = 20;
+pub(crate) const SERIAL_FROM_END_BYTES: usize = 20;
 
 pub(crate) fn is_address(rtype: Rtype) -> bool {
     matches!(rtype, Rtype::A | Rtype::AAAA)
@@ -109,7 +109,7 @@ pub(crate) fn soa_serial(rdata: &[u8]) -> u32 {
 }
 
 /// Does nothing to a node without an SOA.
-pub(super) fn change_serial(node: &mut Node, change: impl Fn(u32) -> u32) {
+pub(crate) fn change_serial(node: &mut Node, change: impl Fn(u32) -> u32) {
     let soa = node.rrsets.iter_mut().filter(|rrset| rrset.rtype == Rtype::SOA);
     for rdata in soa.flat_map(|rrset| &mut rrset.rdatas) {
         let mut changed = rdata.to_vec();

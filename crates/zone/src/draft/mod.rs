@@ -17,8 +17,10 @@ use std::mem;
 use bytes::Bytes;
 use domain::base::iana::Rtype;
 
-use self::content::{change_serial, records_of, unsigned_node};
-pub(crate) use self::content::{is_address, lower_case, node_with, records_in, soa_serial};
+pub(crate) use self::content::{
+    SERIAL_FROM_END_BYTES, change_serial, is_address, lower_case, node_with, records_in, soa_serial,
+};
+use self::content::{records_of, unsigned_node};
 use self::unsigned::Signing;
 pub use self::unsigned::{Unsigned, differences, touched};
 use crate::key::DNSKEY_TTL_S;

@@ -26,6 +26,7 @@ use bytes::Bytes;
 use domain::base::Rtype;
 
 pub use self::node::{Node, Rrset, Signer};
+pub(crate) use self::view::alleged_soa;
 pub use self::view::{Glue, Leaf, RrsetView};
 use crate::Name;
 use crate::key::Validity;
@@ -69,7 +70,7 @@ pub struct Record {
 }
 
 /// The parts of an RRSIG that do not follow from its RRset and the zone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Signature {
     /// When it holds.
     pub validity: Validity,

@@ -186,6 +186,27 @@ impl<'a> RrsetView<'a> {
     }
 }
 
+/// The encoded rdatas and the signature of the SOA in `value`. Unlike [`Leaf`], it takes any bytes.
+pub(crate) fn alleged_soa(mut value: &[u8]) -> Option<(&[u8], Signature)> {
+    /// Reads a count of `width` bytes, and so many units of `size` bytes.
+    fn counted<'a>(rest: &mut &'a [u8], width: usize, size: usize) -> Option<&'a [u8]> {
+        let count = rest.split_off(..width)?.iter().fold(0, |n, byte| n << 8 | usize::from(*byte));
+        rest.split_off(..count * size)
+    }
+    let (rest, signature_bytes) = (&mut value, size_of::<StoredSignature>());
+    let _flags_owner_and_children = rest.split_off(..9)?;
+    let _name_and_link = (counted(rest, 1, 1)?, counted(rest, 2, 1)?);
+    let _link_signature = counted(rest, 1, signature_bytes)?;
+    for _ in 0..Cursor(rest.split_off(..2)?).u16() {
+        let rtype = Cursor(rest.split_off(..6)?).u16();
+        let (stored, rdatas) = (counted(rest, 1, signature_bytes)?, counted(rest, 4, 1)?);
+        if rtype == Rtype::SOA.to_int() {
+            return Some((rdatas, signature(stored.try_into().ok()?)));
+        }
+    }
+    None
+}
+
 #[inline]
 fn signature(stored: &StoredSignature) -> Signature {
     let mut cursor = Cursor(stored);

@@ -123,6 +123,12 @@ impl Proven {
         self.shows
     }
 
+    /// The leaf of `name`, if the proof has it. That of a denial or of the SOA has the apex.
+    pub fn leaf(&self, name: &Name) -> Option<&[u8]> {
+        let mut values = self.leaves.0.iter().map(|leaf| &leaf.value[..]);
+        values.find(|value| Leaf::new(value).name() == name.as_slice())
+    }
+
     /// Fills in the reply to the query. Another query gets SERVFAIL if it needs other leaves.
     pub fn answer<'a>(&'a self, reply: &mut Reply<'a>) {
         self.sealed.answerer.answer(self, reply);

@@ -1,5 +1,6 @@
 //! The guard against replicas that lag, stall and lie.
 
+mod denials;
 mod outage;
 mod rollback;
 mod stage;

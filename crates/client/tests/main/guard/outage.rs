@@ -197,6 +197,7 @@ async fn an_early_serial_ends_only_the_answers_that_would_show_a_lower_one() {
     assert_eq!(ink(&guard).await, Marked(10), "the guard refuses what three sites serve");
     let denial = exchange(&guard, &question("none.quill.", Rtype::NS)).await;
     assert_eq!((denial.header().rcode(), denial.header_counts().nscount()), (Rcode::NXDOMAIN, 0));
+    assert_eq!(super::denials::serial_in_denial(&guard).await, Some(11));
     assert_eq!(serial(&guard).await, Failed);
 }
 

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::runtime::runner;
+use septet_ledger::operators::Action;
 use std::{fs, os::unix::fs::symlink, path::Path};
 
 /// Makes a folder with an image of the first version and a segment for each of `steps` more.
@@ -131,4 +132,21 @@ fn a_source_that_is_pruned_meanwhile_is_read_again() {
     let (before, after) = (FolderOnDisk(before), FolderOnDisk(after));
     let source = Arc::new(Pruned { before, after, has_pruned: Mutex::new(false) });
     assert_eq!(start(&new, &log, vec![source]).height(), log.state().height());
+}
+
+#[test]
+fn the_recent_soas_outlast_a_recovery_and_the_journal_that_had_them() {
+    let (mut log, dir) = (log(), tempfile::tempdir().unwrap());
+    for text in ["a", "b", "c"] {
+        let (name, rtype, data) = ("quill.".into(), "TXT".into(), vec![text.into()]);
+        let mandate = log.mandate(Action::SetRecords { name, rtype, ttl: 60, data });
+        log.append(|block| block.mandates.push(mandate));
+    }
+    let [old, new] = ["1", "2"].map(|name| dir.path().join(name));
+    predecessor(&old, &log, log.versions.len() - 1);
+    for sources in [on_disk(&[&old]), Vec::new()] {
+        let Found::Sealed(version) = start(&new, &log, sources) else { panic!("it has none") };
+        assert_eq!(version.state().recent_soas, log.state().recent_soas);
+        assert!(version.state().recent_soas.newest_first().count() > 3);
+    }
 }

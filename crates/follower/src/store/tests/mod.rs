@@ -282,9 +282,15 @@ fn what_a_crash_leaves_half_freed_does_no_harm() {
         store.journal.close_segment();
         store.store(vec![to_store(third)]).await.unwrap();
         let tries = [&second.0.state().zone, &second.0.state().books];
-        image::write(&ctx, tries, Some(second.0.seal()), &Pace::hurried(), &Room::unknown())
-            .await
-            .unwrap();
+        image::write(
+            &ctx,
+            tries,
+            Some(&(second.0.seal().clone(), Default::default())),
+            &Pace::hurried(),
+            &Room::unknown(),
+        )
+        .await
+        .unwrap();
         drop(store);
         for (folder, number) in [(image::PARTITION, first.0.height()), (STEPS, 0)] {
             let bytes = contents(&ctx, folder, number).await;
@@ -347,7 +353,7 @@ fn a_sound_image_is_not_deleted_for_a_newer_one_that_does_not_verify() {
         image::write(
             &ctx,
             tries.each_ref(),
-            Some(newest.seal()),
+            Some(&(newest.seal().clone(), Default::default())),
             &Pace::hurried(),
             &Room::unknown(),
         )

@@ -145,9 +145,11 @@ impl Genuine {
 
     fn find_in_history(&self, question: Question, reply: &Reply) -> Result<RangeInclusive<Count>> {
         let (counts, serial) = (question.counts(reply)?, reply.serial());
+        // P3's checker judges whether it may be.
+        let may_be_older = reply.is_marked_denial();
         let fits = |(claim, held): &(Claim, [Count; WRITERS])| {
             question.writer().is_none_or(|writer| counts.contains(&held[writer]))
-                && serial.is_none_or(|serial| serial == claim.serial)
+                && serial.is_none_or(|it| it == claim.serial || (may_be_older && it < claim.serial))
         };
         ensure!(
             self.history.values().rev().any(fits),

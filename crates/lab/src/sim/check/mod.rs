@@ -90,7 +90,7 @@ impl fmt::Display for Fingerprint {
 pub struct Known {
     counts: [Count; WRITERS],
     acknowledged: [Count; WRITERS],
-    serial: u32,
+    serials: rising::Due,
 }
 
 pub struct Checkers {
@@ -124,9 +124,9 @@ impl Checkers {
         self.genuine.has_seen_a_version()
     }
 
-    pub fn known(&self) -> Known {
+    pub fn known(&self, site: Site) -> Known {
         let (counts, acknowledged) = (self.saved.counts(), self.saved.acknowledged);
-        Known { counts, acknowledged, serial: self.rising.serial() }
+        Known { counts, acknowledged, serials: self.rising.due(site) }
     }
 
     /// Judges a reply.
@@ -167,7 +167,8 @@ impl Checkers {
             false => tracing::debug!("an answer is unmarked"),
         }
         let Some(serial) = reply.serial() else { return Ok(()) };
-        Promise::Rising.at(site, self.rising.answered(serial, known.serial))
+        let is_excepted = reply.is_marked_denial() && self.rising.are_many_absent(site, world);
+        Promise::Rising.at(site, self.rising.answered(site, serial, is_excepted, known.serials))
     }
 
     /// Judges what a process has done since the last look.
@@ -214,6 +215,7 @@ impl Checkers {
         }
         for site in world.sites() {
             let is_healthy = live::is_correct(site, world);
+            self.rising.look_at(site, is_healthy, world);
             let warden = world.warden(site);
             Promise::Saved.at(site, self.deletions.look_at(&warden, world))?;
             Promise::Secret.at(site, self.deletions.expect_erasure(&warden, is_healthy))?;

@@ -9,6 +9,7 @@ mod kills;
 pub mod load;
 mod outages;
 mod recovery;
+mod resolvers;
 mod stalls;
 mod witnesses;
 

@@ -3,9 +3,7 @@
 
 use super::*;
 use outside::run;
-use std::{env, process::Command, thread};
-
-const INSIDE: &str = "SEPTET_TEST_IN_NAMESPACE";
+use std::process::Command;
 
 /// Both servers are site 1, which is on port 53.
 const AUDITED: &str = "\
@@ -19,13 +17,9 @@ plain.quill. 3600 IN NS ns.example.
 
 #[test]
 fn dnsviz_and_zonemaster_find_no_error() {
-    if env::var_os(INSIDE).is_none() {
-        let mut again = Command::new("unshare");
-        again.args(["--map-root-user", "--net"]).arg(env::current_exe().unwrap()).env(INSIDE, "1");
-        let inner = run(again.args(["--exact", thread::current().name().unwrap()]), "");
-        return assert!(inner.code == Some(0) && inner.text.contains("1 passed"), "{}", inner.text);
+    if !outside::is_in_own_network() {
+        return;
     }
-    succeed(Command::new("ip").args(["link", "set", "lo", "up"]));
     let builder = Cluster::builder().sites(4).port(52).args(["--refresh", "off"]);
     let cluster = builder.zone_text(ORIGIN, AUDITED).start();
     let dig =

@@ -125,7 +125,8 @@ fn assert_shows_no_serial(cluster: &Cluster, site: Site) {
     wait_until("it serves", || cluster.ask(site, "first.quill.", Rtype::DS).is_ok());
     let denial = cluster.query(site, "no-such-name.quill.", Rtype::A);
     assert_eq!(denial.rcode, Rcode::NXDOMAIN);
-    assert_eq!((denial.serial(), cluster.serial(site)), (None, None), "the serial has fallen");
+    assert!(rescue::cannot_be_matched(cluster, site, &denial), "the serial has fallen");
+    assert_eq!(cluster.serial(site), None, "the serial has fallen");
 }
 
 /// Has `signers` renew the estate of 3 and 4, and waits until they show its serial.
@@ -449,8 +450,7 @@ fn assert_bind_validates_no_data(cluster: &Cluster, site: Site) {
 }
 
 #[test]
-#[should_panic(expected = "BIND takes no denial of a DS")]
-fn known_bug_176_bind_cannot_resolve_an_unsigned_delegation_while_the_serial_is_in_doubt() {
+fn bind_resolves_an_unsigned_delegation_while_the_serial_is_in_doubt() {
     let (cluster, shell) = survivors();
     let _server = shell.at(3).spawn("site run --dir $DIR");
     assert_bind_validates_no_data(&cluster, 3);

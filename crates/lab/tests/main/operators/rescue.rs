@@ -58,12 +58,19 @@ pub(super) fn serves(server: SocketAddr) -> bool {
     })
 }
 
+/// Whether `denial` has no SOA, or is marked and has one that only `site` may show while in doubt.
+pub(super) fn cannot_be_matched(cluster: &Cluster, site: Site, denial: &dns::Reply) -> bool {
+    let sites = u32::from(*cluster.sites().end());
+    denial.serial().is_none_or(|serial| denial.marked && serial % sites == u32::from(site) % sites)
+}
+
 /// Whether it has a denial and the zone's key, and keeps both its serial and its seal to itself.
 fn serves_without_serial(cluster: &Cluster, site: Site) -> bool {
     let ask = |name, rtype| cluster.first_reply(site, name, rtype);
     let denial = ask("no-such-name.quill.", Rtype::A);
     serves(cluster.dns_address(site))
-        && (denial.rcode, denial.serial()) == (Rcode::NXDOMAIN, None)
+        && denial.rcode == Rcode::NXDOMAIN
+        && cannot_be_matched(cluster, site, &denial)
         && [ask("quill.", Rtype::SOA).rcode, ask("_seal.quill.", Rtype::TXT).rcode]
             == [Rcode::SERVFAIL; 2]
 }

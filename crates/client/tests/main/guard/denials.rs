@@ -1,0 +1,94 @@
+//! The SOA that a guard gives a denial while the sites doubt their serial.
+
+use super::{
+    outage::in_outage,
+    stage::{Seen::*, *},
+};
+use crate::{cluster, name, signing::zone_key};
+use domain::{
+    base::{MessageBuilder, ParsedName, Rtype, iana::Rcode},
+    rdata::Soa,
+};
+use septet_client::{
+    RollbackDetector,
+    guard::{Guard, Mode},
+};
+use std::{fs, path::Path};
+
+const SITES: [u8; 3] = [1, 2, 3];
+
+fn doubt(stage: &Stage, height: u64) {
+    SITES.into_iter().for_each(|site| stage.show(site, in_outage(version(height, 10), false)));
+}
+
+async fn start(stage: &Stage, folder: &Path) -> Guard {
+    let (rollbacks, _) = RollbackDetector::open(folder, &cluster(stage.ports()), &zone_key());
+    let guard = start_guard(stage.ports().collect(), Mode::Fresh, rollbacks);
+    until("the sites are in reach", async || guard.in_reach() == SITES).await;
+    guard
+}
+
+fn with_edns(owner: &str, rtype: Rtype) -> Vec<u8> {
+    let mut query = MessageBuilder::new_vec().question();
+    query.push((name(owner), rtype)).unwrap();
+    let mut query = query.additional();
+    query.opt(|_| Ok(())).unwrap();
+    query.finish()
+}
+
+pub async fn serial_in_denial(guard: &Guard) -> Option<u32> {
+    let denial = exchange(guard, &with_edns("none.quill.", Rtype::A)).await;
+    assert_eq!(denial.header().rcode(), Rcode::NXDOMAIN);
+    let soa = denial.authority().unwrap().limit_to::<Soa<ParsedName<_>>>().next()?;
+    Some(soa.unwrap().data().serial().into_int())
+}
+
+#[tokio::test]
+async fn a_denial_in_doubt_gets_the_newest_soa_that_was_passed_on() {
+    let stage = Stage::new(&SITES);
+    let guard = stage.guard(Mode::Fresh, &SITES).await;
+    assert_eq!(serial(&guard).await, Fresh(10));
+    doubt(&stage, 12);
+    assert_eq!(ask(&guard, "none.quill.", Rtype::A).await, Marked(10));
+    assert_eq!(serial(&guard).await, Failed);
+}
+
+#[tokio::test]
+async fn a_serial_that_only_the_seal_has_shown_does_not_fall_in_a_denial() {
+    let stage = Stage::new(&SITES);
+    let guard = stage.guard(Mode::Fresh, &SITES).await;
+    assert_eq!(serial(&guard).await, Fresh(10));
+    SITES.into_iter().for_each(|site| stage.show(site, leased(version(11, 10))));
+    let seal = exchange(&guard, &with_edns("_seal.quill.", Rtype::TXT)).await;
+    assert_eq!(seal.header_counts().ancount(), 1);
+    doubt(&stage, 11);
+    assert_eq!(serial_in_denial(&guard).await, Some(11));
+}
+
+#[tokio::test]
+async fn a_guard_that_has_passed_on_no_soa_shows_that_of_the_sites_also_after_a_restart() {
+    let (stage, folder) = (Stage::new(&SITES), tempfile::tempdir().unwrap());
+    doubt(&stage, 12);
+    for _ in 0..2 {
+        let guard = start(&stage, folder.path()).await;
+        assert_eq!((serial_in_denial(&guard).await, guard.flushed_floor()), (Some(12), 12));
+    }
+}
+
+/// It may have passed on serial 11 in its last second.
+#[tokio::test]
+async fn after_a_loss_of_power_it_shows_no_soa_until_the_sites_have_vouched_for_one() {
+    let (stage, folder) = (Stage::new(&SITES), tempfile::tempdir().unwrap());
+    assert_eq!(serial(&start(&stage, folder.path()).await).await, Fresh(10));
+    let boot = folder.path().join(format!("{}.boot", hex::encode(zone_key().0)));
+    fs::write(boot, "an earlier boot").unwrap();
+    doubt(&stage, 10);
+    let guard = start(&stage, folder.path()).await;
+    assert_eq!(serial_in_denial(&guard).await, None);
+
+    SITES.into_iter().for_each(|site| stage.show(site, leased(version(11, 10))));
+    assert_eq!(serial(&guard).await, Fresh(11));
+    drop(guard);
+    doubt(&stage, 12);
+    assert_eq!(serial_in_denial(&start(&stage, folder.path()).await).await, Some(12));
+}
