@@ -692,7 +692,7 @@ mod tests {
     }
 
     /// Steps and stalls follow each other within a few blocks, beside one handover or reboot.
-    /// Sites 6 and 7 lie, and vote for all. Sites 1 to 5 vote as `replica/src/dates.rs` has it.
+    /// Sites 6 and 7 lie, and vote for all. Sites 1 to 5 vote as `replica/src/dates` has it.
     #[test]
     fn steps_and_stalls_in_quick_succession_revive_nothing_and_hold_up_nothing_afterwards() {
         for seed in 0..50_000 {
@@ -1158,7 +1158,7 @@ mod tests {
         }
     }
 
-    /// Seven sites, of which the honest 1 to 5 keep witnesses and vote as `replica/src/dates.rs` has it.
+    /// Seven sites, of which the honest 1 to 5 keep witnesses and vote as `replica/src/dates` has it.
     #[derive(Default)]
     struct Witnessing {
         sites: Sites,

@@ -1,4 +1,4 @@
-//! Replicas that have lost their votes, and vote again (`replica/src/fitness/rejoin.rs`).
+//! Replicas that have lost their votes, and vote again (`replica/src/vote_gate/fitness/rejoin.rs`).
 //!
 //! This is a model of the Rules, and runs none of the product's code. Simplex is safe if no view has
 //! two notarized blocks, and none is both finalized and nullified, so that is what it checks. A run

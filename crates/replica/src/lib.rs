@@ -1,23 +1,33 @@
-//! One replica: order, execute, sign, seal, store, expose.
+//! One replica: a [follower](septet_follower) that also votes and signs.
 //!
 //! An update passes through the stages once, in this order:
 //!
-//! | Module     | Does |
-//! |------------|------|
-//! | `intake`   | checks it, holds it for a leader, and keeps its sender waiting |
-//! | `order`    | agrees on a block that contains it |
+//! | Module | Does |
+//! |---|---|
+//! | `mempool` | checks it, holds it for a leader, and keeps its sender waiting |
+//! | `consensus` | agrees on a block that contains it |
 //! | `execute` | executes the block, and takes the version through signing and sealing |
-//! | `sign`     | runs the two rounds of each batch |
-//! | `store`    | writes the sealed version to disk |
-//! | `fresh`    | serves it once no peer can answer without it, and lets `intake` acknowledge |
+//! | `signing` | runs the two rounds of each batch, and reshares the key |
+//! | the follower's `store` | writes the sealed version to disk |
+//! | `publish` | serves it once no peer can answer without it, and lets `mempool` acknowledge |
 //!
-//! Beside them, `reshare` plays this replica's part in making and refreshing the key, and
-//! `transfer` fetches what it has missed. `fitness` finds out a disk that has gone back, and
-//! `succession` brings a new incarnation into the roster. [`outage`] decides what may be served
-//! without a lease.
+//! The other modules support those:
 //!
-//! All of this takes time, randomness, network and disk from a [`Runtime`]. [`process`] puts it on
-//! a real one, behind real DNS sockets.
+//! | Module | Does |
+//! |---|---|
+//! | `net` | carries messages over authenticated links |
+//! | [`secrets`] | keeps the incarnation's keys, and erases them |
+//! | `votes` | signs votes, and keeps them on disk |
+//! | `dates` | judges the dates of blocks |
+//! | `vote_gate` | says whether the replica may vote, and why not |
+//! | `outage` | gives and collects pledges while the replica has no lease |
+//! | `control` | answers the peers' requests for anything but versions |
+//! | `recovery` | brings a new incarnation into the roster |
+//! | `hooks`, `inside` | let the lab inject faults |
+//! | `node` | builds all of them, and gives each what it reads and writes |
+//!
+//! They take time, randomness, network and disk from a [`Runtime`](septet_follower::runtime::Runtime).
+//! [`process`] puts them on the operating system's, behind real DNS sockets.
 
 mod consensus;
 mod control;

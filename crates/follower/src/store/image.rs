@@ -20,7 +20,7 @@ use septet_zone::{
     trie::{Prefix, Subtree, Trie},
 };
 
-pub const PARTITION: &str = "images";
+pub const PARTITION: &str = prune::IMAGES;
 const CHUNK_BYTES: usize = 256 << 10;
 /// The disk gets an image in pieces of this size. One flush of a whole image would hold up the
 /// votes and versions behind it for a third of a second.

@@ -5,13 +5,14 @@
 //! files, and a file that could not be read is never judged: the run ends first.
 
 use super::{
-    image,
     pace::Pace,
     records::{self, Flaw, Reader},
 };
 use anyhow::Context as _;
 use commonware_runtime::{Blob, Clock, Storage};
 
+/// The folder of the images.
+pub const IMAGES: &str = "images";
 /// The most that is freed at once. A disk that discards a gigabyte does nothing else meanwhile.
 pub const FREE_BYTES: u64 = 4 << 20;
 
@@ -38,7 +39,7 @@ impl StoredFile {
 
     /// An image without a seal stands in only for other images without one.
     fn supersedes(&self, other: &Self) -> bool {
-        let is_image = other.partition == image::PARTITION;
+        let is_image = other.partition == IMAGES;
         other.height <= self.height
             && (self.height > 0 || is_image)
             && !(is_image && other.number == self.number)
@@ -69,8 +70,7 @@ pub async fn leftovers(
     ctx: &(impl Storage + Clock),
     mut files: Vec<StoredFile>,
 ) -> Vec<StoredFile> {
-    let is_leftover =
-        |file: &mut StoredFile| file.partition == image::PARTITION && file.height == 0;
+    let is_leftover = |file: &mut StoredFile| file.partition == IMAGES && file.height == 0;
     for file in Vec::from_iter(files.extract_if(.., is_leftover)) {
         unfinished_image(ctx, file.number).await;
     }
@@ -79,7 +79,7 @@ pub async fn leftovers(
 
 /// Deletes an image that has never counted as stored.
 pub async fn unfinished_image(ctx: &(impl Storage + Clock), number: u64) {
-    let deleted = delete_gradually(ctx, image::PARTITION, number, &Pace::hurried()).await;
+    let deleted = delete_gradually(ctx, IMAGES, number, &Pace::hurried()).await;
     deleted.unwrap_or_else(|error| tracing::warn!("{error:#}"));
 }
 

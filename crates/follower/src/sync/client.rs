@@ -1,15 +1,11 @@
 //! The asking side of a connection to one site.
 
-use super::{MAX_REPLY_BYTES, Reply, Request, gateways};
-use crate::{
-    node::Node,
-    runtime::Runtime,
-    sync::{Transfers, forks::Forked},
-};
+use super::{MAX_REPLY_BYTES, Reply, Request, gateways, transfers::card_in_force};
+use crate::{node::Node, runtime::Runtime, sync::Transfers};
 use anyhow::{Context as _, bail, ensure};
 use commonware_macros::select;
 use commonware_runtime::{SinkOf, StreamOf};
-use septet_ledger::{Affairs, Site, SiteCard, Summary};
+use septet_ledger::{Site, Summary};
 use septet_protocol::outage::Seals;
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -24,6 +20,11 @@ pub struct Source<E: Runtime> {
     other_port: bool,
 }
 
+/// A peer has shown a genuine seal of another history.
+#[derive(Debug, thiserror::Error)]
+#[error("it holds another history")]
+pub struct Forked;
+
 struct Connection<E: Runtime> {
     address: SocketAddr,
     sink: SinkOf<E>,
@@ -32,14 +33,6 @@ struct Connection<E: Runtime> {
     unanswered: usize,
     /// How many links to the site had been made when it first had a reply.
     links_made: Option<u64>,
-}
-
-/// That of the incarnation in force at the sealed version, which signs the next. The head may already
-/// name its successor, which waits for that very seal.
-pub(super) fn card_in_force(transfers: &Transfers, site: Site) -> Option<SiteCard> {
-    let card_in = |affairs: &Affairs| affairs.roster.card(site).cloned();
-    let sealed = transfers.chain.sealed.get().and_then(|version| card_in(&version.state().affairs));
-    sealed.or_else(|| transfers.chain.head.with(|head| card_in(&head.affairs)))
 }
 
 impl<E: Runtime> Source<E> {

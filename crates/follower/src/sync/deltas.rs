@@ -6,10 +6,15 @@
 //! Rule: the pipeline gets only steps that have been applied and checked here. A genuine seal can
 //! be put on any changes, and what those cost to apply is the source's choice.
 
-use super::{Reply, Request, Role, client::Source, server::WAIT_FOR_STEP, snapshot};
+use super::{
+    Reply, Request, Role,
+    client::{Forked, Source},
+    server::WAIT_FOR_STEP,
+    snapshot,
+};
 use crate::{
     runtime::{Runtime, Watched},
-    sync::{Transfers, forks::Forked},
+    sync::Transfers,
 };
 use anyhow::{Context as _, ensure};
 use bytes::Bytes;

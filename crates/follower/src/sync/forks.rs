@@ -15,11 +15,6 @@ use septet_ledger::{ForkProof, PausesProof};
 use septet_protocol::wire::{Reply, Request};
 use std::sync::Arc;
 
-/// A peer has shown a genuine seal of another history.
-#[derive(Debug, thiserror::Error)]
-#[error("it holds another history")]
-pub struct Forked;
-
 /// Compares `own`, the seal of a version that is not loaded yet, with the peers'. Gives a proof if more
 /// than f disagree. The warden must know of a fork even if no process lives to load that version.
 pub async fn compare(

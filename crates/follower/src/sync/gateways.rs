@@ -12,7 +12,7 @@
 //! **Rule:** such an address has a share of its own. A hostile site can name another's gateway, and
 //! must not decide whose share that uses. It gains two shares, since each port has one name at a time.
 
-use super::{MAX_REQUEST_BYTES, Reply, Request, client::card_in_force, transfers::Told};
+use super::{MAX_REQUEST_BYTES, Reply, Request, transfers::Told, transfers::card_in_force};
 use crate::{
     runtime::{Runtime, Watched},
     sync::Transfers,

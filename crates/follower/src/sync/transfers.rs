@@ -8,7 +8,7 @@ use crate::{
     runtime::{Reader, Watched},
 };
 use commonware_utils::sync::Mutex;
-use septet_ledger::{SealedPauses, Site, SiteCard};
+use septet_ledger::{Affairs, SealedPauses, Site, SiteCard};
 use septet_protocol::outage::KnownSeals;
 use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::SystemTime};
 
@@ -75,4 +75,12 @@ impl Transfers {
             self.progress.peers_seal.set(Some(seal));
         }
     }
+}
+
+/// That of the incarnation in force at the sealed version, which signs the next. The head may already
+/// name its successor, which waits for that very seal.
+pub(super) fn card_in_force(transfers: &Transfers, site: Site) -> Option<SiteCard> {
+    let card_in = |affairs: &Affairs| affairs.roster.card(site).cloned();
+    let sealed = transfers.chain.sealed.get().and_then(|version| card_in(&version.state().affairs));
+    sealed.or_else(|| transfers.chain.head.with(|head| card_in(&head.affairs)))
 }

@@ -1,8 +1,8 @@
 //! What a pledge lists: all that may have been saved since its giver's newest seal.
 
-use super::Position;
 use crate::Identity;
 use borsh::{BorshDeserialize, BorshSerialize};
+use septet_ledger::Version;
 use septet_zone::Fact;
 
 /// Ordering stops 256 blocks ahead of the seals. A replica with far more is catching up.
@@ -34,4 +34,22 @@ pub struct Change {
     pub serial: u32,
     /// What it changes.
     pub facts: Vec<Fact>,
+}
+
+/// Where a site stands.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Position {
+    /// Of its newest sealed version.
+    pub height: u64,
+    /// Of the same.
+    pub serial: u32,
+    /// The consensus epoch whose roster it takes to be in force.
+    pub epoch: u64,
+}
+
+impl Position {
+    /// That of a site with this version.
+    pub fn of(sealed: &Version, epoch: u64) -> Self {
+        Self { height: sealed.height(), serial: sealed.seal().claim.serial, epoch }
+    }
 }

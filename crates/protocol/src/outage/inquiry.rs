@@ -1,8 +1,9 @@
 //! What follows from the words of the sites.
 
-use super::{Change, Conclusion, Doubts, Proven, Superseded, denials::DenialRule, quota::Quota};
+use super::{
+    Change, Conclusion, Doubts, Position, Proven, Superseded, denials::DenialRule, quota::Quota,
+};
 use crate::{Identity, Timing, leases::with_drift, outage::Policy, served};
-use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{Cluster, Roster, Site, Version};
 use septet_server::{Fences, Outage};
 use septet_zone::Fact;
@@ -11,29 +12,6 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-
-/// Where a site stands.
-#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Position {
-    /// Of its newest sealed version.
-    pub height: u64,
-    /// Of the same.
-    pub serial: u32,
-    /// The consensus epoch whose roster it takes to be in force.
-    pub epoch: u64,
-}
-
-impl Position {
-    /// That of a site with this version.
-    pub fn of(sealed: &Version, epoch: u64) -> Self {
-        Self { height: sealed.height(), serial: sealed.seal().claim.serial, epoch }
-    }
-
-    /// Versions with one serial have the same zone.
-    fn lacks_the_zone_of(&self, other: &Self) -> bool {
-        other.height > self.height && other.serial != self.serial
-    }
-}
 
 /// What the incarnation in force at a site has last said.
 #[derive(Clone)]
@@ -352,6 +330,11 @@ impl Pledged {
 }
 
 impl Position {
+    /// Versions with one serial have the same zone.
+    fn lacks_the_zone_of(&self, other: &Self) -> bool {
+        other.height > self.height && other.serial != self.serial
+    }
+
     fn newer<'a>(&self, doubts: &'a Doubts) -> impl Iterator<Item = &'a Change> {
         doubts.changes.iter().filter(|change| change.height > self.height)
     }

@@ -37,8 +37,8 @@ mod view;
 mod withdrawn;
 
 pub use denials::DenialRule;
-pub use doubts::{Change, Doubts, MAX_BLOCKS};
-pub use inquiry::{Finding, Inquiry, Pledged, Position, Tally, Word};
+pub use doubts::{Change, Doubts, MAX_BLOCKS, Position};
+pub use inquiry::{Finding, Inquiry, Pledged, Tally, Word};
 pub use lineup::Lineup;
 pub use message::{Answer, Encoded, Question, Witness};
 pub use pledges::Pledges;

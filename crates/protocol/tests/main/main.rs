@@ -1,6 +1,7 @@
 //! The state machines, stepped in memory, and the encodings of messages.
 
 mod denials;
+mod encodings;
 mod freshness;
 mod lease_timing;
 mod moved_site;

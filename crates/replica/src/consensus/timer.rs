@@ -360,7 +360,7 @@ impl ViewTimer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Replica, net::links::public_key};
+    use crate::{Replica, net::directory::public_key};
     use commonware_runtime::{Runner, Spawner, Supervisor, deterministic};
     use commonware_utils::ordered::Set;
     use septet_ledger::{Affairs, Site};

@@ -163,8 +163,7 @@ impl<E: Runtime> Pipeline<E> {
 
     fn signers(&self, period: &Period, roster: &Arc<Roster>) -> anyhow::Result<Option<Signers>> {
         let Stages { node, keyring, .. } = &self.stages;
-        let share = node.is_in(roster).then(|| keyring.share(node.site, period)).transpose()?;
-        Ok(share.map(|share| Signers { share, roster: roster.clone() }))
+        Signers::of(node, keyring, period, roster)
     }
 
     fn execute(&mut self, finalized: &Finalized, held: &Held) -> anyhow::Result<()> {

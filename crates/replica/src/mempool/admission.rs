@@ -8,7 +8,7 @@ use super::{
     Fingerprint, Held, Intake,
     fairness::Source,
     fingerprint,
-    pool::{Pending, Waiter},
+    pool::{Pending, Unchecked, Waiter},
     response::{
         Answer, Reply, Unknown, is_for_stranger, judge, judge_before_key, judge_under_earlier_key,
         judge_unsigned, may_be_signed_by,
@@ -31,13 +31,6 @@ const MAX_UNCHECKED: usize = 64;
 const MAX_UNCHECKED_BYTES: usize = 24 << 10;
 /// A peer's updates are checked so many at a time, so a forgery wastes no more checks than that.
 const GOSSIP_BATCH: usize = 8;
-
-/// An update of which nothing has been checked.
-pub(super) struct Unchecked {
-    pub bytes: Bytes,
-    /// None if a peer has passed it on.
-    pub waiter: Option<Waiter>,
-}
 
 /// An update that may enter the pool, if its registrar has signed it.
 struct Screened {

@@ -2,7 +2,6 @@
 
 use super::{
     Fingerprint, MAX_GOSSIP_BYTES,
-    admission::Unchecked,
     fairness::{FairQueue, QUANTUM_US},
     load::Load,
     response::{Answer, Reply, Unknown, has_lost_key, judge_verified},
@@ -108,6 +107,13 @@ pub struct ExecutedBlock {
     pub updates: Vec<Decided>,
     pub came_at: Option<Duration>,
     pub final_at: Duration,
+}
+
+/// An update of which nothing has been checked.
+pub(super) struct Unchecked {
+    pub bytes: Bytes,
+    /// None if a peer has passed it on.
+    pub waiter: Option<Waiter>,
 }
 
 impl Pending {

@@ -1,6 +1,6 @@
 use super::{
-    admission::Unchecked,
     fairness::Source,
+    pool::Unchecked,
     pool::{Pending, Pool},
     response::Unknown,
     window::Signers,

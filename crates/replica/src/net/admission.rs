@@ -5,8 +5,8 @@
 
 use super::Net;
 use crate::net::{
+    directory::{Directory, public_key},
     link_pair::Aliases,
-    links::{Directory, public_key},
 };
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_macros::select;

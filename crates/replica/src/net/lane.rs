@@ -6,8 +6,8 @@
 
 use super::Net;
 use crate::net::{
+    directory::Directory,
     link_pair::{Aliases, LinkBlocker},
-    links::Directory,
 };
 use bytes::{Buf, Bytes};
 use commonware_actor::{Feedback, Unreliable};

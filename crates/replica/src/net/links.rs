@@ -5,6 +5,7 @@
 use super::Net;
 use crate::net::{
     admission::{MAX_INCARNATIONS_PER_SITE, follow_rosters},
+    directory::{Directory, public_key},
     inbox::Inbox,
     lane::{Ends, Receiving, Sending},
     link_pair::{Aliases, LinkBlocker, Paired},
@@ -15,7 +16,6 @@ use crate::net::{
 use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use commonware_codec::DecodeExt;
 use commonware_cryptography::{
     ChaCha20Poly1305,
     ed25519::{PrivateKey, PublicKey},
@@ -24,12 +24,8 @@ use commonware_macros::select;
 use commonware_p2p::{Recipients, Sender as _, authenticated::lookup};
 use commonware_runtime::{Handle, Quota};
 use commonware_stream::{cups, sake};
-use commonware_utils::{
-    NZU32, NZUsize,
-    sync::{Mutex, RwLock},
-};
+use commonware_utils::{NZU32, NZUsize, sync::Mutex};
 use septet_follower::runtime::Runtime;
-use septet_ledger::Site;
 use septet_protocol::{Identity, Peer, encode, wire::Lane};
 use std::{collections::BTreeMap, marker::PhantomData, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -52,13 +48,6 @@ pub struct Links<E: Runtime> {
     pub signing: Channel<septet_protocol::wire::SigningMessage>,
     pub leases: Channel<septet_protocol::leases::Message>,
     pub bypass: Bypass,
-}
-
-pub type Directory = Arc<RwLock<BTreeMap<Identity, (Site, PublicKey)>>>;
-
-/// `identity` is from a roster or a ticket, which admit only valid keys.
-pub fn public_key(identity: &Identity) -> PublicKey {
-    PublicKey::decode(Bytes::copy_from_slice(identity)).expect("the ledger checks identity keys")
 }
 
 /// Starts the links. The task ends only if they fail.
@@ -204,10 +193,11 @@ impl<M: BorshSerialize> Outbox<M> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use commonware_codec::DecodeExt;
     use commonware_p2p::Blocker as _;
     use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
     use septet_follower::{Follower, Honest, Node, runtime::Writer};
-    use septet_ledger::{Cluster, Protocols, testing::Log};
+    use septet_ledger::{Cluster, Protocols, Site, testing::Log};
     use septet_protocol::wire::Gossip;
 
     type Context = deterministic::Context;

@@ -1,7 +1,7 @@
 //! Holds the reading end of every link to its peer's [budget](crate::net::budget).
 
 use super::Net;
-use crate::net::{budget::Verdict, links::Directory};
+use crate::net::{budget::Verdict, directory::Directory};
 use bytes::Buf;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_runtime::{Clock, IoBufs, Sink, Stream};
@@ -142,7 +142,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Metered<U> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::net::links::public_key;
+    use crate::net::directory::public_key;
     use commonware_runtime::{Runner, Supervisor, deterministic};
 
     /// A connection on which so many messages have piled up.

@@ -6,6 +6,7 @@
 
 mod admission;
 pub mod budget;
+pub mod directory;
 pub mod inbox;
 pub mod lane;
 pub mod link_pair;

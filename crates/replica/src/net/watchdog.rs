@@ -9,7 +9,7 @@
 //! time, or farther away than the settings say.
 
 use super::Net;
-use crate::net::links::Directory;
+use crate::net::directory::Directory;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_macros::select;
 use commonware_runtime::{Clock, Error, IoBufs, Sink, Stream};

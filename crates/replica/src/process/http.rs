@@ -1,5 +1,6 @@
 //! The HTTP port: status and metrics for anyone, and the whole zone for those who may have it.
 
+use super::access::{NOT_FOR_STRANGERS, is_trusted};
 use crate::Replica;
 use axum::{
     Extension, Json, Router,
@@ -40,8 +41,6 @@ const EXPORT_BUFFER_BYTES: usize = 1 << 20;
 /// An export whose reader takes nothing for this long is cut off.
 const EXPORT_STALL: Duration = Duration::from_secs(30);
 
-pub const NOT_FOR_STRANGERS: (StatusCode, &str) =
-    (StatusCode::FORBIDDEN, "add this address to export_to in site.toml\n");
 const NOT_SERVING: (StatusCode, &str) =
     (StatusCode::SERVICE_UNAVAILABLE, "not serving: see /status\n");
 
@@ -165,13 +164,6 @@ async fn converse(stream: TcpStream, from: SocketAddr, routes: Router, slot: Arc
         connection.as_mut().poll(context)
     })
     .await;
-}
-
-/// Loopback, the sites where they are now, and whoever the site's operator has listed.
-pub fn is_trusted(replica: &Replica, export_to: &[IpAddr], from: SocketAddr) -> bool {
-    let from = from.ip().to_canonical();
-    let roster = replica.chain.head.with(|head| head.affairs.roster.clone());
-    from.is_loopback() || export_to.contains(&from) || roster.sites.iter().any(|c| c.host == from)
 }
 
 async fn status(State(port): State<Arc<Port>>) -> impl IntoResponse {

@@ -1,6 +1,6 @@
 //! The operators' part of the HTTP port: their mandates, the roster, and the history of a name.
 
-use super::http::{NOT_FOR_STRANGERS, is_trusted};
+use super::access::{NOT_FOR_STRANGERS, is_trusted};
 use crate::Replica;
 use axum::{
     Json, Router,

@@ -7,6 +7,7 @@
 use crate::{
     hooks::VoterHooks,
     net::{inbox::Inbox, links::Outbox},
+    secrets::Keyring,
 };
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
@@ -14,7 +15,7 @@ use septet_follower::{
     Chain, Node, Peers,
     runtime::{Reader, Runtime},
 };
-use septet_ledger::{Executed, Roster, Site, Unsealed};
+use septet_ledger::{Executed, Period, Roster, Site, Unsealed};
 use septet_protocol::{
     Identity, Peer,
     wire::{BatchId, SigningMessage as Message},
@@ -46,8 +47,21 @@ pub type Signature = [u8; 64];
 /// The key period of a version: this replica's share, and who holds the others.
 #[derive(Clone)]
 pub struct Signers {
-    pub share: Arc<Share>,
-    pub roster: Arc<Roster>,
+    share: Arc<Share>,
+    roster: Arc<Roster>,
+}
+
+impl Signers {
+    /// None if `roster` does not name this incarnation.
+    pub fn of(
+        node: &Node,
+        keyring: &Keyring,
+        period: &Period,
+        roster: &Arc<Roster>,
+    ) -> anyhow::Result<Option<Self>> {
+        let share = node.is_in(roster).then(|| keyring.share(node.site, period)).transpose()?;
+        Ok(share.map(|share| Self { share, roster: roster.clone() }))
+    }
 }
 
 pub struct Signer<E> {

@@ -8,7 +8,7 @@
 //! votes for no block that would undo it. Its machine may have been restored with its memory.
 
 use super::{Scheme, StoredVotes};
-use crate::net::links::public_key;
+use crate::net::directory::public_key;
 use bytes::Bytes;
 use commonware_codec::{Decode, Encode};
 use commonware_consensus::{

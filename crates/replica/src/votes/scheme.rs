@@ -8,7 +8,7 @@
 //! Rule: a vote is bound to the *anchor* of its epoch: the block that began it, or the genesis. A cluster
 //! that is rolled back uses the same epochs and voting keys again, but begins each with another block.
 
-use crate::net::links::public_key;
+use crate::net::directory::public_key;
 use commonware_consensus::{
     Viewable,
     simplex::{scheme::Namespace, types::Subject},

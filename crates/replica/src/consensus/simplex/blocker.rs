@@ -47,7 +47,7 @@ impl<B: Blocker<PublicKey = PublicKey>> Blocker for TolerantBlocker<B> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::net::links::public_key;
+    use crate::net::directory::public_key;
 
     #[derive(Clone, Default)]
     struct Cuts(Arc<Mutex<Vec<PublicKey>>>);
