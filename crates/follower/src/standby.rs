@@ -15,7 +15,7 @@ use commonware_utils::sync::Mutex;
 use futures::future::{join, join_all, join3, select_all};
 use septet_ledger::{PausesProof, Phase, Site, Status, Version};
 use septet_protocol::{
-    outage::{Conclusion, Holding, Inquiry, Policy, Position, Seals, Withdrawn, Witness},
+    outage::{Conclusion, Holding, Inquiry, PledgeClient, Policy, Position, Seals, Withdrawn},
     served, status_of_view,
     wire::{Reply, Request},
 };
@@ -186,7 +186,7 @@ impl Standby {
     /// Its own site is asked too, where a candidate may stand in beside the replica.
     async fn ask_for_pledges(&self, ctx: &impl Runtime, site: Site) {
         let Follower { node, chain, transfers, .. } = &self.follower;
-        let (mut witness, mut dice) = (Witness::default(), ctx.child("nonce"));
+        let (mut witness, mut dice) = (PledgeClient::default(), ctx.child("nonce"));
         let mut source = Source::new(ctx.child("source"), transfers.clone(), site);
         loop {
             let version = chain.sealed.after(0).await;

@@ -26,7 +26,7 @@ pub struct Block {
     /// Names the boot from which that uptime counts. Uptimes of two boots are not compared.
     pub boot_id: u32,
     /// Shows a stall that its date hides.
-    pub witness: Option<Witness>,
+    pub witness: Option<ClockEvidence>,
     /// Who proposed it.
     pub leader: Site,
     /// The leader has room for another batch of the first signing, or of an urgent renewal.
@@ -46,7 +46,7 @@ pub struct Block {
 
 /// The dates that a replica has seen in the log, carried on by its own uptime.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Witness {
+pub struct ClockEvidence {
     /// The date that people had last given then. The next one voids this.
     pub given_ms: u64,
     /// The reckoned date that it saw.

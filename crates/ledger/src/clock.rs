@@ -6,7 +6,7 @@
 //! `journal/wrong-dates.md` has the reasons.
 
 use crate::{
-    Block, Level, Reckoning, Settings, Sighting, Site, Spans, Witness,
+    Block, ClockEvidence, Level, Reckoning, Settings, Sighting, Site, Spans,
     operators::Mandate,
     reckoning::{Evidence, MAX_JITTER_MS},
 };
@@ -54,12 +54,12 @@ pub struct Clock {
     /// How far the date by which expiry is judged has gone back in all, as jumps were refuted.
     refuted_ms: u64,
     /// By site, for those whose last block had one.
-    testimonies: [Option<Testimony>; MAX_SITES],
+    testimonies: [Option<DateClaim>; MAX_SITES],
 }
 
 /// A leader's word that it is later than the date by which the log judges expiry.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-struct Testimony {
+struct DateClaim {
     sighting: Sighting,
     /// A quorum has since voted for a block that the site had to refuse for that, or the site's own
     /// date refutes it.
@@ -221,7 +221,12 @@ impl Clock {
 
     /// What the replica of `site` can witness that sees this clock now, and that had witnessed `earlier`.
     /// `uptimes_ms` are of then and now.
-    pub fn witness(&self, site: Site, earlier: Witness, uptimes_ms: [u64; 2]) -> Witness {
+    pub fn witness(
+        &self,
+        site: Site,
+        earlier: ClockEvidence,
+        uptimes_ms: [u64; 2],
+    ) -> ClockEvidence {
         let (reckoned_ms, latest_ms) = (self.reckoning.date_ms, self.reckoning.latest_ms());
         let overruled = self.testimony(site).filter(|it| it.is_overruled);
         let is_overruled = |seen_ms| overruled.is_some_and(|it| it.sighting.seen_ms == seen_ms);
@@ -229,8 +234,13 @@ impl Clock {
         let seen_ms = latest_ms.saturating_sub(is_overruled(latest_ms).into());
         let latest = Sighting { refuted_ms: self.refuted_ms, seen_ms, date_ms: latest_ms };
         let Self { given_ms, steady_ms, .. } = *self;
-        let mut witness =
-            Witness { given_ms, seen_ms: reckoned_ms, date_ms: reckoned_ms, steady_ms, latest };
+        let mut witness = ClockEvidence {
+            given_ms,
+            seen_ms: reckoned_ms,
+            date_ms: reckoned_ms,
+            steady_ms,
+            latest,
+        };
         if earlier.given_ms == self.given_ms {
             let passed_ms = Reckoning::passed_ms(uptimes_ms);
             witness.steady_ms = steady_ms.max(earlier.steady_ms + passed_ms);
@@ -266,18 +276,18 @@ impl Clock {
 
     /// Rule: a site does not insist on a date that it would itself refute. It still says so once, since
     /// a site that was rebooted gives that step up only when the log has presumed and refuted it.
-    fn testimony_in(&self, block: &Block, carried_ms: Option<[u64; 2]>) -> Option<Testimony> {
+    fn testimony_in(&self, block: &Block, carried_ms: Option<[u64; 2]>) -> Option<DateClaim> {
         let sighting = self.later_sighting(block)?;
         let own_ms = self.reckoning.borne_out_ms(sighting.date_ms, carried_ms);
         let is_overruled = own_ms <= block.time_ms.max(self.reckoning.latest_ms()) + MAX_JITTER_MS;
-        Some(Testimony { sighting, is_overruled })
+        Some(DateClaim { sighting, is_overruled })
     }
 
-    fn testimony(&self, site: Site) -> Option<Testimony> {
+    fn testimony(&self, site: Site) -> Option<DateClaim> {
         *self.testimonies.get(usize::from(site).checked_sub(1)?)?
     }
 
-    fn testify(&mut self, site: Site, testimony: Option<Testimony>) {
+    fn testify(&mut self, site: Site, testimony: Option<DateClaim>) {
         if let Some(slot) = self.testimonies.get_mut(usize::from(site).wrapping_sub(1)) {
             *slot = testimony;
         }
@@ -293,7 +303,7 @@ impl Clock {
             self.refuted_ms += before_ms - latest_ms;
         }
         let mut later_ms = Vec::new();
-        for Testimony { sighting, is_overruled } in self.testimonies.iter_mut().flatten() {
+        for DateClaim { sighting, is_overruled } in self.testimonies.iter_mut().flatten() {
             *sighting = sighting.after(self.refuted_ms);
             *is_overruled |= !block.is_idle() && sighting.date_ms > latest_ms + MAX_JITTER_MS;
             later_ms.extend(Some(sighting.date_ms).filter(|ms| *ms > latest_ms));
@@ -309,7 +319,7 @@ impl Clock {
     fn last_word(&self, block: &Block) -> Option<Reading> {
         let is_sound = |last: &Reading| !last.is_void && last.boot_id == block.boot_id;
         self.reading(block.leader).filter(is_sound).or_else(|| {
-            let Witness { given_ms, seen_ms, date_ms, steady_ms, .. } = block.witness?;
+            let ClockEvidence { given_ms, seen_ms, date_ms, steady_ms, .. } = block.witness?;
             (given_ms == self.given_ms && self.misses(date_ms, block)).then_some(Reading {
                 uptime_ms: block.uptime_ms,
                 boot_id: block.boot_id,
@@ -1039,7 +1049,7 @@ mod tests {
         let mut sites = Sites::new();
         (1..=2).for_each(|site| sites.clock.forget_uptime(site));
         sites.boot_ids[3] += 1;
-        let seen = sites.clock.witness(1, Witness::default(), [0, 0]);
+        let seen = sites.clock.witness(1, ClockEvidence::default(), [0, 0]);
         sites.true_ms += HOUR_MS as u64;
         let witness = Some(sites.clock.witness(1, seen, [0, HOUR_MS as u64]));
         let blocks = [1, 2, 3].map(|site| Block { witness, ..sites.block_of(site, -HOUR_MS) });
@@ -1108,7 +1118,7 @@ mod tests {
             let mut sites = Sites::new();
             sites.cut_power(2 * HOUR_MS as u64, 7);
             (1..=leaders).for_each(|site| sites.lead(site, 0));
-            let seen = sites.clock.witness(1, Witness::default(), [0, 0]);
+            let seen = sites.clock.witness(1, ClockEvidence::default(), [0, 0]);
             sites.true_ms += HOUR_MS as u64;
             let witness = Some(sites.clock.witness(1, seen, [0, HOUR_MS as u64]));
             let block_of = |site| Block { witness, ..sites.block_of(site, -HOUR_MS) };
@@ -1145,8 +1155,13 @@ mod tests {
                     let Clock { given_ms, reckoning: Reckoning { date_ms, .. }, .. } = sites.clock;
                     let (seen_ms, date_ms) = (beside(date_ms), beside(date_ms));
                     let latest = Sighting { refuted_ms: beside(0), seen_ms, date_ms };
-                    block.witness =
-                        Some(Witness { given_ms, seen_ms, date_ms, steady_ms: beside(0), latest });
+                    block.witness = Some(ClockEvidence {
+                        given_ms,
+                        seen_ms,
+                        date_ms,
+                        steady_ms: beside(0),
+                        latest,
+                    });
                     (block.uptime_ms, block.boot_id) = (beside(0), draw(2) as u32);
                 }
                 sites.clock.advance_and_check(&block, 2, Level::NEWEST);
@@ -1163,7 +1178,7 @@ mod tests {
     struct Witnessing {
         sites: Sites,
         /// By site, with the uptime then. It outlasts a restart.
-        witnessed: [(Witness, u64); 8],
+        witnessed: [(ClockEvidence, u64); 8],
         /// Sites whose replicas are down.
         down: Vec<Site>,
         error_ms: i64,
@@ -1484,7 +1499,8 @@ mod tests {
                             _ => sites.booted_ms[at] -= draw(5 * HOUR_MS as u64),
                         }
                         let mut witness = block.witness.filter(|_| draw(2) == 0);
-                        if let Some(Witness { date_ms, steady_ms, latest, .. }) = &mut witness {
+                        if let Some(ClockEvidence { date_ms, steady_ms, latest, .. }) = &mut witness
+                        {
                             for ms in [date_ms, steady_ms, &mut latest.date_ms] {
                                 *ms += draw(5 * HOUR_MS as u64);
                             }

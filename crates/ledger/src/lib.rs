@@ -46,7 +46,7 @@ mod version;
 mod watermark;
 
 pub use affairs::{Affairs, OpenResharing, Period};
-pub use block::{Block, BlockLimits, Finalized, Flaw, Sighting, Witness};
+pub use block::{Block, BlockLimits, ClockEvidence, Finalized, Flaw, Sighting};
 pub use books::{Account, Outcome, Progress, account_key};
 pub use charter::Charter;
 pub use clock::{CONFIRMATION_SLACK_MS, Clock, DateRange, MAX_CLOCK_SKEW_MS, MAX_DATE_STEP_MS};

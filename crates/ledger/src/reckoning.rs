@@ -34,13 +34,13 @@ pub struct Reckoning {
     jumped_at_ms: u64,
     /// The date of the last block.
     last_ms: u64,
-    inquiry: Option<Inquiry>,
+    inquiry: Option<JumpCheck>,
 }
 
 /// Finds out how much of a jump of the log's date is time that has passed. It ends when f + 1 sites
 /// have refuted all that is beyond what n - f bear out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-struct Inquiry {
+struct JumpCheck {
     /// The latest date of a block, or of f + 1 witnesses, that was not refuted by the last jump. It is
     /// carried on through any step back.
     peak_ms: u64,
@@ -123,7 +123,7 @@ impl Reckoning {
 
     /// Presumes `peak_ms`, and asks all sites anew.
     pub(crate) fn presume(&mut self, peak_ms: u64) {
-        self.inquiry = Some(Inquiry { peak_ms, step_ms: self.step_ms(), ..Inquiry::default() });
+        self.inquiry = Some(JumpCheck { peak_ms, step_ms: self.step_ms(), ..JumpCheck::default() });
     }
 
     /// The step forward that was refuted, and that an inquiry may have brought up again.

@@ -2,8 +2,8 @@
 
 use crate::{
     hooks::VoterHooks,
-    mempool::Intake,
-    outage::Standing,
+    mempool::Mempool,
+    outage::OutageState,
     secrets::Keyring,
     vote_gate::{VoteGate, fitness},
 };
@@ -15,23 +15,23 @@ use std::sync::Arc;
 pub struct Requests {
     pub chain: Arc<Chain>,
     pub gate: Arc<VoteGate>,
-    pub outage: Arc<Standing>,
+    pub outage: Arc<OutageState>,
     pub hooks: Arc<dyn VoterHooks>,
-    pub intake: Arc<Intake>,
+    pub mempool: Arc<Mempool>,
     pub keyring: Arc<Keyring>,
 }
 
 impl Control for Requests {
     fn answer(&self, request: Request, is_loading: bool) -> Option<Reply> {
-        let Self { chain, gate, outage, hooks, intake, keyring } = self;
+        let Self { chain, gate, outage, hooks, mempool, keyring } = self;
         match request {
             Request::Ticket(ticket) => {
                 // If it proposes no block, the ticket must go to another.
                 let proposes = chain.is_in_force() && gate.disk_fault().get().is_none();
-                (proposes && intake.post(*ticket)).then_some(Reply::Noted)
+                (proposes && mempool.post(*ticket)).then_some(Reply::Noted)
             }
             Request::Mark(mark) => fitness::answer_mark(gate, keyring, mark, is_loading),
-            Request::Size => Some(Reply::Size(intake.notary.sign_size()?.into())),
+            Request::Size => Some(Reply::Size(mempool.ack_signer.sign_size()?.into())),
             Request::Pledge(question) => {
                 hooks.pledge(&question).or_else(|| outage.answer(&question)).map(Reply::Pledge)
             }

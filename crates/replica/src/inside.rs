@@ -4,8 +4,8 @@
 //! from the replica's runtime, so whatever is built on this also runs in the simulator.
 
 use crate::{
-    consensus::Blocks, hooks::VoterHooks, net::links::Bypass, outage::Standing, secrets::Keyring,
-    votes::Scheme,
+    consensus::Blocks, hooks::VoterHooks, net::links::Bypass, outage::OutageState,
+    secrets::Keyring, votes::Scheme,
 };
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
@@ -33,7 +33,7 @@ pub struct Inside {
     pub(crate) node: Arc<Node>,
     pub(crate) chain: Arc<Chain>,
     pub(crate) transfers: Arc<Transfers>,
-    pub(crate) outage: Arc<Standing>,
+    pub(crate) outage: Arc<OutageState>,
     pub(crate) keyring: Arc<Keyring>,
     pub(crate) blocks: Arc<Blocks>,
     pub(crate) bypass: Bypass,

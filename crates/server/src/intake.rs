@@ -19,7 +19,7 @@ use tokio::time::sleep;
 
 use crate::listener::{end_turn, end_turn_if_long, end_turn_in_rush};
 use crate::lobby::Lobby;
-use crate::rush::{Rush, Standing};
+use crate::rush::{Rush, ThrottleState};
 use crate::sequencer::{Place, Sequencer};
 use crate::settings::Networks;
 use crate::{Slot, respond};
@@ -183,7 +183,7 @@ pub struct Clerk<To> {
     updates: Arc<dyn Updates>,
     unchecked: Arc<Unchecked<To>>,
     /// Both are None if it serves many senders, whom it cannot make wait for one.
-    standing: Option<Standing>,
+    standing: Option<ThrottleState>,
     slot: Option<Arc<Slot>>,
     /// Unused in that case.
     sequencer: Sequencer,
@@ -346,7 +346,7 @@ impl<To> Clerk<To> {
 
     /// After a signature check, since queries share this thread. Gives the rest that is due besides.
     async fn give_way(&self, was_forged: bool) -> Option<BoxFuture<'static, ()>> {
-        if self.standing.as_ref().is_some_and(Standing::is_in_rush) {
+        if self.standing.as_ref().is_some_and(ThrottleState::is_in_rush) {
             end_turn_in_rush().await
         } else if self.is_proven {
             end_turn_if_long().await

@@ -22,7 +22,7 @@ use std::time::Duration;
 use domain::base::Header;
 use domain::base::iana::{ExtendedErrorCode, OptRcode};
 use septet_zone::answer::{Kind, Leaves, Query, Reply, Shows, TCP_REPLY_BYTES, Transport};
-use septet_zone::proof::{Body, OUTAGE_WITHOUT_SERIAL, Reading, Wants, Witness};
+use septet_zone::proof::{Attestation, Body, OUTAGE_WITHOUT_SERIAL, Reading, Wants};
 use septet_zone::trie::Key;
 use septet_zone::{Fact, SignedSerial, Snapshot};
 
@@ -409,7 +409,9 @@ fn encode(reading: &Reading, from: &Served, wants: Wants) -> Option<Vec<u8>> {
         Wants::Proof => Body::Proof(prove(&[])?),
         Wants::ProofAndRoster => Body::Proof(prove(&from.roster)?),
         Wants::ProofAndPauses => Body::ProofAndPauses(prove(&from.roster)?, from.pauses.clone()?),
-        Wants::Digest => Body::Digest(Witness { height: from.height(), digest: reading.digest() }),
+        Wants::Digest => {
+            Body::Digest(Attestation { height: from.height(), digest: reading.digest() })
+        }
     };
     Some(body.encode()).filter(|bytes| bytes.len() <= ROOM_BYTES)
 }

@@ -62,7 +62,7 @@ impl Seats {
 }
 
 /// Queries in no particular order. Their [`Seats`] bound them.
-pub struct Room<To> {
+pub struct DeferredQueries<To> {
     transport: Transport,
     waiting: Vec<Waiting<To>>,
     /// Those whose wait has ended, and that are still to be tried again.
@@ -71,10 +71,10 @@ pub struct Room<To> {
     closing: bool,
 }
 
-impl<To> Room<To> {
-    pub fn new(transport: Transport) -> Room<To> {
+impl<To> DeferredQueries<To> {
+    pub fn new(transport: Transport) -> DeferredQueries<To> {
         let (waiting, due) = Default::default();
-        Room { transport, waiting, due, next_tick: Duration::ZERO, closing: false }
+        DeferredQueries { transport, waiting, due, next_tick: Duration::ZERO, closing: false }
     }
 
     /// Whether some query needs a new view, or the passing of time.

@@ -22,19 +22,19 @@ const MIN_CONNECTIONS: usize = 256;
 pub struct Rush(Arc<()>);
 
 /// One connection's part in it.
-pub struct Standing {
+pub struct ThrottleState {
     rush: Weak<()>,
     refusals: u8,
     place: Option<Arc<()>>,
 }
 
 impl Rush {
-    pub fn standing(&self) -> Standing {
-        Standing { rush: Arc::downgrade(&self.0), refusals: 0, place: None }
+    pub fn standing(&self) -> ThrottleState {
+        ThrottleState { rush: Arc::downgrade(&self.0), refusals: 0, place: None }
     }
 }
 
-impl Standing {
+impl ThrottleState {
     pub fn note(&mut self, verdict: Rcode) {
         match verdict {
             Rcode::SERVFAIL => {}

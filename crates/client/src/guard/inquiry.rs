@@ -20,12 +20,12 @@
 //! Rule: no answer is marked while f+1 sites may yet vouch for one, until the query's time is up.
 //! So being quick gains a liar nothing.
 
-use super::{Lie, hearing::Testimony, line::Stint, sites::Sites};
+use super::{Lie, hearing::VerifiedReply, line::Stint, sites::Sites};
 use crate::trust::Vouched;
 use septet_ledger::Site;
 use septet_zone::{
     answer::Shows,
-    proof::{Ask, Proven, VotingKey, Wants, Witness},
+    proof::{Ask, Attestation, Proven, VotingKey, Wants},
 };
 
 /// Questions to one site for one query.
@@ -53,7 +53,7 @@ struct Source {
 
 /// A site's first word, and its last.
 #[derive(Clone, Copy, Default)]
-struct Words(Option<[Witness; 2]>);
+struct Words(Option<[Attestation; 2]>);
 
 impl Source {
     fn is_free(&self) -> bool {
@@ -77,7 +77,7 @@ impl Source {
 }
 
 impl Words {
-    fn add(&mut self, word: Witness) {
+    fn add(&mut self, word: Attestation) {
         self.0 = Some([self.0.map_or(word, |[first, _]| first), word]);
     }
 
@@ -110,7 +110,7 @@ pub(super) struct Finding {
     pub serial_height: u64,
 }
 
-pub(super) struct Inquiry<'a> {
+pub(super) struct QuorumRead<'a> {
     sites: &'a Sites,
     /// The best first.
     sources: Vec<Source>,
@@ -129,7 +129,7 @@ pub(super) struct Inquiry<'a> {
     extra_proofs: usize,
 }
 
-impl<'a> Inquiry<'a> {
+impl<'a> QuorumRead<'a> {
     /// Sites seldom agree on the serial under load, so for that all are asked for their proofs.
     pub fn new(
         sites: &'a Sites,
@@ -204,7 +204,8 @@ impl<'a> Inquiry<'a> {
 
     /// In an outage the sites may stay at different versions, so each one's proof may be needed.
     fn ask_for_own_version(&mut self) -> Option<(Site, Ask)> {
-        let is_in_hand = |word: Witness| self.proofs.iter().any(|(p, _)| height(p) == word.height);
+        let is_in_hand =
+            |word: Attestation| self.proofs.iter().any(|(p, _)| height(p) == word.height);
         let source = self.sources.iter_mut().find(|source| {
             let is_unproven = source.any.0.is_some_and(|[_, last]| !is_in_hand(last));
             source.tells_of_outage && is_unproven && source.is_free() && !source.was_asked_for_proof
@@ -237,12 +238,12 @@ impl<'a> Inquiry<'a> {
     }
 
     /// Takes the reply to a question, or None if nothing came of it.
-    pub fn hear(&mut self, site: Site, voting_key: VotingKey, testimony: Option<Testimony>) {
+    pub fn hear(&mut self, site: Site, voting_key: VotingKey, testimony: Option<VerifiedReply>) {
         let Some(source) = self.sources.iter_mut().find(|s| s.site == site) else { return };
         source.owes = None;
         source.was_asked_for_proof |= testimony.is_none();
         let testimony = testimony.unwrap_or_default();
-        let (is_fresh, Testimony { word, proof, low_proof, is_marked, doubts_serial, .. }) =
+        let (is_fresh, VerifiedReply { word, proof, low_proof, is_marked, doubts_serial, .. }) =
             (testimony.is_fresh(), testimony);
         self.proofs.extend(proof.map(|proof| (proof, is_fresh)));
         self.low_proofs.extend(low_proof.filter(|proof| proof.shows() != Shows::Version));
@@ -265,7 +266,7 @@ impl<'a> Inquiry<'a> {
     }
 
     fn catch_false_digests(&mut self) {
-        let is_refuted = |word: &Witness| {
+        let is_refuted = |word: &Attestation| {
             self.proofs.iter().any(|(p, _)| height(p) == word.height && p.digest() != word.digest)
         };
         for source in &mut self.sources {

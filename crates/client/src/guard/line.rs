@@ -4,7 +4,7 @@
 //! against the roster of the moment. A site ends the connection with each key period, and is then
 //! dialled again at once.
 
-use super::{Core, Excuse, Lie, Mode, hearing::Testimony};
+use super::{Core, Excuse, Lie, Mode, hearing::VerifiedReply};
 use crate::{link::Backoff, trust::Vouched};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use domain::base::{MessageBuilder, Rtype};
@@ -385,7 +385,7 @@ impl Line {
 
 /// Asks a site whose unmarked seal is old for a version that exists. One that only lags will wait,
 /// or mark its reply. One that replays may give itself away.
-fn challenge(core: &Core, testimony: &Testimony) -> Option<Ask> {
+fn challenge(core: &Core, testimony: &VerifiedReply) -> Option<Ask> {
     let min_height =
         testimony.word.filter(|_| testimony.is_old && !testimony.is_marked)?.height + 1;
     let exists = core.trust.newest()?.sealed.seal.claim.height >= min_height;

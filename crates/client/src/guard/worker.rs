@@ -3,7 +3,7 @@
 use super::{
     Core, Excuse, Mode, Sender,
     gateway::Room,
-    inquiry::{Finding, Inquiry},
+    inquiry::{Finding, QuorumRead},
     line::{Line, Rank},
 };
 use crate::trust::Vouched;
@@ -216,14 +216,14 @@ impl Worker {
         Claim { time_ms, ..claim }.time_s()
     }
 
-    fn open_inquiry(&self, query: &Query, roster: &Vouched) -> Inquiry<'_> {
+    fn open_inquiry(&self, query: &Query, roster: &Vouched) -> QuorumRead<'_> {
         let (core, threshold) = (&*self.core, roster.threshold());
         let asks_for_serial = query.wants_version()
             || query.name().starts_with(SEAL_LABEL)
             || (query.qtype() == Rtype::SOA && query.name() == core.trust.origin.as_slice());
         let (needed, floor) = self.new_enough(roster).map_or((threshold, 0), |height| (1, height));
         let floor = floor.max(core.rollbacks.floor.height());
-        Inquiry::new(&core.sites, (needed, threshold), floor, asks_for_serial)
+        QuorumRead::new(&core.sites, (needed, threshold), floor, asks_for_serial)
     }
 
     /// In `nearest` mode, a height that has all but the updates of the last `max_age`, since f+1
@@ -238,7 +238,7 @@ impl Worker {
     }
 
     /// Tells `inquiry` of the sites in reach, the best first. Says how long to wait before hedging.
-    fn admit_sites(&self, inquiry: &mut Inquiry, roster: &Vouched) -> Duration {
+    fn admit_sites(&self, inquiry: &mut QuorumRead, roster: &Vouched) -> Duration {
         let now = Instant::now();
         let rank = |line: &Line| Some((line.rank(&self.core, roster, now)?, line.site));
         let mut ranks: Vec<(Rank, Site)> = self.lines.iter().filter_map(rank).collect();
@@ -250,7 +250,7 @@ impl Worker {
     }
 
     /// How many sites may yet vouch for an answer, and whether any of those is still to come back.
-    fn hopes(&self, inquiry: &Inquiry, roster: &Vouched) -> (usize, bool) {
+    fn hopes(&self, inquiry: &QuorumRead, roster: &Vouched) -> (usize, bool) {
         let (now, mut hopeful, mut is_any_away) = (Instant::now(), 0, false);
         for line in &self.lines {
             let rank = line.rank(&self.core, roster, now);
@@ -265,7 +265,7 @@ impl Worker {
     /// The marked answer, if there is one and no better is to be had.
     fn settle_for_less(
         &self,
-        inquiry: &mut Inquiry,
+        inquiry: &mut QuorumRead,
         roster: &Vouched,
         is_hedged: bool,
     ) -> Option<Finding> {

@@ -92,13 +92,13 @@ fn signed(term: &str, question: &Question, digest: &Hash) -> [u8; 32] {
 
 /// The asker's side of its exchanges with one site.
 #[derive(Default)]
-pub struct Witness {
+pub struct PledgeClient {
     known: Option<(Hash, Arc<Doubts>)>,
     /// The incarnation that has pledged for good, and its doubts.
     for_good: Option<(Identity, Arc<Doubts>)>,
 }
 
-impl Witness {
+impl PledgeClient {
     /// `nonce` is drawn afresh.
     pub fn question(&self, to: Identity, epoch: u64, nonce: [u8; 16]) -> Question {
         let known = self.known.as_ref().map(|known| known.0);
@@ -172,7 +172,7 @@ mod tests {
             })
         };
         let [giver, stranger] = [1, 2].map(|seed| SigningKey::from_bytes(&[seed; 32]));
-        let (mut witness, to) = (Witness::default(), giver.verifying_key().to_bytes());
+        let (mut witness, to) = (PledgeClient::default(), giver.verifying_key().to_bytes());
         let mut counts = |nonce, answer: &dyn Fn(&Question) -> Answer| {
             let question = witness.question(to, 0, [nonce; 16]);
             matches!(
@@ -207,9 +207,9 @@ mod tests {
             is_disk_confirmed: true,
             changes: Vec::new(),
         });
-        let question = Witness::default().question(key.verifying_key().to_bytes(), 0, [1; 16]);
+        let question = PledgeClient::default().question(key.verifying_key().to_bytes(), 0, [1; 16]);
         let outlasts = |answers: &[Answer]| {
-            let mut witness = Witness::default();
+            let mut witness = PledgeClient::default();
             let answers = answers.iter().cloned().map(Some).chain([None]);
             let words = answers.map(|it| witness.hear(&question, &[], it, Duration::ZERO));
             matches!(Vec::from_iter(words)[..], [.., Word::Pledges(Duration::MAX, _)])
@@ -234,10 +234,10 @@ mod tests {
             is_disk_confirmed: true,
             changes: Vec::new(),
         };
-        let question = Witness::default().question(to, 0, [1; 16]);
+        let question = PledgeClient::default().question(to, 0, [1; 16]);
         let answer = Some(Encoded::of(&doubts).pledge(&question, &key(signer)));
         let successors = Vec::from_iter(knows_ticket.then_some(successor));
-        Witness::default().hear(&question, &successors, answer, Duration::MAX)
+        PledgeClient::default().hear(&question, &successors, answer, Duration::MAX)
     }
 
     #[test]

@@ -40,7 +40,7 @@ pub use denials::DenialRule;
 pub use doubts::{Change, Doubts, MAX_BLOCKS, Position};
 pub use inquiry::{Finding, Inquiry, Pledged, Tally, Word};
 pub use lineup::Lineup;
-pub use message::{Answer, Encoded, Question, Witness};
+pub use message::{Answer, Encoded, PledgeClient, Question};
 pub use pledges::Pledges;
 pub use stale::{KnownSeals, Proven, Seals, Superseded};
 pub use view::Conclusion;

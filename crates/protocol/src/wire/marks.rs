@@ -80,7 +80,7 @@ pub type Nonce = [u8; 16];
 
 /// Where a site stands.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum Standing {
+pub enum VoteStatus {
     /// Its disk has gone back.
     HasLostVotes,
     /// It has voted to nullify this view, and its journal has nothing of a later one.
@@ -89,4 +89,4 @@ pub enum Standing {
 
 /// A standing, signed by an incarnation in answer to a nonce.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct SignedStanding(pub Standing, pub [u8; 64]);
+pub struct SignedVoteStatus(pub VoteStatus, pub [u8; 64]);

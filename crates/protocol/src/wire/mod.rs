@@ -8,5 +8,5 @@ mod marks;
 mod transfer;
 
 pub use link::{BatchId, BlockMessage, DateReport, Gossip, Lane, SigningMessage};
-pub use marks::{Mark, Nonce, Recollection, Round, SignedMark, SignedStanding, Standing};
+pub use marks::{Mark, Nonce, Recollection, Round, SignedMark, SignedVoteStatus, VoteStatus};
 pub use transfer::{Envelope, Reply, Request};

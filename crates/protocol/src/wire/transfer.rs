@@ -1,6 +1,6 @@
 //! What is asked and answered on a transfer port. Such a connection proves no key.
 
-use super::marks::{Nonce, Recollection, SignedMark, SignedStanding};
+use super::marks::{Nonce, Recollection, SignedMark, SignedVoteStatus};
 use crate::{Identity, Table};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -79,7 +79,7 @@ pub enum Reply {
     Pledge(crate::outage::Answer),
     /// The positions of the asker's entries that are gone or changed, and a chunk of those it lacks.
     Patch(Vec<u32>, Bytes),
-    Standing(SignedStanding),
+    Standing(SignedVoteStatus),
     /// The answer to a mark from a replica that has not loaded its version yet.
     Loading(Box<Recollection>),
     /// The call comes from this address, which is no site's.

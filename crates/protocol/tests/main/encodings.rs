@@ -9,7 +9,7 @@ use septet_protocol::{
     Table, encode,
     leases::{ConditionalRelease, Grant, Heights, Message},
     outage::Answer,
-    wire::{BatchId, BlockMessage, DateReport, Gossip, Lane, Mark, Reply, Request, Standing},
+    wire::{BatchId, BlockMessage, DateReport, Gossip, Lane, Mark, Reply, Request, VoteStatus},
 };
 
 /// In `expected`, `7:8` is the number 7 in eight bytes, `7*16` is sixteen sevens, and `7` is one.
@@ -50,7 +50,7 @@ fn transfer_messages_are_pinned() {
     pin(Reply::Address([192, 0, 2, 1].into()), "15 0 192 0 2 1");
     pin([Answer::Vouches, Answer::Abstains, Answer::HandedOver(DATA)], "0 1 3 2:4 9 9");
     pin(Mark { epoch: 1, view: 2, height: 3 }, "1:8 2:8 3:8");
-    pin([Standing::HasLostVotes, Standing::HasGivenUp((2, 3))], "0 1 2:8 3:8");
+    pin([VoteStatus::HasLostVotes, VoteStatus::HasGivenUp((2, 3))], "0 1 2:8 3:8");
 }
 
 #[test]

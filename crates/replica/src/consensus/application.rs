@@ -1,7 +1,7 @@
 //! What Simplex asks of the application: propose a block, judge one, and vouch for having it.
 
 use super::{
-    Blocks, Leaders, Notarized, Order,
+    Blocks, Consensus, Leaders, Notarized,
     backoff::Backoff,
     monitor::{LeaderMonitor, Turn},
     throttle,
@@ -11,7 +11,7 @@ use super::{
 use crate::{
     dates::Dates,
     hooks::VoterHooks,
-    mempool::{Fingerprint, Held, Intake},
+    mempool::{Fingerprint, Held, Mempool},
     vote_gate::VoteGate,
     votes::{Finalizations, Scheme},
 };
@@ -60,7 +60,7 @@ struct Inner<E> {
     finalizations: Arc<Finalizations>,
     notarized: Arc<Notarized>,
     blocks: Arc<Blocks>,
-    intake: Arc<Intake>,
+    mempool: Arc<Mempool>,
     leaders: Leaders,
     timer: Arc<ViewTimer>,
     backoff: Arc<Mutex<Backoff>>,
@@ -77,7 +77,7 @@ impl<E> Clone for Voter<E> {
 impl<E: Runtime> Voter<E> {
     pub fn new(
         ctx: E,
-        order: &Order<E>,
+        consensus: &Consensus<E>,
         leaders: &Leaders,
         timer: &Arc<ViewTimer>,
         backoff: &Arc<Mutex<Backoff>>,
@@ -85,15 +85,15 @@ impl<E: Runtime> Voter<E> {
     ) -> Self {
         Self(Arc::new(Inner {
             ctx,
-            node: order.node.clone(),
-            chain: order.chain.clone(),
-            gate: order.gate.clone(),
-            dates: order.dates.clone(),
-            hooks: order.hooks.clone(),
-            finalizations: order.finalizations.clone(),
-            notarized: order.notarized.clone(),
-            blocks: order.blocks.clone(),
-            intake: order.intake.clone(),
+            node: consensus.node.clone(),
+            chain: consensus.chain.clone(),
+            gate: consensus.gate.clone(),
+            dates: consensus.dates.clone(),
+            hooks: consensus.hooks.clone(),
+            finalizations: consensus.finalizations.clone(),
+            notarized: consensus.notarized.clone(),
+            blocks: consensus.blocks.clone(),
+            mempool: consensus.mempool.clone(),
             leaders: leaders.clone(),
             timer: timer.clone(),
             backoff: backoff.clone(),
@@ -149,7 +149,7 @@ impl<E: Runtime> Inner<E> {
         let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
         let parent_at = self.proposed_at(self.blocks.get(&parent).as_deref(), parent_time_ms);
         let since_parent = self.node.meter.now().saturating_sub(parent_at);
-        self.ctx.sleep(self.intake.block_gap().saturating_sub(since_parent)).await;
+        self.ctx.sleep(self.mempool.block_gap().saturating_sub(since_parent)).await;
 
         let mut block = Block {
             epoch: view.round.epoch().get(),
@@ -172,18 +172,18 @@ impl<E: Runtime> Inner<E> {
                 }
             });
             let unsealed = || self.ancestors(parent, sealed);
-            let own_us = self.intake.cost_us_of(block.leader, unsealed());
+            let own_us = self.mempool.cost_us_of(block.leader, unsealed());
             block.sign_more = own_us + Block::BATCH_COST_US <= Block::MAX_COST_US
                 && unsealed().filter(|held| held.block.sign_more).count() < max_batches;
             let proposed = self.proposed(parent);
-            let arrivals = self.intake.fill(&mut block, &proposed, parent_time_ms, own_us);
+            let arrivals = self.mempool.fill(&mut block, &proposed, parent_time_ms, own_us);
             let said = block.notices.len() + block.hellos.len() + block.mandates.len();
             if block.sign_more || block.updates.len() + said > 0 {
                 break;
             }
             select! {
                 _ = &mut time_is_up => break,
-                _ = self.intake.arrival_after(arrivals) => {},
+                _ = self.mempool.arrival_after(arrivals) => {},
                 _ = self.chain.sealed.after(sealed) => {},
                 _ = self.chain.head.until(|head| head.progress.height > executed) => {},
             }
@@ -209,7 +209,7 @@ impl<E: Runtime> Inner<E> {
             self.timer.note_accepted_updates(held.block.view);
         }
         let retry_ms = self.node.timing.retry.as_millis() as u64;
-        self.intake.note_proposal(held, now_ms(&self.ctx) + retry_ms);
+        self.mempool.note_proposal(held, now_ms(&self.ctx) + retry_ms);
     }
 
     /// When a block of this date was proposed, on this replica's uptime.
@@ -230,7 +230,7 @@ impl<E: Runtime> Inner<E> {
     /// are proposed again at once.
     fn proposed(&self, parent: Hash) -> BTreeSet<Fingerprint> {
         let mut proposed = BTreeSet::new();
-        for held in self.ancestors(parent, self.intake.settled_height()) {
+        for held in self.ancestors(parent, self.mempool.settled_height()) {
             proposed.extend(held.fingerprints.iter().chain(&held.notices));
         }
         proposed
@@ -252,7 +252,7 @@ impl<E: Runtime> Inner<E> {
         }
         let needed_view = throttle::finalization_needed(block, held.bytes);
         self.blocks.finalization_of(block.epoch, needed_view).await;
-        if let Err(flaw) = self.intake.check(&held, self.ctx.child("sample")) {
+        if let Err(flaw) = self.mempool.check(&held, self.ctx.child("sample")) {
             tracing::debug!(leader = block.leader, "no vote for {flaw}");
             let has_stalled = block.view.saturating_sub(view.parent.0.get())
                 > self.node.cluster.faults() as u64 + 1;
@@ -270,7 +270,7 @@ impl<E: Runtime> Inner<E> {
         self.wait_to_vote(view.round, view.parent.0.get()).await;
         // An honest leader may have seen a seal a little sooner.
         let mut sealed = self.chain.sealed.height();
-        while !self.intake.has_room_for(&held, self.ancestors(parent, sealed)) {
+        while !self.mempool.has_room_for(&held, self.ancestors(parent, sealed)) {
             self.chain.sealed.after(sealed).await;
             sealed = self.chain.sealed.height();
         }
@@ -283,10 +283,10 @@ impl<E: Runtime> Inner<E> {
 
     fn review(&self, held: &Held) -> crate::mempool::Proposal {
         let (proposed, grace) = (self.proposed(held.block.parent), self.node.timing.retry);
-        let review = self.intake.review(held, &proposed, (now_ms(&self.ctx), grace));
+        let review = self.mempool.review(held, &proposed, (now_ms(&self.ctx), grace));
         // A leader with much unsealed may have run out of room.
         let unsealed = self.ancestors(held.digest, self.chain.sealed.height());
-        let own_us = self.intake.cost_us_of(held.block.leader, unsealed);
+        let own_us = self.mempool.cost_us_of(held.block.leader, unsealed);
         let had_room = own_us + Block::MAX_SIGNER_COST_US <= Block::MAX_COST_US;
         crate::mempool::Proposal { censors: review.censors && had_room, ..review }
     }

@@ -29,7 +29,7 @@ pub use throttle::SMALL_BLOCK_BYTES;
 use crate::{
     dates::Dates,
     hooks::VoterHooks,
-    mempool::Intake,
+    mempool::Mempool,
     net::{budget::Budgets, link_pair::LinkBlocker, links::RawChannel},
     secrets::Keyring,
     vote_gate::VoteGate,
@@ -71,7 +71,7 @@ const STALE_JOURNALS: u64 = 8;
 /// drops what a later finalization covers, so an engine on a slow disk trails by few views.
 const MAILBOX_SIZE: NonZeroUsize = NZUsize!(8);
 
-pub struct Order<E: Runtime> {
+pub struct Consensus<E: Runtime> {
     pub ctx: E,
     pub node: Arc<Node>,
     pub chain: Arc<Chain>,
@@ -84,13 +84,13 @@ pub struct Order<E: Runtime> {
     pub health: Arc<PeerHealth>,
     pub keyring: Arc<Keyring>,
     pub blocks: Arc<Blocks>,
-    pub intake: Arc<Intake>,
+    pub mempool: Arc<Mempool>,
     pub blocker: LinkBlocker,
     /// Of the store. A file of votes grows by no more than that either.
     pub segment_bytes: u64,
 }
 
-impl<E: Runtime> Order<E> {
+impl<E: Runtime> Consensus<E> {
     /// Runs an engine for each epoch in which this incarnation is in force.
     pub async fn run(self, channels: [RawChannel<E>; 3]) -> anyhow::Result<()> {
         // An engine cuts off any peer that sends it a message of another epoch.

@@ -10,7 +10,7 @@ use crate::dates::quorum::DateQuorum;
 use commonware_utils::sync::Mutex;
 use septet_follower::{Chain, Node, runtime::Runtime};
 use septet_ledger::{
-    Block, CONFIRMATION_SLACK_MS, CannotVote, Clock, DateRange, MAX_CLOCK_SKEW_MS, Witness,
+    Block, CONFIRMATION_SLACK_MS, CannotVote, Clock, ClockEvidence, DateRange, MAX_CLOCK_SKEW_MS,
     operators::Mandate,
 };
 use septet_protocol::wire::DateReport;
@@ -93,9 +93,9 @@ pub struct Dates {
     /// The date of the last block that was seen to be new, and the uptime then.
     last_new_block: Mutex<Option<(u64, u64)>>,
     /// The log's dates that this run carries on by its uptime, and that uptime.
-    witnessed: Mutex<(Witness, u64)>,
+    witnessed: Mutex<(ClockEvidence, u64)>,
     /// The same of an earlier run, until this one has come to the date that people had given then.
-    recalled: Mutex<Option<(Witness, u64)>>,
+    recalled: Mutex<Option<(ClockEvidence, u64)>>,
     /// The uptime at the last warning about a refused date.
     warned_at_ms: Mutex<Option<u64>>,
 }
@@ -174,32 +174,32 @@ impl Dates {
     fn own_block(&self, time_ms: u64) -> Block {
         let (leader, uptime_ms, boot_id) = (self.node.site, self.node.uptime_ms(), self.boot_id());
         let is_later =
-            |it: &Witness| it.date_ms.max(it.latest.date_ms) > time_ms + MAX_CLOCK_SKEW_MS;
+            |it: &ClockEvidence| it.date_ms.max(it.latest.date_ms) > time_ms + MAX_CLOCK_SKEW_MS;
         let witness = Some(self.witness().0).filter(is_later);
         Block { leader, time_ms, uptime_ms, boot_id, witness, ..Block::default() }
     }
 
     /// Looks at the log's clock. What it saw there is no later than the log's date then, however old
     /// the block was, and rests on no word of this site's earlier incarnations.
-    fn witness(&self) -> (Witness, u64) {
+    fn witness(&self) -> (ClockEvidence, u64) {
         let mut witnessed = self.witnessed.lock();
         let (clock, now_ms) =
             (self.chain.head.with(|head| head.progress.clock), self.node.uptime_ms());
         let look = |(earlier, at_ms)| clock.witness(self.node.site, earlier, [at_ms, now_ms]);
-        let is_due = |it: &mut (Witness, u64)| it.0.given_ms == look(*it).given_ms;
+        let is_due = |it: &mut (ClockEvidence, u64)| it.0.given_ms == look(*it).given_ms;
         *witnessed = (look(self.recalled.lock().take_if(is_due).unwrap_or(*witnessed)), now_ms);
         *witnessed
     }
 
     /// Takes over what an earlier run of this incarnation had witnessed at an uptime of this boot.
-    pub fn recall(&self, witness: Witness, at_ms: u64) {
+    pub fn recall(&self, witness: ClockEvidence, at_ms: u64) {
         if at_ms <= self.node.uptime_ms() {
             *self.recalled.lock() = Some((witness, at_ms));
         }
     }
 
     /// What the next run is to [recall](Self::recall), unless that of the last run may be better.
-    pub fn witness_to_keep(&self) -> Option<(Witness, u64)> {
+    pub fn witness_to_keep(&self) -> Option<(ClockEvidence, u64)> {
         let (is_caught_up, witnessed) = (self.chain.caught_up.get(), self.witness());
         (is_caught_up || self.recalled.lock().is_none()).then_some(witnessed)
     }
@@ -388,7 +388,7 @@ pub async fn watch(ctx: impl Runtime, dates: &Dates) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Replica, process::clock_evidence::WitnessFile};
+    use crate::{Replica, process::clock_evidence::EvidenceFile};
     use septet_follower::Head;
     use septet_ledger::testing::Log;
     use std::time::UNIX_EPOCH;
@@ -568,7 +568,7 @@ mod tests {
             let uptime = Duration::from_millis(DAY_MS + stall_ms);
             let replica = Replica::for_test_at(0, uptime);
             replica.dates.boot_id.get_or_init(|| boot_id);
-            let mut file = WitnessFile::open(folder.path(), &replica.dates).unwrap();
+            let mut file = EvidenceFile::open(folder.path(), &replica.dates).unwrap();
             file.update(&replica.dates);
             replica.follower.tip.head.set(Head::of(log.state()));
             file.update(&replica.dates);

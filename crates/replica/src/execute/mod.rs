@@ -9,8 +9,8 @@ mod speculations;
 
 use crate::{
     consensus::Notarized,
-    mempool::{Held, Intake},
-    outage::Standing,
+    mempool::{Held, Mempool},
+    outage::OutageState,
     publish::Freshness,
     secrets::Keyring,
     signing::{Signature, Signer, Signers},
@@ -44,8 +44,8 @@ pub struct Stages<E> {
     pub tip: Arc<Tip>,
     pub serials: Arc<Serials>,
     pub notarized: Arc<Notarized>,
-    pub outage: Arc<Standing>,
-    pub intake: Arc<Intake>,
+    pub outage: Arc<OutageState>,
+    pub mempool: Arc<Mempool>,
     pub freshness: Arc<Freshness>,
     pub keyring: Arc<Keyring>,
     pub signer: Arc<Signer<E>>,
@@ -140,11 +140,11 @@ impl<E: Runtime> Pipeline<E> {
 
     /// Runs round 1, which is safe for any input, beside the votes that finalize the block.
     fn rehearse(&mut self, held: &Held) -> anyhow::Result<()> {
-        let Stages { node, intake, signer, .. } = &self.stages;
+        let Stages { node, mempool, signer, .. } = &self.stages;
         if node.cluster.is_outgrown_by(&held.block, &self.ledger.affairs().roster) {
             return Ok(());
         }
-        let (block, checked) = (&held.block, intake.checked(held));
+        let (block, checked) = (&held.block, mempool.checked(held));
         let checked = |at: usize| checked[at].clone();
         let result = match self.speculations.of(&block.parent) {
             Some(parent) => parent.rehearse(block, held.digest, checked),
@@ -167,7 +167,7 @@ impl<E: Runtime> Pipeline<E> {
     }
 
     fn execute(&mut self, finalized: &Finalized, held: &Held) -> anyhow::Result<()> {
-        let Stages { node, tip, outage, intake, freshness, signer, .. } = &self.stages;
+        let Stages { node, tip, outage, mempool, freshness, signer, .. } = &self.stages;
         let (block, progress) = (finalized.block(), self.ledger.progress());
         if (block.parent, block.epoch) != (progress.digest, progress.epoch) {
             let is_void = block.epoch < progress.epoch && block.height > progress.height;
@@ -187,7 +187,7 @@ impl<E: Runtime> Pipeline<E> {
         let executed = match self.speculations.finalize(finalized, held.digest) {
             Some(speculation) => self.ledger.adopt(speculation.result, finalized),
             None => {
-                let checked = intake.checked(held);
+                let checked = mempool.checked(held);
                 self.ledger.execute(finalized, |at| checked[at].clone())
             }
         };
@@ -196,11 +196,11 @@ impl<E: Runtime> Pipeline<E> {
             let lineup = Lineup::of(self.ledger.progress(), self.ledger.affairs());
             outage.hold_for_lineup(lineup, &mut self.unnoted);
             let fence = Fence::executed(self.ledger.progress(), self.ledger.affairs());
-            intake.note_rooms(self.ledger.rooms());
+            mempool.note_rooms(self.ledger.rooms());
             freshness.fence(fence, Some(executed.zone.touched().to_vec()));
         }
         freshness.executed(block, held.digest);
-        intake.executed(held, executed.as_ref());
+        mempool.executed(held, executed.as_ref());
         tip.head.update(|head| {
             head.progress = *self.ledger.progress();
             head.affairs = self.ledger.affairs().clone();
@@ -209,7 +209,7 @@ impl<E: Runtime> Pipeline<E> {
         let Some(executed) = executed else { return Ok(()) };
         let [kept_at, finalized_at] =
             [&held.kept_at, &held.finalized_at].map(|at| at.get().copied().unwrap_or_default());
-        let arrivals = intake.asked_at(&held.fingerprints);
+        let arrivals = mempool.asked_at(&held.fingerprints);
         node.meter.executed(block.height, arrivals, [kept_at, finalized_at, begun_at]);
 
         let (signers, height) = (self.signers(&executed.period, &executed.signers)?, block.height);
@@ -318,7 +318,7 @@ impl<E: Runtime> Pipeline<E> {
             self.stages.outage.hold_for_lineup(lineup, &mut self.unnoted);
             self.speculations = Speculations::default();
             self.ledger = Ledger::new(self.stages.node.cluster.clone(), sealed);
-            self.stages.intake.note_rooms(self.ledger.rooms());
+            self.stages.mempool.note_rooms(self.ledger.rooms());
             self.stages.freshness.fence(Fence::fetched(sealed), touched());
             self.stages.tip.head.set(Head::of(sealed));
         }

@@ -5,7 +5,7 @@
 //! It is no later in a block for that, and no thread is woken for it.
 
 use super::{
-    Fingerprint, Held, Intake,
+    Fingerprint, Held, Mempool,
     fairness::Source,
     fingerprint,
     pool::{Pending, Unchecked, Waiter},
@@ -40,7 +40,7 @@ struct Screened {
     known: Option<Verified>,
 }
 
-impl Intake {
+impl Mempool {
     /// Takes an update from a client. It waits unchecked, unless [`Self::check_waiting`] follows.
     pub fn submit(&self, bytes: Bytes, now_ms: u64) -> oneshot::Receiver<Reply> {
         let (enclosed, (sender, reply)) = (acknowledgment::asked_for(&bytes), oneshot::channel());

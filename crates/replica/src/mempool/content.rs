@@ -1,7 +1,7 @@
 //! Which updates a leader puts into its block, and what a voter asks of another's.
 
 use super::{
-    Fingerprint, Held, Intake,
+    Fingerprint, Held, Mempool,
     fairness::QUANTUM_US,
     notice_fingerprint,
     pool::{ExecutedBlock, Pool},
@@ -38,7 +38,7 @@ pub struct Proposal {
     pub censors: bool,
 }
 
-impl Intake {
+impl Mempool {
     /// Fills `block` with what is waiting and not among the `proposed`, which its unpublished
     /// ancestors hold. `own_us` is the cost of this leader's unsealed blocks among them. Returns a
     /// token for [`Self::arrival_after`].

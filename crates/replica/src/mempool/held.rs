@@ -20,7 +20,7 @@ pub struct Held {
     /// When this replica first kept it, and when it knew it to be finalized.
     pub kept_at: OnceLock<Duration>,
     pub finalized_at: OnceLock<Duration>,
-    /// See [`Intake::cost_us`](crate::mempool::Intake::cost_us).
+    /// See [`Mempool::cost_us`](crate::mempool::Mempool::cost_us).
     pub cost_us: OnceLock<u32>,
 }
 

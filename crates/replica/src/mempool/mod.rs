@@ -1,12 +1,12 @@
 //! Takes updates and notices in, holds them until a leader proposes them, and answers each
 //! update's sender once its outcome is exposed.
 
+mod ack_signer;
 mod admission;
 mod content;
 mod fairness;
 mod held;
 mod load;
-mod notary;
 mod pool;
 mod response;
 #[cfg(test)]
@@ -39,9 +39,9 @@ use std::{
 };
 use window::Signers;
 
+pub use ack_signer::AckSigner;
 pub use content::Proposal;
 pub use held::Held;
-pub use notary::Notary;
 pub use response::Reply;
 
 const MAX_MANDATES: usize = 64;
@@ -63,12 +63,12 @@ pub fn notice_fingerprint(notice: &Notice) -> Fingerprint {
     fingerprint(&septet_protocol::encode(notice))
 }
 
-pub struct Intake {
+pub struct Mempool {
     node: Arc<Node>,
     chain: Arc<Chain>,
     dates: Arc<Dates>,
     disk_fault: Reader<Option<CannotVote>>,
-    pub notary: Arc<Notary>,
+    pub ack_signer: Arc<AckSigner>,
     pool: Watched<Pool>,
     /// Held while clients' updates are checked, so that they enter the pool in their order.
     checking: Mutex<()>,
@@ -77,16 +77,16 @@ pub struct Intake {
     rooms: Mutex<(Option<Arc<Rooms>>, Duration)>,
 }
 
-impl Intake {
+impl Mempool {
     pub fn new(
         node: Arc<Node>,
         chain: Arc<Chain>,
         dates: Arc<Dates>,
         disk_fault: Reader<Option<CannotVote>>,
-        notary: Arc<Notary>,
+        ack_signer: Arc<AckSigner>,
     ) -> Self {
         let (pool, checking, max_state_bytes, rooms) = Default::default();
-        Self { node, chain, dates, disk_fault, notary, pool, checking, max_state_bytes, rooms }
+        Self { node, chain, dates, disk_fault, ack_signer, pool, checking, max_state_bytes, rooms }
     }
 
     /// From this size of the state on, the replica has no part in ordering updates.
@@ -127,13 +127,13 @@ impl Intake {
     /// no longer in force sends them to another.
     fn reply(&self, answers: Vec<(Waiter, Fingerprint, Answer)>) {
         let mut verdicts = Vec::from_iter(answers.iter().map(|(.., answer)| verdict(*answer)));
-        let may_sign = |answer| !is_for_stranger(answer) || self.notary.has_time_for_stranger();
+        let may_sign = |answer| !is_for_stranger(answer) || self.ack_signer.has_time_for_stranger();
         let to_sign =
             answers.iter().zip(&mut verdicts).filter_map(|((waiter, update, answer), verdict)| {
                 (waiter.wants_signature && may_sign(*answer))
                     .then(|| (*update, self.room(waiter, *answer), verdict))
             });
-        self.notary.sign(to_sign.collect());
+        self.ack_signer.sign(to_sign.collect());
         for ((waiter, _, answer), mut verdict) in answers.into_iter().zip(verdicts) {
             let is_owed_one = waiter.wants_signature && answer.is_ok() && !is_for_stranger(answer);
             if is_owed_one && verdict.option.is_none() {

@@ -21,8 +21,8 @@ use tokio::sync::oneshot;
 const START: Duration = Duration::from_secs(100);
 const USUAL_TIME: Duration = Duration::from_millis(225);
 
-fn intake() -> Arc<Intake> {
-    crate::Replica::for_test(0).intake
+fn mempool() -> Arc<Mempool> {
+    crate::Replica::for_test(0).mempool
 }
 
 fn waiter(wants_signature: bool) -> Waiter {
@@ -36,8 +36,8 @@ fn waiter(wants_signature: bool) -> Waiter {
     }
 }
 
-fn answer_at_once(intake: &Intake, bytes: Bytes) -> Option<Answer> {
-    intake.admit(vec![Unchecked { bytes, waiter: Some(waiter(false)) }])[0]
+fn answer_at_once(mempool: &Mempool, bytes: Bytes) -> Option<Answer> {
+    mempool.admit(vec![Unchecked { bytes, waiter: Some(waiter(false)) }])[0]
 }
 
 /// An update that changes nothing, and has so many bytes in an ignored record.
@@ -104,10 +104,10 @@ fn choose(pool: &mut Pool, log: &Log, ancestors: &[Bytes], after_ms: u64) -> Vec
 
 /// A voter's verdict, when it has none of the updates.
 fn check(log: &Log, updates: Vec<Bytes>) -> Result<(), Flaw> {
-    let (intake, block) = (intake(), Block { updates, ..Block::default() });
-    intake.pool.with(|pool| expose(pool, log));
+    let (mempool, block) = (mempool(), Block { updates, ..Block::default() });
+    mempool.pool.with(|pool| expose(pool, log));
     let held = Held::new(Block { time_ms: log.time_ms, ..block }.into());
-    intake.check(&held, StdRng::seed_from_u64(1))
+    mempool.check(&held, StdRng::seed_from_u64(1))
 }
 
 #[test]
@@ -154,12 +154,12 @@ fn one_registrars_padded_updates_leave_room_for_anothers() {
 
 #[test]
 fn a_waiting_update_does_not_keep_the_message_that_enclosed_it() {
-    let (log, intake) = (Log::serving(1, 1), intake());
-    intake.pool.with(|pool| expose(pool, &log));
+    let (log, mempool) = (Log::serving(1, 1), mempool());
+    mempool.pool.with(|pool| expose(pool, &log));
     let message = Bytes::from(acknowledgment::enclose(&ordinary(&log, 1, 0), 0));
-    let _reply = intake.submit(message.clone(), 0);
-    intake.check_waiting();
-    assert!(intake.pending() == 1 && message.is_unique());
+    let _reply = mempool.submit(message.clone(), 0);
+    mempool.check_waiting();
+    assert!(mempool.pending() == 1 && message.is_unique());
 }
 
 #[test]
@@ -333,17 +333,17 @@ fn known_bug_57_colluding_registrars_add_a_full_window_to_the_work_of_hostile_le
 
 #[test]
 fn a_leader_has_one_blocks_work_unsealed_however_many_turns_it_has() {
-    let (log, intake) = (Log::serving(1, 1), intake());
+    let (log, mempool) = (Log::serving(1, 1), mempool());
     let block = |leader, keys, sign_more| {
         let all = (1..=keys).flat_map(|owner| (0..4).map(move |id| (owner, id)));
         let updates = all.map(|whose| padded(&log, whose, 60, 16_000)).collect();
         Held::new(Block { leader, updates, sign_more, ..Block::default() }.into())
     };
     let unsealed = [block(6, 2, false), block(7, 3, false), block(6, 1, false)];
-    let has_room = |held: Arc<Held>| intake.has_room_for(&held, unsealed.iter().cloned());
+    let has_room = |held: Arc<Held>| mempool.has_room_for(&held, unsealed.iter().cloned());
     assert!(!has_room(block(6, 1, false)) && !has_room(block(6, 0, true)));
     assert!(has_room(block(6, 0, false)) && has_room(block(1, 3, false)));
-    assert!(intake.has_room_for(&block(6, 2, false), unsealed[1..].iter().cloned()));
+    assert!(mempool.has_room_for(&block(6, 2, false), unsealed[1..].iter().cloned()));
 }
 
 /// The signers are behind with what two hostile leaders keep unsealed, which is more than the window.
@@ -384,13 +384,13 @@ fn hostile_leaders_that_keep_the_window_full_keep_no_large_update_and_no_backlog
 #[test]
 fn only_an_open_update_that_comes_to_this_site_alone_may_be_held_back() {
     use septet_server::Prospect;
-    let (mut log, intake) = (Log::serving(1, 1), intake());
+    let (mut log, mempool) = (Log::serving(1, 1), mempool());
     let [saved, open] = [0, 1].map(|id| ordinary(&log, 1, id));
     log.append(|block| block.updates.push(saved.clone()));
-    intake.pool.with(|pool| expose(pool, &log));
-    assert_eq!(intake.prospect(&saved), Prospect::Decided);
-    assert_eq!(intake.prospect(&acknowledgment::enclose(&open, 0).into()), Prospect::SentToAll);
-    let prospect = intake.prospect(&open);
+    mempool.pool.with(|pool| expose(pool, &log));
+    assert_eq!(mempool.prospect(&saved), Prospect::Decided);
+    assert_eq!(mempool.prospect(&acknowledgment::enclose(&open, 0).into()), Prospect::SentToAll);
+    let prospect = mempool.prospect(&open);
     assert!(matches!(prospect, Prospect::Open { most_bytes: 1.., left_bytes: 0x2000_0000 }));
 }
 
@@ -419,9 +419,9 @@ fn a_suspended_registrars_updates_leave_the_pool_and_its_outcomes_stay_known() {
     log.append(|block| block.mandates.push(order));
     assert_eq!(expose(&mut pool, &log), [Err(Unknown::Barred(Barred::Suspended))]);
 
-    let intake = intake();
-    intake.pool.with(|pool| expose(pool, &log));
-    let answer = |update| answer_at_once(&intake, update);
+    let mempool = mempool();
+    mempool.pool.with(|pool| expose(pool, &log));
+    let answer = |update| answer_at_once(&mempool, update);
     assert_eq!(answer(saved), Some(Ok(Ok(()))));
     // Not even its signature is checked.
     let unchecked = forged(&ordinary(&log, 1, 2));
@@ -445,9 +445,9 @@ fn an_update_that_was_saved_under_an_earlier_key_is_never_refused() {
     };
     hostile_block(&mut log, 9_000, vec![saved.clone()], Vec::new());
     let answer = |log: &Log| {
-        let intake = intake();
-        intake.pool.with(|pool| expose(pool, log));
-        answer_at_once(&intake, saved.clone())
+        let mempool = mempool();
+        mempool.pool.with(|pool| expose(pool, log));
+        answer_at_once(&mempool, saved.clone())
     };
     assert_eq!(answer(&log), Some(Ok(Ok(()))));
 
@@ -486,9 +486,9 @@ fn a_key_that_is_changed_under_a_wrong_date_turns_no_saved_update_into_a_refusal
         assert_eq!(log.state().account(request(&saved).signer()).unwrap().earlier_keys.len(), 1);
         for pause_ms in [10_000, 31 * 86_400_000] {
             log.idle(pause_ms);
-            let intake = intake();
-            intake.pool.with(|pool| expose(pool, &log));
-            let answer = answer_at_once(&intake, saved.clone()).unwrap();
+            let mempool = mempool();
+            mempool.pool.with(|pool| expose(pool, &log));
+            let answer = answer_at_once(&mempool, saved.clone()).unwrap();
             assert!(answer.is_err(), "{answer:?}");
         }
     }
@@ -496,12 +496,12 @@ fn a_key_that_is_changed_under_a_wrong_date_turns_no_saved_update_into_a_refusal
 
 #[test]
 fn an_order_that_takes_the_date_back_passes_all_others() {
-    let (log, intake) = (Log::serving(1, 1), intake());
+    let (log, mempool) = (Log::serving(1, 1), mempool());
     let order = |action, nonce: usize| {
         let mut mandate = log.mandate(action);
         mandate.proposal.nonce[0] = nonce as u8;
-        mandate.proposal.expires_s = (intake.node.date_ms() / 1000 + 600) as u32;
-        intake.order(&mandate);
+        mandate.proposal.expires_s = (mempool.node.date_ms() / 1000 + 600) as u32;
+        mempool.order(&mandate);
         mandate
     };
     for nonce in 0..2 * MAX_MANDATES {
@@ -512,7 +512,7 @@ fn an_order_that_takes_the_date_back_passes_all_others() {
     }
     let (back, mut block) =
         (order(Action::TakeDateBack { not_before_s: 0, odometer_s: 0 }, 0), Block::default());
-    intake.fill(&mut block, &BTreeSet::new(), 0, 0);
+    mempool.fill(&mut block, &BTreeSet::new(), 0, 0);
     assert_eq!(block.mandates[0], back);
 }
 
@@ -531,9 +531,9 @@ fn change_key(log: &mut Log, key: ed25519_dalek::SigningKey) {
 
 /// What a site that has the last version of `log` says of `update` at once.
 fn answer_of(log: &Log, update: &Bytes) -> Option<Answer> {
-    let intake = intake();
-    intake.pool.with(|pool| expose(pool, log));
-    answer_at_once(&intake, update.clone())
+    let mempool = mempool();
+    mempool.pool.with(|pool| expose(pool, log));
+    answer_at_once(&mempool, update.clone())
 }
 
 #[test]
@@ -688,9 +688,9 @@ fn signed_again(update: &Bytes, key: &ed25519_dalek::SigningKey) -> Bytes {
 #[test]
 fn bytes_that_were_refused_are_never_told_the_outcome_of_another_keys_signature() {
     let answer = |log: &Log, update: &Bytes| {
-        let intake = intake();
-        intake.pool.with(|pool| expose(pool, log));
-        answer_at_once(&intake, update.clone())
+        let mempool = mempool();
+        mempool.pool.with(|pool| expose(pool, log));
+        answer_at_once(&mempool, update.clone())
     };
     let mut log = Log::serving(1, 1);
     change_key(&mut log, site_key(1));
@@ -724,39 +724,39 @@ fn an_update_that_waits_under_an_old_key_is_not_told_the_outcome_of_the_new_keys
 #[test]
 #[should_panic(expected = "the later update has passed the earlier")]
 fn known_bug_31_a_hostile_site_need_not_lead_to_reverse_two_updates() {
-    let (log, intake) = (Log::serving(1, 1), intake());
-    intake.pool.with(|pool| expose(pool, &log));
+    let (log, mempool) = (Log::serving(1, 1), mempool());
+    mempool.pool.with(|pool| expose(pool, &log));
     let updates = [0, 1].map(|id| ordinary(&log, 1, id));
-    intake.admit_gossip(&updates[1..]);
-    let _replies = updates.clone().map(|update| intake.submit(update, 0));
-    assert_eq!(queued(&intake).len(), 2);
-    assert!(queued(&intake) == updates, "the later update has passed the earlier");
+    mempool.admit_gossip(&updates[1..]);
+    let _replies = updates.clone().map(|update| mempool.submit(update, 0));
+    assert_eq!(queued(&mempool).len(), 2);
+    assert!(queued(&mempool) == updates, "the later update has passed the earlier");
 }
 
 /// A connection does not show who has signed what it brings.
 #[test]
 #[should_panic(expected = "the later update has passed the earlier")]
 fn known_bug_31_a_hostile_site_can_pose_as_a_sender_that_asks_for_signed_verdicts() {
-    let (log, intake) = (Log::serving(1, 1), intake());
-    intake.pool.with(|pool| expose(pool, &log));
+    let (log, mempool) = (Log::serving(1, 1), mempool());
+    mempool.pool.with(|pool| expose(pool, &log));
     let updates = [0, 1].map(|id| ordinary(&log, 1, id));
-    let send = |at: usize| intake.submit(acknowledgment::enclose(&updates[at], 0).into(), 0);
+    let send = |at: usize| mempool.submit(acknowledgment::enclose(&updates[at], 0).into(), 0);
     let (_of_hostile_site, _of_sender) = (send(1), [0, 1].map(send));
-    assert_eq!(queued(&intake).len(), 2);
-    assert!(queued(&intake) == updates, "the later update has passed the earlier");
+    assert_eq!(queued(&mempool).len(), 2);
+    assert!(queued(&mempool) == updates, "the later update has passed the earlier");
 }
 
 #[test]
 fn a_damaged_copy_of_a_saved_update_is_refused_under_every_key() {
-    let (mut log, intake) = (Log::serving(1, 1), intake());
+    let (mut log, mempool) = (Log::serving(1, 1), mempool());
     change_key(&mut log, site_key(1));
     change_key(&mut log, registrar_key());
     let saved = ordinary(&log, 1, 0);
     log.append(|block| block.updates.push(saved.clone()));
     let refusals = [Refusal::BadSignature, Refusal::BeforeKey, Refusal::BeforeKey];
     for (refusal, next_key) in refusals.into_iter().zip(2..) {
-        intake.pool.with(|pool| expose(pool, &log));
-        let answers = [saved.clone(), forged(&saved)].map(|it| answer_at_once(&intake, it));
+        mempool.pool.with(|pool| expose(pool, &log));
+        let answers = [saved.clone(), forged(&saved)].map(|it| answer_at_once(&mempool, it));
         assert_eq!(answers, [Some(Ok(Ok(()))), Some(Ok(Err(refusal)))]);
         change_key(&mut log, site_key(next_key));
     }
@@ -764,13 +764,13 @@ fn a_damaged_copy_of_a_saved_update_is_refused_under_every_key() {
 
 #[test]
 fn a_replica_that_cannot_sign_gives_no_verdict_to_a_sender_who_asks_for_a_signature() {
-    let (mut log, intake) = (Log::serving(1, 1), intake());
+    let (mut log, mempool) = (Log::serving(1, 1), mempool());
     let saved = ordinary(&log, 1, 0);
     log.append(|block| block.updates.push(saved.clone()));
-    intake.pool.with(|pool| expose(pool, &log));
+    mempool.pool.with(|pool| expose(pool, &log));
     let messages = [acknowledgment::enclose(&saved, 0).into(), saved];
-    let replies = messages.map(|message| intake.submit(message, 0));
-    intake.check_waiting();
+    let replies = messages.map(|message| mempool.submit(message, 0));
+    mempool.check_waiting();
     let verdicts = replies.map(|mut reply| reply.try_recv().unwrap().verdict);
     assert_eq!(verdicts, [Err(Unknown::NotReady), Ok(Ok(()))].map(verdict));
 }
@@ -778,36 +778,36 @@ fn a_replica_that_cannot_sign_gives_no_verdict_to_a_sender_who_asks_for_a_signat
 /// Beside two hostile sites, its word would let a sender show them more updates than fit.
 #[test]
 fn a_replica_that_lags_does_not_tell_the_room_of_its_time_with_an_old_outcome() {
-    let (mut log, intake) = (Log::serving(1, 1), intake());
+    let (mut log, mempool) = (Log::serving(1, 1), mempool());
     let rooms = |log: &Log| septet_ledger::Ledger::new(log.cluster.clone(), log.state()).rooms();
     let resent = Waiter { owner: Some(Owner(1)), ..waiter(true) };
-    let told = || intake.room(&resent, Ok(Ok(()))).map(Room::bytes);
-    intake.note_rooms(rooms(&log));
-    intake.settle(Arc::new(log.state().clone()));
-    intake.note_lease(START - Duration::from_millis(1));
+    let told = || mempool.room(&resent, Ok(Ok(()))).map(Room::bytes);
+    mempool.note_rooms(rooms(&log));
+    mempool.settle(Arc::new(log.state().clone()));
+    mempool.note_lease(START - Duration::from_millis(1));
     assert_eq!(told(), None, "the others may have filled the quota since its lease ended");
-    intake.note_lease(START);
+    mempool.note_lease(START);
     assert_eq!(told(), Some(128 << 20));
 
     let quota = septet_ledger::Quota { growth_mib: 0, ..septet_ledger::Quota::DEFAULT };
     let mandate = log.mandate(Action::SetQuota { registrar: None, quota });
     log.append(|block| block.mandates.push(mandate));
-    intake.note_rooms(rooms(&log));
+    mempool.note_rooms(rooms(&log));
     assert_eq!(told(), Some(0), "the others may have acknowledged what it has only fenced");
 }
 
 #[test]
 fn the_sender_of_an_update_that_is_crowded_out_is_told_why_and_may_send_it_again() {
-    let (mut log, intake) = (Log::serving(1, 1), intake());
-    intake.pool.with(|pool| expose(pool, &log));
+    let (mut log, mempool) = (Log::serving(1, 1), mempool());
+    mempool.pool.with(|pool| expose(pool, &log));
     let update = ordinary(&log, 1, 0);
-    let mut reply = intake.submit(update.clone(), 0);
-    intake.check_waiting();
+    let mut reply = mempool.submit(update.clone(), 0);
+    mempool.check_waiting();
     let mut executed = log.append(|block| block.updates.push(update.clone())).unwrap();
     executed.crowded_out = std::mem::take(&mut executed.decided);
-    intake.executed(&Held::new(Block::default().into()), Some(&executed));
+    mempool.executed(&Held::new(Block::default().into()), Some(&executed));
     assert_eq!(reply.try_recv().unwrap().verdict, verdict(Err(Unknown::PoolUsedUp)));
-    assert_eq!((intake.pending(), answer_at_once(&intake, update)), (0, None));
+    assert_eq!((mempool.pending(), answer_at_once(&mempool, update)), (0, None));
 }
 
 /// An update that creates the name `label`, if that is free.
@@ -818,10 +818,10 @@ fn attempt(log: &Log, id: u8, label: &[u8; 2]) -> Bytes {
 }
 
 /// All that waits in the fair queue.
-fn queued(intake: &Intake) -> Vec<Bytes> {
-    intake.check_waiting();
-    let later = intake.node.meter.now() + Duration::from_secs(1);
-    intake.pool.with(|pool| {
+fn queued(mempool: &Mempool) -> Vec<Bytes> {
+    mempool.check_waiting();
+    let later = mempool.node.meter.now() + Duration::from_secs(1);
+    mempool.pool.with(|pool| {
         let bytes = |arrival| pool.pending[&arrival].update.request().bytes().clone();
         pool.queue.due(later).into_iter().map(|due| bytes(due.arrival)).collect()
     })
@@ -829,23 +829,23 @@ fn queued(intake: &Intake) -> Vec<Bytes> {
 
 #[test]
 fn every_loser_of_a_race_is_refused_for_good_even_while_the_signers_are_behind() {
-    let (mut log, intake) = (Log::serving(1, 1), crate::Replica::for_test_at(0, START).intake);
+    let (mut log, mempool) = (Log::serving(1, 1), crate::Replica::for_test_at(0, START).mempool);
     let winner = attempt(&log, 0, b"d1");
     log.append(|block| block.updates.push(winner));
-    intake.settle(Arc::new(log.state().clone()));
+    mempool.settle(Arc::new(log.state().clone()));
     // A crowd has just been refused, in a block that has waited for its seal for a long time.
-    let (id, now) = (request(&ordinary(&log, 99, 0)).id(), intake.node.meter.now());
+    let (id, now) = (request(&ordinary(&log, 99, 0)).id(), mempool.node.meter.now());
     let refused = |k: u32| Decided { id, owner: Owner(10 + k), cost_us: 0, is_saved: false };
-    intake.pool.with(|pool| {
+    mempool.pool.with(|pool| {
         pool.executed(1_000, &[refused(0)], Duration::ZERO);
         pool.executed(1_001, &Vec::from_iter((0..400).map(refused)), now);
     });
 
     let attempts = [(1, b"d1"), (2, b"d2"), (3, b"d2")].map(|(id, name)| attempt(&log, id, name));
-    let replies = attempts.clone().map(|it| intake.submit(it, 0));
-    assert_eq!(queued(&intake), attempts);
+    let replies = attempts.clone().map(|it| mempool.submit(it, 0));
+    assert_eq!(queued(&mempool), attempts);
     log.append(|block| block.updates = attempts.into());
-    intake.settle(Arc::new(log.state().clone()));
+    mempool.settle(Arc::new(log.state().clone()));
     let verdicts = replies.map(|mut it| it.try_recv().unwrap().verdict);
     let lost = Ok(Err(Refusal::NameInUse));
     assert_eq!(verdicts, [lost, Ok(Ok(())), lost].map(verdict));
@@ -915,17 +915,17 @@ fn gossip_lets_no_update_pass_an_earlier_one_of_its_registrar() {
 
 #[test]
 fn each_update_of_a_batch_gets_its_own_answer_and_a_block_needs_no_tick_to_take_them() {
-    let (mut log, intake) = (Log::serving(1, 1), intake());
+    let (mut log, mempool) = (Log::serving(1, 1), mempool());
     let saved = ordinary(&log, 1, 100);
     log.append(|block| block.updates.push(saved.clone()));
-    intake.pool.with(|pool| expose(pool, &log));
+    mempool.pool.with(|pool| expose(pool, &log));
     let genuine = Vec::from_iter((0..9).map(|id| ordinary(&log, 1, id)));
     let mixed = genuine.iter().flat_map(|update| [forged(update), update.clone()]).chain([saved]);
-    let mut replies = Vec::from_iter(mixed.map(|update| intake.submit(update, 0)));
-    assert_eq!(intake.pending(), 0);
+    let mut replies = Vec::from_iter(mixed.map(|update| mempool.submit(update, 0)));
+    assert_eq!(mempool.pending(), 0);
 
     let mut block = Block::default();
-    intake.fill(&mut block, &BTreeSet::new(), log.time_ms, 0);
+    mempool.fill(&mut block, &BTreeSet::new(), log.time_ms, 0);
     assert!(!block.updates.is_empty() && genuine.starts_with(&block.updates));
     let rcodes = replies.iter_mut().map(|it| Some(it.try_recv().ok()?.verdict.rcode.to_int()));
     assert_eq!(Vec::from_iter(rcodes), [&[Some(9), None].repeat(9)[..], &[Some(0)]].concat());

@@ -11,9 +11,9 @@ use crate::{
     control::Requests,
     dates::{Confirmation, Dates},
     inside::Conduct,
-    mempool::{Intake, Notary, Reply},
+    mempool::{AckSigner, Mempool, Reply},
     net::Net,
-    outage::{Standing, Watcher},
+    outage::{OutageState, Watcher},
     publish::{Findings, Freshness},
     recovery::Succession,
     secrets::{Keyring, Vault},
@@ -86,12 +86,12 @@ pub struct Replica {
     pub(crate) dates: Arc<Dates>,
     pub(crate) finalizations: Arc<Finalizations>,
     pub(crate) gate: Arc<VoteGate>,
-    pub(crate) outage: Arc<Standing>,
+    pub(crate) outage: Arc<OutageState>,
     pub(crate) health: Arc<PeerHealth>,
     pub(crate) keyring: Arc<Keyring>,
     pub(crate) net: Arc<Net>,
-    pub(crate) intake: Arc<Intake>,
-    pub(crate) notary: Arc<Notary>,
+    pub(crate) mempool: Arc<Mempool>,
+    pub(crate) ack_signer: Arc<AckSigner>,
     pub(crate) watcher: Arc<Watcher>,
     pub(crate) highest_block: Arc<Writer<u64>>,
     pub(crate) folders: Folders,
@@ -131,12 +131,12 @@ impl Replica {
             highest_block.reader(),
             config.is_new,
         ));
-        let notary = Arc::new(Notary::new(node(), chain().stored.clone(), keyring.clone()));
+        let ack_signer = Arc::new(AckSigner::new(node(), chain().stored.clone(), keyring.clone()));
         let disk_fault = gate.disk_fault().clone();
-        let intake =
-            Arc::new(Intake::new(node(), chain(), dates.clone(), disk_fault, notary.clone()));
+        let mempool =
+            Arc::new(Mempool::new(node(), chain(), dates.clone(), disk_fault, ack_signer.clone()));
         let (findings, exposed) = (Arc::<Findings>::default(), Exposed::default());
-        let outage = Arc::new(Standing::new(
+        let outage = Arc::new(OutageState::new(
             node(),
             chain(),
             gate.clone(),
@@ -162,7 +162,7 @@ impl Replica {
             hooks: conduct.clone(),
             gate: gate.clone(),
             outage: outage.clone(),
-            intake: intake.clone(),
+            mempool: mempool.clone(),
             keyring: keyring.clone(),
         };
         Ok(Self {
@@ -177,8 +177,8 @@ impl Replica {
             health: Arc::default(),
             keyring,
             net,
-            intake,
-            notary,
+            mempool,
+            ack_signer,
             watcher,
             highest_block,
             folders: Folders { limits, room, path: OnceLock::new(), sources },
@@ -230,13 +230,13 @@ impl Replica {
         mandate.check(&self.node.cluster, &roster, self.node.date_ms() / 1000)?;
         let level = self.chain.head.with(|head| head.progress.level);
         mandate.proposal.action.check_level(&self.node.cluster, level)?;
-        self.intake.order(mandate);
+        self.mempool.order(mandate);
         Ok(())
     }
 
     /// From this size of the state on, it has no part in ordering updates. Only the first call counts.
     pub fn limit_state(&self, bytes: u64) {
-        self.intake.limit_state(bytes);
+        self.mempool.limit_state(bytes);
     }
 
     /// Keeps the sites of the cluster before this one from answering, and asks them in an outage
@@ -275,14 +275,14 @@ impl Replica {
     /// Takes an update from a client. NOERROR is this replica's acknowledgment.
     pub fn submit(&self, update: Bytes) -> impl Future<Output = Verdict> + use<> {
         let reply = self.submit_for_batch(update);
-        self.intake.check_waiting();
+        self.mempool.check_waiting();
         async move { reply.await.0 }
     }
 
     /// As [`Self::submit`], but the update may wait a little, to be checked together with others.
     /// Also says whether this was the first sender of a genuine, undecided update.
     pub fn submit_for_batch(&self, update: Bytes) -> impl Future<Output = (Verdict, bool)> + use<> {
-        let reply = self.intake.submit(update, as_ms(runtime::steady(&self.node.uptime)));
+        let reply = self.mempool.submit(update, as_ms(runtime::steady(&self.node.uptime)));
         async move {
             let Reply { verdict, was_first } = reply.await.unwrap_or_else(|_| Reply::displaced());
             (verdict, was_first)
@@ -291,7 +291,7 @@ impl Replica {
 
     /// Whether a client already waits here for this update.
     pub fn is_awaited(&self, update: &Bytes) -> bool {
-        self.intake.is_awaited(update)
+        self.mempool.is_awaited(update)
     }
 
     /// Whether a site, present or pending, is at `address`.

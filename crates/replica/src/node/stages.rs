@@ -2,12 +2,12 @@
 
 use super::Replica;
 use crate::{
-    consensus::{Blocks, Order},
+    consensus::{Blocks, Consensus},
     dates,
     execute::{Pipeline, Stages},
     inside::Inside,
     net::links::{self, Outbox},
-    publish::Exposer,
+    publish::Publisher,
     signing::{Resharer, Signer},
     unfit::OrUnfit,
     vote_gate::{disk, fitness},
@@ -36,8 +36,8 @@ type Task = Handle<anyhow::Result<()>>;
 
 impl Replica {
     pub(super) async fn start<E: Runtime>(&self, ctx: &E) -> anyhow::Result<Vec<Task>> {
-        let Self { node, chain, gate, dates, keyring, intake, freshness, .. } = self;
-        let Self { exposed, notary, tls, server, listen, .. } = self;
+        let Self { node, chain, gate, dates, keyring, mempool, freshness, .. } = self;
+        let Self { exposed, ack_signer, tls, server, listen, .. } = self;
         let Follower { peers, transfers, tip, stored, .. } = &*self.follower;
         sync::hold_steps_until_caught_up(ctx, transfers.clone());
         // Peers that were restored must not go on in the time that a large zone takes to load.
@@ -84,7 +84,7 @@ impl Replica {
         let (to_pipeline, finalized) = mpsc::channel(PIPELINE_QUEUE);
         let (from_peers, fetched) = mpsc::channel(PIPELINE_QUEUE);
         let (to_store, sealed) = mpsc::channel(store::MAX_QUEUED_VERSIONS);
-        let order = Order {
+        let consensus = Consensus {
             ctx: ctx.child("order"),
             node: node.clone(),
             chain: chain.clone(),
@@ -97,7 +97,7 @@ impl Replica {
             budgets: self.net.budgets.clone(),
             keyring: keyring.clone(),
             blocks: blocks.clone(),
-            intake: intake.clone(),
+            mempool: mempool.clone(),
             blocker: links.blocker,
             segment_bytes: self.folders.limits.segment_bytes,
         };
@@ -109,12 +109,12 @@ impl Replica {
             peers: peers.clone(),
             gate: gate.clone(),
             keyring: keyring.clone(),
-            intake: intake.clone(),
+            mempool: mempool.clone(),
             gossip: gossip.clone(),
             released: self.findings.released(),
             notes: Default::default(),
         };
-        let exposer = Exposer {
+        let publisher = Publisher {
             node: node.clone(),
             chain: chain.clone(),
             dates: dates.clone(),
@@ -125,7 +125,7 @@ impl Replica {
 
             freshness: freshness.clone(),
             keyring: keyring.clone(),
-            intake: intake.clone(),
+            mempool: mempool.clone(),
             gossip: gossip.clone(),
             exposed: exposed.clone(),
             uptime: node.uptime.clone(),
@@ -145,20 +145,20 @@ impl Replica {
         let heavy = |name| ctx.child(name).dedicated();
         Ok(vec![
             linking,
-            task!(light("gossip"), [intake], |ctx| intake.listen(ctx, links.gossip.1)),
-            task!(light("date_quorum"), [dates, intake, gossip], |ctx| {
-                dates::quorum::run(ctx, &dates, || intake.mandates(), &gossip)
+            task!(light("gossip"), [mempool], |ctx| mempool.listen(ctx, links.gossip.1)),
+            task!(light("date_quorum"), [dates, mempool, gossip], |ctx| {
+                dates::quorum::run(ctx, &dates, || mempool.mandates(), &gossip)
             }),
-            task!(light("intake"), [intake], |ctx| intake.tend(ctx, &gossip)),
+            task!(light("intake"), [mempool], |ctx| mempool.tend(ctx, &gossip)),
             task!(light("offers"), [blocks], |ctx| blocks.listen(ctx, links.blocks.1)),
             task!(light("shelve"), [blocks], |_| blocks.write(block_journal)),
-            task!(light("epochs"), [], |_| order.run(links.consensus)),
+            task!(light("epochs"), [], |_| consensus.run(links.consensus)),
             task!(light("deliver"), [], |ctx| blocks.deliver(ctx, to_pipeline)),
             task!(heavy("pipeline"), [], |ctx| Pipeline::new(ctx, stages, state)
                 .run(finalized, fetched)),
             task!(light("sign"), [], |_| signer.listen(links.signing.1)),
             task!(heavy("storing"), [node, stored], |_| store.run(&node, &stored, sealed)),
-            task!(heavy("fresh"), [], |ctx| exposer.run(ctx, links.leases, on_disk)),
+            task!(heavy("fresh"), [], |ctx| publisher.run(ctx, links.leases, on_disk)),
             task!(heavy("resharing"), [], |_| resharer.run()),
             task!(heavy("fitness"), [gate, keyring], |ctx| {
                 fitness::run_or_rejoin(ctx, gate, keyring)
@@ -166,7 +166,7 @@ impl Replica {
             task!(light("dates"), [dates], |ctx| dates::watch(ctx, &dates)),
             task!(light("standstill"), [gate], |ctx| disk::watch_for_standstill(ctx, &gate)),
             task!(light("loss"), [gate], |ctx| disk::watch_for_loss(ctx, &gate)),
-            task!(light("tls"), [notary, exposed, tls], |_| notary
+            task!(light("tls"), [ack_signer, exposed, tls], |_| ack_signer
                 .keep_key_current(&exposed, &tls)),
             task!(heavy("follow"), [], |ctx| poller.run(ctx)),
             serving,
@@ -200,7 +200,7 @@ impl Replica {
             node: self.node.clone(),
             notarized: self.notarized.clone(),
             outage: self.outage.clone(),
-            intake: self.intake.clone(),
+            mempool: self.mempool.clone(),
             freshness: self.freshness.clone(),
             keyring: self.keyring.clone(),
             tip: self.follower.tip.clone(),

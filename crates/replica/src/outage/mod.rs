@@ -7,4 +7,4 @@ mod doubts;
 mod tests;
 mod watch;
 
-pub use watch::{Standing, Watcher};
+pub use watch::{OutageState, Watcher};

@@ -33,7 +33,7 @@ use septet_ledger::{
 };
 use septet_protocol::{
     Identity, encode,
-    outage::{Change, Conclusion, Doubts, Inquiry, Position, Witness, Word},
+    outage::{Change, Conclusion, Doubts, Inquiry, PledgeClient, Position, Word},
     wire::{Reply, Request},
 };
 use std::{path::Path, sync::Arc, time::Duration};
@@ -71,7 +71,7 @@ async fn stance(ctx: &Context, replica: &Replica) -> (Option<Arc<Doubts>>, bool)
         _ = replica.watcher.watch_for_outage(ctx.child("outage")) => unreachable!("it never ends"),
         _ = ctx.sleep(MOMENT) => {},
     }
-    let mut witness = Witness::default();
+    let mut witness = PledgeClient::default();
     let question = witness.question(replica.node.identity, u64::MAX, [0; 16]);
     let word = witness.hear(&question, &[], replica.outage.answer(&question), Duration::MAX);
     let Conclusion { awaits_pledges, .. } = replica.outage.take_conclusion().0;

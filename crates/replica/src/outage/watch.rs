@@ -14,8 +14,8 @@ use septet_ledger::{CannotVote, DiskState, Progress, Site, SiteCard, Version};
 use septet_protocol::{
     Identity,
     outage::{
-        Answer, Conclusion, Doubts, Encoded, Inquiry, Lineup, MAX_BLOCKS, Pledges, Policy,
-        Position, Question, Tally, Witness, Word,
+        Answer, Conclusion, Doubts, Encoded, Inquiry, Lineup, MAX_BLOCKS, PledgeClient, Pledges,
+        Policy, Position, Question, Tally, Word,
     },
     wire::{Reply, Request},
 };
@@ -28,7 +28,7 @@ use std::{
 };
 
 /// What this module shares with the publisher and with the transfer port.
-pub struct Standing {
+pub struct OutageState {
     node: Arc<Node>,
     chain: Arc<Chain>,
     gate: Arc<VoteGate>,
@@ -75,7 +75,7 @@ struct Offer {
     keyring: Arc<Keyring>,
 }
 
-impl Standing {
+impl OutageState {
     pub fn new(
         node: Arc<Node>,
         chain: Arc<Chain>,
@@ -160,7 +160,7 @@ impl Standing {
     }
 
     /// To be called before the version after its head is fenced. If that one's `lineup` is new, it is
-    /// put into `unnoted`, and nothing more is released [for now](Standing::end_hold_for_lineup).
+    /// put into `unnoted`, and nothing more is released [for now](OutageState::end_hold_for_lineup).
     pub fn hold_for_lineup(&self, lineup: Lineup, unnoted: &mut Option<Lineup>) {
         let (old, height) =
             self.chain.head.with(|it| (Lineup::of(&it.progress, &it.affairs), it.version_height));
@@ -250,7 +250,7 @@ pub struct Watcher {
     pub transfers: Arc<Transfers>,
     pub gate: Arc<VoteGate>,
     pub finalizations: Arc<Finalizations>,
-    pub outage: Arc<Standing>,
+    pub outage: Arc<OutageState>,
     pub keyring: Arc<Keyring>,
     pub policy: Policy,
     pub exposed: Exposed,
@@ -344,7 +344,7 @@ impl Watcher {
     /// sites that grant a lease now and then do not make it wait for the absent ones each time.
     async fn ask(&self, ctx: &impl Runtime, card: &SiteCard, hearing: &Hearing) {
         let (site, to) = (card.id, card.member.identity);
-        let (mut witness, mut dice) = (Witness::default(), ctx.child("nonce"));
+        let (mut witness, mut dice) = (PledgeClient::default(), ctx.child("nonce"));
         let new_source = || Source::new(ctx.child("source"), self.transfers.clone(), site);
         let (mut source, mut wants_proof) = (new_source(), true);
         loop {
@@ -387,7 +387,7 @@ impl Watcher {
             hearing.is_heard.set(true);
             ctx.sleep((asked_at + pause).saturating_sub(now)).await;
             if has_answered && !self.outage.is_unsure.get() {
-                (source, witness) = (new_source(), Witness::default());
+                (source, witness) = (new_source(), PledgeClient::default());
                 self.outage.is_unsure.until(|is_unsure| *is_unsure).await;
             }
         }
@@ -529,7 +529,7 @@ impl Watcher {
     }
 
     /// Brings its own doubts up to date. Returns a block for want of which they are incomplete.
-    /// `head` is the [known one](Standing::known_head).
+    /// `head` is the [known one](OutageState::known_head).
     fn reconsider(
         &self,
         own: &mut Option<Own>,

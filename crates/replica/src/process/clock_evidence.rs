@@ -4,21 +4,21 @@
 //! thief can leave nothing to its successor. It is never flushed, since a reboot voids it anyway.
 
 use crate::dates::Dates;
-use septet_ledger::Witness;
+use septet_ledger::ClockEvidence;
 use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration};
 
 const PERIOD: Duration = Duration::from_millis(250);
 
 /// The boot's id, the witness, and the uptime up to which that is carried on.
-type Record = (u32, Witness, u64);
+type Record = (u32, ClockEvidence, u64);
 
-pub struct WitnessFile {
+pub struct EvidenceFile {
     file: File,
     /// The dates that had been seen when it was last written.
     seen_ms: [u64; 2],
 }
 
-impl WitnessFile {
+impl EvidenceFile {
     /// Gives `dates` what an earlier run has left in `folder`, if that is whole and of this boot.
     pub fn open(folder: &Path, dates: &Dates) -> std::io::Result<Self> {
         let path = folder.join("witness");
@@ -55,7 +55,7 @@ fn encode(record: &Record) -> Vec<u8> {
 
 /// Goes on with that on a thread of its own, which a slow disk may hold up.
 pub fn keep(folder: &Path, dates: &Arc<Dates>) -> std::io::Result<()> {
-    let (mut file, dates) = (WitnessFile::open(folder, dates)?, Arc::downgrade(dates));
+    let (mut file, dates) = (EvidenceFile::open(folder, dates)?, Arc::downgrade(dates));
     let work = move || {
         while dates.upgrade().map(|dates| file.update(&dates)).is_some() {
             std::thread::sleep(PERIOD);

@@ -181,9 +181,10 @@ async fn seal(State(port): State<Arc<Port>>, RawQuery(nonce): RawQuery) -> Json<
     let shown = port.replica.stored().and_then(|version| {
         let proof = PausesProof::of(&version)?;
         Some(match nonce {
-            Some(nonce) => {
-                encode(&(proof, port.replica.notary.sign_newest(nonce.parse().ok()?, &version)?))
-            }
+            Some(nonce) => encode(&(
+                proof,
+                port.replica.ack_signer.sign_newest(nonce.parse().ok()?, &version)?,
+            )),
             None => encode(&proof),
         })
     });
@@ -200,7 +201,8 @@ async fn signed_fence(
     State(port): State<Arc<Port>>,
     Path(nonce): Path<u64>,
 ) -> Json<Option<(u64, String)>> {
-    let sign = |height| Some((height, hex::encode(port.replica.notary.sign_fence(nonce, height)?)));
+    let sign =
+        |height| Some((height, hex::encode(port.replica.ack_signer.sign_fence(nonce, height)?)));
     Json(fence(State(port.clone())).await.and_then(sign))
 }
 

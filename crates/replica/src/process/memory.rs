@@ -22,7 +22,7 @@ pub fn limit(replica: Arc<Replica>, memory_bytes: u64) -> impl Future<Output = (
     async move {
         let mut told = None;
         loop {
-            let finding = match replica.intake.state_percent() {
+            let finding = match replica.mempool.state_percent() {
                 100.. => Some("the zone needs all of memory_mb, so this site takes no updates"),
                 WARNING_PERCENT.. => {
                     Some("the zone needs most of memory_mb, and updates will stop")

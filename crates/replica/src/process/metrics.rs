@@ -184,7 +184,7 @@ impl Scrape {
         let stages = STAGES.iter().zip(meter.stages.clone());
         let stages = stages.map(|(stage, times)| (vec![("stage", stage.to_string())], times));
         page.family("update_stage_seconds", "The same time, by stage.", stages)?;
-        let pending = ConstGauge::new(self.replica.intake.pending() as u64);
+        let pending = ConstGauge::new(self.replica.mempool.pending() as u64);
         page.one("updates_pending", "Updates whose outcome is not yet exposed.", &pending)?;
         page.one("blocks", "Blocks executed.", &meter.blocks)?;
         page.one("updates", "Updates in those blocks, saved or refused.", &meter.updates)?;

@@ -59,7 +59,7 @@ async fn mandate(
     let void = (StatusCode::BAD_REQUEST, "no mandate that is in force here\n");
     let mandate: Mandate = borsh::from_slice(&body).map_err(|_| void)?;
     // A log whose date is ahead stands still, and exposes nothing, until an order takes it back.
-    let is_visible = replica.intake.exposed().is_some_and(|it| it.has_decided(&mandate.proposal));
+    let is_visible = replica.mempool.exposed().is_some_and(|it| it.has_decided(&mandate.proposal));
     let sealed = replica.stored().filter(|_| is_visible);
     if let Some(decision) = sealed.and_then(|it| SealedDecision::of(&it, &mandate.proposal)) {
         return Ok((StatusCode::OK, encode(&decision)));
@@ -83,7 +83,7 @@ async fn preview(
     if is_stranger && !action.has_public_preview() {
         return Err(NOT_FOR_STRANGERS);
     }
-    let exposed = desk.replica.intake.exposed().ok_or(NOT_READY)?;
+    let exposed = desk.replica.mempool.exposed().ok_or(NOT_READY)?;
     let began = Instant::now();
     let preview = Preview::of(&desk.replica.node.cluster, &exposed, action);
     if is_stranger {
@@ -115,6 +115,6 @@ async fn history(
     }
     let name = hex::decode(name).ok().and_then(|w| septet_zone::Name::from_octets(w.into()).ok());
     let name = name.ok_or((StatusCode::BAD_REQUEST, "that is no name\n"))?;
-    let exposed = desk.replica.intake.exposed().ok_or(NOT_READY)?;
+    let exposed = desk.replica.mempool.exposed().ok_or(NOT_READY)?;
     Ok(Json(History::of(&exposed, &name)))
 }

@@ -17,9 +17,9 @@ pub use findings::Findings;
 use crate::{
     consensus::{PeerHealth, RETAINED_BLOCKS},
     dates::Dates,
-    mempool::Intake,
+    mempool::Mempool,
     net::links::{Channel, Outbox},
-    outage::Standing,
+    outage::OutageState,
     secrets::Keyring,
     vote_gate::fitness::witness::Witnessed,
 };
@@ -147,17 +147,17 @@ impl Freshness {
     }
 }
 
-pub struct Exposer {
+pub struct Publisher {
     pub node: Arc<Node>,
     pub chain: Arc<Chain>,
     pub dates: Arc<Dates>,
-    pub outage: Arc<Standing>,
+    pub outage: Arc<OutageState>,
     pub health: Arc<PeerHealth>,
     pub witnessed: Arc<Witnessed>,
     pub findings: Arc<Findings>,
     pub freshness: Arc<Freshness>,
     pub keyring: Arc<Keyring>,
-    pub intake: Arc<Intake>,
+    pub mempool: Arc<Mempool>,
     pub gossip: Arc<Outbox<Gossip>>,
     pub exposed: Exposed,
     pub uptime: Uptime,
@@ -181,7 +181,7 @@ struct Unexposed {
     stall: Stall,
 }
 
-impl Exposer {
+impl Publisher {
     /// `on_disk` is the version from which the pipeline starts.
     pub async fn run(
         self,
@@ -224,7 +224,7 @@ impl Exposer {
             // The first goes out at once: with f sites down, all leases hang on its return.
             if let Some(hello) = hello.filter(|it| is_renewing || said_hello != Some(*it)) {
                 said_hello = Some(hello);
-                self.intake.hello(self.node.site, hello);
+                self.mempool.hello(self.node.site, hello);
                 self.gossip.broadcast(&Gossip::Hello(hello));
             }
             leases.limit_releases(self.outage.admit(leases.fenced().records, now));
@@ -232,7 +232,7 @@ impl Exposer {
             self.publish(&mut leases, &mut unexposed, &mut view, now);
             let released = leases.agreed().records.min(leases.agreed().nsec3);
             self.findings.released.set(released);
-            self.intake.note_lease(view.lease_until);
+            self.mempool.note_lease(view.lease_until);
             self.acknowledge(released, &mut unexposed.unacknowledged);
             // Only now that queries see the fences may peers hear of them.
             let disk_is_slow = self.health.own_disk_is_slow();
@@ -443,7 +443,7 @@ impl Exposer {
         let due = std::iter::from_fn(|| published.pop_front_if(|it| it.height() <= released));
         if let Some(state) = due.last() {
             let height = state.height();
-            self.intake.settle(Arc::new(state));
+            self.mempool.settle(Arc::new(state));
             self.node.meter.exposed(height);
         }
     }

@@ -3,7 +3,7 @@
 //! It keeps no state of its own. Whenever the log has moved, it works out what the log still
 //! expects of it, and says that until the log has it.
 
-use crate::{mempool::Intake, net::links::Outbox, secrets::Keyring, vote_gate::VoteGate};
+use crate::{mempool::Mempool, net::links::Outbox, secrets::Keyring, vote_gate::VoteGate};
 use commonware_macros::select;
 use septet_follower::{
     Chain, Node, Peers,
@@ -27,7 +27,7 @@ pub struct Resharer<E> {
     /// The height of the newest version that a quorum is known to have released.
     pub released: Reader<u64>,
     pub keyring: Arc<Keyring>,
-    pub intake: Arc<Intake>,
+    pub mempool: Arc<Mempool>,
     pub gossip: Arc<Outbox<Gossip>>,
     pub notes: Notes,
 }
@@ -225,7 +225,7 @@ impl<E: Runtime> Resharer<E> {
         let now = self.ctx.current();
         for (notice, again_at) in self.notes.outstanding.values_mut().filter(|said| said.1 <= now) {
             *again_at = now + self.node.timing.exchange;
-            self.intake.post(notice.clone());
+            self.mempool.post(notice.clone());
             self.gossip.broadcast(&Gossip::Notice(notice.clone().into()));
         }
     }

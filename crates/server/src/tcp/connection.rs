@@ -18,7 +18,7 @@ use super::Service;
 use crate::front::Incoming;
 use crate::intake::{self, Intake};
 use crate::listener::end_turn_if_long;
-use crate::room::{Room, Seats};
+use crate::room::{DeferredQueries, Seats};
 use crate::stop::Phase;
 use crate::{Response, Slot, View, Wait, uptime};
 
@@ -138,7 +138,7 @@ struct Connection<'a> {
     had_message: bool,
     output: Output,
     reply: Vec<u8>,
-    room: Room<()>,
+    room: DeferredQueries<()>,
     reserve: Seats,
     intake: Intake<()>,
     /// The input holds a whole message, which waits for the intake.
@@ -170,7 +170,7 @@ impl<'a> Connection<'a> {
             had_message: false,
             output: Output::default(),
             reply: Vec::new(),
-            room: Room::new(Transport::Tcp),
+            room: DeferredQueries::new(Transport::Tcp),
             reserve,
             intake,
             is_backed_up: false,

@@ -10,7 +10,7 @@ use septet_zone::answer::{Transport, UDP_REPLY_BYTES};
 
 use super::ReturnAddress;
 use crate::front::Front;
-use crate::room::{Room, Waiting};
+use crate::room::{DeferredQueries, Waiting};
 use crate::sys::{self, BATCH};
 use crate::{Exposed, View, uptime};
 
@@ -75,7 +75,7 @@ impl Usher {
 }
 
 fn run(exposed: &Exposed, front: &Front, shared: &Shared) {
-    let (mut room, mut published) = (Room::new(Transport::Udp), exposed.subscribe());
+    let (mut room, mut published) = (DeferredQueries::new(Transport::Udp), exposed.subscribe());
     let (mut newcomers, mut buffers) = (Vec::new(), vec![[0; UDP_REPLY_BYTES]; BATCH]);
     loop {
         // In this order: the view must be loaded after the queries that it judges have arrived.
@@ -107,7 +107,7 @@ fn run(exposed: &Exposed, front: &Front, shared: &Shared) {
 
 /// False if no reply was ready.
 fn send_batch(
-    room: &mut Room<ReturnAddress>,
+    room: &mut DeferredQueries<ReturnAddress>,
     front: &Front,
     view: &View,
     now: Duration,

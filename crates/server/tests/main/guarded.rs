@@ -10,7 +10,7 @@ use rustls::sign::{self, CertifiedKey};
 use rustls::{SignatureAlgorithm, SignatureScheme};
 use septet_server::{Edge, Options, View, tls};
 use septet_zone::answer::{Query, Transport};
-use septet_zone::proof::{Body, Evidence, ProofError, Verifier, Wants, Witness};
+use septet_zone::proof::{Attestation, Body, Evidence, ProofError, Verifier, Wants};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
@@ -68,7 +68,7 @@ fn tls_proves_the_identity_key_each_time_and_carries_proofs_that_wait() {
         assert_eq!(proven.seal(), zone.seal());
         send(&mut stream, &asking(Wants::Digest, 2, &moving(3))).await;
         let witness = Evidence::parse(&receive(&mut stream).await).unwrap().body;
-        assert_eq!(witness, Body::Digest(Witness { height: 2, digest: proven.digest() }));
+        assert_eq!(witness, Body::Digest(Attestation { height: 2, digest: proven.digest() }));
 
         assert_eq!(stream.get_ref().1.tls13_tickets_received(), 0);
     });

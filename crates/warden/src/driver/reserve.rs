@@ -129,7 +129,7 @@ impl Reserve {
         if std::mem::take(&mut self.is_lent) || is_new {
             for mut hold in self.holds() {
                 if is_new {
-                    (hold.lent, hold.may_shrink) = (Room::default(), true);
+                    (hold.lent, hold.may_shrink) = (ReservedSpace::default(), true);
                 }
                 (hold.active, hold.is_lent) = (Some(active), false);
             }
@@ -203,7 +203,7 @@ fn lock(hold: &Mutex<Hold>) -> MutexGuard<'_, Hold> {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Room {
+struct ReservedSpace {
     bytes: u64,
     files: usize,
 }
@@ -218,9 +218,9 @@ struct Hold {
     /// Empty files, and those of discarded candidates.
     spares: Vec<File>,
     /// The most that it has lent since that incarnation took over.
-    lent: Room,
+    lent: ReservedSpace,
     /// What was free on the disk just before it was last lent.
-    free_before: Room,
+    free_before: ReservedSpace,
     is_lent: bool,
     may_shrink: bool,
     has_warned: bool,
@@ -247,9 +247,9 @@ impl Hold {
         self.disk.dir(&self.folder)
     }
 
-    fn room(&self) -> Room {
+    fn room(&self) -> ReservedSpace {
         let bytes = |file: &File| file.metadata().map_or(0, |about| about.blocks() * 512);
-        Room {
+        ReservedSpace {
             bytes: self.file.iter().chain(&self.spares).map(bytes).sum(),
             files: self.spares.len(),
         }
@@ -292,7 +292,8 @@ impl Hold {
 
     fn lend(&mut self) {
         let (held, lent) = (self.room(), self.lent);
-        self.lent = Room { bytes: held.bytes.max(lent.bytes), files: held.files.max(lent.files) };
+        self.lent =
+            ReservedSpace { bytes: held.bytes.max(lent.bytes), files: held.files.max(lent.files) };
         (self.active, self.file, self.spares, self.is_lent) = (None, None, Vec::new(), true);
     }
 
@@ -324,8 +325,8 @@ impl Hold {
     }
 }
 
-fn free_room(dir: &Path) -> Room {
-    statvfs(dir).map_or(Room::default(), |disk| Room {
+fn free_room(dir: &Path) -> ReservedSpace {
+    statvfs(dir).map_or(ReservedSpace::default(), |disk| ReservedSpace {
         bytes: disk.blocks_available() * disk.fragment_size(),
         files: disk.files_available() as usize,
     })

@@ -7,7 +7,7 @@
 //! 4. [`Proven::answer`] builds the answer, with the code that a replica would have used.
 //!
 //! A proof shows what a version held, and not that it is the newest. For that a client compares
-//! [`Proven::digest`] with the [`Witness`] of other sites. `docs/proofs.md` has the format.
+//! [`Proven::digest`] with the [`Attestation`] of other sites. `docs/proofs.md` has the format.
 
 mod abridged;
 mod reading;
@@ -19,7 +19,7 @@ pub use self::reading::Reading;
 pub use self::size::{Unprovable, check_large_delegation, check_size};
 pub use self::verify::{Proven, Verifier};
 pub use self::wire::{
-    Ask, Body, Evidence, OPTION_CODE, OUTAGE_WITHOUT_SERIAL, Proof, ProvenLeaf, Wants, Witness,
+    Ask, Attestation, Body, Evidence, OPTION_CODE, OUTAGE_WITHOUT_SERIAL, Proof, ProvenLeaf, Wants,
 };
 use crate::trie::Hash;
 

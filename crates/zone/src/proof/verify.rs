@@ -113,7 +113,7 @@ impl Proven {
         self.books_root.as_ref()
     }
 
-    /// What a [`Witness`](super::Witness) of the same leaves says.
+    /// What an [`Attestation`](super::Attestation) of the same leaves says.
     pub fn digest(&self) -> Hash {
         self.digest
     }

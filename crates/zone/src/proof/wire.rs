@@ -35,7 +35,7 @@ pub struct Ask {
 pub enum Wants {
     /// A [`Proof`] with an empty roster.
     Proof,
-    /// A [`Witness`].
+    /// An [`Attestation`].
     Digest,
     /// A [`Proof`] with the roster.
     ProofAndRoster,
@@ -86,7 +86,7 @@ pub enum Body {
     /// For [`Wants::Proof`] and [`Wants::ProofAndRoster`].
     Proof(Box<Proof>),
     /// For [`Wants::Digest`].
-    Digest(Witness),
+    Digest(Attestation),
     /// For [`Wants::ProofAndPauses`]. The entry's path leads to [`Proof::books_root`].
     ProofAndPauses(Box<Proof>, ProvenLeaf),
 }
@@ -127,7 +127,7 @@ impl ProvenLeaf {
 
 /// A replica's word for the leaves behind an answer. Only the channel authenticates it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Witness {
+pub struct Attestation {
     /// The version that it read.
     pub height: u64,
     /// See [`Reading::digest`](super::Reading::digest).

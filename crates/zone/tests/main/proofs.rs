@@ -219,7 +219,7 @@ fn the_vectors_of_the_document_hold() {
     let asked = Ask { wants: Wants::ProofAndRoster, min_height: 800 }.query(7, &query);
     let reading = Reading::of(zone.answerer(), &zone, &query).unwrap();
     let proof = reading.prove(&zone, books, &roster).unwrap();
-    let witness = Witness { height: 812, digest: reading.digest() };
+    let witness = Attestation { height: 812, digest: reading.digest() };
     let vectors = [
         ("zone-key", zone.key().0.to_vec()),
         ("zone-root", zone.trie().root().to_vec()),

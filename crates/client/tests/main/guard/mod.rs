@@ -20,7 +20,7 @@ use septet_zone::{
     Fact, Owner, Seal, Snapshot,
     answer::{Leaves, Query, Reply, Transport},
     nsec3,
-    proof::{Body, Evidence, Wants, Witness},
+    proof::{Attestation, Body, Evidence, Wants},
 };
 use stage::{Seen::*, *};
 use std::time::Duration;
@@ -113,7 +113,7 @@ async fn a_false_digest_is_refuted() {
     stage.play(3, |_, message| Some(message[..12].to_vec()));
     until("the garbage is counted", async || guard.lies(3, Lie::Malformed) > 0).await;
     let falsify = |body: &mut Body| {
-        if let Body::Digest(Witness { digest, .. }) = body {
+        if let Body::Digest(Attestation { digest, .. }) = body {
             digest[0] ^= 1;
         }
     };

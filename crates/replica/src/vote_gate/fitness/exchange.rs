@@ -9,7 +9,7 @@ use septet_follower::{
     sync::{Source, repeat, snapshot::part_limit},
 };
 use septet_ledger::Site;
-use septet_protocol::wire::{Nonce, Reply, Request, SignedStanding};
+use septet_protocol::wire::{Nonce, Reply, Request, SignedVoteStatus};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// Leaves this replica's mark with the peers, and notes the ones that they had. The answers also
@@ -92,7 +92,7 @@ pub async fn ask_standings(
     ctx: &impl Runtime,
     gate: &Arc<VoteGate>,
     nonce: Nonce,
-    hear: impl Fn(Site, SignedStanding),
+    hear: impl Fn(Site, SignedVoteStatus),
 ) {
     let hear = |site, reply| {
         if let Reply::Standing(standing) = reply {

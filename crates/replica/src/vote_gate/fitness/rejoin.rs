@@ -30,7 +30,7 @@ use septet_follower::{
 use septet_ledger::{ProblemKind, Site, handover::LOST_VOTES};
 use septet_protocol::{
     encode,
-    wire::{Nonce, Round, SignedStanding, Standing},
+    wire::{Nonce, Round, SignedVoteStatus, VoteStatus},
 };
 use septet_zone::trie::Hash;
 use std::{collections::BTreeMap, sync::Arc};
@@ -87,21 +87,30 @@ impl Rejoining {
     }
 }
 
-fn message(gate: &VoteGate, nonce: Nonce, standing: Standing) -> [u8; 32] {
+fn message(gate: &VoteGate, nonce: Nonce, standing: VoteStatus) -> [u8; 32] {
     blake3::derive_key("septet 1 standing", &encode(&(gate.node.cluster.id, nonce, standing)))
 }
 
 /// This replica's, if it is in force and has one.
-pub(crate) fn standing(gate: &VoteGate, keyring: &Keyring, nonce: Nonce) -> Option<SignedStanding> {
+pub(crate) fn standing(
+    gate: &VoteGate,
+    keyring: &Keyring,
+    nonce: Nonce,
+) -> Option<SignedVoteStatus> {
     let Rejoining { is_waiting, given_up, .. } = *gate.rejoining.lock();
     let given_up = given_up.filter(|round| *round == *gate.journaled_view.lock());
-    let standing = is_waiting.then_some(Standing::HasLostVotes);
-    let standing = standing.or(given_up.map(Standing::HasGivenUp))?;
+    let standing = is_waiting.then_some(VoteStatus::HasLostVotes);
+    let standing = standing.or(given_up.map(VoteStatus::HasGivenUp))?;
     let signature = keyring.identity().sign(&message(gate, nonce, standing));
-    gate.chain.is_in_force().then_some(SignedStanding(standing, signature.to_bytes()))
+    gate.chain.is_in_force().then_some(SignedVoteStatus(standing, signature.to_bytes()))
 }
 
-fn verify(signed: SignedStanding, gate: &VoteGate, site: Site, nonce: Nonce) -> Option<Standing> {
+fn verify(
+    signed: SignedVoteStatus,
+    gate: &VoteGate,
+    site: Site,
+    nonce: Nonce,
+) -> Option<VoteStatus> {
     let card = gate.chain.head.with(|head| head.affairs.roster.card(site).cloned())?;
     let key = VerifyingKey::from_bytes(&card.member.identity).ok()?;
     key.verify_strict(&message(gate, nonce, signed.0), &Signature::from(signed.1)).ok()?;
@@ -138,7 +147,7 @@ pub(super) async fn wait(
 
     let (mut nonce, standings) = (Nonce::default(), Mutex::new(BTreeMap::new()));
     rand_core::Rng::fill_bytes(&mut ctx.child("nonce"), &mut nonce);
-    let hear = |site, signed: SignedStanding| {
+    let hear = |site, signed: SignedVoteStatus| {
         standings.lock().extend(verify(signed, gate, site, nonce).map(|it| (site, it)));
     };
     let at_start = gate.chain.sealed.height();
@@ -176,10 +185,10 @@ pub(super) async fn wait(
 }
 
 /// The view in which it may rejoin, by the Rule above. A quorum that has given a view up goes on.
-fn stuck_in(gate: &VoteGate, standings: &[Standing]) -> Option<Round> {
+fn stuck_in(gate: &VoteGate, standings: &[VoteStatus]) -> Option<Round> {
     let given_up = standings.iter().filter_map(|standing| match standing {
-        Standing::HasLostVotes => None,
-        Standing::HasGivenUp(round) => Some(*round),
+        VoteStatus::HasLostVotes => None,
+        VoteStatus::HasGivenUp(round) => Some(*round),
     });
     let (rounds, epoch) = (Vec::from_iter(given_up), gate.chain.head.with(|it| it.progress.epoch));
     let is_known = standings.len() == gate.node.peers().count()
@@ -196,13 +205,13 @@ pub(super) fn fits(mark: Mark, (epoch, view): Round) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::{Standing::*, *};
+    use super::{VoteStatus::*, *};
 
     #[test]
     fn it_rejoins_only_when_all_sites_are_heard_and_2f_stand_in_one_view() {
         let (gate, lost, at) =
             (crate::Replica::for_test(0).gate, HasLostVotes, |view| HasGivenUp((0, view)));
-        let stuck = |standings: &[Standing]| stuck_in(&gate, standings);
+        let stuck = |standings: &[VoteStatus]| stuck_in(&gate, standings);
         assert_eq!(stuck(&[at(9), at(9), at(9), at(9), lost, lost]), Some((0, 9)));
         // Four lost sites and one liar may have been a quorum.
         assert_eq!(stuck(&[at(9), at(9), at(9), lost, lost, lost]), None);

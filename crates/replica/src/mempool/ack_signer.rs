@@ -20,7 +20,7 @@ use std::sync::Arc;
 /// of a core. The rest go unsigned.
 const STRANGERS_PER_S: u32 = 500;
 
-pub struct Notary {
+pub struct AckSigner {
     node: Arc<Node>,
     stored: Milestone,
     pub keyring: Arc<Keyring>,
@@ -28,7 +28,7 @@ pub struct Notary {
     strangers: Mutex<(u64, u32)>,
 }
 
-impl Notary {
+impl AckSigner {
     pub fn new(node: Arc<Node>, stored: Milestone, keyring: Arc<Keyring>) -> Self {
         Self { node, stored, keyring, strangers: Mutex::default() }
     }
