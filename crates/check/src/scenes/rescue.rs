@@ -62,8 +62,8 @@ impl Rescue<'_> {
         let (mut steps, mut sent_away) =
             ([Step::FirstWithdrawal, Step::SecondWithdrawal].into_iter(), false);
         for site in self.survivors.clone() {
-            self.stage.switch_off(&[site]);
             self.stage.fleet.run(site, &withdraw)?;
+            self.stage.switch_off(&[site]);
             self.stage.begin("withdraw", Effect::LeftOver, &[site]);
             self.stage.switch_on(&[site])?;
             if steps.next().map_or(Ok(false), |step| self.reach(step))? {
