@@ -45,3 +45,26 @@ Without a frame, nothing shows the loss of one record of an RRset, of further gl
 | Without, so judged by its chain | 5.7, 5.4 | 272 |
 
 Twenty million names were not run.
+
+## Attempts to break the fix
+
+They were made by someone who did not write it. One zone was written in 24 ways, and each file was cut at every byte.
+
+| File | Cuts that lose data and are taken |
+|---|---|
+| An export by `9c93cd50` | None |
+| `dnssec-signzone`: NSEC, NSEC3, opt-out, one record a line, two algorithms; `named-compilezone` | None |
+| Knot's zone file, and `dig axfr` with and without `+multi`: NSEC, NSEC3, opt-out | None |
+| `ldns-signzone`: NSEC, NSEC3, opt-out | One: between the last glue's A and AAAA |
+| The old export after `sort` | One: between the last two NS records |
+| `dig +noall +answer` from Knot, and `ldns-read-zone -z` | Those before the first RRSIG, which leave only the apex. With NSEC, or from ldns, also the one in the last glue |
+
+What those cuts leave is, byte for byte, a whole file of a slightly different zone. To refuse it would refuse the root zone, which ends in glue. The import now warns of such an end.
+Cuts that lose only closing comments, or the last of two signatures, are taken.
+
+Found and fixed, with tests in `cuts.rs`:
+
+- The end of a transfer that dig printed was not looked for. That now shows a cut in an unsigned zone too.
+- A cut within the first RRSIG made the file an unsigned one.
+- Whole files were refused: an export with appended records, an export after `grep -v RRSIG`, a signed file with an appended DS or MX,
+  and a file whose last delegation is lame although the chain or a closing comment follows it. No loss explains any of these, and `9c93cd50` took them.

@@ -21,6 +21,17 @@ Registrars can write only NS, DS, A and AAAA, under rules that were strict enoug
 - Sound records are not enough. By default `named` refuses over 100 records in an RRset, or 100 RRsets at a name, where each type's signatures count as one.
 - BIND refuses the expression `[c-e[:digit:]-]`, which POSIX allows.
 
-**What is left.** A later release of a server may learn a type that is opaque today. Knot loaded and served the 32,000 records, but could not write them to its zone file; the record at fault was not traced.
+**What is left.** A later release of a server may learn a type that is opaque today.
 
 **Cost.** Some data that these servers load is refused: a KEY with no key, a LOC of another version, an APL of another family, collating elements in a NAPTR expression, and parameters on an SVCB alias.
+
+## Attempts to break the fix
+
+They were made by someone who did not write it.
+
+| Attempt | Result |
+|---|---|
+| Knot loaded the 32,000 records and could not write its zone file. They were bisected by type, with `knotc zone-flush`. | **An IPSECKEY with algorithm 0 and a key.** It is now refused. Knot wrote every other type, and read its own files again. |
+| An export in which someone drops the final dot of an apex NS, or appends a bad SSHFP | **Both were signed**, by the exception that lets every backup be restored. That now holds only for an export with no sign of an edit. An export by `9c93cd50` has no checksum, so other changes within its lines still get only the warning. |
+| SVCB with `key99`, and with `key7`, which is how BIND and Knot write `dohpath` | **Both were refused.** `domain` leaves the digit 9 out of its keys. The import and `propose` now read the parameters themselves, and execution reads as before. |
+| By reading: a registrar deletes the delegation that holds the address of an apex NS | Refused already, as `CoversNameServer`. |

@@ -9,6 +9,8 @@
 //! The checksum is the sum of the CRC-32 of each line that is not blank or a comment, without the
 //! space around it. So it survives other line ends and `sort`. It finds accidents, and is no
 //! defence against forgery. Zone files and owners files have the same frame.
+//!
+//! Knot's zone files and the transfers that dig prints also show where they start and end.
 
 use std::ops::AddAssign;
 
@@ -21,6 +23,9 @@ const EDITED: &str = "; septet: edited";
 /// Knot frames its zone files too, and writes all signatures after all other records.
 const KNOT_OPENING: &str = ";; Zone dump (Knot DNS";
 const KNOT_CLOSING: &str = ";; Written ";
+/// This line repeats dig's arguments.
+const DIG_OPENING: &str = "; <<>> DiG ";
+const DIG_CLOSING: &str = ";; XFR size:";
 
 /// A file of which a part is missing, with the evidence.
 #[derive(Debug, thiserror::Error)]
@@ -68,8 +73,11 @@ pub struct Frame {
     sum: Sum,
     is_opened: bool,
     closing_line: Option<Vec<u8>>,
-    is_knots: bool,
-    has_knots_closing: bool,
+    /// The closing line matched the lines before it, so any after it were appended.
+    was_whole: bool,
+    is_opened_by_others: bool,
+    is_closed_by_others: bool,
+    has_soa: bool,
     is_edited: bool,
     ends_in_mid_line: bool,
 }
@@ -82,17 +90,41 @@ impl Frame {
         self.ends_in_mid_line = !whole_line.ends_with(b"\n") && !starts(";");
         match line.first() {
             None | Some(b'#') => {}
-            Some(b';') if starts(OPENING) => self.is_opened = true,
-            Some(b';') if starts(CLOSING) => self.closing_line = Some(line.into()),
+            Some(b';') if starts(OPENING) => (self.is_opened, self.was_whole) = (true, false),
+            Some(b';') if starts(CLOSING) => {
+                self.was_whole = line == self.sum.closing_line().as_bytes();
+                self.closing_line = Some(line.into());
+            }
             Some(b';') if starts(EDITED) => self.is_edited = true,
-            Some(b';') if starts(KNOT_OPENING) => self.is_knots = true,
-            Some(b';') if starts(KNOT_CLOSING) => self.has_knots_closing = true,
+            Some(b';') if starts(KNOT_OPENING) || opens_transfer(line) => {
+                self.is_opened_by_others = true
+            }
+            Some(b';') if starts(KNOT_CLOSING) || starts(DIG_CLOSING) => {
+                self.is_closed_by_others = true
+            }
             Some(b';') => {}
             Some(_) => {
                 self.sum += Sum::of_line(line);
                 self.is_edited = false;
             }
         }
+    }
+
+    /// Takes note of an SOA record. The second one ends a transfer (RFC 5936 section 2.2).
+    pub(crate) fn take_soa(&mut self) {
+        self.is_closed_by_others |= self.has_soa && self.is_opened_by_others;
+        self.has_soa = true;
+    }
+
+    /// Whether it has the mark that its writer puts at the end. Other lines may still be missing.
+    pub(crate) fn is_closed(&self) -> bool {
+        self.closing_line.is_some() || self.is_closed_by_others
+    }
+
+    /// Whether it says that it was edited, or differs from its checksum.
+    pub(crate) fn is_changed(&self) -> bool {
+        let differs = |line: &Vec<u8>| *line != self.sum.closing_line().as_bytes();
+        self.is_edited || self.closing_line.as_ref().is_some_and(differs)
     }
 
     /// Whether the file has said that it is an export.
@@ -114,16 +146,28 @@ impl Frame {
     pub fn check(&self) -> Result<(), Incomplete> {
         let found = self.sum.closing_line();
         match &self.closing_line {
-            _ if self.is_edited => Ok(()),
+            _ if self.is_edited || self.was_whole => Ok(()),
             Some(line) if *line != found.as_bytes() => Err(Incomplete(format!(
                 "it holds{}, and its closing line says{}",
                 &found[CLOSING.len()..],
                 line[CLOSING.len()..line.len().min(100)].escape_ascii()
             ))),
-            None if self.is_opened || self.is_knots && !self.has_knots_closing => {
+            None if self.is_opened_by_others && !self.is_closed_by_others => Err(Incomplete(
+                "it starts as the output of Knot or dig, and lacks their closing lines".into(),
+            )),
+            None if self.is_opened => {
                 Err(Incomplete("it starts as an export, and lacks the closing line".into()))
             }
             _ => Ok(()),
         }
     }
+}
+
+/// Whether `line` starts a transfer whose end dig was not told to leave out.
+fn opens_transfer(line: &[u8]) -> bool {
+    let Some(arguments) = line.strip_prefix(DIG_OPENING.as_bytes()) else { return false };
+    let has = |word: &str| {
+        arguments.split(u8::is_ascii_whitespace).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
+    };
+    has("axfr") && !(has("+onesoa") && (has("+noall") || has("+nostats")))
 }

@@ -1,8 +1,8 @@
 //! Finds out from an earlier signer's records whether a part of the file is missing.
 //!
 //! Each NSEC or NSEC3 record promises the next one, and an RRset of each type in its bitmap. Each
-//! authoritative RRset promises a signature. No signature is verified, and the order of the
-//! records does not matter. See `journal/bug-374-cut-files.md` for what this cannot show.
+//! such RRset that is authoritative promises a signature. No signature is verified, and the order
+//! of the records does not matter. See `journal/bug-374-cut-files.md` for what this cannot show.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -78,12 +78,19 @@ pub(super) struct Chain {
     /// The line of the last signature that was as long as the one before by the same key.
     whole_signature_line: u64,
     unreadable: Option<Fault>,
+    /// How many links list the type RRSIG.
+    links_of_signed_names: usize,
     pub has_opt_out: bool,
+    /// Whether a record that is kept stands after a link. If not, a cut takes the chain first.
+    pub is_among_records: bool,
+    /// Whether the last record is one that is kept.
+    pub ends_before_the_file: bool,
 }
 
 impl Chain {
     /// Takes note of a record that is dropped. Its `name` is in wire form and lower case.
     pub fn take(&mut self, name: &[u8], rtype: Rtype, data: &mut Tokens, line: u64) {
+        self.ends_before_the_file = false;
         let taken = match rtype {
             Rtype::RRSIG => self.take_signature(name, data, line),
             Rtype::NSEC | Rtype::NSEC3 => self.take_link(name, rtype, data, line),
@@ -95,6 +102,16 @@ impl Chain {
         if let Err(why) = taken {
             self.unreadable.get_or_insert(gap(why.to_string(), line));
         }
+    }
+
+    pub fn take_kept_record(&mut self) {
+        self.is_among_records |= !self.links.is_empty();
+        self.ends_before_the_file = true;
+    }
+
+    /// Whether the record on `line` is a part of a signature or a link, which may be the first.
+    pub fn breaks_off_on(&self, line: u64) -> bool {
+        self.unreadable.as_ref().is_some_and(|fault| fault.line == line)
     }
 
     fn take_signature(&mut self, name: &[u8], data: &mut Tokens, line: u64) -> Result<(), Reason> {
@@ -130,6 +147,8 @@ impl Chain {
         rdata::read(rtype, data, &mut wire)?;
         let parser = &mut Parser::from_ref(&wire[..]);
         let mut link = |own: &[u8], next: &[u8], types: &mut dyn Iterator<Item = Rtype>| {
+            let types =
+                types.inspect(|it| self.links_of_signed_names += usize::from(*it == Rtype::RRSIG));
             let types = types.filter(|it| ![Rtype::RRSIG, Rtype::NSEC].contains(it));
             let promised = types.map(|it| RrsetId::new(own, it)).chain([RrsetId::new(next, rtype)]);
             self.promised.extend(promised.map(|id| (id, line)));
@@ -158,14 +177,15 @@ impl Chain {
     }
 
     /// Keys do not make a file a signed one, since a signer's input has them too. Nor does one stray
-    /// NSEC or NSEC3 record.
+    /// NSEC or NSEC3 record, or those that `grep -v RRSIG` leaves.
     pub fn is_signed(&self) -> bool {
-        !self.signed.is_empty() || self.links.len() > 1
+        !self.signed.is_empty() || self.links_of_signed_names > 1
     }
 
     /// Judges a signed file, whose other records have made `leaves`. `open_entry` is the line of
-    /// its last record, if the file ends in that record with no line end.
-    pub fn check(mut self, leaves: &[&[u8]], open_entry: Option<u64>) -> Result<(), Fault> {
+    /// its last record, if the file ends in that record with no line end. Tells whether RRsets were
+    /// added after the signing.
+    pub fn check(mut self, leaves: &[&[u8]], open_entry: Option<u64>) -> Result<bool, Fault> {
         if let Some(line) = open_entry.filter(|line| *line != self.whole_signature_line) {
             return Err(gap("it is signed, and has no newline after its last record".into(), line));
         }
@@ -174,7 +194,7 @@ impl Chain {
             return Err(gap("it has RRSIG records, and no NSEC or NSEC3 chain".into(), 1));
         }
         self.check_promises(leaves)?;
-        if self.signed.is_empty() { Ok(()) } else { self.check_signatures(leaves) }
+        if self.signed.is_empty() { Ok(true) } else { self.check_signatures(leaves) }
     }
 
     fn check_promises(&mut self, leaves: &[&[u8]]) -> Result<(), Fault> {
@@ -198,7 +218,7 @@ impl Chain {
         Err(gap(evidence, line))
     }
 
-    fn check_signatures(&mut self, leaves: &[&[u8]]) -> Result<(), Fault> {
+    fn check_signatures(&mut self, leaves: &[&[u8]]) -> Result<bool, Fault> {
         self.signed.par_sort_unstable();
         if let Some((line, rtype)) = first_missing(&mut self.link_owners, &self.signed) {
             return Err(gap(format!("this {rtype} record has no RRSIG"), line));
@@ -212,7 +232,13 @@ impl Chain {
             types.map(move |rtype| (leaf.name(), rtype))
         });
         let others = self.others.par_iter().map(|(name, rtype)| (&name[..], *rtype));
-        due.chain(others).find_first(is_unsigned).map_or(Ok(()), |(name, rtype)| {
+        let unsigned: Vec<_> = due.chain(others).filter(is_unsigned).collect();
+        // The chain is whole, so no loss can explain an RRset that it does not list.
+        let lost = unsigned.par_iter().find_first(|(name, rtype)| {
+            let mut ids = self.hashings.iter().map(|it| RrsetId::new(&it.hash(name), *rtype));
+            ids.any(|id| self.promised.binary_search_by_key(&id, |it| it.0).is_ok())
+        });
+        lost.map_or(Ok(!unsigned.is_empty()), |(name, rtype)| {
             Err(gap(format!("the {rtype} records of {} have no RRSIG", super::shown(name)), 1))
         })
     }

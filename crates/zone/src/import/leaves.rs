@@ -71,7 +71,17 @@ pub(super) fn build(
     let delegations = plans.iter().filter(|plan| plan.is_cut).count() as u64;
     let trie = builder.encode_all(&plans)?;
     let remarks = std::mem::take(&mut *builder.remarks());
-    Ok((Imported { trie, serial, delegations, was_sealed: false, notes: Vec::new() }, remarks))
+    Ok((
+        Imported {
+            trie,
+            serial,
+            delegations,
+            was_sealed: false,
+            is_as_exported: false,
+            notes: Vec::new(),
+        },
+        remarks,
+    ))
 }
 
 /// Returns the SOA. It may be repeated, as in the output of a zone transfer.

@@ -14,6 +14,7 @@ mod notes;
 mod rdata;
 mod reader;
 mod scan;
+mod svcb;
 mod table;
 
 use std::io::{self, BufRead};
@@ -47,6 +48,8 @@ pub struct Imported {
     pub delegations: u64,
     /// Whether the file has a seal, as every export does.
     pub was_sealed: bool,
+    /// Whether it is an export that shows no sign of an edit.
+    pub is_as_exported: bool,
     /// What to tell whoever imports it.
     pub notes: Vec<Note>,
 }
@@ -58,7 +61,7 @@ pub struct Imported {
 /// DNSKEY, NSEC3PARAM, CDS, CDNSKEY and ZONEMD. `file_name` is only for errors.
 ///
 /// A file that shows itself to be incomplete is refused, and so is one that is not [`loadable`],
-/// unless it is an export.
+/// unless it is an unchanged export.
 pub fn import(
     origin: &Name,
     file_name: &str,
@@ -95,7 +98,10 @@ fn build(
 ) -> Result<(Imported, Option<Fault>), Fault> {
     let Contents { table, frame, chain, dropped, last_line, .. } = contents;
     let last_name = [&table.last_owner, origin.as_slice()].concat();
-    let mut gap = frame.check().err().map(|why| Reason::from(why).at(last_line));
+    // No accident takes every signature and leaves the end.
+    let is_stripped = frame.is_closed() && !dropped.contains_key(&Rtype::RRSIG);
+    let gap = frame.check().err().filter(|_| !is_stripped);
+    let mut gap = gap.map(|why| Reason::from(why).at(last_line));
     let built = leaves::build(origin, table, owner_of);
     let (mut zone, remarks) = built.map_err(|fault| gap.take().unwrap_or(fault))?;
     let leaves = Vec::from_iter(zone.trie.iter().map(|(_, value)| value));
@@ -107,11 +113,25 @@ fn build(
     zone.notes.extend(remarks.lowered_ttls.map(Note::LoweredTtls));
     zone.notes.extend(notes::of_orphan_glue(&leaves, draft.apex()));
     zone.notes.extend(notes::of_missing_glue(&leaves));
+    zone.notes.extend((frame.is_changed() && !frame.is_edited()).then_some(Note::ChangedExport));
+    zone.is_as_exported = zone.was_sealed
+        && (frame.is_export() || chain.is_signed())
+        && !frame.is_changed()
+        && !contents.has_relative_server;
 
-    if gap.is_none() && chain.is_signed() && !frame.is_export() && !frame.is_edited() {
-        gap = chain.check(&leaves, frame.ends_in_mid_line().then_some(last_line)).err();
+    let open_entry = (frame.ends_in_mid_line() && !frame.is_closed()).then_some(last_line);
+    let is_signed = chain.is_signed() || open_entry.is_some_and(|line| chain.breaks_off_on(line));
+    if gap.is_none() && is_signed && !frame.is_export() && !frame.is_edited() {
         // An export has each name's glue before its NSEC3 record.
-        if gap.is_none() && !zone.was_sealed {
+        let may_lack_glue = chain.is_among_records && !zone.was_sealed && !frame.is_closed();
+        if chain.ends_before_the_file && !frame.is_closed() && last_name != origin.as_slice() {
+            zone.notes.push(Note::OpenEnd(shown(&last_name)));
+        }
+        match chain.check(&leaves, open_entry) {
+            Ok(has_additions) => zone.is_as_exported &= !has_additions,
+            Err(fault) => gap = Some(fault),
+        }
+        if gap.is_none() && may_lack_glue {
             gap = chain::check_last_glue(&leaves, &last_name, last_line).err();
         }
     }
@@ -121,7 +141,7 @@ fn build(
     });
     let mut unloadable = contents.unloadable.or(remarks.unloadable).or(lame);
     // Rule: every backup can be restored. A cluster at level 6 may hold such records.
-    if let Some(Fault { line, reason }) = unloadable.take_if(|_| zone.was_sealed) {
+    if let Some(Fault { line, reason }) = unloadable.take_if(|_| zone.is_as_exported) {
         zone.notes.push(Note::Unloadable { line, why: reason.to_string() });
     }
     Ok((zone, gap.or(unloadable)))
@@ -179,7 +199,7 @@ pub fn record_data(rtype: Rtype, data: &str) -> Result<Vec<u8>, Reason> {
     let entry = entries.next().map_err(|fault| fault.reason)?;
     let entry = entry.ok_or_else(|| Reason::syntax("there is no data"))?;
     let (mut tokens, mut wire) = (Tokens::new(entry, &root), Vec::new());
-    tokens.allow_mnemonics(rtype);
+    tokens.allow_all_spellings(rtype);
     let Ok(()) = rdata::scan(rtype, &mut tokens)?.compose_canonical_rdata(&mut wire);
     Ok(wire)
 }

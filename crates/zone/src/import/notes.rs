@@ -20,6 +20,9 @@ pub enum Note {
     NewKey,
     KeysWithoutSignatures,
     OptOut,
+    ChangedExport,
+    /// The name of the last record.
+    OpenEnd(String),
     Duplicates(Lines),
     LoweredTtls(Lines),
     /// The first record of an export that any other file would be refused for.
@@ -83,6 +86,15 @@ impl Display for Note {
                 "warning: the file's NSEC3 chain uses opt-out, so it cannot show whether delegations \
                  without a DS are missing: check their number. The new chain has no opt-out",
             ),
+            Self::ChangedExport => f.write_str(
+                "warning: this export was appended to or stripped of its signatures, so its \
+                 checksum does not cover all of it: check the number of delegations",
+            ),
+            Self::OpenEnd(name) => write!(
+                f,
+                "warning: no signature follows the file's last record, so it cannot show whether \
+                 more followed: check that it should end with {name}"
+            ),
             Self::Unloadable { line, why } => {
                 write!(f, "warning: line {line} of this export is kept, and should be corrected: {why}")
             }
@@ -90,9 +102,11 @@ impl Display for Note {
             Self::LoweredTtls(lines) => {
                 write!(f, "warning: records whose TTL was lowered to their RRset's lowest: {lines}")
             }
-Self::MissingGlue { names, first } => write!(f,
-"warning: name servers inside their own delegation that have no glue: {names}, such \
-                 as {first}"),
+            Self::MissingGlue { names, first } => write!(
+                f,
+                "warning: name servers inside their own delegation that have no glue: {names}, \
+                 such as {first}"
+            ),
             Self::OrphanGlue { names, first } => write!(
                 f,
                 "warning: name servers with addresses but no delegation above them (orphan glue): \

@@ -3,7 +3,7 @@
 
 use domain::base::iana::Rtype;
 use domain::base::name::ParsedName;
-use domain::base::rdata::{ComposeRecordData, ParseRecordData};
+use domain::base::rdata::{ComposeRecordData, ParseRecordData, UnknownRecordData};
 use domain::base::scan::{Scan, Scanner};
 use domain::base::{Serial, Ttl};
 use domain::dep::octseq::Parser;
@@ -37,6 +37,11 @@ pub(super) fn scan(rtype: Rtype, tokens: &mut Tokens) -> Result<Data, Reason> {
     let data = match rtype {
         Rtype::SOA if !tokens.is_generic() => scan_soa(tokens)?,
         Rtype::SPF => Data::scan(Rtype::TXT, tokens)?,
+        Rtype::SVCB | Rtype::HTTPS if tokens.takes_all_spellings && !tokens.is_generic() => {
+            let wire = super::svcb::scan(tokens).map_err(|reason| explain(rtype, reason))?;
+            let data = UnknownRecordData::from_octets(rtype, wire);
+            Data::Unknown(data.map_err(|_| Reason::syntax("the record is too long"))?)
+        }
         _ => Data::scan(rtype, tokens).map_err(|reason| explain(rtype, reason))?,
     };
     tokens.expect_end().map(|()| data)

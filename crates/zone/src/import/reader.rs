@@ -33,11 +33,13 @@ pub(super) struct Contents {
     pub unloadable: Option<Fault>,
     /// The line of each NS record at the apex, by its data.
     pub server_lines: BTreeMap<Vec<u8>, u64>,
+    /// Whether one of those has no final dot, as it always has in an export.
+    pub has_relative_server: bool,
     /// Where the last entry starts.
     pub last_line: u64,
 }
 
-/// Whether an algorithm may be given by name.
+/// Whether an algorithm may be given by name, and any SVCB key by number.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Mnemonics {
     Read,
@@ -59,6 +61,7 @@ pub(super) fn read(
         last_ttl: None,
         rdata: Vec::new(),
         is_export: false,
+        has_read_soa: false,
         contents: Contents { last_line: 1, ..Contents::default() },
     };
     let mut entries = Entries::new(input);
@@ -82,6 +85,8 @@ struct Reader<'a> {
     last_ttl: Option<u32>,
     rdata: Vec<u8>,
     is_export: bool,
+    /// The last entry was an SOA record.
+    has_read_soa: bool,
     contents: Contents,
 }
 
@@ -96,6 +101,9 @@ impl Reader<'_> {
             .map_err(|reason| reason.at(entry.line))?;
             self.contents.last_line = entry.line;
             self.is_export = entries.frame.is_export();
+            if std::mem::take(&mut self.has_read_soa) {
+                entries.frame.take_soa();
+            }
         }
         Ok(())
     }
@@ -140,8 +148,9 @@ impl Reader<'_> {
         check_supported(owner, rtype)?;
         names::check(owner, self.apex.len())?;
         if self.mnemonics == Mnemonics::Read {
-            tokens.allow_mnemonics(rtype);
+            tokens.allow_all_spellings(rtype);
         }
+        let starts_with_full_name = tokens.peek().is_some_and(|it| it.text.ends_with(b"."));
         self.rdata.clear();
         rdata::read(rtype, &mut tokens, &mut self.rdata)?;
         if rtype == Rtype::SOA && self.last_ttl.or(self.default_ttl).is_none() {
@@ -154,7 +163,10 @@ impl Reader<'_> {
         }
         if rtype == Rtype::NS && owner.is_empty() {
             contents.server_lines.insert(self.rdata.clone(), line);
+            contents.has_relative_server |= !starts_with_full_name;
         }
+        self.has_read_soa = rtype == Rtype::SOA;
+        contents.chain.take_kept_record();
         contents.table.push(owner, Row { line, rtype, ttl, rdata: &self.rdata });
         Ok(())
     }

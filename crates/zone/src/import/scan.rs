@@ -24,11 +24,13 @@ pub(super) struct Tokens<'a> {
     origin: &'a FileName,
     /// Tokens that are mnemonics, by index, with the numbers that are read in their place.
     numbers: [Option<(usize, &'static str)>; 2],
+    /// Whether it also reads what execution, whose reading must never change, refuses.
+    pub takes_all_spellings: bool,
 }
 
 impl<'a> Tokens<'a> {
     pub fn new(entry: &'a Entry, origin: &'a FileName) -> Self {
-        Self { entry, next: 0, origin, numbers: [None; 2] }
+        Self { entry, next: 0, origin, numbers: [None; 2], takes_all_spellings: false }
     }
 
     pub fn peek(&self) -> Option<Token<'a>> {
@@ -42,8 +44,9 @@ impl<'a> Tokens<'a> {
         self.peek().is_some_and(|token| !token.quoted && token.text == b"\\#")
     }
 
-    /// Has the mnemonics in the data that comes next read as their numbers.
-    pub fn allow_mnemonics(&mut self, rtype: Rtype) {
+    /// Lets the data that comes next have algorithms by name, and any SVCB key by number.
+    pub fn allow_all_spellings(&mut self, rtype: Rtype) {
+        self.takes_all_spellings = true;
         let fields = if self.is_generic() { &[] } else { mnemonics::fields(rtype) };
         for (slot, (field, table)) in self.numbers.iter_mut().zip(fields) {
             let index = self.next + field;
@@ -60,6 +63,15 @@ impl<'a> Tokens<'a> {
 
     pub fn expect_end(&self) -> Result<(), Reason> {
         self.peek().map_or(Ok(()), |token| Err(token.invalid("is one field too many")))
+    }
+
+    /// An SVCB parameter, whose value may be a quoted token of its own.
+    pub fn scan_parameter(&mut self) -> Result<Vec<u8>, Reason> {
+        let mut parameter = self.scan_octets()?;
+        if !self.has_space() {
+            parameter.extend(self.scan_octets()?);
+        }
+        Ok(parameter)
     }
 
     /// A TTL or an SOA timer: seconds, or BIND's units as in `1w2d`.
@@ -247,10 +259,7 @@ impl Scanner for Tokens<'_> {
     }
 
     fn scan_svcb_octets(&mut self) -> Result<Vec<u8>, Reason> {
-        let mut parameter = self.scan_octets()?;
-        if !self.has_space() {
-            parameter.extend(self.scan_octets()?);
-        }
+        let parameter = self.scan_parameter()?;
         // The value of `keyN` is in wire form (RFC 9460 section 2.1), and `domain` reads it as text.
         let key = parameter.split(|byte| *byte == b'=').next().unwrap_or_default();
         let number = key.strip_prefix(b"key").and_then(|it| str::from_utf8(it).ok()?.parse().ok());

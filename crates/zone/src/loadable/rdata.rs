@@ -120,7 +120,8 @@ pub(super) fn check(rtype: Rtype, rdata: &[u8]) -> Verdict {
         Rtype::APL => ensure(data.each(prefix)? <= MAX_FIELDS, "it has more than 64 prefixes")?,
         Rtype::IPSECKEY => {
             let kind = data.skip(1)?.u8()?;
-            gateway(kind, data.skip(1)?)?.rest()?;
+            ensure(data.u8()? != 0, "its algorithm says that it has no key")?;
+            gateway(kind, data)?.rest()?;
         }
         Rtype::AMTRELAY => match data.skip(1)?.u8()? & 0x7f {
             kind @ ..=3 => _ = gateway(kind, data)?,

@@ -26,6 +26,11 @@ fn without_comments(text: &str) -> String {
     text.split_inclusive('\n').filter(|line| !line.trim_start().starts_with(';')).collect()
 }
 
+/// As `grep -v` would leave it.
+fn without_lines(text: &str, words: &[&str]) -> String {
+    text.split_inclusive('\n').filter(|line| !words.iter().any(|it| line.contains(it))).collect()
+}
+
 /// `signer` reads the file `zone` and the key `$KEY`, and writes the file `signed`.
 fn signed_by(signer: &str) -> String {
     let dir = tempfile::tempdir().unwrap();
@@ -81,6 +86,67 @@ fn another_signers_file_that_is_cut_at_any_byte_is_refused() {
 }
 
 #[test]
+fn a_transfer_that_dig_printed_is_refused_without_its_end() {
+    let soa = APEX.lines().next().unwrap();
+    let heading = |words| format!("\n; <<>> DiG 9.18.49 <<>> @192.0.2.1 {words}\n");
+    let with_more_glue = signed_by("ldns-signzone -f signed zone $KEY") + "b.zz A 192.0.2.200\n";
+    for (words, records) in [("axfr quill.", zone()), ("quill -t AXFR", with_more_glue)] {
+        assert_every_cut_is_refused(&format!("{}{records}{soa}", heading(words)));
+    }
+    assert_every_cut_is_refused(&(heading("quill axfr +onesoa") + &zone() + ";; XFR size:"));
+    assert_whole(&(heading("quill axfr +onesoa +noall +answer") + &zone()));
+    assert_whole(&(heading("quill any") + &zone()));
+}
+
+#[test]
+fn a_whole_file_may_end_with_a_delegation_that_has_no_glue() {
+    let signer = "echo 'zzz NS a.zzz' >> zone && dnssec-signzone -n 1 -S -z -f signed -o quill.";
+    let knots =
+        format!(";; Zone dump (Knot DNS)\n{};; Written 1", signed_by(&format!("{signer} zone")));
+    for text in [signed_by(&format!("{signer} -3 - zone")), knots] {
+        assert_eq!(import(text).unwrap().delegations, 4);
+    }
+}
+
+#[test]
+fn records_may_be_appended_to_a_whole_file() {
+    let more = format!("new 9 NS a.example.\nnew 9 DS 1 15 2 {:064}\n@ 9 MX 1 a.example.\n", 0);
+    let by_bind = signed_by("dnssec-signzone -n 1 -S -z -3 ab -f signed -o quill. zone");
+    for text in [exported(), without_comments(&exported()), by_bind] {
+        assert_eq!(import(text + &more).unwrap().delegations, 4);
+    }
+    let text = exported();
+    assert!(import(text.clone() + &text[..text.find("plain.").unwrap()]).is_err());
+}
+
+#[test]
+fn an_export_may_be_sorted_or_stripped_of_its_signatures() {
+    for text in [exported(), without_comments(&exported())] {
+        let mut lines = Vec::from_iter(text.split_inclusive('\n'));
+        lines.sort_unstable();
+        assert_whole(&lines.concat());
+        assert_whole(&without_lines(&text, &["RRSIG"]));
+        assert_whole(&without_lines(&text, &["RRSIG", "NSEC3", "DNSKEY", "_seal"]));
+    }
+    let stripped = without_lines(&exported(), &["RRSIG"]);
+    for len in 0..stripped.rfind(';').unwrap() {
+        assert!(import(&stripped[..len]).is_err(), "{len}");
+    }
+}
+
+#[test]
+fn an_edit_brings_nothing_unloadable_into_an_export() {
+    for text in [exported(), without_comments(&exported())] {
+        let without_dot = text.replace("NS\ta.nic.quill.", "NS\ta.nic.quill");
+        for edited in [without_dot, text + "x 9 SSHFP 1 1 abcd\n"] {
+            assert!(import(&edited).is_err(), "{edited}");
+            let error = import(edited + "; septet: edited\n").err().unwrap().to_string();
+            assert!(error.contains("would not load"), "{error}");
+        }
+    }
+}
+
+#[test]
 fn in_any_order_the_loss_of_a_signed_rrset_a_link_or_a_signature_shows() {
     let by_bind = |chain| {
         signed_by(&format!("dnssec-signzone -n 1 -S -z {chain} -O full -f signed -o quill. zone"))
@@ -104,17 +170,25 @@ fn in_any_order_the_loss_of_a_signed_rrset_a_link_or_a_signature_shows() {
 fn known_bug_374_a_signed_file_that_has_lost_only_a_second_glue_record_is_taken() {
     let cut = signed_by("ldns-signzone -f signed zone $KEY");
     assert!(import(format!("{cut}b.zz.quill. 3600 AAAA 2001:db8::1\n")).is_ok());
-    assert!(import(cut).is_ok());
+    let notes = import(cut).unwrap().notes;
+    assert!(notes.iter().any(|note| note.to_string().contains("should end with b.zz.quill.")));
+}
+
+#[test]
+fn a_file_that_is_cut_within_its_first_signature_is_refused() {
+    let signature = " SOA 13 1 3600 20300101000000 20200101000000 1 quill. AAAA";
+    for len in 0..signature.len() {
+        assert!(import(format!("{APEX}@ RRSIG{}", &signature[..len])).is_err(), "{len}");
+    }
 }
 
 #[test]
 fn whoever_edits_an_export_is_told_how_to_have_it_taken() {
     let text = exported();
-    let without =
-        |text: &str| text.split_inclusive('\n').filter(|it| !it.starts_with("plain.")).collect();
+    let without = |text: &str| without_lines(text, &["plain."]);
     for edited in [
         text.replace("192.0.2.100", "192.0.2.101"),
-        format!("{text}new NS a.example.\n"),
+        format!("{}new NS a.example.\n", without(&text)),
         without(&text),
         without(&without_comments(&text)),
     ] {

@@ -144,5 +144,15 @@ fn people_may_write_mnemonics_and_execution_reads_as_it_always_has() {
         );
         assert!(is_taken(Rtype::DS, &words) && executed(Rtype::DS, &words).is_err());
     }
+    for data in ["1 . key99=x", "1 . key3=53"] {
+        assert!(is_taken(Rtype::SVCB, data) && executed(Rtype::SVCB, data).is_err());
+    }
     assert!(executed(Rtype::TLSA, "3 1 1").is_ok());
+}
+
+/// Knot loads this, and can then never write its zone file.
+#[test]
+fn an_ipseckey_has_no_key_without_an_algorithm() {
+    assert!(is_taken(Rtype::IPSECKEY, "\\# 6 0a0002010203"));
+    assert!(!is_taken(Rtype::IPSECKEY, "\\# 6 0a0000010203"));
 }
