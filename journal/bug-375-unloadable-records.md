@@ -32,6 +32,9 @@ They were made by someone who did not write it.
 | Attempt | Result |
 |---|---|
 | Knot loaded the 32,000 records and could not write its zone file. They were bisected by type, with `knotc zone-flush`. | **An IPSECKEY with algorithm 0 and a key.** It is now refused. Knot wrote every other type, and read its own files again. |
-| An export in which someone drops the final dot of an apex NS, or appends a bad SSHFP | **Both were signed**, by the exception that lets every backup be restored. That now holds only for an export with no sign of an edit. An export by `9c93cd50` has no checksum, so other changes within its lines still get only the warning. |
+| An export in which someone drops the final dot of an apex NS, or appends a bad SSHFP | **Both were signed**, by the exception that lets every backup be restored. So was any file with a `_seal` record. To look for signs of an edit was not enough, since an export by `9c93cd50` has no checksum. The exception now also verifies the seal, and every RRset outside the delegations. |
 | SVCB with `key99`, and with `key7`, which is how BIND and Knot write `dohpath` | **Both were refused.** `domain` leaves the digit 9 out of its keys. The import and `propose` now read the parameters themselves, and execution reads as before. |
 | By reading: a registrar deletes the delegation that holds the address of an apex NS | Refused already, as `CoversNameServer`. |
+| Orders at level 7: a bad SSHFP, 101 addresses, an apex NS with no address, also with `--unchecked`, and deleting that address | All were refused. |
+| At level 6, a proposal of an apex NS with no address | **It passed.** A preview now also tries the rules of level 7. Without a preview, level 6 still takes it. |
+| At level 6, a proposal file with a bad SSHFP, as `9c93cd50` writes it | **`approve` said that the log would refuse it, and approved it.** Level 6 signs it. `approve` and `submit` now refuse. |

@@ -41,3 +41,19 @@ A lock is a flag in an entry for a delegated name, which `View::step` would then
 
 An update that creates a name makes one more hash and one more lookup in the books. The block that raises the level reads the whole zone twice at most. Neither was measured.
 A name of the registry's now becomes free only by one more order, `move --to-nobody`.
+
+## Attempts to break the fix
+
+They were made by someone who did not write it.
+
+| Attempt | Result |
+|---|---|
+| Delete the TXT of `reg`, which has `www.reg` below it | **Any registrar could register `login.reg`.** |
+| Delete the TXT of `co`, and then the last delegation below it | **Any registrar could register `co`.** |
+| Import `held A`, where `held` is another delegation's name server | **The name was blocked,** and `move` refused it. It is now the registry's, or the listed registrar's. |
+| Orphan glue two labels down, beside a delegation | Its name could be delegated. |
+| Orphan glue at `ns1.lone.net`, with nothing else below `net` | The first registrar gets `net`, and not `lone.net`. The zone file cannot tell which is meant. A line in the owners file can. |
+
+A name now gets its entry whenever its last records go. The hosts that were below it before are not listed, since that would take a pass over the zone during execution, and in every preview.
+So the name can be delegated or given to a registrar only if the leaves' counts of children show the list to be whole. To open `co` for registrations now takes `move --to-nobody`.
+The first version of that check panicked on a name with no entry, which the random test found.

@@ -24,3 +24,12 @@ A move is not bound to the name's records. A registrar could otherwise dodge a s
 **Tests.** `ledger/tests/main/previews.rs`, and `a_proposal_keeps_what_it_leaves_out_and_is_refused_if_it_could_not_take_effect`.
 
 **Cost.** `propose` waits 3 s for a silent site, twice if it keeps an option. Without sites it needs `--ttl`. An order that depends on one that is not submitted yet needs `--unchecked`, and is bound to nothing, like every order at level 6.
+
+## Attempts to break the fix
+
+They were made by someone who did not write it.
+
+- Without `--ttl`, the SOA and an address whose name was typed in upper case kept their TTLs.
+- A proposal with unloadable data was shown as one that the log would refuse, without its records, and level 6 would have signed them. See [bug 375](bug-375-unloadable-records.md).
+- Only the deletion of NS records said that the name stays the registry's. Now every deletion does.
+- For bug 387: a move to an unknown registrar, a card that is in use, a TTL of 4,000,000,000 and an unknown level are refused at `propose`. `raise-level` to the present level is refused only at `submit`, and changes nothing.

@@ -20,7 +20,8 @@ pub(crate) struct Entry {
     name: Vec<u8>,
     /// None if the name is only above others.
     pub owner: Option<Owner>,
-    /// Includes each name at or below it that has records.
+    /// The names at or below it that have records, but for those that had them before it got this
+    /// entry by losing its own. Only a pass over the whole zone could find those.
     pub hosts: BTreeSet<Vec<u8>>,
     /// How many names below it have an owner and no delegation.
     pub below: u32,
@@ -48,7 +49,19 @@ impl Entry {
         books.put(key(name.as_slice()), stays.then(|| books::encode(&entry)));
     }
 
-    /// All records at and below the name.
+    /// Whether [`Self::hosts`] leaves nothing out. Only then can the name be delegated.
+    pub fn lists_all(&self, zone: &Draft) -> bool {
+        let hosts = Vec::from_iter(
+            self.hosts.iter().chain(self.owner.map(|_| &self.name)).map(|it| to_name(it)),
+        );
+        let names = hosts.iter().flat_map(Name::iter_suffixes);
+        let names = BTreeSet::from_iter(names.filter(|it| it.len() >= self.name.len()));
+        let leaves = Vec::from_iter(names.iter().filter_map(|it| zone.leaf(it.as_slice())));
+        let children: usize = leaves.iter().map(|leaf| leaf.children() as usize).sum();
+        children == leaves.len().saturating_sub(1)
+    }
+
+    /// The records of its hosts.
     pub fn records(&self, zone: &Draft) -> Vec<Record> {
         let records = |host: &Vec<u8>| match zone.find(&to_name(host)) {
             Place::Registry(records) => records,

@@ -191,6 +191,11 @@ impl Owners {
             && !source.skips_a_name.load(Ordering::Relaxed);
         let evidence = match (unlisted, self.unused()) {
             _ if !frame.is_export() && !is_old_export => return Ok(()),
+            _ if frame.is_export()
+                && (frame.is_changed() || zone.was_sealed && !zone.is_as_exported) =>
+            {
+                return Ok(());
+            }
             (1.., _) => {
                 format!("it is from an export, and lacks {unlisted} of the zone's delegations")
             }
@@ -272,8 +277,22 @@ mod tests {
             assert!(is_taken(text) && is_taken(&text.replace('\n', "\r\n")));
             assert_eq!((0..text.len() - 1).find(|len| is_taken(&text[..*len])), None);
         }
+        let (longer, owners) =
+            ([&zone[..], b"new 9 NS a.\n"].concat(), read(&framed, Strangers::Admit).unwrap());
+        import::from_text(&longer[..], "zone", &origin, &owners, Flaws::Refuse).unwrap();
         assert!(is_taken(lines[1]), "a file that a person wrote need not list every name");
         assert!(is_taken(&format!("{}; septet: edited\n", lines[0])));
+    }
+
+    #[test]
+    fn a_name_that_is_itself_orphan_glue_is_a_registrars_only_if_it_is_listed() {
+        let (origin, owners) =
+            ("quill.".parse().unwrap(), read("held r2", Strangers::Refuse).unwrap());
+        let text =
+            "@ 9 SOA a. b. 1 1 1 1 1\n@ NS a.\nx NS held\nx NS ns\nheld AAAA ::1\nns AAAA ::1";
+        let zone = septet_zone::import::import(&origin, "", text.as_bytes(), |_| Owner(1)).unwrap();
+        let found = crate::undelegated::find(&origin, &zone, &owners);
+        assert_eq!(Vec::from_iter(found.iter().map(|it| it.owner)), [Owner(2), Owner::REGISTRY]);
     }
 
     #[test]

@@ -12,12 +12,17 @@ use std::collections::BTreeSet;
 pub(crate) fn find(origin: &Name, zone: &Imported, owners: &Owners) -> Vec<Undelegated> {
     let draft = Draft::new(origin.clone(), zone.trie.clone());
     let hosts = hosts_by_name(draft.leaves());
+    // An export lists each registrar's names, so what it leaves out is the registry's own data.
+    let default_owner = if zone.was_sealed { Owner::REGISTRY } else { Owner(1) };
+    let mut unlisted = above_orphan_glue(|| draft.leaves(), default_owner);
+    let has_orphan_glue: BTreeSet<&Name> = unlisted.iter().map(|it| &it.name).collect();
+
     let mut found = owners.take_unused(|name, owner, is_explicit| {
         names::check(&name.as_slice()[..name.len() - origin.len()], origin.len()).ok()?;
         let hosts = match (draft.find(&name), hosts.get(&name)) {
             (Place::EmptyNonTerminal, Some(hosts)) => hosts.clone(),
             // The line may only be left over from a name that was deleted.
-            _ if !is_explicit => return None,
+            _ if !is_explicit && !has_orphan_glue.contains(&name) => return None,
             (_, Some(hosts)) => hosts.clone(),
             (Place::Absent, None) => BTreeSet::new(),
             (Place::Registry(_) | Place::EmptyNonTerminal, None)
@@ -32,9 +37,6 @@ pub(crate) fn find(origin: &Name, zone: &Imported, owners: &Owners) -> Vec<Undel
         Some(Undelegated { name, owner, hosts })
     });
 
-    // An export lists each registrar's names, so what it leaves out is the registry's own data.
-    let default_owner = if zone.was_sealed { Owner::REGISTRY } else { Owner(1) };
-    let mut unlisted = above_orphan_glue(|| draft.leaves(), default_owner);
     let taken: BTreeSet<Name> = found.iter().flat_map(|it| it.name.iter_suffixes()).collect();
     unlisted.retain(|it| !taken.contains(&it.name));
     found.extend(unlisted);

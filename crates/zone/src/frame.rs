@@ -122,7 +122,7 @@ impl Frame {
     }
 
     /// Whether it says that it was edited, or differs from its checksum.
-    pub(crate) fn is_changed(&self) -> bool {
+    pub fn is_changed(&self) -> bool {
         let differs = |line: &Vec<u8>| *line != self.sum.closing_line().as_bytes();
         self.is_edited || self.closing_line.as_ref().is_some_and(differs)
     }

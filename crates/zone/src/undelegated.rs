@@ -84,16 +84,16 @@ pub fn hosts_by_name<'a>(leaves: impl Iterator<Item = Leaf<'a>>) -> BTreeMap<Nam
     found
 }
 
-/// The highest names that have no records, and below them only addresses, of which a delegation
-/// uses one and the apex none. If all of them are used the name is `registrar`'s. Otherwise it may
-/// be a name such as `nic`, and is the registry's.
+/// The highest names at and below which there are only addresses, of which a delegation uses one
+/// and the apex none. If all of them are below it and used, the name is `registrar`'s. Otherwise it
+/// may be a name such as `nic` or `ns`, and is the registry's.
 pub fn above_orphan_glue<'a, I: Iterator<Item = Leaf<'a>>>(
     leaves: impl Fn() -> I,
     registrar: Owner,
 ) -> Vec<Undelegated> {
     let all = hosts_by_name(leaves());
     let is_highest = |name: &Name| name.parent().is_some_and(|parent| !all.contains_key(&parent));
-    let highest = || all.iter().filter(|(name, hosts)| is_highest(name) && !hosts.contains(*name));
+    let highest = || all.iter().filter(|(name, _)| is_highest(name));
     let hosts: BTreeSet<&[u8]> =
         highest().flat_map(|(_, hosts)| hosts).map(|it| it.as_slice()).collect();
     let (mut of_apex, mut used) = (BTreeSet::new(), BTreeSet::new());
@@ -105,7 +105,8 @@ pub fn above_orphan_glue<'a, I: Iterator<Item = Leaf<'a>>>(
     let judge = |(name, hosts): (&Name, &BTreeSet<Name>)| {
         let count =
             |set: &BTreeSet<&[u8]>| hosts.iter().filter(|it| set.contains(it.as_slice())).count();
-        let owner = if count(&used) == hosts.len() { registrar } else { Owner::REGISTRY };
+        let is_only_glue = count(&used) == hosts.len() && !hosts.contains(name);
+        let owner = if is_only_glue { registrar } else { Owner::REGISTRY };
         (count(&used) > 0 && count(&of_apex) == 0).then(|| Undelegated {
             name: name.clone(),
             owner,

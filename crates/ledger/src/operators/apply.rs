@@ -72,8 +72,12 @@ impl Office<'_> {
             Action::Disown { name } => {
                 let name = books::parse_name(name).ok_or(Objection::Invalid)?;
                 let entry = Entry::read(self.books, name.as_slice());
-                let is_bare = entry.owner.is_some() && entry.records(self.zone).is_empty();
-                Objection::NotUndelegated.unless(is_bare)?;
+                let records = entry.records(self.zone);
+                // Nobody can register a name such as `co`. This opens it for new names below it.
+                let is_above_others = records.iter().all(|record| record.name != name)
+                    && !(entry.lists_all(self.zone) && records.iter().all(records::is_address));
+                Objection::NotUndelegated
+                    .unless(entry.owner.is_some() && (records.is_empty() || is_above_others))?;
                 undelegated::set_owner(self.books, &name, self.zone.origin(), None);
                 self.note(mandate, &name, Change::Deleted);
             }
@@ -178,7 +182,9 @@ impl Office<'_> {
             }
             (_, Some(from)) => {
                 let records = entry.records(self.zone);
-                let is_delegable = entry.below == 0 && records.iter().all(records::is_address);
+                let is_delegable = entry.below == 0
+                    && entry.lists_all(self.zone)
+                    && records.iter().all(records::is_address);
                 Objection::NotDelegable.unless(is_delegable || owner == Owner::REGISTRY)?;
                 undelegated::set_owner(self.books, name, self.zone.origin(), Some(owner));
                 (from, records)

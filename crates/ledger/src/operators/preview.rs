@@ -5,7 +5,7 @@
 //! week may pass before the order is submitted.
 
 use super::{Action, Decision, Mandate, Objection, Office, Proposal, is_key, records::Rrset};
-use crate::{Cluster, Level, Quota, SiteCard, State, books, undelegated::Entry};
+use crate::{Cluster, Level, Progress, Quota, SiteCard, State, books, undelegated::Entry};
 use borsh::{BorshDeserialize, BorshSerialize, de::EnumExt, io};
 use domain::base::iana::Rtype;
 use septet_zone::{
@@ -64,14 +64,23 @@ pub struct Preview {
 impl Preview {
     /// Tries `action` on a copy of `state`, as if it had all its approvals.
     pub fn of(cluster: &Cluster, state: &State, action: Action) -> Self {
-        let level = state.progress.level;
+        let mut preview = Self::at(state.progress.level, cluster, state, action.clone());
+        // Level 6 would sign what other servers cannot load.
+        if preview.level < Level::V7 && matches!(action, Action::SetRecords { .. }) {
+            preview.decision =
+                preview.decision.and(Self::at(Level::V7, cluster, state, action).decision);
+        }
+        preview
+    }
+
+    fn at(level: Level, cluster: &Cluster, state: &State, action: Action) -> Self {
         let mut office = Office {
             cluster,
             zone: &mut Draft::new(cluster.origin.clone(), state.zone.clone()),
             books: &mut Overlay::new(state.books.clone()),
             affairs: &mut state.affairs.clone(),
             time_ms: state.progress.time_ms,
-            progress: &mut { state.progress },
+            progress: &mut Progress { level, ..state.progress },
             next_level: &mut { level },
         };
         let prior = office.prior(action.plain());

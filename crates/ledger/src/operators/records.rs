@@ -104,7 +104,10 @@ impl Office<'_> {
                 (cut, true, delegation.records)
             }
             _ if is_ns && entry.below > 0 => return Err(Objection::NotDelegable),
-            _ if is_ns && entry.owner.is_some() => (name, true, entry.records(self.zone)),
+            _ if is_ns && entry.owner.is_some() => {
+                Objection::NotDelegable.unless(entry.lists_all(self.zone))?;
+                (name, true, entry.records(self.zone))
+            }
             Place::Registry(records) => (name, false, records),
             Place::EmptyNonTerminal => (name, false, Vec::new()),
             Place::Absent => (name, is_ns, Vec::new()),
@@ -126,10 +129,10 @@ impl Office<'_> {
         if is_cut {
             return undelegated::rewrite(self.books, self.zone, leaf, Owner::REGISTRY, records);
         }
+        let is_gone = records.is_empty();
         self.zone.set_records(leaf, records);
         undelegated::note_host(self.books, self.zone, leaf);
-        // A name with others below it, such as `co`, cannot be registered, and must stay open.
-        let (origin, is_gone) = (self.zone.origin(), self.zone.leaf(leaf.as_slice()).is_none());
+        let origin = self.zone.origin();
         if is_gone && !undelegated::is_covered(self.books, leaf, origin) {
             undelegated::set_owner(self.books, leaf, origin, Some(Owner::REGISTRY));
         }

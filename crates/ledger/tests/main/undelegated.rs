@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use septet_client::script;
 use septet_ledger::{
     Level, Outcome,
-    operators::{Action, Decision, Objection},
+    operators::{Action, Decision, Objection, Preview},
     testing::Log,
     undelegated,
     update::Refusal,
@@ -78,6 +78,45 @@ fn a_name_of_the_registrys_stays_so_without_records_from_level_7_on() {
 }
 
 #[test]
+fn a_name_of_the_registrys_with_others_below_it_stays_so_too() {
+    let mut log = Log::serving(1, 0);
+    delegate(&mut log, "x.co.quill.").unwrap();
+    set(&mut log, "co.quill.", "TXT", &["text"]).unwrap();
+    set(&mut log, "co.quill.", "TXT", &[]).unwrap();
+    assert_eq!(delegate(&mut log, "y.co.quill."), Err(Refusal::RegistryName));
+    assert_eq!(set(&mut log, "co.quill.", "NS", &["ns.example."]), Err(Objection::NotDelegable));
+    assert_eq!(give(&mut log, "co.quill.", Some("r1")), Err(Objection::NotDelegable));
+    send(&mut log, &["delete x.co.quill."]).unwrap();
+    assert_eq!(delegate(&mut log, "co.quill."), Err(Refusal::RegistryName));
+
+    set(&mut log, "z.co.quill.", "NS", &["ns.example."]).unwrap();
+    disown(&mut log, "co.quill.").unwrap();
+    delegate(&mut log, "y.co.quill.").unwrap();
+}
+
+#[test]
+fn orphan_glue_at_a_name_itself_does_not_block_it() {
+    let mut log = Log::serving_at(Level::V6, 1, 1);
+    set(&mut log, "held.quill.", "A", &["192.0.2.1"]).unwrap();
+    send(&mut log, &["add d0.quill. 60 NS held.quill."]).unwrap();
+    order(&mut log, Action::RaiseLevel { level: Level::V7, without: Vec::new() }).unwrap();
+    give(&mut log, "held.quill.", Some("r1")).unwrap();
+    delegate(&mut log, "held.quill.").unwrap();
+}
+
+#[test]
+fn at_level_6_a_preview_objects_to_what_other_servers_would_not_load() {
+    let log = Log::serving_at(Level::V6, 1, 0);
+    let (name, rtype, data) = ("quill.".into(), "NS".into(), vec!["b.nic.quill.".into()]);
+    let preview =
+        Preview::of(&log.cluster, log.state(), Action::SetRecords { name, rtype, ttl: 9, data });
+    assert_eq!(
+        (preview.level, preview.decision),
+        (Level::V6, Err(Objection::ServerWithoutAddress))
+    );
+}
+
+#[test]
 fn glue_outlasts_its_delegation_and_returns_to_it() {
     let mut log = Log::serving(1, 1);
     send(&mut log, &["add ns1.d0.quill. 70 A 192.0.2.1", "add d0.quill. 80 AAAA ::1"]).unwrap();
@@ -139,6 +178,8 @@ fn random_orders_and_updates_keep_the_zone_and_the_owners_consistent() {
         ["a.quill.", "b.a.quill.", "c.a.quill.", "d.b.a.quill.", "e.d.b.a.quill."];
     for seed in 0..8 {
         let (mut log, mut rng) = (Log::serving(seed, 0), Xoshiro256PlusPlus::seed_from_u64(seed));
+        // Each name that got its entry by losing its records, with each host that it then had.
+        let mut unlisted = Vec::new();
         for _ in 0..250 {
             let (at, before) = (NAMES[rng.random_range(0..NAMES.len())], all(&log));
             let (log, step) = (&mut log, rng.random_range(0..13));
@@ -161,12 +202,18 @@ fn random_orders_and_updates_keep_the_zone_and_the_owners_consistent() {
             assert!(
                 step > 2 || before.iter().filter(|it| it.owner == Owner::REGISTRY).all(is_kept)
             );
-            check_leaves(log, &after);
+            let has_entry = |all: &[Undelegated], top: &Name| all.iter().any(|it| it.name == *top);
+            if matches!(step, 5 | 7 | 8) && !has_entry(&before, &name(at)) {
+                let hosts = NAMES.iter().filter(|it| find(log, it) != Place::Absent);
+                unlisted.extend(hosts.map(|host| (name(at), name(host))));
+            }
+            unlisted.retain(|(top, _)| has_entry(&after, top));
+            check_leaves(log, &after, &unlisted);
         }
     }
 }
 
-fn check_leaves(log: &Log, undelegated: &[Undelegated]) {
+fn check_leaves(log: &Log, undelegated: &[Undelegated], unlisted: &[(Name, Name)]) {
     let leaves = log.state().zone.iter().map(|(_, value)| Leaf::new(value));
     let leaves = Vec::from_iter(
         leaves.map(|it| (Name::from_octets(it.name().to_vec().into()).unwrap(), it)),
@@ -177,7 +224,12 @@ fn check_leaves(log: &Log, undelegated: &[Undelegated]) {
         assert!(if children == 0 { !leaf.is_empty_non_terminal() } else { !leaf.is_delegation() });
         assert!(leaf.is_delegation() || leaf.rrsets().all(|it| it.signature().is_some()));
         for above in undelegated.iter().filter(|it| name.ends_with(&it.name)) {
-            assert!(leaf.is_empty_non_terminal() || above.hosts.contains(name), "{name}");
+            let is_older = above.owner == Owner::REGISTRY
+                && unlisted.contains(&(above.name.clone(), name.clone()));
+            assert!(
+                leaf.is_empty_non_terminal() || above.hosts.contains(name) || is_older,
+                "{name}"
+            );
         }
         assert!(!leaf.is_delegation() || undelegated.iter().all(|it| !it.name.ends_with(name)));
     }

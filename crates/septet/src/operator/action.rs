@@ -166,7 +166,6 @@ impl Wish {
                 let ttl = ttl.unwrap_or(DEFAULT_TTL_S);
                 let read = |data: &String| typed_record(origin, &name, ttl, rtype, data);
                 let records = data.iter().map(read).collect::<Result<Vec<_>, _>>()?;
-                septet_zone::loadable::check_counts(&records)?;
                 let data = records.iter().map(septet_zone::rdata_text).collect();
                 Action::SetRecords { name: text(&name), rtype: rtype.to_string(), ttl, data }
             }

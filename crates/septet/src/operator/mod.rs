@@ -198,6 +198,7 @@ fn submit(cluster: &Cluster, sites: &Path, file: &Path, timeout: Duration) -> Re
     let (key, is_void) = (sites.zone_key()?, || format!("{} is void", file.display()));
     ensure!(mandate.proposal.cluster == cluster.id, "it is for another cluster's genesis file");
     mandate.check_time(now_s()).with_context(is_void)?;
+    propose::check_offline(cluster, mandate.proposal.action.plain())?;
     show(cluster, &mandate.proposal);
     raise_level::check_order(cluster, &sites, &mandate.proposal.action)?;
     let approved = roster::fetch(cluster, &sites)

@@ -1,6 +1,6 @@
 //! What is checked before anyone is asked to approve an order.
 
-use super::action::Wish;
+use super::{action::Wish, words};
 use crate::{process::note, roster};
 use anyhow::{Context, Result, bail, ensure};
 use septet_client::operators::preview;
@@ -76,7 +76,7 @@ impl Inquiry {
     }
 }
 
-/// Fails if the genesis file alone shows that `action` could never take effect.
+/// Fails if the genesis file alone shows that `action` could never take effect, or must not.
 pub(super) fn check_offline(cluster: &Cluster, action: &Action) -> Result<()> {
     let (count, operators) = (cluster.genesis.sites.len(), &cluster.genesis.operators);
     match action {
@@ -96,7 +96,11 @@ pub(super) fn check_offline(cluster: &Cluster, action: &Action) -> Result<()> {
         "with its approvals the order would have over {} bytes",
         Mandate::MAX_BYTES
     );
-    action.check_form(&cluster.origin).context(REFUSED)
+    action.check_form(&cluster.origin).context(REFUSED)?;
+    if let Action::SetRecords { name, rtype, ttl, data } = action {
+        words::records(&cluster.origin, name, rtype, *ttl, data)?;
+    }
+    Ok(())
 }
 
 /// `action`, bound to what it replaces if the cluster's level permits that.
@@ -120,4 +124,24 @@ fn bind(cluster: &Cluster, action: Action, preview: Preview) -> Result<Action> {
         Some(prior) => Action::IfUnchanged { prior, order: action.into() },
         None => action,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use septet_ledger::testing::Log;
+
+    /// A person or an older release may have written it, and level 6 would sign it.
+    #[test]
+    fn an_order_that_other_servers_would_not_load_is_refused_whoever_proposed_it() {
+        let cluster = Log::new(1, 0).cluster;
+        let addresses = |count| Vec::from_iter((0..count).map(|i| format!("192.0.2.{i}")));
+        let orders =
+            [("A", addresses(100)), ("A", addresses(101)), ("SSHFP", vec!["1 1 abcd".into()])];
+        let verdicts = orders.map(|(rtype, data)| {
+            let (name, rtype) = ("x.quill.".into(), rtype.into());
+            check_offline(&cluster, &Action::SetRecords { name, rtype, ttl: 9, data }).is_ok()
+        });
+        assert_eq!(verdicts, [true, false, false]);
+    }
 }

@@ -13,11 +13,17 @@ use septet_ledger::{
     Cluster, Quota, SiteCard,
     operators::{Action, Operator, Prior},
 };
-use septet_zone::{Name, import::typed_record, rdata_text};
+use septet_zone::{Name, import::typed_record, loadable, rdata_text};
 
 /// The records of an order, one a line. Its file may have been written by hand, so its text is
-/// never shown in their place.
-fn records(origin: &Name, name: &str, rtype: &str, ttl: u32, data: &[String]) -> Result<String> {
+/// never shown in their place. Fails if other servers would not load them.
+pub(super) fn records(
+    origin: &Name,
+    name: &str,
+    rtype: &str,
+    ttl: u32,
+    data: &[String],
+) -> Result<String> {
     let name = import::parse_name(name)?;
     let rtype: Rtype = rtype.parse().ok().context("that is no record type")?;
     let owner = printable(&name.fmt_with_dot().to_string());
@@ -25,8 +31,10 @@ fn records(origin: &Name, name: &str, rtype: &str, ttl: u32, data: &[String]) ->
         [] => format!("delete the {rtype} records of {owner}"),
         _ => format!("make these the only {rtype} records of {owner}"),
     };
-    for data in data {
-        let data = rdata_text(&typed_record(origin, &name, ttl, rtype, data)?);
+    let records = data.iter().map(|data| typed_record(origin, &name, ttl, rtype, data));
+    let records = records.collect::<Result<Vec<_>, _>>()?;
+    loadable::check_counts(&records)?;
+    for data in records.iter().map(rdata_text) {
         words += &format!("\n    {owner} {ttl} IN {rtype} {data}");
     }
     if rtype == Rtype::SOA {
@@ -39,6 +47,9 @@ fn records(origin: &Name, name: &str, rtype: &str, ttl: u32, data: &[String]) ->
             }
             _ => "\n    the addresses at and below it are then its glue",
         };
+    }
+    if rtype != Rtype::NS && name != *origin && data.is_empty() {
+        words += "\n    from level 7 on it stays the registry's, even with no records";
     }
     Ok(words)
 }
@@ -56,7 +67,9 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
                 printable(&condition(prior))
             );
         }
-        Action::Disown { name } => format!("let any registrar register {}", as_read(name)),
+        Action::Disown { name } => {
+            format!("let any registrar register {} or names below it", as_read(name))
+        }
         Action::AddRegistrar(new) => format!("admit, and give to registrar {}", keyed(new)),
         Action::ChangeKey(new) => format!("void the old key, and give to {}", keyed(new)),
         Action::Suspend { registrar } => format!("suspend registrar {registrar}"),

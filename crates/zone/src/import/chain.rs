@@ -245,7 +245,7 @@ impl Chain {
 }
 
 /// The apex's leaf also has an NSEC3PARAM that the import has added.
-fn types_in_file(leaf: Leaf<'_>) -> impl Iterator<Item = Rtype> {
+pub(super) fn types_in_file(leaf: Leaf<'_>) -> impl Iterator<Item = Rtype> {
     leaf.rrsets().map(|rrset| rrset.rtype).filter(|rtype| *rtype != Rtype::NSEC3PARAM)
 }
 

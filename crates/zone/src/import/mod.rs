@@ -14,6 +14,7 @@ mod notes;
 mod rdata;
 mod reader;
 mod scan;
+mod signatures;
 mod svcb;
 mod table;
 
@@ -114,10 +115,8 @@ fn build(
     zone.notes.extend(notes::of_orphan_glue(&leaves, draft.apex()));
     zone.notes.extend(notes::of_missing_glue(&leaves));
     zone.notes.extend((frame.is_changed() && !frame.is_edited()).then_some(Note::ChangedExport));
-    zone.is_as_exported = zone.was_sealed
-        && (frame.is_export() || chain.is_signed())
-        && !frame.is_changed()
-        && !contents.has_relative_server;
+    zone.is_as_exported =
+        zone.was_sealed && (frame.is_export() || chain.is_signed()) && !frame.is_changed();
 
     let open_entry = (frame.ends_in_mid_line() && !frame.is_closed()).then_some(last_line);
     let is_signed = chain.is_signed() || open_entry.is_some_and(|line| chain.breaks_off_on(line));
@@ -141,7 +140,9 @@ fn build(
     });
     let mut unloadable = contents.unloadable.or(remarks.unloadable).or(lame);
     // Rule: every backup can be restored. A cluster at level 6 may hold such records.
-    if let Some(Fault { line, reason }) = unloadable.take_if(|_| zone.is_as_exported) {
+    let is_backup =
+        || zone.is_as_exported && contents.signatures.cover(&draft, &leaves, frame.is_export());
+    if let Some(Fault { line, reason }) = unloadable.take_if(|_| is_backup()) {
         zone.notes.push(Note::Unloadable { line, why: reason.to_string() });
     }
     Ok((zone, gap.or(unloadable)))

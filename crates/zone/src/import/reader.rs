@@ -12,6 +12,7 @@ use domain::base::scan::Scanner;
 use super::chain::Chain;
 use super::entry::{Entries, Entry};
 use super::scan::{FileName, Tokens};
+use super::signatures::Signatures;
 use super::table::{Row, Table, labels};
 use super::{Fault, Reason, rdata};
 use crate::frame::Frame;
@@ -33,8 +34,7 @@ pub(super) struct Contents {
     pub unloadable: Option<Fault>,
     /// The line of each NS record at the apex, by its data.
     pub server_lines: BTreeMap<Vec<u8>, u64>,
-    /// Whether one of those has no final dot, as it always has in an export.
-    pub has_relative_server: bool,
+    pub signatures: Signatures,
     /// Where the last entry starts.
     pub last_line: u64,
 }
@@ -135,6 +135,7 @@ impl Reader<'_> {
         let (contents, line) = (&mut self.contents, entry.line);
         if is_leftover(owner, rtype) {
             *contents.dropped.entry(rtype).or_default() += 1;
+            contents.signatures.take(owner, self.apex, rtype, tokens.clone());
             if !self.is_export {
                 contents.chain.take(
                     &[owner, self.apex.as_slice()].concat(),
@@ -150,7 +151,6 @@ impl Reader<'_> {
         if self.mnemonics == Mnemonics::Read {
             tokens.allow_all_spellings(rtype);
         }
-        let starts_with_full_name = tokens.peek().is_some_and(|it| it.text.ends_with(b"."));
         self.rdata.clear();
         rdata::read(rtype, &mut tokens, &mut self.rdata)?;
         if rtype == Rtype::SOA && self.last_ttl.or(self.default_ttl).is_none() {
@@ -163,7 +163,6 @@ impl Reader<'_> {
         }
         if rtype == Rtype::NS && owner.is_empty() {
             contents.server_lines.insert(self.rdata.clone(), line);
-            contents.has_relative_server |= !starts_with_full_name;
         }
         self.has_read_soa = rtype == Rtype::SOA;
         contents.chain.take_kept_record();

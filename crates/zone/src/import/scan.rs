@@ -17,6 +17,7 @@ pub(super) type FileName = domain::base::Name<Vec<u8>>;
 /// RFC 2181 section 8.
 const MAX_TTL_S: u64 = i32::MAX as u64;
 
+#[derive(Clone)]
 pub(super) struct Tokens<'a> {
     entry: &'a Entry,
     next: usize,

@@ -138,12 +138,27 @@ fn an_export_may_be_sorted_or_stripped_of_its_signatures() {
 fn an_edit_brings_nothing_unloadable_into_an_export() {
     for text in [exported(), without_comments(&exported())] {
         let without_dot = text.replace("NS\ta.nic.quill.", "NS\ta.nic.quill");
-        for edited in [without_dot, text + "x 9 SSHFP 1 1 abcd\n"] {
+        let renamed = text.replace("NS\ta.nic.quill.", "NS\tb.nic.quill.");
+        for edited in [without_dot, renamed, text + "x 9 SSHFP 1 1 abcd\n"] {
             assert!(import(&edited).is_err(), "{edited}");
             let error = import(edited + "; septet: edited\n").err().unwrap().to_string();
             assert!(error.contains("would not load"), "{error}");
         }
     }
+}
+
+#[test]
+fn unloadable_data_is_restored_only_as_a_cluster_has_signed_it() {
+    let flawed = zone() + "x SSHFP 1 1 abcd\n";
+    let with_glue = zone() + &String::from_iter((0..101).map(|i| format!("c.zz A 192.0.2.{i}\n")));
+    let exported = |text: &str| export(&origin(), &signer().sign_zone(&origin(), text));
+    for text in [exported(&flawed), without_comments(&exported(&flawed))] {
+        assert!(import(&text).is_ok());
+        assert!(import(text.replace("1 1 ABCD", "1 1 ABCE")).is_err());
+        assert!(import(text + &with_glue).is_err());
+    }
+    assert!(import(exported(&with_glue)).is_ok());
+    assert!(import(flawed + "_seal TXT septet=1\n").is_err());
 }
 
 #[test]
