@@ -18,3 +18,12 @@ Execution must read orders as it always has, so it still refuses them. `propose`
 `people_may_write_mnemonics_and_execution_reads_as_it_always_has`, `a_table_may_be_saved_by_any_spreadsheet`.
 
 **Cost.** The notes take three more passes over the leaves, on all cores. [Bug 374](bug-374-cut-files.md) has the times.
+
+## Attempts to break the fix
+
+They were made by someone who did not write it.
+
+- **378.** Orphan glue at a name itself still blocked that name. [Bug 376](bug-376-names-without-records.md) has that and two other shapes.
+- **382.** Mnemonics for the algorithm and the digest worked in a zone file and in an order.
+- **389.** UTF-16 with tabs, a byte order mark, Windows-1252, carriage returns alone, a blank first line and no last newline were read.
+  **Quotes after a comma and a space were refused, and the message blamed the order of the rows.** Single quotes and Excel's first line `sep=;` were refused too. All three are now read.

@@ -22,3 +22,17 @@ The flag is in the hashed part, so a hostile site cannot abridge another leaf. T
 
 **Cost.** A guard's referral lacks the optional addresses that lie in such a leaf. The sites' own answers have them. Guards of earlier releases reject these proofs.
 The whole leaf is rewritten when it or its NSEC3 link changes, and its glue is searched linearly. Those costs were not measured. Like any delegation with over 52 addresses, it can lose glue by an update but gain none.
+
+## Attempts to break the fix
+
+They were made by someone who did not write it.
+
+None succeeded.
+
+| How | Attempt | Result |
+|---|---|---|
+| Reading | A hostile site shows other bytes, a shorter start, or hashes that read as glue | BLAKE3's chunk counters fix the place of the shown part, and its length is a constant. The leaf's own records and one more take under 15,800 of its 16,364 bytes, so the guard never reads on into the hashes. |
+| Reading | It shows a large leaf whole, or abridges a small one, to choose what glue the guard gives | The hashed flag decides the form, so each leaf has one. |
+| Running | A registrar grows a delegation past 19,000 bytes, so that a guard of `9c93cd50` cannot prove it | The update is refused, and that guard goes on answering. |
+| Running | A large delegation adopts a host from the hidden part as its name server | The guard gives its addresses. |
+| Running | A guard of `9c93cd50` on a zone that was imported with a large leaf | SERVFAIL for that delegation and for those that use its hosts, and answers for others. The changelog says that such a zone needs new guards. |

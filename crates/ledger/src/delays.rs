@@ -117,6 +117,8 @@ impl FromStr for Delays {
     type Err = InvalidGenesis;
 
     fn from_str(text: &str) -> Result<Self, InvalidGenesis> {
+        // Excel may name the separator on a first line of its own.
+        let text = text.strip_prefix("sep=").and_then(|rest| rest.get(1..)).unwrap_or(text);
         // Of equally wide headings the last wins, since only a comma can also be part of a number.
         let readings = [b',', b';', b'\t'].map(|separator| filled_rows(text, separator));
         let widest = readings.into_iter().max_by_key(|rows| rows.first().map(|row| row.1.len()));
@@ -159,7 +161,9 @@ fn filled_rows(text: &str, separator: u8) -> Vec<(u64, Vec<String>)> {
     let mut format = csv::ReaderBuilder::new();
     format.delimiter(separator).has_headers(false).flexible(true).trim(csv::Trim::All);
     let rows = format.from_reader(text.as_bytes()).into_records().flatten().map(|row| {
-        let mut cells = Vec::from_iter(row.iter().map(String::from));
+        // `csv` leaves single quotes, and double ones that follow a space.
+        let mut cells =
+            Vec::from_iter(row.iter().map(|it| it.trim_matches(['"', '\'']).to_owned()));
         while cells.pop_if(|cell| cell.is_empty()).is_some() {}
         (row.position().map_or(1, csv::Position::line), cells)
     });
@@ -220,6 +224,8 @@ mod tests {
         let expected = Delays::from_fn(2, |_, _| 10);
         for text in [
             "site;a;b\na;0;9,2\nb;8;0",
+            "sep=;\r\nsite;a;b\na;0;9,2\nb;8;0",
+            "\"site\", \"a\", \"b\"\n\"a\", \"0\", \"9.2\"\n'b', '8', '0'",
             "\ta, TX\tb\r\na, TX\t0\t9.2\r\nb\t8\t0\r\n",
             "\"site\",\"a; TX\",\"b\",\n\"a; TX\",\"0\",\"9.2\",\nb,8,0,\n,,,\n",
         ] {
