@@ -64,6 +64,3 @@ differ from the survivor's own, and the height must be above its testimony's. Se
 
 **What has no fix.** Updates of which no copy is left or named are lost. Survivors that all missed a founding find it only if they are given its genesis file or a folder.
 A running site hands over only what it has sealed. If the successor was founded without a late survivor's last updates, the two histories cannot be merged: the successor's is kept, with a warning.
-
-**An attempt to break the second fix**, by reading only, and by someone who did not write it, found nothing. It followed a named serial that is behind, ahead of and 2³¹ away from the estate's,
-the order in which folders and sites are taken, and a site that claims more than it hands over.
