@@ -17,12 +17,13 @@ compared with its own parent, and only then rebased on the fixes that had landed
 | Step | Parent | Random seeds | Aimed crashes | Scripted runs | Different |
 |---|---|--:|--:|--:|--:|
 | `protocol`, and the replica's folders (65395d0b) | 4a75099c | 48 | 25 | 0 | 0 |
-| `follower`, and no `Shared` (4cac51f9) | b1929b44 | 68 | 25 | 9 | 0 |
+| `follower`, and no `Shared` (4cac51f9) | b1929b44 | 68 | 25 | 26 | 0 |
 | The last import cycles, and new names for types | 4cac51f9 | 12 | 0 | 0 | 0 |
 
-The aimed crashes are every thousandth case. The scripted runs are six plans with two hostile sites, and three scenes
-with stepped clocks and power cuts. Three things were not compared: the scenes that only tests play, `process/`, which
-the simulator hardly runs, and what was merged in each rebase. The second step had conflicts in twelve files.
+The aimed crashes are every thousandth case. The scripted runs are six plans with two hostile sites, three scenes with
+stepped clocks and power cuts, and the 17 runs of ten tests about outages, handovers and stolen keys. Three things were
+not compared: the other tests' scenes, `process/`, which the simulator hardly runs,
+and what was merged in each rebase. The second step had conflicts in twelve files.
 
 ## Options
 
