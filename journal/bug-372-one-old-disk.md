@@ -14,7 +14,7 @@ Two first versions failed. The replica looked for its lease only every 100 ms, a
 And the fourth pledge had to be of a site that had not lost votes, which left three rebooted sites dark beside four restored ones that had caught up.
 
 **Tests.** `one_old_disk_makes_no_wrong_answer_whichever_sites_are_down` puts all 4,096 states of the other six sites through the real count.
-`one_old_disk_makes_no_wrong_answer_and_three_sound_ones_serve` plays the scene in the simulator, with and without witnesses, and `survivors_without_a_witness_serve_after_the_command_that_status_names` runs the command.
+`one_old_disk_makes_no_wrong_answer_and_three_sound_ones_serve` plays the scene in the simulator, with and without witnesses, and `survivors_without_a_witness_serve_after_the_command_that_status_names` runs the command. The first two fail without the rule.
 
 **Cost.** Three survivors without witnesses on disk refuse after one of them reboots. Beside two liars that doubt everything, three honest sites of which one is unconfirmed refuse too.
 Two old disks without witnesses can still make a wrong answer, and so can one that went back by less than its witness trails.

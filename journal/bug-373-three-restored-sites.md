@@ -9,7 +9,7 @@ sites that have all lost votes pledged once they had heard each other, `serve_st
 The same witness keeps the restored sites of [bug 23](bug-23-restored-quorum.md) from voting, and those of [bug 24](bug-24-three-old-disks.md) from rejoining behind their own votes.
 
 **Tests.** `restored_sites_with_witnesses_lose_no_saved_update` in the simulator, where every site of every seed now has a witness, and a replica that finds itself unfit without damage fails the run.
-`sites_that_are_all_restored_neither_vote_nor_answer_nor_testify` on real processes. The older tests of rollbacks delete the restored sites' witnesses first, and assert what they did before.
+`sites_that_are_all_restored_neither_vote_nor_answer_nor_testify` on real processes. The first fails without the comparison or the limit on pledges, and the second without that on `serve_stale`. The older tests of rollbacks delete the restored sites' witnesses first, and assert what they did before.
 
 The model of the rejoin has no marks, since they only forbid more, and a witness is one more mark. So it is unchanged.
 

@@ -30,6 +30,11 @@ Only the last was built. The others were rejected by argument.
 - **The warden reads the file before each write.** If it finds more than it wrote, the volume has come late or the machine was restored with its memory, and it starts its replicas again.
 - **A site that has withdrawn counts the steps of the rescue,** since it has no votes.
 
+## Attempts to break it
+
+By the model that wrote it, on real processes: all seven sites restored to incarnations that had been replaced, their own folders then put back, and witnesses that hang under updates and at a start.
+Those held, except that `site check` passed a file that could not be read. Reading found that a lease which came before the check of the votes would have erased the finding. Both are mended.
+
 ## The default
 
 A real site has no default, because a witness that is restored with the site is worse than none: it confirms the old disk. Only the administrator knows

@@ -144,7 +144,9 @@ impl Survivor {
         let Some(cluster) = folder.displaced_cluster() else { return Self::open(dir) };
         let file = folder.genesis_file();
         warn!("{} has changed, and the last one that worked is used: restore it", file.display());
-        Ok(Self { config: Config::load_or_last_good(&folder)?, folder, cluster: cluster.into() })
+        let config = Config::load_or_last_good(&folder)?;
+        let survivor = Self { config, folder, cluster: cluster.into() };
+        survivor.check_steps().map(|()| survivor)
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

@@ -55,6 +55,7 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
         }
         store_testimony(&survivor, losses)?;
         folder.withdraw()?;
+        survivor.note_step();
     }
     let path = survivor.path(TESTIMONY);
     let mut stored =

@@ -58,6 +58,7 @@ impl WitnessFile {
     pub(crate) fn check(&self) -> Result<()> {
         self.in_time(|file| {
             file.check_place()?;
+            file.read()?;
             let probe = file.path.with_extension(format!("probe-{}", std::process::id()));
             files::write(&probe, [FORMAT])?;
             Ok(fs::remove_file(probe)?)

@@ -78,6 +78,8 @@ impl Witness {
         let mut state = self.state();
         if std::mem::replace(known, found.clone()) != found {
             state.has_news |= state.record.catch_up_with(found.unwrap_or_default());
+            // It may be changing still, so it is read once more before it is overwritten.
+            return place;
         }
         let record = state.record.clone();
         drop(state);

@@ -125,6 +125,7 @@ fn a_witness_that_hangs_holds_nothing_up_and_is_heard_when_it_answers() {
     fs::hard_link(&pipe, file.path()).unwrap();
     let silent_writer = fs::File::options().read(true).write(true).open(pipe).unwrap();
     let witness = Witness::start(Some(file.clone()));
+    assert!(file.check().unwrap_err().to_string().contains("does not respond"));
     let restored = Watermark { round: (0, 3), ..record.watermark(1).unwrap().clone() };
     witness.with(|record| record.note(1, restored));
 

@@ -55,6 +55,11 @@ fn sites_that_are_all_restored_neither_vote_nor_answer_nor_testify() {
     let [old, sound] = [1, 2].map(withdraw);
     assert!(String::from_utf8_lossy(&old.stderr).contains("is an old copy"), "{old:?}");
     assert!(!old.status.success() && sound.status.success(), "{sound:?}");
+
+    // As a snapshot from just before the withdrawal, which lacks no vote.
+    shell(&cluster, 2, "rm -rf rescue warden/withdrawn warden/rescue-steps ../testimony-2");
+    let again = withdraw(2);
+    assert!(String::from_utf8_lossy(&again.stderr).contains("a step of its rescue"), "{again:?}");
 }
 
 #[test]

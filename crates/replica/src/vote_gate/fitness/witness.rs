@@ -26,6 +26,8 @@ const MAX_LAG_BLOCKS: u64 = 16;
 pub struct Witnessed {
     watermark: Mutex<Option<Watermark>>,
     disk: Watched<DiskState>,
+    /// Rule: this outlasts a lease, which brings no vote back.
+    lost: Mutex<Mark>,
 }
 
 impl Witnessed {
@@ -40,11 +42,7 @@ impl Witnessed {
 
     /// What the disk had reached, if it has been found to lack some of that.
     pub fn lost(&self) -> Mark {
-        let watermark = self.watermark.lock().clone().filter(|_| self.disk() == DiskState::Old);
-        let Some(Watermark { round: (epoch, view), stored, .. }) = watermark else {
-            return Mark::default();
-        };
-        Mark { epoch, view, height: stored.height() }
+        *self.lost.lock()
     }
 
     /// A lease takes every version that a quorum has fenced, and so every saved update.
@@ -95,6 +93,7 @@ impl VoteGate {
             && own.height.saturating_sub(theirs.height) > MAX_LAG_BLOCKS;
         if watermark.is_beyond((own.height, stored_epoch), (epoch, last_view.unwrap_or(0))) {
             tracing::warn!(theirs.height, own.height, "its witness remembers more than its disk");
+            *witnessed.lost.lock() = Mark { epoch, view: watermark.round.1, height: theirs.height };
             witnessed.disk.set(DiskState::Old);
             self.rejoining.lock().is_contradicted = true;
         } else if watermark.disk == DiskState::Confirmed && !has_lagged {
