@@ -54,3 +54,30 @@ Replaying old blocks needs their signatures, and the test has no key. It assembl
 Comparing replies byte for byte with recorded ones does not work, since a running cluster seals every 2 s. The test has its own frozen copy of the layouts instead, which must fit the old reply and the new.
 
 The fixtures found one fault at once: the stricter import refused an old export that held a record which BIND cannot load. An export is now restored with a warning.
+
+## An attempt to break it
+
+By a model that wrote none of this.
+
+**Bug 404: a site that lacked the level could panic in an outage.** It finds a raise among its unsealed blocks by checking the approvals against the sealed roster.
+So it overlooked one whose approver had become an operator after the seal, and went on to execute the next block. It now also stops at any block that has led to an unknown level, and gives no pledge.
+`nothing_is_executed_after_an_unsealed_raise_to_an_unknown_level` panicked without that. Ignoring the approvals would be simpler, but a hostile leader could then keep such sites from pledging.
+
+Two ways to that panic remain, both found by reading, and neither gives a wrong answer. A rescue under the old release ends there, with the advice to install a newer one.
+So does a replica, if a hostile leader puts the change of the operator and the raise into one block, or into blocks that are not final yet.
+
+**Bug 405: with four sites, the documented steps darkened the zone.** The first two have no witnesses yet, so [they refuse](bug-372-one-old-disk.md), and the other two were then restarted.
+Status named `confirm-disk`, and both served within a second of it. The guide now has that step. With seven and ten sites the first group is f + 2, and served.
+
+**Denials between the steps.** In three of three runs with seven sites under updates, the serial was in doubt. Each upgraded site gave its own older SOA, from the old release's journal. The three old sites gave none.
+The guide now says so.
+
+**Execution at level 6, and stored encodings.** The changes to orders, updates, leaves and the import were read against commit 9c93cd50, and no difference was found. The two releases were not run against each other on random orders.
+
+| Suspect | Why it holds |
+|---|---|
+| Updates and `move` look for names without a delegation at every level | The books have none before level 7, and the import attaches none for a genesis of format 6 |
+| Large delegations get a new flag, and other limits for updates | Level 6 never stored a delegation of that size |
+| `set-records` shares the zone file's reader | Execution still refuses mnemonics, and ignores the new checks below level 7 |
+| A raise inside `IfUnchanged` passes the voters' check of the level | It has no prior value, so execution refuses it |
+| Images and testimonies have recent SOAs | Those are optional, and under no seal |

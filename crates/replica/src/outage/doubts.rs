@@ -123,7 +123,10 @@ impl Branches {
         let last_uses = last_uses(&blocks);
         for (place, held) in blocks.into_iter().enumerate() {
             let Held { block, digest, .. } = &**held;
-            let follows = |it: &Progress| (it.digest, it.epoch) == (block.parent, block.epoch);
+            let follows = |it: &Progress| {
+                (it.digest, it.epoch) == (block.parent, block.epoch)
+                    && cluster.knows(it.level).is_ok()
+            };
             let parent = rehearsed.get_mut(&block.parent).filter(|it| follows(&it.progress));
             let outcome = match (earlier.remove(digest), parent.map(|it| &mut it.rehearsal)) {
                 (_, None) if !follows(root.progress()) => continue,
@@ -146,6 +149,13 @@ impl Branches {
         }
         self.blocks.keys().filter_map(|(_, digest)| rehearsed.get(digest)?.change.clone()).collect()
     }
+}
+
+/// A block that has led to a level which this release does not know. [`Branches::of`] overlooks one
+/// whose approvers became operators after the seal. It counts as missing too.
+pub(super) fn unknown_raise(cluster: &Cluster, rehearsed: &Rehearsed) -> Option<Hash> {
+    let mut outcomes = rehearsed.values().map(|it| &it.progress);
+    outcomes.find(|it| cluster.knows(it.level).is_err()).map(|it| it.digest)
 }
 
 /// One branch after the other, and at each fork the largest last. A fork's ledger then waits only
@@ -191,8 +201,10 @@ fn last_uses(blocks: &[&Arc<Held>]) -> BTreeMap<Hash, usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use ed25519_dalek::SigningKey;
     use septet_ledger::{
-        Block,
+        Block, Level,
+        operators::{Action, Operator},
         testing::{Log, registrar_key},
         update::sign,
     };
@@ -258,6 +270,32 @@ mod tests {
             branches.changes(&log.cluster, sealed, &mut Rehearsed::new()).len()
         };
         assert_eq!([last.time_ms + 60_000, 0, u64::MAX].map(versions_after), [1, 0, 0]);
+    }
+
+    /// The sealed roster does not know the key of one of the order's two approvers.
+    #[test]
+    fn nothing_is_executed_after_an_unsealed_raise_to_an_unknown_level() {
+        let (mut log, key) = (Log::serving(1, 0), SigningKey::from_bytes(&[9; 32]));
+        let (sealed, first) = (log.versions.last().unwrap().0.clone(), log.blocks.len());
+        let operator = Operator { name: "o1".into(), public_key: key.verifying_key().to_bytes() };
+        let raise = Action::RaiseLevel { level: Level(Level::NEWEST.0 + 1), without: Vec::new() };
+        for action in [Action::ChangeOperator(operator), raise] {
+            let mut mandate = log.mandate(action);
+            mandate.approve(&key);
+            if log.blocks.len() > first {
+                mandate.approvals.remove(0);
+            }
+            log.append(|block| block.mandates.push(mandate));
+        }
+        let (last, digest) = (log.blocks.last().unwrap().block(), log.state().progress.digest);
+        assert!(!log.cluster.is_outgrown_by(last, &sealed.state().affairs.roster));
+        let next = Block { height: last.height + 1, parent: digest, ..last.clone() };
+        let blocks = log.blocks[first..].iter().map(|it| it.block().clone()).chain([next]);
+        let held = blocks.map(|block| Held::new(block.into()));
+        let blocks = held.map(|it| ((it.block.height, it.digest), it)).collect();
+        let (branches, mut rehearsed) = (Branches { blocks, missing: None }, Rehearsed::new());
+        branches.changes(&log.cluster, &sealed, &mut rehearsed);
+        assert_eq!(unknown_raise(&log.cluster, &rehearsed), Some(digest));
     }
 
     /// An update that delegates a name of one label.

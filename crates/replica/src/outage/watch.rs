@@ -1,6 +1,6 @@
 //! A replica's part: while it cannot vouch, it asks for pledges, and has one ready for others.
 
-use super::doubts::{Borrowed, Branches, Outcome, Rehearsed};
+use super::doubts::{Borrowed, Branches, Outcome, Rehearsed, unknown_raise};
 use crate::{consensus::Blocks, secrets::Keyring, vote_gate::VoteGate, votes::Finalizations};
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
@@ -571,7 +571,7 @@ impl Watcher {
             });
             *own = Some(Own { blocks: digests, rehearsed, encoded: Encoded::of(&doubts), doubts });
         }
-        branches.missing
+        branches.missing.or_else(|| unknown_raise(&self.node.cluster, &own.as_ref()?.rehearsed))
     }
 
     /// That of `head`, unless an earlier run has noted a later one.
