@@ -31,6 +31,7 @@ A withdrawn site cannot use the rule for `serve_stale`, under which two liars am
 
 The simulator's scenes are in `lab/src/sim/rescue`, and are run by `leftovers::`. They use real replicas, standbys, a renewal and a re-founded cluster. Sites return after one, two and three withdrawals, and after a founding,
 where they learn of it from a relay, from new sites at old addresses, or from the new sites' calls. The rescue's files are not simulated.
+With the rule switched off, all of them fail but the one in which a stand-in only follows and serves. `known_bug_371_sites_that_stay_cut_off_after_a_founding_refuse` is what remains.
 `outage::stale::tests` has the rule alone. `a_lost_history_darkens_nothing_and_hides_no_seal_of_the_present_one` replaces the expected failure `known_bug_127_a_survivor_believes_a_lost_history`.
 
 ## Cost

@@ -34,6 +34,12 @@ fn sites_that_return_after_a_founding_at_other_addresses_are_told_of_it() {
 }
 
 #[test]
+#[should_panic(expected = "site 4 fails at Refuses")]
+fn known_bug_371_sites_that_stay_cut_off_after_a_founding_refuse() {
+    assert_eq!(rescue::never_return(0).violation, None);
+}
+
+#[test]
 fn a_survivor_that_has_not_settled_refuses_just_what_another_has_sealed() {
     expect_no_violation(rescue::survivors_that_are_behind);
 }

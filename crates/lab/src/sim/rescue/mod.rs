@@ -50,6 +50,8 @@ scenes! {
     return_to_new_sites: |world| founding(world, Told::ByNewSites);
     /// The same, but all new sites have other addresses.
     return_to_nobody_they_know: |world| founding(world, Told::ByCalls);
+    /// They stay cut off.
+    never_return: |world| founding(world, Told::Never);
     /// Two survivors lack updates that the third has. The first reaches only the second.
     survivors_that_are_behind: |world| behind(world, false);
     /// The third shows its seal, and withholds the version.
@@ -81,6 +83,7 @@ enum Told {
     ByRelay,
     ByNewSites,
     ByCalls,
+    Never,
 }
 
 /// The lost sites were only cut off. Three pledge to each other, and the fourth stands in.
@@ -119,7 +122,7 @@ async fn founding(world: &World, told: Told) -> Result<()> {
     let serves = || new_sites.iter().any(|it| it.replica.status().state == Phase::Serving);
     until(world, "the successor", serves).await?;
     match told {
-        Told::Throughout => {}
+        Told::Throughout | Told::Never => {}
         Told::ByCalls => steps::call_predecessors(world, &base, &new_sites),
         Told::ByRelay => cut(world, &[3], &[4], Duration::ZERO),
         Told::ByNewSites => cut(world, &SURVIVORS, &LOST, Duration::ZERO),
