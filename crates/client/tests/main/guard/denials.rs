@@ -92,3 +92,13 @@ async fn after_a_loss_of_power_it_shows_no_soa_until_the_sites_have_vouched_for_
     doubt(&stage, 12);
     assert_eq!(serial_in_denial(&start(&stage, folder.path()).await).await, Some(12));
 }
+
+/// Only the sites that were lost had sealed serial 11.
+#[tokio::test]
+async fn a_restarted_guard_shows_no_soa_below_one_that_it_has_passed_on() {
+    let (stage, folder) = (Stage::new(&SITES), tempfile::tempdir().unwrap());
+    SITES.into_iter().for_each(|site| stage.show(site, in_outage(version(11, 10), true)));
+    assert_eq!(serial(&start(&stage, folder.path()).await).await, Marked(11));
+    doubt(&stage, 10);
+    assert_eq!(serial_in_denial(&start(&stage, folder.path()).await).await, None);
+}
