@@ -14,3 +14,17 @@ To hold the queries until it knows would break the promise that none waits for o
 **Refused connections.** A site whose process has ended refuses them, which no delay can feign. But a reset bears no signature. Whoever can put packets on the path can forge one, and a firewall that is being reloaded may send one.
 The asker hears the same whether four sites have died or those resets are false. In the second run the four go on saving updates with two hostile sites, whose pledges and its own would be enough at once.
 So a moment of false resets would do what now takes a cut of 2 s. That would trade refusals for stale answers, and it was not built.
+
+## What resolvers make of it
+
+BIND and PowerDNS Recursor ask each server once, and fail the lookup when all have refused. So what counts is whether the survivors' waits add up to the 2.16 s of darkness.
+A site that was cut off used to hold a query for only 300 ms, which was meant for the busy seconds after an outage. It now holds it for the full 500 ms, until it has served in the outage.
+[docs/serving.md](../docs/serving.md#the-first-seconds-of-an-outage) has the figures. With four sites left and closed ports, `9c93cd50` failed 147 of 250 lookups with each of the two, many of them for [bug 176](bug-176-denials-without-soa.md). The longer wait was not measured by itself.
+
+**The aim of under 2% is missed where the lost sites' ports are closed and sites are 25 ms apart.** Four waits come to 2.1 s, and three to 1.6 s. These were not built:
+
+| Option | Against it |
+|---|---|
+| Hold for 750 ms | It breaks the promise of 500 ms, and the waiting room holds 0.9 s of full load |
+| Send the resolver to TCP after the wait, to wait again | The same, in disguise |
+| Count a site's absence from its last renewal of a lease, not from the first question for a pledge | It would gain 160 ms, which is enough for four survivors. It changes the rule that keeps two hostile sites from feigning an outage, so it needs the models first |

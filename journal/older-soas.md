@@ -42,6 +42,9 @@ Steps in a predecessor's folder are read before they are verified, and the usual
 After a restart of all sites, they pledge to each other a second before they have leases. For the first 3 s of such an outage a denial waits, and gets SERVFAIL after 500 ms.
 A resolver then asks the next site, whereas PowerDNS Recursor takes a denial without an SOA as final. A site that has been serving holds a denial too, but then gives it without an SOA, since [survivors must refuse nothing when an outage ends](bug-92-refusals-at-the-end-of-an-outage.md).
 
+At first a site counted as serving once it had a lease. But on real sites under load the first lease comes about half a second before the log moves. In three restarts, 160 to 222 denials still lacked their SOA, against 1,568 at `9c93cd50`.
+So it counts as serving only once it has vouched for its answers.
+
 ## The guard
 
 A guard is one voice, and its serial must never fall. The first plan was to attach the newest SOA that it had passed on, kept in a file that counts within one boot. But a guard that has given only referrals, or is new, has passed on none.

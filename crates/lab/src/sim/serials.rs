@@ -221,7 +221,8 @@ pub fn young_zone() -> Outcome {
     super::play(0, plot, None, None)
 }
 
-/// Updates stop, and four sites are recovered. Then updates resume, and the other three are lost.
+/// Updates stop, and four sites are recovered. Then updates resume, the other three are lost, and
+/// the four are restarted.
 pub fn after_recoveries() -> Outcome {
     async fn tell(world: &World) -> Result<(), Violation> {
         come_of_age(world).await?;
@@ -232,7 +233,10 @@ pub fn after_recoveries() -> Outcome {
             world.wait_for("a recovery", || is_over() && world.warden(site).is_settled()).await?;
         }
         world.stop.is_near.set(false);
-        lose_at_once(world, 3, 0, |_| {}).await
+        lose_at_once(world, 3, 0, |it| {
+            (4..=7).for_each(|site| it.warden(site).kill(true, it.time.now()))
+        })
+        .await
     }
     super::play(0, Plot::Story(|world| Box::pin(tell(world))), None, None)
 }
@@ -247,6 +251,11 @@ pub fn restart_of_all(seed: u64) -> Outcome {
         world.sites().for_each(|site| blow.cut_power(site, end));
         let ask = |site, step| async move {
             world.time.until(end + STEP * step).await;
+            // Real sites take longer than these to link up, but not to answer on their transfer ports.
+            if let Some(process) = world.warden(site).replica() {
+                process.tap.lose(Some(Arc::new(move |_, _, _: &[u8]| STEP * step < SETTLING / 4)));
+            }
+            world.checkers.borrow_mut().live.disturb(&[]);
             expect_soa(world, site, step % 8, true).await
         };
         try_join_all(world.sites().flat_map(|site| (0..120).map(move |step| ask(site, step))))

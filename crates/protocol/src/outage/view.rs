@@ -2,7 +2,7 @@
 
 use super::Superseded;
 use crate::Timing;
-use septet_server::{Denials, Outage, Served, View};
+use septet_server::{Outage, Served, View};
 use std::sync::Arc;
 
 /// What may be served without a lease.
@@ -36,10 +36,6 @@ impl Conclusion {
         expiry_time_s: Option<u32>,
     ) {
         view.outage = self.outage.clone();
-        // A site that has had a lease has been giving denials, and goes on doing so.
-        if let Some(Outage { denials: Denials::Wait { then_refuse }, .. }) = &mut view.outage {
-            *then_refuse &= view.lease_until.is_zero();
-        }
         view.awaits_pledges = self.awaits_pledges && newest.is_some();
         view.fallback = newest.filter(|_| self.superseded.is_none());
         view.newest_seal_s = expiry_time_s;

@@ -429,6 +429,7 @@ impl Publisher {
         self.outage.set_vouching(!view.cut_off && !leases.has_lapsed());
         let (conclusion, is_new) = self.outage.take_conclusion();
         conclusion.complete(view, newest, self.dates.expiry_time_s());
+        unexposed.stall.keep_giving_denials(view);
         if has_moved
             || is_new
             || gist(view) != published

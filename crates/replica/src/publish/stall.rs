@@ -19,6 +19,7 @@ pub struct Stall {
     steady_at: Duration,
     /// Until then it has lately served in an outage.
     outage_past_at: Duration,
+    has_vouched: bool,
 }
 
 impl Stall {
@@ -34,6 +35,7 @@ impl Stall {
             was_waiting,
             steady_at,
             outage_past_at,
+            has_vouched: false,
         }
     }
 
@@ -57,6 +59,16 @@ impl Stall {
             self.steady_at = self.looked_at + self.timing.unsteady;
         }
         self.looked_at < self.steady_at
+    }
+
+    /// Lets `view` refuse denials for want of an SOA only until this process has first vouched for its
+    /// answers. A site that has been giving denials goes on doing so.
+    pub fn keep_giving_denials(&mut self, view: &mut View) {
+        let has_lease = view.exposed.is_some() && view.lease_until >= self.looked_at;
+        self.has_vouched |= has_lease && !view.cut_off && view.outage.is_none();
+        if let Some(Outage { denials: Denials::Wait { then_refuse }, .. }) = &mut view.outage {
+            *then_refuse &= !self.has_vouched;
+        }
     }
 
     /// Whether it is cut off, and has yet to serve in an outage. Queries then wait for their full time:
@@ -87,6 +99,25 @@ mod tests {
         assert_eq!(first_stall(|tick| (tick, tick.min(20))), Some(31));
         assert_eq!(first_stall(|tick| (tick, tick / 5)), None);
         assert_eq!(first_stall(|_| (7, 7)), None);
+    }
+
+    #[test]
+    fn denials_are_refused_only_until_it_has_first_vouched() {
+        let log = septet_ledger::testing::Log::serving(1, 0);
+        let exposed = septet_protocol::served(&log.cluster, &log.versions.last().unwrap().0);
+        let denials = Denials::Wait { then_refuse: true };
+        let outage = exposed.clone().map(|it| Outage { denials, ..Outage::lasting(it) });
+        let leased = View { exposed, lease_until: Duration::MAX, ..View::default() };
+        let stalled = View { outage, cut_off: true, ..leased.clone() };
+        let mut stall = Stall::new(Timing::new(&Default::default()));
+        let refuses_and_waits_long = [stalled.clone(), leased, stalled].map(|mut view| {
+            stall.keep_giving_denials(&mut view);
+            (
+                view.outage.as_ref().is_some_and(|it| it.denials == denials),
+                stall.awaits_outage(&view),
+            )
+        });
+        assert_eq!(refuses_and_waits_long, [(true, true), (false, false), (false, false)]);
     }
 
     #[test]
