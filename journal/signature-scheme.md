@@ -147,8 +147,8 @@ one at a time, with the test of pinned encodings switched off. Each time some te
 - The test of the moving attacker rules out linear attacks on the real stolen values. It takes
   encryption and discrete logarithms to be hard.
 - Key generation lets the last dealer bias the public key, though not learn or choose it.
-- Arithmetic on shares, seeds and nonces uses only the constant-time operations of
-  `curve25519-dalek`. That was checked by reading, not by measuring.
+- Arithmetic on shares uses only the constant-time operations of `curve25519-dalek`. That was
+  checked by reading, not by measuring. Nonces have [code and tests of their own](signing-cost.md).
 - Secrets are wiped where they are kept. Copies that the compiler or a library leaves on the stack
   are not. Ending the process at each recovery is what removes those.
 - A change to how nonces are derived must also change the hash domain of the batch, in

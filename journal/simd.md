@@ -21,7 +21,8 @@ Microseconds for one signature check, on an AMD EPYC (Zen 4).
 Two signatures at once cost 34 each, and four 17. A single one goes to dalek. The figures for tables, batches and the crate are from a prototype.
 
 `crates/simd` has about 400 lines of arithmetic. The same code decodes the peers' nonce points in round 1 of signing, tests that five lie on one polynomial,
-interpolates R and folds the batch's check. A site's own nonce points and shares are secret, so they stay with dalek, and are now over half of a signature's cost.
+interpolates R and folds the batch's check. A site's own nonce points and shares are secret, so they stayed with dalek, and were then over half of a signature's cost.
+[The nonces have moved since](signing-cost.md).
 
 ## What a mistake would cost
 

@@ -1,8 +1,10 @@
 //! Compares every operation with dalek's, on inputs that are made to be awkward.
 
-use crate::{LANES, Signed, Simd, hash};
+use crate::{LANES, Points, Signed, Simd, hash, nonce};
 use curve25519_dalek::{
-    EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY,
+    EdwardsPoint, Scalar,
+    constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION},
+    edwards::CompressedEdwardsY,
     traits::VartimeMultiscalarMul,
 };
 use sha2::{Digest, Sha512};
@@ -11,6 +13,8 @@ use sha2::{Digest, Sha512};
 /// bytes become some of them as they are, so that a fuzzer can steer towards a rare carry.
 pub fn with_dalek(simd: Simd, input: &[u8]) -> Result<(), &'static str> {
     let mut choices = Choices { literal: input, state: Sha512::digest(input).into() };
+    compare_products(simd, &mut choices.clone())?;
+    compare_nonces(simd, &mut choices.clone())?;
     compare_verdicts(simd, &mut choices)?;
     compare_lists(simd, &mut choices)?;
     compare_hashes(simd, &mut choices)
@@ -33,6 +37,7 @@ fn compare_hashes(simd: Simd, choices: &mut Choices) -> Result<(), &'static str>
 }
 
 /// The input's bytes, and then a hash chain from them.
+#[derive(Clone)]
 struct Choices<'a> {
     literal: &'a [u8],
     state: [u8; 64],
@@ -105,22 +110,81 @@ fn compare_verdicts(simd: Simd, choices: &mut Choices) -> Result<(), &'static st
     agree.then_some(()).ok_or("a signature's verdict")
 }
 
-fn compare_lists(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> {
-    let ensure = |holds: bool, what| holds.then_some(()).ok_or(what);
-    let decode = |bytes: &[u8; 32]| CompressedEdwardsY(*bytes).decompress();
-    let encode = |points: &[EdwardsPoint]| Vec::from_iter(points.iter().map(|it| it.compress().0));
+fn ensure(holds: bool, what: &'static str) -> Result<(), &'static str> {
+    holds.then_some(()).ok_or(what)
+}
 
+fn decode(bytes: &[u8; 32]) -> Option<EdwardsPoint> {
+    CompressedEdwardsY(*bytes).decompress()
+}
+
+fn decode_list(simd: Simd, encoded: &[[u8; 32]]) -> Option<Points> {
+    simd.decompress(&[encoded])?.pop()
+}
+
+fn encode(points: &[EdwardsPoint]) -> Vec<[u8; 32]> {
+    points.iter().map(|it| it.compress().0).collect()
+}
+
+pub(crate) fn signed_scalar(value: i64) -> Scalar {
+    Scalar::from(value.max(0).unsigned_abs()) - Scalar::from(value.min(0).unsigned_abs())
+}
+
+/// Compares with a sum in which each term is reduced.
+fn compare_nonces(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> {
+    let (input, count) = (choices.bytes(), choices.below(90));
+    let term = |_| (choices.bytes::<32>(), i16::from_le_bytes(choices.bytes()));
+    let (seeds, weights): (Vec<_>, Vec<_>) = (0..count).map(term).unzip();
+    let reduced = |(seed, weight): (_, &i16)| {
+        let halves = [0, 1].map(|half| hash::keyed(seed, [&[half], &input]));
+        let wide = std::array::from_fn(|at| halves[at / 32][at % 32]);
+        Scalar::from_bytes_mod_order_wide(&wide) * signed_scalar((*weight).into())
+    };
+    let sum: Scalar = seeds.iter().zip(&weights).map(reduced).sum();
+    let derive = |simd| nonce::derive(simd, &seeds, &weights, &input);
+    ensure([None, Some(simd)].map(derive) == [sum; 2], "a nonce")
+}
+
+fn compare_products(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> {
+    let mut scalars = Vec::from_iter((0..=choices.below(LANES + 2)).map(|_| choices.scalar()));
+    let stray = decode(&choices.encoding()).unwrap_or(ED25519_BASEPOINT_POINT);
+    let (other, factor) = (EdwardsPoint::mul_base(&choices.scalar()), choices.scalar());
+    let (base, products) =
+        (simd.fixed_base(&stray), Vec::from_iter(scalars.iter().map(|it| it * stray)));
+    let (points, mut encoded) = base.times_each(&scalars);
+    ensure(encoded == encode(&products), "a product")?;
+
+    let sum = simd.sum_of_products([(&base, &scalars[0]), (&simd.fixed_base(&other), &factor)]);
+    let expected = decode_list(simd, &encode(&[products[0] + factor * other]));
+    ensure(expected.is_some_and(|it| it.equals(&sum)), "a sum of products")?;
+
+    let (at, byte, bit) =
+        (choices.below(scalars.len()), choices.below(40).min(31), choices.below(8));
+    let accepts = base.confirms(&scalars, &points, &encoded);
+    encoded[at][byte] ^= 1 << bit;
+    let notices_bit = !base.confirms(&scalars, &points, &encoded);
+    encoded[at][byte] ^= 1 << bit;
+    scalars[at] = -scalars[at];
+    let notices_scalar =
+        base.confirms(&scalars, &points, &encoded) == (scalars[at] * stray == products[at]);
+    ensure(accepts && notices_bit && notices_scalar, "the check of a product")
+}
+
+fn compare_lists(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> {
     let stray = choices.encoding();
-    ensure(simd.decompress(&[stray]).is_some() == decode(&stray).is_some(), "a square root")?;
+    ensure(decode_list(simd, &[stray]).is_some() == decode(&stray).is_some(), "a square root")?;
 
     let len = 1 + choices.below(2 * LANES);
     let mut list = || {
         let on_curve = std::iter::repeat_with(|| choices.encoding())
             .filter_map(|bytes| Some((bytes, decode(&bytes)?)));
-        let (encoded, points): (Vec<_>, Vec<_>) = on_curve.take(len).unzip();
-        simd.decompress(&encoded).map(|list| (list, points)).ok_or("a square root")
+        on_curve.take(len).unzip::<_, _, Vec<_>, Vec<_>>()
     };
-    let [(first, first_points), (second, second_points)] = [list()?, list()?];
+    let [(first, first_points), (second, second_points)] = [list(), list()];
+    let lists = simd.decompress(&[&first, &second, &first]).unwrap_or_default();
+    let [first, second, third] = &lists[..] else { return Err("a square root") };
+    let are_equal = first.equals(second) == (first_points == second_points);
+    ensure(are_equal && first.equals(third), "an equality")?;
     ensure(first.compress() == encode(&first_points), "an encoding")?;
 
     let coefficients = [(); 2].map(|()| i64::from(i16::from_le_bytes(choices.bytes())));
@@ -134,17 +198,17 @@ fn compare_lists(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> 
     let pairs = first_points.iter().zip(&second_points);
     let sums =
         Vec::from_iter(pairs.map(|(a, b)| times(a, coefficients[0]) + times(b, coefficients[1])));
-    let combined = simd.combine(&coefficients, &[&first, &second]);
+    let combined = simd.combine(&coefficients, &[first, second]);
     ensure(combined.compress() == encode(&sums), "a combination")?;
 
-    let torsion = simd.decompress(&encode(&EIGHT_TORSION)).ok_or("a square root")?;
+    let torsion = decode_list(simd, &encode(&EIGHT_TORSION)).ok_or("a square root")?;
     let are_small = combined.are_of_small_order() == sums.iter().all(EdwardsPoint::is_small_order);
     ensure(are_small && torsion.are_of_small_order(), "an order")?;
 
     let weights = Vec::from_iter((0..len).map(|_| u128::from_le_bytes(choices.bytes())));
     let sum =
         EdwardsPoint::vartime_multiscalar_mul(weights.iter().map(|it| Scalar::from(*it)), &sums);
-    ensure(combined.weighted_sum(&weights) == sum.compress().0, "a weighted sum")
+    ensure(combined.weighted_sum(&weights).compress() == encode(&[sum]), "a weighted sum")
 }
 
 #[cfg(test)]
@@ -176,8 +240,8 @@ mod tests {
         let Some(simd) = Simd::detect() else { return };
         let scalars = Vec::from_iter((1..=300_u128).map(|it| u128::MAX / it));
         let points = scalars.iter().map(|it| EdwardsPoint::mul_base(&Scalar::from(*it)));
-        let list = simd.decompress(&Vec::from_iter(points.map(|it| it.compress().0))).unwrap();
+        let list = decode_list(simd, &Vec::from_iter(points.map(|it| it.compress().0))).unwrap();
         let sum: Scalar = scalars.iter().map(|it| Scalar::from(*it) * Scalar::from(*it)).sum();
-        assert_eq!(list.weighted_sum(&scalars), EdwardsPoint::mul_base(&sum).compress().0);
+        assert_eq!(list.weighted_sum(&scalars).compress(), encode(&[EdwardsPoint::mul_base(&sum)]));
     }
 }

@@ -1,6 +1,7 @@
 //! Curve25519 on eight values at once, and BLAKE3 on sixteen, one in each lane of an AVX-512 register.
 //!
-//! **Rule:** only public values come here. Nothing in this crate takes constant time.
+//! **Rule:** secrets go only to [`nonce::derive`] and to the methods of [`FixedBase`]. Those take
+//! constant time, which a test checks instruction by instruction. Nothing else here does.
 //!
 //! **Rule:** every result is the one that `curve25519-dalek` or `blake3` gives, so replicas with and
 //! without these instructions agree. [`compare`] checks that at each start, in the tests and in the
@@ -14,8 +15,9 @@
 mod backend;
 pub mod compare;
 pub mod hash;
+pub mod nonce;
 
-pub use backend::{Points, Simd};
+pub use backend::{FixedBase, Points, Simd};
 
 use ed25519_dalek::{Signature, VerifyingKey};
 use std::sync::LazyLock;
@@ -24,6 +26,8 @@ use std::sync::LazyLock;
 pub const SWITCH: &str = "SEPTET_SIMD";
 /// So many values are calculated at once.
 pub const LANES: usize = 8;
+/// The functions for secrets leave traces on at most so much of the stack, for the caller to clean.
+pub const SECRET_STACK_BYTES: usize = 20 << 10;
 /// Fewer signatures than this are checked faster one by one.
 const MIN_SIGNATURES: usize = 2;
 

@@ -2,8 +2,10 @@
 
 use crate::{
     LANES, Signed,
-    hash::{Hash, Message},
+    hash::{self, Hash, Message},
+    nonce::Block,
 };
+use curve25519_dalek::{EdwardsPoint, Scalar};
 
 /// Cannot be had on this processor.
 #[derive(Clone, Copy, Debug)]
@@ -11,6 +13,9 @@ pub enum Simd {}
 
 /// Cannot be had on this processor.
 pub enum Points {}
+
+/// Cannot be had on this processor.
+pub enum FixedBase {}
 
 #[allow(missing_docs)]
 impl Simd {
@@ -26,7 +31,19 @@ impl Simd {
         match self {}
     }
 
-    pub fn decompress(self, _: &[[u8; 32]]) -> Option<Points> {
+    pub(crate) fn hash_with_each(self, _: &[[u8; 32]], _: &Block) -> [[u32; hash::LANES]; 8] {
+        match self {}
+    }
+
+    pub fn fixed_base(self, _: &EdwardsPoint) -> FixedBase {
+        match self {}
+    }
+
+    pub fn sum_of_products(self, _: [(&FixedBase, &Scalar); 2]) -> Points {
+        match self {}
+    }
+
+    pub fn decompress(self, _: &[&[[u8; 32]]]) -> Option<Vec<Points>> {
         match self {}
     }
 
@@ -36,8 +53,23 @@ impl Simd {
 }
 
 #[allow(missing_docs)]
+impl FixedBase {
+    pub fn times_each(&self, _: &[Scalar]) -> (Points, Vec<[u8; 32]>) {
+        match *self {}
+    }
+
+    pub fn confirms(&self, _: &[Scalar], _: &Points, _: &[[u8; 32]]) -> bool {
+        match *self {}
+    }
+}
+
+#[allow(missing_docs)]
 impl Points {
     pub fn compress(&self) -> Vec<[u8; 32]> {
+        match *self {}
+    }
+
+    pub fn equals(&self, _: &Self) -> bool {
         match *self {}
     }
 
@@ -45,7 +77,7 @@ impl Points {
         match *self {}
     }
 
-    pub fn weighted_sum(&self, _: &[u128]) -> [u8; 32] {
+    pub fn weighted_sum(&self, _: &[u128]) -> Self {
         match *self {}
     }
 }

@@ -13,6 +13,7 @@ pub const SHARING: &str = "septet threshold 1 sharing";
 pub const SEED: &str = "septet threshold 1 seed";
 pub const LINK: &str = "septet threshold 1 link key";
 pub const NONCE: &str = "septet threshold 1 nonce input";
+pub const SECOND_BASE: &str = "septet threshold 1 second base point";
 pub const BATCH: &str = "septet threshold 1 batch";
 pub const ROW: &str = "septet threshold 1 row";
 

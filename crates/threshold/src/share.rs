@@ -6,10 +6,12 @@
 use std::fmt;
 
 use curve25519_dalek::{EdwardsPoint, Scalar};
+use septet_simd::{Simd, nonce};
 use zeroize::Zeroizing;
 
 use crate::poly::{self, Fractions};
 use crate::sharing::compress;
+use crate::sign::KeyTables;
 use crate::{Error, Group, Sharing, hash};
 
 const FORMAT: u8 = 1;
@@ -58,12 +60,16 @@ pub struct Share {
     digest: [u8; 32],
     /// The key at index 0, and each site's share point at its number.
     points: Vec<EdwardsPoint>,
+    /// The encoded key again, for the second calculation of round 2.
+    pub(crate) key_copy: [u8; 32],
+    pub(crate) key_tables: KeyTables,
     pub(crate) fractions: Fractions,
     /// Boxed, so that moving the share does not copy it.
     pub(crate) secret: Box<Zeroizing<Scalar>>,
     /// One for each coalition that this site is outside of.
     seeds: Zeroizing<Vec<[u8; 32]>>,
-    seed_weights: Vec<Scalar>,
+    /// At most 9 * 8 * 7 in size.
+    seed_weights: Vec<i16>,
     /// One for each site, in order.
     link_keys: Zeroizing<Vec<[u8; 32]>>,
 }
@@ -87,11 +93,15 @@ impl Share {
             return Err(Error::Inconsistent(sharing.number));
         }
         let seeds = derive_seeds(sharing, site, summands);
-        let weight = |coalition| poly::scalar(poly::vanishing(coalition, site));
+        let weight = |coalition| {
+            i16::try_from(poly::vanishing(coalition, site)).expect("a group has at most ten sites")
+        };
         Ok(Self {
             site,
             sharing: sharing.clone(),
             digest: sharing.digest(),
+            key_copy: points[0].compress().0,
+            key_tables: KeyTables::default(),
             points,
             fractions,
             secret,
@@ -127,10 +137,12 @@ impl Share {
         messages.iter().map(|message| hash::public(hash::NONCE, &(&self.digest, message))).collect()
     }
 
-    /// This site's value on the nonce polynomial for one input.
-    pub(crate) fn nonce(&self, input: &[u8; 32]) -> Scalar {
-        let terms = self.seeds.iter().zip(&self.seed_weights);
-        terms.map(|(seed, weight)| pseudorandom(seed, input) * weight).sum()
+    /// This site's value on the nonce polynomial of each input.
+    pub(crate) fn nonces(&self, inputs: &[[u8; 32]], simd: Option<Simd>) -> Zeroizing<Vec<Scalar>> {
+        let derive = |input| nonce::derive(simd, &self.seeds, &self.seed_weights, input);
+        let mut nonces = Zeroizing::new(Vec::with_capacity(inputs.len()));
+        nonces.extend(inputs.iter().map(derive));
+        nonces
     }
 }
 
@@ -191,16 +203,4 @@ fn derive_link_keys(group: Group, site: u8, seeds: &[[u8; 32]]) -> Zeroizing<Vec
         keys.push(hasher.finalize().into());
     }
     keys
-}
-
-/// 512 bits are reduced, so that the scalar has no bias to speak of.
-fn pseudorandom(seed: &[u8; 32], input: &[u8; 32]) -> Scalar {
-    let mut block = [0; 33];
-    block[1..].copy_from_slice(input);
-    let mut wide = Zeroizing::new([0; 64]);
-    for (index, half) in (0..).zip(wide.chunks_mut(32)) {
-        block[0] = index;
-        half.copy_from_slice(blake3::keyed_hash(seed, &block).as_bytes());
-    }
-    Scalar::from_bytes_mod_order_wide(&wide)
 }

@@ -2,6 +2,7 @@
 
 /// More than the deepest calculation with a secret needs, which is HPKE's.
 const CLEANED_BYTES: usize = 32 << 10;
+const _: () = assert!(CLEANED_BYTES >= septet_simd::SECRET_STACK_BYTES + (12 << 10));
 
 /// Runs `work`, and then overwrites the vector registers and the stack that it used. Its result
 /// must keep any secret on the heap.

@@ -4,8 +4,9 @@
 //! short ones, and hashing those one by one takes several times as long. The names below are those of
 //! section 2 of the BLAKE3 specification.
 
-use super::{from_register, to_register};
+use super::{from_register, load, load_half, to_register};
 use crate::hash::{Hash, LANES, Message};
+use crate::nonce::Block;
 use std::arch::x86_64::*;
 
 const BLOCK_BYTES: usize = 64;
@@ -33,6 +34,22 @@ ifma! {
                 hashes.push(hash);
             }
         }
+    }
+
+    /// The hash of `message` under each of up to sixteen keys, by word. The keys are **secret**.
+    pub fn hash_with_each(keys: &[[u8; 32]], message: &Block) -> [Words; 8] {
+        let mut rows = [splat(0); LANES];
+        for (row, key) in rows.iter_mut().zip(keys) {
+            *row = _mm512_zextsi256_si512(load_half(key));
+        }
+        let (mut bytes, mut block) = ([0; BLOCK_BYTES], [splat(0); 16]);
+        bytes[..message.len()].copy_from_slice(message);
+        for (words, word) in block.iter_mut().zip(bytes.as_chunks().0) {
+            *words = splat(u32::from_le_bytes(*word));
+        }
+        let [chaining @ .., _, _, _, _, _, _, _, _] = transpose(rows);
+        let flags = splat(KEYED_HASH | CHUNK_START | CHUNK_END | ROOT);
+        compress(&chaining, block, splat(message.len() as u32), flags)
     }
 
     fn hash_chunks(key: &[u8; 32], group: &[Message]) -> [Words; 8] {
@@ -117,10 +134,6 @@ ifma! {
 
     fn words(each: [u32; LANES]) -> Words {
         to_register(std::array::from_fn(|at| u64::from(each[2 * at]) | u64::from(each[2 * at + 1]) << 32))
-    }
-
-    fn load(block: &[u8; BLOCK_BYTES]) -> Words {
-        to_register(std::array::from_fn(|at| u64::from_le_bytes(block.as_chunks().0[at])))
     }
 }
 

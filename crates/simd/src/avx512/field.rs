@@ -1,4 +1,4 @@
-//! Integers modulo p = 2^255 - 19.
+//! Integers modulo p = 2^255 - 19. No branch and no address here may depend on their values.
 
 use super::{from_register, to_register};
 use crate::LANES;
@@ -96,9 +96,18 @@ impl Field {
             self
         }
 
-        /// Exchanges the lanes whose numbers differ by this one bit.
-        pub fn swap_lanes(mut self, bit: u64) -> Self {
-            let order = to_register(std::array::from_fn(|lane| lane as u64 ^ bit));
+        /// Each lane takes one of the sixteen integers, by the low four bits of its index.
+        pub fn pick(low: &Self, high: &Self, indices: __m512i) -> Self {
+            let mut picked = *low;
+            for i in 0..5 {
+                picked.0[i] = _mm512_permutex2var_epi64(low.0[i], indices, high.0[i]);
+            }
+            picked
+        }
+
+        /// Exchanges the lanes whose numbers differ in just these bits.
+        pub fn swap_lanes(mut self, bits: u64) -> Self {
+            let order = to_register(std::array::from_fn(|lane| lane as u64 ^ bits));
             for limb in &mut self.0 {
                 *limb = _mm512_permutexvar_epi64(order, *limb);
             }
@@ -169,27 +178,38 @@ impl Field {
             Self::carry(folded)
         }
 
-        fn square_times(mut self, times: u32) -> Self {
+        /// Squares each so many `times`, and then multiplies it by its factor.
+        fn square_then_mul<const N: usize>(mut each: [Self; N], times: u32, factors: &[Self; N]) -> [Self; N] {
             for _ in 0..times {
-                self = self.square();
+                for one in &mut each {
+                    *one = one.square();
+                }
             }
-            self
+            for i in 0..N {
+                each[i] = each[i].mul(factors[i]);
+            }
+            each
         }
 
-        /// To the power (p - 5) / 8 = 2^252 - 3. Each `xN` is to the power 2^N - 1.
-        pub fn pow_p58(self) -> Self {
-            let x2 = self.square().mul(self);
-            let x5 = x2.square_times(2).mul(x2).square().mul(self);
-            let x10 = x5.square_times(5).mul(x5);
-            let x20 = x10.square_times(10).mul(x10);
-            let x50 = x20.square_times(20).mul(x20).square_times(10).mul(x10);
-            let x100 = x50.square_times(50).mul(x50);
-            x100.square_times(100).mul(x100).square_times(50).mul(x50).square_times(2).mul(self)
+        /// Each to the power (p - 5) / 8 = 2^252 - 3. A squaring waits for the one before, so two
+        /// chains side by side use the processor better. Each `xN` is to the power 2^N - 1.
+        pub fn pow_p58<const N: usize>(x1: [Self; N]) -> [Self; N] {
+            let x2 = Self::square_then_mul(x1, 1, &x1);
+            let x4 = Self::square_then_mul(x2, 2, &x2);
+            let x5 = Self::square_then_mul(x4, 1, &x1);
+            let x10 = Self::square_then_mul(x5, 5, &x5);
+            let x20 = Self::square_then_mul(x10, 10, &x10);
+            let x40 = Self::square_then_mul(x20, 20, &x20);
+            let x50 = Self::square_then_mul(x40, 10, &x10);
+            let x100 = Self::square_then_mul(x50, 50, &x50);
+            let x200 = Self::square_then_mul(x100, 100, &x100);
+            let x250 = Self::square_then_mul(x200, 50, &x50);
+            Self::square_then_mul(x250, 2, &x1)
         }
 
         /// To the power p - 2 = 8 (2^252 - 3) + 3.
         pub fn invert(self) -> Self {
-            self.pow_p58().square_times(3).mul(self.square()).mul(self)
+            Self::square_then_mul(Self::pow_p58([self]), 3, &[self.square().mul(self)])[0]
         }
     }
 }

@@ -1,5 +1,5 @@
 //! The safe interface to the arithmetic. A [`Simd`] proves that the processor has the instructions,
-//! and [`Points`] come only from one. That is all that the calls below need to be sound.
+//! and the other types come only from one. That is all that the calls below need to be sound.
 
 #![allow(unsafe_code)]
 
@@ -11,6 +11,9 @@ macro_rules! ifma {
 }
 
 mod blake3;
+mod comb;
+#[cfg(all(test, target_os = "linux"))]
+mod constant_time;
 mod field;
 mod point;
 mod rows;
@@ -18,10 +21,13 @@ mod verify;
 
 use crate::{
     LANES, Signed,
-    hash::{Hash, Message},
+    hash::{self, Hash, Message},
+    nonce::Block,
 };
-use point::Point;
-use std::arch::x86_64::__m512i;
+use comb::{Comb, Scalars};
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use point::{NEUTRAL, Point};
+use std::arch::x86_64::{__m256i, __m512i};
 
 /// The processor has AVX-512 IFMA.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +38,9 @@ pub struct Points {
     groups: Vec<Point>,
     len: usize,
 }
+
+/// A table of 30 kB for multiplying one point.
+pub struct FixedBase(Comb);
 
 impl Simd {
     /// As [`Self::get`], without its test and its switch.
@@ -52,11 +61,39 @@ impl Simd {
         unsafe { blake3::keyed_each(key, messages, hashes) }
     }
 
-    /// Decodes a list, unless one of its points is not on the curve.
-    pub fn decompress(self, encoded: &[[u8; 32]]) -> Option<Points> {
+    /// The hash of `block` under each of up to sixteen secret keys, by word and then by key.
+    pub(crate) fn hash_with_each(
+        self,
+        keys: &[[u8; 32]],
+        block: &Block,
+    ) -> [[u32; hash::LANES]; 8] {
+        // SAFETY: see the top of this file. Any 64 bytes are sixteen words.
+        unsafe { std::mem::transmute(blake3::hash_with_each(keys, block)) }
+    }
+
+    /// Makes the table for a public point.
+    pub fn fixed_base(self, point: &EdwardsPoint) -> FixedBase {
         // SAFETY: see the top of this file.
-        let groups = unsafe { rows::decompress(encoded) }?;
-        Some(Points { groups, len: encoded.len() })
+        FixedBase(unsafe { Comb::new(&Point::decompress(&[[point.compress().0; LANES]])[0].0) })
+    }
+
+    /// A list of one point: the sum of two fixed points, each times its public scalar.
+    pub fn sum_of_products(self, terms: [(&FixedBase, &Scalar); 2]) -> Points {
+        let terms = terms.map(|(base, scalar)| (&base.0, scalar.as_bytes()));
+        // SAFETY: see the top of this file.
+        Points { groups: vec![unsafe { Comb::sum_of_products(&terms) }], len: 1 }
+    }
+
+    /// Decodes lists, unless one of their points is not on the curve.
+    ///
+    /// # Panics
+    ///
+    /// If there is no list, or their lengths differ.
+    pub fn decompress(self, lists: &[&[[u8; 32]]]) -> Option<Vec<Points>> {
+        let len = lists[0].len();
+        // SAFETY: see the top of this file.
+        let lists = unsafe { rows::decompress(lists, len) }?;
+        Some(lists.into_iter().map(|groups| Points { groups, len }).collect())
     }
 
     /// At each position, the sum of the lists' points, each times its list's coefficient.
@@ -72,13 +109,52 @@ impl Simd {
     }
 }
 
+impl FixedBase {
+    /// The point times each scalar, and the encodings of those products, which are taken to be
+    /// public. It takes constant time, and leaves traces of the scalars only on the stack.
+    pub fn times_each(&self, secrets: &[Scalar]) -> (Points, Vec<[u8; 32]>) {
+        // A vector that grew would leave copies behind.
+        let (mut groups, len) = (Vec::with_capacity(secrets.len().div_ceil(LANES)), secrets.len());
+        // SAFETY: see the top of this file.
+        let encoded = unsafe {
+            groups.extend(secrets.chunks(LANES).map(|secrets| self.0.times(&padded(secrets))));
+            rows::compress(&mut groups, len)
+        };
+        (Points { groups, len }, encoded)
+    }
+
+    /// Whether [`Self::times_each`] would give these results. It treats the scalars as that does.
+    pub fn confirms(&self, secrets: &[Scalar], points: &Points, encoded: &[[u8; 32]]) -> bool {
+        let mut agree = secrets.len() == points.len && encoded.len() == points.len;
+        let claims = points.groups.iter().zip(encoded.chunks(LANES));
+        for (secrets, (group, encoded)) in secrets.chunks(LANES).zip(claims) {
+            let lanes = std::array::from_fn(|lane| *encoded.get(lane).unwrap_or(&NEUTRAL));
+            // SAFETY: see the top of this file.
+            agree &= unsafe {
+                self.0.times(&padded(secrets)).equals(group) & group.is_encoded_as(&lanes)
+            };
+        }
+        agree
+    }
+}
+
+/// Fills the spare lanes with zero.
+fn padded(scalars: &[Scalar]) -> Scalars {
+    std::array::from_fn(|lane| scalars.get(lane).unwrap_or(&Scalar::ZERO).to_bytes())
+}
+
 impl Points {
     /// Encodes them.
     pub fn compress(&self) -> Vec<[u8; 32]> {
         // SAFETY: see the top of this file.
-        let mut encoded = unsafe { Point::compress(&self.groups) };
-        encoded.truncate(self.len);
-        encoded
+        unsafe { rows::compress(&mut self.groups.clone(), self.len) }
+    }
+
+    /// Whether both lists have the same points.
+    pub fn equals(&self, other: &Self) -> bool {
+        let mut pairs = self.groups.iter().zip(&other.groups);
+        // SAFETY: see the top of this file.
+        self.len == other.len && pairs.all(|(ours, theirs)| unsafe { ours.equals(theirs) })
     }
 
     /// Whether the cofactor takes each of them to the neutral point.
@@ -87,15 +163,15 @@ impl Points {
         self.groups.iter().all(|group| unsafe { group.small_order_lanes() } == u8::MAX)
     }
 
-    /// The sum of the points, each times its weight, encoded.
+    /// A list of one point: the sum of these, each times its weight.
     ///
     /// # Panics
     ///
     /// Unless there is one weight for each point.
-    pub fn weighted_sum(&self, weights: &[u128]) -> [u8; 32] {
+    pub fn weighted_sum(&self, weights: &[u128]) -> Self {
         assert_eq!(weights.len(), self.len);
         // SAFETY: see the top of this file.
-        unsafe { rows::weighted_sum(&self.groups, weights) }
+        Self { groups: vec![unsafe { rows::weighted_sum(&self.groups, weights) }], len: 1 }
     }
 }
 
@@ -107,4 +183,14 @@ fn to_register(lanes: [u64; LANES]) -> __m512i {
 fn from_register(register: __m512i) -> [u64; LANES] {
     // SAFETY: as above.
     unsafe { std::mem::transmute(register) }
+}
+
+fn load(bytes: &[u8; 64]) -> __m512i {
+    // SAFETY: as above.
+    unsafe { std::mem::transmute(*bytes) }
+}
+
+fn load_half(bytes: &[u8; 32]) -> __m256i {
+    // SAFETY: as above, with 32 bytes.
+    unsafe { std::mem::transmute(*bytes) }
 }

@@ -18,6 +18,9 @@ pub const NEUTRAL: [u8; 32] = {
     bytes
 };
 
+/// Eight points, as RFC 8032 section 5.1.2 encodes them.
+pub type Encoded = [[u8; 32]; LANES];
+
 /// Eight points, in extended coordinates.
 #[derive(Clone, Copy)]
 pub struct Point {
@@ -43,35 +46,64 @@ impl Point {
     ifma! {
         /// With the lanes that are on the curve. Like dalek, and unlike RFC 8032 section 5.1.3, it
         /// accepts a y that is not reduced, and a negative zero.
-        pub fn decompress(bytes: &[[u8; 32]; LANES]) -> (Self, u8) {
-            let (y, one) = (Field::from_bytes(bytes), Field::splat(ONE));
-            let yy = y.square();
-            let (u, v) = (yy.sub(one), yy.mul(Field::splat(D)).add(one));
-            let x = u.mul(u.mul(v).pow_p58());
+        pub fn decompress<const N: usize>(groups: &[Encoded; N]) -> [(Self, u8); N] {
+            let one = Field::splat(ONE);
+            let [mut y, mut u, mut v, mut uv] = [[one; N]; 4];
+            for i in 0..N {
+                y[i] = Field::from_bytes(&groups[i]);
+                let yy = y[i].square();
+                (u[i], v[i]) = (yy.sub(one), yy.mul(Field::splat(D)).add(one));
+                uv[i] = u[i].mul(v[i]);
+            }
+            let powers = Field::pow_p58(uv);
+            std::array::from_fn(|i| Self::from_root(u[i].mul(powers[i]), y[i], [u[i], v[i]], signs(&groups[i])))
+        }
+
+        /// Where u / v has a square root, that is `x`, or `x` times a root of -1.
+        fn from_root(x: Field, y: Field, [u, v]: [Field; 2], odd: u8) -> (Self, u8) {
             let vxx = v.mul(x.square());
             let (is_root, is_root_of_negative) = (vxx.sub(u).zero_lanes(), vxx.add(u).zero_lanes());
             let x = x.blend(is_root_of_negative, x.mul(Field::splat(SQRT_M1)));
-            let odd = (0..LANES).fold(0, |odd, lane| odd | bytes[lane][31] >> 7 << lane);
             let x = x.blend(x.odd_lanes() ^ odd, x.neg());
-            (Self { x, y, z: one, t: x.mul(y) }, is_root | is_root_of_negative)
+            (Self { x, y, z: Field::splat(ONE), t: x.mul(y) }, is_root | is_root_of_negative)
         }
 
-        /// Encodes all lanes of all `groups`, for one inversion. No point of the curve has Z = 0.
-        pub fn compress(groups: &[Self]) -> Vec<[u8; 32]> {
-            let (mut product, mut products) = (Field::splat(ONE), Vec::with_capacity(groups.len()));
-            for group in groups {
-                products.push(product);
-                product = product.mul(group.z);
+        /// Makes Z = 1 in all lanes of all `groups`, for one inversion. No point of the curve has
+        /// Z = 0. Meanwhile T holds the product of the Zs before, so that no copy is left on the heap.
+        pub fn normalize(groups: &mut [Self]) {
+            let mut product = Field::splat(ONE);
+            for group in groups.iter_mut() {
+                (group.t, product) = (product, product.mul(group.z));
             }
-            let (mut inverse, mut encoded) = (product.invert(), vec![[NEUTRAL; LANES]; groups.len()]);
-            for (at, Self { x, y, z, .. }) in groups.iter().enumerate().rev() {
-                let z_inverse = inverse.mul(products[at]);
-                inverse = inverse.mul(*z);
-                let odd = x.mul(z_inverse).odd_lanes();
-                encoded[at] = y.mul(z_inverse).to_bytes();
-                (0..LANES).for_each(|lane| encoded[at][lane][31] |= (odd >> lane & 1) << 7);
+            let mut inverse = product.invert();
+            for group in groups.iter_mut().rev() {
+                let z_inverse = inverse.mul(group.t);
+                inverse = inverse.mul(group.z);
+                let (x, y) = (group.x.mul(z_inverse), group.y.mul(z_inverse));
+                *group = Self { x, y, z: Field::splat(ONE), t: x.mul(y) };
             }
-            encoded.into_flattened()
+        }
+
+        /// Z must be 1.
+        pub fn encode(&self) -> Encoded {
+            let (mut encoded, odd) = (self.y.to_bytes(), self.x.odd_lanes());
+            (0..LANES).for_each(|lane| encoded[lane][31] |= (odd >> lane & 1) << 7);
+            encoded
+        }
+
+        /// Checks [`Self::encode`] by other steps: it decodes y, and takes the sign from -x.
+        pub fn is_encoded_as(&self, encoded: &Encoded) -> bool {
+            let even = self.x.neg().odd_lanes() | self.x.zero_lanes();
+            let is_normal = self.z.sub(Field::splat(ONE)).zero_lanes();
+            let same_y = Field::from_bytes(encoded).sub(self.y).zero_lanes();
+            is_normal & same_y & (even ^ signs(encoded)) == u8::MAX
+        }
+
+        /// In every lane. Coordinates that are all zero, as a fault might leave them, equal nothing.
+        pub fn equals(&self, other: &Self) -> bool {
+            let same_x = self.x.mul(other.z).sub(other.x.mul(self.z)).zero_lanes();
+            let same_y = self.y.mul(other.z).sub(other.y.mul(self.z)).zero_lanes();
+            same_x & same_y & !self.z.mul(other.z).zero_lanes() == u8::MAX
         }
 
         fn addend(&self) -> Addend {
@@ -79,9 +111,24 @@ impl Point {
             Addend([y.add(x), y.sub(x), z.add(z), td.add(td)])
         }
 
+        /// An [`Addend`] without its Z, which must be 1.
+        pub fn affine_addend(&self) -> [Field; 3] {
+            let Addend([sum, difference, _, twice_dt]) = self.addend();
+            [sum, difference, twice_dt]
+        }
+
+        pub fn plus_affine(&self, [sum, difference, twice_dt]: &[Field; 3]) -> Self {
+            self.plus_parts([sum, difference, twice_dt], self.z.add(self.z))
+        }
+
         fn plus(&self, Addend([sum, difference, twice_z, twice_dt]): &Addend) -> Self {
+            self.plus_parts([sum, difference, twice_dt], self.z.mul(*twice_z))
+        }
+
+        /// `d` is twice the product of both Zs.
+        fn plus_parts(&self, [sum, difference, twice_dt]: [&Field; 3], d: Field) -> Self {
             let (a, b) = (self.y.sub(self.x).mul(*difference), self.y.add(self.x).mul(*sum));
-            let (c, d) = (self.t.mul(*twice_dt), self.z.mul(*twice_z));
+            let c = self.t.mul(*twice_dt);
             let (e, f, g, h) = (b.sub(a), d.sub(c), d.add(c), b.add(a));
             Self { x: e.mul(f), y: g.mul(h), z: f.mul(g), t: e.mul(h) }
         }
@@ -114,11 +161,23 @@ impl Point {
             x.zero_lanes() & y.sub(z).zero_lanes()
         }
 
+        /// Exchanges the lanes whose numbers differ in just these bits.
+        pub fn swap_lanes(&self, bits: u64) -> Self {
+            let swap = |field: Field| field.swap_lanes(bits);
+            Self { x: swap(self.x), y: swap(self.y), z: swap(self.z), t: swap(self.t) }
+        }
+
+        /// Keeps so many lanes, fewer than all, and makes the others neutral.
+        pub fn first_lanes(&self, count: usize) -> Self {
+            let Self { x, y, z, t } = Self::neutral();
+            let keep = |field: Field, neutral| field.blend(u8::MAX << count, neutral);
+            Self { x: keep(self.x, x), y: keep(self.y, y), z: keep(self.z, z), t: keep(self.t, t) }
+        }
+
         /// The sum of all lanes, in each of them.
         pub fn sum_of_lanes(mut self) -> Self {
             for bit in [1, 2, 4] {
-                let [x, y, z, t] = [self.x, self.y, self.z, self.t].map(|it| it.swap_lanes(bit));
-                self = self.add(&Self { x, y, z, t });
+                self = self.add(&self.swap_lanes(bit));
             }
             self
         }
@@ -154,6 +213,11 @@ impl Point {
             Multiples(multiples)
         }
     }
+}
+
+/// The lanes whose encoding says that x is odd.
+fn signs(encoded: &Encoded) -> u8 {
+    (0..LANES).fold(0, |odd, lane| odd | encoded[lane][31] >> 7 << lane)
 }
 
 /// Each lane's integer in base 16, with digits from -8 to 7, and the least first. The integers are

@@ -12,16 +12,34 @@ const WEIGHT_DIGITS: usize = 33;
 const GROUPS_AT_ONCE: usize = 16;
 
 ifma! {
-    pub fn decompress(encoded: &[[u8; 32]]) -> Option<Vec<Point>> {
-        let mut groups = Vec::with_capacity(encoded.len().div_ceil(LANES));
-        for group in encoded.chunks(LANES) {
-            let mut lanes = [NEUTRAL; LANES];
-            lanes[..group.len()].copy_from_slice(group);
-            let (points, on_curve) = Point::decompress(&lanes);
-            (on_curve == u8::MAX).then_some(())?;
-            groups.push(points);
+    /// The groups of each list. All have `len` points, and short lists share their square roots.
+    pub fn decompress(lists: &[&[[u8; 32]]], len: usize) -> Option<Vec<Vec<Point>>> {
+        let stride = if len < LANES { len.next_power_of_two() } else { len.next_multiple_of(LANES) };
+        let mut encoded = vec![[NEUTRAL; LANES]; (stride * lists.len()).div_ceil(LANES)];
+        for (place, list) in encoded.as_flattened_mut().chunks_mut(stride).zip(lists) {
+            place[..len].copy_from_slice(list);
         }
-        Some(groups)
+        let mut decoded = Vec::from_iter(lists.iter().map(|_| Vec::with_capacity(len.div_ceil(LANES))));
+        let (mut start, mut all_on_curve) = (0, true);
+        let mut take = |(group, on_curve): &(Point, u8)| {
+            let owners = decoded[start / stride..].iter_mut();
+            for (list, lane) in owners.zip((0..LANES as u64).step_by(stride)).filter(|_| len > 0) {
+                list.push(if len < LANES { group.swap_lanes(lane).first_lanes(len) } else { *group });
+            }
+            (start, all_on_curve) = (start + LANES, all_on_curve && *on_curve == u8::MAX);
+        };
+        let (pairs, rest) = encoded.as_chunks::<2>();
+        pairs.iter().for_each(|pair| Point::decompress(pair).iter().for_each(&mut take));
+        rest.iter().for_each(|last| take(&Point::decompress(&[*last])[0]));
+        all_on_curve.then_some(decoded)
+    }
+
+    /// Makes each Z 1, and encodes the first `len` points.
+    pub fn compress(groups: &mut [Point], len: usize) -> Vec<[u8; 32]> {
+        Point::normalize(groups);
+        let mut encoded = Vec::from_iter(groups.iter().map(|group| group.encode())).into_flattened();
+        encoded.truncate(len);
+        encoded
     }
 
     /// Doubles and adds, since the coefficients are small and the same in every lane.
@@ -29,21 +47,29 @@ ifma! {
         let bits = coefficients.iter().fold(0, |bits, it| bits | it.unsigned_abs());
         let mut sums = vec![Point::neutral(); lists[0].groups.len()];
         for (at, sum) in sums.iter_mut().enumerate() {
+            // The place of the last term that was added.
+            let mut place = None;
             for bit in (0..u64::BITS - bits.leading_zeros()).rev() {
-                *sum = sum.double(1);
                 for (&coefficient, list) in coefficients.iter().zip(lists) {
                     if coefficient.unsigned_abs() >> bit & 1 == 1 {
-                        let term = list.groups[at];
-                        *sum = sum.add(&if coefficient < 0 { term.neg() } else { term });
+                        let term = if coefficient < 0 { &list.groups[at].neg() } else { &list.groups[at] };
+                        *sum = match place.replace(bit) {
+                            None => *term,
+                            Some(last) => sum.double(last - bit).add(term),
+                        };
                     }
                 }
             }
+            *sum = sum.double(place.unwrap_or(0));
         }
         sums
     }
 
     /// Straus's method in each lane, and then the sum of the lanes.
-    pub fn weighted_sum(groups: &[Point], weights: &[u128]) -> [u8; 32] {
+    pub fn weighted_sum(groups: &[Point], weights: &[u128]) -> Point {
+        if weights == [1] {
+            return groups[0];
+        }
         let mut total = Point::neutral();
         let parts = groups.chunks(GROUPS_AT_ONCE).zip(weights.chunks(GROUPS_AT_ONCE * LANES));
         for (groups, weights) in parts {
@@ -63,6 +89,6 @@ ifma! {
             }
             total = total.add(&sum);
         }
-        Point::compress(&[total.sum_of_lanes()])[0]
+        total.sum_of_lanes().first_lanes(1)
     }
 }

@@ -15,7 +15,7 @@ static BASE: OnceLock<Multiples> = OnceLock::new();
 ifma! {
     pub fn strictly(signatures: &[Signed]) -> [bool; LANES] {
         let mut keys = [ED25519_BASEPOINT_COMPRESSED.0; LANES];
-        let base = BASE.get_or_init(|| Point::decompress(&keys).0.multiples());
+        let base = BASE.get_or_init(|| Point::decompress(&[keys])[0].0.multiples());
         let ([mut responses, mut challenges], mut valid) = ([[[0; 32]; LANES]; 2], 0_u8);
         for (lane, Signed { key, message, signature }) in signatures.iter().enumerate() {
             let [r, s] = [0, 1].map(|half| signature.as_chunks::<32>().0[half]);
@@ -26,7 +26,7 @@ ifma! {
                 valid |= 1 << lane;
             }
         }
-        let (key, on_curve) = Point::decompress(&keys);
+        let [(key, on_curve)] = Point::decompress(&[keys]);
         valid &= on_curve & !key.small_order_lanes();
 
         let [responses, challenges] = [&responses, &challenges]
@@ -37,7 +37,8 @@ ifma! {
             r = r.add_multiple(&negated_key, challenges[place]);
         }
         valid &= !r.small_order_lanes();
-        let r = Point::compress(&[r]);
+        Point::normalize(std::slice::from_mut(&mut r));
+        let r = r.encode();
         std::array::from_fn(|lane| valid >> lane & 1 == 1 && signatures[lane].signature[..32] == r[lane])
     }
 }

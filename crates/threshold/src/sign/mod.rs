@@ -11,7 +11,9 @@
 //! share with another c gives f colluders the key, so each share is calculated twice before it is
 //! sent, from separate copies of R and the key, and the messages are compared with round 1's.
 
+mod equation;
 mod nonce_rows;
+mod own_nonces;
 mod packet;
 mod round1;
 mod round2;
@@ -20,13 +22,15 @@ mod tests;
 
 use std::{fmt, sync::Arc};
 
-use curve25519_dalek::{EdwardsPoint, Scalar};
+use curve25519_dalek::Scalar;
 use rand_core::CryptoRng;
 use septet_simd::Simd;
 use zeroize::Zeroizing;
 
 use crate::group::Sites;
 use crate::{Share, with_clean_stack};
+pub(crate) use equation::KeyTables;
+use own_nonces::OwnNonces;
 use packet::{BatchId, Outgoing, Row};
 pub use packet::{Packet, Round};
 use round1::{Decoder, Polynomials};
@@ -118,11 +122,12 @@ impl Batch {
     ) -> Self {
         let inputs = share.nonce_inputs(&messages);
         let id = BatchId::new(&inputs);
-        let mut nonces = Zeroizing::new(Vec::with_capacity(inputs.len()));
-        nonces.extend(inputs.iter().map(|input| share.nonce(input)));
-        let points: Vec<_> = nonces.iter().map(EdwardsPoint::mul_base).collect();
-        let decoder = Decoder::new(share.sharing().group(), share.site(), points, simd);
-        let outgoing = vec![Outgoing::new(&share, &id, Round::Nonces, decoder.own_row().clone())];
+        let Some(OwnNonces { nonces, points, row }) = OwnNonces::new(&share, &inputs, simd) else {
+            let (outgoing, peers) = Default::default();
+            return Self { outgoing, peers, searches: 0, state: State::Corrupted };
+        };
+        let decoder = Decoder::new(share.sharing().group(), share.site(), points, row.clone());
+        let outgoing = vec![Outgoing::new(&share, &id, Round::Nonces, row)];
         let mut weight_seed = Zeroizing::new([0; 32]);
         rng.fill_bytes(&mut weight_seed[..]);
         let stage = Stage::Nonces(Box::new(Opening {
@@ -199,7 +204,7 @@ impl Batch {
         self.outgoing.iter().filter_map(|outgoing| outgoing.packet_for(to)).collect()
     }
 
-    /// For how many rounds our row is ready: 1 or 2. When this rises there is something to send.
+    /// For how many rounds our row is ready. When this rises there is something to send.
     pub fn rounds_ready(&self) -> u8 {
         self.outgoing.len() as u8
     }
@@ -212,8 +217,8 @@ impl Batch {
         }
     }
 
-    /// Whether two calculations of our shares differed, which takes a fault in the memory or the
-    /// processor. The shares are then never sent, and the process should end.
+    /// Whether two calculations of our nonce points or shares differed, which takes a fault in the
+    /// memory or the processor. They are then never sent, and the process should end.
     pub fn is_corrupted(&self) -> bool {
         matches!(self.state, State::Corrupted)
     }

@@ -13,7 +13,7 @@ use crate::poly::{Cleared, Parity};
 
 /// The rows of 2f + 1 sites that lie on one polynomial at every position.
 pub(super) struct NonceRows {
-    simd: Simd,
+    pub simd: Simd,
     sites: Vec<u8>,
     /// Of the first f + 1 sites.
     encoded: Vec<Row>,
@@ -22,11 +22,13 @@ pub(super) struct NonceRows {
 }
 
 impl NonceRows {
-    /// Gives nothing if any point is off the curve, or off its polynomial.
-    pub fn new(simd: Simd, group: Group, rows: &[(u8, &Row)]) -> Option<Self> {
+    /// Gives nothing if any point is off the curve, or off its polynomial. The first row is ours,
+    /// and `own` has its points.
+    pub fn new(simd: Simd, group: Group, own: Points, rows: &[(u8, &Row)]) -> Option<Self> {
         let sites: Vec<u8> = rows.iter().map(|(site, _)| *site).collect();
-        let decoded =
-            rows.iter().map(|(_, row)| simd.decompress(row)).collect::<Option<Vec<_>>>()?;
+        let mut decoded =
+            simd.decompress(&Vec::from_iter(rows[1..].iter().map(|(_, row)| &row[..])))?;
+        decoded.insert(0, own);
         let threshold = usize::from(group.threshold());
         let (basis, basis_rows) = (&sites[..threshold], &decoded[..threshold]);
         for (site, row) in sites.iter().zip(&decoded).skip(threshold) {

@@ -9,25 +9,25 @@
 use curve25519_dalek::{
     EdwardsPoint, Scalar, edwards::CompressedEdwardsY, traits::VartimeMultiscalarMul,
 };
-use septet_simd::Simd;
+use septet_simd::{Points, Simd};
 
-use super::{Peers, nonce_rows::NonceRows, packet::Row};
+use super::{
+    Peers, equation::FoldedNonce, nonce_rows::NonceRows, own_nonces::OwnPoints, packet::Row,
+};
 use crate::Group;
 use crate::poly::{Cleared, Parity};
 use crate::sharing::compress;
 
-/// A shorter batch is decoded faster point by point.
-const MIN_SIMD_POSITIONS: usize = 3;
-
 pub(super) struct Decoder {
     group: Group,
     me: u8,
+    /// Empty if our points were made in lanes.
     own: Vec<EdwardsPoint>,
     own_row: Row,
     /// In order of arrival, still encoded: only a quorum's rows are ever decoded in full.
     rows: Vec<(u8, Row)>,
     /// Taken for the first quorum. If a site of that has lied, dalek does all the work.
-    simd: Option<Simd>,
+    own_in_lanes: Option<(Simd, Points)>,
     accepted: ByPosition,
     /// The searches made so far, to test their bound.
     pub searches: usize,
@@ -67,12 +67,12 @@ impl Polynomials {
     }
 
     /// The sum of the points R, each times its weight. The first weight is 1.
-    pub fn fold(&self, weights: &[u128]) -> Option<EdwardsPoint> {
+    pub fn fold(&self, weights: &[u128]) -> FoldedNonce {
         match self {
             Self::ByRow(rows) => {
-                CompressedEdwardsY(rows.at_zero.weighted_sum(weights)).decompress()
+                FoldedNonce::InLanes(rows.simd, rows.at_zero.weighted_sum(weights))
             }
-            Self::ByPosition(accepted) => Some(match &accepted.at_zero[..] {
+            Self::ByPosition(accepted) => FoldedNonce::Plain(match &accepted.at_zero[..] {
                 [] => EdwardsPoint::default(),
                 [only] => *only,
                 [first, rest @ ..] => {
@@ -136,14 +136,13 @@ impl Quorum {
 }
 
 impl Decoder {
-    pub fn new(group: Group, me: u8, own: Vec<EdwardsPoint>, simd: Option<Simd>) -> Self {
-        let (own_row, simd) = (compress(&own), simd.filter(|_| own.len() >= MIN_SIMD_POSITIONS));
+    pub fn new(group: Group, me: u8, own: OwnPoints, own_row: Row) -> Self {
+        let (own, own_in_lanes) = match own {
+            OwnPoints::Plain(points) => (points, None),
+            OwnPoints::InLanes(simd, points) => (Vec::new(), Some((simd, points))),
+        };
         let (rows, accepted) = Default::default();
-        Self { group, me, own, own_row, rows, simd, accepted, searches: 0 }
-    }
-
-    pub fn own_row(&self) -> &Row {
-        &self.own_row
+        Self { group, me, own, own_row, rows, own_in_lanes, accepted, searches: 0 }
     }
 
     /// Takes a peer's one authentic row, of the right length.
@@ -153,11 +152,12 @@ impl Decoder {
 
     /// Decodes as far as the rows allow. Returns the polynomials, once, when it has them all.
     pub fn advance(&mut self, peers: &mut Peers) -> Option<Polynomials> {
-        while self.position() < self.own.len() {
-            let (quorum, first) = self.search(peers)?;
-            if let Some(rows) = self.simd.take().and_then(|simd| self.whole_rows(simd, &quorum)) {
+        while self.position() < self.own_row.len() {
+            if let Some(rows) = self.whole_rows(peers) {
+                self.searches += 1;
                 return Some(Polynomials::ByRow(rows));
             }
+            let (quorum, first) = self.search(peers)?;
             let at_zero = Cleared::new(self.group, &quorum.basis, 0);
             self.accepted.bases.push((self.position(), quorum.basis.clone()));
             let mut agreed = Some(first);
@@ -170,10 +170,14 @@ impl Decoder {
         Some(Polynomials::ByPosition(std::mem::take(&mut self.accepted)))
     }
 
-    fn whole_rows(&self, simd: Simd, quorum: &Quorum) -> Option<NonceRows> {
-        let sites = quorum.basis.iter().chain(quorum.witnesses.iter().map(|(site, _)| site));
+    /// Tries the first quorum, once, at all positions together.
+    fn whole_rows(&mut self, peers: &Peers) -> Option<NonceRows> {
+        let candidates = peers.rank(self.rows.iter().map(|(from, _)| *from));
+        let chosen = candidates.get(..usize::from(self.group.quorum()) - 1)?;
+        let (simd, own) = self.own_in_lanes.take()?;
+        let sites = [&self.me].into_iter().chain(chosen);
         let rows = sites.map(|&site| Some((site, self.row(site)?))).collect::<Option<Vec<_>>>()?;
-        NonceRows::new(simd, self.group, &rows)
+        NonceRows::new(simd, self.group, own, &rows)
     }
 
     fn row(&self, site: u8) -> Option<&Row> {
@@ -187,8 +191,8 @@ impl Decoder {
 
     /// A site's point at the first position that is not yet accepted. It may have torsion.
     fn point(&self, site: u8) -> Option<EdwardsPoint> {
-        if site == self.me {
-            return self.own.get(self.position()).copied();
+        if let Some(point) = self.own.get(self.position()).filter(|_| site == self.me) {
+            return Some(*point);
         }
         CompressedEdwardsY(*self.row(site)?.get(self.position())?).decompress()
     }

@@ -13,7 +13,7 @@
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use sha2::{Digest, Sha512};
 
-use super::{Committed, Peers, packet::Row, round1::Polynomials};
+use super::{Committed, Peers, equation::FoldedNonce, packet::Row, round1::Polynomials};
 use crate::poly::{self, Parity};
 use crate::{Group, Share};
 
@@ -24,7 +24,7 @@ pub(super) struct Combiner {
     nonce_points: Row,
     challenges: Vec<Scalar>,
     weights: Vec<Scalar>,
-    folded_nonce_point: Option<EdwardsPoint>,
+    folded_nonce_point: FoldedNonce,
     folded_challenge: Scalar,
     own: Shares,
     /// In order of arrival.
@@ -82,7 +82,7 @@ impl Combiner {
         nonces: &[Scalar],
     ) -> Option<Row> {
         let nonce_points = self.polynomials.nonce_points_again(self.group)?;
-        let challenges = challenges(&nonce_points, &share.point(0).compress().0, messages);
+        let challenges = challenges(&nonce_points, &share.key_copy, messages);
         Some(responses(share, nonces, &challenges).iter().map(Scalar::to_bytes).collect())
     }
 
@@ -132,9 +132,7 @@ impl Combiner {
             lagrange.iter().zip(basis).map(|(coefficient, row)| coefficient * value(row)).sum()
         };
         let folded = interpolate(&|row| row.folded);
-        if implied_nonce(&folded, &self.folded_challenge, share.point(0))
-            != self.folded_nonce_point?
-        {
+        if !self.folded_nonce_point.verifies(share, &folded, &self.folded_challenge) {
             return None;
         }
         let signature = |(position, nonce_point): (usize, &[u8; 32])| {

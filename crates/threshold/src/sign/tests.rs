@@ -77,6 +77,15 @@ fn is_in_memory(inverted: &[[u8; 32]]) -> bool {
     })
 }
 
+/// Each nonce, and its multiple by which its point is checked, with their bits inverted.
+fn inverted_nonces(share: &Share, messages: &[Vec<u8>]) -> Vec<[u8; 32]> {
+    with_clean_stack(|| {
+        let nonces = share.nonces(&share.nonce_inputs(messages), None);
+        let both = nonces.iter().flat_map(|it| [*it, it * own_nonces::second_base().invert()]);
+        both.map(|secret| secret.to_bytes().map(|byte| !byte)).collect()
+    })
+}
+
 /// A nonce and the share of the signature that was sent with it give the share of the key.
 #[test]
 fn no_nonce_is_left_in_memory_once_its_signature_share_is_made() {
@@ -88,10 +97,7 @@ fn no_nonce_is_left_in_memory_once_its_signature_share_is_made() {
     });
     for count in [1, 2, 11] {
         let messages = Vec::from_iter((0..count).map(|number| vec![number, count]));
-        let inverted = with_clean_stack(|| {
-            let invert = |input| shares[0].nonce(input).to_bytes().map(|byte| !byte);
-            Vec::from_iter(shares[0].nonce_inputs(&messages).iter().map(invert))
-        });
+        let inverted = inverted_nonces(&shares[0], &messages);
         let start =
             |share: &Arc<Share>| Batch::start(share.clone(), messages.clone(), &mut rand::rng());
         let [second, third, mut batch] = [&shares[1], &shares[2], &shares[0]].map(start);
@@ -102,8 +108,6 @@ fn no_nonce_is_left_in_memory_once_its_signature_share_is_made() {
         assert!(!is_in_memory(&inverted), "a nonce of a batch of {count} is left");
     }
     let _batch = Batch::start(shares[0].clone(), vec![vec![9]], &mut rand::rng());
-    let nonce = with_clean_stack(|| {
-        shares[0].nonce(&shares[0].nonce_inputs(&[vec![9]])[0]).to_bytes().map(|byte| !byte)
-    });
+    let nonce = inverted_nonces(&shares[0], &[vec![9]])[0];
     assert!(is_in_memory(&[nonce]), "the search finds no nonce that is in use");
 }

@@ -1,0 +1,94 @@
+//! A site's share of a nonce: a weighted sum of keyed hashes, modulo the order of the group.
+//!
+//! **Secret:** the seeds, the hashes and the sum. No branch and no address may depend on them, so
+//! the arithmetic is of the wrapping kind, which has no check for overflow. Nothing is put on the
+//! heap, and the caller cleans the stack.
+
+use crate::{Simd, hash::LANES};
+use curve25519_dalek::Scalar;
+use std::sync::LazyLock;
+
+/// What is hashed: the number of a half, and the input.
+pub(crate) type Block = [u8; 33];
+
+/// With weights of 16 bits, this keeps a sum of 32-bit words below 2^57.
+const MAX_SEEDS: usize = 1 << 10;
+/// More than such a sum can carry out of its last word, so adding it leaves no carry negative.
+const BIAS: u32 = 1 << 26;
+
+/// 2^512, and [`BIAS`] times that.
+static CARRY_UNITS: LazyLock<[Scalar; 2]> = LazyLock::new(|| {
+    let unit = Scalar::from_bytes_mod_order_wide(&[0xff; 64]) + Scalar::ONE;
+    [unit, unit * Scalar::from(BIAS)]
+});
+
+/// The sum of one integer for each seed, times that seed's weight. The integer has 512 bits, so
+/// that it has no bias to speak of: the keyed BLAKE3 of 0 and `input`, and above it that of 1 and
+/// `input`. The sum is reduced only once.
+///
+/// # Panics
+///
+/// Unless there is one weight for each seed, and at most 1,024.
+pub fn derive(simd: Option<Simd>, seeds: &[[u8; 32]], weights: &[i16], input: &[u8; 32]) -> Scalar {
+    assert!(seeds.len() == weights.len() && seeds.len() <= MAX_SEEDS);
+    let (mut block, mut sums) = ([0; 33], [[0_i64; 8]; 2]);
+    block[1..].copy_from_slice(input);
+    for (half, sums) in (0..2).zip(&mut sums) {
+        block[0] = half;
+        for (seeds, weights) in seeds.chunks(LANES).zip(weights.chunks(LANES)) {
+            let hashes = match simd {
+                Some(simd) => simd.hash_with_each(seeds, &block),
+                None => hash_with_each(seeds, &block),
+            };
+            for (sum, words) in sums.iter_mut().zip(&hashes) {
+                for (&word, &weight) in words.iter().zip(weights) {
+                    *sum = sum.wrapping_add(i64::from(word).wrapping_mul(weight.into()));
+                }
+            }
+        }
+    }
+    reduce(&sums)
+}
+
+/// The hash of `block` under each key, by word and then by key.
+fn hash_with_each(keys: &[[u8; 32]], block: &Block) -> [[u32; LANES]; 8] {
+    let mut hashes = [[0; LANES]; 8];
+    for (lane, key) in keys.iter().enumerate() {
+        let hash = blake3::keyed_hash(key, block);
+        for (words, bytes) in hashes.iter_mut().zip(hash.as_bytes().as_chunks().0) {
+            words[lane] = u32::from_le_bytes(*bytes);
+        }
+    }
+    hashes
+}
+
+/// Each of the `sums` counts 2^32 times as much as the one before.
+fn reduce(sums: &[[i64; 8]; 2]) -> Scalar {
+    let (mut low, mut carry) = ([0; 64], 0_i64);
+    for (bytes, sum) in low.as_chunks_mut().0.iter_mut().zip(sums.as_flattened()) {
+        let total = sum.wrapping_add(carry);
+        (*bytes, carry) = ((total as u32).to_le_bytes(), total >> 32);
+    }
+    let [unit, bias] = &*CARRY_UNITS;
+    let carry = Scalar::from((carry as u32).wrapping_add(BIAS));
+    Scalar::from_bytes_mod_order_wide(&low) + carry * unit - bias
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::compare::signed_scalar;
+
+    /// No hash can be made to give the largest sums, so this builds them.
+    #[test]
+    fn the_largest_sums_are_reduced_as_dalek_would() {
+        let most = (MAX_SEEDS as i64 * i64::from(u32::MAX)) << 15;
+        let edges = [-most, -(1 << 32), -1, 0, 1, (1 << 32) - 1, most];
+        for case in 0..7_usize.pow(4) {
+            let half = [1, 1, 1, 7, 7, 7, 49, 343].map(|place| edges[case / place % 7]);
+            let shift_in = |sum, word: &i64| sum * Scalar::from(1_u64 << 32) + signed_scalar(*word);
+            let expected = [half; 2].as_flattened().iter().rfold(Scalar::ZERO, shift_in);
+            assert_eq!(reduce(&[half; 2]), expected);
+        }
+    }
+}

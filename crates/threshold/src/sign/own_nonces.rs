@@ -1,0 +1,119 @@
+//! This site's nonces for a batch, and their points.
+//!
+//! One wrong point from an honest site gives f liars the key. So what the SIMD code calculates is
+//! calculated twice. The nonce r is derived again, and the bytes to be sent must encode both r B
+//! and (r / m)(m B), for a constant m. Those two products share no table, digit or intermediate
+//! value, so a flaw in the arithmetic shows as well as a flipped bit does.
+
+use std::{hint::black_box, sync::OnceLock};
+
+use curve25519_dalek::{EdwardsPoint, Scalar, constants::ED25519_BASEPOINT_POINT};
+use septet_simd::{FixedBase, Points, Simd};
+use zeroize::Zeroizing;
+
+use super::packet::Row;
+use crate::{Share, hash, sharing::compress};
+
+/// Our nonce points, as the arithmetic that made them has them.
+pub(super) enum OwnPoints {
+    Plain(Vec<EdwardsPoint>),
+    InLanes(Simd, Points),
+}
+
+/// The constant m.
+pub(super) fn second_base() -> Scalar {
+    Scalar::from_bytes_mod_order(hash::public(hash::SECOND_BASE, &()))
+}
+
+/// Tables for the base point B and for m B.
+pub(super) struct Bases {
+    pub standard: FixedBase,
+    second: FixedBase,
+    /// 1 / m.
+    to_second: Scalar,
+}
+
+impl Bases {
+    pub fn get(simd: Simd) -> &'static Self {
+        static BASES: OnceLock<Bases> = OnceLock::new();
+        BASES.get_or_init(|| Self::new(simd))
+    }
+
+    fn new(simd: Simd) -> Self {
+        let m = second_base();
+        Self {
+            standard: simd.fixed_base(&ED25519_BASEPOINT_POINT),
+            second: simd.fixed_base(&EdwardsPoint::mul_base(&m)),
+            to_second: m.invert(),
+        }
+    }
+
+    /// The points of `nonces`, if they are also those of `again`.
+    fn checked_points(&self, nonces: &[Scalar], again: &mut [Scalar]) -> Option<(Points, Row)> {
+        let (points, row) = self.standard.times_each(nonces);
+        again.iter_mut().for_each(|nonce| *nonce *= self.to_second);
+        self.second.confirms(again, &points, &row).then_some((points, row))
+    }
+}
+
+pub(super) struct OwnNonces {
+    pub nonces: Zeroizing<Vec<Scalar>>,
+    pub points: OwnPoints,
+    pub row: Row,
+}
+
+impl OwnNonces {
+    /// Gives nothing if two calculations differ.
+    pub fn new(share: &Share, inputs: &[[u8; 32]], simd: Option<Simd>) -> Option<Self> {
+        // `black_box` keeps the compiler from merging the two derivations.
+        Self::derived_by(|| black_box(share).nonces(inputs, simd), simd)
+    }
+
+    fn derived_by(
+        mut derive: impl FnMut() -> Zeroizing<Vec<Scalar>>,
+        simd: Option<Simd>,
+    ) -> Option<Self> {
+        let nonces = derive();
+        let Some(simd) = simd else {
+            let points: Vec<_> = nonces.iter().map(EdwardsPoint::mul_base).collect();
+            return Some(Self { nonces, row: compress(&points), points: OwnPoints::Plain(points) });
+        };
+        let (points, row) = Bases::get(simd).checked_points(&nonces, &mut derive())?;
+        Some(Self { nonces, points: OwnPoints::InLanes(simd, points), row })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn nonces() -> Vec<Scalar> {
+        (2..13_u8).map(|number| Scalar::from(number).invert()).collect()
+    }
+
+    #[test]
+    fn there_is_no_row_if_any_nonce_differs_between_its_two_derivations() {
+        let Some(simd) = Simd::get() else { return };
+        let row = |fault: Option<(usize, usize)>, simd| {
+            let mut lists = vec![nonces(); 2];
+            fault.inspect(|&(list, position)| lists[list][position] += Scalar::ONE);
+            OwnNonces::derived_by(|| lists.remove(0).into(), simd).map(|own| own.row)
+        };
+        assert_eq!(row(None, Some(simd)).unwrap(), row(None, None).unwrap());
+        for case in 0..22 {
+            assert_eq!(row(Some((case % 2, case / 2)), Some(simd)), None);
+        }
+    }
+
+    #[test]
+    fn there_is_no_row_if_either_table_is_wrong() {
+        let Some(simd) = Simd::get() else { return };
+        let wrong = || simd.fixed_base(&-ED25519_BASEPOINT_POINT);
+        for bases in [
+            Bases { standard: wrong(), ..Bases::new(simd) },
+            Bases { second: wrong(), ..Bases::new(simd) },
+        ] {
+            assert!(bases.checked_points(&nonces(), &mut nonces()).is_none());
+        }
+    }
+}
