@@ -362,4 +362,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 380](bug-380-dark-at-the-first-withdrawal.md): the first withdrawal left the zone dark.
 - [Bug 372](bug-372-one-old-disk.md): one old disk and two sites that had been down denied a saved update.
 - [Bug 373](bug-373-three-restored-sites.md): three restored sites and two that had been down lost saved updates.
+- [Bugs 420 to 422, and 427](bug-420-replayed-and-unheard-seals.md): old seals passed for a successor's, and sites that knew better went unheard.
 - [Bug 410](bug-410-fast-uptime-withholds-its-vote.md): a site with a fast uptime withheld its vote after a stall.

@@ -64,3 +64,16 @@ differ from the survivor's own, and the height must be above its testimony's. Se
 
 **What has no fix.** Updates of which no copy is left or named are lost. Survivors that all missed a founding find it only if they are given its genesis file or a folder.
 A running site hands over only what it has sealed. If the successor was founded without a late survivor's last updates, the two histories cannot be merged: the successor's is kept, with a warning.
+
+## Attempts to break the salvage: bugs 423 to 426
+
+A model that had not written it found these. The tests are in `septet/src/rescue/salvage/tests.rs`, and those of the first three bugs were seen to fail. Bug 426 was found by reading, and its test does not go through a folder.
+
+| Bug | What happened | Fix |
+|--:|---|---|
+| 423 | No seal covers the charter in a summary. A liar that changed it ended the whole search, with an error that named no site. | It counts as that site's failure. Each site is named before its download, which a liar can drag out for an hour. |
+| 424 | **Lost data.** `--without 3`, as advised against a lying old site 3, also left out the successor's honest site 3. | The option takes an address. |
+| 425 | **Lost data.** The highest version won. A founding that was given up could thus beat the later one, and even pass for its successor in an ordinary rescue. One hostile site was enough. | Heights decide only within one history, as the pauses show it. Between histories the dates do. Serials would not tell a rollback from what it lost. |
+| 426 | A folder's `rescue/version` was not read, though a renewal may hold the updates of a survivor that has since been lost. | It is taken if its serial is later than the blocks in hand reach. |
+
+The sites in each fetched roster are now asked too. A liar cannot set the search back by an older version, by a low height in its status, or by blocks without certificates.

@@ -18,7 +18,7 @@ A stand-in heeded none. A withdrawn site spoke a protocol of its own, on another
 | Question | Options | Choice |
 |---|---|---|
 | What does a seal prove that is a little ahead? | Refusing all is safe, but one hostile site that alone has the last seal could then darken every outage. Ignoring it was the old rule for replicas. | It proves the serial stale. The version proves the rest, so the site fetches it. |
-| How is a successor known? | By a proof of its charter, which is exact. Or by its serial, which leads by 2²⁴. | By the serial. The deployment guide's firewall closes new sites' peer ports to old ones, and a DNS answer has only the bare seal. |
+| How is a successor known? | By a proof of its charter, which is exact. Or by its serial, which leads by 2²⁴. | By the serial. The deployment guide's firewall closes new sites' peer ports to old ones, and a DNS answer has only the bare seal. The serial alone [was not enough](bug-420-replayed-and-unheard-seals.md). |
 | How is a lost history known? | By its date, which [gave wrong answers](bug-360-early-date-hides-a-later-estate.md). Or by its pauses. | By its pauses, compared anew at each use. It counts only if three sites show it as their own, since this site may then be the one that was lost. |
 | How is a renewal known? | It has to be: its height is made up, so no replica may fetch it, and fetching it would take as long as the whole zone. | Its validity is not the one that its block's clock gives. No format had to change. |
 | Which seal is kept? | The highest, as before. A liar could then hide a useful seal behind a useless one. | The latest of each kind. |
@@ -46,3 +46,7 @@ With the rule switched off, all of them fail but the one in which a stand-in onl
 
 A site that is cut off from all that know cannot tell this from an outage. An update that was saved and never sealed has no seal to prove it, so a survivor that lacks its block denies it until it settles.
 Survivors could exchange blocks and certificates too, which was not built. Nothing that a site has heard outlasts its restart. A site with a token may call only its own cluster's peer ports.
+
+## Attempts to break it
+
+A review by a model that had not written it found [four bugs, which are fixed](bug-420-replayed-and-unheard-seals.md). That entry also lists the attempts that failed.

@@ -18,3 +18,6 @@ The others keep such a pledge when its giver falls silent. A second later the re
 **Cost.** The check loads the zone once more, beside the replica, as a recovery does.
 
 **What remains.** A site that is stopped first has told nobody, and two sites must refuse ([bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md)). A survivor whose replica restarts forgets the pledge, and refuses until it has withdrawn. The first survivor answers by then.
+
+**Attempts to break it,** by a model that had not written it, by reading, found no vote or release after a testimony. The warden answers `stop` only when it has killed and reaped every child, a candidate too.
+It starts none once the withdrawal is on disk, and a replica ends with its warden. A replica may vote in the second before it is stopped, but its testimony is read afterwards.

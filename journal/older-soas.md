@@ -59,3 +59,19 @@ The exception holds for one site for each serial: a second is judged as before, 
 ## Cost
 
 An image grows by 1.5 kB. Each version copies as much, and looks through its changed leaves for the apex. A guard verifies a signature for each denial in doubt, unless the SOA is the proof's own. None of this was measured.
+
+## Attempts to break it
+
+A model that had not written it looked for a falling serial with at most two faults, by reading, and found none.
+
+| Attempt | Why it fails |
+|---|---|
+| Two incarnations or machines of one site show the same older SOA | A client counts one reply for each site's number |
+| An old site and its successor share a number | Their serials differ by the founding's leap |
+| A withdrawn site or a stand-in counts itself as absent, and two hostile sites repeat its SOA | That is three faults |
+| One site's older SOA matches the serial that two others are sure of | They are sure only if no higher one has been shown |
+| Four or ten sites | Each serial still belongs to one site, and repeating it takes f hostile sites and one more fault |
+| A guard shows an early seal's serial, and then loses power | The floor is flushed before any marked answer |
+| A guard keeps the SOA of a history that was rolled back | A rollback is accepted only at a start, when it has no SOA in memory |
+
+A guard that has lost its state folder counts as new, and may show a lower serial than it had. Two guards that run at once are two voices, even if they share a folder.

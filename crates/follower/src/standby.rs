@@ -85,6 +85,7 @@ impl Standby {
 
     /// A withdrawn site answers from `holding` from now on. With none it refuses all queries.
     pub fn hold(&self, holding: Option<Holding>) {
+        holding.iter().for_each(|it| self.follower.transfers.show_estate_serial(it.covered));
         if let Duty::Withdrawn { holds, .. } = &mut self.state.lock().duty {
             *holds = holding.map(|holding| Withdrawn::new(holding).into());
         }

@@ -205,7 +205,7 @@ impl Log {
     }
 
     /// What survivors would settle on whose newest version is the last one.
-    fn estate(&self) -> Estate {
+    pub fn estate(&self) -> Estate {
         let base = &self.versions.last().expect("something is sealed").0;
         Estate::settle(self.cluster.clone(), base, &BTreeMap::new(), |_, _| Vec::new()).0
     }
@@ -222,23 +222,35 @@ impl Log {
 
     /// A cluster that is founded on the last version, has its charter, and has yet to sign the zone.
     pub fn successor(&mut self) -> Self {
+        self.successor_above(self.estate().serial())
+    }
+
+    /// The same, if the operators have named a `serial`.
+    pub fn successor_above(&mut self, serial: u32) -> Self {
+        let estate = self.estate().leading(serial, 1);
         let mut keys = Keys::new(self.keys.rng.next_u64());
         let card = |old: &SiteCard| SiteCard { member: keys.member(1), ..old.clone() };
         let sites = self.cluster.genesis.sites.iter().map(card).collect();
-        let mut genesis = self.estate().draft(1, sites, operators());
+        let mut genesis = estate.draft(1, sites, operators());
         let resharing = genesis.first_resharing().unwrap();
         let deal = |site| {
             let share = self.share(site, &self.period());
             (site, resharing.deal(site, Some(&share), &mut keys.rng).unwrap())
         };
         genesis.heritage.as_mut().unwrap().dealings = (1..=3).map(deal).collect();
-        let (cluster, State { zone, books, .. }) = (Cluster::new(genesis).unwrap(), self.state());
+        let (cluster, State { zone, books, .. }) = (Cluster::new(genesis).unwrap(), estate.state());
         let tries = cluster.genesis.heritage.as_ref().unwrap().tries(&cluster, [zone, books]);
         let mut heir = Self::starting_from(cluster, keys, tries.unwrap());
         heir.time_ms = self.time_ms;
         heir.post([1, 2, 3, 4, 5].map(|site| heir.witness(site)));
         heir.idle(5_000);
         heir
+    }
+
+    /// A genuine seal of any `claim`, for versions that would take too long to reach.
+    pub fn seal_of(&mut self, claim: septet_zone::Claim) -> septet_zone::Seal {
+        let message = claim.message(&self.cluster.origin, &self.estate().key());
+        septet_zone::Seal { claim, signature: self.sign(&self.period(), &[message])[0] }
     }
 
     /// After the last block.

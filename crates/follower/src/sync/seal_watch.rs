@@ -38,6 +38,11 @@ impl Transfers {
         }
     }
 
+    /// Sets what it says as its [`Seals::estate_serial`].
+    pub fn show_estate_serial(&self, serial: u32) {
+        self.known_seals.lock().estate_serial = Some(serial);
+    }
+
     /// Also asks these sites for their seals, in place of those that were given before.
     pub fn also_ask(&self, sites: Vec<SiteCard>) {
         *self.further_sites.lock() = sites;
@@ -146,10 +151,12 @@ async fn ask(ctx: &impl Runtime, transfers: &Transfers, site: Site, port: Port) 
     let (has_answered, Some(own)) = (seals.is_some(), transfers.chain.sealed.get()) else {
         return true;
     };
-    let mut known = transfers.known_seals.lock();
-    let shown = known.hear(&transfers.node.cluster, &own, seals.unwrap_or_default());
-    if let Port::Transfer(address) = port {
-        known.note_shown(site, address, shown);
+    let (cluster, seals) = (&transfers.node.cluster, seals.unwrap_or_default());
+    let (mut known, served) = (transfers.known_seals.lock(), seals.successor.clone());
+    let shown = known.hear(cluster, &own, seals);
+    match port {
+        Port::Transfer(address) => known.note_shown(site, address, shown),
+        Port::Dns(address) => known.note_served(cluster, &own, (site, address), served.as_ref()),
     }
     has_answered
 }

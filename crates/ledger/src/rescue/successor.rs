@@ -5,8 +5,37 @@
 //! all else from the successor. Both seal with one key, so any single copy of its state will do.
 
 use super::{Estate, estate};
-use crate::{Affairs, State, Summary};
+use crate::{Affairs, Pauses, State, Summary};
 use septet_zone::{Trie, seal};
+
+/// How new a state is, among those of all clusters that have had one zone key.
+pub struct Recency {
+    /// Of its last block.
+    pub height: u64,
+    /// The date of that block.
+    pub time_ms: u64,
+    pauses: Pauses,
+}
+
+impl Recency {
+    /// That of `state`.
+    pub fn of(state: &State) -> Self {
+        Self {
+            height: state.height(),
+            time_ms: state.progress.time_ms,
+            pauses: Pauses::read(state),
+        }
+    }
+
+    /// Within one history the heights decide. A founding that was given up, or a history that was rolled
+    /// back, may be longer than the one that took its place, so between histories the dates do.
+    pub fn is_after(&self, other: &Self) -> bool {
+        match self.pauses.agree_up_to(self.height.min(other.height), &other.pauses) {
+            true => self.height > other.height,
+            false => self.time_ms > other.time_ms,
+        }
+    }
+}
 
 impl Estate {
     /// Whether another cluster with this zone key has sealed the whole zone in `summary`. It is a

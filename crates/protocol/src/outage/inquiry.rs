@@ -275,7 +275,7 @@ impl Tally {
     ) -> Option<BTreeSet<Fact>> {
         let (knowing_better, pledges) = self.sort(own, now);
         let needed = (pledges.len() + knowing_better).saturating_sub(self.faults);
-        (knowing_better <= self.faults)
+        (knowing_better <= self.faults && !self.proven.is_outrun)
             .then(|| own.doubted(&doubts_of(&pledges), Quota::any(needed)))
     }
 
@@ -404,6 +404,7 @@ impl Inquiry {
         now: Duration,
     ) -> Conclusion {
         let position = Position::of(sealed, epoch);
+        own.inspect(|own| self.tally.proven.allow_for(own));
         let serve_stale =
             self.policy.serve_stale && position.height >= self.policy.witnessed_height;
         let (until, pledged) = match self.tally.find(position, now) {

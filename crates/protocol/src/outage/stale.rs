@@ -1,7 +1,7 @@
 //! What the seals of other sites prove about answers that no lease covers.
 //!
 //! Whatever answers without a lease keeps asking every address that it knows for [`Seals`], and
-//! passes on what it has heard. Only the zone key's signature is believed, and no date is read.
+//! passes on what it has heard. Only the zone key's signature is believed.
 //!
 //! **Rule:** no pledge outweighs a seal with a later serial than the site can account for.
 //!
@@ -16,8 +16,11 @@
 //! It may also have kept seals of a history that a rollback has lost. Neither may darken an outage.
 //! A seal that is far ahead cannot do that: one of any f + 1 honest sites has voted for its block, and
 //! so has a version that is near enough.
+//!
+//! An update can be saved and never sealed. So a site also refuses all if more than f sites say that they
+//! have withdrawn with a later serial than its own doubts reach. Forging that only causes refusals.
 
-use super::{Position, doubts::MAX_BLOCKS};
+use super::{Doubts, Position, doubts::MAX_BLOCKS};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{Cluster, PausesProof, SealedPauses, Site, Version, rescue::SUCCESSORS_LEAD};
 use septet_zone::{Claim, Seal};
@@ -28,6 +31,8 @@ use std::{
 
 /// Serials wrap (RFC 1982), so between versions that are so many blocks apart the heights decide.
 const WRAPPING_BLOCKS: u64 = 1 << 30;
+/// A founding above a serial that the operators have named can leap by a little over half the range.
+const MAX_LEAP: u32 = 3 << 30;
 
 /// What one site shows another. None of it has been verified.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -38,6 +43,14 @@ pub struct Seals {
     pub heard: [Option<PausesProof>; 2],
     /// The latest of a successor. Its history does not matter, so it may come from a DNS answer.
     pub successor: Option<Seal>,
+    /// It has withdrawn, and its estate or its own last blocks end with this serial.
+    pub estate_serial: Option<u32>,
+}
+
+/// What a site has shown of itself.
+pub struct Shown {
+    own: SealedPauses,
+    estate_serial: Option<u32>,
 }
 
 /// Why a site refuses all queries.
@@ -48,6 +61,8 @@ pub enum Superseded {
     BySuccessor,
     #[error("the survivors of a rescue have signed a later version of the zone")]
     ByRenewal,
+    #[error("the survivors of a rescue hold updates that it lacks")]
+    ByEstate,
     #[error("other sites have sealed a much later version of the zone")]
     FarBehind,
     #[error("the other sites hold another history of the zone")]
@@ -59,15 +74,26 @@ pub enum Superseded {
 pub struct Proven {
     /// The height and the serial of the log's highest seal, if the site cannot account for that serial.
     pub(super) ahead: Option<(u64, u32)>,
+    /// More than f sites hold a later serial than the site has fetched, or can account for.
+    pub(super) is_outrun: bool,
+    /// A later serial that more than f sites have withdrawn with.
+    estate_serial: Option<u32>,
     superseded: Option<Superseded>,
 }
 
 impl Proven {
+    /// For a replica, which refuses all that its `own` doubts list.
+    pub(super) fn allow_for(&mut self, own: &Doubts) {
+        self.estate_serial.take_if(|serial| own.changes.iter().any(|it| it.serial == *serial));
+    }
+
     /// Why a site at `own` must refuse all queries, if it must.
     pub fn supersedes(&self, own: Position) -> Option<Superseded> {
         let is_far =
             |(height, serial)| height > own.height + MAX_BLOCKS as u64 && serial != own.serial;
-        self.superseded.or(self.ahead.is_some_and(is_far).then_some(Superseded::FarBehind))
+        self.superseded
+            .or(self.ahead.is_some_and(is_far).then_some(Superseded::FarBehind))
+            .or(self.estate_serial.map(|_| Superseded::ByEstate))
     }
 
     /// Whether a client may have seen a later serial than the site's.
@@ -82,11 +108,15 @@ struct Verified(SealedPauses, PausesProof);
 /// The latest genuine seal of each kind, so that no kind can hide another.
 #[derive(Default)]
 pub struct KnownSeals {
+    /// What this site says as its [`Seals::estate_serial`].
+    pub estate_serial: Option<u32>,
     of_log: Option<Verified>,
     renewal: Option<Verified>,
     successor: Option<Seal>,
     /// What each port last showed as its own, while it answers.
-    shown: BTreeMap<SocketAddr, (Site, SealedPauses)>,
+    shown: BTreeMap<SocketAddr, (Site, Shown)>,
+    /// The same for the DNS ports of the sites whose transfer ports do not answer.
+    served: BTreeMap<SocketAddr, (Site, Claim)>,
 }
 
 /// By how many serials `theirs` is later than `own`.
@@ -98,27 +128,55 @@ fn lead(theirs: &Claim, own: &Claim) -> u32 {
     }
 }
 
-/// The other half of the lead is for a site that is ahead of the estate.
-fn succeeds(theirs: &Seal, own: &Seal) -> bool {
-    lead(&theirs.claim, &own.claim) >= SUCCESSORS_LEAD / 2
+/// Whether a founding lies between two seals. Half its lead is left for a site that is ahead of the estate.
+///
+/// A history that a rollback has lost can lead by as much, and its seals are public. But it is dated
+/// earlier, and took a block for each serial. A successor that a wrong clock has dated earlier did not.
+fn succeeds(Seal { claim: theirs, .. }: &Seal, Seal { claim: own, .. }: &Seal) -> bool {
+    let (least, blocks) = (SUCCESSORS_LEAD / 2, theirs.height.saturating_sub(own.height));
+    if theirs.time_ms <= own.time_ms {
+        return u64::from(lead(theirs, own)) >= blocks.saturating_add(least.into());
+    }
+    let leap = theirs.serial.wrapping_sub(own.serial);
+    lead(theirs, own) >= least || (blocks > 0 && (least..MAX_LEAP).contains(&leap))
+}
+
+/// Whether a genuine `seal` can say anything about `cluster`. A predecessor's serial may seem later,
+/// and a successor serves nothing until it has signed the whole zone.
+fn is_relevant(cluster: &Cluster, seal: &Seal) -> bool {
+    let heritage = cluster.genesis.heritage.as_ref();
+    seal.claim.whole && heritage.is_none_or(|it| seal.claim.height > it.height)
+}
+
+/// The latest serial that more than `faults` sites have reached, if that is later than `own`.
+fn serial_of_more_than(
+    faults: usize,
+    claims: impl Iterator<Item = (Site, Claim)>,
+    own: &Claim,
+) -> Option<u32> {
+    let leads = claims.map(|(site, claim)| (site, lead(&claim, own))).filter(|it| it.1 > 0);
+    let mut leads = Vec::from_iter(BTreeMap::from_iter(leads).into_values());
+    leads.sort_unstable();
+    Some(own.serial.wrapping_add(*leads.iter().nth_back(faults)?))
 }
 
 impl KnownSeals {
     /// Takes what a site with the version `own` has been shown. Gives the sender's own seal, if that
     /// is genuine.
-    pub fn hear(&mut self, cluster: &Cluster, own: &Version, seals: Seals) -> Option<SealedPauses> {
+    pub fn hear(&mut self, cluster: &Cluster, own: &Version, seals: Seals) -> Option<Shown> {
         let (key, history) = (own.key(), SealedPauses::of(own));
         let is_news = |seal: &Seal| {
-            self.successor.as_ref().is_none_or(|known| lead(&seal.claim, &known.claim) > 0)
+            self.successor_of(own).is_none_or(|known| lead(&seal.claim, &known.claim) > 0)
                 && succeeds(seal, own.seal())
-                && seal.claim.whole
+                && is_relevant(cluster, seal)
                 && seal.verify(&cluster.origin, &key)
         };
         if let Some(seal) = seals.successor.filter(is_news) {
             self.successor = Some(seal);
         }
         let mut take = |proof: PausesProof| {
-            let theirs = proof.clone().verify(&cluster.origin, &key)?;
+            let theirs = proof.clone().verify(&cluster.origin, &key);
+            let theirs = theirs.filter(|it| is_relevant(cluster, &it.seal))?;
             let is_renewal = proof.is_of_renewal(&cluster.genesis.settings)?;
             let place = if is_renewal { &mut self.renewal } else { &mut self.of_log };
             place.take_if(|known| !history.agrees_with(&known.0));
@@ -126,21 +184,33 @@ impl KnownSeals {
                 true => lead(&theirs.seal.claim, &known.seal.claim) > 0,
                 false => theirs.height() > known.height(),
             });
-            // The books of a successor agree with these, also while it signs the zone and serves nothing.
-            if is_news && theirs.seal.claim.whole && history.agrees_with(&theirs) {
+            if is_news && history.agrees_with(&theirs) {
                 *place = Some(Verified(theirs.clone(), proof));
             }
             Some(theirs)
         };
         seals.heard.into_iter().flatten().for_each(|proof| drop(take(proof)));
-        seals.own.and_then(take)
+        seals.own.and_then(take).map(|own| Shown { own, estate_serial: seals.estate_serial })
     }
 
     /// Notes what `site` has just shown as its own at `port`, or that it has shown nothing.
-    pub fn note_shown(&mut self, site: Site, port: SocketAddr, seal: Option<SealedPauses>) {
-        match seal {
-            Some(seal) => self.shown.insert(port, (site, seal)),
-            None => self.shown.remove(&port),
+    pub fn note_shown(&mut self, site: Site, port: SocketAddr, shown: Option<Shown>) {
+        let Some(shown) = shown else { return drop(self.shown.remove(&port)) };
+        self.shown.insert(port, (site, shown));
+        self.served.retain(|dns_port, it| (it.0, dns_port.ip()) != (site, port.ip()));
+    }
+
+    /// The same for a DNS port, whose `seal` has not been verified.
+    pub fn note_served(
+        &mut self,
+        cluster: &Cluster,
+        own: &Version,
+        (site, port): (Site, SocketAddr),
+        seal: Option<&Seal>,
+    ) {
+        match seal.filter(|it| is_relevant(cluster, it) && it.verify(&cluster.origin, &own.key())) {
+            Some(seal) => self.served.insert(port, (site, seal.claim)),
+            None => self.served.remove(&port),
         };
     }
 
@@ -151,6 +221,7 @@ impl KnownSeals {
             own: PausesProof::of(own).filter(|_| as_successor.is_none()),
             heard: [&self.of_log, &self.renewal].map(|it| it.as_ref().map(|it| it.1.clone())),
             successor: self.successor_of(own).or(as_successor).cloned(),
+            estate_serial: self.estate_serial,
         }
     }
 
@@ -172,7 +243,7 @@ impl KnownSeals {
         let is_fork = |theirs: &SealedPauses| {
             !history.agrees_with(theirs) && !succeeds(own.seal(), &theirs.seal)
         };
-        let forked = self.shown.values().filter(|it| is_fork(&it.1)).map(|it| it.0);
+        let forked = self.shown.values().filter(|it| is_fork(&it.1.own)).map(|it| it.0);
         let faults = (own.state().affairs.roster.sites.len() - 1) / 3;
         let superseded = match () {
             _ if self.successor_of(own).is_some() => Some(Superseded::BySuccessor),
@@ -180,7 +251,18 @@ impl KnownSeals {
             _ if BTreeSet::from_iter(forked).len() > faults => Some(Superseded::ByAnotherHistory),
             _ => None,
         };
-        Proven { ahead: later(&self.of_log).map(|it| (it.height, it.serial)), superseded }
+        let held = self.shown.values().map(|(site, it)| (*site, it.own.seal.claim));
+        let held = held.chain(self.served.values().copied());
+        let unfetched = held.filter(|it| lead(&it.1, &own.seal().claim) > 0);
+        let estates = self.shown.values().filter_map(|(site, it)| {
+            Some((*site, Claim { serial: it.estate_serial?, ..it.own.seal.claim }))
+        });
+        Proven {
+            ahead: later(&self.of_log).map(|it| (it.height, it.serial)),
+            is_outrun: serial_of_more_than(faults, unfetched, &covered).is_some(),
+            estate_serial: serial_of_more_than(faults, estates, &covered),
+            superseded,
+        }
     }
 }
 

@@ -118,7 +118,7 @@ fn no_changed_byte_makes_a_seal_prove_more() {
     let mut log = Log::serving(1, 0);
     let own = newest(&log);
     let heard = [PausesProof::of(&advance(&mut log, 0)), None];
-    let seals = Seals { own: None, heard, successor: Some(own.seal().clone()) };
+    let seals = Seals { heard, successor: Some(own.seal().clone()), ..Seals::default() };
     let bytes = borsh::to_vec(&seals).unwrap();
     for at in 0..bytes.len() {
         let (mut site, mut bytes) = (Listener::at(&log, &own), bytes.clone());
@@ -134,4 +134,97 @@ fn a_serial_that_has_wrapped_since_is_not_taken_for_a_later_one() {
     let (old, new) = (at(5), at(3 << 30));
     assert_eq!([lead(&old, &new), lead(&new, &old)], [0, u32::MAX]);
     assert_eq!(lead(&at((1 << 32) + 1), &at((1 << 32) - 1)), 2);
+}
+
+/// Anyone could have had that seal from a DNS query. The snapshot is 37 hours old, at 150 serials a second.
+#[test]
+fn a_long_lost_history_is_no_successor_and_hides_none() {
+    let mut log = Log::serving(1, 0);
+    let mut site = Listener::at(&log, &newest(&log));
+    let mut claim = site.1.seal().claim;
+    (claim.serial, claim.time_ms) = (claim.serial + 20_000_000, claim.time_ms + 1_000);
+    claim.height += 20_000_100;
+    let replayed = Seals { successor: Some(log.seal_of(claim)), ..Seals::default() };
+    site.hear(6, replayed.clone());
+    site.1 = advance(&mut log, 0);
+    site.hear(6, replayed);
+    assert_eq!(site.verdict(), (None, false));
+    let mut heir = log.successor();
+    heir.sign_zone();
+    site.ask_holder_of(2, &newest(&heir));
+    assert_eq!(site.verdict().0, Some(Superseded::BySuccessor));
+}
+
+/// What an old site and a new one conclude from each other, after a founding above `named`.
+fn verdicts_after_a_founding_above(named: u32) -> [(Option<Superseded>, bool); 2] {
+    let mut log = Log::serving(1, 0);
+    let mut heir = log.successor_above(named);
+    heir.sign_zone();
+    let [mut old, mut new] = [&log, &heir].map(|log| Listener::at(log, &newest(log)));
+    new.ask(2, &old);
+    new.ask_holder_of(3, &log.renewal());
+    old.ask_holder_of(2, &new.1);
+    [old.verdict(), new.verdict()]
+}
+
+const NAMED: [u32; 5] = [1 << 30, (1 << 31) - 1, (1 << 31) + (1 << 23), 3 << 30, u32::MAX];
+
+#[test]
+fn a_successor_supersedes_whichever_serial_was_named() {
+    for named in NAMED {
+        let [old, _] = verdicts_after_a_founding_above(named);
+        assert_eq!(old.0, Some(Superseded::BySuccessor), "above {named}");
+    }
+}
+
+#[test]
+fn a_predecessor_proves_nothing_whichever_serial_was_named() {
+    for named in NAMED {
+        assert_eq!(verdicts_after_a_founding_above(named)[1], (None, false), "above {named}");
+    }
+}
+
+/// A firewall leaves a site only the DNS ports, and one that has been replaced gets no version.
+#[test]
+fn three_sites_with_a_later_serial_know_better_at_whichever_port_they_show_it() {
+    let mut log = Log::serving(1, 0);
+    let mut site = Listener::at(&log, &newest(&log));
+    let later = advance(&mut log, 0);
+    let serve = |site: &mut Listener, number, seal: &Seal| {
+        let port = ([192, 0, 2, number], 53).into();
+        site.2.note_served(&site.0, &site.1, (number, port), Some(seal));
+        site.2.proven(&site.1, site.1.seal().claim.serial).is_outrun
+    };
+    site.ask_holder_of(2, &later);
+    assert!(!serve(&mut site, 2, later.seal()) && !serve(&mut site, 3, later.seal()));
+    assert!(!serve(&mut site, 4, &Seal { signature: [0; 64], ..later.seal().clone() }));
+    assert!(serve(&mut site, 4, later.seal()));
+    assert!(!site.2.proven(&site.1, later.seal().claim.serial).is_outrun, "it has settled");
+    assert!(!site.2.proven(&later, site.1.seal().claim.serial).is_outrun, "it has fetched it");
+}
+
+/// The last update was saved and never sealed, and this site was restored from before it.
+#[test]
+fn three_survivors_supersede_a_site_whose_doubts_do_not_reach_their_estate() {
+    let log = Log::serving(1, 0);
+    let [mut site, mut survivor] = [(); 2].map(|()| Listener::at(&log, &newest(&log)));
+    let position = Position::of(&site.1, 0);
+    for (number, lead) in [(6, 900), (7, 900), (1, 1)] {
+        assert_eq!(site.verdict(), (None, false));
+        survivor.2.estate_serial = Some(position.serial + lead);
+        site.ask(number, &survivor);
+    }
+    assert_eq!(site.verdict().0, Some(Superseded::ByEstate));
+
+    let (height, serial) = (position.height + 1, position.serial + 1);
+    let mut proven = site.2.proven(&site.1, position.serial);
+    proven.allow_for(&Doubts {
+        position,
+        roster: Vec::new(),
+        leaving: None,
+        has_lost_votes: false,
+        is_disk_confirmed: true,
+        changes: vec![crate::outage::Change { height, serial, facts: Vec::new() }],
+    });
+    assert_eq!(proven.supersedes(position), None, "it has that block");
 }

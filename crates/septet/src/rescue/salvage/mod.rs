@@ -4,24 +4,27 @@
 //! given folder holds. The proposer and each dealer look for themselves, and keep the newest that
 //! they have found in `rescue/salvage`.
 
+mod sites;
+
 use super::{
     bundle, safety,
     survivor::Survivor,
     testimony::{Evidence, TESTIMONY, Testimony},
 };
-use crate::{process::note, roster};
-use anyhow::{Context, Result, bail, ensure};
+use crate::process::note;
+use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_ledger::{
-    Block, Cluster, Site, SiteCard, State, Status, Summary, Version, rescue::Estate,
+    Block, Cluster, SiteCard, State, Summary, Version,
+    rescue::{Estate, Recency},
 };
 use septet_warden::{Folder, files, tether};
-use septet_zone::{Trie, trie::Hash};
+use septet_zone::{Seal, Trie, trie::Hash};
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     fs, io,
+    net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -35,9 +38,9 @@ pub struct Sources {
     /// another survivor's rescue/salvage
     #[arg(long, value_name = "PATH")]
     from: Vec<PathBuf>,
-    /// Give up what these sites claim to hold and do not hand over
-    #[arg(long, value_name = "ID,ID", value_delimiter = ',')]
-    without: Vec<Site>,
+    /// Give up what the sites at these HTTP addresses claim to hold and do not hand over
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    without: Vec<SocketAddr>,
 }
 
 /// What may follow the newest sealed version: an update is acknowledged before it is sealed.
@@ -50,28 +53,22 @@ struct Tail {
 }
 
 struct Search<'a> {
-    survivor: &'a Survivor,
+    /// Where what a folder holds is put for a moment.
+    scratch_file: PathBuf,
     estate: &'a Estate,
     /// That of this site's testimony.
-    own_height: u64,
+    own: Recency,
     /// The sites to ask.
     cards: Vec<SiteCard>,
     newest: Option<(Summary, State)>,
     tail: Tail,
+    /// What the given folders have from a rescue of their own cluster.
+    renewals: Vec<Version>,
 }
 
 /// The settled `estate`, with the newest data of a successor, if any is found.
 pub fn gather(survivor: &Survivor, estate: &Estate, sources: &Sources) -> Result<Option<Estate>> {
-    let own_height =
-        survivor.testified_seal().map_or(estate.state().height(), |it| it.claim.height);
-    let mut search = Search {
-        survivor,
-        estate,
-        own_height,
-        cards: Vec::new(),
-        newest: None,
-        tail: Tail::default(),
-    };
+    let mut search = Search::new(estate, survivor.testified_seal(), survivor.path("examined"));
     search.add_cards(&survivor.successors()?);
     search.add_cards(&estate.state().affairs.roster.sites);
     let kept = survivor.path(SALVAGE);
@@ -79,6 +76,7 @@ pub fn gather(survivor: &Survivor, estate: &Estate, sources: &Sources) -> Result
         search.read(path).with_context(|| format!("cannot salvage {}", path.display()))?;
     }
     let asked = search.ask_sites(&sources.without);
+    search.add_renewals()?;
     let Some((summary, sealed)) = &search.newest else { return asked.map(|()| None) };
     search.tail.blocks.retain(|_, block| block.height > sealed.height());
     bundle::write(&kept, SALVAGE, &(summary, &search.tail), sealed)?;
@@ -86,8 +84,7 @@ pub fn gather(survivor: &Survivor, estate: &Estate, sources: &Sources) -> Result
     asked?;
     safety::check_is_down(&survivor.cluster, &sealed.affairs.roster.sites)?;
 
-    let last = search.tail.execute(summary, sealed).unwrap_or_else(|| sealed.clone());
-    let salvaged = estate.with_data_of(last);
+    let salvaged = search.estate_after(summary, sealed);
     note(format_args!(
         "an earlier founding has served: {} has its seal at height {}, and its blocks up to height \
          {}, with serial {}",
@@ -119,9 +116,34 @@ impl Tail {
     }
 }
 
-impl Search<'_> {
-    fn height(&self) -> u64 {
-        self.newest.as_ref().map_or(self.own_height, |(_, state)| state.height())
+impl<'a> Search<'a> {
+    /// An estate that has been dealt may have a successor's data, so the `testified` seal counts.
+    fn new(estate: &'a Estate, testified: Option<Seal>, scratch_file: PathBuf) -> Self {
+        let mut own = Recency::of(estate.state());
+        if let Some(Seal { claim, .. }) = testified {
+            (own.height, own.time_ms) = (claim.height, claim.time_ms);
+        }
+        let (cards, newest, tail, renewals) = Default::default();
+        Self { scratch_file, estate, own, cards, newest, tail, renewals }
+    }
+
+    fn estate_after(&self, summary: &Summary, sealed: &State) -> Estate {
+        let last = self.tail.execute(summary, sealed).unwrap_or_else(|| sealed.clone());
+        self.estate.with_data_of(last)
+    }
+
+    /// A renewal has the updates of testimonies that may be lost by now. No block can follow it, so it
+    /// is taken only if the blocks in hand do not lead as far.
+    fn add_renewals(&mut self) -> Result<()> {
+        for renewal in std::mem::take(&mut self.renewals) {
+            let reached = self.newest.as_ref().map(|it| self.estate_after(&it.0, &it.1).serial());
+            let (serial, State { zone, books, .. }) =
+                (renewal.seal().claim.serial, renewal.state());
+            if reached.is_none_or(|it| serial.wrapping_sub(it).cast_signed() > 0) {
+                self.add_version(renewal.summary(), [zone.clone(), books.clone()])?;
+            }
+        }
+        Ok(())
     }
 
     fn add_cards<'c>(&mut self, cards: impl IntoIterator<Item = &'c SiteCard>) {
@@ -131,10 +153,11 @@ impl Search<'_> {
     }
 
     fn add_version(&mut self, summary: Summary, tries: [Trie; 2]) -> Result<()> {
-        let state = self.estate.successors_state(&summary, self.own_height, tries);
+        let state = self.estate.successors_state(&summary, self.own.height, tries);
+        let state = state.filter(|state| Recency::of(state).is_after(&self.own));
         let state = state.context("it holds no sealed zone of a successor of this cluster")?;
         self.add_cards(state.affairs.roster.cards());
-        if state.height() > self.height() {
+        if self.newest.as_ref().is_none_or(|it| Recency::of(&state).is_after(&Recency::of(&it.1))) {
             self.newest = Some((summary, state));
         }
         Ok(())
@@ -155,7 +178,7 @@ impl Search<'_> {
                 .context("it is no folder, and no sound salvage, testimony or genesis file")?;
             let is_heir = genesis.heritage.as_ref().is_some_and(|it| it.key() == self.estate.key());
             ensure!(
-                is_heir && genesis.digest() != self.survivor.cluster.id,
+                is_heir && genesis.digest() != self.estate.cluster().id,
                 "it is not of a successor of this cluster"
             );
             self.add_cards(&genesis.sites);
@@ -176,57 +199,21 @@ impl Search<'_> {
     /// As at a withdrawal, only a confined child process parses what a replica has written.
     fn read_folder(&mut self, folder: &Folder) -> Result<()> {
         self.read(&folder.genesis_file())?;
-        let (_lock, copy) = (folder.lock()?, self.survivor.path("examined"));
+        let (_lock, copy) = (folder.lock()?, self.scratch_file.clone());
         let mut command = tether::command(Path::new("/proc/self/exe"));
         command.args(["rescue", "examine", "--only-read", "--dir"]).arg(folder.path());
         files::write_with(&copy, |file| match command.stdout(file.try_clone()?).status()? {
             status if status.success() => Ok(()),
             _ => Err(io::Error::other("the folder could not be read")),
         })?;
-        let read = self.read(&copy);
-        read.and(fs::remove_file(&copy).map_err(Into::into))
-    }
-
-    /// Fetches the newest version in reach. Fails if a site claims a later one than is to be had.
-    fn ask_sites(&mut self, without: &[Site]) -> Result<()> {
-        let (cluster, key) = (&*self.survivor.cluster, self.estate.key());
-        let dnskey = key.dnskey_text(&cluster.origin);
-        let known = septet_client::Cluster { dnskey, ..roster::sites_at(cluster, &self.cards) };
-        // Sites may have moved since their founding.
-        if let Some(roster) = septet_client::operators::newest_roster(&known) {
-            self.add_cards(roster.cards());
-        }
-        self.cards.retain(|card| !without.contains(&card.id));
-        let sites = roster::sites_at(cluster, &self.cards);
-        let reports = septet_client::status(&sites).into_iter().zip(&sites.replicas);
-        let mut reports = Vec::from_iter(reports.filter_map(|(it, site)| Some((it?, site))));
-        reports.sort_by_key(|(report, _)| Reverse(report.height));
-
-        let mut failures = Vec::new();
-        for (report, site) in reports {
-            let (estate, height) = (self.estate, self.height());
-            if report.height > height {
-                match septet_client::salvage::fetch(site, |it| estate.is_succeeded_by(it, height)) {
-                    Ok((summary, tries)) => self.add_version(summary, tries)?,
-                    Err(error) => failures.push((report, site, error)),
-                }
-            }
-        }
-        // The height of an idle cluster rises too, so only a later serial shows a loss.
-        let own = self.newest.as_ref().map_or(self.estate.serial(), |it| it.0.seal.claim.serial);
-        let is_later = |it: &Status| {
-            it.height > self.height().max(self.estate.state().height())
-                && it.serial.is_none_or(|serial| serial.wrapping_sub(own).cast_signed() > 0)
-        };
-        if let Some((_, site, error)) = failures.iter().find(|it| is_later(&it.0)) {
-            bail!(
-                "site {id} at {} says that it holds a later version, and does not hand it over \
-                 ({error}). Add this machine to its export_to, or stop it and give its folder with \
-                 --from. If it lies, add --without {id}",
-                site.http_address(),
-                id = site.id
-            );
+        self.read(&copy).and(fs::remove_file(&copy).map_err(Into::into))?;
+        let site = Survivor::before_withdrawal(folder.path());
+        if let Some(site) = site.ok().filter(|site| site.version_file().exists()) {
+            self.renewals.push(site.renewed_version()?);
         }
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

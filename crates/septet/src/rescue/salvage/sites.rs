@@ -1,0 +1,70 @@
+//! Asks the sites that still run. Any of them may lie, and sites of several clusters share a number.
+
+use super::Search;
+use crate::{process::note, roster};
+use anyhow::{Result, bail};
+use septet_client::ReplicaEntry;
+use septet_ledger::{Status, Summary};
+use std::{cmp::Reverse, collections::BTreeSet, net::SocketAddr};
+
+impl Search<'_> {
+    /// Fetches the newest version in reach. Fails if a site claims a later one than is to be had.
+    pub(super) fn ask_sites(&mut self, without: &[SocketAddr]) -> Result<()> {
+        let (cluster, key) = (self.estate.cluster(), self.estate.key());
+        let dnskey = key.dnskey_text(&cluster.origin);
+        let known = septet_client::Cluster { dnskey, ..roster::sites_at(cluster, &self.cards) };
+        // Sites may have moved since their founding. Each version that is fetched can tell of more.
+        if let Some(roster) = septet_client::operators::newest_roster(&known) {
+            self.add_cards(roster.cards());
+        }
+        let (mut done, mut failures) = (BTreeSet::from_iter(without.iter().copied()), Vec::new());
+        loop {
+            let mut sites = roster::sites_at(cluster, &self.cards);
+            sites.replicas.retain(|site| done.insert(site.http_address()));
+            if sites.replicas.is_empty() {
+                break;
+            }
+            let reports = septet_client::status(&sites).into_iter().zip(sites.replicas);
+            let mut reports = Vec::from_iter(reports.filter_map(|(it, site)| Some((it?, site))));
+            reports.retain(|(report, _)| report.height > self.own.height);
+            reports.sort_by_key(|(report, _)| Reverse(report.height));
+            for (report, site) in reports {
+                if let Err(error) = self.fetch(&site) {
+                    failures.push((report, site, error));
+                }
+            }
+        }
+        if let Some((_, site, error)) = failures.iter().find(|it| self.lacks(&it.0)) {
+            bail!(
+                "site {} at {address} says that it holds a later version, and does not hand it over \
+                 ({error}). Add this machine to its export_to, or stop it and give its folder with \
+                 --from. If it lies, add --without {address}",
+                site.id,
+                address = site.http_address()
+            );
+        }
+        Ok(())
+    }
+
+    fn fetch(&mut self, site: &ReplicaEntry) -> Result<()> {
+        let may_be_newer = |theirs: &Summary| {
+            let (claim, newest) =
+                (theirs.seal.claim, self.newest.as_ref().map(|it| it.0.seal.claim));
+            newest.is_none_or(|it| claim.height > it.height || claim.time_ms > it.time_ms)
+                && self.estate.is_succeeded_by(theirs, self.own.height)
+        };
+        // A liar can take an hour over this, and the operator must know whom to leave out.
+        note(format_args!("asking site {} at {} for its version", site.id, site.http_address()));
+        let (summary, tries) = septet_client::salvage::fetch(site, may_be_newer)?;
+        self.add_version(summary, tries)
+    }
+
+    /// The height of an idle cluster rises too, so only a later serial shows a loss.
+    fn lacks(&self, report: &Status) -> bool {
+        let settled = (self.estate.state().height(), self.estate.serial());
+        let claim = self.newest.as_ref().map(|it| it.0.seal.claim);
+        let (height, own) = claim.map_or(settled, |it| (it.height, it.serial));
+        let is_later = |serial: u32| serial.wrapping_sub(own).cast_signed() > 0;
+        report.height > settled.0 && report.serial.map_or(report.height > height, is_later)
+    }
+}

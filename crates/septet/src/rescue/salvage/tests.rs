@@ -1,0 +1,114 @@
+use super::*;
+use septet_ledger::{Status, testing::Log};
+use septet_zone::Claim;
+use std::{
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
+};
+
+fn newest(log: &Log) -> Version {
+    log.versions.last().unwrap().0.clone()
+}
+
+/// A successor that is founded after so many hours, and then seals so many versions.
+fn founding(log: &mut Log, hours: u64, versions: usize) -> Version {
+    log.time_ms += hours * 3_600_000;
+    let mut heir = log.successor();
+    heir.sign_zone();
+    (0..versions).for_each(|_| drop(heir.idle(5_000)));
+    newest(&heir)
+}
+
+/// The HTTP port of a site 3, which claims `height`, and hands over `version` under `summary`.
+fn site(log: &Log, height: u64, summary: Summary, version: &Version) -> SiteCard {
+    let status = serde_json::to_vec(&Status { id: 3, height, ..Status::default() }).unwrap();
+    let mut state = borsh::to_vec(&summary).unwrap();
+    version.state().zone.write_to(&mut state).unwrap();
+    version.state().books.write_to(&mut state).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let request = String::from_iter(lines.take_while(|line| !line.is_empty()));
+            let body = if request.contains("/state") { &state } else { &status };
+            let length = body.len();
+            let head = format!("HTTP/1.0 200 OK\r\nContent-Length: {length}\r\n\r\n");
+            let _may_have_hung_up = stream.write_all(&[head.as_bytes(), body].concat());
+        }
+    });
+    let card = log.cluster.genesis.sites[2].clone();
+    SiteCard { host: address.ip(), http_port: address.port(), ..card }
+}
+
+fn honest_site(log: &Log, version: &Version) -> SiteCard {
+    site(log, version.height(), version.summary(), version)
+}
+
+/// The claim of the version that a survivor of `log` takes from these sites.
+fn found(log: &Log, cards: &[SiteCard], without: &[SiteCard]) -> Result<Option<Claim>> {
+    let estate = log.estate();
+    let mut search = Search::new(&estate, None, PathBuf::new());
+    search.add_cards(cards);
+    search.ask_sites(&Vec::from_iter(
+        without.iter().map(|card| (card.host, card.http_port).into()),
+    ))?;
+    Ok(search.newest.map(|it| it.0.seal.claim))
+}
+
+#[test]
+fn a_liar_that_changes_the_charter_does_not_end_the_search() {
+    let mut log = Log::serving(1, 0);
+    let [other, version] = [0, 1].map(|hours| founding(&mut log, hours, 0));
+    let changed = Summary { charter: other.summary().charter, ..version.summary() };
+    let liar = [site(&log, u64::MAX, changed, &version)];
+    let cards = [liar[0].clone(), honest_site(&log, &version)];
+    let refusal = found(&log, &cards, &[]).unwrap_err().to_string();
+    assert!(refusal.contains(&format!(":{}", liar[0].http_port)), "{refusal}");
+    assert_eq!(found(&log, &cards, &liar).unwrap(), Some(version.seal().claim));
+}
+
+#[test]
+fn giving_up_a_liar_gives_up_no_site_that_has_its_number_in_another_cluster() {
+    let mut log = Log::serving(1, 0);
+    let (old, version) = (newest(&log), founding(&mut log, 1, 0));
+    let cards = [site(&log, u64::MAX, old.summary(), &old), honest_site(&log, &version)];
+    assert_eq!(found(&log, &cards, &cards[..1]).unwrap(), Some(version.seal().claim));
+}
+
+#[test]
+fn a_founding_that_was_given_up_does_not_win_by_its_height() {
+    let mut log = Log::serving(1, 0);
+    let [first, second] = [9, 0].map(|versions| founding(&mut log, 1, versions));
+    let cards = [&first, &second].map(|version| honest_site(&log, version));
+    assert_eq!(found(&log, &cards, &[]).unwrap(), Some(second.seal().claim));
+}
+
+#[test]
+fn a_founding_that_was_given_up_is_no_successor_of_the_next() {
+    let mut log = Log::serving(1, 0);
+    let first = founding(&mut log, 1, 9);
+    log.time_ms += 3_600_000;
+    let mut second = log.successor();
+    second.sign_zone();
+    let refusal = found(&second, &[honest_site(&log, &first)], &[]).unwrap_err().to_string();
+    assert!(refusal.contains("no sealed zone of a successor"), "{refusal}");
+}
+
+#[test]
+fn a_renewal_is_taken_only_if_it_has_further_updates() {
+    let mut log = Log::serving(1, 0);
+    let (estate, mut heir) = (log.estate(), log.successor());
+    heir.sign_zone();
+    let (stored, same) = (newest(&heir), heir.renewal());
+    heir.idle(u64::from(Log::LIFETIME_S) * 1_000);
+    heir.append(|block| block.sign_more = true);
+    let later = heir.renewal();
+    let mut search = Search::new(&estate, None, PathBuf::new());
+    search.newest = Some((stored.summary(), stored.state().clone()));
+    for (renewal, taken) in [(same, &stored), (later.clone(), &later)] {
+        search.renewals.push(renewal);
+        search.add_renewals().unwrap();
+        assert_eq!(&search.newest.as_ref().unwrap().0.seal, taken.seal());
+    }
+}
