@@ -123,7 +123,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 
 ## Bugs
 
-One file for each: how it showed, its cause, the fix, its tests and its cost. The README lists [what is still open](../README.md#known-issues).
+One file for each: how it showed, its cause, the fix, its tests and its cost. The [open bugs](../docs/bugs.md) and the [limits](../docs/limits.md) have a page each.
 
 - [Bug 1](bug-01-mapped-source.md): one forged datagram had a guard sign any update.
 - [Bug 2](bug-02-tsig-replay.md): a copy of a TSIG update was applied again.

@@ -487,4 +487,4 @@ A reviewer who wrote none of those changes read them, beside the tests as they w
 | `a_survivor_that_is_given_the_renewal_…` | Accepted. It is stricter than the original about what is answered: no other serial may show, and the DS must be there. **It is looser in time, by 1 s** of empty SERVFAILs. The deadline is read before each query, so a pause of the test alone cannot fail it. |
 | `three_survivors_renew_…` | Accepted. A lost query, a wrong code or a missing record fails at once, as in the original, and the comparison is the same. **It is looser in time, by 5 s** of empty SERVFAILs for both queries together. That bound is the one for a site after a fault, applied to one that has just been founded. |
 | `known_bug_366_a_second_founding_begins_above_the_serials_of_the_first`, now an ordinary test | Stricter: the same two foundings must be 16 million apart, in place of 2, and four more steps are checked. Beyond step 64 it requires only that the serial does not fall. |
-| The new `known_bug_366_…_that_has_served_for_long` | It fails by its own assertion, since 19.4 million versions exceed the lead. It does not show the lost updates, nor [the two cases found since](bug-366-second-founding.md#what-remains). |
+| The new `known_bug_366_…_that_has_served_for_long` | It fails by its own assertion, since 19.4 million versions exceed the lead. It does not show the lost updates, nor [the two cases found since](bug-366-second-founding.md#what-the-first-fix-left). |
