@@ -2,6 +2,7 @@
 //! transfer ports of stopped sites, with replies that it gets from an honest one.
 
 use super::*;
+use septet_ledger::Greeting;
 use septet_protocol::wire::{Reply, Request as Question};
 use std::{
     io::{self, Read, Write},
@@ -43,7 +44,7 @@ fn play(
     let converse = Arc::new(move |mut asker: TcpStream| -> io::Result<()> {
         loop {
             let message = read_message(&mut asker)?;
-            let (_, question): ([u8; 32], Question) = borsh::from_slice(&message[4..])?;
+            let (_, question): (Greeting, Question) = borsh::from_slice(&message[4..])?;
             counter.fetch_add(matches!(question, Question::Part { .. }).into(), Relaxed);
             send(question, relay(honest, &message)?, &mut asker)?;
         }
@@ -73,7 +74,8 @@ fn sources_that_drip_or_offer_an_old_seal_are_named_and_passed_over() {
     let cluster = Cluster::builder().zone(&Zone::new(60_000)).args(["--refresh", "off"]).start();
     let genesis = cluster.genesis();
     let address = |site: Site| genesis.sites[usize::from(site) - 1].transfer_address(1);
-    let (honest, question) = (address(5), borsh::to_vec(&(genesis.digest(), Question::Newest)));
+    let greeting = septet_ledger::Cluster::new(genesis.clone()).unwrap().greeting();
+    let (honest, question) = (address(5), borsh::to_vec(&(greeting, Question::Newest)));
     let question = question.unwrap();
     let question = [&(question.len() as u32).to_be_bytes()[..], &question].concat();
     let newest = || {
