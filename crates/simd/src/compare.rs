@@ -1,6 +1,10 @@
 //! Compares every operation with dalek's, on inputs that are made to be awkward.
 
-use crate::{LANES, Points, Signed, Simd, hash, nonce};
+use crate::{
+    LANES, Points, Signed, Simd,
+    hash::{self, Mode},
+    nonce,
+};
 use curve25519_dalek::{
     EdwardsPoint, Scalar,
     constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION},
@@ -33,7 +37,10 @@ fn compare_hashes(simd: Simd, choices: &mut Choices) -> Result<(), &'static str>
     };
     let messages: Vec<_> = (0..40).map(message).collect();
     let expected = messages.iter().map(|it| *blake3::keyed_hash(&key, &it.concat()).as_bytes());
-    expected.eq(hash::keyed_each_by(Some(simd), &key, &messages)).then_some(()).ok_or("a hash")
+    ensure(expected.eq(hash::each_by(Some(simd), Mode::Keyed, &key, &messages)), "a hash")?;
+    let key = blake3::hazmat::hash_derive_key_context("a context");
+    let expected = messages.iter().map(|it| blake3::derive_key("a context", &it.concat()));
+    ensure(expected.eq(hash::each_by(Some(simd), Mode::DeriveKey, &key, &messages)), "a hash")
 }
 
 /// The input's bytes, and then a hash chain from them.
@@ -148,15 +155,14 @@ fn compare_nonces(simd: Simd, choices: &mut Choices) -> Result<(), &'static str>
 fn compare_products(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> {
     let mut scalars = Vec::from_iter((0..=choices.below(LANES + 2)).map(|_| choices.scalar()));
     let stray = decode(&choices.encoding()).unwrap_or(ED25519_BASEPOINT_POINT);
-    let (other, factor) = (EdwardsPoint::mul_base(&choices.scalar()), choices.scalar());
     let (base, products) =
         (simd.fixed_base(&stray), Vec::from_iter(scalars.iter().map(|it| it * stray)));
     let (points, mut encoded) = base.times_each(&scalars);
     ensure(encoded == encode(&products), "a product")?;
 
-    let sum = simd.sum_of_products([(&base, &scalars[0]), (&simd.fixed_base(&other), &factor)]);
-    let expected = decode_list(simd, &encode(&[products[0] + factor * other]));
-    ensure(expected.is_some_and(|it| it.equals(&sum)), "a sum of products")?;
+    // This compares the spare lanes too, which must be neutral.
+    let expected = decode_list(simd, &encoded);
+    ensure(expected.is_some_and(|it| it.equals(&base.times_public(&scalars))), "a product")?;
 
     let (at, byte, bit) =
         (choices.below(scalars.len()), choices.below(40).min(31), choices.below(8));

@@ -1,7 +1,7 @@
 //! Curve25519 on eight values at once, and BLAKE3 on sixteen, one in each lane of an AVX-512 register.
 //!
-//! **Rule:** secrets go only to [`nonce::derive`] and to the methods of [`FixedBase`]. Those take
-//! constant time, which a test checks instruction by instruction. Nothing else here does.
+//! **Rule:** secrets go only to [`nonce::derive`], [`FixedBase::times_each`] and
+//! [`FixedBase::confirms`]. Those take constant time, which a test checks step by step.
 //!
 //! **Rule:** every result is the one that `curve25519-dalek` or `blake3` gives, so replicas with and
 //! without these instructions agree. [`compare`] checks that at each start, in the tests and in the

@@ -2,7 +2,7 @@
 
 use crate::{
     LANES, Signed,
-    hash::{self, Hash, Message},
+    hash::{self, Hash, Message, Mode},
     nonce::Block,
 };
 use curve25519_dalek::{EdwardsPoint, Scalar};
@@ -12,6 +12,7 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 pub enum Simd {}
 
 /// Cannot be had on this processor.
+#[derive(Clone)]
 pub enum Points {}
 
 /// Cannot be had on this processor.
@@ -27,7 +28,7 @@ impl Simd {
         match self {}
     }
 
-    pub(crate) fn keyed_each(self, _: &[u8; 32], _: &[Message], _: &mut Vec<Hash>) {
+    pub(crate) fn keyed_each(self, _: Mode, _: &[u8; 32], _: &[Message], _: &mut Vec<Hash>) {
         match self {}
     }
 
@@ -36,10 +37,6 @@ impl Simd {
     }
 
     pub fn fixed_base(self, _: &EdwardsPoint) -> FixedBase {
-        match self {}
-    }
-
-    pub fn sum_of_products(self, _: [(&FixedBase, &Scalar); 2]) -> Points {
         match self {}
     }
 
@@ -55,6 +52,10 @@ impl Simd {
 #[allow(missing_docs)]
 impl FixedBase {
     pub fn times_each(&self, _: &[Scalar]) -> (Points, Vec<[u8; 32]>) {
+        match *self {}
+    }
+
+    pub fn times_public(&self, _: &[Scalar]) -> Points {
         match *self {}
     }
 

@@ -23,6 +23,20 @@ pub fn public(domain: &str, value: &impl BorshSerialize) -> [u8; 32] {
     blake3::derive_key(domain, &bytes)
 }
 
+/// As [`public`] of `(prefix, message)`, for each message.
+pub fn public_each(domain: &str, prefix: &[u8; 32], messages: &[Vec<u8>]) -> Vec<[u8; 32]> {
+    let head = |message: &Vec<u8>| {
+        let length = u32::try_from(message.len()).expect("no message has 4 GiB");
+        let mut head = [0; 36];
+        head[..32].copy_from_slice(prefix);
+        head[32..].copy_from_slice(&length.to_le_bytes());
+        head
+    };
+    let heads = Vec::from_iter(messages.iter().map(head));
+    let parts = heads.iter().zip(messages).map(|(head, message)| [&head[..], message]);
+    septet_simd::hash::derive_each(domain, &Vec::from_iter(parts))
+}
+
 /// A hasher for secret input, which must be of fixed length.
 pub fn secret(domain: &str) -> Zeroizing<blake3::Hasher> {
     Zeroizing::new(blake3::Hasher::new_derive_key(domain))

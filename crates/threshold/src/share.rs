@@ -134,7 +134,7 @@ impl Share {
     /// Rule 4: the whole sharing and the exact bytes signed. Nothing about the batch or about who
     /// takes part, so that those cannot change the signature.
     pub(crate) fn nonce_inputs(&self, messages: &[Vec<u8>]) -> Vec<[u8; 32]> {
-        messages.iter().map(|message| hash::public(hash::NONCE, &(&self.digest, message))).collect()
+        hash::public_each(hash::NONCE, &self.digest, messages)
     }
 
     /// This site's value on the nonce polynomial of each input.

@@ -1,11 +1,11 @@
-//! BLAKE3 in its keyed mode, on sixteen messages of one chunk each.
+//! BLAKE3 in its modes with a key, on sixteen messages of one chunk each.
 //!
 //! The `blake3` crate fills its lanes with the chunks of one long message. A Merkle trie has only
 //! short ones, and hashing those one by one takes several times as long. The names below are those of
 //! section 2 of the BLAKE3 specification.
 
 use super::{from_register, load, load_half, to_register};
-use crate::hash::{Hash, LANES, Message};
+use crate::hash::{Hash, LANES, Message, Mode};
 use crate::nonce::Block;
 use std::arch::x86_64::*;
 
@@ -15,17 +15,16 @@ const PERMUTATION: [usize; 16] = [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14,
 const CHUNK_START: u32 = 1;
 const CHUNK_END: u32 = 2;
 const ROOT: u32 = 8;
-const KEYED_HASH: u32 = 16;
 
 /// One word of 32 bits for each message.
 type Words = __m512i;
 
 ifma! {
     /// Appends the hash of each message. None is longer than a chunk.
-    pub fn keyed_each(key: &[u8; 32], messages: &[Message], hashes: &mut Vec<Hash>) {
+    pub fn keyed_each(mode: Mode, key: &[u8; 32], messages: &[Message], hashes: &mut Vec<Hash>) {
         for group in messages.chunks(LANES) {
             let mut rows = [splat(0); LANES];
-            rows[..8].copy_from_slice(&hash_chunks(key, group));
+            rows[..8].copy_from_slice(&hash_chunks(mode, key, group));
             for row in &transpose(rows)[..group.len()] {
                 let mut hash = Hash::default();
                 for (bytes, number) in hash.as_chunks_mut().0.iter_mut().zip(from_register(*row)) {
@@ -48,11 +47,11 @@ ifma! {
             *words = splat(u32::from_le_bytes(*word));
         }
         let [chaining @ .., _, _, _, _, _, _, _, _] = transpose(rows);
-        let flags = splat(KEYED_HASH | CHUNK_START | CHUNK_END | ROOT);
+        let flags = splat(Mode::Keyed as u32 | CHUNK_START | CHUNK_END | ROOT);
         compress(&chaining, block, splat(message.len() as u32), flags)
     }
 
-    fn hash_chunks(key: &[u8; 32], group: &[Message]) -> [Words; 8] {
+    fn hash_chunks(mode: Mode, key: &[u8; 32], group: &[Message]) -> [Words; 8] {
         let mut lengths = [0; LANES];
         for (length, [head, tail]) in lengths.iter_mut().zip(group) {
             *length = (head.len() + tail.len()) as u32;
@@ -68,7 +67,7 @@ ifma! {
             }
             let block = transpose(std::array::from_fn(|lane| load(&blocks[lane])));
             let is_last = _mm512_cmple_epi32_mask(left, block_bytes);
-            let flags = splat(KEYED_HASH | if index == 0 { CHUNK_START } else { 0 });
+            let flags = splat(mode as u32 | if index == 0 { CHUNK_START } else { 0 });
             let flags = _mm512_mask_or_epi32(flags, is_last, flags, splat(CHUNK_END | ROOT));
             let next = compress(&chaining, block, _mm512_min_epi32(left, block_bytes), flags);
             for (old, new) in chaining.iter_mut().zip(next) {

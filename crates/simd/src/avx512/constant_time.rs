@@ -125,14 +125,16 @@ fn the_traces_show_a_branch_and_a_look_up_by_a_secret() {
 #[test]
 fn no_secret_leaves_the_vector_registers_while_points_are_made() {
     let Some(FixedBase(comb)) = base() else { return };
-    // SAFETY: the processor has the instructions.
-    let multiply = |secrets: &Scalars| unsafe {
-        let mut products = [comb.times(secrets)];
-        Point::normalize(&mut products);
-        black_box(&products);
-    };
-    let secrets = scalars().map(|lanes| padded(&lanes));
-    assert_eq!(compare_runs(&secrets, multiply), Same::InstructionsAndRegisters);
+    for count in [2, 4, LANES] {
+        // SAFETY: the processor has the instructions.
+        let multiply = |secrets: &Scalars| unsafe {
+            let mut products = [comb.times(secrets, black_box(count))];
+            Point::normalize(&mut products);
+            black_box(&products);
+        };
+        let secrets = scalars().map(|lanes| padded(&lanes[..count]));
+        assert_eq!(compare_runs(&secrets, multiply), Same::InstructionsAndRegisters);
+    }
 }
 
 #[test]

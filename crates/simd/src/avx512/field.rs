@@ -14,8 +14,9 @@ pub type Limbs = [u64; 5];
 pub struct Field([__m512i; 5]);
 
 ifma! {
+    /// Takes less than 2^59. It rotates, because the compiler turns shifts into two multiplications.
     fn times_19(x: __m512i) -> __m512i {
-        _mm512_add_epi64(_mm512_add_epi64(_mm512_slli_epi64::<4>(x), _mm512_slli_epi64::<1>(x)), x)
+        _mm512_add_epi64(_mm512_add_epi64(_mm512_rol_epi64::<4>(x), _mm512_rol_epi64::<1>(x)), x)
     }
 
     fn low_51_bits(x: __m512i) -> __m512i {

@@ -21,7 +21,7 @@ mod verify;
 
 use crate::{
     LANES, Signed,
-    hash::{self, Hash, Message},
+    hash::{self, Hash, Message, Mode},
     nonce::Block,
 };
 use comb::{Comb, Scalars};
@@ -34,6 +34,7 @@ use std::arch::x86_64::{__m256i, __m512i};
 pub struct Simd(());
 
 /// A list of points. The lanes after its end hold the neutral point.
+#[derive(Clone)]
 pub struct Points {
     groups: Vec<Point>,
     len: usize,
@@ -56,9 +57,15 @@ impl Simd {
     }
 
     /// Appends the keyed BLAKE3 hashes of messages that have at most one chunk each.
-    pub(crate) fn keyed_each(self, key: &[u8; 32], messages: &[Message], hashes: &mut Vec<Hash>) {
+    pub(crate) fn keyed_each(
+        self,
+        mode: Mode,
+        key: &[u8; 32],
+        messages: &[Message],
+        hashes: &mut Vec<Hash>,
+    ) {
         // SAFETY: see the top of this file.
-        unsafe { blake3::keyed_each(key, messages, hashes) }
+        unsafe { blake3::keyed_each(mode, key, messages, hashes) }
     }
 
     /// The hash of `block` under each of up to sixteen secret keys, by word and then by key.
@@ -75,13 +82,6 @@ impl Simd {
     pub fn fixed_base(self, point: &EdwardsPoint) -> FixedBase {
         // SAFETY: see the top of this file.
         FixedBase(unsafe { Comb::new(&Point::decompress(&[[point.compress().0; LANES]])[0].0) })
-    }
-
-    /// A list of one point: the sum of two fixed points, each times its public scalar.
-    pub fn sum_of_products(self, terms: [(&FixedBase, &Scalar); 2]) -> Points {
-        let terms = terms.map(|(base, scalar)| (&base.0, scalar.as_bytes()));
-        // SAFETY: see the top of this file.
-        Points { groups: vec![unsafe { Comb::sum_of_products(&terms) }], len: 1 }
     }
 
     /// Decodes lists, unless one of their points is not on the curve.
@@ -113,14 +113,23 @@ impl FixedBase {
     /// The point times each scalar, and the encodings of those products, which are taken to be
     /// public. It takes constant time, and leaves traces of the scalars only on the stack.
     pub fn times_each(&self, secrets: &[Scalar]) -> (Points, Vec<[u8; 32]>) {
-        // A vector that grew would leave copies behind.
-        let (mut groups, len) = (Vec::with_capacity(secrets.len().div_ceil(LANES)), secrets.len());
+        let mut points = self.times_public(secrets);
         // SAFETY: see the top of this file.
-        let encoded = unsafe {
-            groups.extend(secrets.chunks(LANES).map(|secrets| self.0.times(&padded(secrets))));
-            rows::compress(&mut groups, len)
-        };
-        (Points { groups, len }, encoded)
+        let encoded = unsafe { rows::compress(&mut points.groups, points.len) };
+        (points, encoded)
+    }
+
+    /// The point times each scalar. The form in which the products are kept tells of the scalars.
+    pub fn times_public(&self, scalars: &[Scalar]) -> Points {
+        // A vector that grew would leave copies behind.
+        let mut groups = Vec::with_capacity(scalars.len().div_ceil(LANES));
+        groups.extend(scalars.chunks(LANES).map(|scalars| self.times(scalars)));
+        Points { groups, len: scalars.len() }
+    }
+
+    fn times(&self, scalars: &[Scalar]) -> Point {
+        // SAFETY: see the top of this file.
+        unsafe { self.0.times(&padded(scalars), scalars.len()) }
     }
 
     /// Whether [`Self::times_each`] would give these results. It treats the scalars as that does.
@@ -130,9 +139,7 @@ impl FixedBase {
         for (secrets, (group, encoded)) in secrets.chunks(LANES).zip(claims) {
             let lanes = std::array::from_fn(|lane| *encoded.get(lane).unwrap_or(&NEUTRAL));
             // SAFETY: see the top of this file.
-            agree &= unsafe {
-                self.0.times(&padded(secrets)).equals(group) & group.is_encoded_as(&lanes)
-            };
+            agree &= unsafe { self.times(secrets).equals(group) & group.is_encoded_as(&lanes) };
         }
         agree
     }

@@ -21,7 +21,7 @@ pub const NEUTRAL: [u8; 32] = {
 /// Eight points, as RFC 8032 section 5.1.2 encodes them.
 pub type Encoded = [[u8; 32]; LANES];
 
-/// Eight points, in extended coordinates.
+/// Eight points, in extended coordinates. They fill 1,280 bytes, so they are changed in place.
 #[derive(Clone, Copy)]
 pub struct Point {
     x: Field,
@@ -117,47 +117,47 @@ impl Point {
             [sum, difference, twice_dt]
         }
 
-        pub fn plus_affine(&self, [sum, difference, twice_dt]: &[Field; 3]) -> Self {
-            self.plus_parts([sum, difference, twice_dt], self.z.add(self.z))
+        pub fn add_affine(&mut self, [sum, difference, twice_dt]: &[Field; 3]) {
+            self.add_parts([sum, difference, twice_dt], self.z.add(self.z));
         }
 
-        fn plus(&self, Addend([sum, difference, twice_z, twice_dt]): &Addend) -> Self {
-            self.plus_parts([sum, difference, twice_dt], self.z.mul(*twice_z))
+        fn add_addend(&mut self, Addend([sum, difference, twice_z, twice_dt]): &Addend) {
+            self.add_parts([sum, difference, twice_dt], self.z.mul(*twice_z));
         }
 
         /// `d` is twice the product of both Zs.
-        fn plus_parts(&self, [sum, difference, twice_dt]: [&Field; 3], d: Field) -> Self {
+        fn add_parts(&mut self, [sum, difference, twice_dt]: [&Field; 3], d: Field) {
             let (a, b) = (self.y.sub(self.x).mul(*difference), self.y.add(self.x).mul(*sum));
             let c = self.t.mul(*twice_dt);
             let (e, f, g, h) = (b.sub(a), d.sub(c), d.add(c), b.add(a));
-            Self { x: e.mul(f), y: g.mul(h), z: f.mul(g), t: e.mul(h) }
+            *self = Self { x: e.mul(f), y: g.mul(h), z: f.mul(g), t: e.mul(h) };
         }
 
-        pub fn add(&self, other: &Self) -> Self {
-            self.plus(&other.addend())
+        pub fn add(&mut self, other: &Self) {
+            self.add_addend(&other.addend());
         }
 
         /// Doubles it so many `times`. Only the last doubling needs to calculate T.
-        pub fn double(&self, times: u32) -> Self {
-            let Self { mut x, mut y, mut z, mut t } = *self;
+        pub fn double(&mut self, times: u32) -> &Self {
             for left in (0..times).rev() {
+                let Self { x, y, z, .. } = *self;
                 let (xx, yy, zz) = (x.square(), y.square(), z.square());
                 let (h, g) = (xx.add(yy), xx.sub(yy));
                 let (e, f) = (h.sub(x.add(y).square()), zz.add(zz).add(g));
-                (x, y, z) = (e.mul(f), g.mul(h), f.mul(g));
+                (self.x, self.y, self.z) = (e.mul(f), g.mul(h), f.mul(g));
                 if left == 0 {
-                    t = e.mul(h);
+                    self.t = e.mul(h);
                 }
             }
-            Self { x, y, z, t }
+            self
         }
 
         pub fn neg(&self) -> Self {
             Self { x: self.x.neg(), t: self.t.neg(), ..*self }
         }
 
-        pub fn small_order_lanes(&self) -> u8 {
-            let Self { x, y, z, .. } = self.double(3);
+        pub fn small_order_lanes(mut self) -> u8 {
+            let Self { x, y, z, .. } = *self.double(3);
             x.zero_lanes() & y.sub(z).zero_lanes()
         }
 
@@ -167,23 +167,23 @@ impl Point {
             Self { x: swap(self.x), y: swap(self.y), z: swap(self.z), t: swap(self.t) }
         }
 
-        /// Keeps so many lanes, fewer than all, and makes the others neutral.
+        /// Keeps so many lanes, and makes the others neutral.
         pub fn first_lanes(&self, count: usize) -> Self {
             let Self { x, y, z, t } = Self::neutral();
-            let keep = |field: Field, neutral| field.blend(u8::MAX << count, neutral);
+            let keep = |field: Field, neutral| field.blend(u8::MAX.unbounded_shl(count as u32), neutral);
             Self { x: keep(self.x, x), y: keep(self.y, y), z: keep(self.z, z), t: keep(self.t, t) }
         }
 
         /// The sum of all lanes, in each of them.
         pub fn sum_of_lanes(mut self) -> Self {
             for bit in [1, 2, 4] {
-                self = self.add(&self.swap_lanes(bit));
+                self.add(&self.swap_lanes(bit));
             }
             self
         }
 
         /// Adds each lane's digit, from -8 to 8, times its point.
-        pub fn add_multiple(&self, multiples: &Multiples, digits: [i8; LANES]) -> Self {
+        pub fn add_multiple(&mut self, multiples: &Multiples, digits: [i8; LANES]) {
             let (mut by_size, mut negative) = ([0_u8; 9], 0);
             for (lane, digit) in digits.into_iter().enumerate() {
                 by_size[usize::from(digit.unsigned_abs())] |= 1 << lane;
@@ -196,18 +196,18 @@ impl Point {
                 }
             }
             let [sum, difference, twice_z, twice_dt] = chosen;
-            self.plus(&Addend([
+            self.add_addend(&Addend([
                 sum.blend(negative, difference),
                 difference.blend(negative, sum),
                 twice_z,
                 twice_dt.blend(negative, twice_dt.neg()),
-            ]))
+            ]));
         }
 
         pub fn multiples(&self) -> Multiples {
             let (mut multiples, mut multiple) = ([self.addend(); 8], *self);
             for at in 1..8 {
-                multiple = multiple.plus(&multiples[0]);
+                multiple.add_addend(&multiples[0]);
                 multiples[at] = multiple.addend();
             }
             Multiples(multiples)

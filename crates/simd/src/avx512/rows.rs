@@ -53,23 +53,22 @@ ifma! {
                 for (&coefficient, list) in coefficients.iter().zip(lists) {
                     if coefficient.unsigned_abs() >> bit & 1 == 1 {
                         let term = if coefficient < 0 { &list.groups[at].neg() } else { &list.groups[at] };
-                        *sum = match place.replace(bit) {
-                            None => *term,
-                            Some(last) => sum.double(last - bit).add(term),
-                        };
+                        if let Some(last) = place.replace(bit) {
+                            sum.double(last - bit);
+                            sum.add(term);
+                        } else {
+                            *sum = *term;
+                        }
                     }
                 }
             }
-            *sum = sum.double(place.unwrap_or(0));
+            sum.double(place.unwrap_or(0));
         }
         sums
     }
 
     /// Straus's method in each lane, and then the sum of the lanes.
     pub fn weighted_sum(groups: &[Point], weights: &[u128]) -> Point {
-        if weights == [1] {
-            return groups[0];
-        }
         let mut total = Point::neutral();
         let parts = groups.chunks(GROUPS_AT_ONCE).zip(weights.chunks(GROUPS_AT_ONCE * LANES));
         for (groups, weights) in parts {
@@ -82,12 +81,12 @@ ifma! {
             }
             let mut sum = Point::neutral();
             for place in (0..WEIGHT_DIGITS).rev() {
-                sum = sum.double(4);
+                sum.double(4);
                 for (multiples, digits) in &terms {
-                    sum = sum.add_multiple(multiples, digits[place]);
+                    sum.add_multiple(multiples, digits[place]);
                 }
             }
-            total = total.add(&sum);
+            total.add(&sum);
         }
         total.sum_of_lanes().first_lanes(1)
     }

@@ -33,8 +33,9 @@ ifma! {
             .map(|scalars| digits::<SCALAR_DIGITS>(scalars.each_ref().map(|it| &it[..])));
         let (negated_key, mut r) = (key.neg().multiples(), Point::neutral());
         for place in (0..SCALAR_DIGITS).rev() {
-            r = r.double(4).add_multiple(base, responses[place]);
-            r = r.add_multiple(&negated_key, challenges[place]);
+            r.double(4);
+            r.add_multiple(base, responses[place]);
+            r.add_multiple(&negated_key, challenges[place]);
         }
         valid &= !r.small_order_lanes();
         Point::normalize(std::slice::from_mut(&mut r));

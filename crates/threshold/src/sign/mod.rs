@@ -15,6 +15,7 @@ mod equation;
 mod nonce_rows;
 mod own_nonces;
 mod packet;
+mod products;
 mod round1;
 mod round2;
 #[cfg(test)]

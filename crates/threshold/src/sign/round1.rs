@@ -12,7 +12,11 @@ use curve25519_dalek::{
 use septet_simd::{Points, Simd};
 
 use super::{
-    Peers, equation::FoldedNonce, nonce_rows::NonceRows, own_nonces::OwnPoints, packet::Row,
+    Peers,
+    equation::{Expected, MAX_UNFOLDED},
+    nonce_rows::NonceRows,
+    own_nonces::OwnPoints,
+    packet::Row,
 };
 use crate::Group;
 use crate::poly::{Cleared, Parity};
@@ -66,13 +70,16 @@ impl Polynomials {
         }
     }
 
-    /// The sum of the points R, each times its weight. The first weight is 1.
-    pub fn fold(&self, weights: &[u128]) -> FoldedNonce {
+    /// What the signatures are verified against. The first weight is 1.
+    pub fn expected(&self, weights: &[u128]) -> Expected {
         match self {
-            Self::ByRow(rows) => {
-                FoldedNonce::InLanes(rows.simd, rows.at_zero.weighted_sum(weights))
+            Self::ByRow(rows) if weights.len() <= MAX_UNFOLDED => {
+                Expected::Each(rows.simd, rows.at_zero.clone())
             }
-            Self::ByPosition(accepted) => FoldedNonce::Plain(match &accepted.at_zero[..] {
+            Self::ByRow(rows) => {
+                Expected::FoldedInLanes(rows.simd, rows.at_zero.weighted_sum(weights))
+            }
+            Self::ByPosition(accepted) => Expected::Folded(match &accepted.at_zero[..] {
                 [] => EdwardsPoint::default(),
                 [only] => *only,
                 [first, rest @ ..] => {

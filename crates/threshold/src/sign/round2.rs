@@ -13,7 +13,7 @@
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use sha2::{Digest, Sha512};
 
-use super::{Committed, Peers, equation::FoldedNonce, packet::Row, round1::Polynomials};
+use super::{Committed, Peers, equation::Expected, packet::Row, products, round1::Polynomials};
 use crate::poly::{self, Parity};
 use crate::{Group, Share};
 
@@ -23,8 +23,8 @@ pub(super) struct Combiner {
     /// The first half of each signature.
     nonce_points: Row,
     challenges: Vec<Scalar>,
-    weights: Vec<Scalar>,
-    folded_nonce_point: FoldedNonce,
+    weights: Vec<u128>,
+    expected: Expected,
     folded_challenge: Scalar,
     own: Shares,
     /// In order of arrival.
@@ -55,11 +55,10 @@ impl Combiner {
         let challenges = challenges(&nonce_points, &key, messages);
         let values = responses(share, nonces, &challenges);
         let weights = weights(weight_seed, messages.len());
-        let folded_nonce_point = polynomials.fold(&weights);
-        let weights: Vec<_> = weights.into_iter().map(Scalar::from).collect();
+        let expected = polynomials.expected(&weights);
         Self {
             group,
-            folded_nonce_point,
+            expected,
             folded_challenge: fold(&weights, &challenges),
             own: Shares { site: share.site(), folded: fold(&weights, &values), values },
             rows: Vec::new(),
@@ -129,19 +128,21 @@ impl Combiner {
     fn signatures(&self, share: &Share, basis: &[&Shares]) -> Option<Vec<[u8; 64]>> {
         let lagrange = share.fractions.at_zero(&sites(basis));
         let interpolate = |value: &dyn Fn(&Shares) -> Scalar| -> Scalar {
-            lagrange.iter().zip(basis).map(|(coefficient, row)| coefficient * value(row)).sum()
+            let pairs = lagrange.iter().zip(basis);
+            products::sum(pairs.map(|(factor, row)| (factor.to_bytes(), value(row).to_bytes())))
         };
         let folded = interpolate(&|row| row.folded);
-        if !self.folded_nonce_point.verifies(share, &folded, &self.folded_challenge) {
-            return None;
-        }
-        let signature = |(position, nonce_point): (usize, &[u8; 32])| {
+        let at = |position: usize| interpolate(&|row| row.values[position]);
+        let responses = Vec::from_iter((0..self.challenges.len()).map(at));
+        let signature = |(nonce_point, response): (&[u8; 32], &Scalar)| {
             let mut signature = [0; 64];
             signature[..32].copy_from_slice(nonce_point);
-            signature[32..].copy_from_slice(interpolate(&|row| row.values[position]).as_bytes());
+            signature[32..].copy_from_slice(response.as_bytes());
             signature
         };
-        Some(self.nonce_points.iter().enumerate().map(signature).collect())
+        self.expected
+            .verifies(share, (&responses, folded), (&self.challenges, self.folded_challenge))
+            .then(|| self.nonce_points.iter().zip(&responses).map(signature).collect())
     }
 
     /// The first position where `other` is off the polynomial through `basis`.
@@ -196,6 +197,7 @@ fn weights(seed: &[u8; 32], count: usize) -> Vec<u128> {
     [1].into_iter().chain(random).collect()
 }
 
-fn fold(weights: &[Scalar], values: &[Scalar]) -> Scalar {
-    weights.iter().zip(values).map(|(weight, value)| weight * value).sum()
+fn fold(weights: &[u128], values: &[Scalar]) -> Scalar {
+    let pairs = weights.iter().zip(values);
+    products::sum(pairs.map(|(weight, value)| (weight.to_le_bytes(), value.to_bytes())))
 }
