@@ -10,4 +10,13 @@ When the log believed the jump of the date, it moved that mark up for all sites.
 
 **Test.** `nor_does_one_if_the_log_has_believed_the_date_between_two_of_its_turns` plays both levels.
 
-**Cost.** None is known. The allowance is the one that a site already has if it leads again sooner.
+**Cost.** The allowance now also holds where no third site has shown the stall. Let the log stand still for 20 hours, the clocks go back by half an hour, three sites be rebooted and two be down.
+The other two show the stall, the five together have the jump believed, and the two then give up the half hour. At level 6 they insist, and updates wait. At level 7 an update can take effect that expired
+up to a 32nd of the stall ago. The log cannot tell this from two fast uptimes beside right clocks, where insisting stops updates for good. It is within [limit 100](bug-100-steps-beside-stalls.md), but needs no hostile site.
+
+**Review,** by a model that did not write the fix, and only by reading.
+
+- Level 6 is unchanged. The condition is always true there, and neither of the two assignments that changed places reads the other's result. The only caller passes the level of the sealed state.
+- Two hostile sites gain nothing. The mark decides only when its own site gives up, and never moves back. They can choose when a jump is believed, and so have honest sites give up a 32nd of a stall.
+  But they can at level 6 too: one shows a stall that is shorter by as much, while the other's silence keeps the jump from being believed.
+- The cost above was first given as none. The code was left as it is.
