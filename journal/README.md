@@ -111,6 +111,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [rough-seeds](rough-seeds.md): simulated runs with loss, long delays, orders and floods.
 - [narrowed-promises](narrowed-promises.md): which promises the documents had narrowed, and which of those are restored.
 - [promise-check-earlier](promise-check-earlier.md): an early check of the promises.
+- [pipelined-scripts](pipelined-scripts.md): sending a long script many updates at a time, and why that takes an option.
 - [models](models.md): searching every state of the warden and of the key, and the faults that it found.
 - [review-keys](review-keys.md) and [review-freshness](review-freshness.md): each Rule, where it is kept, and its test.
 - [review-changes](review-changes.md): the later changes, and each test that changed with them.

@@ -10,13 +10,13 @@ use domain::base::iana::Rcode;
 use futures::{StreamExt, stream::FuturesUnordered};
 use septet_ledger::{
     Site,
-    update::{Refusal, growth_claim, limits::MAX_MESSAGE_BYTES},
+    update::{Refusal, limits::MAX_MESSAGE_BYTES},
 };
-use septet_server::{BEHIND_UNKNOWN, Claim, Sequencer};
+use septet_server::{BEHIND_UNKNOWN, Sequencer};
 use std::{
     pin::pin,
     sync::Arc,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime},
 };
 use tokio::{
     sync::{SetOnce, mpsc},
@@ -102,12 +102,8 @@ impl Client {
         };
         let deadline = deadline.into().min(last_safe_moment(update));
         let mut tally = Tally::new(trust, update);
-        let claim = || {
-            let (signer, most_bytes) = growth_claim(update.bytes(), &trust.origin).ok()?;
-            let expiry_s = update.expiry().duration_since(UNIX_EPOCH).ok();
-            Some(Claim { signer, most_bytes, expiry_s: expiry_s.map(|it| it.as_secs() as u32) })
-        };
-        let place = self.sequencer.as_ref().map(|it| it.enter(update.bytes(), claim()));
+        let place =
+            self.sequencer.as_ref().map(|it| it.enter(update.bytes(), update.claim(&trust.origin)));
         if let Some(place) = &place
             && timeout_at(deadline, place.turn()).await != Ok(true)
         {

@@ -9,6 +9,10 @@
 use crate::Update;
 use domain::base::iana::{Class, Rtype};
 use septet_zone::{Name, Record, import};
+use std::io::{BufRead, Read};
+
+/// Several times what the longest record takes.
+const MAX_LINE_BYTES: usize = 1 << 20;
 
 /// Any other kind of space is a character like others.
 const BLANKS: [char; 2] = [' ', '\t'];
@@ -26,32 +30,74 @@ pub struct ScriptError {
 /// Reads a whole script, so that none of it is sent if any of it is wrong. Updates are for
 /// `origin`, unless a `zone` command says otherwise.
 pub fn parse(script: &str, origin: &Name) -> Result<Vec<Update>, ScriptError> {
-    let mut state = State { update: Update::new(origin), default_ttl: None };
-    let (mut updates, mut started_at) = (Vec::new(), 0);
-    for (text, line) in script.lines().zip(1..) {
-        if state.update.is_empty() {
-            started_at = line;
-        }
-        let (mut words, error) = (Words(text), |problem| ScriptError { line, problem });
-        if text.contains('\r') {
-            return Err(error("a carriage return is not at the end of the line".into()));
-        }
-        match words.next().map(str::to_ascii_lowercase).as_deref() {
-            Some(comment) if comment.starts_with(';') => {}
-            None | Some("send") => {
-                words.end().map_err(error)?;
-                updates.extend(state.finish());
+    read(script.as_bytes(), origin).collect()
+}
+
+/// As [`parse`], but reads only as far as the end of each update. An error is the last item.
+pub fn read<R: BufRead>(
+    input: R,
+    origin: &Name,
+) -> impl Iterator<Item = Result<Update, ScriptError>> + use<R> {
+    let state = State { update: Update::new(origin), default_ttl: None };
+    let mut reader = Some(Reader { input, state, line: 0 });
+    std::iter::from_fn(move || {
+        let next = reader.as_mut()?.next_update().transpose();
+        reader.take_if(|_| !matches!(next, Some(Ok(_))));
+        next
+    })
+}
+
+struct Reader<R> {
+    input: R,
+    state: State,
+    line: usize,
+}
+
+impl<R: BufRead> Reader<R> {
+    fn next_update(&mut self) -> Result<Option<Update>, ScriptError> {
+        let (state, mut buffer, mut started_at) = (&mut self.state, Vec::new(), 0);
+        loop {
+            self.line += 1;
+            if state.update.is_empty() {
+                started_at = self.line;
             }
-            Some("quit") => break,
-            Some(command) => state.run(command, words).map_err(error)?,
+            let error = |problem| ScriptError { line: self.line, problem };
+            let Some(text) = read_line(&mut self.input, &mut buffer).map_err(error)? else { break };
+            let mut words = Words(text);
+            match words.next().map(str::to_ascii_lowercase).as_deref() {
+                Some(comment) if comment.starts_with(';') => {}
+                None | Some("send") => {
+                    words.end().map_err(error)?;
+                    if let Some(update) = state.finish() {
+                        return Ok(Some(update));
+                    }
+                }
+                Some("quit") => break,
+                Some(command) => state.run(command, words).map_err(error)?,
+            }
+            state.update.shed_excess();
         }
+        // nsupdate drops such an update without a word, and reports success.
+        if !state.update.is_empty() {
+            let problem = "the update that starts here is never sent: end it with `send`".into();
+            return Err(ScriptError { line: started_at, problem });
+        }
+        Ok(None)
     }
-    // nsupdate drops such an update without a word, and reports success.
-    if !state.update.is_empty() {
-        let problem = "the update that starts here is never sent: end it with `send`".into();
-        return Err(ScriptError { line: started_at, problem });
+}
+
+/// The next line without its end, or `None` at the end of the input.
+fn read_line(input: impl BufRead, buffer: &mut Vec<u8>) -> Result<Option<&str>, String> {
+    buffer.clear();
+    let read = Read::take(input, MAX_LINE_BYTES as u64 + 1).read_until(b'\n', buffer);
+    if read.map_err(|error| format!("cannot read it: {error}"))? > MAX_LINE_BYTES {
+        return Err(format!("it is longer than {MAX_LINE_BYTES} bytes"));
     }
-    Ok(updates)
+    let text = str::from_utf8(buffer).map_err(|_| "it is not valid UTF-8")?.lines().next();
+    if text.is_some_and(|text| text.contains('\r')) {
+        return Err("a carriage return is not at the end of the line".into());
+    }
+    Ok(text)
 }
 
 /// Reads one record, written as after `update add`: `name ttl [class] type data`.

@@ -3,7 +3,10 @@
 use crate::RegistrarKey;
 use bytes::{BufMut, Bytes};
 use domain::base::iana::{Class, Opcode, Rtype};
-use septet_ledger::update::{Refusal, Request, acknowledgment};
+use septet_ledger::update::{
+    Refusal, Request, acknowledgment, growth_claim, limits::MAX_MESSAGE_BYTES,
+};
+use septet_server::Claim;
 use septet_zone::{Name, Record, Validity, answer::UDP_REPLY_BYTES};
 use std::{
     collections::HashMap,
@@ -28,6 +31,8 @@ const BACKDATING: Duration = Duration::from_secs(60);
 const NONCE_OPTION: u16 = 65_301;
 
 const MAX_POINTER: usize = 0x3fff;
+/// The root's name, and the fixed fields.
+const MIN_RECORD_BYTES: usize = 11;
 
 /// Message IDs count up, because two updates with one ID cannot share a connection.
 static NEXT_MESSAGE_ID: LazyLock<AtomicU16> = LazyLock::new(|| AtomicU16::new(rand::random()));
@@ -49,6 +54,13 @@ impl Update {
     /// Whether it has neither prerequisites nor changes.
     pub fn is_empty(&self) -> bool {
         self.prerequisites.is_empty() && self.changes.is_empty()
+    }
+
+    /// Bounds the memory of an update that is far too large to be sent. It stays too large.
+    pub(crate) fn shed_excess(&mut self) {
+        let records = MAX_MESSAGE_BYTES / MIN_RECORD_BYTES + 1;
+        self.prerequisites.truncate(records);
+        self.changes.truncate(records);
     }
 
     /// Requires that `name` has a record of some type. Otherwise NXDOMAIN.
@@ -199,6 +211,13 @@ impl SignedUpdate {
     /// When its signature expires.
     pub fn expiry(&self) -> SystemTime {
         self.expiry
+    }
+
+    /// What it may take of its registrar's quota.
+    pub(crate) fn claim(&self, origin: &Name) -> Option<Claim> {
+        let (signer, most_bytes) = growth_claim(&self.bytes, origin).ok()?;
+        let expiry_s = self.expiry.duration_since(UNIX_EPOCH).ok();
+        Some(Claim { signer, most_bytes, expiry_s: expiry_s.map(|it| it.as_secs() as u32) })
     }
 }
 

@@ -5,6 +5,7 @@ mod black_hole;
 mod files;
 mod guard;
 mod http;
+mod pipeline;
 mod receipts;
 mod signing;
 mod submit;

@@ -90,6 +90,15 @@ fn update_says_saved_refused_or_unknown_by_its_exit_status() {
     assert_eq!(mixed.code, Some(1), "{mixed:?}");
     assert!(mixed.stdout.contains("1 of 2 refused") && mixed.stdout.contains("2 of 2 saved"));
 
+    let parallel =
+        machine.update("c", "r1", "--parallel", &format!("\u{feff}{change_birch}{ADD_INK}"));
+    assert_eq!(parallel.code, Some(1), "{parallel:?}");
+    assert!(parallel.stderr.contains("1 saved, 1 refused, 0 unknown, 0 not sent"), "{parallel:?}");
+    for (options, sent) in [("", 0), ("--parallel", 0), ("--stream", 1)] {
+        let mistaken = machine.update("c", "r1", options, &format!("{ADD_INK}frob\n{ADD_INK}"));
+        assert_eq!((mistaken.code, mistaken.stdout.lines().count()), (Some(1), sent), "{options}");
+    }
+
     machine.succeed("site stop 1 --dir c");
     machine.succeed("site stop 2 --dir c");
     let unknown = machine.update("c", "acme", "--timeout 1s", &change_birch.repeat(2));

@@ -1,0 +1,101 @@
+//! Long series of updates, against scripted replicas.
+
+use super::{
+    signing::{SAVED, Voice},
+    submit::{DEAD, FOREVER, replica},
+    *,
+};
+use futures::{FutureExt, future::join_all};
+use septet_client::{Outcome, Pipeline, RegistrarKey, Update, script};
+use std::time::Duration;
+use tokio::task::unconstrained;
+
+const AMPLE_BYTES: i64 = 1 << 29;
+const SHORT: Duration = Duration::from_secs(3);
+
+/// Its sites save all updates but those of the name `lost`, to which they never reply.
+async fn pipeline(room_bytes: i64, timeout: Duration) -> Pipeline {
+    let site = |site| {
+        let voice = Voice { room_bytes, ..Voice::new(site, &[1; 4], 1) };
+        replica(move |update| match update.windows(5).any(|it| it == b"\x04lost") {
+            true => Vec::new(),
+            false => voice.reply(update, SAVED),
+        })
+    };
+    let cluster = cluster([site(1).await, site(2).await, DEAD, DEAD]);
+    Pipeline::parallel(&cluster, RegistrarKey::generate(name("r1.")), timeout)
+}
+
+fn adding(label: &str) -> Update {
+    let text = format!("add {label}.quill. 60 NS ns.example.\nsend");
+    script::parse(&text, &origin()).unwrap().remove(0)
+}
+
+async fn outcomes(room_bytes: i64, labels: &[&str]) -> Vec<&'static str> {
+    let (pipeline, mut open) = (pipeline(room_bytes, SHORT).await, Vec::new());
+    for label in labels {
+        open.push(pipeline.push(adding(label)).await);
+    }
+    let mut finished = join_all(open).await;
+    finished.push(pipeline.push(adding("afterwards")).await.await);
+    Vec::from_iter(finished.iter().map(|it| match it.outcome {
+        Some(Outcome::Saved { .. }) => "saved",
+        Some(Outcome::Refused { .. }) => "refused",
+        Some(Outcome::Unknown { .. }) => "unknown",
+        None => "unsent",
+    }))
+}
+
+#[tokio::test]
+async fn only_unrelated_updates_pass_an_open_one_and_none_follows_an_unknown_one() {
+    let outcomes = outcomes(AMPLE_BYTES, &["ink", "lost", "a.lost", "pen", "pen"]).await;
+    assert_eq!(outcomes, ["saved", "unknown", "unsent", "saved", "saved", "unsent"]);
+}
+
+#[tokio::test]
+async fn near_the_quota_no_update_passes_an_open_one() {
+    assert_eq!(
+        outcomes(1, &["ink", "lost", "pen"]).await,
+        ["saved", "unknown", "unsent", "unsent"]
+    );
+}
+
+#[tokio::test]
+async fn the_timeout_counts_from_an_updates_turn() {
+    let pipeline = pipeline(AMPLE_BYTES, SHORT).await;
+    let first = pipeline.push(adding("ink")).await;
+    let second = tokio::spawn(pipeline.push(adding("ink")).await);
+    tokio::time::sleep(SHORT).await;
+    assert!(!second.is_finished());
+    first.await;
+    assert_eq!(second.await.unwrap().outcome, Some(Outcome::Saved { sites: vec![1, 2] }));
+}
+
+#[tokio::test]
+async fn the_window_holds_about_a_second_of_the_registrars_share() {
+    let pipeline = pipeline(AMPLE_BYTES, FOREVER).await;
+    let push = |number| unconstrained(pipeline.push(adding(&format!("n{number}")))).now_or_never();
+    let mut open = Vec::from_iter((0..10_000).map_while(push));
+    assert!((2_000..5_000).contains(&open.len()), "{}", open.len());
+    open.pop();
+    assert!(push(0).is_some());
+}
+
+#[test]
+fn a_script_is_read_only_as_far_as_needed_and_a_line_has_a_limit() {
+    use std::io::{BufReader, Read, repeat};
+    let endless = BufReader::new(b"delete ink.quill\r\nsend\r\n".chain(repeat(b'x')));
+    let mut updates = script::read(endless, &origin());
+    assert!(updates.next().unwrap().is_ok());
+    let error = updates.next().unwrap().unwrap_err();
+    assert_eq!(error.to_string(), "line 3: it is longer than 1048576 bytes");
+    assert_eq!(updates.next(), None);
+}
+
+#[tokio::test]
+async fn no_part_of_an_update_that_is_far_too_large_is_sent() {
+    let update =
+        script::parse(&("delete .\n".repeat(50_000) + "send"), &origin()).unwrap().remove(0);
+    let outcome = pipeline(AMPLE_BYTES, FOREVER).await.push(update).await.await.outcome;
+    assert!(matches!(outcome, Some(Outcome::Refused { sites, .. }) if sites.is_empty()));
+}
