@@ -35,7 +35,9 @@ Every verdict was checked, and afterwards the zone: all names of a mixed script,
 | The same, but a fifth are of a recent name | 7.5 s | 16.5 s |
 | Unrelated, with `--receipts` on 64 threads | 12.4 s | 11.4 s |
 
-**The target of 5 s was not reached on these cores, and more were not tried.** The sites are the limit: in a run of 40,000 they used 96 s of CPU in 26 s, and the client 5 s.
+Later, with plain `septet up`, a newer build of the sites and a load of about 150, 10,000 unrelated updates took **5.4, 4.8 and 4.9 s**, and the mixed script 5.1 s. Which of the three differences gained that is not known.
+So the target of 5 s is just met or just missed on four cores, and more were not tried. The sites are the limit: they used 18 to 20 s of CPU, and the client 1.1 s.
+Flushing receipts on 64 threads was a wrong guess: it cost the client 10 to 14 s of CPU. With 8 threads it cost 4 s, and that later run took 6.7 s.
 With enough cores the limit should be the registrar's share, at 1 to 4 s, and between continents the window, at some 3,000 updates a round.
 
 A script of two million updates took 62 MB when it was interrupted, and one of 50,000 took 65 MB. With three sites stopped during a mixed script, 3,773 updates were saved, 161 refused and 1,032 unknown.
