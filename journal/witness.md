@@ -35,6 +35,23 @@ Only the last was built. The others were rejected by argument.
 By the model that wrote it, on real processes: all seven sites restored to incarnations that had been replaced, their own folders then put back, and witnesses that hang under updates and at a start.
 Those held, except that `site check` passed a file that could not be read. Reading found that a lease which came before the check of the votes would have erased the finding. Both are mended.
 
+A second model, which wrote none of it, found four more. The tests of the last three failed without their fixes. The steps of the first one's test were run by hand on the earlier program.
+
+| Bug | What was wrong | Fix |
+|---|---|---|
+| 400 | A site that withdrew while it ran gave its testimony without the check of its disk. Only the warden stood in the way, and not before the replica had loaded its zone | Every testimony is checked |
+| 401 | When a volume came late, the old replica could report once more before its restart. That overwrote the higher watermark | A process is no longer heard once the file has shown more than it was told |
+| 402 | The lag is half a second of *votes*. After a standstill, an update was saved within it, so a snapshot of any age was confirmed. With four sites, one disk that was 3 s old denied a saved update in two runs of three | The first vote after a quiet time is reported and written at once. A busy site writes no more often than before |
+| 403 | A new witness knew of no vote until the site cast one. So a restore after `confirm-disk` in an outage showed only as lost versions | The watermark begins at the mark in the secrets. The end of the vote journal would not do, since it may be unflushed after a crash |
+
+The scene of bug 402 then gave no wrong answer in six runs. A race remains, between one write to the witness and the saving of an update. Only a vote that waits for the witness would end it.
+
+These held, with four sites on real processes: a restored site with a new witness that was started twice and then told to recover, a restore of `data/` alone, another site's witness,
+and the withdrawal of a running site that had been found out. Two sound sites served after a cold recovery and after kill -9, and none was convicted.
+By reading, a candidate in a snapshot is never started as new, and a replaced or re-founded site gets a file of its own.
+
+One gap was found by reading and left. A replica that has lost only versions, and fetches them again in an outage, stays `Old` until it is restarted. Status does not say so.
+
 ## The default
 
 A real site has no default, because a witness that is restored with the site is worse than none: it confirms the old disk. Only the administrator knows

@@ -61,8 +61,9 @@ impl Replica {
             node.problems.raise(ProblemKind::DamagedFile, format!("{name} is damaged"));
         }
         let (blocks, gossip) = (Arc::new(blocks), Arc::new(links.gossip.0));
-        gate.compare_with_witness(ctx).await?;
-        let stored_before = keyring.mark().or_unfit()?.height.max(gate.witnessed.lost().height);
+        let kept = keyring.mark().or_unfit()?;
+        gate.compare_with_witness(ctx, kept).await?;
+        let stored_before = kept.height.max(gate.witnessed.lost().height);
         // The check of the disk begins on another thread, and with a read that may hang.
         gate.begin_check();
         self.watcher.blocks.get_or_init(|| (blocks.clone(), stored_before));

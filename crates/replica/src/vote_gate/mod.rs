@@ -49,7 +49,7 @@ pub struct VoteGate {
     rejoining: Mutex<Rejoining>,
     pub witnessed: Arc<Witnessed>,
     /// The latest epoch and view of which this run has flushed anything to its vote journal.
-    journaled_view: Mutex<Round>,
+    journaled_view: Watched<Round>,
     has_voted: Writer<bool>,
     has_rejoined: Writer<bool>,
     disk_fault: Writer<Option<CannotVote>>,
@@ -139,8 +139,7 @@ impl VoteGate {
 
     /// Its vote journal has been flushed with something of `round`.
     pub fn note_journaled(&self, round: Round) {
-        let mut latest = self.journaled_view.lock();
-        *latest = round.max(*latest);
+        self.journaled_view.update(|latest| *latest = round.max(*latest));
     }
 
     /// Its vote to nullify `round` is on disk.

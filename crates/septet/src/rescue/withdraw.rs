@@ -97,7 +97,6 @@ fn examination(survivor: &Survivor, Losses { lost, hostile }: &Losses) -> Comman
 fn store_testimony(survivor: &Survivor, losses: &Losses) -> Result<()> {
     let (mut command, has_withdrawn) =
         (examination(survivor, losses), survivor.folder.has_withdrawn()?);
-    command.args(has_withdrawn.then_some("--only-read"));
     files::create_private_dir(&survivor.path(""))?;
     let mut has_refused = false;
     let written = files::write_with(&survivor.path(TESTIMONY), |file| {

@@ -40,6 +40,10 @@ struct State {
     record: Record,
     /// The file has shown more than the replicas were checked against.
     has_news: bool,
+    /// How often it has.
+    catch_ups: u64,
+    /// The writer last found nothing to write.
+    is_quiet: bool,
     failure: Option<String>,
     /// When the last attempt to bring the file up to date began.
     tried_at: Option<Instant>,
@@ -49,7 +53,10 @@ struct State {
 impl Witness {
     /// Begins with what `file` holds, and keeps that up to date.
     pub fn start(file: Option<WitnessFile>) -> Self {
-        let Some(file) = file else { return Self::default() };
+        file.map_or_else(Self::default, |file| Self::with_file(file, WRITE_INTERVAL))
+    }
+
+    fn with_file(file: WitnessFile, write_interval: Duration) -> Self {
         let mut record = file.recall();
         let mut known = Some(record.clone());
         let copy = record.clone();
@@ -64,7 +71,7 @@ impl Witness {
                 let began = *witness.state().tried_at.insert(Instant::now());
                 witness.note_outcome(witness.update(&file, &mut known));
                 drop(witness);
-                thread::park_timeout(WRITE_INTERVAL.saturating_sub(began.elapsed()));
+                thread::park_timeout(write_interval.saturating_sub(began.elapsed()));
             }
         });
         witness.state().writer = Some(writer.thread().clone());
@@ -77,11 +84,14 @@ impl Witness {
         let (place, found) = (file.check_place(), file.read()?);
         let mut state = self.state();
         if std::mem::replace(known, found.clone()) != found {
-            state.has_news |= state.record.catch_up_with(found.unwrap_or_default());
+            let has_news = state.record.catch_up_with(found.unwrap_or_default());
+            state.has_news |= has_news;
+            state.catch_ups += u64::from(has_news);
             // It may be changing still, so it is read once more before it is overwritten.
             return place;
         }
         let record = state.record.clone();
+        state.is_quiet = known.as_ref() == Some(&record);
         drop(state);
         if known.as_ref() == Some(&record) {
             return place;
@@ -106,13 +116,23 @@ impl Witness {
         action(&mut self.state().record)
     }
 
-    /// Takes a replica's report. A confirmation is written at once, since the power may fail again soon.
-    pub fn note(&self, number: u64, report: &[u8]) {
-        let Some(new) = Watermark::decode(report) else { return };
-        let State { record, writer, .. } = &mut *self.state();
-        let is_news = record.watermark(number).is_none_or(|old| old.disk != new.disk);
-        record.note(number, new);
-        writer.iter().filter(|_| is_news).for_each(thread::Thread::unpark);
+    /// Takes the reports of a process of incarnation `number`, which is about to be shown the record.
+    ///
+    /// Rule: it is no longer heard once the file has shown more, or it would overwrite that.
+    ///
+    /// Rule: a confirmation is written at once, since the power may fail again soon. So is the first
+    /// report after a quiet time, since the file vouches for a snapshot from any moment of that time.
+    pub fn listener(&self, number: u64) -> impl Fn(&[u8]) + use<> {
+        let (witness, catch_ups) = (self.clone(), self.state().catch_ups);
+        move |report| {
+            let state = &mut *witness.state();
+            let is_heard = state.catch_ups == catch_ups;
+            let Some(new) = Watermark::decode(report).filter(|_| is_heard) else { return };
+            let is_urgent = std::mem::take(&mut state.is_quiet)
+                || state.record.watermark(number).is_none_or(|old| old.disk != new.disk);
+            state.record.note(number, new);
+            state.writer.iter().filter(|_| is_urgent).for_each(thread::Thread::unpark);
+        }
     }
 
     /// Whether the replicas must be checked again, since the last call.

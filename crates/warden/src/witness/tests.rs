@@ -34,6 +34,10 @@ fn record_of(witness: &Witness) -> Record {
     witness.with(|record| record.clone())
 }
 
+fn report_of(record: &Record, round: (u64, u64)) -> Vec<u8> {
+    borsh::to_vec(&Watermark { round, ..record.watermark(1).unwrap().clone() }).unwrap()
+}
+
 fn wait_until(mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(60);
     while !condition() {
@@ -133,6 +137,31 @@ fn a_witness_that_hangs_holds_nothing_up_and_is_heard_when_it_answers() {
     drop(silent_writer);
     wait_until(|| witness.take_news());
     assert_eq!(record_of(&witness), record.without_confirmations());
+}
+
+#[test]
+fn a_replica_that_was_not_checked_against_a_late_witness_does_not_overwrite_it() {
+    let (dir, file, record) = site_with_witness("../witness", "127.0.0.1");
+    let [volume, aside] = ["witness", "aside"].map(|name| dir.path().join(name));
+    fs::rename(&volume, &aside).unwrap();
+    let witness = Witness::start(Some(file));
+    let hear = witness.listener(1);
+    fs::rename(aside, volume).unwrap();
+    wait_until(|| witness.take_news());
+    hear(&report_of(&record, (0, 3)));
+    assert_eq!(record_of(&witness), record.clone().without_confirmations());
+    witness.listener(1)(&report_of(&record, (0, 10)));
+    assert_eq!(record_of(&witness).watermark(1).unwrap().round, (0, 10));
+}
+
+#[test]
+fn the_first_vote_after_a_quiet_time_is_written_at_once() {
+    let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
+    let witness = Witness::with_file(file.clone(), Duration::from_secs(3_600));
+    // The test passes without this pause too, but might then pass on the writer's first round.
+    thread::sleep(WRITE_INTERVAL);
+    witness.listener(1)(&report_of(&record, (0, 10)));
+    wait_until(|| file.recall().watermark(1).is_some_and(|it| it.round == (0, 10)));
 }
 
 #[test]

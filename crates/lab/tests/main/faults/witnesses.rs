@@ -56,6 +56,11 @@ fn sites_that_are_all_restored_neither_vote_nor_answer_nor_testify() {
     assert!(String::from_utf8_lossy(&old.stderr).contains("is an old copy"), "{old:?}");
     assert!(!old.status.success() && sound.status.success(), "{sound:?}");
 
+    // As if its warden had noted the withdrawal before the replica had checked the disk.
+    shell(&cluster, 1, "touch warden/withdrawn");
+    let old = withdraw(1);
+    assert!(String::from_utf8_lossy(&old.stderr).contains("is an old copy"), "{old:?}");
+
     // As a snapshot from just before the withdrawal, which lacks no vote.
     shell(&cluster, 2, "rm -rf rescue warden/withdrawn warden/rescue-steps ../testimony-2");
     let again = withdraw(2);

@@ -336,7 +336,7 @@ impl<E: Runtime> Fitness<'_, E> {
         // An earlier run may have voted in an epoch that this one has yet to reach.
         if let Some(view) = StoredVotes::read(ctx, epoch + 1).await?.last_view() {
             at_start = (epoch + 1, view);
-            *gate.journaled_view.lock() = at_start;
+            gate.journaled_view.set(at_start);
         }
         // A peer that answers late can still convict the disk, whatever the journal has gained.
         // A rejoin excuses only the votes that it has allowed for.
@@ -376,7 +376,7 @@ impl<E: Runtime> Fitness<'_, E> {
                 _ = gate.vouched_at_ms.until(|at_ms| gate.has_leapt_since(*at_ms)) => continue,
                 _ = ctx.sleep(MARK_INTERVAL) => {},
             }
-            let ((epoch, view), own) = (*gate.journaled_view.lock(), marks.with(|it| it.own.mark));
+            let ((epoch, view), own) = (gate.journaled_view.get(), marks.with(|it| it.own.mark));
             let mark = own.and(Mark { epoch, view, height: gate.chain.stored.height() });
             if mark != own {
                 *keyring.stored_seal.lock() =

@@ -98,7 +98,7 @@ pub(crate) fn standing(
     nonce: Nonce,
 ) -> Option<SignedVoteStatus> {
     let Rejoining { is_waiting, given_up, .. } = *gate.rejoining.lock();
-    let given_up = given_up.filter(|round| *round == *gate.journaled_view.lock());
+    let given_up = given_up.filter(|round| *round == gate.journaled_view.get());
     let standing = is_waiting.then_some(VoteStatus::HasLostVotes);
     let standing = standing.or(given_up.map(VoteStatus::HasGivenUp))?;
     let signature = keyring.identity().sign(&message(gate, nonce, standing));

@@ -217,7 +217,7 @@ fn the_only_peer_that_remembers_convicts_the_disk_however_late_it_answers() {
                 play(&ctx, 5, witness(&replica, &keyring)).await;
             };
             // Its new votes are in a view beyond the one that it has forgotten.
-            *replica.gate.journaled_view.lock() = (0, 20);
+            replica.gate.journaled_view.set((0, 20));
             let (failure, ()) = futures::join!(start(&ctx, &replica, &keyring), late);
             assert!(failure.is_some_and(|it| it.is::<Unfit>()));
             assert_eq!(replica.gate.may_vote.get(), has_voted);
@@ -232,7 +232,7 @@ fn the_marks_of_this_run_convict_nobody() {
         for site in 1..=6 {
             play(&ctx, site, peer_of(&replica)).await;
         }
-        *replica.gate.journaled_view.lock() = (0, 20);
+        replica.gate.journaled_view.set((0, 20));
         assert!(start(&ctx, &replica, &keyring).await.is_none() && replica.gate.may_vote.get());
     });
 }
@@ -721,7 +721,7 @@ async fn stand_still(ctx: &Context, replica: &Arc<Replica>) -> Vec<Arc<Replica>>
         }
         peer.gate.rejoining.lock().given_up = Some((0, 9));
         peer.gate.rejoining.lock().is_waiting = site > 4;
-        *peer.gate.journaled_view.lock() = (0, 9);
+        peer.gate.journaled_view.set((0, 9));
         peers.push(peer.clone());
         let address = peer.chain.head.get().affairs.roster.card(site).unwrap().transfer_address(1);
         let mut listener = ctx.bind(address).await.unwrap();
@@ -842,8 +842,8 @@ fn a_site_that_has_voted_in_the_next_epoch_does_not_say_that_it_stands_in_this_o
         }
         assert!(start(&ctx, &replica, &keyring).await.is_none() && replica.gate.may_vote.get());
         replica.gate.rejoining.lock().given_up = Some((0, 9));
-        let flushed = replica.gate.journaled_view.lock().max((0, 9));
-        *replica.gate.journaled_view.lock() = flushed;
+        let flushed = replica.gate.journaled_view.get().max((0, 9));
+        replica.gate.journaled_view.set(flushed);
         assert!(rejoin::standing(&replica.gate, &keyring, [0; 16]).is_none());
     });
 }

@@ -11,7 +11,10 @@ use crate::{vote_gate::VoteGate, votes::StoredVotes};
 use commonware_utils::sync::Mutex;
 use septet_follower::runtime::{Runtime, Watched};
 use septet_ledger::{DiskState, SealedPauses, Watermark, handover::Report};
-use septet_protocol::{encode, wire::Mark};
+use septet_protocol::{
+    encode,
+    wire::{Mark, Round},
+};
 use std::time::Duration;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,6 +31,8 @@ pub struct Witnessed {
     disk: Watched<DiskState>,
     /// Rule: this outlasts a lease, which brings no vote back.
     lost: Mutex<Mark>,
+    /// How far earlier runs have voted, by the mark in its secrets. A new witness must learn that too.
+    kept_round: Mutex<Round>,
 }
 
 impl Witnessed {
@@ -77,8 +82,13 @@ impl VoteGate {
     }
 
     /// To be called once it has loaded its version, and before it pledges or votes. It writes nothing.
-    pub(crate) async fn compare_with_witness(&self, ctx: &impl Runtime) -> anyhow::Result<()> {
+    pub(crate) async fn compare_with_witness(
+        &self,
+        ctx: &impl Runtime,
+        kept: Mark,
+    ) -> anyhow::Result<()> {
         let witnessed = &self.witnessed;
+        *witnessed.kept_round.lock() = (kept.epoch, kept.view);
         // After a rollback, operators may put back the folders of the other history.
         witnessed.watermark.lock().take_if(|it| !self.chain.agrees_with(&it.stored));
         let Some(watermark) = witnessed.watermark.lock().clone() else { return Ok(()) };
@@ -103,21 +113,27 @@ impl VoteGate {
     }
 
     /// Reports nothing until the disk `is_compared` with the witness. Never ends.
+    ///
+    /// Rule: the first vote after a quiet time is reported at once. Until then the witness vouches
+    /// for a snapshot from any moment of that time.
     pub(crate) async fn report_watermarks(
         &self,
         ctx: &impl Runtime,
         is_compared: impl Fn() -> bool,
         report: &impl Fn(Report),
     ) {
-        let mut told = None;
+        let (mut told, mut is_quiet) = (None, false);
         for interval in 0.. {
             let (disk, before) = (&self.witnessed.disk, self.witnessed.disk());
+            let round = self.journaled_view.get();
             commonware_macros::select! {
                 _ = ctx.sleep(REPORT_INTERVAL) => {},
+                _ = self.journaled_view.until(|now| is_quiet && *now != round) => {},
                 _ = disk.until(|now| *now != before) => {},
             }
             let watermark = is_compared().then(|| self.watermark()).flatten();
-            if watermark != told || interval % REPEAT_INTERVALS == 0 {
+            is_quiet = watermark == told;
+            if !is_quiet || interval % REPEAT_INTERVALS == 0 {
                 watermark.iter().for_each(|it| report(Report::Watermark(encode(it).into())));
                 told = watermark;
             }
@@ -126,12 +142,55 @@ impl VoteGate {
 
     /// Rule: it is never below that of an earlier run, or an old disk would erase the evidence.
     fn watermark(&self) -> Option<Watermark> {
-        let (mut round, mut stored) =
-            (*self.journaled_view.lock(), SealedPauses::of(&*self.chain.stored.get()?));
+        let mut round = self.journaled_view.get().max(*self.witnessed.kept_round.lock());
+        let mut stored = SealedPauses::of(&*self.chain.stored.get()?);
         if let Some(earlier) = self.witnessed.watermark.lock().clone() {
             round = round.max(earlier.round);
             stored = std::cmp::max_by_key(earlier.stored, stored, SealedPauses::height);
         }
         Some(Watermark { identity: self.node.identity, round, stored, disk: self.witnessed.disk() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_runtime::{Clock, Runner, deterministic};
+    use septet_ledger::testing::Log;
+
+    /// The last round that a replica has reported after `quiet_ms`, the `vote` if any, and 5 ms more.
+    fn reported_round(kept: Mark, quiet_ms: u64, vote: Option<Round>) -> Round {
+        let crate::Replica { gate, follower, .. } = crate::Replica::for_test(0);
+        follower.stored.set(Some(Log::serving(1, 0).versions.pop().unwrap().0.into()));
+        deterministic::Runner::default().start(|ctx| async move {
+            gate.compare_with_witness(&ctx, kept).await.unwrap();
+            let last = Mutex::new(None);
+            let hear = |report| {
+                let Report::Watermark(bytes) = report else { unreachable!() };
+                *last.lock() = Watermark::decode(&bytes);
+            };
+            let events = async {
+                ctx.sleep(Duration::from_millis(quiet_ms)).await;
+                vote.into_iter().for_each(|round| gate.note_journaled(round));
+                ctx.sleep(Duration::from_millis(5)).await;
+            };
+            commonware_macros::select! {
+                _ = gate.report_watermarks(&ctx, || true, &hear) => {},
+                _ = events => {},
+            }
+            last.into_inner().unwrap().round
+        })
+    }
+
+    #[test]
+    fn the_first_vote_after_a_quiet_time_is_reported_at_once() {
+        for quiet_ms in [250, 1_020, 60_060] {
+            assert_eq!(reported_round(Mark::default(), quiet_ms, Some((0, 7))), (0, 7));
+        }
+    }
+
+    #[test]
+    fn a_new_witness_hears_of_the_votes_of_earlier_runs() {
+        assert_eq!(reported_round(Mark { epoch: 0, view: 9, height: 0 }, 500, None), (0, 9));
     }
 }
