@@ -75,3 +75,6 @@ A model that had not written it looked for a falling serial with at most two fau
 | A guard keeps the SOA of a history that was rolled back | A rollback is accepted only at a start, when it has no SOA in memory |
 
 A guard that has lost its state folder counts as new, and may show a lower serial than it had. Two guards that run at once are two voices, even if they share a folder.
+
+**Bug 428, fixed.** A run showed denials without an SOA at withdrawn sites, 141 in 9 s, once the lost sites were back. A site that had pledged for good counted as present, so too few seemed gone.
+It now counts as gone for this rule alone, and the same scene gave none. A hostile site gains nothing that silence would not give it.

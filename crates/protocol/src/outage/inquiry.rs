@@ -164,9 +164,15 @@ impl Tally {
         self.unanswered.values().filter(is_absent).count()
     }
 
-    /// How many sites have not lately answered as replicas do.
+    /// How many sites have pledged for good. They count as present, but never vote again.
+    fn withdrawn(&self) -> usize {
+        self.words.values().filter(|it| matches!(it.1, Word::Pledges(Duration::MAX, _))).count()
+    }
+
+    /// How many sites have withdrawn, or have not lately answered as replicas do.
     pub(super) fn silent(&self, now: Duration) -> usize {
-        self.roster.len() - self.recent(now).filter(|it| !matches!(it.1, Word::Nothing)).count()
+        let heard = self.recent(now).filter(|it| !matches!(it.1, Word::Nothing)).count();
+        self.roster.len() - heard + self.withdrawn()
     }
 
     fn recent(&self, now: Duration) -> impl Iterator<Item = (Site, &Word)> {
@@ -441,9 +447,35 @@ impl Inquiry {
                 Outage { doubts: Fences::of(&facts), is_serial_sure, ..Outage::lasting(version) };
             self.last = Some((pledged, own.cloned(), outage));
         }
-        let denials = self.denials.decide(sealed, self.tally.absent(), now);
+        let denials =
+            self.denials.decide(sealed, self.tally.absent() + self.tally.withdrawn(), now);
         let outage =
             self.last.as_ref().map(|(.., outage)| Outage { until, denials, ..outage.clone() });
         Conclusion { awaits_pledges: outage.is_some(), outage, superseded: None }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use septet_ledger::Settings;
+
+    #[test]
+    fn a_site_that_has_pledged_for_good_counts_as_gone_for_the_soa_of_denials() {
+        let doubts = Arc::new(Doubts {
+            position: Position { height: 1, serial: 1, epoch: 0 },
+            roster: vec![Identity::default(); 7],
+            leaving: None,
+            has_lost_votes: false,
+            is_disk_confirmed: true,
+            changes: Vec::new(),
+        });
+        let (timing, now) = (Timing::new(&Settings::default()), Duration::ZERO);
+        let mut tally = Tally::new(timing, doubts.roster.clone(), now);
+        for site in 1..=7 {
+            let until = if site <= 3 { Duration::MAX } else { timing.longest_lease() };
+            tally.hear(site, Word::Pledges(until, doubts.clone()), now);
+        }
+        assert_eq!(tally.silent(now), 3);
     }
 }
