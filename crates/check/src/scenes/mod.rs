@@ -276,7 +276,22 @@ impl Stage {
         }
         self.take_snapshots(sites)?;
         self.take_away(sites)?;
+        self.restore(sites)
+    }
+
+    /// A restored site may be absent although it runs, since the roster may name a later incarnation.
+    fn restore(&mut self, sites: &[u8]) -> Result<()> {
+        self.begin("restore", Effect::Impaired, sites);
         self.fleet.swap_folders(sites)
+    }
+
+    /// `docs/runbooks/unfit-sites.md`, step 1.
+    fn undo_restore(&mut self, sites: &[u8]) -> Result<()> {
+        self.switch_off(sites);
+        self.note("put their own folders back", sites);
+        self.fleet.swap_folders(sites)?;
+        self.end(Effect::Impaired, sites);
+        self.switch_on(sites)
     }
 
     fn take_away(&mut self, sites: &[u8]) -> Result<()> {

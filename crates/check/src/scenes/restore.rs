@@ -24,8 +24,7 @@ pub fn restore(stage: &mut Stage) -> Result<()> {
     stage.begin("no sound site is left in reach", Effect::Dark, &SITES);
     stage.switch_off(restored);
     stage.take_away(sound)?;
-    stage.note("restore", restored);
-    stage.fleet.swap_folders(restored)?;
+    stage.restore(restored)?;
     sleep(WATCH / 2);
     reach(stage, Step::Restore, sound)?;
     stage.switch_on(&[restored, off].concat())?;
@@ -36,11 +35,7 @@ pub fn restore(stage: &mut Stage) -> Result<()> {
 
     if !stage.fleet.saves(1, 30) {
         ensure!(count > 2, "{count} old disks must need nothing done, but no update is saved");
-        // docs/runbooks/unfit-sites.md, step 1.
-        stage.switch_off(restored);
-        stage.note("put their own folders back", restored);
-        stage.fleet.swap_folders(restored)?;
-        stage.switch_on(restored)?;
+        stage.undo_restore(restored)?;
         ensure!(stage.fleet.saves(1, 60), "no update is saved with all folders back");
     }
     stage.end(Effect::Dark, &SITES);
@@ -81,10 +76,7 @@ pub fn reboot(stage: &mut Stage) -> Result<()> {
     sleep(WATCH);
     reach(stage, Step::Outage, absent)?;
     if stage.absence == Absence::Restored {
-        stage.switch_off(absent);
-        stage.note("put their own folders back", absent);
-        stage.fleet.swap_folders(absent)?;
-        stage.switch_on(absent)?;
+        stage.undo_restore(absent)?;
     }
     stage.wait_until_whole()
 }

@@ -27,6 +27,7 @@ pub fn play(stage: &mut Stage) -> Result<()> {
 
     stop(stage, four)?;
     reach(stage, Step::StopFour)?;
+    stage.begin("the releases do not talk to each other", Effect::CutOff, four);
     stage.switch_on(four)?;
     sleep(WATCH / 2);
     reach(stage, Step::StartFour)?;
@@ -35,6 +36,7 @@ pub fn play(stage: &mut Stage) -> Result<()> {
     let is_late = stage.after >= Step::StartAll;
     let rest = if is_late { &three[..2] } else { three };
     stop(stage, rest)?;
+    stage.end(Effect::CutOff, four);
     stage.switch_on(rest)?;
     ensure!(stage.fleet.saves(1, 15), "the upgraded sites save nothing");
     sleep(WATCH / 2);
