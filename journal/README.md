@@ -118,6 +118,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [review-of-tests](review-of-tests.md): each test that changed with short leases and fair shares, and five that had become weaker. Later, the attackers that a new defence had blunted.
 - [review-of-changed-tests](review-of-changed-tests.md): whether the tests that the fixes below changed are as strict as before.
 - [reproducers](reproducers.md): the scripts that first showed bugs 1 to 59, run again.
+- [runbook-scenes](runbook-scenes.md): judging every serial, scenes in which absent sites return during a runbook, and every run of them.
+- [review-of-tests-since-9c93cd5](review-of-tests-since-9c93cd5.md): whether the tests that changed with witnesses, older SOAs and the split of the replica are as strict as before.
 - [promise-check](promise-check.md): every promise, checked again on real processes after the fixes below.
 - [promise-check-0f9596c](promise-check-0f9596c.md): the whole check before that one.
 - [promise-check-runs](promise-check-runs.md): its earlier series, run by run.

@@ -1,4 +1,4 @@
-//! The upgrade in `CHANGELOG.md`: four sites, then three, and then the order that raises the level.
+//! The upgrade in `docs/upgrading.md`: four sites, then three, and then the order that raises the level.
 //! One of the last three is absent at first, and returns with the earlier release.
 
 use std::mem;
