@@ -4,7 +4,7 @@ use septet_simd::{Simd, compare};
 
 /// Every result is the libraries'. A processor without the instructions has nothing to compare.
 pub fn run(input: &[u8]) -> bool {
-    assert_eq!(Simd::detect().map_or(Ok(()), |simd| compare::with_dalek(simd, input)), Ok(()));
+    Simd::detect().for_each(|simd| assert_eq!(compare::with_dalek(simd, input), Ok(())));
     true
 }
 

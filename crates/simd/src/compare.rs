@@ -18,7 +18,7 @@ use sha2::{Digest, Sha512};
 pub fn with_dalek(simd: Simd, input: &[u8]) -> Result<(), &'static str> {
     let mut choices = Choices { literal: input, state: Sha512::digest(input).into() };
     compare_products(simd, &mut choices.clone())?;
-    compare_nonces(simd, &mut choices.clone())?;
+    compare_nonces(Some(simd), &mut choices.clone())?;
     compare_verdicts(simd, &mut choices)?;
     compare_lists(simd, &mut choices)?;
     compare_hashes(simd, &mut choices)
@@ -138,7 +138,7 @@ pub(crate) fn signed_scalar(value: i64) -> Scalar {
 }
 
 /// Compares with a sum in which each term is reduced.
-fn compare_nonces(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> {
+fn compare_nonces(simd: Option<Simd>, choices: &mut Choices) -> Result<(), &'static str> {
     let (input, count) = (choices.bytes(), choices.below(90));
     let term = |_| (choices.bytes::<32>(), i16::from_le_bytes(choices.bytes()));
     let (seeds, weights): (Vec<_>, Vec<_>) = (0..count).map(term).unzip();
@@ -149,7 +149,7 @@ fn compare_nonces(simd: Simd, choices: &mut Choices) -> Result<(), &'static str>
     };
     let sum: Scalar = seeds.iter().zip(&weights).map(reduced).sum();
     let derive = |simd| nonce::derive(simd, &seeds, &weights, &input);
-    ensure([None, Some(simd)].map(derive) == [sum; 2], "a nonce")
+    ensure([None, simd].map(derive) == [sum; 2], "a nonce")
 }
 
 fn compare_products(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> {
@@ -223,12 +223,19 @@ mod tests {
 
     #[test]
     fn every_operation_agrees_with_dalek() {
-        let Some(simd) = Simd::detect() else { return };
         for case in 0..4_000 {
             let mut input = rand::random::<[u8; 16]>().to_vec();
             input.resize(case % 4 * 600 + 16, [0, 0xff, 0x7f][case % 3]);
-            assert_eq!(with_dalek(simd, &input), Ok(()), "{input:?}");
+            for simd in Simd::detect() {
+                assert_eq!(with_dalek(simd, &input), Ok(()), "{simd:?} {input:?}");
+            }
         }
+    }
+
+    #[test]
+    fn nonces_agree_with_dalek_on_any_processor() {
+        let mut choices = Choices { literal: &[], state: rand::random() };
+        (0..500).for_each(|_| assert_eq!(compare_nonces(None, &mut choices), Ok(())));
     }
 
     #[test]
@@ -243,7 +250,10 @@ mod tests {
 
     #[test]
     fn a_weighted_sum_of_many_points_agrees_with_dalek() {
-        let Some(simd) = Simd::detect() else { return };
+        Simd::detect().for_each(compare_long_sum);
+    }
+
+    fn compare_long_sum(simd: Simd) {
         let scalars = Vec::from_iter((1..=300_u128).map(|it| u128::MAX / it));
         let points = scalars.iter().map(|it| EdwardsPoint::mul_base(&Scalar::from(*it)));
         let list = decode_list(simd, &Vec::from_iter(points.map(|it| it.compress().0))).unwrap();

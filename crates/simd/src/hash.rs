@@ -57,7 +57,7 @@ pub(crate) fn each_by(
     let is_short = |[head, tail]: &Message| head.len() + tail.len() <= CHUNK_BYTES;
     let mut hashes = Vec::with_capacity(messages.len());
     for run in messages.chunk_by(|a, b| is_short(a) && is_short(b)) {
-        match simd.filter(|_| run.len() >= MIN_MESSAGES) {
+        match simd.filter(|simd| simd.is_avx512() && run.len() >= MIN_MESSAGES) {
             Some(simd) => simd.keyed_each(mode, key, run, &mut hashes),
             None => hashes.extend(run.iter().map(alone)),
         }

@@ -1,4 +1,4 @@
-//! Curve25519 on eight values at once, and BLAKE3 on sixteen, one in each lane of an AVX-512 register.
+//! Curve25519 on eight values at once, and BLAKE3 on sixteen, in the lanes of AVX-512 or AVX2.
 //!
 //! **Rule:** secrets go only to [`nonce::derive`], [`FixedBase::times_each`] and
 //! [`FixedBase::confirms`]. Those take constant time, which a test checks step by step.
@@ -10,25 +10,32 @@
 // Other processors compile the interface, and never get a `Simd` to call it with.
 #![cfg_attr(not(target_arch = "x86_64"), allow(unused))]
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 #[cfg_attr(not(target_arch = "x86_64"), path = "unsupported.rs")]
-#[cfg_attr(target_arch = "x86_64", path = "avx512/mod.rs")]
+#[cfg_attr(target_arch = "x86_64", path = "x86.rs")]
 mod backend;
 pub mod compare;
 pub mod hash;
 pub mod nonce;
+#[cfg(all(test, target_arch = "x86_64", target_os = "linux"))]
+mod single_step;
 
 pub use backend::{FixedBase, Points, Simd};
 
 use ed25519_dalek::{Signature, VerifyingKey};
 use std::sync::LazyLock;
 
-/// With this environment variable set to `off`, all arithmetic is those crates'.
+/// With this environment variable set to `off`, none of this crate's SIMD code runs. With `avx2`,
+/// the processor is taken to have no AVX-512, which serves to measure that case.
 pub const SWITCH: &str = "SEPTET_SIMD";
 /// So many values are calculated at once.
 pub const LANES: usize = 8;
 /// The functions for secrets leave traces on at most so much of the stack, for the caller to clean.
 pub const SECRET_STACK_BYTES: usize = 20 << 10;
-/// Fewer signatures than this are checked faster one by one.
+/// Fewer signatures than this are checked faster one by one. Without AVX-512, all are.
 const MIN_SIGNATURES: usize = 2;
 
 /// An Ed25519 signature, and what it claims.
@@ -56,7 +63,7 @@ impl Signed<'_> {
 pub fn verify_each(signatures: &[Signed]) -> Vec<bool> {
     let mut verdicts = Vec::with_capacity(signatures.len());
     for group in signatures.chunks(LANES) {
-        match Simd::get().filter(|_| group.len() >= MIN_SIGNATURES) {
+        match Simd::get().filter(|simd| simd.is_avx512() && group.len() >= MIN_SIGNATURES) {
             Some(simd) => verdicts.extend(&simd.verify(group)[..group.len()]),
             None => verdicts.extend(group.iter().map(Signed::verify)),
         }
@@ -69,10 +76,11 @@ impl Simd {
     /// a wrong result in a test that runs on the first call.
     pub fn get() -> Option<Self> {
         static CHECKED: LazyLock<Option<Simd>> = LazyLock::new(|| {
-            let is_on = std::env::var_os(SWITCH).is_none_or(|value| value != "off");
-            let simd = Simd::detect().filter(|_| is_on)?;
+            let switch = std::env::var_os(SWITCH).unwrap_or_default();
+            let is_off = |simd: &Simd| switch == "off" || switch == "avx2" && simd.is_avx512();
+            let simd = Simd::detect().find(|simd| !is_off(simd))?;
             let compared = (0..2).try_for_each(|seed| compare::with_dalek(simd, &[seed]));
-            let report = |what: &_| tracing::error!("AVX-512 is not used: it miscalculated {what}");
+            let report = |what: &_| tracing::error!("SIMD is not used: it miscalculated {what}");
             compared.inspect_err(report).ok().map(|()| simd)
         });
         *CHECKED

@@ -1,4 +1,4 @@
-//! The interface of `avx512` on other processors, where its types have no values.
+//! The interface of `x86.rs` on other processors, where its types have no values.
 
 use crate::{
     LANES, Signed,
@@ -6,79 +6,84 @@ use crate::{
     nonce::Block,
 };
 use curve25519_dalek::{EdwardsPoint, Scalar};
+use std::convert::Infallible;
 
 /// Cannot be had on this processor.
 #[derive(Clone, Copy, Debug)]
-pub enum Simd {}
+pub struct Simd(Infallible);
 
 /// Cannot be had on this processor.
 #[derive(Clone)]
-pub enum Points {}
+pub struct Points(Infallible);
 
 /// Cannot be had on this processor.
-pub enum FixedBase {}
+pub struct FixedBase(Infallible);
 
 #[allow(missing_docs)]
 impl Simd {
-    pub fn detect() -> Option<Self> {
-        None
+    pub fn detect() -> impl Iterator<Item = Self> {
+        std::iter::empty()
+    }
+
+    pub fn is_avx512(self) -> bool {
+        match self.0 {}
     }
 
     pub fn verify(self, _: &[Signed]) -> [bool; LANES] {
-        match self {}
+        match self.0 {}
     }
 
     pub(crate) fn keyed_each(self, _: Mode, _: &[u8; 32], _: &[Message], _: &mut Vec<Hash>) {
-        match self {}
+        match self.0 {}
     }
 
     pub(crate) fn hash_with_each(self, _: &[[u8; 32]], _: &Block) -> [[u32; hash::LANES]; 8] {
-        match self {}
+        match self.0 {}
     }
 
     pub fn fixed_base(self, _: &EdwardsPoint) -> FixedBase {
-        match self {}
+        match self.0 {}
     }
 
     pub fn decompress(self, _: &[&[[u8; 32]]]) -> Option<Vec<Points>> {
-        match self {}
+        match self.0 {}
     }
 
     pub fn combine(self, _: &[i64], _: &[&Points]) -> Points {
-        match self {}
+        match self.0 {}
     }
 }
 
 #[allow(missing_docs)]
 impl FixedBase {
     pub fn times_each(&self, _: &[Scalar]) -> (Points, Vec<[u8; 32]>) {
-        match *self {}
+        match self.0 {}
     }
 
     pub fn times_public(&self, _: &[Scalar]) -> Points {
-        match *self {}
+        match self.0 {}
     }
 
     pub fn confirms(&self, _: &[Scalar], _: &Points, _: &[[u8; 32]]) -> bool {
-        match *self {}
+        match self.0 {}
     }
 }
 
 #[allow(missing_docs)]
 impl Points {
     pub fn compress(&self) -> Vec<[u8; 32]> {
-        match *self {}
+        match self.0 {}
     }
 
     pub fn equals(&self, _: &Self) -> bool {
-        match *self {}
+        match self.0 {}
     }
 
     pub fn are_of_small_order(&self) -> bool {
-        match *self {}
+        match self.0 {}
     }
 
     pub fn weighted_sum(&self, _: &[u128]) -> Self {
-        match *self {}
+        match self.0 {}
     }
 }

@@ -66,10 +66,8 @@ pub struct Share {
     pub(crate) fractions: Fractions,
     /// Boxed, so that moving the share does not copy it.
     pub(crate) secret: Box<Zeroizing<Scalar>>,
-    /// One for each coalition that this site is outside of.
-    seeds: Zeroizing<Vec<[u8; 32]>>,
-    /// At most 9 * 8 * 7 in size.
-    seed_weights: Vec<i16>,
+    /// Two copies, since every nonce is derived twice and a bit could flip in one.
+    pub(crate) seeds: [Seeds; 2],
     /// One for each site, in order.
     link_keys: Zeroizing<Vec<[u8; 32]>>,
 }
@@ -92,10 +90,7 @@ impl Share {
         if EdwardsPoint::mul_base(&secret) != points[usize::from(site)] {
             return Err(Error::Inconsistent(sharing.number));
         }
-        let seeds = derive_seeds(sharing, site, summands);
-        let weight = |coalition| {
-            i16::try_from(poly::vanishing(coalition, site)).expect("a group has at most ten sites")
-        };
+        let seeds = [(); 2].map(|()| Seeds::new(sharing, site, summands));
         Ok(Self {
             site,
             sharing: sharing.clone(),
@@ -105,8 +100,7 @@ impl Share {
             points,
             fractions,
             secret,
-            seed_weights: group.held_by(site).map(weight).collect(),
-            link_keys: derive_link_keys(group, site, &seeds),
+            link_keys: derive_link_keys(group, site, &seeds[0].seeds),
             seeds,
         })
     }
@@ -136,10 +130,28 @@ impl Share {
     pub(crate) fn nonce_inputs(&self, messages: &[Vec<u8>]) -> Vec<[u8; 32]> {
         hash::public_each(hash::NONCE, &self.digest, messages)
     }
+}
+
+/// What a site's nonces are derived from.
+pub(crate) struct Seeds {
+    /// One for each coalition that this site is outside of.
+    seeds: Zeroizing<Vec<[u8; 32]>>,
+    /// At most 9 * 8 * 7 in size.
+    weights: Vec<i16>,
+}
+
+impl Seeds {
+    fn new(sharing: &Sharing, site: u8, summands: &Summands) -> Self {
+        let weight = |coalition| {
+            i16::try_from(poly::vanishing(coalition, site)).expect("a group has at most ten sites")
+        };
+        let weights = sharing.group().held_by(site).map(weight).collect();
+        Self { seeds: derive_seeds(sharing, site, summands), weights }
+    }
 
     /// This site's value on the nonce polynomial of each input.
-    pub(crate) fn nonces(&self, inputs: &[[u8; 32]], simd: Option<Simd>) -> Zeroizing<Vec<Scalar>> {
-        let derive = |input| nonce::derive(simd, &self.seeds, &self.seed_weights, input);
+    pub fn nonces(&self, inputs: &[[u8; 32]], simd: Option<Simd>) -> Zeroizing<Vec<Scalar>> {
+        let derive = |input| nonce::derive(simd, &self.seeds, &self.weights, input);
         let mut nonces = Zeroizing::new(Vec::with_capacity(inputs.len()));
         nonces.extend(inputs.iter().map(derive));
         nonces
@@ -203,4 +215,11 @@ fn derive_link_keys(group: Group, site: u8, seeds: &[[u8; 32]]) -> Zeroizing<Vec
         keys.push(hasher.finalize().into());
     }
     keys
+}
+
+#[cfg(test)]
+impl Seeds {
+    pub fn flip_a_bit(&mut self) {
+        self.seeds[0][0] ^= 1;
+    }
 }

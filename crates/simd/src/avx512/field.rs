@@ -6,14 +6,11 @@ use std::arch::x86_64::*;
 
 const MASK: i64 = (1 << 51) - 1;
 
-/// One integer, in five limbs of 51 bits, with the least first.
-pub type Limbs = [u64; 5];
-
 /// Eight integers. Each limb stays below 2^51 + 2^15, since IFMA reads only 52 bits of a factor.
 #[derive(Clone, Copy)]
 pub struct Field([__m512i; 5]);
 
-ifma! {
+vectorized! {
     /// Takes less than 2^59. It rotates, because the compiler turns shifts into two multiplications.
     fn times_19(x: __m512i) -> __m512i {
         _mm512_add_epi64(_mm512_add_epi64(_mm512_rol_epi64::<4>(x), _mm512_rol_epi64::<1>(x)), x)
@@ -25,8 +22,8 @@ ifma! {
 }
 
 impl Field {
-    /// The same integer in every lane.
-    pub fn splat(limbs: Limbs) -> Self {
+    /// The same integer in every lane, from five limbs of 51 bits.
+    pub fn splat(limbs: [u64; 5]) -> Self {
         Self(limbs.map(|limb| to_register([limb; LANES])))
     }
 
@@ -39,7 +36,7 @@ impl Field {
         Self([0, 1, 2, 3, 4].map(|limb| to_register(lanes.map(|lane| lane[limb] & MASK as u64))))
     }
 
-    ifma! {
+    vectorized! {
         pub fn to_bytes(self) -> [[u8; 32]; LANES] {
             let limbs = self.canonical().0.map(from_register);
             std::array::from_fn(|lane| {
@@ -178,67 +175,19 @@ impl Field {
             }
             Self::carry(folded)
         }
-
-        /// Squares each so many `times`, and then multiplies it by its factor.
-        fn square_then_mul<const N: usize>(mut each: [Self; N], times: u32, factors: &[Self; N]) -> [Self; N] {
-            for _ in 0..times {
-                for one in &mut each {
-                    *one = one.square();
-                }
-            }
-            for i in 0..N {
-                each[i] = each[i].mul(factors[i]);
-            }
-            each
-        }
-
-        /// Each to the power (p - 5) / 8 = 2^252 - 3. A squaring waits for the one before, so two
-        /// chains side by side use the processor better. Each `xN` is to the power 2^N - 1.
-        pub fn pow_p58<const N: usize>(x1: [Self; N]) -> [Self; N] {
-            let x2 = Self::square_then_mul(x1, 1, &x1);
-            let x4 = Self::square_then_mul(x2, 2, &x2);
-            let x5 = Self::square_then_mul(x4, 1, &x1);
-            let x10 = Self::square_then_mul(x5, 5, &x5);
-            let x20 = Self::square_then_mul(x10, 10, &x10);
-            let x40 = Self::square_then_mul(x20, 20, &x20);
-            let x50 = Self::square_then_mul(x40, 10, &x10);
-            let x100 = Self::square_then_mul(x50, 50, &x50);
-            let x200 = Self::square_then_mul(x100, 100, &x100);
-            let x250 = Self::square_then_mul(x200, 50, &x50);
-            Self::square_then_mul(x250, 2, &x1)
-        }
-
-        /// To the power p - 2 = 8 (2^252 - 3) + 3.
-        pub fn invert(self) -> Self {
-            Self::square_then_mul(Self::pow_p58([self]), 3, &[self.square().mul(self)])[0]
-        }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
+impl Field {
+    /// Integers whose limbs are at the ends of their ranges.
+    pub fn edge_cases() -> impl Iterator<Item = Self> {
+        let edges = [0, 1, MASK as u64 - 18, MASK as u64, (1 << 51) + (1 << 15) - 1];
+        (0..3125)
+            .map(move |case| Self::splat([1, 5, 25, 125, 625].map(|place| edges[case / place % 5])))
+    }
 
-    /// Points from outside cannot be made to have the largest limbs, so this builds them.
-    #[test]
-    fn the_largest_limbs_overflow_nothing() {
-        ifma! {
-            fn compare(limbs: Limbs) {
-                let (loose, bound) = (Field::splat(limbs), (1 << 51) + (1 << 15));
-                let tight = Field::from_bytes(&loose.to_bytes());
-                let of = |x: Field| [x.mul(x), x.square(), x.add(x), x.neg(), x.sub(x.neg())];
-                for (left, right) in of(loose).into_iter().zip(of(tight)) {
-                    assert_eq!(left.to_bytes(), right.to_bytes());
-                    assert!(left.0.map(from_register).as_flattened().iter().all(|it| *it < bound));
-                }
-            }
-        }
-        if crate::Simd::detect().is_some() {
-            let edges = [0, 1, MASK as u64 - 18, MASK as u64, (1 << 51) + (1 << 15) - 1];
-            for case in 0..5_usize.pow(5) {
-                // SAFETY: the processor has the instructions.
-                unsafe { compare([1, 5, 25, 125, 625].map(|place| edges[case / place % 5])) };
-            }
-        }
+    pub fn is_within_bounds(self) -> bool {
+        self.0.map(from_register).as_flattened().iter().all(|limb| *limb < (1 << 51) + (1 << 15))
     }
 }

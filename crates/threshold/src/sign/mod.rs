@@ -37,6 +37,9 @@ pub use packet::{Packet, Round};
 use round1::{Decoder, Polynomials};
 use round2::Combiner;
 
+/// Without AVX-512, dalek signs a shorter batch faster.
+const MIN_FOR_AVX2: usize = 4;
+
 /// The caller's word that a batch's messages may be signed. Round 2 cannot start without it.
 #[derive(Debug)]
 pub struct Committed(());
@@ -112,7 +115,8 @@ impl Batch {
     /// Makes our row of round 1, which is safe to send for any messages. The randomness serves
     /// only to check the peers' shares, and has no effect on the signatures.
     pub fn start(share: Arc<Share>, messages: Vec<Vec<u8>>, rng: &mut impl CryptoRng) -> Self {
-        with_clean_stack(|| Self::new(share, messages, Simd::get(), rng))
+        let simd = Simd::get().filter(|simd| simd.is_avx512() || messages.len() >= MIN_FOR_AVX2);
+        with_clean_stack(|| Self::new(share, messages, simd, rng))
     }
 
     fn new(
@@ -122,11 +126,12 @@ impl Batch {
         rng: &mut impl CryptoRng,
     ) -> Self {
         let inputs = share.nonce_inputs(&messages);
-        let id = BatchId::new(&inputs);
         let Some(OwnNonces { nonces, points, row }) = OwnNonces::new(&share, &inputs, simd) else {
             let (outgoing, peers) = Default::default();
             return Self { outgoing, peers, searches: 0, state: State::Corrupted };
         };
+        // Hashed last, so that the row is for no batch at all if an input has changed meanwhile.
+        let id = BatchId::new(&inputs);
         let decoder = Decoder::new(share.sharing().group(), share.site(), points, row.clone());
         let outgoing = vec![Outgoing::new(&share, &id, Round::Nonces, row)];
         let mut weight_seed = Zeroizing::new([0; 32]);

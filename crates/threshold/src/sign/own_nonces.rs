@@ -1,14 +1,15 @@
 //! This site's nonces for a batch, and their points.
 //!
-//! One wrong point from an honest site gives f liars the key. So what the SIMD code calculates is
-//! calculated twice. The nonce r is derived again, and the bytes to be sent must encode both r B
-//! and (r / m)(m B), for a constant m. Those two products share no table, digit or intermediate
-//! value, so a flaw in the arithmetic shows as well as a flipped bit does.
+//! One wrong point from an honest site gives f liars the key. So each nonce r is derived twice, from
+//! two copies of the seeds. If our own SIMD code makes the points, the bytes to be sent must also
+//! encode both r B and (r / m)(m B), for a constant m. Those two products share no table, digit or
+//! intermediate value, so a flaw in the arithmetic shows as well as a flipped bit does.
 
-use std::{hint::black_box, sync::OnceLock};
+use std::sync::OnceLock;
 
 use curve25519_dalek::{EdwardsPoint, Scalar, constants::ED25519_BASEPOINT_POINT};
 use septet_simd::{FixedBase, Points, Simd};
+use subtle::ConstantTimeEq as _;
 use zeroize::Zeroizing;
 
 use super::packet::Row;
@@ -35,8 +36,8 @@ pub(super) struct Bases {
 
 impl Bases {
     pub fn get(simd: Simd) -> &'static Self {
-        static BASES: OnceLock<Bases> = OnceLock::new();
-        BASES.get_or_init(|| Self::new(simd))
+        static BASES: [OnceLock<Bases>; 2] = [const { OnceLock::new() }; 2];
+        BASES[usize::from(simd.is_avx512())].get_or_init(|| Self::new(simd))
     }
 
     fn new(simd: Simd) -> Self {
@@ -65,20 +66,13 @@ pub(super) struct OwnNonces {
 impl OwnNonces {
     /// Gives nothing if two calculations differ.
     pub fn new(share: &Share, inputs: &[[u8; 32]], simd: Option<Simd>) -> Option<Self> {
-        // `black_box` keeps the compiler from merging the two derivations.
-        Self::derived_by(|| black_box(share).nonces(inputs, simd), simd)
-    }
-
-    fn derived_by(
-        mut derive: impl FnMut() -> Zeroizing<Vec<Scalar>>,
-        simd: Option<Simd>,
-    ) -> Option<Self> {
-        let nonces = derive();
+        let [nonces, mut again] = share.seeds.each_ref().map(|seeds| seeds.nonces(inputs, simd));
         let Some(simd) = simd else {
+            bool::from(nonces.ct_eq(&again)).then_some(())?;
             let points: Vec<_> = nonces.iter().map(EdwardsPoint::mul_base).collect();
             return Some(Self { nonces, row: compress(&points), points: OwnPoints::Plain(points) });
         };
-        let (points, row) = Bases::get(simd).checked_points(&nonces, &mut derive())?;
+        let (points, row) = Bases::get(simd).checked_points(&nonces, &mut again)?;
         Some(Self { nonces, points: OwnPoints::InLanes(simd, points), row })
     }
 }
@@ -93,15 +87,14 @@ mod tests {
 
     #[test]
     fn there_is_no_row_if_any_nonce_differs_between_its_two_derivations() {
-        let Some(simd) = Simd::get() else { return };
-        let row = |fault: Option<(usize, usize)>, simd| {
-            let mut lists = vec![nonces(); 2];
-            fault.inspect(|&(list, position)| lists[list][position] += Scalar::ONE);
-            OwnNonces::derived_by(|| lists.remove(0).into(), simd).map(|own| own.row)
-        };
-        assert_eq!(row(None, Some(simd)).unwrap(), row(None, None).unwrap());
-        for case in 0..22 {
-            assert_eq!(row(Some((case % 2, case / 2)), Some(simd)), None);
+        for bases in Simd::detect().map(Bases::get) {
+            assert!(bases.checked_points(&nonces(), &mut nonces()).is_some());
+            for position in 0..nonces().len() {
+                let mut faulty = nonces();
+                faulty[position] += Scalar::ONE;
+                assert!(bases.checked_points(&faulty, &mut nonces()).is_none());
+                assert!(bases.checked_points(&nonces(), &mut faulty).is_none());
+            }
         }
     }
 

@@ -37,11 +37,9 @@ fn no_share_is_sent_after_a_message_or_a_nonce_point_has_changed_between_the_rou
     let outcome = |batch: Batch| (batch.packets_for(2).len(), batch.is_corrupted());
     let move_points = |opening: &mut Opening| match opening.polynomials.as_mut().unwrap() {
         Polynomials::ByPosition(accepted) => accepted.at_zero[1] += ED25519_BASEPOINT_POINT,
-        Polynomials::ByRow(rows) => {
-            rows.at_zero = Simd::get().unwrap().combine(&[2], &[&rows.at_zero])
-        }
+        Polynomials::ByRow(rows) => rows.at_zero = rows.simd.combine(&[2], &[&rows.at_zero]),
     };
-    for simd in [None, Simd::get()] {
+    for simd in Simd::detect().map(Some).chain([None]) {
         assert_eq!(outcome(after(simd, |_| {})), (2, false));
         assert_eq!(outcome(after(simd, |opening| opening.messages[1][2] ^= 4)), (1, true));
         assert_eq!(outcome(after(simd, move_points)), (1, true));
@@ -49,8 +47,20 @@ fn no_share_is_sent_after_a_message_or_a_nonce_point_has_changed_between_the_rou
 }
 
 #[test]
+fn no_nonce_point_is_sent_after_a_bit_has_flipped_in_a_seed() {
+    for (simd, copy) in Simd::detect().map(Some).chain([None]).flat_map(|it| [(it, 0), (it, 1)]) {
+        let [batch, ..] = three_sites([None; 3]);
+        let State::Signing(signing) = batch.state else { panic!("it has finished") };
+        let mut share = Arc::into_inner(signing.share).unwrap();
+        share.seeds[copy].flip_a_bit();
+        let batch = Batch::new(share.into(), vec![vec![1]], simd, &mut rand::rng());
+        assert_eq!((batch.packets_for(2), batch.is_corrupted()), (vec![], true));
+    }
+}
+
+#[test]
 fn sites_with_and_without_simd_make_the_same_signatures() {
-    let mut batches = three_sites([Simd::get(), None, Simd::get()]);
+    let mut batches = three_sites([Simd::get(), None, Simd::detect().last()]);
     batches.iter_mut().for_each(|batch| batch.commit(Committed::by_finalized_block()));
     for (from, to) in (0..18).map(|turn| (turn / 3 % 3, turn % 3)) {
         for packet in batches[from].packets_for(to as u8 + 1) {
@@ -80,7 +90,7 @@ fn is_in_memory(inverted: &[[u8; 32]]) -> bool {
 /// Each nonce, and its multiple by which its point is checked, with their bits inverted.
 fn inverted_nonces(share: &Share, messages: &[Vec<u8>]) -> Vec<[u8; 32]> {
     with_clean_stack(|| {
-        let nonces = share.nonces(&share.nonce_inputs(messages), None);
+        let nonces = share.seeds[0].nonces(&share.nonce_inputs(messages), None);
         let both = nonces.iter().flat_map(|it| [*it, it * own_nonces::second_base().invert()]);
         both.map(|secret| secret.to_bytes().map(|byte| !byte)).collect()
     })

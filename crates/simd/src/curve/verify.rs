@@ -12,7 +12,7 @@ const SCALAR_DIGITS: usize = 64;
 
 static BASE: OnceLock<Multiples> = OnceLock::new();
 
-ifma! {
+vectorized! {
     pub fn strictly(signatures: &[Signed]) -> [bool; LANES] {
         let mut keys = [ED25519_BASEPOINT_COMPRESSED.0; LANES];
         let base = BASE.get_or_init(|| Point::decompress(&[keys])[0].0.multiples());

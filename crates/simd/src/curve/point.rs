@@ -1,7 +1,10 @@
 //! Points of the Edwards curve, with the complete formulas of RFC 8032 section 5.1.4.
 
-use super::field::{Field, Limbs};
+use super::field::Field;
 use crate::LANES;
+
+/// One integer, in five limbs of 51 bits, with the least first.
+type Limbs = [u64; 5];
 
 const ONE: Limbs = [1, 0, 0, 0, 0];
 /// The curve's constant, -121665 / 121666.
@@ -43,7 +46,7 @@ impl Point {
         Self { x: zero, y: one, z: one, t: zero }
     }
 
-    ifma! {
+    vectorized! {
         /// With the lanes that are on the curve. Like dalek, and unlike RFC 8032 section 5.1.3, it
         /// accepts a y that is not reduced, and a negative zero.
         pub fn decompress<const N: usize>(groups: &[Encoded; N]) -> [(Self, u8); N] {

@@ -11,7 +11,7 @@ const WEIGHT_DIGITS: usize = 33;
 /// So many groups of points share their doublings. Their multiples fit into the second-level cache.
 const GROUPS_AT_ONCE: usize = 16;
 
-ifma! {
+vectorized! {
     /// The groups of each list. All have `len` points, and short lists share their square roots.
     pub fn decompress(lists: &[&[[u8; 32]]], len: usize) -> Option<Vec<Vec<Point>>> {
         let stride = if len < LANES { len.next_power_of_two() } else { len.next_multiple_of(LANES) };

@@ -1,13 +1,13 @@
-//! Tests that the code for secrets takes constant time, as this build compiled it.
+//! Compares runs instruction by instruction, for the tests of constant time.
 //!
 //! The processor's trap flag raises a signal after each instruction, and the handler hashes the
 //! registers. Runs with different secrets must pass the same instructions. In the multiplication
 //! they must also have the same general registers and flags at each step, and so the same
 //! addresses. Valgrind could follow the secrets themselves, but it has no AVX-512.
 
-use super::{FixedBase, Simd, comb::Scalars, padded, point::Point};
-use crate::{LANES, nonce};
-use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_POINT};
+#![allow(unsafe_code)]
+
+use std::alloc::{GlobalAlloc, Layout, System};
 use std::{arch::asm, cell::Cell, hint::black_box, ptr};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -25,6 +25,41 @@ const EMPTY: Trace =
     Trace { steps: 0, path: 0, registers: 0, lowest_stack: i64::MAX, last_stack: 0 };
 
 thread_local!(static TRACE: Cell<Trace> = const { Cell::new(EMPTY) });
+
+const ARENA_BYTES: usize = 16 << 10;
+
+thread_local! {
+    static ARENA: Cell<[u8; ARENA_BYTES]> = const { Cell::new([0; ARENA_BYTES]) };
+    /// How much of the arena is taken, during a traced run.
+    static TAKEN: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+/// Gives every traced run the same addresses, by the same instructions.
+struct Repeatable;
+
+#[global_allocator]
+static ALLOCATOR: Repeatable = Repeatable;
+
+// SAFETY: the pieces of the arena are aligned and apart, and a run drops all that it has made.
+unsafe impl GlobalAlloc for Repeatable {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let Some(taken) = TAKEN.get() else { return unsafe { System.alloc(layout) } };
+        let arena = ARENA.with(Cell::as_ptr).cast::<u8>();
+        let start = taken + arena.wrapping_add(taken).align_offset(layout.align());
+        TAKEN.set(Some(start + layout.size()));
+        if start + layout.size() <= ARENA_BYTES {
+            arena.wrapping_add(start)
+        } else {
+            ptr::null_mut()
+        }
+    }
+
+    unsafe fn dealloc(&self, piece: *mut u8, layout: Layout) {
+        if piece.addr().wrapping_sub(ARENA.with(Cell::as_ptr).addr()) >= ARENA_BYTES {
+            unsafe { System.dealloc(piece, layout) };
+        }
+    }
+}
 
 extern "C" fn on_step(_: i32, _: &libc::siginfo_t, context: &libc::ucontext_t) {
     let mix =
@@ -46,6 +81,7 @@ fn single_step(mut work: &mut dyn FnMut()) -> Trace {
         work();
     }
     TRACE.set(EMPTY);
+    TAKEN.set(Some(0));
     // SAFETY: the handler touches only its thread's `TRACE`. The assembly restores the stack, the
     // flags, and the two registers that cannot be declared as overwritten.
     unsafe {
@@ -67,19 +103,20 @@ fn single_step(mut work: &mut dyn FnMut()) -> Trace {
             clobber_abi("C"),
         );
     }
+    TAKEN.set(None);
     TRACE.get()
 }
 
 /// What the runs with different secrets have in common.
 #[derive(Debug, PartialEq, PartialOrd)]
-enum Same {
+pub enum Same {
     Nothing,
     Instructions,
     InstructionsAndRegisters,
 }
 
 /// Each secret is put at the same address. Also checks that the work keeps to the promised stack.
-fn compare_runs<S: Copy, R>(secrets: &[S], work: impl Fn(&S) -> R) -> Same {
+pub fn compare_runs<S: Copy, R>(secrets: &[S], work: impl Fn(&S) -> R) -> Same {
     let mut place = secrets[0];
     // The first call makes tables, and binds the functions of shared libraries.
     black_box(work(&place));
@@ -100,18 +137,6 @@ fn compare_runs<S: Copy, R>(secrets: &[S], work: impl Fn(&S) -> R) -> Same {
     }
 }
 
-/// The smallest digits, the largest, and random ones.
-fn scalars() -> [[Scalar; LANES]; 4] {
-    let random = || std::array::from_fn(|_| Scalar::from_bytes_mod_order(rand::random()));
-    let ones =
-        Scalar::from_bytes_mod_order(std::array::from_fn(|at| if at < 31 { 0xff } else { 0x0f }));
-    [[Scalar::ZERO; LANES], [ones; LANES], random(), random()]
-}
-
-fn base() -> Option<FixedBase> {
-    Some(Simd::detect()?.fixed_base(&ED25519_BASEPOINT_POINT))
-}
-
 #[test]
 fn the_traces_show_a_branch_and_a_look_up_by_a_secret() {
     static TABLE: [u8; 256] = [7; 256];
@@ -120,45 +145,4 @@ fn the_traces_show_a_branch_and_a_look_up_by_a_secret() {
     let look_up = |secret: &u8| black_box(&TABLE)[usize::from(*secret)];
     assert_eq!(compare_runs(&[1, 2], look_up), Same::Instructions);
     assert_eq!(compare_runs(&[1, 1], look_up), Same::InstructionsAndRegisters);
-}
-
-#[test]
-fn no_secret_leaves_the_vector_registers_while_points_are_made() {
-    let Some(FixedBase(comb)) = base() else { return };
-    for count in [2, 4, LANES] {
-        // SAFETY: the processor has the instructions.
-        let multiply = |secrets: &Scalars| unsafe {
-            let mut products = [comb.times(secrets, black_box(count))];
-            Point::normalize(&mut products);
-            black_box(&products);
-        };
-        let secrets = scalars().map(|lanes| padded(&lanes[..count]));
-        assert_eq!(compare_runs(&secrets, multiply), Same::InstructionsAndRegisters);
-    }
-}
-
-#[test]
-fn no_seed_leaves_the_vector_registers_while_it_is_hashed() {
-    let Some(simd) = Simd::detect() else { return };
-    let hash = |keys: &[[u8; 32]; 15]| simd.hash_with_each(keys, &[1; 33]);
-    let secrets = [[[0; 32]; 15], [[0xff; 32]; 15], rand::random()];
-    assert_eq!(compare_runs(&secrets, hash), Same::InstructionsAndRegisters);
-}
-
-#[test]
-fn checking_points_takes_the_same_instructions_for_any_scalars() {
-    let Some(base) = base() else { return };
-    let (points, encoded) = base.times_each(&[Scalar::ONE; 7]);
-    let check = |secrets: &[Scalar; LANES]| base.confirms(&secrets[..7], &points, &encoded);
-    assert!(compare_runs(&scalars(), check) >= Same::Instructions);
-}
-
-#[test]
-fn deriving_a_nonce_takes_the_same_instructions_for_any_seeds() {
-    // These weights make about half of the sums negative.
-    let weights: [i16; 15] = std::array::from_fn(|at| at as i16 - 7);
-    for simd in [None, Simd::detect()] {
-        let derive = |seeds: &[[u8; 32]; 15]| nonce::derive(simd, seeds, &weights, &[1; 32]);
-        assert!(compare_runs(&rand::random::<[_; 10]>(), derive) >= Same::Instructions);
-    }
 }

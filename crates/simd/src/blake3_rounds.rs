@@ -1,0 +1,59 @@
+//! BLAKE3's compression function, compiled once for each set of instructions. The names are those
+//! of section 2 of its specification.
+
+use super::blake3::{Words, add, rotate_right, splat, xor};
+use crate::{hash::Mode, nonce::Block};
+
+pub const BLOCK_BYTES: usize = 64;
+const IV: [u32; 4] = [0x6a09_e667, 0xbb67_ae85, 0x3c6e_f372, 0xa54f_f53a];
+const PERMUTATION: [usize; 16] = [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8];
+pub const CHUNK_START: u32 = 1;
+pub const CHUNK_END: u32 = 2;
+pub const ROOT: u32 = 8;
+
+vectorized! {
+    /// The hash of `message` under each lane's key.
+    pub fn hash_block(keys: &[Words; 8], message: &Block) -> [Words; 8] {
+        let (mut bytes, mut block) = ([0; BLOCK_BYTES], [splat(0); 16]);
+        bytes[..message.len()].copy_from_slice(message);
+        for (words, word) in block.iter_mut().zip(bytes.as_chunks().0) {
+            *words = splat(u32::from_le_bytes(*word));
+        }
+        let flags = splat(Mode::Keyed as u32 | CHUNK_START | CHUNK_END | ROOT);
+        compress(keys, block, splat(message.len() as u32), flags)
+    }
+
+    pub fn compress(chaining: &[Words; 8], mut m: [Words; 16], length: Words, flags: Words) -> [Words; 8] {
+        // The chunk counter is zero.
+        let mut v = [splat(0); 16];
+        v[..8].copy_from_slice(chaining);
+        v[8..12].copy_from_slice(&IV.map(|word| splat(word)));
+        (v[14], v[15]) = (length, flags);
+        for _ in 0..7 {
+            g::<0, 4, 8, 12>(&mut v, m[0], m[1]);
+            g::<1, 5, 9, 13>(&mut v, m[2], m[3]);
+            g::<2, 6, 10, 14>(&mut v, m[4], m[5]);
+            g::<3, 7, 11, 15>(&mut v, m[6], m[7]);
+            g::<0, 5, 10, 15>(&mut v, m[8], m[9]);
+            g::<1, 6, 11, 12>(&mut v, m[10], m[11]);
+            g::<2, 7, 8, 13>(&mut v, m[12], m[13]);
+            g::<3, 4, 9, 14>(&mut v, m[14], m[15]);
+            let before = m;
+            for at in 0..16 {
+                m[at] = before[PERMUTATION[at]];
+            }
+        }
+        std::array::from_fn(|at| xor(v[at], v[at + 8]))
+    }
+
+    fn g<const A: usize, const B: usize, const C: usize, const D: usize>(v: &mut [Words; 16], x: Words, y: Words) {
+        v[A] = add(add(v[A], x), v[B]);
+        v[D] = rotate_right::<16>(xor(v[D], v[A]));
+        v[C] = add(v[C], v[D]);
+        v[B] = rotate_right::<12>(xor(v[B], v[C]));
+        v[A] = add(add(v[A], y), v[B]);
+        v[D] = rotate_right::<8>(xor(v[D], v[A]));
+        v[C] = add(v[C], v[D]);
+        v[B] = rotate_right::<7>(xor(v[B], v[C]));
+    }
+}

@@ -1,0 +1,133 @@
+//! The curve, on the field of the module that includes this one. It is compiled once for each set
+//! of instructions, and `x86.rs` documents this safe interface.
+//!
+//! A [`Simd`] proves that the processor has the instructions, and the other types come only from
+//! one. That is all that the calls below need to be sound.
+
+mod comb;
+#[cfg(all(test, target_os = "linux"))]
+mod constant_time;
+mod point;
+mod powers;
+mod rows;
+mod verify;
+
+use super::{blake3, digits, field, is_available};
+use crate::{LANES, Signed, hash, nonce::Block};
+use comb::{Comb, Scalars};
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use point::{NEUTRAL, Point};
+
+/// The processor has the instructions.
+#[derive(Clone, Copy, Debug)]
+pub struct Simd(());
+
+/// A list of points. The lanes after its end hold the neutral point.
+#[derive(Clone)]
+pub struct Points {
+    groups: Vec<Point>,
+    len: usize,
+}
+
+/// A table of 30 kB for multiplying one point.
+pub struct FixedBase(Comb);
+
+impl Simd {
+    pub fn detect() -> Option<Self> {
+        is_available().then_some(Self(()))
+    }
+
+    pub fn verify(self, signatures: &[Signed]) -> [bool; LANES] {
+        // SAFETY: see the top of this file.
+        unsafe { verify::strictly(signatures) }
+    }
+
+    pub(crate) fn hash_with_each(
+        self,
+        keys: &[[u8; 32]],
+        block: &Block,
+    ) -> [[u32; hash::LANES]; 8] {
+        // SAFETY: see the top of this file.
+        unsafe { blake3::hash_with_each(keys, block) }
+    }
+
+    pub fn fixed_base(self, point: &EdwardsPoint) -> FixedBase {
+        // SAFETY: see the top of this file.
+        FixedBase(unsafe { Comb::new(&Point::decompress(&[[point.compress().0; LANES]])[0].0) })
+    }
+
+    pub fn decompress(self, lists: &[&[[u8; 32]]]) -> Option<Vec<Points>> {
+        let len = lists[0].len();
+        // SAFETY: see the top of this file.
+        let lists = unsafe { rows::decompress(lists, len) }?;
+        Some(lists.into_iter().map(|groups| Points { groups, len }).collect())
+    }
+
+    pub fn combine(self, coefficients: &[i64], lists: &[&Points]) -> Points {
+        let len = lists[0].len;
+        assert!(coefficients.len() == lists.len() && lists.iter().all(|list| list.len == len));
+        // SAFETY: see the top of this file.
+        Points { groups: unsafe { rows::combine(coefficients, lists) }, len }
+    }
+}
+
+impl FixedBase {
+    pub fn times_each(&self, secrets: &[Scalar]) -> (Points, Vec<[u8; 32]>) {
+        let mut points = self.times_public(secrets);
+        // SAFETY: see the top of this file.
+        let encoded = unsafe { rows::compress(&mut points.groups, points.len) };
+        (points, encoded)
+    }
+
+    pub fn times_public(&self, scalars: &[Scalar]) -> Points {
+        // A vector that grew would leave copies behind.
+        let mut groups = Vec::with_capacity(scalars.len().div_ceil(LANES));
+        groups.extend(scalars.chunks(LANES).map(|scalars| self.times(scalars)));
+        Points { groups, len: scalars.len() }
+    }
+
+    fn times(&self, scalars: &[Scalar]) -> Point {
+        // SAFETY: see the top of this file.
+        unsafe { self.0.times(&padded(scalars), scalars.len()) }
+    }
+
+    pub fn confirms(&self, secrets: &[Scalar], points: &Points, encoded: &[[u8; 32]]) -> bool {
+        let mut agree = secrets.len() == points.len && encoded.len() == points.len;
+        let claims = points.groups.iter().zip(encoded.chunks(LANES));
+        for (secrets, (group, encoded)) in secrets.chunks(LANES).zip(claims) {
+            let lanes = std::array::from_fn(|lane| *encoded.get(lane).unwrap_or(&NEUTRAL));
+            // SAFETY: see the top of this file.
+            agree &= unsafe { self.times(secrets).equals(group) & group.is_encoded_as(&lanes) };
+        }
+        agree
+    }
+}
+
+/// Fills the spare lanes with zero.
+fn padded(scalars: &[Scalar]) -> Scalars {
+    std::array::from_fn(|lane| scalars.get(lane).unwrap_or(&Scalar::ZERO).to_bytes())
+}
+
+impl Points {
+    pub fn compress(&self) -> Vec<[u8; 32]> {
+        // SAFETY: see the top of this file.
+        unsafe { rows::compress(&mut self.groups.clone(), self.len) }
+    }
+
+    pub fn equals(&self, other: &Self) -> bool {
+        let mut pairs = self.groups.iter().zip(&other.groups);
+        // SAFETY: see the top of this file.
+        self.len == other.len && pairs.all(|(ours, theirs)| unsafe { ours.equals(theirs) })
+    }
+
+    pub fn are_of_small_order(&self) -> bool {
+        // SAFETY: see the top of this file.
+        self.groups.iter().all(|group| unsafe { group.small_order_lanes() } == u8::MAX)
+    }
+
+    pub fn weighted_sum(&self, weights: &[u128]) -> Self {
+        assert_eq!(weights.len(), self.len);
+        // SAFETY: see the top of this file.
+        Self { groups: vec![unsafe { rows::weighted_sum(&self.groups, weights) }], len: 1 }
+    }
+}

@@ -1,0 +1,179 @@
+//! The interface to the arithmetic, which passes each call to the code for one set of instructions.
+//!
+//! Values that came from different [`Simd`]s must not be mixed. That panics.
+
+use crate::{
+    LANES, Signed, avx2, avx512,
+    hash::{self, Hash, Message, Mode},
+    nonce::Block,
+};
+use curve25519_dalek::{EdwardsPoint, Scalar};
+
+/// Declares a type that holds its namesake for either set, and the conversions.
+macro_rules! for_either_set {
+    ($(#[$attribute:meta])* $name:ident) => {
+        $(#[$attribute])*
+        pub enum $name {
+            /// For AVX-512 IFMA.
+            Avx512(avx512::curve::$name),
+            /// For AVX2.
+            Avx2(avx2::curve::$name),
+        }
+        for_either_set!($name, Avx512, avx512);
+        for_either_set!($name, Avx2, avx2);
+    };
+    ($name:ident, $variant:ident, $set:ident) => {
+        impl From<$set::curve::$name> for $name {
+            fn from(inner: $set::curve::$name) -> Self {
+                Self::$variant(inner)
+            }
+        }
+        impl AsRef<$set::curve::$name> for $name {
+            fn as_ref(&self) -> &$set::curve::$name {
+                let Self::$variant(inner) = self else { panic!("instruction sets were mixed") };
+                inner
+            }
+        }
+    };
+}
+
+macro_rules! dispatch {
+    ($value:expr, |$inner:ident| $call:expr) => {
+        match $value {
+            Self::Avx512($inner) => $call,
+            Self::Avx2($inner) => $call,
+        }
+    };
+}
+
+for_either_set! {
+    /// Proof that the processor has a set of instructions.
+    #[derive(Clone, Copy, Debug)]
+    Simd
+}
+for_either_set! {
+    /// A list of points.
+    #[derive(Clone)]
+    Points
+}
+for_either_set! {
+    /// A table of 30 kB for multiplying one point.
+    FixedBase
+}
+
+impl Simd {
+    /// Every set that the processor has, the fastest first, without [`Self::get`]'s test and switch.
+    pub fn detect() -> impl Iterator<Item = Self> {
+        let sets = [
+            avx512::curve::Simd::detect().map(Self::from),
+            avx2::curve::Simd::detect().map(Self::from),
+        ];
+        sets.into_iter().flatten()
+    }
+
+    /// Whether this is AVX-512 IFMA, which is fast enough to use with most lanes empty.
+    pub fn is_avx512(self) -> bool {
+        matches!(self, Self::Avx512(_))
+    }
+
+    /// Appends the BLAKE3 hashes of messages that have at most one chunk each. Only for AVX-512.
+    pub(crate) fn keyed_each(
+        self,
+        mode: Mode,
+        key: &[u8; 32],
+        messages: &[Message],
+        hashes: &mut Vec<Hash>,
+    ) {
+        avx512::keyed_each(*self.as_ref(), mode, key, messages, hashes);
+    }
+
+    /// The verdicts of [`Signed::verify`] on up to eight signatures.
+    pub fn verify(self, signatures: &[Signed]) -> [bool; LANES] {
+        dispatch!(self, |simd| simd.verify(signatures))
+    }
+
+    /// The hash of `block` under each of up to sixteen secret keys, by word and then by key.
+    pub(crate) fn hash_with_each(
+        self,
+        keys: &[[u8; 32]],
+        block: &Block,
+    ) -> [[u32; hash::LANES]; 8] {
+        dispatch!(self, |simd| simd.hash_with_each(keys, block))
+    }
+
+    /// Makes the table for a public point.
+    pub fn fixed_base(self, point: &EdwardsPoint) -> FixedBase {
+        dispatch!(self, |simd| simd.fixed_base(point).into())
+    }
+
+    /// Decodes lists, unless one of their points is not on the curve.
+    ///
+    /// # Panics
+    ///
+    /// If there is no list, or their lengths differ.
+    pub fn decompress(self, lists: &[&[[u8; 32]]]) -> Option<Vec<Points>> {
+        Some(dispatch!(self, |simd| simd
+            .decompress(lists)?
+            .into_iter()
+            .map(Points::from)
+            .collect()))
+    }
+
+    /// At each position, the sum of the lists' points, each times its list's coefficient.
+    ///
+    /// # Panics
+    ///
+    /// If there is no list, or their lengths differ.
+    pub fn combine(self, coefficients: &[i64], lists: &[&Points]) -> Points {
+        dispatch!(self, |simd| simd
+            .combine(coefficients, &Vec::from_iter(lists.iter().map(AsRef::as_ref)))
+            .into())
+    }
+}
+
+impl FixedBase {
+    /// The point times each scalar, and the encodings of those products, which are taken to be
+    /// public. It takes constant time, and leaves traces of the scalars only on the stack.
+    pub fn times_each(&self, secrets: &[Scalar]) -> (Points, Vec<[u8; 32]>) {
+        dispatch!(self, |base| {
+            let (points, encoded) = base.times_each(secrets);
+            (points.into(), encoded)
+        })
+    }
+
+    /// The point times each scalar. The form in which the products are kept tells of the scalars.
+    pub fn times_public(&self, scalars: &[Scalar]) -> Points {
+        dispatch!(self, |base| base.times_public(scalars).into())
+    }
+
+    /// Whether [`Self::times_each`] would give these results. It treats the scalars as that does.
+    pub fn confirms(&self, secrets: &[Scalar], points: &Points, encoded: &[[u8; 32]]) -> bool {
+        dispatch!(self, |base| base.confirms(secrets, points.as_ref(), encoded))
+    }
+}
+
+impl Points {
+    /// Encodes them.
+    pub fn compress(&self) -> Vec<[u8; 32]> {
+        dispatch!(self, |points| points.compress())
+    }
+
+    /// Whether both lists have the same points.
+    pub fn equals(&self, other: &Self) -> bool {
+        dispatch!(self, |points| points.equals(other.as_ref()))
+    }
+
+    /// Whether the cofactor takes each of them to the neutral point.
+    pub fn are_of_small_order(&self) -> bool {
+        dispatch!(self, |points| points.are_of_small_order())
+    }
+
+    /// A list of one point: the sum of these, each times its weight.
+    ///
+    /// # Panics
+    ///
+    /// Unless there is one weight for each point.
+    pub fn weighted_sum(&self, weights: &[u128]) -> Self {
+        dispatch!(self, |points| points.weighted_sum(weights).into())
+    }
+}
