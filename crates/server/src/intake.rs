@@ -32,6 +32,9 @@ const MAX_UNCHECKED_BYTES: usize = 48 << 10;
 const MAX_WAITING_UPDATES: usize = 16_384;
 /// After a wrong signature, so that a few connections cannot waste a core.
 const REST_AFTER_FORGERY: Duration = Duration::from_millis(50);
+/// After a new update, a sender stays proven for so many copies of saved ones. In an overload
+/// another site often takes what this one has turned away, and its sender comes back for the verdict.
+const COPIES_WHILE_PROVEN: u8 = 64;
 
 /// Decides updates.
 pub trait Updates: Send + Sync + 'static {
@@ -187,8 +190,9 @@ pub struct Clerk<To> {
     slot: Option<Arc<Slot>>,
     /// Unused in that case.
     sequencer: Sequencer,
-    /// Its one sender's last verdict was for a genuine update that nobody had brought before.
-    is_proven: bool,
+    /// Its one sender is *proven* if it has lately had the verdict on a genuine update that nobody had
+    /// brought before. This is then the number of copies that it may yet send.
+    proven: Option<u8>,
 }
 
 /// What is known of an update as soon as it has been submitted.
@@ -213,8 +217,8 @@ impl<To> Intake<To> {
         let (sequencer, bell) = (Sequencer::of_connection(), receiver);
         let intake =
             Intake { bell: sender, unchecked: unchecked.clone(), sequencer: sequencer.clone() };
-        let (standing, slot, is_proven) = Default::default();
-        (intake, Clerk { bell, updates, unchecked, standing, slot, sequencer, is_proven })
+        let (standing, slot, proven) = Default::default();
+        (intake, Clerk { bell, updates, unchecked, standing, slot, sequencer, proven })
     }
 
     /// See [`Sequencer::is_spent`]. It changes only just before a reply is delivered.
@@ -267,9 +271,13 @@ impl<To> Clerk<To> {
                     let Verdict { rcode, .. } = verdict;
                     Option::into_iter(place).for_each(|it: Place| it.leave(rcode != Rcode::SERVFAIL));
                     self.slot.iter().filter(|_| is_taken).for_each(|it| it.update_decided());
-                    // Being turned away says nothing against a sender, and must stay cheap.
-                    let stays_proven = self.is_proven && Verdict::lacks_room(&verdict);
-                    self.is_proven = stays_proven || (was_first && self.slot.is_some());
+                    self.proven = match self.proven {
+                        _ if was_first && self.slot.is_some() => Some(COPIES_WHILE_PROVEN),
+                        // Being turned away says nothing against a sender, and must stay cheap.
+                        proven if Verdict::lacks_room(&verdict) => proven,
+                        Some(copies) if rcode == Rcode::NOERROR => copies.checked_sub(1),
+                        _ => None,
+                    };
                     if was_first {
                         self.note(from, &verdict);
                     }
@@ -322,8 +330,8 @@ impl<To> Clerk<To> {
 
     /// A proven sender is believed until a verdict shows otherwise, which takes one batch at most.
     fn submit(&self, message: &Bytes) -> (BoxFuture<'static, (Verdict, bool)>, Submission) {
-        let in_batch = self.is_proven.then(|| self.updates.submit_for_batch(message.clone()));
-        if let Some(verdict) = in_batch.flatten() {
+        let in_batch = self.proven.and_then(|_| self.updates.submit_for_batch(message.clone()));
+        if let Some(verdict) = in_batch {
             return (verdict, Submission::Taken);
         }
         let is_copy = self.updates.is_copy(message);
@@ -348,7 +356,7 @@ impl<To> Clerk<To> {
     async fn give_way(&self, was_forged: bool) -> Option<BoxFuture<'static, ()>> {
         if self.standing.as_ref().is_some_and(ThrottleState::is_in_rush) {
             end_turn_in_rush().await
-        } else if self.is_proven {
+        } else if self.proven.is_some() {
             end_turn_if_long().await
         } else {
             end_turn().await
@@ -463,6 +471,36 @@ mod tests {
         assert!(take().is_empty(), "an update has passed two that have no outcome");
         drop(clerk);
         assert_eq!(replies, [(0, 6), (2, 2), (3, 2), (4, 2)]);
+    }
+
+    /// Has this verdict on every update already, and counts those that come for a batch.
+    struct Copies(Rcode, AtomicUsize);
+
+    impl Updates for Copies {
+        fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict> {
+            Verdict { rcode: self.0, reason: None, option: None }.submit(message)
+        }
+
+        fn submit_for_batch(&self, message: Bytes) -> Option<BoxFuture<'static, (Verdict, bool)>> {
+            self.1.fetch_add(1, Relaxed);
+            Some(self.submit(message).map(|verdict| (verdict, false)).boxed())
+        }
+    }
+
+    #[tokio::test]
+    async fn copies_of_saved_updates_prove_no_sender_and_keep_one_proven_only_for_a_while() {
+        let batched = async |proven, rcode| {
+            let update = b"\0\0\x28\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x06\0\x01";
+            let site = Arc::new(Copies(rcode, AtomicUsize::new(0)));
+            let (intake, clerk) = Intake::new(site.clone(), Networks::default());
+            (0..200).for_each(|_| assert!(intake.offer(update, [0; 4].into(), ())));
+            drop(intake);
+            Clerk { proven, ..clerk }.run(|(), _| ()).await;
+            site.1.load(Relaxed)
+        };
+        assert_eq!(batched(None, Rcode::NOERROR).await, 0);
+        assert_eq!(batched(Some(COPIES_WHILE_PROVEN), Rcode::NOERROR).await, 65);
+        assert_eq!(batched(Some(COPIES_WHILE_PROVEN), Rcode::NOTAUTH).await, 1);
     }
 
     #[tokio::test]

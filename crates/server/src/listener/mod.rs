@@ -10,6 +10,7 @@
 
 mod fair_queue;
 mod slots;
+mod stopwatch;
 mod turns;
 
 use std::future::poll_fn;
@@ -53,7 +54,7 @@ pub struct Listener {
     turns: Arc<Turns>,
 }
 
-/// One connection's share of its listener. Its tasks say here what it is doing.
+/// One connection's share of its listener. Its task says here what it is doing.
 pub struct Slot {
     source: IpAddr,
     is_listed: bool,
@@ -119,7 +120,7 @@ impl Listener {
             activity: Activity { is_transferring: false, last_used: Instant::now() }.into(),
             undecided_updates: AtomicUsize::new(0),
         });
-        let task = self.tasks.spawn(slot.in_turns(serve(slot.clone())));
+        let task = self.tasks.spawn(self.turns.run(slot.source, is_listed, serve(slot.clone())));
         self.slots.insert(slot, task);
     }
 
@@ -146,9 +147,9 @@ impl Slot {
             Activity { is_transferring, last_used };
     }
 
-    /// Makes a task of this connection run only in its source's turns.
-    pub(crate) fn in_turns<F: Future>(&self, task: F) -> impl Future<Output = F::Output> + use<F> {
-        self.turns.run(self.source, self.is_listed, task)
+    /// See [`Turns::run_part`].
+    pub(crate) async fn run_part(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.turns.run_part(self.source, self.is_listed, work).await
     }
 
     pub(crate) fn is_listed(&self) -> bool {

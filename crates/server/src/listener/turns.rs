@@ -2,8 +2,9 @@
 //!
 //! The runtime runs its tasks first come, first served, so thousands of busy connections would make
 //! every other wait for all of them. Here a task that is woken waits in its source's queue, and the
-//! runtime is given only a few at a time. A *turn* is one poll of a task, and its source is charged
-//! the CPU time that it took. So handshakes, proofs and signature checks need no rules of their own.
+//! runtime is given only a few at a time. A *turn* lasts until a task has nothing to do or gives way,
+//! and its source is charged the CPU time that it took. So handshakes, proofs and signature checks
+//! need no rules of their own.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -13,9 +14,10 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
-use nix::time::{ClockId, clock_gettime};
+use tokio::task::JoinSet;
 
 use super::fair_queue::FairQueue;
+use super::stopwatch::Stopwatch;
 
 /// A task that has more to do ends its turn after about this long.
 const TURN: Duration = Duration::from_micros(200);
@@ -28,6 +30,8 @@ const TURNS_PER_RUSH: u8 = 3;
 thread_local! {
     /// The task that has just run wants its next turn as one of the rush.
     static JOINS_RUSH: Cell<bool> = const { Cell::new(false) };
+    /// It has asked for its turn to end.
+    static GIVES_WAY: Cell<bool> = const { Cell::new(false) };
     static TURN_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
@@ -38,6 +42,7 @@ pub async fn end_turn() {
         if std::mem::replace(&mut has_ended, true) {
             return Poll::Ready(());
         }
+        GIVES_WAY.set(true);
         context.waker().wake_by_ref();
         Poll::Pending
     })
@@ -104,11 +109,6 @@ enum State {
     Ended,
 }
 
-/// Of this thread. By the wall clock a source would also pay for whatever preempts its task.
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).map_or(Duration::ZERO, Duration::from)
-}
-
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
@@ -131,6 +131,22 @@ impl Turns {
         InTurns { waker: task.clone().into(), task, work: Box::pin(work) }
     }
 
+    /// Runs `work` in the turns of the task that awaits it. If it joins a rush it gets a task of its
+    /// own, so that the rest of the first one does not wait in that queue too.
+    pub async fn run_part<F>(self: &Arc<Self>, source: IpAddr, is_listed: bool, work: F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let mut work = Box::pin(work);
+        let joins_rush = poll_fn(|context| match work.as_mut().poll(context) {
+            Poll::Pending if JOINS_RUSH.take() => Poll::Ready(true),
+            poll => poll.map(|()| false),
+        });
+        if joins_rush.await {
+            JoinSet::from_iter([self.run(source, is_listed, work)]).join_next().await;
+        }
+    }
+
     /// `source` has brought a registrar's update.
     pub fn credit(&self, source: IpAddr) {
         lock(&self.0).0.fair[0].credit(source);
@@ -151,6 +167,15 @@ impl Turns {
                 return waker.wake();
             }
         }
+    }
+}
+
+impl Task {
+    /// Whether it has been woken since it was last polled. The caller must then poll it again.
+    fn take_wake(&self) -> bool {
+        let before =
+            std::mem::replace(&mut lock(&self.state).0, State::Running { was_woken: false });
+        before == State::Running { was_woken: true }
     }
 }
 
@@ -189,11 +214,19 @@ impl<F: Future> Future for InTurns<F> {
         state.0 = State::Running { was_woken: false };
         drop(state);
 
-        let began = cpu_time();
+        let watch = Stopwatch::start();
         JOINS_RUSH.set(false);
-        TURN_BEGAN.set(Some(Instant::now()));
-        let outcome = work.as_mut().poll(&mut Context::from_waker(waker));
-        let time = cpu_time().saturating_sub(began).min(MAX_CHARGE);
+        GIVES_WAY.set(false);
+        TURN_BEGAN.set(Some(watch.began));
+        // The parts of a task wake each other, and that needs no new turn.
+        let outcome = loop {
+            let outcome = work.as_mut().poll(&mut Context::from_waker(waker));
+            let is_over = outcome.is_ready() || GIVES_WAY.get() || watch.began.elapsed() >= TURN;
+            if is_over || !task.take_wake() {
+                break outcome;
+            }
+        };
+        let time = watch.stop().min(MAX_CHARGE);
         task.turns.change(|queues, free| {
             queues.fair[queue].charge(task.source, class, time);
             *free += 1;
@@ -215,5 +248,30 @@ impl<F> Drop for InTurns<F> {
         if matches!(state, State::Called(_) | State::Running { .. }) {
             self.task.turns.change(|_, free| *free += 1);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_parts_of_a_task_share_a_turn_until_one_joins_a_rush() {
+        let (turns, source) = (Turns::new(1), IpAddr::from([0; 4]));
+        let (sender, receiver) = oneshot::channel();
+        let (report, seen) = oneshot::channel();
+        let part = async move {
+            let (task, turn) = receiver.await.unwrap();
+            let shared_the_turn = turn == TURN_BEGAN.get();
+            end_turn_in_rush().await;
+            report.send([shared_the_turn, task == tokio::task::id()]).unwrap();
+        };
+        let rest = async move { sender.send((tokio::task::id(), TURN_BEGAN.get())).unwrap() };
+        let inner = turns.clone();
+        let both = async move { futures::join!(inner.run_part(source, false, part), rest) };
+        tokio::spawn(turns.run(source, false, both)).await.unwrap();
+        assert_eq!(seen.await, Ok([true, false]));
     }
 }

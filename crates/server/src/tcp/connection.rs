@@ -11,7 +11,6 @@ use bytes::{Buf, BufMut, BytesMut};
 use septet_zone::answer::{TCP_REPLY_BYTES, Transport};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Service;
@@ -49,25 +48,38 @@ thread_local! {
 
 /// Serves until the client is done or the server stops. `input` has been read already.
 pub async fn serve(
-    mut reader: impl AsyncRead + Unpin,
-    mut writer: impl AsyncWrite + Unpin,
+    reader: impl AsyncRead + Unpin,
+    writer: impl AsyncWrite + Unpin,
     input: BytesMut,
     client: IpAddr,
     service: &Service,
     slot: &Arc<Slot>,
 ) -> io::Result<()> {
     // The clerk bounds the updates that wait for one.
-    let (sender, mut verdicts) = mpsc::unbounded_channel();
+    let (sender, verdicts) = mpsc::unbounded_channel();
     let (intake, clerk) = Intake::new(service.updates.clone(), Default::default());
-    // A task of its own, so that queries do not wait for signature checks. It ends with this one.
-    let mut clerk_task = JoinSet::new();
     let clerk = clerk.of_connection(&service.rush, slot.clone());
-    clerk_task.spawn(slot.in_turns(clerk.run(move |(), reply| drop(sender.send(reply)))));
-
-    let (mut published, mut phases) = (service.exposed.subscribe(), service.phase.clone());
     let divisor = if slot.is_listed() { LISTED_RESERVE_DIVISOR } else { RESERVE_DIVISOR };
     let reserve = Seats::new(service.limits.waiting_query_bytes / divisor);
-    let mut state = Connection::new(service, client, intake, reserve, input);
+    let state = Connection::new(service, client, intake, reserve, input);
+    // In one task, an update needs one turn on its way in and one on its way out. The clerk gives way
+    // between signature checks, so queries do not wait for them.
+    tokio::select! {
+        ended = converse(reader, writer, state, verdicts, slot) => ended,
+        () = slot.run_part(clerk.run(move |(), reply| drop(sender.send(reply)))) => Ok(()),
+    }
+}
+
+/// Reads messages, and writes their replies and the clerk's `verdicts`.
+async fn converse(
+    mut reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+    mut state: Connection<'_>,
+    mut verdicts: mpsc::UnboundedReceiver<Vec<u8>>,
+    slot: &Slot,
+) -> io::Result<()> {
+    let service = state.service;
+    let (mut published, mut phases) = (service.exposed.subscribe(), service.phase.clone());
     let mut replies = Vec::new();
     loop {
         end_turn_if_long().await;
