@@ -22,6 +22,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [rush](rush.md): who waits when a crowd of refused attempts needs more cores than there are.
 - [update-tail](update-tail.md): what made the slowest updates slow, and the least time between blocks.
 - [limits-under-load](limits-under-load.md): a window that follows the machine, overload, races for names, and a cheaper load generator.
+- [Bug 392](bug-392-backlog.md): work for a block that does not grow with the backlog, and one task for a connection.
 - [update-batches](update-batches.md): checking, acknowledging and passing on updates by the batch, and blocks that follow the load.
 
 **The key**

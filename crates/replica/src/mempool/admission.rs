@@ -206,9 +206,7 @@ impl Mempool {
             (known.is_none() && !has_room()).then_some(Unknown::OverShare)
         });
         match obstacle {
-            Some(obstacle) if judge(exposed, &request).is_none_or(|answer| answer.is_err()) => {
-                Err(Err(obstacle))
-            }
+            Some(obstacle) if exposed.outcome(&request).is_none() => Err(Err(obstacle)),
             _ => Ok(Screened { request, account, known }),
         }
     }

@@ -148,43 +148,56 @@ impl Mempool {
             return Proposal::default();
         }
         let included = BTreeSet::from_iter(&held.fingerprints);
-        let (mut review, signers) = (Proposal::default(), Signers::of(&self.node, &self.chain));
-        let cost_us = |bytes: &Bytes| {
-            Request::parse(bytes.clone(), &self.node.cluster.origin).map_or(0, |it| it.cost_us())
-        };
-        let mut block_us = held.block.updates.iter().map(cost_us).scan(0, |sum, cost_us| {
-            *sum += u64::from(cost_us);
-            Some(*sum)
-        });
-        self.pool.with(|pool| {
-            let in_flight = pool.in_flight(proposed, signers);
-            for due in pool.queue.due(signers.now) {
-                let pending = &pool.pending[&due.arrival];
-                if proposed.contains(&pending.fingerprint)
-                    || !in_flight.has_ample_room(pending.owner)
-                {
-                    continue;
-                }
-                let is_included = included.contains(&pending.fingerprint);
-                let known_ms = if is_included { pending.seen_ms } else { pending.told_ms };
-                let Some(known_ms) = known_ms else { continue };
-                let due_for_ms = signers.now.saturating_sub(due.since).as_millis() as u64;
-                let since_ms = known_ms.max(now_ms.saturating_sub(due_for_ms));
-                review.had_work_since_ms =
-                    review.had_work_since_ms.into_iter().chain([since_ms]).min();
-                // The leader may rightly find that a registrar with a backlog is not due yet.
-                review.censors |= !is_included
-                    && due.queue_us + in_flight.of(pending.owner) < QUANTUM_US
-                    && since_ms + grace.as_millis() as u64 <= now_ms;
-            }
-        });
+        let signers = Signers::of(&self.node, &self.chain);
+        let updates_us = self.cost_us(held).saturating_sub(held.block.batch_cost_us());
         // A leader whose block is not light may have run out of room.
-        review.censors = review.censors && block_us.all(|sum_us| sum_us < QUANTUM_US);
-        review
+        let is_light = u64::from(updates_us) < QUANTUM_US;
+        self.pool
+            .with(|pool| pool.review((&included, is_light), proposed, signers, (now_ms, grace)))
     }
 }
 
 impl Pool {
+    /// See [`Mempool::review`]. A registrar's updates are seen, passed on and due in their order. So its
+    /// first that the leader must have had says since when, and the rest matter only for censorship.
+    pub(super) fn review(
+        &mut self,
+        (included, is_light): (&BTreeSet<&Fingerprint>, bool),
+        proposed: &BTreeSet<Fingerprint>,
+        signers: Signers,
+        (now_ms, grace): (u64, Duration),
+    ) -> Proposal {
+        let (mut review, in_flight) = (Proposal::default(), self.in_flight(proposed, signers));
+        let mut walk = self.queue.walk(signers.now);
+        while let Some(due) = walk.next() {
+            if !in_flight.has_ample_room(due.owner) {
+                walk.skip_registrar();
+                continue;
+            }
+            let pending = &self.pending[&due.arrival];
+            if proposed.contains(&pending.fingerprint) {
+                continue;
+            }
+            let is_included = included.contains(&pending.fingerprint);
+            // The leader may rightly find that a registrar with a backlog is not due yet.
+            let is_owed_room = is_light && due.queue_us + in_flight.of(due.owner) < QUANTUM_US;
+            let known_ms = if is_included { pending.seen_ms } else { pending.told_ms };
+            if let Some(known_ms) = known_ms {
+                let due_for_ms = signers.now.saturating_sub(due.since).as_millis() as u64;
+                let since_ms = known_ms.max(now_ms.saturating_sub(due_for_ms));
+                review.had_work_since_ms =
+                    review.had_work_since_ms.into_iter().chain([since_ms]).min();
+                review.censors |=
+                    !is_included && is_owed_room && since_ms + grace.as_millis() as u64 <= now_ms;
+            }
+            let may_learn_more = known_ms.is_none() || (is_owed_room && !review.censors);
+            if !(may_learn_more && self.gossiped.has_told_after(due)) {
+                walk.skip_registrar();
+            }
+        }
+        review
+    }
+
     /// The updates for a block.
     pub(super) fn choose(
         &mut self,
@@ -193,8 +206,8 @@ impl Pool {
         mut limits: BlockLimits,
     ) -> Vec<Bytes> {
         let mut in_flight = self.in_flight(proposed, signers);
-        let (mut chosen, mut passed_over) = (Vec::new(), BTreeSet::new());
-        for due in self.queue.due(signers.now) {
+        let (mut chosen, mut walk) = (Vec::new(), self.queue.walk(signers.now));
+        while let Some(due) = walk.next() {
             let pending = &self.pending[&due.arrival];
             let is_reserved = match due.queue_us < QUANTUM_US {
                 true => limits.cost_us() < RESERVED_US,
@@ -203,10 +216,12 @@ impl Pool {
                         && in_flight.of(pending.owner) < QUANTUM_US
                 }
             };
-            if proposed.contains(&pending.fingerprint)
-                || !(is_reserved || in_flight.has_room(pending.owner))
-                || passed_over.contains(&pending.owner)
-            {
+            // Room only shrinks while a block is filled.
+            if !(is_reserved || in_flight.has_room(pending.owner)) {
+                walk.skip_registrar();
+                continue;
+            }
+            if proposed.contains(&pending.fingerprint) {
                 continue;
             }
             let request = pending.update.request();
@@ -217,7 +232,7 @@ impl Pool {
                 }
                 Err(Flaw::TooLongLived) => {}
                 // A registrar's updates stay in their order.
-                Err(_) => drop(passed_over.insert(pending.owner)),
+                Err(_) => walk.skip_registrar(),
             }
         }
         chosen
@@ -270,15 +285,18 @@ fn being_signed(
 fn is_mostly_forged(mut unchecked: Vec<Request>, exposed: &State, mut rng: impl Rng) -> bool {
     let (mut good, mut forged) = (0, 0);
     while good < SPOT_CHECKS && forged <= SPOT_CHECKS && forged + unchecked.len() > SPOT_CHECKS {
-        let request = unchecked.swap_remove(rng.random_range(0..unchecked.len()));
-        if let Some(account) = may_be_signed_by(exposed, &request)
-            && judge(exposed, &request).is_none()
-        {
-            match request.verify(&account.registrar.public_key) {
-                Ok(_) => good += 1,
-                Err(_) => forged += 1,
+        // As many as must yet be good are checked together, which costs far less.
+        let mut sample = Vec::new();
+        while good + sample.len() < SPOT_CHECKS && !unchecked.is_empty() {
+            let request = unchecked.swap_remove(rng.random_range(0..unchecked.len()));
+            if let Some(account) = may_be_signed_by(exposed, &request)
+                && judge(exposed, &request).is_none()
+            {
+                sample.push((request, account.registrar.public_key));
             }
         }
+        let genuine = Request::verify_each(&sample).iter().flatten().count();
+        (good, forged) = (good + genuine, forged + sample.len() - genuine);
     }
     forged > SPOT_CHECKS
 }

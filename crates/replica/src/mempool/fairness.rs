@@ -17,7 +17,11 @@
 
 use septet_ledger::Block;
 use septet_protocol::timing::{BURST, MAX_DEBT};
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap, btree_map},
+    time::Duration,
+};
 
 /// The cost that becomes due for one registrar in a millisecond: two or three ordinary updates.
 const RATE_US_PER_MS: u32 = 1_500;
@@ -60,26 +64,69 @@ pub struct FairQueue {
     overload_us: Option<u64>,
     /// The registrar that sent last, and when it began to be the only one, unless it always was.
     last_sender: Option<(u32, Option<Duration>)>,
+    /// How often an update has been looked at, to see whether it is due.
+    #[cfg(test)]
+    pub looks: std::cell::Cell<usize>,
 }
 
 #[derive(Default)]
 struct Queue {
-    /// The cost of each, and when it came.
-    waiting: BTreeMap<u64, (u32, Duration)>,
+    waiting: BTreeMap<u64, Waiting>,
     cost_us: u64,
+    /// The cost of all that have entered.
+    entered_us: u64,
     /// By this time its rate has covered all of its executed updates.
     paid_at: Duration,
 }
 
+#[derive(Clone, Copy)]
+struct Waiting {
+    cost_us: u32,
+    came_at: Duration,
+    /// Its queue's `entered_us` when it came.
+    behind_us: u64,
+}
+
+/// The updates that are due, in the order in which a leader takes them. It merges the registrars'
+/// queues as it goes, so it costs one step for each registrar and one for each update that it gives.
+pub struct Walk<'a> {
+    fair: &'a FairQueue,
+    now: Duration,
+    cursors: Vec<Cursor<'a>>,
+    /// The rank of each cursor's next update, and the cursor's index.
+    heads: BinaryHeap<Reverse<(Rank, usize)>>,
+    /// The cursor that gave the last update. It is not among the `heads`.
+    current: Option<usize>,
+}
+
+/// A place in one registrar's queue.
+struct Cursor<'a> {
+    due: Due,
+    cost_us: u32,
+    /// When the registrar's rate begins to cover that update.
+    start: Duration,
+    rest: btree_map::Iter<'a, u64, Waiting>,
+}
+
+/// An update's round, and its number of arrival. A leader takes the lowest first.
+pub type Rank = (u64, u64);
+
 /// An update that a leader may take.
 #[derive(Clone, Copy, Debug)]
 pub struct Due {
+    pub owner: u32,
     pub arrival: u64,
     pub since: Duration,
     /// The cost of its registrar's earlier updates that are not yet executed.
     pub ahead_us: u64,
     /// The cost of all of its registrar's updates that are not yet executed.
     pub queue_us: u64,
+}
+
+impl Due {
+    fn rank(&self) -> Rank {
+        (self.ahead_us / QUANTUM_US, self.arrival)
+    }
 }
 
 impl FairQueue {
@@ -102,6 +149,10 @@ impl FairQueue {
         self.overload_us = crowded_us;
     }
 
+    pub fn is_overloaded(&self) -> bool {
+        self.overload_us.is_some()
+    }
+
     /// The cost that waits, with no more of each registrar's than one block may have. So a few
     /// backlogs do not look like an overload.
     pub fn demand_us(&self) -> u64 {
@@ -110,7 +161,9 @@ impl FairQueue {
 
     pub fn push(&mut self, owner: u32, arrival: u64, cost_us: u32, now: Duration) {
         let (queue, cost_us) = (self.queues.entry(owner).or_default(), weight_us(cost_us));
-        queue.waiting.insert(arrival, (cost_us, now));
+        let waiting = Waiting { cost_us, came_at: now, behind_us: queue.entered_us };
+        queue.waiting.insert(arrival, waiting);
+        queue.entered_us += u64::from(cost_us);
         queue.cost_us += u64::from(cost_us);
         self.cost_us += u64::from(cost_us);
         if self.last_sender.is_none_or(|(last, _)| last != owner) {
@@ -121,7 +174,7 @@ impl FairQueue {
     /// Takes an update out, if it is still here.
     pub fn remove(&mut self, owner: u32, arrival: u64) {
         if let Some(queue) = self.queues.get_mut(&owner)
-            && let Some((cost_us, _)) = queue.waiting.remove(&arrival)
+            && let Some(Waiting { cost_us, .. }) = queue.waiting.remove(&arrival)
         {
             queue.cost_us -= u64::from(cost_us);
             self.cost_us -= u64::from(cost_us);
@@ -133,7 +186,7 @@ impl FairQueue {
     pub fn charge(&mut self, owner: u32, cost_us: u32, now: Duration) {
         let time = self.time_for(owner, weight_us(cost_us), now);
         let queue = self.queues.entry(owner).or_default();
-        let waiting_since = queue.waiting.values().next().map_or(now, |(_, came_at)| *came_at);
+        let waiting_since = queue.waiting.values().next().map_or(now, |it| it.came_at);
         let start = queue.paid_at.max(waiting_since.saturating_sub(BURST));
         queue.paid_at = (start + time).min(now + MAX_DEBT);
     }
@@ -145,23 +198,41 @@ impl FairQueue {
 
     /// The updates that are due by `now`, in the order in which a leader takes them. Those that are
     /// proposed and not yet executed are among them, since they count against their registrar.
+    pub fn walk(&self, now: Duration) -> Walk<'_> {
+        let cursors = Vec::from_iter(self.queues.iter().filter_map(|(&owner, queue)| {
+            let mut rest = queue.waiting.iter();
+            let (&arrival, first) = rest.next()?;
+            let start = self.start_of(first, queue.paid_at, now)?;
+            let (since, queue_us) = (start.max(first.came_at), queue.cost_us);
+            let due = Due { owner, arrival, since, ahead_us: 0, queue_us };
+            Some(Cursor { due, cost_us: first.cost_us, start, rest })
+        }));
+        let heads = cursors.iter().enumerate().map(|(at, it)| Reverse((it.due.rank(), at)));
+        Walk { fair: self, now, heads: heads.collect(), cursors, current: None }
+    }
+
+    #[cfg(test)]
     pub fn due(&self, now: Duration) -> Vec<Due> {
-        let mut due = Vec::new();
-        for (&owner, queue) in &self.queues {
-            let (mut paid_at, mut ahead_us) = (queue.paid_at, 0);
-            for (&arrival, &(cost_us, came_at)) in &queue.waiting {
-                let start = paid_at.max(came_at.saturating_sub(BURST));
-                if start > now {
-                    break;
-                }
-                let (since, queue_us) = (start.max(came_at), queue.cost_us);
-                due.push(Due { arrival, since, ahead_us, queue_us });
-                paid_at = start + self.time_for(owner, cost_us, now);
-                ahead_us += u64::from(cost_us);
-            }
-        }
-        due.sort_unstable_by_key(|due| (due.ahead_us / QUANTUM_US, due.arrival));
-        due
+        self.walk(now).collect()
+    }
+
+    /// The rank of one update, if it is due by `now`. This needs no walk, and is an estimate: it takes
+    /// all that came since the registrar's oldest update to have come with that one, and to wait still.
+    pub fn rank_if_due(&self, owner: u32, arrival: u64, now: Duration) -> Option<Rank> {
+        let queue = self.queues.get(&owner)?;
+        let first = queue.waiting.values().next()?;
+        let ahead_us =
+            (queue.waiting.get(&arrival)?.behind_us - first.behind_us).min(queue.cost_us);
+        let wait = self.time_for(owner, ahead_us.try_into().ok()?, now);
+        (self.start_of(first, queue.paid_at, now)? + wait <= now)
+            .then_some((ahead_us / QUANTUM_US, arrival))
+    }
+
+    /// When a rate that is taken until `paid_at` begins to cover `update`, unless that is after `now`.
+    fn start_of(&self, update: &Waiting, paid_at: Duration, now: Duration) -> Option<Duration> {
+        #[cfg(test)]
+        self.looks.set(self.looks.get() + 1);
+        Some(paid_at.max(update.came_at.saturating_sub(BURST))).filter(|start| *start <= now)
     }
 
     /// How long `owner` takes to earn `cost_us`.
@@ -171,6 +242,39 @@ impl FairQueue {
         });
         let rate = RATE_US_PER_MS * if is_alone { ALONE_FACTOR } else { 1 };
         Duration::from_nanos(u64::from(cost_us) * 1_000_000 / u64::from(rate))
+    }
+}
+
+impl Walk<'_> {
+    /// Leaves out all further updates of the registrar whose update came last.
+    pub fn skip_registrar(&mut self) {
+        self.current = None;
+    }
+
+    /// Moves a cursor to its registrar's next update, if that is due.
+    fn advance(&mut self, at: usize) -> Option<Rank> {
+        let Cursor { due, cost_us, start, rest } = &mut self.cursors[at];
+        let (&arrival, next) = rest.next()?;
+        let paid_at = *start + self.fair.time_for(due.owner, *cost_us, self.now);
+        *start = self.fair.start_of(next, paid_at, self.now)?;
+        let (since, ahead_us) = (next.came_at.max(*start), due.ahead_us + u64::from(*cost_us));
+        (*due, *cost_us) = (Due { arrival, since, ahead_us, ..*due }, next.cost_us);
+        Some(due.rank())
+    }
+}
+
+impl Iterator for Walk<'_> {
+    type Item = Due;
+
+    fn next(&mut self) -> Option<Due> {
+        if let Some(at) = self.current.take()
+            && let Some(rank) = self.advance(at)
+        {
+            self.heads.push(Reverse((rank, at)));
+        }
+        let Reverse((_, at)) = self.heads.pop()?;
+        self.current = Some(at);
+        Some(self.cursors[at].due)
     }
 }
 

@@ -5,10 +5,12 @@ mod ack_signer;
 mod admission;
 mod content;
 mod fairness;
+mod gossip;
 mod held;
 mod load;
 mod pool;
 mod response;
+mod settling;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -245,20 +247,6 @@ impl Mempool {
     /// Updates in blocks up to this height are no longer pending.
     pub fn settled_height(&self) -> u64 {
         self.pool.with(|pool| pool.exposed.as_ref().map_or(0, |version| version.height()))
-    }
-
-    /// Acknowledges, or refuses for good, all updates whose outcome `exposed` holds.
-    pub fn settle(&self, exposed: Arc<State>) {
-        // The version before is freed, and the senders are woken, outside the lock.
-        let signers = Signers::of(&self.node, &self.chain);
-        let (settled, _before) = self.pool.with(|pool| {
-            if let Some(came_at) = pool.decided.get(&exposed.height()).and_then(|it| it.came_at) {
-                pool.load.note_turnaround(signers.now.saturating_sub(came_at));
-            }
-            pool.note_published(exposed.height(), signers);
-            (pool.settle(&exposed), pool.exposed.replace(exposed))
-        });
-        self.reply(settled.into_iter().flat_map(|(it, answer)| it.answered(answer)).collect());
     }
 
     /// Takes in what peers pass on.

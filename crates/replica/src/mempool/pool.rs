@@ -1,8 +1,9 @@
 //! All that waits for a leader, and the senders who wait for an answer.
 
 use super::{
-    Fingerprint, MAX_GOSSIP_BYTES,
-    fairness::{FairQueue, QUANTUM_US},
+    Fingerprint,
+    fairness::FairQueue,
+    gossip::Gossiped,
     load::Load,
     response::{Answer, Reply, Unknown, has_lost_key, judge_verified},
     window::Window,
@@ -13,10 +14,7 @@ use septet_ledger::{
     operators::Mandate,
     update::{UpdateId, Verified},
 };
-use septet_protocol::{
-    leases::Run,
-    timing::{GOSSIP_AGAIN_MS, GOSSIP_AHEAD, GOSSIP_SAMPLE_MS},
-};
+use septet_protocol::leases::Run;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
@@ -30,13 +28,6 @@ const MAX_PENDING: usize = 65_536;
 const MAX_PENDING_BYTES: usize = 64 << 20;
 /// Senders waiting for one update: a client's resends, at most.
 const MAX_WAITERS: usize = 8;
-/// What a replica passes on to each peer, at most. Votes share the link, so under overload gossip
-/// must give way: an update that misses it is still proposed in this replica's own turn.
-const GOSSIP_BYTES_PER_MS: usize = 1_500;
-/// With so many updates due, they wait for room in a block and not for news of them.
-const CROWDED_UPDATES: usize = 1_000;
-/// Going through so many takes long, so it is then done only this often.
-const CROWDED_GOSSIP_MS: u64 = 50;
 /// A replica without a quorum exposes nothing, and forgets what its oldest blocks decided.
 const MAX_UNEXPOSED_BLOCKS: usize = 128;
 
@@ -59,12 +50,11 @@ pub struct Pool {
     pub queue: FairQueue,
     pub window: Window,
     pub load: Load,
-    /// The token bucket for gossip: the bytes that were missing from it, and when.
-    gossiped: (usize, u64),
-    /// When the next update may be passed on that all peers should have already.
-    sample_at_ms: u64,
-    /// Nothing is passed on before this time.
-    quiet_until_ms: u64,
+    pub gossiped: Gossiped,
+    /// When the first sender of each update gives up, with the update's number of arrival.
+    pub(super) deadlines: BTreeSet<(u64, u64)>,
+    /// All earlier arrivals have their `seen_ms`.
+    first_unseen: u64,
     /// By site, topic, and whether the sender is the site's pending machine.
     pub notices: BTreeMap<(Site, (u8, Site), bool), Notice>,
     pub hellos: BTreeMap<Site, Run>,
@@ -164,6 +154,12 @@ impl Pool {
         if let (Some(waiter), Some(pending)) = (waiter.take(), self.pending.get_mut(&arrival)) {
             let is_first = pending.asked_at.is_none();
             pending.asked_at.get_or_insert(waiter.asked_at);
+            if pending.told_ms.is_none() && !pending.is_decided {
+                self.gossiped.note_sender(pending.owner, arrival, waiter.wants_signature);
+            }
+            if pending.waiters.is_empty() {
+                self.deadlines.insert((waiter.give_up_ms, arrival));
+            }
             pending.waiters.push(Waiter { is_first, ..waiter });
             // The first stays, or whoever has seen an update could have its sender turned away.
             if pending.waiters.len() > MAX_WAITERS {
@@ -201,6 +197,7 @@ impl Pool {
                     self.queue.charge(owner.0, cost_us, final_at);
                 }
                 self.queue.remove(owner.0, arrival);
+                self.gossiped.forget(owner.0, arrival);
                 self.pending.entry(arrival).and_modify(|pending| pending.is_decided = true);
             }
         }
@@ -218,52 +215,22 @@ impl Pool {
         for &Decided { id, owner, cost_us, .. } in updates {
             self.queue.charge(owner.0, cost_us, now);
             let copies = Vec::from_iter(self.by_id.range((id, 0)..=(id, u64::MAX)).copied());
-            gone.extend(copies.into_iter().map(|(_, arrival)| self.remove(arrival)));
+            gone.extend(copies.into_iter().filter_map(|(_, arrival)| self.remove(arrival)));
         }
         gone
     }
 
-    /// Moves on to `exposed`, and takes out all updates on which it has the last word.
-    pub fn settle(&mut self, exposed: &Arc<State>) -> Vec<(Pending, Answer)> {
-        let accounts = self.exposed.as_ref().map(|before| before.accounts_digest());
-        let accounts_differ = accounts != Some(exposed.accounts_digest());
-        let answer = |pending: &Pending| match judge_verified(exposed, &pending.update) {
-            // Left here, it would look like a forgery in this replica's blocks.
-            None if accounts_differ && has_lost_key(exposed, &pending.update) => {
-                Some(Err(Unknown::NoQuorum))
-            }
-            answer => answer,
-        };
-        let concerned = self.decided_by(exposed).filter(|_| !accounts_differ);
-        let concerned = concerned.unwrap_or_else(|| self.pending.keys().copied().collect());
-        let settle = |arrival| {
-            let answer = answer(self.pending.get(&arrival)?)?;
-            Some((self.remove(arrival), answer))
-        };
-        concerned.into_iter().filter_map(settle).collect()
-    }
-
-    /// The arrivals that the blocks up to `new` have decided, so that a version costs no more
-    /// for a backlog. Nothing, if it may concern others: because a block was not executed here,
-    /// or because a second has passed, with which replay floors rise.
-    pub(super) fn decided_by(&mut self, new: &State) -> Option<Vec<u64>> {
-        let later = self.decided.split_off(&(new.height() + 1));
-        let (decided, old) = (std::mem::replace(&mut self.decided, later), self.exposed.as_ref()?);
-        let second = |version: &State| version.progress.time_ms / 1000;
-        let is_whole = (old.height() + 1..=new.height()).all(|at| decided.contains_key(&at));
-        let copies = |id: &UpdateId| self.by_id.range((*id, 0)..=(*id, u64::MAX));
-        let ids = decided.values().flat_map(|block| &block.updates).map(|update| &update.id);
-        let arrivals = ids.flat_map(copies).map(|(_, arrival)| *arrival);
-        (is_whole && second(old) == second(new)).then(|| arrivals.collect())
-    }
-
-    fn remove(&mut self, arrival: u64) -> Pending {
-        let pending = self.pending.remove(&arrival).expect("the caller has just seen it");
+    pub(super) fn remove(&mut self, arrival: u64) -> Option<Pending> {
+        let pending = self.pending.remove(&arrival)?;
         self.arrival_of.remove(&pending.fingerprint);
         self.by_id.remove(&(pending.update.request().id(), arrival));
         self.pending_bytes -= pending.update.request().bytes().len();
         self.queue.remove(pending.owner, arrival);
-        pending
+        self.gossiped.forget(pending.owner, arrival);
+        if let Some(first) = pending.waiters.first() {
+            self.deadlines.remove(&(first.give_up_ms, arrival));
+        }
+        Some(pending)
     }
 
     /// Takes out the clients that have waited too long. `now_ms` is on the timers' clock, and `now`
@@ -272,67 +239,17 @@ impl Pool {
         // Updates may have become due.
         self.arrivals += 1;
         self.queue.forget_idle(now);
+        let unseen = std::mem::replace(&mut self.first_unseen, self.arrivals);
+        self.pending.range_mut(unseen..).for_each(|(_, it)| it.seen_ms = Some(now_ms));
         let mut late = Vec::new();
-        for Pending { waiters, fingerprint, seen_ms, .. } in self.pending.values_mut() {
-            let waiters = waiters.extract_if(.., |waiter| waiter.give_up_ms <= now_ms);
-            late.extend(waiters.map(|waiter| (waiter, *fingerprint, Err(Unknown::NoQuorum))));
-            seen_ms.get_or_insert(now_ms);
+        while let Some(&(_, arrival)) = self.deadlines.first().filter(|(ms, _)| *ms <= now_ms) {
+            self.deadlines.pop_first();
+            let Pending { waiters, fingerprint, .. } =
+                self.pending.get_mut(&arrival).expect("its deadline leaves with an update");
+            let gone = waiters.extract_if(.., |waiter| waiter.give_up_ms <= now_ms);
+            late.extend(gone.map(|waiter| (waiter, *fingerprint, Err(Unknown::NoQuorum))));
+            self.deadlines.extend(waiters.first().map(|next| (next.give_up_ms, arrival)));
         }
         late
-    }
-
-    /// The updates to pass on now. One whose sender asks every site is passed on only when it has
-    /// been due for `patience` outside any block, and few others are. A sample of those goes at once all the same, since
-    /// a leader is blamed only for leaving out what it has been told of.
-    ///
-    /// Rule: a registrar's updates are passed on in their order, since a peer proposes them in the
-    /// order in which it learns of them. So one that goes takes along the earlier ones that have not.
-    pub fn take_gossip(&mut self, now_ms: u64, now: Duration, patience: Duration) -> Vec<Bytes> {
-        if now_ms < self.quiet_until_ms {
-            return Vec::new();
-        }
-        let (owed_bytes, owed_at_ms) = self.gossiped;
-        let paid_bytes =
-            (now_ms.saturating_sub(owed_at_ms) as usize).saturating_mul(GOSSIP_BYTES_PER_MS);
-        let (mut due, mut due_bytes) = (Vec::new(), owed_bytes.saturating_sub(paid_bytes));
-        let all = self.queue.due(now + GOSSIP_AHEAD);
-        let is_crowded = all.len() > CROWDED_UPDATES;
-        self.quiet_until_ms = if is_crowded { now_ms + CROWDED_GOSSIP_MS } else { 0 };
-        let mut untold = BTreeMap::<u32, Vec<u64>>::new();
-        for soon in all {
-            let pending = self.pending.get_mut(&soon.arrival).expect("all in the queue are here");
-            let is_untold = pending.asked_at.is_some() && pending.told_ms.is_none();
-            let going = untold.entry(pending.owner).or_default();
-            going.extend(is_untold.then_some(soon.arrival));
-            let is_sent_to_all = pending.waiters.iter().all(|waiter| waiter.wants_signature);
-            let may_go = match pending.told_ms {
-                None => !is_sent_to_all || pending.gossip_at_ms <= now_ms,
-                // Only a registrar's first updates go again. The rest wait for room, not for news.
-                Some(_) => soon.ahead_us < QUANTUM_US && pending.gossip_at_ms <= now_ms,
-            };
-            if !may_go || pending.waiters.is_empty() || due_bytes >= MAX_GOSSIP_BYTES {
-                continue;
-            }
-            if is_sent_to_all && (is_crowded || now < soon.since + patience) {
-                if now_ms < self.sample_at_ms {
-                    continue;
-                }
-                self.sample_at_ms = now_ms + GOSSIP_SAMPLE_MS;
-            }
-            going.extend((!is_untold).then_some(soon.arrival));
-            for arrival in going.drain(..) {
-                if due_bytes >= MAX_GOSSIP_BYTES {
-                    break;
-                }
-                let pending = self.pending.get_mut(&arrival).expect("it has just been seen");
-                pending.told_ms.get_or_insert(now_ms);
-                pending.gossip_at_ms = now_ms + GOSSIP_AGAIN_MS;
-                let bytes = pending.update.request().bytes();
-                due_bytes += bytes.len();
-                due.push(bytes.clone());
-            }
-        }
-        self.gossiped = (due_bytes, now_ms);
-        due
     }
 }

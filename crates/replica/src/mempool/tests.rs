@@ -1,3 +1,5 @@
+mod backlog;
+
 use super::{
     fairness::Source,
     pool::Unchecked,
@@ -89,7 +91,7 @@ fn wait_from(pool: &mut Pool, owner: u32, update: &Bytes, now: Duration) {
 /// Exposes the log's last version. Gives the answers of the updates that left the pool.
 fn expose(pool: &mut Pool, log: &Log) -> Vec<Answer> {
     let version = Arc::new(log.state().clone());
-    let settled = pool.settle(&version);
+    let settled = pool.settle(&version, Default::default());
     pool.exposed = Some(version);
     settled.into_iter().map(|(_, answer)| answer).collect()
 }

@@ -150,7 +150,7 @@ impl Replica {
             task!(light("date_quorum"), [dates, mempool, gossip], |ctx| {
                 dates::quorum::run(ctx, &dates, || mempool.mandates(), &gossip)
             }),
-            task!(light("intake"), [mempool], |ctx| mempool.tend(ctx, &gossip)),
+            task!(heavy("intake"), [mempool], |ctx| mempool.tend(ctx, &gossip)),
             task!(light("offers"), [blocks], |ctx| blocks.listen(ctx, links.blocks.1)),
             task!(light("shelve"), [blocks], |_| blocks.write(block_journal)),
             task!(light("epochs"), [], |_| consensus.run(links.consensus)),

@@ -1,0 +1,165 @@
+//! Which waiting updates a replica passes on to its peers, and when.
+//!
+//! Rule: a registrar's updates are passed on in their order, since a peer proposes them in the
+//! order in which it learns of them. So one that goes takes along the earlier ones that have not.
+
+use super::{
+    MAX_GOSSIP_BYTES,
+    fairness::{Due, QUANTUM_US, Rank},
+    pool::Pool,
+};
+use bytes::Bytes;
+use septet_protocol::timing::{GOSSIP_AGAIN_MS, GOSSIP_AHEAD, GOSSIP_SAMPLE_MS};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+/// What a replica passes on to each peer, at most. Votes share the link, so under overload gossip
+/// must give way: an update that misses it is still proposed in this replica's own turn.
+const GOSSIP_BYTES_PER_MS: usize = 1_500;
+/// With so many updates due, they wait for room in a block and not for news of them.
+const CROWDED_UPDATES: usize = 1_000;
+/// Going through so many takes long, so it is then done only this often.
+const CROWDED_GOSSIP_MS: u64 = 50;
+
+/// What has been passed on of the updates in the fair queue. Each is known by its registrar and
+/// its number of arrival.
+#[derive(Default)]
+pub struct Gossiped {
+    told: BTreeSet<(u32, u64)>,
+    /// The others that a client has handed in here.
+    untold: BTreeSet<(u32, u64)>,
+    /// Each registrar's latest update whose sender asks only this site.
+    last_sent_to_one: BTreeMap<u32, u64>,
+    /// The token bucket: the bytes that were missing from it, and when.
+    owed_bytes: usize,
+    owed_at_ms: u64,
+    /// When the next update may be passed on that all peers should have already.
+    sample_at_ms: u64,
+    /// Nothing is passed on before this time.
+    quiet_until_ms: u64,
+}
+
+impl Gossiped {
+    /// A client has handed in an update that has not been passed on.
+    pub fn note_sender(&mut self, owner: u32, arrival: u64, is_sent_to_all: bool) {
+        self.untold.insert((owner, arrival));
+        if !is_sent_to_all {
+            let last = self.last_sent_to_one.entry(owner).or_default();
+            *last = arrival.max(*last);
+        }
+    }
+
+    /// The update has left the fair queue.
+    pub fn forget(&mut self, owner: u32, arrival: u64) {
+        self.told.remove(&(owner, arrival));
+        self.untold.remove(&(owner, arrival));
+    }
+
+    /// Whether a later update of the same registrar has been passed on.
+    pub fn has_told_after(&self, Due { owner, arrival, .. }: Due) -> bool {
+        self.told.range((owner, arrival + 1)..=(owner, u64::MAX)).next().is_some()
+    }
+
+    /// The first update of `owner` that peers may lack, or that one of those must take along.
+    fn next_news(&self, owner: u32) -> Option<u64> {
+        let last = *self.last_sent_to_one.get(&owner)?;
+        self.untold.range((owner, 0)..=(owner, last)).next().map(|(_, arrival)| *arrival)
+    }
+
+    fn is_spent(&self) -> bool {
+        self.owed_bytes >= MAX_GOSSIP_BYTES
+    }
+}
+
+impl Pool {
+    /// The updates to pass on now. One whose sender asks every site is passed on only when it has
+    /// been due for `patience` outside any block, few others are, and there is no overload. A sample of
+    /// those goes at once all the same, since a leader is blamed only for leaving out what it has been
+    /// told of.
+    pub fn take_gossip(&mut self, now_ms: u64, now: Duration, patience: Duration) -> Vec<Bytes> {
+        let Gossiped { owed_bytes, owed_at_ms, quiet_until_ms, .. } = &mut self.gossiped;
+        if now_ms < *quiet_until_ms {
+            return Vec::new();
+        }
+        let paid_ms = now_ms.saturating_sub(std::mem::replace(owed_at_ms, now_ms)) as usize;
+        *owed_bytes = owed_bytes.saturating_sub(paid_ms.saturating_mul(GOSSIP_BYTES_PER_MS));
+        let front = self.front_of_queue(now_ms, now + GOSSIP_AHEAD);
+        let is_crowded = front.len() > CROWDED_UPDATES;
+        let lacks_room = is_crowded || self.queue.is_overloaded();
+        let (mut gossip, mut untold) = (Vec::new(), BTreeMap::<u32, Vec<u64>>::new());
+        for soon in front {
+            let pending = &self.pending[&soon.arrival];
+            let is_untold = pending.asked_at.is_some() && pending.told_ms.is_none();
+            let going = untold.entry(soon.owner).or_default();
+            going.extend(is_untold.then_some(soon.arrival));
+            let is_sent_to_all = pending.waiters.iter().all(|waiter| waiter.wants_signature);
+            let may_go = match pending.told_ms {
+                None => !is_sent_to_all || pending.gossip_at_ms <= now_ms,
+                // Only a registrar's first updates go again. The rest wait for room, not for news.
+                Some(_) => soon.ahead_us < QUANTUM_US && pending.gossip_at_ms <= now_ms,
+            };
+            if !may_go || pending.waiters.is_empty() || self.gossiped.is_spent() {
+                continue;
+            }
+            if is_sent_to_all && (lacks_room || now < soon.since + patience) {
+                if now_ms < self.gossiped.sample_at_ms {
+                    continue;
+                }
+                self.gossiped.sample_at_ms = now_ms + GOSSIP_SAMPLE_MS;
+            }
+            going.extend((!is_untold).then_some(soon.arrival));
+            gossip.extend(going.drain(..).map_while(|arrival| self.tell(arrival, now_ms)));
+        }
+        if is_crowded {
+            self.gossiped.quiet_until_ms = now_ms + CROWDED_GOSSIP_MS;
+            self.add_news(&mut gossip, now_ms, now + GOSSIP_AHEAD);
+        }
+        gossip
+    }
+
+    /// The first of the updates that are due by `soon`: enough to be a crowd without those that are
+    /// in a block.
+    fn front_of_queue(&self, now_ms: u64, soon: Duration) -> Vec<Due> {
+        let mut outside_blocks = 0;
+        let is_in_front = |due: &Due| {
+            let (pending, is_in_front) =
+                (&self.pending[&due.arrival], outside_blocks <= CROWDED_UPDATES);
+            outside_blocks +=
+                usize::from(pending.told_ms.is_some() || pending.gossip_at_ms <= now_ms);
+            is_in_front
+        };
+        self.queue.walk(soon).take_while(is_in_front).collect()
+    }
+
+    /// Adds the updates that are due by `soon` and that peers may lack, however far back they wait.
+    fn add_news(&mut self, gossip: &mut Vec<Bytes>, now_ms: u64, soon: Duration) {
+        let next = |pool: &Self, owner: u32| -> Option<(Rank, u32)> {
+            Some((pool.queue.rank_if_due(owner, pool.gossiped.next_news(owner)?, soon)?, owner))
+        };
+        let owners = self.gossiped.last_sent_to_one.keys();
+        let mut heads = BTreeSet::from_iter(owners.filter_map(|owner| next(self, *owner)));
+        while let Some(((_, arrival), owner)) = heads.pop_first()
+            && let Some(bytes) = self.tell(arrival, now_ms)
+        {
+            gossip.push(bytes);
+            heads.extend(next(self, owner));
+        }
+    }
+
+    /// Books an update as passed on and gives its bytes, unless the token bucket is empty.
+    fn tell(&mut self, arrival: u64, now_ms: u64) -> Option<Bytes> {
+        if self.gossiped.is_spent() {
+            return None;
+        }
+        let pending = self.pending.get_mut(&arrival).expect("all in the queue are here");
+        pending.told_ms.get_or_insert(now_ms);
+        pending.gossip_at_ms = now_ms + GOSSIP_AGAIN_MS;
+        let bytes = pending.update.request().bytes();
+        self.gossiped.untold.remove(&(pending.owner, arrival));
+        self.gossiped.told.insert((pending.owner, arrival));
+        self.gossiped.owed_bytes += bytes.len();
+        Some(bytes.clone())
+    }
+}

@@ -1,0 +1,110 @@
+//! The work for a block or a tick does not grow with the backlog, and nothing is overlooked in one.
+
+use super::*;
+use septet_ledger::update::Verified;
+
+const OWNERS: u32 = 20;
+/// By then all of a backlog is due.
+const LATER: Signers =
+    Signers { sealed_height: 0, usual_time: USUAL_TIME, now: Duration::from_secs(103) };
+
+fn verified(update: &Bytes) -> Verified {
+    request(update).verify(registrar_key().verifying_key().as_bytes()).unwrap()
+}
+
+fn hand_in(pool: &mut Pool, owner: u32, update: &Bytes, waiter: Waiter) {
+    let new = Pending::new(verified(update), fingerprint(update), owner);
+    assert_eq!(pool.add(new, &mut Some(waiter), START), Ok(()));
+}
+
+/// Each of the registrars has sent so many updates to all sites.
+fn backlog(log: &Log, each: u32) -> Pool {
+    let updates = Vec::from_iter((0..OWNERS).map(|owner| verified(&ordinary(log, owner, 0))));
+    let mut pool = Pool::default();
+    for (number, owner) in (0..each * OWNERS).zip((0..OWNERS).cycle()) {
+        let (update, name) = (updates[owner as usize].clone(), fingerprint(&number.to_le_bytes()));
+        pool.add(Pending::new(update, name, owner), &mut Some(waiter(true)), START).unwrap();
+    }
+    pool
+}
+
+fn censors_with_an_empty_block(pool: &mut Pool) -> bool {
+    pool.review((&BTreeSet::new(), true), &BTreeSet::new(), LATER, (3_000, USUAL_TIME)).censors
+}
+
+#[test]
+fn ten_times_the_backlog_takes_no_more_steps_to_pass_on_to_propose_or_to_review() {
+    let log = Log::serving(1, 1);
+    let steps = |each| {
+        let mut pool = backlog(&log, each);
+        assert_eq!(pool.take_gossip(0, LATER.now, USUAL_TIME).len(), 1);
+        let for_gossip = pool.queue.looks.take();
+        assert!(choose(&mut pool, &log, &[], 3_000).len() > 700);
+        let for_block = pool.queue.looks.take();
+        assert!(!censors_with_an_empty_block(&mut pool));
+        [for_gossip, for_block, pool.queue.looks.take()]
+    };
+    assert_eq!(steps(200), steps(2_000));
+}
+
+#[test]
+fn an_update_for_one_site_is_passed_on_in_order_from_behind_a_crowd_and_its_censor_is_found() {
+    let log = Log::serving(1, 1);
+    let (mut pool, updates) = (backlog(&log, 200), [0, 1, 2, 3].map(|id| ordinary(&log, 99, id)));
+    wait_from(&mut pool, 99, &updates[0], START);
+    for (update, is_sent_to_all) in updates[1..].iter().zip([true, false, true]) {
+        hand_in(&mut pool, 99, update, waiter(is_sent_to_all));
+    }
+    assert!(!censors_with_an_empty_block(&mut pool));
+    assert_eq!(pool.take_gossip(0, LATER.now, USUAL_TIME)[1..], updates[1..3]);
+    assert!(censors_with_an_empty_block(&mut pool));
+}
+
+#[test]
+fn in_an_overload_only_samples_are_passed_on_however_short_the_queue_and_they_show_a_censor() {
+    let log = Log::serving(1, 1);
+    let passed_on = |overload_us| {
+        let mut pool = backlog(&log, 10);
+        pool.queue.set_overload(overload_us);
+        let gossip = pool.take_gossip(0, LATER.now, USUAL_TIME);
+        assert!(censors_with_an_empty_block(&mut pool));
+        gossip.len()
+    };
+    assert_eq!([None, Some(1_000_000)].map(passed_on), [200, 1]);
+}
+
+#[test]
+fn a_tick_touches_only_new_updates_and_those_whose_senders_give_up() {
+    let log = Log::serving(1, 1);
+    let (mut pool, update) = (backlog(&log, 10), ordinary(&log, 99, 0));
+    pool.tick(1, START);
+    // A tick that looked at these again would note them as seen, and send their senders away.
+    for pending in pool.pending.values_mut() {
+        assert_eq!(pending.seen_ms.take(), Some(1));
+        pending.waiters.push(Waiter { give_up_ms: 0, ..waiter(true) });
+    }
+    for give_up_ms in [10, 20, 20, 30] {
+        hand_in(&mut pool, 99, &update, Waiter { give_up_ms, ..waiter(true) });
+    }
+    assert_eq!([9, 10, 19, 20].map(|ms| pool.tick(ms, START).len()), [0, 1, 0, 2]);
+    assert_eq!(Vec::from_iter(pool.pending.values().filter_map(|it| it.seen_ms)), [9]);
+    (0..=pool.arrivals).for_each(|arrival| drop(pool.remove(arrival)));
+    assert!(pool.deadlines.is_empty());
+}
+
+#[test]
+fn a_version_also_settles_what_came_while_the_backlog_was_judged() {
+    let (mut log, mempool) = (Log::serving(1, 1), mempool());
+    let [lasting, latecomer] = [600, 60].map(|lifetime_s| padded(&log, (1, 0), lifetime_s, 0));
+    mempool.pool.with(|pool| {
+        expose(pool, &log);
+        wait(pool, 1, lasting);
+        (0..600).for_each(|id| drop(wait(pool, 1, ordinary(&log, 1, id))));
+    });
+    log.idle(100_000);
+    let judged = mempool.judge_all(log.state());
+    mempool.pool.with(|pool| {
+        wait(pool, 1, latecomer);
+        assert_eq!((pool.settle(log.state(), judged).len(), pool.pending.len()), (601, 1));
+    });
+}
