@@ -22,7 +22,6 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [rush](rush.md): who waits when a crowd of refused attempts needs more cores than there are.
 - [update-tail](update-tail.md): what made the slowest updates slow, and the least time between blocks.
 - [limits-under-load](limits-under-load.md): a window that follows the machine, overload, races for names, and a cheaper load generator.
-- [Bug 392](bug-392-backlog.md): work for a block that does not grow with the backlog, and one task for a connection.
 - [update-batches](update-batches.md): checking, acknowledging and passing on updates by the batch, and blocks that follow the load.
 
 **The key**
@@ -116,6 +115,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [models](models.md): searching every state of the warden and of the key, and the faults that it found.
 - [review-keys](review-keys.md) and [review-freshness](review-freshness.md): each Rule, where it is kept, and its test.
 - [review-changes](review-changes.md): the later changes, and each test that changed with them.
+- [review-of-speed-work](review-of-speed-work.md): nonces in lanes, the backlog and parallel scripts, and two faults that passed the check of a nonce point.
 - [review-of-tests](review-of-tests.md): each test that changed with short leases and fair shares, and five that had become weaker. Later, the attackers that a new defence had blunted.
 - [review-of-changed-tests](review-of-changed-tests.md): whether the tests that the fixes below changed are as strict as before.
 - [reproducers](reproducers.md): the scripts that first showed bugs 1 to 59, run again.
@@ -367,4 +367,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 372](bug-372-one-old-disk.md): one old disk and two sites that had been down denied a saved update.
 - [Bug 373](bug-373-three-restored-sites.md): three restored sites and two that had been down lost saved updates.
 - [Bugs 420 to 422, and 427](bug-420-replayed-and-unheard-seals.md): old seals passed for a successor's, and sites that knew better went unheard.
+- [Bug 392](bug-392-backlog.md): work for a block that does not grow with the backlog, and one task for a connection.
 - [Bug 410](bug-410-fast-uptime-withholds-its-vote.md): a site with a fast uptime withheld its vote after a stall.
