@@ -147,6 +147,8 @@ mod tests {
             world.wait_for("peace", || world.warden(site).is_settled()).await?;
             faults::crash(world, site, Crash::TornPowerLoss, world.time.now());
             lose_disk(&world.warden(site).machine);
+            // A witness would keep that number from being run again.
+            world.warden(site).witness = crate::sim::witness::Witness::new();
             world.warden(site).note_damage(false);
             world.checkers.borrow_mut().deletions.forget(site);
             cut_until(world.time.now() + Duration::from_secs(3));

@@ -1,0 +1,37 @@
+# Building and testing faster
+
+At `9c93cd50` a clean release build took 30 CPU-minutes, and `./test` 24 minutes on 32 cores. The only profile in which the
+simulator was usable was `release`, so each edit of the replica cost 7 CPU-minutes for that crate alone.
+
+## The release build
+
+A wrapper around `rustc` and `cc` gave each crate's CPU time. Of 1,910 s on a busy machine, the replica took 420 and the lab 360.
+In the replica's object code 3.7 of 12 MB were 11,400 copies of `drop_in_place`: each of 16 codegen units had its own, and the runtime's
+`spawn` was compiled for each of 60 tasks, in three ways.
+
+| Change | CPU-seconds |
+|---|---|
+| One codegen unit, and tasks boxed before they reach the runtime. These two were measured only together | The replica 420 to 191, the lab 360 to 202, the command 95 to 65 |
+| No optimization for what commonware depends on and Septet never calls: criterion, OpenTelemetry, reqwest, zstd | zstd 41 to 11. criterion (23), the OpenTelemetry SDK (18) and reqwest (13) to 6 or less each |
+| Both | 1,910 to 1,360 |
+
+A few more unused crates, the command line's parser and the regular expressions of `RUST_LOG` were added to that list afterwards.
+
+One unit has a price: a crate is optimized on one core, so on 32 cores the build takes longer on the clock.
+
+Not done: a lower level of optimization for the `septet` crate. An `async fn` is compiled in the crate that polls it, so that would
+slow down code of the client and the guard. The replica is still compiled twice, for the system's runtime and the simulator's.
+
+## The quick profile
+
+It has level 1 and incremental compilation for the project's crates, and level 3 for dependencies, since the simulator's time is mostly
+cryptography. Its cache reached 6 GB in twenty minutes of work, because each set of features keeps its own.
+
+## The tests
+
+`cargo test` ran one binary after another, on a quarter as many threads as cores. nextest schedules all binaries together, by weight.
+The tests in real time add up to about 6,500 s, mostly of waiting. The simulator's need only CPU. So they now run side by side, the latter under
+`SCHED_IDLE`, with the lints and the models.
+
+- A search for a planted bug started a seed on each core, even if the first one found the bug. It now gets eight threads.
+- nextest runs each test as a process. The planted histories of the promise check shared one recording in a `static`, and now share a folder.
