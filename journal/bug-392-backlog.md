@@ -57,3 +57,19 @@ The changes were not built one by one. These figures from `perf` each belong mos
 - At first the one task waited in the queue of a [rush](rush.md) as a whole, with its queries and pings. A clerk that joins a rush now gets a task of its own again.
 - At first a voter parsed the start of every block to see whether it was light. The cost was already known.
 - A voter still walks through a registrar's updates that came by gossip, if one that it passed on itself is behind them. That registrar's share bounds this.
+
+## With far too few cores, some things got worse
+
+Seven sites on the same six shared cores were offered 15,000 updates a second for 8 s by 100 registrars, which is about ten times what they saved.
+These are all five pairs of runs. No answer was wrong, and no saved update was missing.
+
+| | Before | After |
+|---|---|---|
+| Saved in all, thousands | 9.9, 17.6, 21.6, 17.3, 16.9 | 7.5, 13.3, 18.1, 20.9, 13.4 |
+| Queries for absent names that were refused, % | 3.0, 0.5, 6.5, 0, 0.5 | 12.7, 7.9, 4.4, 6.2, 3.4 |
+| The median time of such queries, ms | 34, 45, 39, 24, 68 | 81, 80, 93, 111, 68 |
+| A small registrar's slowest update, s | 10 (not saved), 8.7, 9.8, 8.4, 7.2 | 7.6, 5.7, 6.8, 4.9, 6.5 |
+| Until updates took their usual time again, s | 11.4, 10.4, 8.4, 11.0, 10.9 | 12.0, 9.3, 9.1, 8.1, 8.9 |
+
+The cause has not been found. One guess is that the clients' threads used to wait for the pool's lock, and now take those cycles from execution and signing.
+If so, the cure is a limit on their share of the CPU while they turn updates away. The aim of 3 s for recovery is missed. The load's senders go on trying for 10 s.
