@@ -179,6 +179,10 @@ impl Standby {
                     Some(version) => _ = self.follower.adopt(&version),
                     None => unfinished = Some(tries),
                 }
+            } else {
+                // It may give stale answers from the moment that it hears of a seal.
+                ctx.sleep(node.timing.renewal / 2).await;
+                continue;
             }
             ctx.sleep(2 * node.timing.retry).await;
         }

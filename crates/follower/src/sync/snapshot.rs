@@ -181,8 +181,27 @@ impl Fetcher {
         let enough = |offers: &[Offer<E>]| {
             (self.is_impatient || offers.len() > faults) && newer(offers) >= needed
         };
-        // Nothing else can help now, so this waits even for a network far slower than its setting.
-        let mut offers = survey_until(ctx, transfers, part_limit(transfers), enough).await;
+        // A peer passes a seal on before it has fetched the version, so its first offer may be too old.
+        let ask_again = async {
+            if !self.is_impatient {
+                return std::future::pending().await;
+            }
+            let timing = transfers.node.timing;
+            let mut asked_at = ctx.current();
+            loop {
+                ctx.sleep_until(asked_at + 2 * timing.retry).await;
+                asked_at = ctx.current();
+                let offers = survey_until(ctx, transfers, timing.exchange, enough).await;
+                if enough(&offers) {
+                    return offers;
+                }
+            }
+        };
+        let mut offers = select! {
+            // Nothing else can help now, so this waits even for a network far slower than its setting.
+            offers = survey_until(ctx, transfers, part_limit(transfers), enough) => offers,
+            offers = ask_again => offers,
+        };
         loop {
             match self.take_turn(ctx, transfers, height, offers, tries, &checkpoint).await {
                 Ok(version) => return version,

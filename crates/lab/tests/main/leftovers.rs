@@ -41,7 +41,10 @@ fn known_bug_371_sites_that_stay_cut_off_after_a_founding_refuse() {
 
 #[test]
 fn a_survivor_that_has_not_settled_refuses_just_what_another_has_sealed() {
-    expect_no_violation(rescue::survivors_that_are_behind);
+    // In about one seed of three, a survivor passes the seal on before it has the version.
+    for seed in 0..8 {
+        assert_eq!(rescue::survivors_that_are_behind(seed).violation, None, "seed {seed}");
+    }
 }
 
 #[test]
