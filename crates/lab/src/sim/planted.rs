@@ -10,7 +10,7 @@ use super::{
 use crate::hostile::FORGED_LABEL;
 use bytes::Bytes;
 use clap::ValueEnum;
-use septet_ledger::Block;
+use septet_ledger::{Block, Site};
 use septet_replica::Inside;
 use septet_server::{Denials, Outage, Served, View};
 use septet_warden::machine::{Event, Exit, Report};
@@ -59,11 +59,18 @@ pub enum Bug {
     SureSerial,
     /// Sites that doubt their serial all put their newest SOA into denials
     SharedSoa,
+    /// While it doubts its serial, site 7 puts an older SOA into denials, however few sites are absent
+    EagerSoa,
     /// A site refuses in an outage too
     DarkOutage,
 }
 
 impl Bug {
+    /// Two sites with one older SOA would be caught for sharing it, and not for their haste.
+    pub(super) fn is_at(self, site: Site) -> bool {
+        self != Self::EagerSoa || site == 7
+    }
+
     /// What a warden with this bug does about `event`, besides what the real one does.
     pub(super) fn mislead(self, event: Event, warden: &Warden) -> Vec<Chore> {
         let active = warden.incarnation().number;
@@ -137,8 +144,8 @@ impl Bug {
         }
     }
 
-    /// The view of a replica that has this bug.
-    pub(super) fn spoil(self, view: View) -> View {
+    /// The view of a replica that has this bug. It keeps `first_soa` from one view to the next.
+    pub(super) fn spoil(self, view: View, first_soa: &mut Option<SignedSerial>) -> View {
         match (self, &view.exposed) {
             (Self::NoFence, Some(exposed)) => View {
                 fenced: exposed.height(),
@@ -162,6 +169,11 @@ impl Bug {
                 View { outage: view.outage.map(|it| Outage { is_serial_sure: true, ..it }), ..view }
             }
             (Self::SharedSoa, _) => View { outage: view.outage.map(with_newest_soa), ..view },
+            (Self::EagerSoa, Some(exposed)) => {
+                let denials =
+                    Denials::WithOlderSoa(*first_soa.get_or_insert_with(|| soa_of(exposed)));
+                View { outage: view.outage.map(|it| Outage { denials, ..it }), ..view }
+            }
             (Self::DarkOutage, _) => View { outage: None, ..view },
             _ => view,
         }
@@ -170,10 +182,14 @@ impl Bug {
 
 fn with_newest_soa(mut outage: Outage) -> Outage {
     if let Denials::WithOlderSoa(soa) = &mut outage.denials {
-        let mut leaves = outage.version.snapshot.trie().iter();
-        *soa = leaves.find_map(|(_, leaf)| SignedSerial::of(leaf)).expect("a zone has an SOA");
+        *soa = soa_of(&outage.version);
     }
     outage
+}
+
+fn soa_of(version: &Served) -> SignedSerial {
+    let mut leaves = version.snapshot.trie().iter();
+    leaves.find_map(|(_, leaf)| SignedSerial::of(leaf)).expect("a zone has an SOA")
 }
 
 fn with_spoiled_leaf(served: &Served) -> Arc<Served> {

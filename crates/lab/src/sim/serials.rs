@@ -5,6 +5,8 @@ use super::{
     check::Promise,
     clients,
     faults::{Blow, take_over},
+    machine::{HARMLESS_SKEW_MS, USUAL_FLUSH},
+    planted::Bug,
     tap::Tap,
     workload::Question,
     world::World,
@@ -266,8 +268,32 @@ pub fn restart_of_all(seed: u64) -> Outcome {
     super::play_at(Some(Delays::uniform(DELAY)), seed, plot, None, None)
 }
 
+/// Three sites cannot sign, and `absent` of them lose their power. The other faults make no site absent:
+/// site 5 has a slow disk, site 6 a wrong clock, and site 7 has just restarted.
+pub fn beside_lesser_faults(absent: u64, bug: Option<Bug>) -> Outcome {
+    async fn tell(world: &World) -> Result<(), Violation> {
+        come_of_age(world).await?;
+        // The sites' first start must no longer count as a fault.
+        world.time.sleep(SETTLING).await;
+        world.warden(7).kill(true, world.time.now());
+        clients::wait_until_all_is_well(world).await?;
+        clients::wait_until_all_is_well(world).await?;
+        world.warden(5).machine.condition.lock().flush = USUAL_FLUSH.end..2 * USUAL_FLUSH.end;
+        world.warden(6).machine.condition.lock().skew_ms = HARMLESS_SKEW_MS + 1;
+        expect_soas(world, &[7], &[7]).await?;
+        stop_signing(world, &[1, 2, 3], 0);
+        let (mut blow, end) =
+            (Blow { world, dice: dice(world.seed, b'h', 3) }, world.time.now() + 2 * SETTLING);
+        world.time.sleep(10 * STEP).await;
+        (1..=world.seed as Site).for_each(|site| blow.cut_power(site, end));
+        world.time.sleep(SETTLING * 5 / 8).await;
+        expect_soas(world, &[7], &[]).await
+    }
+    super::play(absent, Plot::Story(|world| Box::pin(tell(world))), bug, None)
+}
+
 /// Waits until the zone has had a serial for each site.
-async fn come_of_age(world: &World) -> Result<(), Violation> {
+pub(super) async fn come_of_age(world: &World) -> Result<(), Violation> {
     for _ in world.sites() {
         clients::wait_until_all_is_well(world).await?;
     }
@@ -289,14 +315,7 @@ async fn lose_at_once(
     clients::wait_until_all_is_well(world).await?;
     let sites = Vec::from_iter(world.sites());
     let (lost, left) = sites.split_at(count);
-    for site in lost {
-        // The checkers cannot see that its messages are lost, and would count it as correct.
-        world.checkers.borrow_mut().live.disturb(&[*site]);
-        let is_late = move |it: SigningMessage| it.batch.part >= part;
-        tap(world, *site).lose(Some(Arc::new(move |lane, _, bytes: &[u8]| {
-            lane == Lane::Signing && borsh::from_slice(bytes).is_ok_and(is_late)
-        })));
-    }
+    stop_signing(world, lost, part);
     world.time.sleep(Duration::from_millis(1_500)).await;
     let (mut blow, end) =
         (Blow { world, dice: dice(world.seed, b'h', 1) }, world.time.now() + 2 * SETTLING);
@@ -304,6 +323,18 @@ async fn lose_at_once(
     then(world);
     world.time.sleep(SETTLING).await;
     expect_soas(world, left, left).await
+}
+
+/// `sites` get no batch out from `part` on.
+fn stop_signing(world: &World, sites: &[Site], part: u32) {
+    for site in sites {
+        // The checkers cannot see that its messages are lost, and would count it as correct.
+        world.checkers.borrow_mut().live.disturb(&[*site]);
+        let is_late = move |it: SigningMessage| it.batch.part >= part;
+        tap(world, *site).lose(Some(Arc::new(move |lane, _, bytes: &[u8]| {
+            lane == Lane::Signing && borsh::from_slice(bytes).is_ok_and(is_late)
+        })));
+    }
 }
 
 fn tap(world: &World, site: Site) -> Arc<Tap> {
@@ -318,7 +349,7 @@ async fn expect_soas(world: &World, sites: &[Site], sure: &[Site]) -> Result<(),
     Ok(())
 }
 
-async fn expect_soa(
+pub(super) async fn expect_soa(
     world: &World,
     site: Site,
     number: u32,

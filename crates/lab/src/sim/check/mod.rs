@@ -215,7 +215,7 @@ impl Checkers {
         }
         for site in world.sites() {
             let is_healthy = live::is_correct(site, world);
-            self.rising.look_at(site, is_healthy, world);
+            self.rising.look_at(site, world);
             let warden = world.warden(site);
             Promise::Saved.at(site, self.deletions.look_at(&warden, world))?;
             Promise::Secret.at(site, self.deletions.expect_erasure(&warden, is_healthy))?;

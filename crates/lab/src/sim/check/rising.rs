@@ -38,10 +38,15 @@ impl Rising {
     }
 
     /// Notes the faults of `site` and of its links, as the simulator has caused them.
-    pub fn look_at(&mut self, site: Site, is_correct: bool, world: &World) {
+    pub fn look_at(&mut self, site: Site, world: &World) {
         let now = world.time.now();
         let is_well = |from, to| world.network.link(from, to, |link| link.is_well(now));
-        let misses = |by: &Site| !(is_correct && is_well(*by, site) && is_well(site, *by));
+        let is_mute = may_be_mute(site, world);
+        let misses = |by: &Site| match *by == site {
+            // A site that has lost data gives no pledge, not even to itself. A restart loses none.
+            true => world.warden(site).is_damaged(),
+            false => is_mute || !is_well(*by, site) || !is_well(site, *by),
+        };
         self.missed_at.extend(world.sites().filter(misses).map(|by| ((by, site), now)));
     }
 
@@ -66,6 +71,15 @@ impl Rising {
         self.matched = self.matched.max(serial);
         Ok(())
     }
+}
+
+/// Whether `site` has a fault that can keep it from answering a question for a pledge. A wrong clock
+/// and a slow disk cannot.
+fn may_be_mute(site: Site, world: &World) -> bool {
+    let warden = world.warden(site);
+    let serves = warden.replica().is_some_and(|it| it.is_honest() && it.has_served.get());
+    let has_lost_votes = warden.incarnation().has_lost_votes.get() || warden.has_lost_its_voter();
+    !serves || has_lost_votes || warden.lacks_its_candidate() || !warden.machine.works()
 }
 
 #[cfg(test)]

@@ -167,11 +167,14 @@ impl Machine {
 
     /// Whether it is awake, and its disk neither slow, full nor failing.
     pub fn is_well(&self) -> bool {
+        self.works() && self.condition.lock().flush == USUAL_FLUSH
+    }
+
+    /// Whether it is awake, and its disk neither full nor failing.
+    pub fn works(&self) -> bool {
         let is_awake = self.paused_until().is_none();
-        let Condition { flush, full_until, failing_until, crash, .. } = &*self.condition.lock();
-        let disk_is_well =
-            *flush == USUAL_FLUSH && *full_until.max(failing_until) <= self.time.now();
-        is_awake && disk_is_well && crash.is_none()
+        let Condition { full_until, failing_until, crash, .. } = &*self.condition.lock();
+        is_awake && *full_until.max(failing_until) <= self.time.now() && crash.is_none()
     }
 
     pub fn wall_clock(&self) -> SystemTime {
