@@ -21,10 +21,30 @@ BIND and PowerDNS Recursor ask each server once, and fail the lookup when all ha
 A site that was cut off used to hold a query for only 300 ms, which was meant for the busy seconds after an outage. It now holds it for the full 500 ms, until it has served in the outage.
 [docs/serving.md](../docs/serving.md#the-first-seconds-of-an-outage) has the figures. With four sites left and closed ports, `9c93cd50` failed 147 of 250 lookups with each of the two, many of them for [bug 176](bug-176-denials-without-soa.md). The longer wait was not measured by itself.
 
-**The aim of under 2% is missed where the lost sites' ports are closed and sites are 25 ms apart.** Four waits come to 2.1 s, and three to 1.6 s. These were not built:
+## Asking sooner
+
+At 25 ms, four waits come to 2.1 s, and three to 1.6 s. With closed ports, BIND and PowerDNS Recursor still failed 1.6 to 3.2% of lookups with four sites left, and 14% with three.
+A probe showed that the lease ran out 0.12 s after the kill, and the first answer came after 2.30 to 2.34 s. The first question for a pledge had waited for five renewals in vain.
+
+A site now asks as soon as its lease has run out and more than f sites have missed a renewal. The first answer came after 2.12 to 2.15 s, in the same binary. No rule changes: a site is still absent only after 2 s of questions.
+Only the silent sites are asked so early, since the others would say that they still vouch. The site gives its own pledge no sooner, since a pledge holds releases back.
+It also wakes exactly when the lease runs out and when a site becomes absent. That alone changed no count in the simulator.
+
+**A mistake on the way.** At first each site was asked from when it fell silent. One was then absent a moment before the others, which began the outage with too few absent for [an older SOA](older-soas.md).
+PowerDNS Recursor failed up to 45 of 250 lookups. Beginning with three together was not enough. So an outage now waits, for at most two leases, while more than f sites are about to be absent.
+`a_lookup_that_tries_each_of_four_survivors_once_outlasts_their_refusals` fails without that, and without the early questions.
+
+**The aim of under 2% is missed with three sites left.** They fail about 9%. With four it is only just met, and not in every run. These were not built:
 
 | Option | Against it |
 |---|---|
 | Hold for 750 ms | It breaks the promise of 500 ms, and the waiting room holds 0.9 s of full load |
-| Send the resolver to TCP after the wait, to wait again | The same, in disguise |
-| Count a site's absence from its last renewal of a lease, not from the first question for a pledge | It would gain 160 ms, which is enough for four survivors. It changes the rule that keeps two hostile sites from feigning an outage, so it needs the models first |
+| Send the resolver to TCP after the wait, or drop the query | The same, in disguise |
+| Find sites absent after 1.5 s | A shorter stall would let two hostile sites feign an outage |
+
+## Unbound and Knot Resolver
+
+Knot Resolver seemed to fail up to 26% of lookups at 25 ms, and 69% on the map. That was the example's fault. The resolver turns to TCP after two timeouts, and the example relayed only UDP. With TCP it gave no SERVFAIL in any run.
+
+Unbound resolves the names, but drops its reply to a client that has waited for 1.9 s (`discard-timeout`). With that set to 0, 2 or 3 of 250 lookups were late, against 25 to 86.
+The refusals last for over 2 s and Unbound backs off meanwhile, so no site can prevent that. `9c93cd50` had 46 to 52 late with four sites left, and the median is now about 57. The longer wait is the likely cause, and was not tested alone.

@@ -47,6 +47,11 @@ With the rule switched off, all of them fail but the one in which a stand-in onl
 A site that is cut off from all that know cannot tell this from an outage. An update that was saved and never sealed has no seal to prove it, so a survivor that lacks its block denies it until it settles.
 Survivors could exchange blocks and certificates too, which was not built. Nothing that a site has heard outlasts its restart. A site with a token may call only its own cluster's peer ports.
 
+## A seal that outruns its version
+
+A survivor passes a seal on before it has fetched the version. One that asked it for the version at that moment got an old offer, and then waited 5.4 s for the silent sites, giving stale answers.
+`survivors_that_are_behind` took about 6 s in three seeds of eight, but its test ran only two. The survey is now repeated meanwhile, and a standby looks for a later seal every 25 ms, in place of 250. The test runs eight seeds.
+
 ## Attempts to break it
 
 A review by a model that had not written it found [four bugs, which are fixed](bug-420-replayed-and-unheard-seals.md). That entry also lists the attempts that failed.

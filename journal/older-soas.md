@@ -45,6 +45,18 @@ A resolver then asks the next site, whereas PowerDNS Recursor takes a denial wit
 At first a site counted as serving once it had a lease. But on real sites under load the first lease comes about half a second before the log moves. In three restarts, 160 to 222 denials still lacked their SOA, against 1,568 at `9c93cd50`.
 So it counts as serving only once it has vouched for its answers.
 
+A first measurement of that showed 13 to 53% of referrals refused, and looked like a regression. It had compared a `quick` build with a release build, on cores that other tests were using.
+Each run below restarts all seven sites three times in 21 s, at 200 updates a second and 25 ms, on four cores of a busy machine.
+
+| Build | Runs | From the start to a lease, median site | Referrals refused | Denials refused | Denials without an SOA |
+|---|--:|--:|--:|--:|--:|
+| `9c93cd50`, release | 3 | 0.9 to 3.0 s | 3 to 15% | 2 to 14% | 10 to 12% |
+| Serving from the first lease, release | 3 | 0.8 to 1.3 s | 4 to 5% | 9 to 12% | 2 to 3% |
+| Serving once it has vouched, `quick` | 1 | 0.9 to 1.0 s | 4% | 11% | 0 |
+| The same, beside other tests | 1 | 1.4 to 3.1 s | 12% | 28% | 0 |
+
+So sites return no later. The denials that went without an SOA now wait, and some of them are refused.
+
 ## The guard
 
 A guard is one voice, and its serial must never fall. The first plan was to attach the newest SOA that it had passed on, kept in a file that counts within one boot. But a guard that has given only referrals, or is new, has passed on none.
@@ -53,7 +65,8 @@ which a power cut can spoil. So a file names the boot in which the floor was las
 
 ## The simulator's check
 
-It required that no honest site give a serial below one that any had given. It now excepts a marked denial, if the simulator itself has made more than f sites faulty or unreachable for that site within 5 s.
+It required that no honest site give a serial below one that any had given. It now excepts a marked denial, if the simulator itself has made more than f sites mute or unreachable for that site within 5 s.
+A wrong clock, a slow disk and the site's own restart do not count. It counts itself only if its data was damaged, since it then has no pledge of its own. The planted bug `EagerSoa` is caught beside those three lesser faults.
 The exception holds for one site for each serial: a second is judged as before, so one hostile site is always assumed to repeat them.
 
 ## Cost
