@@ -32,7 +32,10 @@ It also wakes exactly when the lease runs out and when a site becomes absent. Th
 
 **A mistake on the way.** At first each site was asked from when it fell silent. One was then absent a moment before the others, which began the outage with too few absent for [an older SOA](older-soas.md).
 PowerDNS Recursor failed up to 45 of 250 lookups. Beginning with three together was not enough. So an outage now waits, for at most two leases, while more than f sites are about to be absent.
-`a_lookup_that_tries_each_of_four_survivors_once_outlasts_their_refusals` fails without that, and without the early questions.
+That cause was inferred, and no test shows the need for this wait. On the map PowerDNS Recursor failed 26 lookups in the run before it, and none in two runs with it.
+
+In the simulator's scene `first_lookups`, 33 of 450 lookups in the first second failed without the early questions, and 2 with them. Its test first asked for none, and now for under 2%.
+Its partitions first left some survivors in reach of all sites. One such seed gave a denial no SOA, probably for that reason. They now cut every link.
 
 **The aim of under 2% is missed with three sites left.** They fail about 9%. With four it is only just met, and not in every run. These were not built:
 
@@ -44,7 +47,7 @@ PowerDNS Recursor failed up to 45 of 250 lookups. Beginning with three together 
 
 ## Unbound and Knot Resolver
 
-Knot Resolver seemed to fail up to 26% of lookups at 25 ms, and 69% on the map. That was the example's fault. The resolver turns to TCP after two timeouts, and the example relayed only UDP. With TCP it gave no SERVFAIL in any run.
+Knot Resolver seemed to fail up to 26% of lookups at 25 ms, and 69% on the map. That was the example's fault. The resolver turns to TCP after two timeouts, and the example relayed only UDP. With TCP it gave at most 4 SERVFAILs in a run.
 
 Unbound resolves the names, but drops its reply to a client that has waited for 1.9 s (`discard-timeout`). With that set to 0, 2 or 3 of 250 lookups were late, against 25 to 86.
 The refusals last for over 2 s and Unbound backs off meanwhile, so no site can prevent that. `9c93cd50` had 46 to 52 late with four sites left, and the median is now about 57. The longer wait is the likely cause, and was not tested alone.

@@ -58,7 +58,13 @@ async fn look_up_at_first(world: &World) -> Result<(), Violation> {
     let sent = world.progress.sent[0].get();
     world.wait_for("an update", || world.progress.sent[0].get() > sent).await?;
     world.time.sleep(4 * ASK_AGAIN).await;
-    let (survivors, _) = &begin(world);
+    let (survivors, end) = &begin(world);
+    // A drawn partition may leave a survivor in reach of all, and then no site is absent for that one.
+    for victim in VICTIMS.into_iter().filter(|_| world.seed % 3 == 2) {
+        for (from, to) in survivors.iter().flat_map(|it| [(*it, victim), (victim, *it)]) {
+            world.network.link(from, to, |link| link.cut_until = *end);
+        }
+    }
     let look_up = |number| async move {
         world.time.sleep(ASK_AGAIN * number).await;
         for site in survivors.iter().cycle().skip(number as usize).take(survivors.len()) {
