@@ -51,3 +51,6 @@ Knot Resolver seemed to fail up to 26% of lookups at 25 ms, and 69% on the map. 
 
 Unbound resolves the names, but drops its reply to a client that has waited for 1.9 s (`discard-timeout`). With that set to 0, 2 or 3 of 250 lookups were late, against 25 to 86.
 The refusals last for over 2 s and Unbound backs off meanwhile, so no site can prevent that. `9c93cd50` had 46 to 52 late with four sites left, and the median is now about 57. The longer wait is the likely cause, and was not tested alone.
+
+**Not explained.** With four sites silent, PowerDNS Recursor was late for 38, 50 and 0 of 250 lookups with the early questions, and for none in three runs without. Only the last of the three had the wait for absences.
+Knot Resolver was late for 2 to 38 there, against 3 to 15. The table in the manual mixes runs from just before and after that wait was added.
