@@ -108,6 +108,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [stalled-seeds](stalled-seeds.md): nine stalls in which the simulator had ruined one site too many.
 - [hostile-replicas](hostile-replicas.md), [simulation](simulation.md) and [fuzzing](fuzzing.md): what each found.
 - [layout](layout.md): three crates in place of one shared struct, and how fingerprints showed that nothing changed.
+- [build-time](build-time.md): where the time of a build and of `./test` went.
 - [rough-seeds](rough-seeds.md): simulated runs with loss, long delays, orders and floods.
 - [narrowed-promises](narrowed-promises.md): which promises the documents had narrowed, and which of those are restored.
 - [promise-check-earlier](promise-check-earlier.md): an early check of the promises.

@@ -35,3 +35,4 @@ The tests in real time add up to about 6,500 s, mostly of waiting. The simulator
 
 - A search for a planted bug started a seed on each core, even if the first one found the bug. It now gets eight threads.
 - nextest runs each test as a process. The planted histories of the promise check shared one recording in a `static`, and now share a folder.
+- The promise check and the command's tests both took ports from 6000 up, which did no harm while their binaries ran in turn. The first joint run failed on it, and the check now takes lower ones.

@@ -164,7 +164,7 @@ fn record_during<T>(options: &record::Options, work: impl FnOnce() -> T) -> Resu
 /// Below the ports that the kernel hands out to clients, and those that other tests use.
 fn free_ports() -> Result<u16> {
     let in_use = |port| TcpStream::connect(("127.0.0.1", port)).is_ok();
-    let candidates = (0..20).map(|step| 6000 + 128 * ((std::process::id() + step) % 20) as u16);
+    let candidates = (0..20).map(|step| 2100 + 128 * ((std::process::id() + step) % 20) as u16);
     let mut free = candidates.filter(|&first| !(first..=first + GUARD_PORT_OFFSET).any(in_use));
     free.next().context("found no free ports: give --port")
 }
