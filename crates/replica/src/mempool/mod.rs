@@ -6,6 +6,7 @@ mod admission;
 mod content;
 mod fairness;
 mod gossip;
+mod gossiped;
 mod held;
 mod load;
 mod pool;

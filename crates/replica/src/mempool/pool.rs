@@ -3,7 +3,7 @@
 use super::{
     Fingerprint,
     fairness::FairQueue,
-    gossip::Gossiped,
+    gossiped::Gossiped,
     load::Load,
     response::{Answer, Reply, Unknown, has_lost_key, judge_verified},
     window::Window,
