@@ -63,3 +63,9 @@ what the snapshots leave out. So `site check` warns of a site without one, and t
 
 Up to ten lines a second on the pipe to the warden, and five flushes a second on the witness's volume. A replica reads its vote journal once more at its start.
 A hung volume delays the start of a warden by 3 s, or 6 s at most.
+
+## A test that raced with the witness
+
+`three_survivors_renew_the_signatures_and_found_the_cluster_again` feigns slow stores by cutting the survivors' journals back. It failed once,
+because a witness had noted the flushed version in the meantime, and `rescue withdraw` rightly refused the folder. A store that was really slow
+would have told its witness nothing, so the test now takes the witnesses back to the same moment. Its assertions and limits are unchanged.

@@ -89,11 +89,18 @@ fn disaster(cluster: &mut Cluster) -> (u64, u32) {
         let incarnations = data.into_iter().flat_map(|data| fs::read_dir(data).unwrap().flatten());
         incarnations.flat_map(|it| fs::read_dir(it.path().join("steps")).unwrap().flatten())
     };
+    // A witness hears only of what a store has flushed, so it would not know of that update either.
+    let witnesses = fs::read_dir(cluster.dir().join("witnesses")).unwrap().flatten();
+    let witnesses: Vec<_> =
+        witnesses.filter_map(|file| Some((file.path(), fs::read(file.path()).ok()?))).collect();
     let sizes: Vec<_> =
         stores().map(|file| (file.path(), file.metadata().unwrap().len())).collect();
     cluster.save("r1", &add("last"));
     let shown = standing(cluster.dns_address(1)).unwrap();
     cluster.kill_all();
+    for (file, content) in witnesses {
+        fs::write(file, content).unwrap();
+    }
     for (file, size) in sizes {
         fs::File::options().write(true).open(file).unwrap().set_len(size).unwrap();
     }
