@@ -9,7 +9,7 @@ and only the tests in which those differ were read. The shared helpers of those 
 | Change | Objection | Outcome |
 |---|---|---|
 | Both `known_bug_366_` tests gave way to `a_second_founding_begins_above_any_serial_that_is_named` | The successor is handed the serial. Dealers that missed the first founding, and name nothing, still let it fall. | The first test is back, with a row in the limits. |
-| The simulator's check of serials excepts a marked denial while more than f sites are absent | A site that had just restarted counted itself as absent, and a wrong clock or a slow disk counted too. No planted bug showed that this clause can fire. | Open. |
+| The simulator's check of serials excepts a marked denial while more than f sites are absent | A site that had just restarted counted itself as absent, and a wrong clock or a slow disk counted too. No planted bug showed that this clause can fire. | Both are mended: only a site that may be mute counts, and `EagerSoa` is planted. |
 
 ## As strict as before, or as the new promise
 
@@ -34,3 +34,5 @@ and only the tests in which those differ were read. The shared helpers of those 
 | `./test` uses nextest | The two filters are each other's negation. Doc tests, models and lints still run and set the exit status. |
 | Some cluster tests get two cores in place of four | Their limits are unchanged. |
 | `sources_that_drip_…` and others send the new greeting | Nothing else in them changed. |
+| `a_lost_disk_is_a_fault_…` loses the witness with the disk | The assertions are the same, and the scene needs the number to be used again. |
+| `under_two_percent_of_lookups_fail_…` | It is new. Its limit was raised from none to 2% before it landed, which is the target that was set for bug 120. |

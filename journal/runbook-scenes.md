@@ -33,11 +33,14 @@ What was wrong in the check itself, and was changed after a run had failed for i
 | 5001 to 5004, 5007, 5009 | At 9c93cd50 the scenes show bugs 370, 371, 372, 373, 366 and 380. Survivors were then stopped before they withdrew, as that runbook said. | Fixed, 373 with witnesses. |
 | 5013, 5015 | Bug 371 also strikes the sites of an abandoned founding, and beside new sites at the survivors' ports. | Fixed. |
 | 5029 | Three rebooted sites without witnesses refused beside four restored ones, although all seven ran. 9c93cd50 served. | Fixed. They still refuse while only one to three of the restored sites are back. |
-| 5044 | Four restored sites without witnesses served the survivors' sealed version, which lacked an update that was saved and not sealed. | Fixed as bug 427. The moment of the loss decides whether a run meets this case, so the same seed need not. |
+| 5044 | Four restored sites without witnesses served the survivors' sealed version, which lacked an update that was saved and not sealed. | Fixed as bug 427. The moment of the loss decides whether a run meets this case. Six runs at ce5b4e1e passed, and in four of them the restored sites refused all. |
 | 5022 | Two restored sites without witnesses, beside two that had been off, give stale answers. | [A limit](../docs/witness.md#what-it-changes). |
-| 5061, 5069 | Denials have no SOA at four lost sites that return during a rescue, and while seven sites run without a quorum. | The second is documented. The first was not diagnosed. |
+| 5061, 5069 | Denials have no SOA once four lost sites have returned during a rescue, and while seven sites run without a quorum. | The first did not show after the fix of bug 428 (5086). The second is documented. |
 | 5034, 5064 | Beside two hostile sites, answers were marked 5 to 7 s after an outage had ended, where 5 s are allowed. The recorder itself stood still for up to 0.3 and 1 s. | Not diagnosed. It resembles [bug 124](bug-124-late-answers-when-an-outage-ends.md). |
 | 5006 | At 9c93cd50, 18 late answers after failed writes, while the recorder stood still for up to 1.2 s. | Not diagnosed. |
+| 5090 | One answer was 18 ms late, 3 s after an outage had ended. | Not diagnosed. |
+| 5091 | Twelve refusals, 2 to 3 s after four disks had filled, of names that no update under way explains. | Not diagnosed. |
+| 5092 | **The last run failed a check of safety.** Five sites had been paused for 27 s. From 5.1 s after they woke, where 5 s are allowed, five marked denials still had an older SOA, while updates were being saved again. No three agreed, and no name was stale. There were also 88 marks and 11 gaps. The logs show that links were still silent then. | Open, and not diagnosed. Runs 5034 and 5090 also failed just after long pauses. It was not compared with 9c93cd50. |
 | 5065 | The map was judged by the limits for 25 ms, so only its safety counts. | |
 
 `stampede`, of [the other check](../experiments/promise-check/README.md), needs ten cores, and kept these six 95% busy. It found no wrong answer or verdict.
@@ -46,7 +49,7 @@ At 9c93cd50, 41% of 92,419 attempts were late, and at 0682f383, 68% of 115,243 (
 ## Every run
 
 All ran on six cores, two or three at a time unless the table says "alone", while builds and tests kept the machine's other cores and its disk busy.
-So only the runs that were alone say much about time. Scenes keep the sites on a tmpfs. Three runs that were started on a wrong build were ended after some seconds, and are not listed.
+So only the runs that were alone say much about time. The whole test suite ran beside the last. Scenes keep the sites on a tmpfs. Three runs that were started on a wrong build were ended after some seconds, and are not listed.
 
 | Commit | Seed | Options | Saved | Violations |
 |---|--:|---|--:|---|
@@ -117,3 +120,15 @@ So only the runs that were alone say much about time. Scenes keep the sites on a
 | ce5b4e1e | 5083 | `--scene rescue --absence restored --after last-withdrawal --count 4 --updates 100` | 725 | none |
 | ce5b4e1e | 5084 | `--scene rescue --absence restored --after settle --count 4 --updates 100` | 604 | none |
 | ce5b4e1e | 5082 | `--scene rescue --absence restored --after second-withdrawal --count 4 --updates 100` | 907 | none |
+| ce5b4e1e | 5090 | `--guard --hostile 6=bad-shares,torsion --hostile 7=one-position,uncommitted -- --refresh 40s --delay-ms 25`, alone | 4,211 | late answers 1 |
+| ce5b4e1e | 5091 | `--guard --disasters`, alone | 6,483 | other safety 12 |
+| 3fd3900b | 5087 | `--scene restore --count 3 --after outage --witnesses --guard` | 725 | none |
+| 3fd3900b | 5085 | `--scene upgrade --old-binaries OLD --guard --updates 100 --witnesses` | 2,133 | none |
+| 3fd3900b | 5086 | `--scene rescue --absence lost --after settle --count 4 --guard --updates 100` | 511 | none |
+| 3fd3900b | 5076 | `--scene restore --count 1 --after outage` | 798 | none |
+| 3fd3900b | 5088 | `--scene second-founding --absence lost --after erase --witnesses` | 772 | none |
+| 3fd3900b | 5089 | `--scene reboot --after outage` | 693 | none |
+| 3fd3900b | 5078 | `--scene rescue --absence paused --after first-withdrawal --count 4` | 646 | none |
+| 3fd3900b | 5079 | `--scene rescue --absence lost --after deal --count 3 --witnesses` | 611 | none |
+| 3fd3900b | 5077 | `--scene rescue-in-place --absence lost --after join --guard` | 715 | none |
+| 7eed6bd1 | 5092 | `--guard -- --refresh 40s --delay-ms 25`, alone | 5,475 | stale 5; older serial 5; late answers 11; marks 88 |
