@@ -54,3 +54,9 @@ The refusals last for over 2 s and Unbound backs off meanwhile, so no site can p
 
 **Not explained.** With four sites silent, PowerDNS Recursor was late for 38, 50 and 0 of 250 lookups with the early questions, and for none in three runs without. Only the last of the three had the wait for absences.
 Knot Resolver was late for 2 to 38 there, against 3 to 15. The table in the manual mixes runs from just before and after that wait was added.
+
+## Asking early is taken back
+
+With commit `310ed131`, which asks the silent sites as soon as the lease runs out, the simulator's test
+`known_bug_22_with_one_percent_loss_a_light_load_is_saved_in_time` failed. It had passed just before. The cause was not found, so the change
+and its test were reverted, and the fault test is as it was. The figures above that include the change are not those of the product.
