@@ -58,5 +58,6 @@ Knot Resolver was late for 2 to 38 there, against 3 to 15. The table in the manu
 ## Asking early is taken back
 
 With commit `310ed131`, which asks the silent sites as soon as the lease runs out, the simulator's test
-`known_bug_22_with_one_percent_loss_a_light_load_is_saved_in_time` failed. It had passed just before. The cause was not found, so the change
-and its test were reverted, and the fault test is as it was. The figures above that include the change are not those of the product.
+`known_bug_22_with_one_percent_loss_a_light_load_is_saved_in_time` failed. It had passed just before, so the change and its test were reverted.
+A replay then showed a harmless cause: under the shifted schedules none of its ten seeds had a late update, and it expects one. The change can return
+once that test has a successor that shows bug 22 reliably. Until then the figures above that include it are not those of the product.

@@ -73,3 +73,19 @@ These are all five pairs of runs. No answer was wrong, and no saved update was m
 
 The cause has not been found. One guess is that the clients' threads used to wait for the pool's lock, and now take those cycles from execution and signing.
 If so, the cure is a limit on their share of the CPU while they turn updates away. The aim of 3 s for recovery is missed. The load's senders go on trying for 10 s.
+
+## On 32 cores
+
+Three alternating runs without IFMA, on new seeds, of `septet-lab bench --size 50000 --registrars 400 --refresh off --qps 1000 --updates N`, for 10 s,
+or 15 s at 3,000. They include the cheaper signing. The host was contended during the first pair. No answer was wrong.
+
+| Offered each second | | `9c93cd50` | `38449058` |
+|--:|---|---|---|
+| 300 | p99, ms | 37, 40, 25 | 40, 30, 39 |
+| 3,000 | p99, ms | 160, 109, 130 | 108, 101, 115 |
+| 3,000 | Replicas' CPU, s | 167, 144, 142 | 122, 112, 132 |
+| 12,000 | Saved each second | 3,714, 5,106, 6,154 | 5,652, 5,869, 8,019 |
+| 30,000 | Saved each second | 4,276, 4,532, 4,673 | 5,586, 5,386, 5,935 |
+
+`septet-lab larkspur --seconds 240` ran once at `38449058`, in that first pair, with its load generator 986 ms late at the p99. All 72,000 updates were saved and no answer
+was wrong, but the p99 was 289 ms, the slowest update took 2,157 ms, and 6.5% of queries were lost. `9c93cd50` was not run beside it.

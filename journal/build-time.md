@@ -36,3 +36,11 @@ The tests in real time add up to about 6,500 s, mostly of waiting. The simulator
 - A search for a planted bug started a seed on each core, even if the first one found the bug. It now gets eight threads.
 - nextest runs each test as a process. The planted histories of the promise check shared one recording in a `static`, and now share a folder.
 - The promise check and the command's tests both took ports from 6000 up, which did no harm while their binaries ran in turn. The first joint run failed on it, and the check now takes lower ones.
+
+## The outcome
+
+On 32 cores that ran nothing else, one clean `cargo build --release` took 1,209 CPU-seconds at `38449058` and 1,724 at `9c93cd50`. That is 30% less, where a
+third was the aim, and it took 301 s on the clock in place of 141. The tests in real time take 505 s. `./test` took 21 minutes from a clean clone on a shared
+machine, 8 of them for the build, so the aim of 12 is missed. Smaller crates would win the clock time back. The quick loop was not timed.
+
+With many short tests side by side, up to 70% of all CPU went to ext4's search for free inodes (`recently_deleted`), as wardens made temporary files.
