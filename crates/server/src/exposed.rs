@@ -6,7 +6,7 @@ use std::thread::Thread;
 use arc_swap::{ArcSwap, Guard};
 use tokio::sync::watch;
 
-use crate::{Served, View};
+use crate::{Demand, Served, View};
 
 /// The view being served. Clones share it. Until one is published, queries get SERVFAIL.
 #[derive(Clone, Default)]
@@ -18,9 +18,21 @@ struct Shared {
     /// Who has waiting queries: tasks for TCP, and threads for UDP.
     tasks: watch::Sender<()>,
     threads: Mutex<Vec<Thread>>,
+    demand: Option<Demand>,
 }
 
 impl Exposed {
+    /// A mirror's, whose views cover queries only on [demand](Self::demand).
+    pub fn on_demand() -> Exposed {
+        Exposed(Arc::new(Shared { demand: Some(Demand::default()), ..Shared::default() }))
+    }
+
+    /// Where queries say that they wait for a view. Only a mirror has this.
+    #[inline]
+    pub fn demand(&self) -> Option<&Demand> {
+        self.0.demand.as_ref()
+    }
+
     /// Every query that arrives after this call is judged by `view`, or by a later one.
     pub fn publish(&self, view: View) {
         self.0.view.store(Arc::new(view));

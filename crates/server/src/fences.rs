@@ -1,7 +1,9 @@
 //! The facts that are about to change.
 
+use std::io;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{Fact, trie::Key};
 
 /// One lookup in this many gets past the filter in vain.
@@ -45,6 +47,20 @@ impl Fences {
         }
         let (word, bit) = place(fact.key(), self.filter.len());
         self.filter[word] & bit != 0 && self.sorted.binary_search(fact).is_ok()
+    }
+}
+
+/// For mirrors.
+impl BorshSerialize for Fences {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (!self.everything).then_some(&*self.sorted).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Fences {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Fences> {
+        let facts = Option::<Vec<Fact>>::deserialize_reader(reader)?;
+        Ok(facts.as_ref().map_or_else(Fences::everything, Fences::of))
     }
 }
 

@@ -7,6 +7,7 @@
 
 mod budget;
 mod counts;
+mod demand;
 mod exposed;
 mod fences;
 mod front;
@@ -42,6 +43,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use crate::counts::{Counts, counts};
+pub use crate::demand::Demand;
 pub use crate::exposed::Exposed;
 pub use crate::fences::Fences;
 use crate::front::Front;

@@ -149,6 +149,12 @@ impl View {
         moves_on || self.gives_up(wait, now)
     }
 
+    /// Whether a query that had `arrived` by then has no lease or pledge left to wait for.
+    #[inline]
+    pub(crate) fn decides(&self, arrived: Duration) -> bool {
+        self.ends(&Wait::new(arrived), arrived)
+    }
+
     /// The length of the reply to a query that gave [`Response::Wait`] and cannot wait.
     pub fn fall_back(
         &self,

@@ -72,7 +72,7 @@ pub struct Outage {
 }
 
 /// How denials are given while the serial is in doubt.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub enum Denials {
     /// With this SOA, which [fits](SignedSerial::fits) the version and which no other site shows.
     WithOlderSoa(SignedSerial),

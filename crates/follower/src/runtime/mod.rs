@@ -36,3 +36,15 @@ pub fn runner(folder: &Path) -> runtime::Runner {
         .with_storage_directory(folder);
     runtime::Runner::new(config)
 }
+
+/// Fails if `exchange` takes longer than `limit`.
+pub async fn within<T>(
+    ctx: &impl Runtime,
+    limit: Duration,
+    exchange: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    commonware_macros::select! {
+        done = exchange => done,
+        _ = ctx.sleep(limit) => anyhow::bail!("it is idle"),
+    }
+}

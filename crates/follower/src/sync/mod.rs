@@ -27,6 +27,7 @@ pub use allowance::Allowance;
 pub use client::Source;
 pub use errands::repeat;
 pub use history::History;
+pub use places::{Place, Places};
 
 pub use transfers::Transfers;
 pub use upcalls::{Bystander, Control, Role};

@@ -16,6 +16,7 @@ pub const MIN_STAY: Duration = Duration::from_secs(1);
 /// Dropping it frees the place. It resolves when another connection has taken that.
 pub type Place = oneshot::Receiver<()>;
 
+/// A bounded number of connections, of which the oldest gives way.
 pub struct Places {
     capacity: usize,
     /// With the time at which each was taken. The oldest comes first.
@@ -23,6 +24,7 @@ pub struct Places {
 }
 
 impl Places {
+    /// All are free.
     pub fn new(capacity: usize) -> Self {
         Self { capacity, taken: VecDeque::new() }
     }

@@ -308,6 +308,7 @@ impl<'a> Connection<'a> {
     }
 
     fn hold(&mut self, incoming: Incoming, wait: Wait, view: &View, now: Duration) {
+        self.service.exposed.demand().inspect(|demand| demand.raise(now));
         let seats = [&self.service.seats, &self.reserve];
         match seats.iter().find_map(|seats| seats.take(incoming, wait, view, ())) {
             Some(query) => self.room.admit(query, view, now),

@@ -2,6 +2,7 @@
 //! ushers for the queries that wait.
 
 mod crew;
+mod held;
 mod pace;
 mod usher;
 
@@ -15,6 +16,7 @@ use std::{io, mem};
 use septet_zone::answer::{Transport, UDP_REPLY_BYTES};
 
 use self::crew::{Crew, Round};
+use self::held::Held;
 use self::pace::{Next, Pace};
 use self::usher::{Door, Usher};
 use crate::front::{Front, Incoming};
@@ -135,6 +137,13 @@ impl Worker {
         let (mut replies, mut waiting) = (vec![[0; UDP_REPLY_BYTES]; BATCH], Vec::new());
         let mut pace = Pace::new(if number == LEAD { self.service.linger } else { Duration::ZERO });
         let (mut doors, mut patience) = (self.doors.iter().cycle(), Duration::ZERO);
+        let mut held = Held::new(self.service.exposed.clone());
+        let mut answer = |inbox: &Inbox, arrived| {
+            self.answer(inbox, arrived, &mut replies, &mut waiting);
+            if !waiting.is_empty() {
+                doors.next().expect("a crew has an usher").pass(&mut waiting);
+            }
+        };
         while !stop.load(Ordering::Relaxed) {
             let failure = round.gather(&mut inbox, mem::take(&mut patience)).err();
             let now = uptime();
@@ -142,10 +151,7 @@ impl Worker {
             if next == Next::Call {
                 crew.call_helper();
             }
-            self.answer(&inbox, now, &mut replies, &mut waiting);
-            if !waiting.is_empty() {
-                doors.next().expect("a crew has an usher").pass(&mut waiting);
-            }
+            held.pass(&mut inbox, now, matches!(next, Next::Read | Next::Call), &mut answer);
             match next {
                 Next::Read | Next::Call => {}
                 Next::Linger(length) => thread::sleep(length),
@@ -158,6 +164,7 @@ impl Worker {
                 thread::sleep(STOP_CHECK);
             }
         }
+        held.reduce_to(0, answer);
     }
 
     /// All of the inbox had arrived by `now`.

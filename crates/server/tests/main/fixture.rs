@@ -88,10 +88,13 @@ impl Fixture {
     }
 
     pub fn with(options: Options, sockets: Sockets) -> Fixture {
+        Fixture::showing(Exposed::default(), options, sockets)
+    }
+
+    pub fn showing(exposed: Exposed, options: Options, sockets: Sockets) -> Fixture {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let address = sockets.udp.first().map(UdpSocket::local_addr);
         let address = address.unwrap_or_else(|| sockets.tcp[0].local_addr()).unwrap();
-        let exposed = Exposed::default();
         let (desk, submitted) = mpsc::channel();
         let _inside = runtime.enter();
         let server = serve_with(options, sockets, exposed.clone(), Arc::new(Desk(desk))).unwrap();

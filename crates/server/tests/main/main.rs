@@ -1,5 +1,6 @@
 //! The server on real sockets. What an answer holds is tested in the zone crate.
 
+mod demand;
 mod denials;
 mod fixture;
 mod forgeries;

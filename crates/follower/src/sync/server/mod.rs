@@ -11,7 +11,7 @@ use super::{
     work::Place,
 };
 use crate::{
-    runtime::{Runtime, Watched},
+    runtime::{Runtime, Watched, within},
     sync::Transfers,
 };
 use anyhow::{Context as _, ensure};
@@ -412,17 +412,6 @@ impl<Out: Sink, In: Stream> Conversation<Out, In> {
             super::send(&mut self.sink, &reply).await?;
         }
         self.receive().await
-    }
-}
-
-async fn within<T>(
-    ctx: &impl Runtime,
-    limit: Duration,
-    exchange: impl Future<Output = anyhow::Result<T>>,
-) -> anyhow::Result<T> {
-    select! {
-        done = exchange => done,
-        _ = ctx.sleep(limit) => anyhow::bail!("it is idle"),
     }
 }
 

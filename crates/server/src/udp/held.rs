@@ -1,0 +1,88 @@
+//! The batches that one thread of a mirror has read, while the mirror asks its replica about them.
+//!
+//! They stay in their receive buffers, and the thread reads on into others. The waiting room would
+//! copy each query and parse it twice. See `journal/mirrors.md`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+use std::{mem, thread};
+
+use crate::sys::Inbox;
+use crate::{Demand, Exposed, uptime};
+
+/// UDP queries cause an ask at most this often, however many threads read them.
+const ASK_PERIOD: Duration = Duration::from_micros(250);
+/// After this long a batch goes to the waiting room, and the thread reads on.
+const HOLD_LIMIT: Duration = Duration::from_millis(4);
+/// What one thread can answer in about that time.
+const MAX_BATCHES: usize = 48;
+
+/// At a replica it holds nothing.
+pub struct Held {
+    exposed: Exposed,
+    /// The oldest first, each with the time by which it had arrived.
+    batches: VecDeque<(Inbox, Duration)>,
+    spare: Vec<Inbox>,
+}
+
+impl Held {
+    pub fn new(exposed: Exposed) -> Held {
+        Held { exposed, batches: VecDeque::new(), spare: Vec::new() }
+    }
+
+    /// Takes the batch in `inbox`, which had `arrived` by then, and has all batches answered whose
+    /// turn has come. Unless the thread `has_more` to read, it waits until that is all of them.
+    #[inline]
+    pub fn pass(
+        &mut self,
+        inbox: &mut Inbox,
+        arrived: Duration,
+        has_more: bool,
+        mut answer: impl FnMut(&Inbox, Duration),
+    ) {
+        if self.exposed.demand().is_none() {
+            return answer(inbox, arrived);
+        }
+        if inbox.datagrams().len() > 0 {
+            let empty = self.spare.pop().unwrap_or_else(Inbox::new);
+            self.batches.push_back((mem::replace(inbox, empty), arrived));
+        }
+        self.reduce_to(if has_more { MAX_BATCHES } else { 0 }, answer);
+    }
+
+    /// Has all batches answered whose turn has come, and waits while more than `most` are left.
+    pub fn reduce_to(&mut self, most: usize, mut answer: impl FnMut(&Inbox, Duration)) {
+        let Some(demand) = self.exposed.demand() else { return };
+        while let (Some(&(_, oldest)), Some(&(_, newest))) =
+            (self.batches.front(), self.batches.back())
+        {
+            let (now, deadline) = (uptime(), oldest + HOLD_LIMIT);
+            let next_ask = ask_for(demand, newest, now);
+            let is_due = || now >= deadline || self.exposed.load().decides(oldest);
+            if is_due() {
+                let (inbox, _) = self.batches.pop_front().expect("it has a front");
+                answer(&inbox, oldest);
+                self.spare.push(inbox);
+            } else if self.batches.len() <= most {
+                return;
+            } else {
+                self.exposed.unpark_at_next_view();
+                if !is_due() {
+                    thread::park_timeout(next_ask.min(deadline) - now);
+                }
+            }
+        }
+    }
+}
+
+/// Sees to an ask for the queries that had `arrived` by then. Returns when to call this again.
+fn ask_for(demand: &Demand, arrived: Duration, now: Duration) -> Duration {
+    let latest = demand.latest();
+    if latest < arrived {
+        if now < latest + ASK_PERIOD {
+            return latest + ASK_PERIOD;
+        }
+        demand.raise(now);
+    }
+    Duration::MAX
+}
