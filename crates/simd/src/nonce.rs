@@ -14,7 +14,7 @@ pub(crate) type Block = [u8; 33];
 /// With weights of 16 bits, this keeps a sum of 32-bit words below 2^57.
 const MAX_SEEDS: usize = 1 << 10;
 /// More than such a sum can carry out of its last word, so adding it leaves no carry negative.
-const BIAS: u32 = 1 << 26;
+pub const BIAS: u32 = 1 << 26;
 
 /// 2^512, and [`BIAS`] times that.
 static CARRY_UNITS: LazyLock<[Scalar; 2]> = LazyLock::new(|| {
@@ -22,14 +22,27 @@ static CARRY_UNITS: LazyLock<[Scalar; 2]> = LazyLock::new(|| {
     [unit, unit * Scalar::from(BIAS)]
 });
 
+/// An integer: `low` + 2^512 (`high` - [`BIAS`]).
+pub struct Sum {
+    /// With the least byte first.
+    pub low: [u8; 64],
+    /// Below twice the bias.
+    pub high: u32,
+}
+
+/// The [`sum`] as a scalar of Ed25519. It is reduced only once.
+pub fn derive(simd: Option<Simd>, seeds: &[[u8; 32]], weights: &[i16], input: &[u8; 32]) -> Scalar {
+    reduce(&sum(simd, seeds, weights, input))
+}
+
 /// The sum of one integer for each seed, times that seed's weight. The integer has 512 bits, so
 /// that it has no bias to speak of: the keyed BLAKE3 of 0 and `input`, and above it that of 1 and
-/// `input`. The sum is reduced only once.
+/// `input`.
 ///
 /// # Panics
 ///
 /// Unless there is one weight for each seed, and at most 1,024.
-pub fn derive(simd: Option<Simd>, seeds: &[[u8; 32]], weights: &[i16], input: &[u8; 32]) -> Scalar {
+pub fn sum(simd: Option<Simd>, seeds: &[[u8; 32]], weights: &[i16], input: &[u8; 32]) -> Sum {
     assert!(seeds.len() == weights.len() && seeds.len() <= MAX_SEEDS);
     let (mut block, mut sums) = ([0; 33], [[0_i64; 8]; 2]);
     block[1..].copy_from_slice(input);
@@ -47,7 +60,7 @@ pub fn derive(simd: Option<Simd>, seeds: &[[u8; 32]], weights: &[i16], input: &[
             }
         }
     }
-    reduce(&sums)
+    carry(&sums)
 }
 
 /// The hash of `block` under each key, by word and then by key.
@@ -63,15 +76,18 @@ fn hash_with_each(keys: &[[u8; 32]], block: &Block) -> [[u32; LANES]; 8] {
 }
 
 /// Each of the `sums` counts 2^32 times as much as the one before.
-fn reduce(sums: &[[i64; 8]; 2]) -> Scalar {
+fn carry(sums: &[[i64; 8]; 2]) -> Sum {
     let (mut low, mut carry) = ([0; 64], 0_i64);
     for (bytes, sum) in low.as_chunks_mut().0.iter_mut().zip(sums.as_flattened()) {
         let total = sum.wrapping_add(carry);
         (*bytes, carry) = ((total as u32).to_le_bytes(), total >> 32);
     }
+    Sum { low, high: (carry as u32).wrapping_add(BIAS) }
+}
+
+fn reduce(sum: &Sum) -> Scalar {
     let [unit, bias] = &*CARRY_UNITS;
-    let carry = Scalar::from((carry as u32).wrapping_add(BIAS));
-    Scalar::from_bytes_mod_order_wide(&low) + carry * unit - bias
+    Scalar::from_bytes_mod_order_wide(&sum.low) + Scalar::from(sum.high) * unit - bias
 }
 
 #[cfg(test)]
@@ -88,7 +104,7 @@ mod tests {
             let half = [1, 1, 1, 7, 7, 7, 49, 343].map(|place| edges[case / place % 7]);
             let shift_in = |sum, word: &i64| sum * Scalar::from(1_u64 << 32) + signed_scalar(*word);
             let expected = [half; 2].as_flattened().iter().rfold(Scalar::ZERO, shift_in);
-            assert_eq!(reduce(&[half; 2]), expected);
+            assert_eq!(reduce(&carry(&[half; 2])), expected);
         }
     }
 }

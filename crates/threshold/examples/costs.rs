@@ -7,12 +7,19 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use rand::rngs::ThreadRng;
-use septet_threshold::{Batch, Committed, OneTimeSecret, Packet, Resharing, Round, Share};
+use septet_threshold::generic::{Batch, Resharing, Scheme, Share};
+use septet_threshold::{Committed, Ed25519, OneTimeSecret, Packet, Round, p256::P256};
 
 fn main() {
+    print_costs::<Ed25519>();
+    print_costs::<P256>();
+}
+
+fn print_costs<C: Scheme>() {
+    println!("{}", C::NAME);
     let rng = &mut rand::rng();
     for n in [4, 7, 10] {
-        let generated = reshare(n, &[], rng);
+        let generated = reshare::<C>(n, &[], rng);
         let shares = reshare(n, &generated, rng);
         for size in [1, 32, 1024] {
             let messages: Vec<_> = (0..size).map(|i| format!("{i:0>150}").into_bytes()).collect();
@@ -41,7 +48,7 @@ fn median_ms<T>(runs: usize, mut work: impl FnMut() -> T) -> f64 {
 }
 
 /// Refreshes `old` and prints the costs, or generates a key if there are no old shares.
-fn reshare(n: u8, old: &[Arc<Share>], rng: &mut ThreadRng) -> Vec<Arc<Share>> {
+fn reshare<C: Scheme>(n: u8, old: &[Arc<Share<C>>], rng: &mut ThreadRng) -> Vec<Arc<Share<C>>> {
     let secrets: Vec<_> = (0..n).map(|_| OneTimeSecret::generate(rng)).collect();
     let resharing = Resharing {
         cluster: [0; 32],
@@ -79,13 +86,13 @@ fn reshare(n: u8, old: &[Arc<Share>], rng: &mut ThreadRng) -> Vec<Arc<Share>> {
 }
 
 /// What the last site, the one that is timed, gets from the others: round 1, and then round 2.
-fn honest_packets(
-    shares: &[Arc<Share>],
+fn honest_packets<C: Scheme>(
+    shares: &[Arc<Share<C>>],
     messages: &[Vec<u8>],
     rng: &mut ThreadRng,
 ) -> Vec<(u8, Packet)> {
     let last = shares.len() as u8;
-    let start = |share: &Arc<Share>| Batch::start(share.clone(), messages.to_vec(), rng);
+    let start = |share: &Arc<Share<C>>| Batch::start(share.clone(), messages.to_vec(), rng);
     let mut batches: Vec<_> = shares.iter().map(start).collect();
     let mut packets = Vec::new();
     for site in 1..last {
@@ -103,8 +110,8 @@ fn honest_packets(
 
 /// The first f sites to arrive each replace one value with another site's, at different
 /// positions late in the batch, which is where a lie takes longest to find.
-fn with_lies(
-    shares: &[Arc<Share>],
+fn with_lies<C: Scheme>(
+    shares: &[Arc<Share<C>>],
     messages: &[Vec<u8>],
     honest: &[(u8, Packet)],
     round: Option<Round>,
@@ -115,7 +122,8 @@ fn with_lies(
     for liar in 0..shares.len() / 3 {
         let position = messages.len().saturating_sub(1 + liar);
         let mut row = honest[first + liar].1.row().to_vec();
-        row[position] = honest[first + liar + 1].1.row()[position];
+        let words = C::WORDS * position..C::WORDS * (position + 1);
+        row[words.clone()].copy_from_slice(&honest[first + liar + 1].1.row()[words]);
         let lie = Packet::new(&shares[liar], messages, round, row, shares.len() as u8);
         packets[first + liar].1 = lie.unwrap();
     }
@@ -123,8 +131,8 @@ fn with_lies(
 }
 
 /// All that the last site does for one batch.
-fn sign(
-    shares: &[Arc<Share>],
+fn sign<C: Scheme>(
+    shares: &[Arc<Share<C>>],
     messages: &[Vec<u8>],
     packets: &[(u8, Packet)],
     rng: &mut ThreadRng,

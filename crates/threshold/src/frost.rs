@@ -115,7 +115,7 @@ fn key_package(share: &Share) -> Result<Zeroizing<KeyPackage>, Error> {
     let sharing = share.sharing();
     Ok(Zeroizing::new(KeyPackage::new(
         identifier(share.site())?,
-        SigningShare::deserialize(share.secret.as_bytes())?,
+        SigningShare::deserialize(share.secret[0].as_bytes())?,
         verifying_share(sharing, share.site())?,
         VerifyingKey::deserialize(&sharing.public_key())?,
         sharing.group().threshold().into(),

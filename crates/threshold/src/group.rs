@@ -93,3 +93,11 @@ impl Sites {
         self.0.to_le_bytes()
     }
 }
+
+impl FromIterator<u8> for Sites {
+    fn from_iter<I: IntoIterator<Item = u8>>(sites: I) -> Self {
+        let mut set = Self::default();
+        sites.into_iter().for_each(|site| set.insert(site));
+        set
+    }
+}

@@ -4,6 +4,8 @@ use borsh::BorshSerialize;
 use zeroize::Zeroizing;
 
 pub const RESHARING: &str = "septet threshold 1 resharing";
+pub const OTHER_KEY: &str = "septet threshold 1 resharing of another key";
+pub const SHIFT: &str = "septet threshold 1 shift of a new key";
 pub const LABEL: &str = "septet threshold 1 label of a dealing";
 pub const DEALING: &str = "septet threshold 1 dealing";
 pub const ENVELOPE: &str = "septet threshold 1 context of a ciphertext";
@@ -13,6 +15,7 @@ pub const SHARING: &str = "septet threshold 1 sharing";
 pub const SEED: &str = "septet threshold 1 seed";
 pub const LINK: &str = "septet threshold 1 link key";
 pub const NONCE: &str = "septet threshold 1 nonce input";
+pub const MASKS: &str = "septet threshold 1 inputs of masks";
 pub const SECOND_BASE: &str = "septet threshold 1 second base point";
 pub const BATCH: &str = "septet threshold 1 batch";
 pub const ROW: &str = "septet threshold 1 row";

@@ -5,25 +5,25 @@
 //! multiplication. Coefficients depend only on site numbers, which are public, and nothing here
 //! branches on a value except [`Parity::holds`], which is for public values.
 
-use curve25519_dalek::{EdwardsPoint, Scalar, traits::Identity};
 use septet_simd::{Points, Simd};
 
+use crate::curve::Curve;
 use crate::group::{Group, Sites};
 
 /// (n-1)!, which every Lagrange denominator divides: the distances from site i to the others are
-/// distinct factors of (i-1)! (n-i)!. At n = 10 a coefficient times this is below 2^29.
+/// distinct factors of (i-1)! (n-i)!. At n = 10 a coefficient times this is below 2^31.
 fn delta(group: Group) -> i64 {
     (1..i64::from(group.n())).product()
 }
 
 /// The real nonce polynomial is this many times the broadcast one. The cofactor comes on top of
 /// `delta`, because `delta` times a Lagrange coefficient can be odd.
-pub fn nonce_scale(group: Group) -> Scalar {
-    scalar(8 * delta(group))
+pub fn nonce_scale<C: Curve>(group: Group) -> C::Scalar {
+    scalar::<C>(C::COFACTOR * delta(group))
 }
 
-pub fn scalar(value: i64) -> Scalar {
-    let magnitude = Scalar::from(value.unsigned_abs());
+pub fn scalar<C: Curve>(value: i64) -> C::Scalar {
+    let magnitude = C::Scalar::from(value.unsigned_abs().into());
     if value < 0 { -magnitude } else { magnitude }
 }
 
@@ -35,37 +35,37 @@ pub fn vanishing(coalition: Sites, x: u8) -> i64 {
 /// Division by small integers at the price of one inversion in all. Every divisor here divides
 /// (n!)^f, which is below 2^66, so that serves as the common denominator.
 #[derive(Clone, Copy)]
-pub struct Fractions {
+pub struct Fractions<C: Curve> {
     group: Group,
     common: u128,
-    inverse: Scalar,
+    inverse: C::Scalar,
 }
 
-impl Fractions {
+impl<C: Curve> Fractions<C> {
     pub fn new(group: Group) -> Self {
         let common = (1..=u128::from(group.n())).product::<u128>().pow(group.faults().into());
-        Self { group, common, inverse: Scalar::from(common).invert() }
+        Self { group, common, inverse: C::invert(&common.into()) }
     }
 
-    fn reciprocal(&self, divisor: i64) -> Scalar {
-        Scalar::from(self.common / u128::from(divisor.unsigned_abs())) * self.inverse
+    fn reciprocal(&self, divisor: i64) -> C::Scalar {
+        C::Scalar::from(self.common / u128::from(divisor.unsigned_abs())) * self.inverse
     }
 
     /// What a coalition's summand counts for in the share of `site`: the polynomial of degree f
     /// that is 1 at zero and 0 on the coalition.
-    pub fn weight(&self, coalition: Sites, site: u8) -> Scalar {
-        scalar(vanishing(coalition, site)) * self.reciprocal(vanishing(coalition, 0))
+    pub fn weight(&self, coalition: Sites, site: u8) -> C::Scalar {
+        scalar::<C>(vanishing(coalition, site)) * self.reciprocal(vanishing(coalition, 0))
     }
 
     /// The Lagrange coefficients that give the value at zero from the values at `basis`.
-    pub fn at_zero(&self, basis: &[u8]) -> Vec<Scalar> {
+    pub fn at_zero(&self, basis: &[u8]) -> Vec<C::Scalar> {
         let unscale = self.reciprocal(delta(self.group));
-        lagrange(self.group, basis, 0).into_iter().map(|c| scalar(c) * unscale).collect()
+        lagrange(self.group, basis, 0).into_iter().map(|c| scalar::<C>(c) * unscale).collect()
     }
 }
 
-/// `delta` times the Lagrange coefficients that evaluate at `x` from f+1 different sites.
-fn lagrange(group: Group, basis: &[u8], x: u8) -> Vec<i64> {
+/// `delta` times the Lagrange coefficients that evaluate at `x` from these different sites.
+pub fn lagrange(group: Group, basis: &[u8], x: u8) -> Vec<i64> {
     let coefficient = |&site: &u8| {
         let others = || basis.iter().filter(|&&other| other != site).map(|&other| i64::from(other));
         let numerator: i64 = others().map(|other| i64::from(x) - other).product();
@@ -86,22 +86,22 @@ fn reduce(coefficients: &mut [i64]) -> i64 {
 }
 
 /// Double and add, over all the points at once.
-fn combine<'a>(
+fn combine<'a, C: Curve>(
     coefficients: &[i64],
-    points: impl Iterator<Item = &'a EdwardsPoint> + Clone,
-) -> EdwardsPoint {
+    points: impl Iterator<Item = &'a C::Point> + Clone,
+) -> C::Point {
     let bits = coefficients.iter().fold(0, |bits, c| bits | c.unsigned_abs());
-    let mut sum: Option<EdwardsPoint> = None;
+    let mut sum: Option<C::Point> = None;
     for bit in (0..u64::BITS - bits.leading_zeros()).rev() {
-        sum = sum.map(|sum| sum + sum);
+        sum = sum.map(|sum| C::double(&sum));
         for (&c, point) in coefficients.iter().zip(points.clone()) {
             if c.unsigned_abs() >> bit & 1 == 1 {
-                let term = if c < 0 { -point } else { *point };
+                let term = if c < 0 { -*point } else { *point };
                 sum = Some(sum.map_or(term, |sum| sum + term));
             }
         }
     }
-    sum.unwrap_or_else(EdwardsPoint::identity)
+    sum.unwrap_or_default()
 }
 
 /// Tests whether one more site's value lies on the polynomial through a basis.
@@ -117,8 +117,8 @@ impl Parity {
 
     /// True if it does *up to torsion*. What is derived from points that passed must therefore go
     /// through [`Cleared`].
-    pub fn holds(&self, basis: &[EdwardsPoint], point: &EdwardsPoint) -> bool {
-        combine(&self.0, basis.iter().chain([point])).is_small_order()
+    pub fn holds<C: Curve>(&self, basis: &[C::Point], point: &C::Point) -> bool {
+        C::is_small_order(&combine::<C>(&self.0, basis.iter().chain([point])))
     }
 
     /// The same test at every position of whole rows.
@@ -127,9 +127,9 @@ impl Parity {
     }
 
     /// The same test for scalars: the basis' values, and then the site's.
-    pub fn holds_for_scalars(&self, values: impl Iterator<Item = Scalar>) -> bool {
-        self.0.iter().zip(values).map(|(&c, value)| scalar(c) * value).sum::<Scalar>()
-            == Scalar::ZERO
+    pub fn holds_for_scalars<C: Curve>(&self, values: impl Iterator<Item = C::Scalar>) -> bool {
+        self.0.iter().zip(values).map(|(&c, value)| scalar::<C>(c) * value).sum::<C::Scalar>()
+            == C::Scalar::default()
     }
 }
 
@@ -147,9 +147,9 @@ impl Cleared {
     }
 
     /// Rule 1: the result has no torsion, so it is the same from whichever basis.
-    pub fn evaluate(&self, basis: &[EdwardsPoint]) -> EdwardsPoint {
-        let reduced = combine(&self.coefficients, basis.iter());
-        combine(&[self.factor], [&reduced].into_iter()).mul_by_cofactor()
+    pub fn evaluate<C: Curve>(&self, basis: &[C::Point]) -> C::Point {
+        let reduced = combine::<C>(&self.coefficients, basis.iter());
+        combine::<C>(&[C::COFACTOR * self.factor], [&reduced].into_iter())
     }
 
     /// The same at every position of whole rows.

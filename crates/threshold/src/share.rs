@@ -5,27 +5,26 @@
 
 use std::fmt;
 
-use curve25519_dalek::{EdwardsPoint, Scalar};
-use septet_simd::{Simd, nonce};
+use septet_simd::Simd;
 use zeroize::Zeroizing;
 
+use crate::curve::Curve;
 use crate::poly::{self, Fractions};
-use crate::sharing::compress;
-use crate::sign::KeyTables;
-use crate::{Error, Group, Sharing, hash};
+use crate::sharing::Sharing;
+use crate::{Error, Group, hash};
 
 const FORMAT: u8 = 1;
 
 /// The summands that a site received: by coalition, and then by dealer. All that it stores.
-pub struct Summands(pub(crate) Zeroizing<Vec<Scalar>>);
+pub struct Summands<C: Curve>(pub(crate) Zeroizing<Vec<C::Scalar>>);
 
-impl Summands {
+impl<C: Curve> Summands<C> {
     /// A format number, and then 32 bytes for each summand.
     pub fn to_bytes(&self) -> Zeroizing<Vec<u8>> {
         // A vector that grew would leave copies behind, here and wherever secrets are collected.
         let mut bytes = Zeroizing::new(Vec::with_capacity(1 + 32 * self.0.len()));
         bytes.push(FORMAT);
-        self.0.iter().for_each(|summand| bytes.extend_from_slice(summand.as_bytes()));
+        self.0.iter().for_each(|summand| bytes.extend_from_slice(&C::scalar_to_bytes(summand)));
         bytes
     }
 
@@ -35,49 +34,48 @@ impl Summands {
         let (chunks, []) = body.as_chunks() else { return Err(Error::WrongSummands) };
         let mut summands = Zeroizing::new(Vec::with_capacity(chunks.len()));
         for chunk in chunks {
-            let summand = Scalar::from_canonical_bytes(*chunk).into_option();
-            summands.push(summand.ok_or(Error::WrongSummands)?);
+            summands.push(C::scalar_from_bytes(chunk).ok_or(Error::WrongSummands)?);
         }
         Ok(Self(summands))
     }
 
     fn receipt(&self) -> [u8; 32] {
-        let points: Vec<_> = self.0.iter().map(EdwardsPoint::mul_base).collect();
-        hash::public(hash::RECEIPT, &compress(&points))
+        let points: Vec<_> = self.0.iter().map(C::mul_base).collect();
+        hash::public(hash::RECEIPT, &C::encode_each(&points))
     }
 }
 
-impl fmt::Debug for Summands {
+impl<C: Curve> fmt::Debug for Summands<C> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Summands(<redacted>)")
     }
 }
 
 /// A site's share of the key, with its nonce seeds and link keys. Signing never changes it.
-pub struct Share {
+pub struct Share<C: Curve> {
     site: u8,
-    sharing: Sharing,
+    sharing: Sharing<C>,
     digest: [u8; 32],
     /// The key at index 0, and each site's share point at its number.
-    points: Vec<EdwardsPoint>,
+    points: Vec<C::Point>,
     /// The encoded key again, for the second calculation of round 2.
-    pub(crate) key_copy: [u8; 32],
-    pub(crate) key_tables: KeyTables,
-    pub(crate) fractions: Fractions,
-    /// Boxed, so that moving the share does not copy it.
-    pub(crate) secret: Box<Zeroizing<Scalar>>,
+    pub(crate) key_copy: C::Encoded,
+    pub(crate) key_tables: C::KeyTables,
+    pub(crate) fractions: Fractions<C>,
+    /// Boxed, so that moving the share does not copy it. There are two copies, as of the seeds.
+    pub(crate) secret: Box<Zeroizing<[C::Scalar; 2]>>,
     /// Two copies, since every nonce is derived twice and a bit could flip in one.
     pub(crate) seeds: [Seeds; 2],
     /// One for each site, in order.
     link_keys: Zeroizing<Vec<[u8; 32]>>,
 }
 
-impl Share {
+impl<C: Curve> Share<C> {
     /// Derives the share of `site` from its stored summands.
     ///
     /// Rule 3: this refuses summands that differ in any bit from those on the log. That protects
     /// the key and not only this site, since an honest site with a wrong seed is one more liar.
-    pub fn load(sharing: &Sharing, site: u8, summands: &Summands) -> Result<Self, Error> {
+    pub fn load(sharing: &Sharing<C>, site: u8, summands: &Summands<C>) -> Result<Self, Error> {
         let group = sharing.group();
         let holding = sharing.holding(site).ok_or(Error::UnknownSite(site))?;
         let points = sharing.points()?;
@@ -86,8 +84,9 @@ impl Share {
             return Err(Error::WrongSummands);
         }
         let fractions = Fractions::new(group);
-        let secret = Box::new(Zeroizing::new(derive_secret(sharing, &fractions, site, summands)));
-        if EdwardsPoint::mul_base(&secret) != points[usize::from(site)] {
+        let secret =
+            Box::new(Zeroizing::new([derive_secret(sharing, &fractions, site, summands); 2]));
+        if secret.iter().any(|copy| C::mul_base(copy) != points[usize::from(site)]) {
             return Err(Error::Inconsistent(sharing.number));
         }
         let seeds = [(); 2].map(|()| Seeds::new(sharing, site, summands));
@@ -95,8 +94,8 @@ impl Share {
             site,
             sharing: sharing.clone(),
             digest: sharing.digest(),
-            key_copy: points[0].compress().0,
-            key_tables: KeyTables::default(),
+            key_copy: C::encode(&points[0]),
+            key_tables: C::KeyTables::default(),
             points,
             fractions,
             secret,
@@ -111,12 +110,12 @@ impl Share {
     }
 
     /// The sharing that it belongs to.
-    pub fn sharing(&self) -> &Sharing {
+    pub fn sharing(&self) -> &Sharing<C> {
         &self.sharing
     }
 
     /// The key if `x` is zero, or else the share point of site `x`, which must exist.
-    pub(crate) fn point(&self, x: u8) -> &EdwardsPoint {
+    pub(crate) fn point(&self, x: u8) -> &C::Point {
         &self.points[usize::from(x)]
     }
 
@@ -141,7 +140,7 @@ pub(crate) struct Seeds {
 }
 
 impl Seeds {
-    fn new(sharing: &Sharing, site: u8, summands: &Summands) -> Self {
+    fn new<C: Curve>(sharing: &Sharing<C>, site: u8, summands: &Summands<C>) -> Self {
         let weight = |coalition| {
             i16::try_from(poly::vanishing(coalition, site)).expect("a group has at most ten sites")
         };
@@ -149,53 +148,68 @@ impl Seeds {
         Self { seeds: derive_seeds(sharing, site, summands), weights }
     }
 
+    /// This site's value on the polynomial of degree f that `input` names, and no f sites know.
+    pub fn value<C: Curve>(&self, input: &[u8; 32], simd: Option<Simd>) -> C::Scalar {
+        C::derive(simd, &self.seeds, &self.weights, input)
+    }
+
     /// This site's value on the nonce polynomial of each input.
-    pub fn nonces(&self, inputs: &[[u8; 32]], simd: Option<Simd>) -> Zeroizing<Vec<Scalar>> {
-        let derive = |input| nonce::derive(simd, &self.seeds, &self.weights, input);
+    pub fn nonces<C: Curve>(
+        &self,
+        inputs: &[[u8; 32]],
+        simd: Option<Simd>,
+    ) -> Zeroizing<Vec<C::Scalar>> {
+        let derive = |input| self.value::<C>(input, simd);
         let mut nonces = Zeroizing::new(Vec::with_capacity(inputs.len()));
         nonces.extend(inputs.iter().map(derive));
         nonces
     }
 }
 
-impl fmt::Debug for Share {
+impl<C: Curve> fmt::Debug for Share<C> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Share(site {}, sharing {}, <redacted>)", self.site, self.sharing.number)
     }
 }
 
 /// What each dealer's summands count for: shares are interpolated, parts of a new key are added.
-pub(crate) fn dealer_weights(
-    fractions: &Fractions,
+pub(crate) fn dealer_weights<C: Curve>(
+    fractions: &Fractions<C>,
     dealers: &[u8],
     refreshed: bool,
-) -> Vec<Scalar> {
-    if refreshed { fractions.at_zero(dealers) } else { vec![Scalar::ONE; dealers.len()] }
+) -> Vec<C::Scalar> {
+    if refreshed { fractions.at_zero(dealers) } else { vec![1.into(); dealers.len()] }
 }
 
-fn derive_secret(
-    sharing: &Sharing,
-    fractions: &Fractions,
+fn derive_secret<C: Curve>(
+    sharing: &Sharing<C>,
+    fractions: &Fractions<C>,
     site: u8,
-    summands: &Summands,
-) -> Scalar {
+    summands: &Summands<C>,
+) -> C::Scalar {
     let weights = dealer_weights(fractions, &sharing.dealers, sharing.refreshed);
-    let term = |(coalition, dealt): (_, &[Scalar])| {
-        let summand: Scalar = dealt.iter().zip(&weights).map(|(part, weight)| part * weight).sum();
+    let term = |(coalition, dealt): (_, &[C::Scalar])| {
+        let summand: C::Scalar =
+            dealt.iter().zip(&weights).map(|(part, weight)| *part * *weight).sum();
         summand * fractions.weight(coalition, site)
     };
-    sharing.group().held_by(site).zip(summands.0.chunks(weights.len())).map(term).sum()
+    let dealt = sharing.group().held_by(site).zip(summands.0.chunks(weights.len()));
+    C::shifted_by(&sharing.shift) + dealt.map(term).sum()
 }
 
 /// Rule 5: a seed is a hash of this resharing's summands, one of them an honest dealer's.
-fn derive_seeds(sharing: &Sharing, site: u8, summands: &Summands) -> Zeroizing<Vec<[u8; 32]>> {
+fn derive_seeds<C: Curve>(
+    sharing: &Sharing<C>,
+    site: u8,
+    summands: &Summands<C>,
+) -> Zeroizing<Vec<[u8; 32]>> {
     let by_coalition = summands.0.chunks(sharing.dealers.len());
     let mut seeds = Zeroizing::new(Vec::with_capacity(by_coalition.len()));
     for (coalition, dealt) in sharing.group().held_by(site).zip(by_coalition) {
         let mut hasher = hash::secret(hash::SEED);
         hasher.update(&sharing.resharing).update(&coalition.to_bytes());
         for summand in dealt {
-            hasher.update(summand.as_bytes());
+            hasher.update(&C::scalar_to_bytes(summand));
         }
         seeds.push(hasher.finalize().into());
     }

@@ -8,14 +8,14 @@
 use std::{convert::Infallible, fmt};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::{MontgomeryPoint, Scalar};
+use curve25519_dalek::MontgomeryPoint;
 use hpke::aead::{AeadTag, ChaCha20Poly1305};
 use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
 use hpke::{kdf::HkdfSha256, kem::X25519HkdfSha256};
 use rand_core::{CryptoRng, TryCryptoRng, TryRng, utils::next_word_via_fill};
 use zeroize::Zeroizing;
 
-use crate::hash;
+use crate::{curve::Curve, hash};
 
 /// The X25519 key under which a site receives the summands of a resharing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -79,12 +79,16 @@ pub struct Ciphertext {
 
 impl Ciphertext {
     /// `None` only if the key is not valid.
-    pub(super) fn seal(summand: &Scalar, context: &[u8; 32], key: &OneTimeKey) -> Option<Self> {
+    pub(super) fn seal<C: Curve>(
+        summand: &C::Scalar,
+        context: &[u8; 32],
+        key: &OneTimeKey,
+    ) -> Option<Self> {
         let key = <X25519HkdfSha256 as Kem>::PublicKey::from_bytes(&key.0).ok()?;
+        let mut body = Zeroizing::new(C::scalar_to_bytes(summand));
         let mut hasher = hash::secret(hash::COINS);
-        hasher.update(context).update(summand.as_bytes());
+        hasher.update(context).update(&body[..]);
         let mut coins = Coins(Zeroizing::new(hasher.finalize_xof()));
-        let mut body = Zeroizing::new(summand.to_bytes());
         let (encapsulated, tag) =
             hpke::single_shot_seal_inout_detached_with_rng::<
                 ChaCha20Poly1305,
@@ -96,11 +100,11 @@ impl Ciphertext {
         Some(Self { encapsulated, body: *body, tag })
     }
 
-    pub(super) fn open(
+    pub(super) fn open<C: Curve>(
         &self,
         context: &[u8; 32],
         secret: &OneTimeSecret,
-    ) -> Option<Zeroizing<Scalar>> {
+    ) -> Option<Zeroizing<C::Scalar>> {
         let mut body = Zeroizing::new(self.body);
         hpke::single_shot_open_inout_detached::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
             &OpModeR::Base,
@@ -112,7 +116,7 @@ impl Ciphertext {
             &AeadTag::from_bytes(&self.tag).ok()?,
         )
         .ok()?;
-        Scalar::from_canonical_bytes(*body).into_option().map(Zeroizing::new)
+        C::scalar_from_bytes(&body).map(Zeroizing::new)
     }
 }
 

@@ -14,21 +14,21 @@ mod dealing;
 mod envelope;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::{EdwardsPoint, Scalar, traits::VartimeMultiscalarMul};
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
+use crate::curve::Curve;
 use crate::poly::Fractions;
-use crate::share::dealer_weights;
-use crate::sharing::{Holding, is_threshold};
-use crate::{Error, Group, Share, Sharing, Summands, hash, with_clean_stack};
+use crate::share::{Share, Summands, dealer_weights};
+use crate::sharing::{Holding, Sharing, is_threshold};
+use crate::{Error, Group, hash, with_clean_stack};
 use dealing::Seat;
 pub use dealing::{Dealing, Piece};
 pub use envelope::{Ciphertext, OneTimeKey, OneTimeSecret};
 
 /// What is pinned when a resharing opens. Every ciphertext is bound to all of it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Resharing {
+pub struct Resharing<C: Curve> {
     /// Tells this cluster from any other.
     pub cluster: [u8; 32],
     /// Rises with every resharing that is opened.
@@ -36,29 +36,42 @@ pub struct Resharing {
     /// Each site's one-time key, in order. All must be valid.
     pub recipients: Vec<OneTimeKey>,
     /// The sharing to replace, or `None` to generate the key.
-    pub previous: Option<Sharing>,
+    pub previous: Option<Sharing<C>>,
 }
 
-impl Resharing {
+impl<C: Curve> Resharing<C> {
+    /// The resharing of another key, which runs beside this one and has the same recipients.
+    ///
+    /// Rule 8: its digest covers that key's number and curve, so no dealing, seed or link key of
+    /// one key serves for another.
+    pub fn for_key<K: Curve>(&self, key: u32, previous: Option<Sharing<K>>) -> Resharing<K> {
+        Resharing {
+            cluster: hash::public(hash::OTHER_KEY, &(self.digest(), key, K::NAME)),
+            number: self.number,
+            recipients: self.recipients.clone(),
+            previous,
+        }
+    }
+
     /// Deals our share of the previous sharing or, at key generation, a fresh random value.
     pub fn deal(
         &self,
         dealer: u8,
-        share: Option<&Share>,
+        share: Option<&Share<C>>,
         rng: &mut impl CryptoRng,
-    ) -> Result<Dealing, Error> {
+    ) -> Result<Dealing<C>, Error> {
         let seat = self.seat(self.group()?, dealer)?;
         if share.map(Share::sharing) != self.previous.as_ref()
             || share.is_some_and(|share| share.site() != dealer)
         {
             return Err(Error::WrongShare(dealer));
         }
-        with_clean_stack(|| seat.deal(share.map(|share| &**share.secret), rng))
+        with_clean_stack(|| seat.deal(share.map(|share| &share.secret[0]), rng))
     }
 
     /// The checks that need no secret, and so come out the same on every replica: the shape, that
     /// the points have no torsion, and that they sum to the dealer's share point.
-    pub fn admit(&self, dealer: u8, dealing: &Dealing) -> Result<(), Error> {
+    pub fn admit(&self, dealer: u8, dealing: &Dealing<C>) -> Result<(), Error> {
         self.seat(self.group()?, dealer)?.admit(dealing).map(drop)
     }
 
@@ -67,7 +80,7 @@ impl Resharing {
     pub fn check(
         &self,
         dealer: u8,
-        dealing: &Dealing,
+        dealing: &Dealing<C>,
         me: u8,
         secret: &OneTimeSecret,
     ) -> Result<(), Error> {
@@ -85,22 +98,24 @@ impl Resharing {
     }
 
     /// The new sharing, from the good dealings of exactly f+1 different sites, in any order.
-    pub fn combine(&self, dealings: &[(u8, Dealing)]) -> Result<Sharing, Error> {
+    pub fn combine(&self, dealings: &[(u8, Dealing<C>)]) -> Result<Sharing<C>, Error> {
         let group = self.group()?;
         let chosen = self.choose(group, dealings)?;
         let dealers: Vec<u8> = chosen.iter().map(|chosen| chosen.seat.dealer).collect();
-        let fractions = Fractions::new(group);
+        let fractions = Fractions::<C>::new(group);
         let weights = dealer_weights(&fractions, &dealers, self.previous.is_some());
         let summand_point = |index: usize| {
             let dealt = chosen.iter().map(|chosen| chosen.points[index]);
-            EdwardsPoint::vartime_multiscalar_mul(&weights, dealt)
+            C::weighted_sum(&weights, &Vec::from_iter(dealt))
         };
         let points: Vec<_> = (0..group.coalitions().count()).map(summand_point).collect();
+        let shift = self.shift(&chosen);
+        let offset = C::mul_base(&C::shifted_by(&shift));
         let holding = |site| Holding {
-            share_point: share_point(group, &fractions, &points, site),
+            share_point: C::encode(&(offset + share_point(group, &fractions, &points, site))),
             receipt: receipt(group, &chosen, site),
         };
-        let new_key = || points.iter().sum::<EdwardsPoint>().compress().0;
+        let new_key = || C::encode(&(offset + points.iter().copied().sum()));
         let sharing = Sharing {
             number: self.number,
             resharing: self.digest(),
@@ -109,6 +124,7 @@ impl Resharing {
             // The old key is copied, not computed, so the check below proves it unchanged.
             public_key: self.previous.as_ref().map_or_else(new_key, Sharing::public_key),
             holdings: group.sites().map(holding).collect(),
+            shift,
         };
         sharing.points()?;
         Ok(sharing)
@@ -118,10 +134,10 @@ impl Resharing {
     /// this succeeds whether or not we were among the sites that checked them.
     pub fn receive(
         &self,
-        dealings: &[(u8, Dealing)],
+        dealings: &[(u8, Dealing<C>)],
         me: u8,
         secret: &OneTimeSecret,
-    ) -> Result<Summands, Error> {
+    ) -> Result<Summands<C>, Error> {
         let group = self.group()?;
         self.require_recipient(me, secret)?;
         let chosen = self.choose(group, dealings)?;
@@ -140,6 +156,16 @@ impl Resharing {
         hash::public(hash::RESHARING, self)
     }
 
+    /// Rule 7: a new key is shifted by a hash of the whole dealings, so the last dealer cannot
+    /// choose how it relates to what the others have dealt.
+    fn shift(&self, chosen: &[Chosen<C>]) -> C::Shift {
+        if self.previous.is_some() {
+            return C::Shift::default();
+        }
+        let dealt = Vec::from_iter(chosen.iter().map(|chosen| chosen.dealing.digest()));
+        C::shift(hash::public(hash::SHIFT, &(self.digest(), dealt)))
+    }
+
     /// The group, if this resharing is valid.
     fn group(&self) -> Result<Group, Error> {
         let group = Group::of_len(self.recipients.len())
@@ -154,7 +180,7 @@ impl Resharing {
         }
     }
 
-    fn seat(&self, group: Group, dealer: u8) -> Result<Seat<'_>, Error> {
+    fn seat(&self, group: Group, dealer: u8) -> Result<Seat<'_, C>, Error> {
         if !group.contains(dealer) {
             return Err(Error::UnknownSite(dealer));
         }
@@ -182,15 +208,15 @@ impl Resharing {
     fn choose<'a>(
         &'a self,
         group: Group,
-        dealings: &'a [(u8, Dealing)],
-    ) -> Result<Vec<Chosen<'a>>, Error> {
+        dealings: &'a [(u8, Dealing<C>)],
+    ) -> Result<Vec<Chosen<'a, C>>, Error> {
         let mut sorted: Vec<_> = dealings.iter().collect();
         sorted.sort_by_key(|(dealer, _)| *dealer);
         let dealers: Vec<u8> = sorted.iter().map(|(dealer, _)| *dealer).collect();
         if !is_threshold(group, &dealers) {
             return Err(Error::WrongSites(group.threshold()));
         }
-        let admit = |(dealer, dealing): &'a (u8, Dealing)| {
+        let admit = |(dealer, dealing): &'a (u8, Dealing<C>)| {
             let seat = self.seat(group, *dealer)?;
             Ok(Chosen { points: seat.admit(dealing)?, seat, dealing })
         };
@@ -199,26 +225,34 @@ impl Resharing {
 }
 
 /// An admitted dealing, with its points decoded.
-struct Chosen<'a> {
-    seat: Seat<'a>,
-    dealing: &'a Dealing,
-    points: Vec<EdwardsPoint>,
+struct Chosen<'a, C: Curve> {
+    seat: Seat<'a, C>,
+    dealing: &'a Dealing<C>,
+    points: Vec<C::Point>,
 }
 
-fn share_point(
+fn share_point<C: Curve>(
     group: Group,
-    fractions: &Fractions,
-    summands: &[EdwardsPoint],
+    fractions: &Fractions<C>,
+    summands: &[C::Point],
     site: u8,
-) -> [u8; 32] {
-    let weights: Vec<Scalar> = group.coalitions().map(|c| fractions.weight(c, site)).collect();
-    EdwardsPoint::vartime_multiscalar_mul(weights, summands).compress().0
+) -> C::Point {
+    let weights: Vec<C::Scalar> = group.coalitions().map(|c| fractions.weight(c, site)).collect();
+    C::weighted_sum(&weights, summands)
 }
 
-fn receipt(group: Group, chosen: &[Chosen], site: u8) -> [u8; 32] {
-    let points: Vec<[u8; 32]> = (group.coalitions().enumerate())
+fn receipt<C: Curve>(group: Group, chosen: &[Chosen<C>], site: u8) -> [u8; 32] {
+    let points: Vec<C::Encoded> = (group.coalitions().enumerate())
         .filter(|(_, coalition)| !coalition.contains(site))
         .flat_map(|(index, _)| chosen.iter().map(move |chosen| chosen.dealing.pieces[index].point))
         .collect();
     hash::public(hash::RECEIPT, &points)
+}
+
+#[cfg(test)]
+impl<C: Curve> Resharing<C> {
+    /// A dealer's part of a new key, chosen and not drawn.
+    pub(crate) fn deal_value(&self, dealer: u8, value: &C::Scalar) -> Result<Dealing<C>, Error> {
+        self.seat(self.group()?, dealer)?.deal(Some(value), &mut rand::rng())
+    }
 }

@@ -1,147 +1,104 @@
-//! Deterministic two-round threshold Ed25519, in batches.
+//! Deterministic signing in two rounds, in batches: who has said what, and what may be said when.
 //!
-//! For each message, site i derives a nonce share r_i from its seeds. The r_i lie on a polynomial
-//! of degree f that no f sites know.
-//!
-//! - Round 1 sends r_i B. From 2f+1 points on one polynomial p follows R = scale p(0).
-//! - Round 2 sends z_i = scale r_i + c x_i, where c = SHA-512(R, key, message). Any f+1 of those
-//!   interpolate to the signature.
-//!
-//! The invariant: for one message and sharing, every honest site in every run gets the same c. One
-//! share with another c gives f colluders the key, so each share is calculated twice before it is
-//! sent, from separate copies of R and the key, and the messages are compared with round 1's.
+//! Round 1 agrees on a nonce point for each message, and round 2 sends shares of the signatures.
+//! Their arithmetic is the [`Scheme`]'s.
 
-mod equation;
-mod nonce_rows;
-mod own_nonces;
 mod packet;
-mod products;
+mod peers;
 mod round1;
-mod round2;
+mod scheme;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::{fmt, sync::Arc};
 
-use curve25519_dalek::Scalar;
 use rand_core::CryptoRng;
 use septet_simd::Simd;
 use zeroize::Zeroizing;
 
-use crate::group::Sites;
-use crate::{Share, with_clean_stack};
-pub(crate) use equation::KeyTables;
-use own_nonces::OwnNonces;
-use packet::{BatchId, Outgoing, Row};
+use crate::{group::Sites, share::Share, with_clean_stack};
+use packet::{BatchId, Outgoing};
 pub use packet::{Packet, Round};
-use round1::{Decoder, Polynomials};
-use round2::Combiner;
-
-/// Without AVX-512, dalek signs a shorter batch faster.
-const MIN_FOR_AVX2: usize = 4;
-
-/// The caller's word that a batch's messages may be signed. Round 2 cannot start without it.
-#[derive(Debug)]
-pub struct Committed(());
-
-impl Committed {
-    /// Rule 6: call this only for messages that this replica itself derived from finalized blocks.
-    pub fn by_finalized_block() -> Self {
-        Self(())
-    }
-}
+pub use scheme::{Committed, Scheme};
+pub(crate) use {
+    packet::Row,
+    peers::{Peers, quorums},
+    round1::{ByPosition, Decoder},
+    scheme::{FirstRound, SecondRound},
+};
 
 /// One site signing one list of messages.
 ///
 /// It may be dropped and started again at any time, and will then say exactly the same. Once it
 /// has finished it keeps only its own two rows and the signatures, and lets go of the share.
-pub struct Batch {
+pub struct Batch<C: Scheme> {
     outgoing: Vec<Outgoing>,
     peers: Peers,
     searches: usize,
-    state: State,
+    state: State<C>,
 }
 
-enum State {
-    Signing(Box<Signing>),
+enum State<C: Scheme> {
+    Signing(Box<Signing<C>>),
     Finished(Vec<[u8; 64]>),
     /// See [`Batch::is_corrupted`].
     Corrupted,
 }
 
-struct Signing {
-    share: Arc<Share>,
+struct Signing<C: Scheme> {
+    share: Arc<Share<C>>,
     id: BatchId,
     len: usize,
     /// The sites whose place in each round is taken.
     heard: [Sites; 2],
-    stage: Stage,
+    stage: Stage<C>,
 }
 
-enum Stage {
-    Nonces(Box<Opening>),
-    Shares(Box<Combiner>),
+enum Stage<C: Scheme> {
+    Nonces(Box<Opening<C>>),
+    Shares(Box<<C::FirstRound as FirstRound<C>>::Second>),
 }
 
 /// What is needed until our own shares are made.
-struct Opening {
+struct Opening<C: Scheme> {
     messages: Vec<Vec<u8>>,
-    nonces: Zeroizing<Vec<Scalar>>,
     weight_seed: Zeroizing<[u8; 32]>,
-    decoder: Decoder,
-    polynomials: Option<Polynomials>,
+    round: C::FirstRound,
+    has_ended: bool,
     committed: Option<Committed>,
     /// Rows of round 2 that came before we could use them.
     early: Vec<(u8, Row)>,
 }
 
-/// What we think of the other sites.
-#[derive(Default)]
-struct Peers {
-    liars: Sites,
-    suspects: Sites,
-}
-
-impl Peers {
-    /// The order in which to try these sites' rows: as given, but suspects last and liars never.
-    fn rank(&self, sites: impl Iterator<Item = u8>) -> Vec<u8> {
-        let mut ranked: Vec<u8> = sites.filter(|site| !self.liars.contains(*site)).collect();
-        ranked.sort_by_key(|site| self.suspects.contains(*site));
-        ranked
-    }
-}
-
-impl Batch {
+impl<C: Scheme> Batch<C> {
     /// Makes our row of round 1, which is safe to send for any messages. The randomness serves
     /// only to check the peers' shares, and has no effect on the signatures.
-    pub fn start(share: Arc<Share>, messages: Vec<Vec<u8>>, rng: &mut impl CryptoRng) -> Self {
-        let simd = Simd::get().filter(|simd| simd.is_avx512() || messages.len() >= MIN_FOR_AVX2);
+    pub fn start(share: Arc<Share<C>>, messages: Vec<Vec<u8>>, rng: &mut impl CryptoRng) -> Self {
+        let simd = C::simd_for(messages.len());
         with_clean_stack(|| Self::new(share, messages, simd, rng))
     }
 
     fn new(
-        share: Arc<Share>,
+        share: Arc<Share<C>>,
         messages: Vec<Vec<u8>>,
         simd: Option<Simd>,
         rng: &mut impl CryptoRng,
     ) -> Self {
         let inputs = share.nonce_inputs(&messages);
-        let Some(OwnNonces { nonces, points, row }) = OwnNonces::new(&share, &inputs, simd) else {
+        let Some((mut round, row)) = C::FirstRound::start(&share, &inputs, simd) else {
             let (outgoing, peers) = Default::default();
             return Self { outgoing, peers, searches: 0, state: State::Corrupted };
         };
         // Hashed last, so that the row is for no batch at all if an input has changed meanwhile.
         let id = BatchId::new(&inputs);
-        let decoder = Decoder::new(share.sharing().group(), share.site(), points, row.clone());
         let outgoing = vec![Outgoing::new(&share, &id, Round::Nonces, row)];
         let mut weight_seed = Zeroizing::new([0; 32]);
         rng.fill_bytes(&mut weight_seed[..]);
         let stage = Stage::Nonces(Box::new(Opening {
             messages,
-            nonces,
             weight_seed,
-            decoder,
-            polynomials: None,
+            has_ended: inputs.is_empty() && round.advance(&mut Peers::default()),
+            round,
             committed: None,
             early: Vec::new(),
         }));
@@ -162,10 +119,6 @@ impl Batch {
             && let Stage::Nonces(opening) = &mut signing.stage
             && opening.committed.replace(committed).is_none()
         {
-            // Rows were decoded as they came, so only an empty batch has decoding left to do.
-            if signing.len == 0 {
-                opening.polynomials = Some(Polynomials::ByPosition(Default::default()));
-            }
             with_clean_stack(|| self.advance());
         }
     }
@@ -186,15 +139,15 @@ impl Batch {
             return;
         }
         heard.insert(from);
-        if packet.row.len() != signing.len {
+        if packet.row.len() != signing.len * C::WORDS {
             self.peers.liars.insert(from);
             return;
         }
         match (&mut signing.stage, packet.round) {
-            (Stage::Nonces(opening), Round::Nonces) if opening.polynomials.is_none() => {
-                opening.decoder.add(from, packet.row);
-                opening.polynomials = opening.decoder.advance(&mut self.peers);
-                self.searches = opening.decoder.searches;
+            (Stage::Nonces(opening), Round::Nonces) if !opening.has_ended => {
+                opening.round.decoder().add(from, packet.row);
+                opening.has_ended = opening.round.advance(&mut self.peers);
+                self.searches = opening.round.decoder().searches;
             }
             (_, Round::Nonces) => return,
             (Stage::Nonces(opening), Round::Shares) => opening.early.push((from, packet.row)),
@@ -245,16 +198,18 @@ impl Batch {
         let State::Signing(signing) = &mut self.state else { return };
         let Signing { share, id, stage, .. } = &mut **signing;
         if let Stage::Nonces(opening) = stage
-            && let Some(combiner) = opening.respond(share, &mut self.peers)
+            && let Some(committed) = opening.committed.take_if(|_| opening.has_ended)
         {
+            let Opening { messages, weight_seed, round, early, .. } = &mut **opening;
+            let weights = weights(weight_seed, messages.len());
+            let response = round.respond(committed, share, messages, weights);
             // The messages are compared last, so that a change after round 1 cannot get past both.
-            let (row, messages) = (combiner.own_row(), &opening.messages);
-            if combiner.own_row_again(share, messages, &opening.nonces).as_ref() != Some(&row)
-                || BatchId::new(&share.nonce_inputs(messages)) != *id
-            {
+            let unchanged = BatchId::new(&share.nonce_inputs(messages)) == *id;
+            let Some((mut combiner, row)) = response.filter(|_| unchanged) else {
                 self.state = State::Corrupted;
                 return;
-            }
+            };
+            early.iter().for_each(|(from, row)| combiner.add(*from, row, &mut self.peers));
             self.outgoing.push(Outgoing::new(share, id, Round::Shares, row));
             *stage = Stage::Shares(Box::new(combiner));
         }
@@ -266,22 +221,16 @@ impl Batch {
     }
 }
 
-impl Opening {
-    /// Makes our shares, if round 1 has ended and the messages are committed.
-    fn respond(&mut self, share: &Share, peers: &mut Peers) -> Option<Combiner> {
-        let committed = self.committed.take_if(|_| self.polynomials.is_some())?;
-        let polynomials = self.polynomials.take()?;
-        let Self { messages, nonces, weight_seed, .. } = self;
-        let mut combiner =
-            Combiner::new(committed, share, messages, nonces, polynomials, weight_seed);
-        for (from, row) in &self.early {
-            combiner.add(*from, row, peers);
-        }
-        Some(combiner)
-    }
+/// 128 secret bits for each position but the first. That one may be 1, since an error there alone
+/// cannot cancel, and this makes a batch of one free to fold.
+fn weights(seed: &[u8; 32], count: usize) -> Vec<u128> {
+    let mut bytes = vec![0; 16 * count.saturating_sub(1)];
+    blake3::Hasher::new_keyed(seed).finalize_xof().fill(&mut bytes);
+    let random = bytes.as_chunks().0.iter().map(|chunk| u128::from_le_bytes(*chunk));
+    [1].into_iter().chain(random).collect()
 }
 
-impl fmt::Debug for Batch {
+impl<C: Scheme> fmt::Debug for Batch<C> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Batch")
             .field("rounds_ready", &self.rounds_ready())

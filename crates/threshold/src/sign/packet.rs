@@ -7,10 +7,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use subtle::ConstantTimeEq;
 
-use crate::{Share, hash};
+use crate::{curve::Curve, hash, share::Share};
 
-/// One encoded point or scalar for each message of the batch.
-pub(super) type Row = Vec<[u8; 32]>;
+/// For each message of the batch, [`Curve::WORDS`] words that encode a point or scalars.
+pub type Row = Vec<[u8; 32]>;
 
 /// A round of signing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,7 +34,7 @@ impl Packet {
     /// The packet in which the owner of `share` tells site `to` that `row` is its part in signing
     /// `messages`. `None` unless `to` is another site of the group.
     pub fn new(
-        share: &Share,
+        share: &Share<impl Curve>,
         messages: &[Vec<u8>],
         round: Round,
         row: Vec<[u8; 32]>,
@@ -54,7 +54,12 @@ impl Packet {
         &self.row
     }
 
-    pub(super) fn is_authentic(&self, share: &Share, batch: &BatchId, from: u8) -> bool {
+    pub(super) fn is_authentic(
+        &self,
+        share: &Share<impl Curve>,
+        batch: &BatchId,
+        from: u8,
+    ) -> bool {
         share.link_key(from).is_some_and(|key| {
             let content = content(batch, self.round, &self.row);
             tag(key, from, share.site(), &content).ct_eq(&self.tag).into()
@@ -80,7 +85,7 @@ pub(super) struct Outgoing {
 }
 
 impl Outgoing {
-    pub fn new(share: &Share, batch: &BatchId, round: Round, row: Row) -> Self {
+    pub fn new(share: &Share<impl Curve>, batch: &BatchId, round: Round, row: Row) -> Self {
         let content = content(batch, round, &row);
         let tag_for = |to| Some((to, tag(share.link_key(to)?, share.site(), to, &content)));
         Self { round, row, tags: share.sharing().group().sites().filter_map(tag_for).collect() }

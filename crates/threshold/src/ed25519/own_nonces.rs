@@ -12,8 +12,8 @@ use septet_simd::{FixedBase, Points, Simd};
 use subtle::ConstantTimeEq as _;
 use zeroize::Zeroizing;
 
-use super::packet::Row;
-use crate::{Share, hash, sharing::compress};
+use super::Ed25519;
+use crate::{Share, curve::Curve, hash, sign::Row};
 
 /// Our nonce points, as the arithmetic that made them has them.
 pub(super) enum OwnPoints {
@@ -66,11 +66,16 @@ pub(super) struct OwnNonces {
 impl OwnNonces {
     /// Gives nothing if two calculations differ.
     pub fn new(share: &Share, inputs: &[[u8; 32]], simd: Option<Simd>) -> Option<Self> {
-        let [nonces, mut again] = share.seeds.each_ref().map(|seeds| seeds.nonces(inputs, simd));
+        let [nonces, mut again] =
+            share.seeds.each_ref().map(|seeds| seeds.nonces::<Ed25519>(inputs, simd));
         let Some(simd) = simd else {
             bool::from(nonces.ct_eq(&again)).then_some(())?;
             let points: Vec<_> = nonces.iter().map(EdwardsPoint::mul_base).collect();
-            return Some(Self { nonces, row: compress(&points), points: OwnPoints::Plain(points) });
+            return Some(Self {
+                nonces,
+                row: Ed25519::encode_each(&points),
+                points: OwnPoints::Plain(points),
+            });
         };
         let (points, row) = Bases::get(simd).checked_points(&nonces, &mut again)?;
         Some(Self { nonces, points: OwnPoints::InLanes(simd, points), row })

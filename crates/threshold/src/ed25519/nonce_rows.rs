@@ -7,9 +7,9 @@
 use curve25519_dalek::{EdwardsPoint, edwards::CompressedEdwardsY};
 use septet_simd::{Points, Simd};
 
-use super::packet::Row;
 use crate::Group;
 use crate::poly::{Cleared, Parity};
+use crate::sign::Row;
 
 /// The rows of 2f + 1 sites that lie on one polynomial at every position.
 pub(super) struct NonceRows {

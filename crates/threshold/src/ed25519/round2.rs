@@ -13,11 +13,12 @@
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use sha2::{Digest, Sha512};
 
-use super::{Committed, Peers, equation::Expected, packet::Row, products, round1::Polynomials};
+use super::{Ed25519, equation::Expected, polynomials::Polynomials, products};
 use crate::poly::{self, Parity};
+use crate::sign::{Committed, Peers, Row, SecondRound};
 use crate::{Group, Share};
 
-pub(super) struct Combiner {
+pub struct Combiner {
     group: Group,
     polynomials: Polynomials,
     /// The first half of each signature.
@@ -41,20 +42,19 @@ struct Shares {
 impl Combiner {
     /// Makes our own shares. Rule 6: one of them completes a signature for f colluders, so this
     /// takes proof that the messages are committed.
-    pub fn new(
+    pub(super) fn new(
         _: Committed,
         share: &Share,
         messages: &[Vec<u8>],
         nonces: &[Scalar],
         polynomials: Polynomials,
-        weight_seed: &[u8; 32],
+        weights: Vec<u128>,
     ) -> Self {
         let group = share.sharing().group();
         let key = share.sharing().public_key();
         let nonce_points = polynomials.nonce_points();
         let challenges = challenges(&nonce_points, &key, messages);
         let values = responses(share, nonces, &challenges);
-        let weights = weights(weight_seed, messages.len());
         let expected = polynomials.expected(&weights);
         Self {
             group,
@@ -85,43 +85,6 @@ impl Combiner {
         Some(responses(share, nonces, &challenges).iter().map(Scalar::to_bytes).collect())
     }
 
-    /// Takes a peer's one authentic row, of the right length.
-    pub fn add(&mut self, site: u8, row: &Row, peers: &mut Peers) {
-        let values = row.iter().map(|bytes| Scalar::from_canonical_bytes(*bytes).into_option());
-        match values.collect::<Option<Vec<_>>>() {
-            Some(values) => {
-                self.rows.push(Shares { site, folded: fold(&self.weights, &values), values });
-            }
-            None => peers.liars.insert(site),
-        }
-    }
-
-    /// The verified signatures, if the rows so far give them.
-    pub fn advance(&self, share: &Share, peers: &mut Peers) -> Option<Vec<[u8; 64]>> {
-        if self.challenges.is_empty() {
-            return Some(Vec::new());
-        }
-        loop {
-            let ranked = peers.rank(self.rows.iter().map(|row| row.site));
-            let row_of = |site: &u8| self.rows.iter().find(|row| row.site == *site);
-            let rows: Vec<_> =
-                [&self.own].into_iter().chain(ranked.iter().filter_map(row_of)).collect();
-            let (basis, others) = rows.split_at_checked(self.group.threshold().into())?;
-            if let Some(signatures) = self.signatures(share, basis) {
-                return Some(signatures);
-            }
-            let position = others.iter().find_map(|other| self.disagreement(basis, other))?;
-            let known = peers.liars;
-            for row in rows[1..].iter().filter(|row| !self.is_right(share, row, position)) {
-                peers.liars.insert(row.site);
-            }
-            // Only a fault in our own row could leave nobody to blame.
-            if peers.liars == known {
-                return None;
-            }
-        }
-    }
-
     /// Interpolates the signatures, if they all verify under the key. The nonce points and the key
     /// have no torsion, so the folded equation holds exactly when each one does (but for a chance
     /// of 2^-128), with or without the cofactor.
@@ -149,11 +112,12 @@ impl Combiner {
     fn disagreement(&self, basis: &[&Shares], other: &Shares) -> Option<usize> {
         let parity = Parity::new(self.group, &sites(basis), other.site);
         let rows = || basis.iter().copied().chain([other]);
-        if parity.holds_for_scalars(rows().map(|row| row.folded)) {
+        if parity.holds_for_scalars::<Ed25519>(rows().map(|row| row.folded)) {
             return None;
         }
-        (0..self.challenges.len())
-            .find(|&position| !parity.holds_for_scalars(rows().map(|row| row.values[position])))
+        (0..self.challenges.len()).find(|&position| {
+            !parity.holds_for_scalars::<Ed25519>(rows().map(|row| row.values[position]))
+        })
     }
 
     fn is_right(&self, share: &Share, row: &Shares, position: usize) -> bool {
@@ -163,13 +127,50 @@ impl Combiner {
     }
 }
 
+impl SecondRound<Ed25519> for Combiner {
+    fn add(&mut self, site: u8, row: &Row, peers: &mut Peers) {
+        let values = row.iter().map(|bytes| Scalar::from_canonical_bytes(*bytes).into_option());
+        match values.collect::<Option<Vec<_>>>() {
+            Some(values) => {
+                self.rows.push(Shares { site, folded: fold(&self.weights, &values), values });
+            }
+            None => peers.liars.insert(site),
+        }
+    }
+
+    fn advance(&mut self, share: &Share, peers: &mut Peers) -> Option<Vec<[u8; 64]>> {
+        if self.challenges.is_empty() {
+            return Some(Vec::new());
+        }
+        loop {
+            let ranked = peers.rank(self.rows.iter().map(|row| row.site));
+            let row_of = |site: &u8| self.rows.iter().find(|row| row.site == *site);
+            let rows: Vec<_> =
+                [&self.own].into_iter().chain(ranked.iter().filter_map(row_of)).collect();
+            let (basis, others) = rows.split_at_checked(self.group.threshold().into())?;
+            if let Some(signatures) = self.signatures(share, basis) {
+                return Some(signatures);
+            }
+            let position = others.iter().find_map(|other| self.disagreement(basis, other))?;
+            let known = peers.liars;
+            for row in rows[1..].iter().filter(|row| !self.is_right(share, row, position)) {
+                peers.liars.insert(row.site);
+            }
+            // Only a fault in our own row could leave nobody to blame.
+            if peers.liars == known {
+                return None;
+            }
+        }
+    }
+}
+
 fn sites(rows: &[&Shares]) -> Vec<u8> {
     rows.iter().map(|row| row.site).collect()
 }
 
 fn responses(share: &Share, nonces: &[Scalar], challenges: &[Scalar]) -> Vec<Scalar> {
-    let scale = poly::nonce_scale(share.sharing().group());
-    let respond = |(nonce, challenge)| scale * nonce + **share.secret * challenge;
+    let scale = poly::nonce_scale::<Ed25519>(share.sharing().group());
+    let respond = |(nonce, challenge)| scale * nonce + share.secret[0] * challenge;
     nonces.iter().zip(challenges).map(respond).collect()
 }
 
@@ -186,15 +187,6 @@ fn challenge(nonce_point: &[u8; 32], key: &[u8; 32], message: &[u8]) -> Scalar {
 /// The nonce point under which `response` answers `challenge` for the owner of `key`.
 fn implied_nonce(response: &Scalar, challenge: &Scalar, key: &EdwardsPoint) -> EdwardsPoint {
     EdwardsPoint::vartime_double_scalar_mul_basepoint(&-challenge, key, response)
-}
-
-/// 128 secret bits for each position but the first. That one may be 1, since an error there alone
-/// cannot cancel, and this makes a batch of one free to fold.
-fn weights(seed: &[u8; 32], count: usize) -> Vec<u128> {
-    let mut bytes = vec![0; 16 * count.saturating_sub(1)];
-    blake3::Hasher::new_keyed(seed).finalize_xof().fill(&mut bytes);
-    let random = bytes.as_chunks().0.iter().map(|chunk| u128::from_le_bytes(*chunk));
-    [1].into_iter().chain(random).collect()
 }
 
 fn fold(weights: &[u128], values: &[Scalar]) -> Scalar {

@@ -12,7 +12,7 @@ use crate::Share;
 
 /// Multiples of the public key, for either arithmetic. Each has 30 kB, and is made when first used.
 #[derive(Default)]
-pub(crate) struct KeyTables {
+pub struct KeyTables {
     plain: OnceLock<Box<EdwardsBasepointTable>>,
     in_lanes: OnceLock<FixedBase>,
 }

@@ -1,0 +1,132 @@
+//! The curve P-256. Secret multiples are from AWS-LC, whose assembly has tables for them, and all
+//! else is from RustCrypto.
+
+use std::sync::LazyLock;
+
+use aws_lc_rs::agreement::{ECDH_P256, PrivateKey};
+use borsh::{BorshDeserialize, BorshSerialize};
+use p256::elliptic_curve::ops::{LinearCombination, Reduce};
+use p256::elliptic_curve::{
+    BatchNormalize, Group, PrimeField, ff::FromUniformBytes, point::AffineCoordinates,
+};
+use p256::{AffinePoint, FieldBytes, ProjectivePoint, Scalar};
+use septet_simd::{Simd, nonce};
+
+use crate::curve::Curve;
+
+/// The curve and the signatures of FIPS 186-5. A point is x and y, and a signature r and s, each in
+/// 32 bytes with the greatest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct P256;
+
+/// The point at infinity. No point of the curve has these coordinates.
+const ZERO: [u8; 64] = [0; 64];
+
+/// 2^512, and [`nonce::BIAS`] times that.
+static CARRY_UNITS: LazyLock<[Scalar; 2]> = LazyLock::new(|| {
+    let unit = P256::reduce(&[0xff; 64]) + Scalar::ONE;
+    [unit, unit * Scalar::from(nonce::BIAS)]
+});
+
+/// A hash or a coordinate as a scalar.
+pub(super) fn modulo_order(bytes: impl Into<FieldBytes>) -> Scalar {
+    Scalar::reduce(&bytes.into())
+}
+
+pub(super) fn concat(halves: [[u8; 32]; 2]) -> [u8; 64] {
+    halves.as_flattened().try_into().expect("two halves")
+}
+
+pub(super) fn halves(bytes: &[u8; 64]) -> [[u8; 32]; 2] {
+    bytes.as_chunks().0.try_into().expect("two halves")
+}
+
+impl Curve for P256 {
+    const NAME: &str = "P-256";
+    const COFACTOR: i64 = 1;
+    const WORDS: usize = 2;
+
+    type Scalar = Scalar;
+    type Point = ProjectivePoint;
+    /// With y, which saves each peer a square root.
+    type Encoded = [u8; 64];
+    type Shift = [u8; 32];
+    type KeyTables = ();
+
+    fn scalar_from_bytes(bytes: &[u8; 32]) -> Option<Scalar> {
+        Scalar::from_repr((*bytes).into()).into_option()
+    }
+
+    fn scalar_to_bytes(scalar: &Scalar) -> [u8; 32] {
+        scalar.to_bytes().into()
+    }
+
+    fn reduce(bytes: &[u8; 64]) -> Scalar {
+        Scalar::from_uniform_bytes(bytes)
+    }
+
+    fn invert(scalar: &Scalar) -> Scalar {
+        scalar.invert().unwrap_or(Scalar::ZERO)
+    }
+
+    fn derive(simd: Option<Simd>, seeds: &[[u8; 32]], weights: &[i16], input: &[u8; 32]) -> Scalar {
+        let nonce::Sum { mut low, high } = nonce::sum(simd, seeds, weights, input);
+        let [unit, bias] = &*CARRY_UNITS;
+        low.reverse();
+        Self::reduce(&low) + Scalar::from(high) * unit - bias
+    }
+
+    fn mul_base(scalar: &Scalar) -> ProjectivePoint {
+        // AWS-LC refuses zero. The point would show it anyway, so the branch tells nothing.
+        if *scalar == Scalar::ZERO {
+            return ProjectivePoint::IDENTITY;
+        }
+        let multiple = || {
+            let secret = PrivateKey::from_private_key(&ECDH_P256, &scalar.to_bytes()).ok()?;
+            Self::decode(secret.compute_public_key().ok()?.as_ref().last_chunk()?)
+        };
+        multiple().expect("only a fault in the memory or the processor fails AWS-LC's own check")
+    }
+
+    fn double(point: &ProjectivePoint) -> ProjectivePoint {
+        Group::double(point)
+    }
+
+    fn weighted_sum(weights: &[Scalar], points: &[ProjectivePoint]) -> ProjectivePoint {
+        let terms = Vec::from_iter(points.iter().copied().zip(weights.iter().copied()));
+        ProjectivePoint::lincomb_vartime(&terms[..])
+    }
+
+    fn is_small_order(point: &ProjectivePoint) -> bool {
+        point.is_identity().into()
+    }
+
+    fn encode_each(points: &[ProjectivePoint]) -> Vec<[u8; 64]> {
+        let encode = |point: AffinePoint| match point == AffinePoint::IDENTITY {
+            true => ZERO,
+            false => concat([point.x().into(), point.y().into()]),
+        };
+        let affine: Vec<_> = ProjectivePoint::batch_normalize(points);
+        affine.into_iter().map(encode).collect()
+    }
+
+    fn decode(bytes: &[u8; 64]) -> Option<ProjectivePoint> {
+        if *bytes == ZERO {
+            return Some(ProjectivePoint::IDENTITY);
+        }
+        let [x, y] = halves(bytes);
+        AffinePoint::from_coordinates(&x.into(), &y.into()).into_option().map(Into::into)
+    }
+
+    fn decode_strictly(bytes: &[u8; 64]) -> Option<ProjectivePoint> {
+        Self::decode(bytes)
+    }
+
+    fn shift(hash: [u8; 32]) -> [u8; 32] {
+        hash
+    }
+
+    fn shifted_by(shift: &[u8; 32]) -> Scalar {
+        modulo_order(*shift)
+    }
+}
