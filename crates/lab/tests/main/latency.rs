@@ -99,7 +99,8 @@ fn known_bug_22_updates_are_late_on_thin_and_lossy_links() {
     assert!(figures.between_handovers_max_ms <= 2_000, "updates are late: {figures:?}");
 }
 
-/// Some seeds have a late update. All else must hold in each, so lateness is judged last.
+/// About one seed in three has a late update, and any change of the schedule draws them anew. All else
+/// must hold in each of the first ten. More are played only until one is late.
 #[test]
 #[should_panic(expected = "updates are late")]
 fn known_bug_22_with_one_percent_loss_a_light_load_is_saved_in_time() {
@@ -114,8 +115,9 @@ fn known_bug_22_with_one_percent_loss_a_light_load_is_saved_in_time() {
         assert!(figures.saved_p50_ms <= 1_200 && figures.saved_max_ms <= 4_000, "{figures:?}");
         figures.saved_max_ms
     };
-    let slowest_ms = Vec::from_iter((1..=10).map(slowest_ms));
-    assert!(slowest_ms.iter().all(|ms| *ms <= 2_000), "updates are late: {slowest_ms:?}");
+    let first_ms = Vec::from_iter((1..=10).map(slowest_ms));
+    assert!(first_ms.iter().all(|ms| *ms <= 2_000), "updates are late: {first_ms:?}");
+    assert_eq!((11..=50).map(slowest_ms).find(|ms| *ms > 2_000), None, "updates are late");
 }
 
 /// Every honest vote is then needed, so each lost packet can cost a view.
