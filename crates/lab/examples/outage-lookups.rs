@@ -14,8 +14,8 @@ use septet_lab::{
     outside::{Internet, Resolver},
 };
 use std::{
-    env, fs,
-    net::{SocketAddr, UdpSocket},
+    env, fs, io,
+    net::{Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket},
     ops::Range,
     sync::Arc,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -60,6 +60,24 @@ fn relay(socket: UdpSocket, site: SocketAddr, is_closed: impl Fn() -> bool) {
     }
 }
 
+/// The same for TCP, to which Knot Resolver turns after two timeouts.
+fn relay_calls(listener: TcpListener, site: SocketAddr, is_closed: impl Fn() -> bool) {
+    let pass_on = |mut from: &TcpStream, mut to: &TcpStream| {
+        _ = io::copy(&mut from, &mut to);
+        _ = to.shutdown(Shutdown::Both);
+    };
+    for client in listener.incoming().flatten().take_while(|_| !is_closed()) {
+        thread::spawn(move || {
+            thread::sleep(2 * ROUND_TRIP);
+            let Ok(server) = TcpStream::connect(site) else { return };
+            thread::scope(|scope| {
+                scope.spawn(|| pass_on(&client, &server));
+                pass_on(&server, &client);
+            });
+        });
+    }
+}
+
 fn main() -> anyhow::Result<()> {
     let arguments = Vec::from_iter(env::args().skip(1));
     let [lost, signal, for_up @ ..] = &arguments[..] else { anyhow::bail!("see this file's head") };
@@ -76,10 +94,12 @@ fn main() -> anyhow::Result<()> {
     let builder = Cluster::builder().zone_text("quill.", &zone).no_restart().lab();
     let cluster = builder.args(["--refresh", "off"]).args(for_up).start();
     for site in cluster.sites() {
-        let (socket, address) =
-            (UdpSocket::bind(format!("127.0.1.{site}:53"))?, cluster.dns_address(site));
+        let (public, address) = (format!("127.0.1.{site}:53"), cluster.dns_address(site));
+        let (socket, listener) = (UdpSocket::bind(&public)?, TcpListener::bind(&public)?);
         let closes = site <= lost && signal == Signal::SIGKILL;
-        thread::spawn(move || relay(socket, address, || closes && HAS_BEGUN.load(Relaxed)));
+        let is_closed = move || closes && HAS_BEGUN.load(Relaxed);
+        thread::spawn(move || relay(socket, address, is_closed));
+        thread::spawn(move || relay_calls(listener, address, is_closed));
     }
     let cds = cluster.query(1, "quill.", Rtype::CDS).answer[0].to_string();
     let internet = Internet::start(&format!("{servers}{}\n", cds.replace("CDS", "DS")));
@@ -100,6 +120,10 @@ fn main() -> anyhow::Result<()> {
                     cluster.update("r1", &format!("update add w{writer}.quill. 60 NS ns{count}.\nupdate delete w{writer}.quill. NS ns{}.", count - 1));
                 }
             });
+        }
+        // In a younger zone some survivors have no SOA for their denials.
+        while cluster.query(1, "quill.", Rtype::SOA).serial() < Some(8) {
+            thread::sleep(GAP);
         }
         all_look_up(WARM_UP);
         HAS_BEGUN.store(true, Relaxed);

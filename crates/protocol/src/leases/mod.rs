@@ -479,6 +479,14 @@ impl Leases {
         self.peers.values().any(|peer| peer.site == site)
     }
 
+    /// Whether the lease has run out, and `site` has let a renewal pass without a word.
+    pub fn misses(&self, site: Site, now: Duration) -> bool {
+        let mut incarnations = self.peers.values().filter(|peer| peer.site == site);
+        !self.lease_until.is_zero()
+            && self.lease_until <= now
+            && incarnations.all(|peer| peer.heard_at + self.timing.renewal < now)
+    }
+
     /// Whether `site` is heard, and has fenced nothing within `blocks` of this replica's newest version.
     pub fn trails(&self, site: Site, blocks: u64) -> bool {
         let incarnations = self.peers.values().filter(|peer| peer.site == site);

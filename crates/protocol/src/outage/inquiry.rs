@@ -138,6 +138,11 @@ impl Tally {
         self.unanswered.entry(site).or_insert(self.listened.0);
     }
 
+    /// Whether `site` has been asked, and has not answered since.
+    pub fn is_owed_an_answer_by(&self, site: Site) -> bool {
+        self.unanswered.contains_key(&site)
+    }
+
     /// Takes a site's word in place of its last.
     pub fn hear(&mut self, site: Site, word: Word, now: Duration) {
         self.listen(now);
@@ -167,6 +172,21 @@ impl Tally {
     /// How many sites have pledged for good. They count as present, but never vote again.
     fn withdrawn(&self) -> usize {
         self.words.values().filter(|it| matches!(it.1, Word::Pledges(Duration::MAX, _))).count()
+    }
+
+    /// Whether more than f sites are about to be absent, which it began to ask a moment apart.
+    fn awaits_absences(&self) -> bool {
+        let soon = self.listened.0 + 2 * self.timing.longest_lease();
+        let is_due = |since: &&Duration| soon >= **since + self.timing.absence;
+        self.absent() <= self.faults
+            && self.unanswered.values().filter(is_due).count() > self.faults
+    }
+
+    /// How long until one more site is absent, unless it answers.
+    pub fn until_next_absence(&self, now: Duration) -> Duration {
+        let listened = self.listened.0 + now.saturating_sub(self.listened.1);
+        let left = |since: &Duration| (*since + self.timing.absence).saturating_sub(listened);
+        self.unanswered.values().map(left).filter(|it| !it.is_zero()).min().unwrap_or(Duration::MAX)
     }
 
     /// How many sites have withdrawn, or have not lately answered as replicas do.
@@ -414,6 +434,12 @@ impl Inquiry {
         let serve_stale =
             self.policy.serve_stale && position.height >= self.policy.witnessed_height;
         let (until, pledged) = match self.tally.find(position, now) {
+            // An outage that began a moment sooner would give its first denials without an SOA.
+            Finding::Outage(..)
+                if !serve_stale && now >= self.is_ending_until && self.tally.awaits_absences() =>
+            {
+                return Conclusion::default();
+            }
             Finding::Outage(until, pledged) => {
                 self.is_ending_until = now + self.tally.timing.silence;
                 (until, pledged)

@@ -4,7 +4,10 @@ use super::doubts::{Borrowed, Branches, Outcome, Rehearsed, unknown_raise};
 use crate::{consensus::Blocks, secrets::Keyring, vote_gate::VoteGate, votes::Finalizations};
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
-use futures::future::{join_all, join3};
+use futures::{
+    FutureExt,
+    future::{join_all, join3},
+};
 use septet_follower::{
     Chain, Head, Node, Peers,
     runtime::{Reader, Runtime, Watched},
@@ -37,6 +40,8 @@ pub struct OutageState {
     released: Reader<u64>,
     /// Set once it is known that the replica cannot vouch.
     is_unsure: Watched<bool>,
+    /// See [`Self::set_missed`].
+    missed: Watched<Vec<Site>>,
     offer: Mutex<Option<Offer>>,
     /// See [`Watcher::has_gone_back`].
     has_gone_back: Mutex<bool>,
@@ -83,7 +88,7 @@ impl OutageState {
         finalizations: Arc<Finalizations>,
         released: Reader<u64>,
     ) -> Self {
-        let (is_unsure, offer, has_gone_back, pledges) = Default::default();
+        let (is_unsure, missed, offer, has_gone_back, pledges) = Default::default();
         let (borrowed, passed, handover, conclusion) = Default::default();
         Self {
             node,
@@ -92,6 +97,7 @@ impl OutageState {
             finalizations,
             released,
             is_unsure,
+            missed,
             offer,
             has_gone_back,
             pledges,
@@ -106,6 +112,26 @@ impl OutageState {
     pub fn set_vouching(&self, vouches: bool) {
         if self.is_unsure.get() == vouches {
             self.is_unsure.set(!vouches);
+        }
+    }
+
+    /// Tells which sites have fallen silent as the lease ran out. More than f are asked at once,
+    /// since queries are refused until they count as absent. Its own pledge holds releases back, so the
+    /// replica gives that only later, when it knows that it cannot vouch.
+    pub fn set_missed(&self, mut sites: Vec<Site>) {
+        if sites.len() <= self.node.cluster.faults() {
+            sites.clear();
+        }
+        if self.missed.with(|old| *old != sites) {
+            self.missed.set(sites);
+        }
+    }
+
+    /// Waits until the replica cannot vouch, or the missed sites are reason enough to ask.
+    async fn reason_to_ask(&self, is_reason: impl Fn(&Vec<Site>) -> bool) {
+        select! {
+            _ = self.is_unsure.until(|is_unsure| *is_unsure) => {},
+            _ = self.missed.until(is_reason) => {},
         }
     }
 
@@ -267,7 +293,7 @@ impl Watcher {
         self.chain.stored.until(|it| it.as_ref().is_some_and(|it| it.seal().claim.whole)).await;
         let mut earlier: Option<Tally> = None;
         loop {
-            standing.is_unsure.until(|is_unsure| *is_unsure).await;
+            standing.reason_to_ask(|missed| !missed.is_empty()).await;
             let executed = self.chain.head.get();
             standing.handover.with(|it| it.take_if(|it| !it.is_ahead_of(&executed)));
             let head = standing.beyond(&executed);
@@ -340,13 +366,17 @@ impl Watcher {
         }
     }
 
-    /// Asks the site of `card` while this one cannot vouch, and then until it has answered. So hostile
-    /// sites that grant a lease now and then do not make it wait for the absent ones each time.
+    /// Asks the site of `card` while this one misses it or cannot vouch, and then until it has answered.
+    /// So hostile sites that grant a lease now and then do not make it wait for the absent ones each time.
     async fn ask(&self, ctx: &impl Runtime, card: &SiteCard, hearing: &Hearing) {
         let (site, to) = (card.id, card.member.identity);
         let (mut witness, mut dice) = (PledgeClient::default(), ctx.child("nonce"));
         let new_source = || Source::new(ctx.child("source"), self.transfers.clone(), site);
         let (mut source, mut wants_proof) = (new_source(), true);
+        let reason_to_ask = || self.outage.reason_to_ask(|missed| missed.contains(&site));
+        if !hearing.inquiry.lock().tally.is_owed_an_answer_by(site) {
+            reason_to_ask().await;
+        }
         loop {
             let mut nonce = [0; 16];
             rand_core::Rng::fill_bytes(&mut dice, &mut nonce);
@@ -386,9 +416,9 @@ impl Watcher {
             hearing.inquiry.lock().tally.hear(site, word, now);
             hearing.is_heard.set(true);
             ctx.sleep((asked_at + pause).saturating_sub(now)).await;
-            if has_answered && !self.outage.is_unsure.get() {
+            if has_answered && reason_to_ask().now_or_never().is_none() {
                 (source, witness) = (new_source(), PledgeClient::default());
-                self.outage.is_unsure.until(|is_unsure| *is_unsure).await;
+                reason_to_ask().await;
             }
         }
     }
@@ -521,9 +551,10 @@ impl Watcher {
                     _ = ctx.sleep(self.node.timing.renewal) => {},
                 }
             }
+            let until_absence = inquiry.lock().tally.until_next_absence(self.node.meter.now());
             select! {
                 _ = is_heard.wait(|is_heard| std::mem::take(is_heard).then_some(())) => {},
-                _ = ctx.sleep(self.node.timing.renewal / 2) => {},
+                _ = ctx.sleep(until_absence.min(self.node.timing.renewal / 2)) => {},
             }
         }
     }

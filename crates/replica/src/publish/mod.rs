@@ -250,7 +250,8 @@ impl Publisher {
                 self.freshness.0.update(|news| news.surrendered = true);
             }
 
-            let wake_at = leases.next_expiry(now).map_or(renew_at, |at| at.min(renew_at));
+            let expiries = [leases.next_expiry(now), Some(view.lease_until).filter(|at| *at > now)];
+            let wake_at = expiries.into_iter().flatten().fold(renew_at, Duration::min);
             select! {
                 _ = self.freshness.0.until(|news| news.unread) => {},
                 _ = self.chain.stored.after(unexposed.stored_height) => {},
@@ -427,6 +428,7 @@ impl Publisher {
         view.is_catching_up =
             self.chain.fetched.get().is_some() || !(self.chain.caught_up.get() || view.cut_off);
         self.outage.set_vouching(!view.cut_off && !leases.has_lapsed());
+        self.outage.set_missed(self.node.peers().filter(|it| leases.misses(*it, now)).collect());
         let (conclusion, is_new) = self.outage.take_conclusion();
         conclusion.complete(view, newest, self.dates.expiry_time_s());
         unexposed.stall.keep_giving_denials(view);
