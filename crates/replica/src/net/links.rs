@@ -88,6 +88,8 @@ pub fn start<E: Runtime>(
         ping_frequency: Duration::from_secs(60),
         block_duration: Duration::from_secs(10),
         allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(HANDSHAKES_PER_S)),
+        // Sites may share a subnet, and one must not use up the others' handshakes.
+        allowed_handshake_rate_per_subnet: Quota::per_second(NZU32!(256 * HANDSHAKES_PER_S)),
         // A site's traffic may leave from another address than the one that it is reached at.
         bypass_ip_check: true,
         tracked_peer_sets: NZUsize!(1),
@@ -194,8 +196,9 @@ impl<M: BorshSerialize> Outbox<M> {
 mod tests {
     use super::*;
     use commonware_codec::DecodeExt;
+    use commonware_cryptography::Signer as _;
     use commonware_p2p::Blocker as _;
-    use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
+    use commonware_runtime::{Clock, Metrics, Runner, Spawner, Supervisor, deterministic};
     use septet_follower::{Follower, Honest, Node, runtime::Writer};
     use septet_ledger::{Cluster, Protocols, Site, testing::Log};
     use septet_protocol::wire::Gossip;
@@ -203,10 +206,16 @@ mod tests {
     type Context = deterministic::Context;
 
     /// The links of a site that speaks these protocols.
-    fn links_of(
+    fn links_of(ctx: &Context, site: Site, protocols: [u16; 2]) -> (Links<Context>, Arc<Net>) {
+        links_with_key(ctx, site, protocols, None)
+    }
+
+    /// The same for an incarnation that may have another key than the founder.
+    fn links_with_key(
         ctx: &Context,
         site: Site,
         [oldest, newest]: [u16; 2],
+        key: Option<PrivateKey>,
     ) -> (Links<Context>, Arc<Net>) {
         let log = Log::new(1, 0);
         let card = &log.cluster.genesis.sites[usize::from(site) - 1];
@@ -216,10 +225,10 @@ mod tests {
         cluster.protocols = Protocols { oldest, newest };
         let date = Arc::new(std::time::SystemTime::now);
         let mut own = Node::new(cluster.into(), site, uptime, date).unwrap();
-        (own.incarnation, own.identity) = (1, card.member.identity);
-        let seed = Bytes::copy_from_slice(log.keys.identities[&own.identity].as_bytes());
+        let seed = Bytes::copy_from_slice(log.keys.identities[&card.member.identity].as_bytes());
         let ctx = ctx.child("links").with_attribute("site", site);
-        let key = PrivateKey::decode(seed).unwrap();
+        let key = key.unwrap_or(PrivateKey::decode(seed).unwrap());
+        (own.incarnation, own.identity) = (1, key.public_key()[..].try_into().unwrap());
         let links_made = Writer::default();
         let Follower { node, chain, peers, .. } =
             Follower::new(own, Arc::default(), links_made.reader());
@@ -247,6 +256,20 @@ mod tests {
                 }
             });
         }
+    }
+
+    #[test]
+    fn a_candidate_without_a_ticket_makes_few_calls() {
+        deterministic::Runner::default().start(|ctx| async move {
+            let lowest = (0..1_000).map(PrivateKey::from_seed).min_by_key(|it| it.public_key()[0]);
+            let _ends = (links_of(&ctx, 1, [7, 7]), links_with_key(&ctx, 2, [7, 7], lowest));
+            ctx.sleep(Duration::from_secs(5)).await;
+            let metrics = ctx.encode();
+            let is_count = |it: &&str| it.contains("tasks_spawned") && it.contains("handshaker");
+            let count = metrics.lines().find(is_count).and_then(|it| it.rsplit(' ').next());
+            let handshakes: u32 = count.unwrap().parse().unwrap();
+            assert!((8..=24).contains(&handshakes), "{handshakes} on four connections");
+        });
     }
 
     #[test]

@@ -7,6 +7,9 @@
 //!
 //! A link's patience doubles each time that it has run out, for the peer may be short of processor
 //! time, or farther away than the settings say.
+//!
+//! Peers refuse an incarnation until the log has its ticket, which in an outage takes long. Its calls
+//! count against their limits on handshakes meanwhile, so it makes few.
 
 use super::Net;
 use crate::net::directory::Directory;
@@ -17,7 +20,7 @@ use commonware_stream::Upgrader;
 use commonware_utils::sync::Mutex;
 use futures::future::BoxFuture;
 use rand_core::CryptoRng;
-use septet_follower::Node;
+use septet_follower::{Head, Node};
 use septet_protocol::Identity;
 use std::{
     collections::BTreeMap,
@@ -31,6 +34,9 @@ const PIECE_BYTES: usize = 16 << 10;
 const SECOND_LOOK: Duration = Duration::from_millis(5);
 /// A link's patience is the shortest again when it has not run out for this long.
 const FORGET: Duration = Duration::from_secs(30);
+
+/// How long an incarnation that the log does not name waits after a handshake has failed.
+const UNNAMED_REDIAL: Duration = Duration::from_secs(1);
 
 /// Makes links as `U` does.
 #[derive(Clone)]
@@ -60,6 +66,16 @@ impl<U> Watchdog<U> {
 }
 
 impl Timers {
+    async fn wait_to_redial(&self) {
+        let is_named = |head: &Head| {
+            head.affairs.incarnations().any(|(_, it)| it.identity == self.net.node.identity)
+        };
+        select! {
+            _ = self.net.chain.head.until(is_named) => {},
+            _ = (self.sleep)(UNNAMED_REDIAL) => {},
+        }
+    }
+
     /// Returns when the link to `peer` is to be closed. It is cancelled by whatever arrives.
     async fn run_out(&self, peer: Option<Identity>) {
         let known = peer.and_then(|peer| Some((peer, self.directory.read().get(&peer)?.0)));
@@ -126,8 +142,12 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Watchdog<U> {
         sink: O,
     ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), U::Error> {
         let known = Arc::new(identity(&peer).into());
-        let stream = TimedStream { inner: stream, timers: self.1, peer: known };
-        self.0.dial(ctx, namespace, max_bytes, peer, stream, sink).await
+        let stream = TimedStream { inner: stream, timers: self.1.clone(), peer: known };
+        let link = self.0.dial(ctx, namespace, max_bytes, peer, stream, sink).await;
+        if link.is_err() {
+            self.1.wait_to_redial().await;
+        }
+        link
     }
 
     async fn listen<C: Clock + CryptoRng, I: Stream, O: Sink, B, F>(
