@@ -17,7 +17,7 @@ use std::{
     collections::{BTreeSet, VecDeque},
     io::{self, Read, Write},
     net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream},
-    sync::{Arc, Condvar, Mutex, mpsc},
+    sync::{Arc, Condvar, LazyLock, Mutex, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -29,6 +29,14 @@ const WINDOW_BYTES: usize = 3 << 20;
 const CHUNK_BYTES: usize = 64 * 1024;
 /// In one direction of one link. When they are all under way, the sender waits.
 const CHUNKS_IN_FLIGHT: usize = 1024;
+
+/// A pool whose threads never end. When paused sites wake, hundreds of connections close together.
+/// While so many threads ended, no new one could start for a second, and so no link was made.
+static RELAYS: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
+    let mut pool = tokio::runtime::Builder::new_current_thread();
+    pool.max_blocking_threads(1 << 20).thread_keep_alive(Duration::from_secs(u32::MAX.into()));
+    pool.build().expect("it has no driver that could fail")
+});
 
 /// The links that are cut, each from one site to another. Clones share them.
 #[derive(Clone, Default)]
@@ -98,7 +106,7 @@ fn link(a: TcpStream, b: TcpStream, path: &Path) -> io::Result<()> {
 
 fn relay(mut from: TcpStream, mut to: TcpStream, Path { link, delay, cuts }: Path) {
     let (enter, leave) = mpsc::sync_channel::<(Instant, Vec<u8>)>(CHUNKS_IN_FLIGHT);
-    thread::spawn(move || {
+    RELAYS.spawn_blocking(move || {
         let (mut buffer, mut recent, mut recent_bytes) = (vec![0; CHUNK_BYTES], VecDeque::new(), 0);
         while let Ok(length @ 1..) = from.read(&mut buffer) {
             let now = Instant::now();
@@ -115,7 +123,7 @@ fn relay(mut from: TcpStream, mut to: TcpStream, Path { link, delay, cuts }: Pat
             }
         }
     });
-    thread::spawn(move || {
+    RELAYS.spawn_blocking(move || {
         for (due, chunk) in leave {
             thread::sleep(due.saturating_duration_since(Instant::now()));
             cuts.wait_until_whole(link);
