@@ -8,7 +8,7 @@ use super::{
     check::Violation,
     clients,
     faults::{self, take_over},
-    machine::Crash,
+    machine::{Crash, USUAL_FLUSH},
     script::Script,
     workload::{self, Question},
     world::{TICK, World},
@@ -36,7 +36,7 @@ const DELEGATIONS: usize = 400;
 const UNEVEN_DELEGATIONS: usize = 10_000;
 const REGISTRARS: u16 = 20;
 
-/// The load and the faults. Each fault lasts to the end.
+/// The load and the faults. Each fault lasts to the end, unless its length is given.
 #[derive(clap::Args, Clone, Debug)]
 #[group(id = "trial", requires = "timed")]
 pub struct Trial {
@@ -73,6 +73,12 @@ pub struct Trial {
     /// Make each flush of a site's disk take 0.5 to 1 s. May be repeated
     #[arg(long, value_name = "ID@S")]
     pub slow_disk: Vec<Strike>,
+    /// Make those flushes take only so much longer than usual
+    #[arg(long, value_name = "MS", requires = "slow_disk")]
+    pub flush_ms: Option<u64>,
+    /// Each kill, pause, cut and slow disk ends after this long
+    #[arg(long, value_name = "S", value_parser = seconds)]
+    pub back_after: Option<Duration>,
     /// The open connections carry nothing more from one site to another. May be repeated
     #[arg(long, value_name = "FROM-TO@S")]
     pub stall: Vec<Stall>,
@@ -151,6 +157,8 @@ impl Default for Trial {
             pause: Vec::new(),
             cut_off,
             slow_disk,
+            flush_ms: None,
+            back_after: None,
             stall,
             loss,
             route_ms: None,
@@ -429,17 +437,22 @@ async fn race(world: &World, trial: &Trial) {
 
 async fn strike(world: &World, trial: &Trial) {
     let end = world.time.now() + Duration::from_secs(trial.seconds.into()) + 2 * PATIENCE;
-    let kill = |site| faults::crash(world, site, Crash::Kill, end);
+    let end = || trial.back_after.map_or(end, |length| world.time.now() + length);
+    let kill = |site| faults::crash(world, site, Crash::Kill, end());
     let pause = |site| {
-        world.warden(site).machine.condition.lock().paused_until = world.time.now() + PAUSE;
+        let end = world.time.now() + trial.back_after.unwrap_or(PAUSE);
+        world.warden(site).machine.condition.lock().paused_until = end;
     };
     let cut_off = |site| {
         for other in world.sites().filter(|other| *other != site) {
-            world.network.link(site, other, |link| link.cut_until = end);
-            world.network.link(other, site, |link| link.cut_until = end);
+            world.network.link(site, other, |link| link.cut_until = end());
+            world.network.link(other, site, |link| link.cut_until = end());
         }
     };
-    let slow_disk = |site| world.warden(site).machine.condition.lock().flush = SLOW_FLUSH;
+    let set_flush = |site, flush| world.warden(site).machine.condition.lock().flush = flush;
+    let longer = |by| USUAL_FLUSH.start + by..USUAL_FLUSH.end + by;
+    let slow_flush = trial.flush_ms.map(Duration::from_millis).map_or(SLOW_FLUSH, longer);
+    let slow_disk = |site| set_flush(site, slow_flush.clone());
     let kinds: [(_, _, &dyn Fn(Site)); 4] = [
         ("a machine is paused", &trial.pause, &pause),
         ("processes are killed", &trial.kill, &kill),
@@ -447,12 +460,13 @@ async fn strike(world: &World, trial: &Trial) {
         ("a disk is slow", &trial.slow_disk, &slow_disk),
     ];
     let strikes = kinds.into_iter().flat_map(|(what, strikes, harm)| {
-        strikes.iter().map(move |&Strike { site, after }| {
-            world.time.sleep(after).map(move |()| {
-                tracing::info!(site, "fault: {what}");
-                world.meter.borrow_mut().sound.retain(|sound| *sound != site);
-                harm(site);
-            })
+        strikes.iter().map(move |&Strike { site, after }| async move {
+            world.time.sleep(after).await;
+            tracing::info!(site, "fault: {what}");
+            world.meter.borrow_mut().sound.retain(|sound| *sound != site);
+            harm(site);
+            world.time.until(end()).await;
+            set_flush(site, USUAL_FLUSH);
         })
     });
     let stalls = trial.stall.iter().map(|&Stall { from, to }| {
