@@ -177,3 +177,21 @@ fn a_folder_from_before_a_step_of_a_rescue_is_refused() {
     fs::write(count, snapshot).unwrap();
     assert!(file.check_rescue_steps(&folder).unwrap_err().to_string().contains("an old copy"));
 }
+
+/// The write that follows a standstill is slow, and the machine is restored before it has ended.
+#[test]
+#[should_panic(expected = "it confirms a disk that lacks a vote")]
+fn known_bug_402_a_snapshot_from_a_standstill_is_not_confirmed_once_the_site_has_voted() {
+    let (_dir, file, snapshot) = site_with_witness("../witness", "127.0.0.1");
+    let witness = Witness::start(Some(file.clone()));
+    let draft = file.path().with_added_extension("new");
+    // This write never takes effect, and its warden is gone before it could try again.
+    fs::create_dir(&draft).unwrap();
+    witness.listener(1)(&report_of(&snapshot, (0, 10)));
+    let state = Arc::downgrade(&witness.0);
+    drop(witness);
+    wait_until(|| state.strong_count() == 0);
+    fs::remove_dir(draft).unwrap();
+    let recalled = record_of(&Witness::start(Some(file)));
+    assert!(recalled != snapshot, "it confirms a disk that lacks a vote");
+}

@@ -21,7 +21,11 @@ fn founding(log: &mut Log, hours: u64, versions: usize) -> Version {
 
 /// The HTTP port of a site 3, which claims `height`, and hands over `version` under `summary`.
 fn site(log: &Log, height: u64, summary: Summary, version: &Version) -> SiteCard {
-    let status = serde_json::to_vec(&Status { id: 3, height, ..Status::default() }).unwrap();
+    site_with(log, Status { height, ..Status::default() }, summary, version)
+}
+
+fn site_with(log: &Log, status: Status, summary: Summary, version: &Version) -> SiteCard {
+    let status = serde_json::to_vec(&Status { id: 3, ..status }).unwrap();
     let mut state = borsh::to_vec(&summary).unwrap();
     version.state().zone.write_to(&mut state).unwrap();
     version.state().books.write_to(&mut state).unwrap();
@@ -111,4 +115,32 @@ fn a_renewal_is_taken_only_if_it_has_further_updates() {
         search.add_renewals().unwrap();
         assert_eq!(&search.newest.as_ref().unwrap().0.seal, taken.seal());
     }
+}
+
+/// Five sites of the first founding were only cut off, and kept sealing their idle zone.
+#[test]
+#[should_panic(expected = "the second founding's updates are lost")]
+fn known_bug_430_a_founding_that_was_given_up_does_not_win_by_idling_on() {
+    let mut log = Log::serving(1, 0);
+    let mut first = log.successor();
+    first.sign_zone();
+    let second = founding(&mut log, 1, 0);
+    (0..2).for_each(|_| drop(first.idle(3_600_000)));
+    let cards = [&newest(&first), &second].map(|version| honest_site(&log, version));
+    let taken = found(&log, &cards, &[]).unwrap();
+    assert!(taken == Some(second.seal().claim), "the second founding's updates are lost");
+}
+
+/// The founding began above a serial that was named, so its own does not seem later than the estate's.
+#[test]
+#[should_panic(expected = "the first founding's updates are lost")]
+fn known_bug_432_a_site_that_hands_nothing_over_is_heeded_whichever_serial_was_named() {
+    let mut log = Log::serving(1, 0);
+    let mut heir = log.successor_above((1 << 31) - 1);
+    heir.sign_zone();
+    let (version, unusable) = (newest(&heir), newest(&log));
+    let Claim { height, serial, .. } = version.seal().claim;
+    let status = Status { height, serial: Some(serial), ..Status::default() };
+    let card = site_with(&log, status, version.summary(), &unusable);
+    assert!(found(&log, &[card], &[]).is_err(), "the first founding's updates are lost");
 }
