@@ -101,6 +101,11 @@ impl Message {
         self.has_error(STALE_ANSWER)
     }
 
+    pub fn says_outage(&self) -> bool {
+        let wanted = [&STALE_ANSWER.to_be_bytes()[..], b"outage"].concat();
+        self.options(EXTENDED_ERROR).any(|data| data == wanted)
+    }
+
     pub fn says_expired(&self) -> bool {
         self.has_error(SIGNATURE_EXPIRED)
     }

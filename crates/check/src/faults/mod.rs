@@ -87,8 +87,10 @@ pub enum Effect {
     DiskFailing,
     /// They count as faulty, and must go on answering.
     WrongDate,
-    /// They have withdrawn, or their cluster has a successor. Only a scene has this and the next.
+    /// They have withdrawn, or their cluster has a successor. Only a scene has this and the next two.
     LeftOver,
+    /// They may serve a rescue's renewal, which has new signatures under an old serial.
+    Renewed,
     /// So much is lost that no site need answer.
     Dark,
     /// Nobody may notice.

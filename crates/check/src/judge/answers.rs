@@ -36,6 +36,8 @@ pub enum Fact {
 pub struct Content {
     pub fact: Fact,
     pub marked: bool,
+    /// The mark's text is just `outage`: any client would get that answer, with its serial.
+    pub says_outage: bool,
     /// Of any SOA or seal in it.
     pub signed_serial: Option<u32>,
     /// Of the SOA record that a stock client sees, in an answer or in a denial.
@@ -62,11 +64,16 @@ impl Answer<'_> {
         self.honest && !self.content.marked
     }
 
-    /// Whether it is promised to hold every saved update. A replica's mark excuses only a proof, which
-    /// no stock client asks for, and which a guard compares with other sites' words.
+    /// Whether it is a proof for which its site vouches neither by a lease nor by an outage. A guard
+    /// compares that with other sites' words.
+    pub fn is_only_for_a_guard(&self) -> bool {
+        self.round.question == Question::Proof && self.content.marked && !self.content.says_outage
+    }
+
+    /// Whether it is promised to hold every saved update. A replica's mark excuses nothing else.
     pub fn holds_all_saved(&self) -> bool {
         let is_replica = self.honest && matches!(self.server, Server::Replica(_));
-        self.is_fresh() || (is_replica && self.round.question != Question::Proof)
+        self.is_fresh() || (is_replica && !self.is_only_for_a_guard())
     }
 
     /// The serial of the version that it claims to come from.
@@ -212,7 +219,9 @@ impl Resolver {
             Question::Receipt(id, _) => Fact::Receipt(id, self.receipt(id, &message, &nsec3s)?),
         };
         let (marked, zone_version) = (message.is_marked(), message.zone_version());
-        let content = Content { fact, marked, signed_serial, soa_serial, zone_version, nsec3s };
+        let says_outage = message.says_outage();
+        let content =
+            Content { fact, marked, says_outage, signed_serial, soa_serial, zone_version, nsec3s };
         let unsigned = self.check_unsigned(round, &message, &content);
         Ok(Some((Rc::new(content), unsigned)))
     }

@@ -54,12 +54,12 @@ pub fn check(
     }
 }
 
-/// A marked proof claims no serial: it is in an EDNS option that only a guard asks for, and what
-/// the guard makes of it is judged.
+/// A proof that is marked without the text `outage` claims no serial: its site would refuse the SOA
+/// to anyone but a guard, and what the guard makes of it is judged.
 fn serials_in<'a>(answer: &'a Answer, windows: &Windows) -> impl Iterator<Item = Shown<'a>> {
     let (marked, current_us) = (answer.content.marked, answer.current_us);
     let claimed = match answer.round.question {
-        Question::Proof if marked => answer.content.soa_serial,
+        Question::Proof if answer.is_only_for_a_guard() => answer.content.soa_serial,
         _ => answer.claimed_serial(),
     };
     let in_denial = answer.denial_serial().map(|serial| {
@@ -73,7 +73,7 @@ fn serials_in<'a>(answer: &'a Answer, windows: &Windows) -> impl Iterator<Item =
 }
 
 /// Every serial that a matching client could accept, in whatever order the replies had reached it.
-/// Hostile replicas count like any other.
+/// Hostile replicas count like any other, and so do sites that a rescue has left over.
 fn matching<'a>(shown: &[Shown<'a>], quorum: usize) -> Vec<Shown<'a>> {
     let mut accepted = Vec::new();
     for round in shown.chunk_by(|a, b| std::ptr::eq(a.answer.round, b.answer.round)) {
@@ -83,10 +83,8 @@ fn matching<'a>(shown: &[Shown<'a>], quorum: usize) -> Vec<Shown<'a>> {
         }
         for (serial, same) in voices.into_iter().filter(|(_, same)| same.len() >= quorum) {
             let mut same: Vec<_> = same.into_values().collect();
-            same.sort_by_key(|it| -it.current_us);
-            let current_us = same[quorum - 1].current_us;
             same.sort_by_key(|it| it.received_us);
-            let answer = same[quorum - 1];
+            let (answer, current_us) = (same[quorum - 1], same[0].round.sent_us);
             accepted.push(Shown { serial, current_us, may_be_older: false, answer });
         }
     }

@@ -6,6 +6,7 @@ use super::answers::{Answer, Fact};
 use super::fates::Fates;
 use super::windows::Windows;
 use super::{Check, Highest, Report};
+use crate::faults::Effect;
 use crate::history::{History, Micros, SECOND, Server};
 
 /// A block's time may be 10 s ahead of a voter's clock, and that 10 s ahead of the recorder's.
@@ -18,22 +19,20 @@ pub fn check(
     windows: &Windows,
     report: &mut Report,
 ) {
-    check_contents(answers, windows.terms.scene, report);
+    check_contents(answers, report);
+    check_zones(answers, windows, report);
     check_seals(history, answers, windows, report);
     check_linear(answers, report);
     check_prefixes(fates, report);
 }
 
-fn check_contents(answers: &[Answer], is_scene: bool, report: &mut Report) {
+fn check_contents(answers: &[Answer], report: &mut Report) {
     let mut first_seen = HashMap::new();
     for answer in answers {
         let subject = match answer.content.fact {
             Fact::Hot(hot, _) => ("hot", hot.into()),
             Fact::Receipt(id, _) => ("receipt", id),
-            // A rescue renews the signatures, and so changes the hash, without a new serial.
-            Fact::Zone(height, _) if is_scene && answer.content.marked => ("zone", height),
-            Fact::Zone(..) => ("zone", 0),
-            Fact::Soa | Fact::Seal(..) | Fact::Plain => continue,
+            Fact::Soa | Fact::Seal(..) | Fact::Zone(..) | Fact::Plain => continue,
             Fact::Key(same) => {
                 report.expect(Check::SameKey, same, || answer.to_string());
                 continue;
@@ -41,11 +40,26 @@ fn check_contents(answers: &[Answer], is_scene: bool, report: &mut Report) {
         };
         let Some(serial) = answer.serial() else { continue };
         if let Some(other) = first_seen.insert((subject, serial), answer) {
-            let same = match (&other.content.fact, &answer.content.fact) {
-                (Fact::Zone(_, one), Fact::Zone(_, another)) => one == another,
-                (one, another) => one == another,
-            };
+            let same = other.content.fact == answer.content.fact;
             report.expect(Check::OneContent, same, || format!("{other}; but {answer}"));
+        }
+    }
+}
+
+/// One hash of the whole zone for each serial, marked or not. A rescue renews the signatures, and so
+/// changes the hash, without a new serial. So what may be a renewal is compared only at its own height.
+fn check_zones(answers: &[Answer], windows: &Windows, report: &mut Report) {
+    let mut last_seen = HashMap::new();
+    for answer in answers {
+        let Fact::Zone(height, hash) = &answer.content.fact else { continue };
+        let may_be_renewed = answer.content.marked
+            && windows.at(answer.server, Effect::Renewed, answer.received_us).is_some();
+        let any_height = (!may_be_renewed).then_some(None);
+        for height in [Some(height)].into_iter().chain(any_height) {
+            if let Some((same, other)) = last_seen.insert((answer.serial(), height), (hash, answer))
+            {
+                report.expect(Check::OneContent, same == hash, || format!("{other}; but {answer}"));
+            }
         }
     }
 }
@@ -107,5 +121,49 @@ fn check_prefixes(fates: &Fates, report: &mut Report) {
         report.expect(Check::OneHistory, absent_at < fate.present_at, || {
             format!("serial {} has {fate}, but {absent_at} lacks {}", fate.present_at, fates[&id])
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::faults::Fault;
+    use crate::history::{Header, Question, Round};
+    use crate::judge::{Terms, answers::Content};
+
+    /// No real history can be falsified in this way, since the hashes are signed.
+    #[test]
+    fn a_marked_proof_may_have_another_zone_only_if_it_may_be_a_renewal() {
+        let (origin, dnskey, tag, servers) = Default::default();
+        let header = Header { unix_us: 0, origin, dnskey, tag, servers };
+        let (updates, rounds, lags, replies, own_us) = Default::default();
+        let history = History { header, updates, rounds, lags, load_ended_us: 0 };
+        let question = Question::Proof;
+        let round =
+            &Round { question, zone_version: false, audit: false, sent_us: 0, replies, own_us };
+        let proof = |site, height, hash: &str, marked| {
+            let content = Content {
+                fact: Fact::Zone(height, hash.into()),
+                marked,
+                says_outage: marked,
+                signed_serial: Some(5),
+                soa_serial: None,
+                zone_version: None,
+                nsec3s: Vec::new(),
+            };
+            let (server, content) = (Server::Replica(site), content.into());
+            Answer { round, server, honest: true, current_us: 0, received_us: 1, content }
+        };
+        let faults = [Fault { from_unix_ms: 0, ..Fault::begin("renew", Effect::Renewed, &[3]) }];
+        let terms = Terms { scene: true, ..Terms::default() };
+        let is_caught = |site, height, marked| {
+            let answers = [proof(1, 10, "one", false), proof(site, height, "another", marked)];
+            let mut report = Report::default();
+            let windows = Windows::new(&history, &faults, &terms);
+            check(&history, &Fates::new(), &answers, &windows, &mut report);
+            report.violations(Check::OneContent) > 0
+        };
+        assert!(!is_caught(3, 11, true));
+        assert!(is_caught(2, 11, true) && is_caught(3, 10, true) && is_caught(3, 11, false));
     }
 }

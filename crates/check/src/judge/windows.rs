@@ -37,7 +37,9 @@ impl Window<'_> {
         let silent_from_us = match self.fault.effect {
             Effect::Down | Effect::Impaired | Effect::LeftOver => self.from_us,
             Effect::DiskFailing => self.to_us,
-            Effect::CutOff | Effect::WrongDate | Effect::Dark | Effect::None => return false,
+            Effect::CutOff | Effect::WrongDate | Effect::Renewed | Effect::Dark | Effect::None => {
+                return false;
+            }
         };
         silent_from_us <= to_us && from_us < self.to_us + SETTLING
     }
@@ -137,16 +139,19 @@ impl<'a> Windows<'a> {
         absent.count() > tolerated(self.sites.len())
     }
 
+    /// The fault that has this effect on this server at this time.
+    pub fn at(&self, server: Server, effect: Effect, time_us: Micros) -> Option<&Window<'a>> {
+        self.all.iter().find(|it| {
+            let is_hit = it.fault.sites.iter().any(|&site| server == Server::Replica(site));
+            is_hit && it.fault.effect == effect && (it.from_us..=it.to_us).contains(&time_us)
+        })
+    }
+
     /// The time up to which this server must know what was saved, when it is asked at `asked_us`.
     /// Nothing waits for a site that is left over, so it can only learn afterwards, and only from
     /// sites in its reach.
     pub fn informed_us(&self, server: Server, asked_us: Micros) -> Micros {
-        let at = |effect, time_us| {
-            self.all.iter().find(|it| {
-                let is_hit = it.fault.sites.iter().any(|&site| server == Server::Replica(site));
-                is_hit && it.fault.effect == effect && (it.from_us..=it.to_us).contains(&time_us)
-            })
-        };
+        let at = |effect, time_us| self.at(server, effect, time_us);
         if at(Effect::LeftOver, asked_us).is_none() {
             return asked_us;
         }
@@ -205,7 +210,7 @@ impl<'a> Windows<'a> {
             Effect::Down | Effect::Impaired | Effect::LeftOver => fault.sites.contains(other),
             // Such a site follows no versions, and so falls behind while the others go on.
             Effect::DiskFailing => fault.sites.contains(&site) && is_live,
-            Effect::WrongDate | Effect::Dark | Effect::None => false,
+            Effect::WrongDate | Effect::Renewed | Effect::Dark | Effect::None => false,
         };
         let honest = self.sites.iter().filter(|it| !self.terms.hostile.contains(it));
         let in_reach =

@@ -75,6 +75,7 @@ pub enum Step {
     Join,
     Serve,
     Erase,
+    EndSurvivors,
     Restore,
     Start,
     Outage,
@@ -122,8 +123,8 @@ impl Scene {
 
     fn steps(self) -> Vec<Step> {
         let range = match self {
-            Self::Rescue => Step::FirstWithdrawal..=Step::Erase,
-            Self::RescueInPlace | Self::SecondFounding => Step::Renew..=Step::Erase,
+            Self::Rescue => Step::FirstWithdrawal..=Step::EndSurvivors,
+            Self::RescueInPlace | Self::SecondFounding => Step::Renew..=Step::EndSurvivors,
             Self::Restore => Step::Restore..=Step::Outage,
             Self::Reboot => Step::Start..=Step::Outage,
             Self::Upgrade => Step::StopFour..=Step::RaiseLevel,
@@ -216,7 +217,8 @@ impl Stage {
         sites.iter().try_for_each(|&site| self.fleet.set_witness(site, self.witnesses))
     }
 
-    fn wait_until_whole(&self) -> Result<()> {
+    /// From then on no restored site counts as absent.
+    fn wait_until_whole(&mut self) -> Result<()> {
         let deadline = Instant::now() + WHOLE_AGAIN_WITHIN;
         let is_whole = "status --json --cluster cluster.json | grep -Eq 'faults_to_spare\": ?2'";
         while self.fleet.run(0, is_whole).is_err() {
@@ -226,6 +228,7 @@ impl Stage {
             }
             sleep(Duration::from_millis(200));
         }
+        self.end(Effect::Impaired, &SITES);
         Ok(())
     }
 

@@ -87,6 +87,7 @@ impl Rescue<'_> {
         }
         self.reach(Step::Settle)?;
 
+        self.stage.begin("renew", Effect::Renewed, &self.survivors);
         let (fleet, (signers, others)) = (&self.stage.fleet, self.survivors.split_at(3));
         let propose = "rescue propose-renewal --dir $DIR --out renewal.json --signers";
         fleet.run(signers[0], &format!("{propose} {}", listed(signers)))?;
@@ -204,6 +205,9 @@ impl Rescue<'_> {
     fn erase(&mut self, founding: u8) -> Result<()> {
         let erase = format!("rescue erase --dir $DIR --genesis genesis-{founding}.json --for-good");
         self.survivors.iter().try_for_each(|&site| self.stage.fleet.run(site, &erase))?;
-        self.reach(Step::Erase).map(drop)
+        self.reach(Step::Erase)?;
+        // The runbook leaves a survivor running only if firewalls keep the new sites from the old.
+        self.stage.switch_off(&self.survivors);
+        self.reach(Step::EndSurvivors).map(drop)
     }
 }

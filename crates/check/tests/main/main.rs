@@ -57,6 +57,18 @@ fn a_scene_finds_the_updates_that_are_lost_when_all_sites_are_restored_without_w
 }
 
 #[test]
+fn a_restored_site_excuses_nothing_once_the_cluster_is_whole_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let scene = "--seed 1 --scene restore --count 1 --absence lost --after restore --refresh off";
+    assert!(run(dir.path(), scene), "the history and the logs are in {}", dir.keep().display());
+    let history = History::read(&dir.path().join("history.jsonl")).unwrap();
+    let ended_ms = (history.header.unix_us + history.load_ended_us) / 1000;
+    let faults = faults::read(&dir.path().join("faults.jsonl")).unwrap();
+    assert!(faults.iter().any(|it| it.what == "restore"));
+    assert!(faults.iter().all(|it| it.to_unix_ms < ended_ms));
+}
+
+#[test]
 fn the_same_check_finds_stale_answers_when_fences_are_off() {
     let dir = tempfile::tempdir().unwrap();
     assert!(!run(dir.path(), &format!("{FAULTS} -- --refresh off --no-fences")));

@@ -167,3 +167,30 @@ fn a_zone_that_goes_dark_in_a_scene() {
     };
     assert_eq!(dark(5, 1), dark(5, 5) + 1);
 }
+
+#[test]
+fn three_sites_that_are_left_over_may_not_agree_on_an_older_serial() {
+    let stale = Replay::of_soa().marked().by(THREE).with(Effect::LeftOver, THREE, -999, 9);
+    assert!(stale.with(Effect::CutOff, THREE, -999, -1).breaks(Check::MatchingSerials));
+}
+
+#[test]
+fn a_marked_proof_has_a_serial_if_any_client_would_get_its_answer() {
+    let marked_with = |text: &str| {
+        let mut replay = Replay::of(|it, _| it == Question::Proof).by(&[5, 6, 7]).in_outage();
+        let message = &mut replay.round.replies[0].message;
+        message.extend([0, 15, 0, 2 + text.len() as u8, 0, 3].into_iter().chain(text.bytes()));
+        // The OPT record is the only one, after the header and the question for `quill.`.
+        let data_at = 12 + 11 + 11;
+        let length = (message.len() - data_at) as u16;
+        message[data_at - 2..data_at].copy_from_slice(&length.to_be_bytes());
+        replay
+    };
+    assert!(!marked_with("outage").breaks(Check::Valid));
+    for check in [Check::SiteSerials, Check::MatchingSerials, Check::Fresh] {
+        assert!(marked_with("outage").breaks(check));
+    }
+    for text in ["", "outage without serial"] {
+        assert!(!marked_with(text).breaks(Check::SiteSerials));
+    }
+}
