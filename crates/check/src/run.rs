@@ -19,6 +19,7 @@ use crate::judge::{self, Report, Terms};
 use crate::scenes::{self, Stage};
 use crate::{faults, record};
 
+const REGISTRARS: u32 = 5;
 const GUARD_PORT_OFFSET: u16 = 100;
 
 /// What to run.
@@ -43,6 +44,8 @@ pub struct Options {
     load: record::Load,
     #[command(flatten)]
     schedule: faults::Schedule,
+    #[command(flatten)]
+    settings: judge::Settings,
     /// Inject these disasters in place of the --kinds [default: all]. The check then runs each
     /// site's warden itself, and needs `unshare`, `prlimit` and libfaketime
     #[arg(long, num_args = 0.., value_delimiter = ',', conflicts_with_all = ["hostile", "kinds"])]
@@ -78,7 +81,8 @@ pub fn run(options: &Options) -> Result<Report> {
     let hostile = sites.collect::<Result<Vec<u8>, _>>().context("--hostile takes ID=BEHAVIOUR")?;
 
     let mut up = Command::new(founding.join("septet-lab"));
-    up.args(["up", "--no-restart", "--registrars", "5", "--workers", "1", "--port"]);
+    let registrars = (REGISTRARS + options.load.bulk_registrars()).to_string();
+    up.args(["up", "--no-restart", "--registrars", &registrars, "--workers", "1", "--port"]);
     up.arg(port.to_string()).arg("--dir").arg(&cluster_dir).args(&options.up);
     up.args((options.disasters.is_none() && scene.is_none()).then_some("--partitions"));
     up.args(options.hostile.iter().flat_map(|site| ["--hostile", site]));
@@ -139,7 +143,8 @@ pub fn run(options: &Options) -> Result<Report> {
     drop((services, machines, stage));
 
     let (history, faults) = (History::read(&recording.history)?, faults::read(&injecting.faults)?);
-    let terms = Terms { hostile, scene: scene.is_some(), ..Terms::default() };
+    let terms =
+        Terms { hostile, scene: scene.is_some(), settings: options.settings, ..Terms::default() };
     let mut report = judge::judge(&history, &faults, &terms)?;
     if let Err(error) = injected {
         report.violate(judge::Check::Evidence, || format!("the schedule broke off {error:#}"));

@@ -36,12 +36,9 @@ pub struct Terms {
     /// The sites that were hostile
     #[arg(long, value_name = "ID,..", value_delimiter = ',')]
     pub hostile: Vec<u8>,
-    /// The cluster's longest lease
-    #[arg(long, default_value_t = DEFAULT_LEASE_MS)]
-    pub lease_ms: u32,
-    /// The longest that the cluster lets a query wait
-    #[arg(long, default_value_t = DEFAULT_QUERY_WAIT_MS)]
-    pub query_wait_ms: u32,
+    #[command(flatten)]
+    #[expect(missing_docs, reason = "clap would show it as the command's description")]
+    pub settings: Settings,
     /// How long a site that a rescue has left over may take to learn that an answer is stale
     #[arg(long, default_value_t = DEFAULT_NEWS_MS)]
     pub news_ms: u32,
@@ -50,12 +47,22 @@ pub struct Terms {
     pub scene: bool,
 }
 
+/// What follows from the cluster's settings.
+#[derive(Args, Clone, Copy)]
+pub struct Settings {
+    /// The cluster's longest lease
+    #[arg(long, default_value_t = DEFAULT_LEASE_MS)]
+    pub lease_ms: u32,
+    /// The longest that the cluster lets a query wait
+    #[arg(long, default_value_t = DEFAULT_QUERY_WAIT_MS)]
+    pub query_wait_ms: u32,
+}
+
 impl Default for Terms {
     fn default() -> Self {
         Self {
             hostile: Vec::new(),
-            lease_ms: DEFAULT_LEASE_MS,
-            query_wait_ms: DEFAULT_QUERY_WAIT_MS,
+            settings: Settings { lease_ms: DEFAULT_LEASE_MS, query_wait_ms: DEFAULT_QUERY_WAIT_MS },
             news_ms: DEFAULT_NEWS_MS,
             scene: false,
         }

@@ -115,7 +115,7 @@ fn end_of_silence<'a>(update: &'a Update, first: &'a Attempt) -> &'a Attempt {
 }
 
 fn check_marks(answers: &[Answer], windows: &Windows, report: &mut Report) {
-    let lease = Micros::from(windows.terms.lease_ms) * 1000;
+    let lease = Micros::from(windows.terms.settings.lease_ms) * 1000;
     for answer in answers.iter().filter(|answer| answer.honest && !answer.round.audit) {
         let (from_us, to_us) = (answer.round.sent_us, answer.received_us);
         if windows.is_calm(from_us, to_us) {
@@ -187,7 +187,7 @@ impl Service<'_> {
     /// Only from the wait for an answer is the recorder's own time taken off.
     fn check_gaps(&self, rounds: &[&Round], still: bool, counts: &mut Counts, report: &mut Report) {
         let Self { server, windows, .. } = *self;
-        let one_wait = Micros::from(windows.terms.query_wait_ms) * 1000 + ROUND_TRIP;
+        let one_wait = Micros::from(windows.terms.settings.query_wait_ms) * 1000 + ROUND_TRIP;
         let mut unanswered_since = None;
         for &round in rounds.iter().filter(|round| round.question.is_for(server)) {
             let received_us = self.received.get(&std::ptr::from_ref(round)).copied();

@@ -1,6 +1,7 @@
 //! The clients: an open-loop load of updates and questions, then an audit of all that was written.
 //! They judge nothing.
 
+mod bulk;
 mod net;
 mod registrar;
 mod resolver;
@@ -52,6 +53,16 @@ pub struct Load {
     /// How many delegations the registrars fight over
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
     pub hot_names: u16,
+    /// Further updates a second, pipelined over TCP. Each 500 take one more registrar's key
+    #[arg(long, default_value_t = 0)]
+    pub bulk: u32,
+}
+
+impl Load {
+    /// How many keys the bulk updates take.
+    pub fn bulk_registrars(&self) -> u32 {
+        self.bulk.div_ceil(bulk::RATE_EACH)
+    }
 }
 
 /// What to record.
@@ -87,6 +98,8 @@ struct Clients {
     quorum: usize,
     servers: Vec<(Server, SocketAddr)>,
     keys: Vec<RegistrarKey>,
+    /// This key and all later ones send only bulk updates.
+    first_bulk_key: usize,
     /// For each hot name, the update last saved there and its registrar. It steers the load.
     holders: Mutex<Vec<Option<(u64, usize)>>>,
     updates_begun: AtomicU64,
@@ -98,6 +111,14 @@ struct Clients {
 impl Clients {
     fn now_us(&self) -> Micros {
         self.began.elapsed().as_micros() as Micros
+    }
+
+    /// Where updates go.
+    fn sites(&self) -> impl Iterator<Item = (u8, SocketAddr)> {
+        self.servers.iter().filter_map(|&(server, address)| match server {
+            Server::Replica(site) => Some((site, address)),
+            _ => None,
+        })
     }
 
     fn write(&self, line: Line) {
@@ -133,7 +154,7 @@ pub fn record(options: &Options, stop: impl Future<Output = ()>) -> Result<()> {
         let watching = tokio::spawn(watch_lag(clients.clone()));
         let load_ended_us = offer_load(&clients, options, stop).await;
         watching.abort();
-        resolver::audit(&clients, options.load.hot_names).await;
+        resolver::audit(&clients, &options.load).await;
         clients.write(Line::End { load_ended_us });
     });
     writer.join().map_err(|_| anyhow!("the writer panicked"))?.context("writing the history")
@@ -148,6 +169,8 @@ fn prepare(options: &Options, lines: mpsc::SyncSender<Line>) -> Result<Clients> 
             .extend(cluster.registrars.iter().map(|it| folder.join(&it.sig0_private_key_file)));
     }
     ensure!(!key_files.is_empty(), "the cluster file names no registrar: give --keys");
+    let first_bulk_key = key_files.len().saturating_sub(options.load.bulk_registrars() as usize);
+    ensure!(first_bulk_key > 0, "there are too few keys for --bulk");
     let mut servers = Vec::new();
     for replica in &cluster.replicas {
         servers.push((Server::Replica(replica.id), replica.address()?));
@@ -169,6 +192,7 @@ fn prepare(options: &Options, lines: mpsc::SyncSender<Line>) -> Result<Clients> 
         quorum: header.quorum(),
         servers,
         keys: key_files.iter().map(|file| RegistrarKey::read(file)).collect::<Result<_>>()?,
+        first_bulk_key,
         holders: Mutex::new(vec![None; options.load.hot_names.into()]),
         updates_begun: AtomicU64::new(0),
         query_id: AtomicU16::new(0),
@@ -220,6 +244,9 @@ async fn offer_load(
         if options.successors.is_empty() { UNDECIDED_MAX } else { UNDECIDED_IN_RESCUE_MAX };
     let undecided = Arc::new(Semaphore::new(places));
     let mut tasks = JoinSet::new();
+    for key in clients.first_bulk_key..clients.keys.len() {
+        tasks.spawn(bulk::send(clients.clone(), key, load.bulk / load.bulk_registrars()));
+    }
     let time_up = sleep(Duration::from_secs(options.seconds));
     tokio::pin!(stop, time_up);
     loop {

@@ -13,15 +13,15 @@ use tokio::time::{sleep, timeout};
 
 use super::{Clients, net, resolver};
 use crate::dns::{Message, NOERROR, SERVFAIL};
-use crate::history::{Attempt, Change, Line, Prerequisite, Question, Server, Update, unix_us};
+use crate::history::{Attempt, Change, Line, Prerequisite, Question, Update, unix_us};
 
 /// Longer than the judge allows a replica to keep silent.
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(20);
 /// Shorter than the signature lasts.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
-const RETRY_AFTER: Duration = Duration::from_millis(500);
+pub const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
+pub const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// The slower replicas' verdicts are evidence too.
-const LINGER: Duration = Duration::from_secs(1);
+pub const LINGER: Duration = Duration::from_secs(1);
 
 struct Submission<'a> {
     clients: &'a Clients,
@@ -69,7 +69,7 @@ fn choose(clients: &Clients, rng: &mut ChaCha8Rng) -> (usize, Change) {
     let holders = clients.holders.lock().expect("no holder panics");
     let hot = rng.random_range(0..holders.len() as u16);
     let holder = holders[usize::from(hot)];
-    let (anyone, intrudes) = (rng.random_range(0..clients.keys.len()), rng.random_ratio(1, 6));
+    let (anyone, intrudes) = (rng.random_range(0..clients.first_bulk_key), rng.random_ratio(1, 6));
     let registrar = holder.filter(|_| !intrudes).map_or(anyone, |(_, registrar)| registrar);
     let seen = holder.map_or(Prerequisite::Free, |(id, _)| Prerequisite::Value(id));
     let change = match rng.random_range(0..100) {
@@ -118,11 +118,7 @@ impl Submission<'_> {
     }
 
     async fn send_to_all<F: Future<Output = ()>>(&self, enough: impl Fn() -> F) {
-        let replicas = self.clients.servers.iter().filter_map(|(server, address)| match server {
-            Server::Replica(site) => Some(self.send_to(*site, *address, enough())),
-            Server::Guard(_) => None,
-        });
-        join_all(replicas).await;
+        join_all(self.clients.sites().map(|(site, at)| self.send_to(site, at, enough()))).await;
     }
 
     /// Until this replica gives a verdict, or `enough` is ready.
@@ -147,7 +143,7 @@ impl Submission<'_> {
     }
 }
 
-fn verdict(reply: &[u8]) -> Option<u8> {
+pub fn verdict(reply: &[u8]) -> Option<u8> {
     let message = Message::parse(reply).ok()?;
     Some(if message.says_expired() { SERVFAIL } else { message.rcode })
 }

@@ -10,21 +10,25 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{sleep, timeout};
 
-use super::{Clients, net};
+use super::{Clients, Load, net};
 use crate::dns::{Message, NOERROR, NXDOMAIN};
-use crate::history::{Form, Line, Micros, Question, Reply, Round};
+use crate::history::{Form, Line, Micros, Question, Reply, Round, Server};
 
 const ANSWER_LIMIT: Duration = Duration::from_secs(3);
 /// A site that is gone for good must not hold up each of the audit's questions for long.
 const AUDIT_ANSWER_LIMIT: Duration = Duration::from_millis(500);
 const AUDIT_RETRIES_FOR: Duration = Duration::from_secs(60);
 const AUDIT_AT_ONCE: usize = 64;
+/// After bulk updates, one of so many receipts is read at all servers, and each other at one.
+const AUDIT_ALL_EVERY: u64 = 53;
 
 #[derive(Clone, Copy, Default)]
 pub struct Manner {
     zone_version: bool,
     tcp: bool,
     audit: bool,
+    /// The one server to ask, in place of all.
+    only: Option<Server>,
 }
 
 impl Manner {
@@ -49,7 +53,7 @@ pub async fn ask_anything(clients: Arc<Clients>, hot_names: u16, mut rng: ChaCha
         92..98 => Question::Seal,
         _ => Question::Key,
     };
-    ask(&clients, question, Manner { zone_version, tcp, audit: false }).await;
+    ask(&clients, question, Manner { zone_version, tcp, ..Manner::default() }).await;
 }
 
 /// Asks every server, and returns how many gave an unmarked answer. A proof goes with each seal,
@@ -67,12 +71,13 @@ pub async fn ask(clients: &Clients, question: Question, manner: Manner) -> usize
 }
 
 async fn round(clients: &Clients, question: Question, manner: Manner) -> usize {
-    let Manner { zone_version, tcp, audit } = manner;
+    let Manner { zone_version, tcp, audit, only } = manner;
     let id = clients.query_id.fetch_add(1, Ordering::Relaxed);
     let query = &clients.names.query(id, question, zone_version);
     let limit = if audit { AUDIT_ANSWER_LIMIT } else { ANSWER_LIMIT };
     let sent_us = clients.now_us();
     let asked = clients.servers.iter().filter(|(server, _)| question.is_for(*server));
+    let asked = asked.filter(|(server, _)| only.is_none_or(|only| only == *server));
     let exchanges = asked.map(|&(server, address)| async move {
         let exchange = timeout(limit, net::exchange(address, query, tcp)).await.ok()?.ok()?;
         Some((exchange, server, clients.now_us()))
@@ -97,14 +102,23 @@ async fn round(clients: &Clients, question: Question, manner: Manner) -> usize {
 }
 
 /// Reads back every receipt and every hot name.
-pub async fn audit(clients: &Clients, hot_names: u16) {
+pub async fn audit(clients: &Clients, load: &Load) {
     let deadline = Instant::now() + AUDIT_RETRIES_FOR;
     let receipts = 0..clients.updates_begun.load(Ordering::Relaxed);
     let questions = (receipts.map(|id| Question::Receipt(id, Form::Referral)))
-        .chain((0..hot_names).map(|hot| Question::Hot(hot, Form::Referral)))
+        .chain((0..load.hot_names).map(|hot| Question::Hot(hot, Form::Referral)))
         .chain([Question::Soa, Question::Seal, Question::Key]);
     let manner = Manner { audit: true, ..Manner::default() };
     let read = |question| async move {
+        if let Question::Receipt(id, _) = question
+            && load.bulk > 0
+            && id % AUDIT_ALL_EVERY != 0
+        {
+            let only = Some(clients.servers[id as usize % clients.servers.len()].0);
+            if ask(clients, question, Manner { only, ..manner }).await > 0 {
+                return;
+            }
+        }
         while ask(clients, question, manner).await <= clients.quorum && Instant::now() < deadline {
             sleep(AUDIT_ANSWER_LIMIT).await;
         }
