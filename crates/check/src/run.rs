@@ -85,6 +85,7 @@ pub fn run(options: &Options) -> Result<Report> {
     up.args(["up", "--no-restart", "--registrars", &registrars, "--workers", "1", "--port"]);
     up.arg(port.to_string()).arg("--dir").arg(&cluster_dir).args(&options.up);
     up.args((options.disasters.is_none() && scene.is_none()).then_some("--partitions"));
+    up.args(options.settings.serial_period_ms.map(|it| format!("--serial-period={it}ms")));
     up.args(options.hostile.iter().flat_map(|site| ["--hostile", site]));
     let mut services = vec![Service::start(&mut up, &dir.join("up.log"))?];
     let mut machines = None;

@@ -2,7 +2,7 @@
 //!
 //! A seal's root also covers the books, which change without a new serial.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::dnssec::{ED25519, key_tag};
 use super::{Name, RRSIG, Reader, Record, TXT};
@@ -13,6 +13,8 @@ pub const ASK: [u8; 9] = [0; 9];
 
 pub struct Proof {
     pub serial: u32,
+    /// How many versions have changed the zone since the serial last ticked.
+    pub pending: u32,
     pub zone_hash: [u8; 32],
     /// The TXT and its RRSIG, not yet validated.
     pub seal: [Record; 2],
@@ -37,27 +39,38 @@ pub fn parse(body: &[u8], origin: &Name, dnskey: &[u8]) -> Result<Proof> {
     let (height, serial) = (u64::from_le_bytes(array(reader)?), number(reader)?);
     let time_ms = u64::from_le_bytes(array(reader)?);
     let (roster, root) = (reader.take(32)?, reader.take(32)?);
-    ensure!(reader.take(1)? == [1], "the version is not whole");
-    let (inception, expiry, signature) = (number(reader)?, number(reader)?, reader.take(64)?);
-    let books_root = reader.take(32)?;
+    let ([kind], inception, expiry) = (array(reader)?, number(reader)?, number(reader)?);
+    let between_ticks = match kind {
+        1 => None,
+        2 => Some((number(reader)?, u64::from_le_bytes(array(reader)?))),
+        _ => bail!("the version is not whole"),
+    };
+    let (signature, books_root) = (reader.take(64)?, reader.take(32)?);
     list(reader, 32)?;
     ensure!(number(reader)? > 0, "a proof without leaves");
     let zone_hash = climb(reader)?;
     let both = [&zone_hash, books_root].concat();
     ensure!(blake3::derive_key("septet version root 1", &both) == root, "the path leads elsewhere");
 
-    let text = format!(
+    let mut text = format!(
         "septet=1 height={height} serial={serial} time_ms={time_ms} roster={} root={} whole=true",
         hex::encode(roster),
         hex::encode(root)
     );
+    text.extend(between_ticks.map(|(pending, since)| format!(" pending={pending} since={since}")));
     let txt = text.split(' ').flat_map(|it| [it.len() as u8].into_iter().chain(it.bytes()));
     let owner = origin.child("_seal");
     let mut rrsig = vec![0, TXT as u8, ED25519, owner.labels().count() as u8];
     rrsig.extend([0, expiry, inception].map(u32::to_be_bytes).as_flattened());
     rrsig.extend([&key_tag(dnskey).to_be_bytes(), &origin.0[..], signature].concat());
     let record = |rtype, data| Record { owner: owner.clone(), rtype, ttl: 0, data };
-    Ok(Proof { serial, zone_hash, seal: [record(TXT, txt.collect()), record(RRSIG, rrsig)] })
+    let pending = between_ticks.map_or(0, |it| it.0);
+    Ok(Proof {
+        serial,
+        pending,
+        zone_hash,
+        seal: [record(TXT, txt.collect()), record(RRSIG, rrsig)],
+    })
 }
 
 /// From one leaf to the top of the trie.

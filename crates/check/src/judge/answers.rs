@@ -43,6 +43,8 @@ pub struct Content {
     /// Of the SOA record that a stock client sees, in an answer or in a denial.
     pub soa_serial: Option<u32>,
     pub zone_version: Option<u32>,
+    /// Of a seal: how many versions have changed the zone since the serial last ticked.
+    pub pending: Option<u32>,
     pub nsec3s: Vec<Nsec3>,
 }
 
@@ -120,8 +122,9 @@ pub fn validate<'a>(
     report: &mut Report,
 ) -> Result<Vec<Answer<'a>>> {
     let (header, terms) = (&history.header, windows.terms);
+    let ticks = terms.settings.serial_period_ms.is_some();
     let mut resolver =
-        Resolver { names: Names::of(header), dnssec: Validator::new(&header.dnskey)? };
+        Resolver { names: Names::of(header), dnssec: Validator::new(&header.dnskey)?, ticks };
     let mut rounds: Vec<_> = history.rounds.iter().collect();
     rounds.sort_by_key(|round| round.sent_us);
     let (mut answers, mut discarded) = (Vec::new(), 0);
@@ -166,6 +169,8 @@ pub fn validate<'a>(
 struct Resolver {
     names: Names,
     dnssec: Validator,
+    /// The serial rises only once a period.
+    ticks: bool,
 }
 
 impl Resolver {
@@ -190,7 +195,7 @@ impl Resolver {
         let nsec3s = Nsec3::all_in(&message.authority)?;
         let origin = &self.names.origin;
         let soa_serial = data_of(&message, origin, SOA).first().copied().map(soa_serial);
-        let mut signed_serial = soa_serial;
+        let (mut signed_serial, mut pending) = (soa_serial, None);
         let fact = match round.question {
             Question::Plain => {
                 ensure!(message.rcode == NXDOMAIN, "a name that nobody sent");
@@ -203,6 +208,7 @@ impl Resolver {
                 let seal = data_of(&message, &origin.child("_seal"), TXT);
                 let [seal] = seal[..] else { bail!("not one seal") };
                 signed_serial = Some(field(seal, "serial=")?.parse()?);
+                pending = Some(field(seal, "pending=").map_or(Ok(0), |it| it.parse())?);
                 let (height, time_ms) = (field(seal, "height=")?, field(seal, "time_ms=")?);
                 Fact::Seal(height.parse()?, time_ms.parse()?, field(seal, "root=")?)
             }
@@ -210,7 +216,7 @@ impl Resolver {
                 let body = message.options(proof::OPTION).next().context("no proof")?;
                 let proof = proof::parse(body, origin, &self.dnssec.dnskey)?;
                 self.dnssec.section(&proof.seal, None, now_s)?;
-                signed_serial = Some(proof.serial);
+                (signed_serial, pending) = (Some(proof.serial), Some(proof.pending));
                 let seal = select(proof.seal.iter(), &origin.child("_seal"), TXT);
                 let height = field(seal.first().context("no seal")?, "height=")?.parse()?;
                 Fact::Zone(height, hex::encode(proof.zone_hash))
@@ -219,9 +225,18 @@ impl Resolver {
             Question::Receipt(id, _) => Fact::Receipt(id, self.receipt(id, &message, &nsec3s)?),
         };
         let (marked, zone_version) = (message.is_marked(), message.zone_version());
+        ensure!(self.ticks || pending.unwrap_or(0) == 0, "a change without a new serial");
         let says_outage = message.says_outage();
-        let content =
-            Content { fact, marked, says_outage, signed_serial, soa_serial, zone_version, nsec3s };
+        let content = Content {
+            fact,
+            marked,
+            says_outage,
+            signed_serial,
+            soa_serial,
+            zone_version,
+            pending,
+            nsec3s,
+        };
         let unsigned = self.check_unsigned(round, &message, &content);
         Ok(Some((Rc::new(content), unsigned)))
     }
@@ -259,7 +274,11 @@ impl Resolver {
     }
 
     fn check_unsigned(&self, round: &Round, message: &Message, content: &Content) -> Result<()> {
-        ensure!(round.zone_version == content.zone_version.is_some(), "ZONEVERSION is amiss");
+        let is_right = match content.zone_version {
+            Some(_) => round.zone_version && content.pending.unwrap_or(0) == 0,
+            None => !round.zone_version || (self.ticks && content.pending != Some(0)),
+        };
+        ensure!(is_right, "ZONEVERSION is amiss");
         if let (Fact::Soa | Fact::Seal(..) | Fact::Zone(..), Some(serial)) =
             (&content.fact, content.zone_version)
         {

@@ -56,13 +56,20 @@ pub struct Settings {
     /// The longest that the cluster lets a query wait
     #[arg(long, default_value_t = DEFAULT_QUERY_WAIT_MS)]
     pub query_wait_ms: u32,
+    /// The cluster's --serial-period. `run` founds it with that [default: off]
+    #[arg(long)]
+    pub serial_period_ms: Option<u32>,
 }
 
 impl Default for Terms {
     fn default() -> Self {
         Self {
             hostile: Vec::new(),
-            settings: Settings { lease_ms: DEFAULT_LEASE_MS, query_wait_ms: DEFAULT_QUERY_WAIT_MS },
+            settings: Settings {
+                lease_ms: DEFAULT_LEASE_MS,
+                query_wait_ms: DEFAULT_QUERY_WAIT_MS,
+                serial_period_ms: None,
+            },
             news_ms: DEFAULT_NEWS_MS,
             scene: false,
         }

@@ -31,10 +31,11 @@ pub enum Check {
     Servfail,
     Resumes,
     NotDark,
+    Ticks,
     Evidence,
 }
 
-const CHECKS: [(Check, &str); 25] = [
+const CHECKS: [(Check, &str); 26] = [
     (Check::Valid, "P1 honest answers validate"),
     (Check::Committed, "P1 only what was sent, and not refused, shows"),
     (Check::OneContent, "P1 one content for each serial"),
@@ -59,6 +60,7 @@ const CHECKS: [(Check, &str); 25] = [
     (Check::Servfail, "P5 SERVFAIL in bounded time (time)"),
     (Check::Resumes, "P5 updates within 10 s of a disaster (time)"),
     (Check::NotDark, "P5 some site answers during a runbook (time)"),
+    (Check::Ticks, "P5 a serial that ticks is not late (time)"),
     (Check::Evidence, "each fault and promise was put to the test"),
 ];
 
@@ -75,6 +77,7 @@ impl Check {
                 | Self::Servfail
                 | Self::Resumes
                 | Self::NotDark
+                | Self::Ticks
         )
     }
 
@@ -90,6 +93,7 @@ impl Check {
                 | Self::Servfail
                 | Self::Resumes
                 | Self::NotDark
+                | Self::Ticks
                 | Self::Evidence
         )
     }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use super::answers::Answer;
 use super::fates::Fates;
+use super::timing::OUTCOME_WITHIN;
 use super::windows::Windows;
 use super::{Check, Highest, Report};
 use crate::history::{History, Micros, Question, Server};
@@ -41,7 +42,7 @@ pub fn check(
     let older = check_rising(Check::SiteSerials, &of_sites, report);
     report
         .note(format!("marked denials with an older SOA, while more than f were absent: {older}"));
-    check_freshness(fates, of_sites.iter().chain(&of_guards), report);
+    check_freshness(fates, of_sites.iter().chain(&of_guards), windows, report);
     of_sites.retain(|it| it.answer.is_fresh() && it.answer.round.question != Question::Plain);
     check_rising(Check::Linear, &of_sites, report);
 
@@ -108,16 +109,25 @@ fn check_rising(check: Check, shown: &[Shown], report: &mut Report) -> usize {
     excused
 }
 
-/// A serial is above every serial that is known to lack a saved update.
+/// A serial is above every serial that is known to lack a saved update. One that ticks has a period
+/// for that, unless the answer says that the zone has not changed since the tick.
 fn check_freshness<'a>(
     fates: &Fates,
     shown: impl Iterator<Item = &'a Shown<'a>>,
+    windows: &Windows,
     report: &mut Report,
 ) {
     let saved = Highest::of(fates.values().map(|it| (it.saved_us, (it.absent_at, it.update.id))));
     for it in shown.filter(|it| it.answer.holds_all_saved() && !it.may_be_older) {
-        let Some((_, (absent_at, id))) = saved.before(it.current_us) else { continue };
-        report.expect(Check::Fresh, it.serial > absent_at, || {
+        let content = &it.answer.content;
+        let is_exact = content.zone_version.is_some() || content.pending == Some(0);
+        let (check, due_us) = match windows.terms.settings.serial_period_ms.filter(|_| !is_exact) {
+            None => (Check::Fresh, it.current_us),
+            Some(ms) => (Check::Ticks, it.current_us - Micros::from(ms) * 1000 - OUTCOME_WITHIN),
+        };
+        let applies = check == Check::Fresh || windows.is_live(due_us, it.current_us);
+        let Some((_, (absent_at, id))) = saved.before(due_us).filter(|_| applies) else { continue };
+        report.expect(check, it.serial > absent_at, || {
             format!("{}, but serial {absent_at} still lacks {}", it.answer, fates[&id])
         });
     }

@@ -54,10 +54,10 @@ fn check_zones(answers: &[Answer], windows: &Windows, report: &mut Report) {
         let Fact::Zone(height, hash) = &answer.content.fact else { continue };
         let may_be_renewed = answer.content.marked
             && windows.at(answer.server, Effect::Renewed, answer.received_us).is_some();
+        let zone = (answer.serial(), answer.content.pending);
         let any_height = (!may_be_renewed).then_some(None);
         for height in [Some(height)].into_iter().chain(any_height) {
-            if let Some((same, other)) = last_seen.insert((answer.serial(), height), (hash, answer))
-            {
+            if let Some((same, other)) = last_seen.insert((zone, height), (hash, answer)) {
                 report.expect(Check::OneContent, same == hash, || format!("{other}; but {answer}"));
             }
         }
@@ -149,6 +149,7 @@ mod tests {
                 signed_serial: Some(5),
                 soa_serial: None,
                 zone_version: None,
+                pending: Some(0),
                 nsec3s: Vec::new(),
             };
             let (server, content) = (Server::Replica(site), content.into());

@@ -10,7 +10,7 @@ use super::{Check, NEVER, Report, seconds};
 use crate::dns::SERVFAIL;
 use crate::history::{Attempt, History, Micros, Question, Round, SECOND, Server, Update};
 
-const OUTCOME_WITHIN: Micros = 2 * SECOND;
+pub const OUTCOME_WITHIN: Micros = 2 * SECOND;
 /// The documents say "bounded". This is as long as Septet's own client waits for a reply.
 const SERVFAIL_WITHIN: Micros = 15 * SECOND;
 /// The recorder pauses for half of this before it tries again.

@@ -194,3 +194,21 @@ fn a_marked_proof_has_a_serial_if_any_client_would_get_its_answer() {
         assert!(!marked_with(text).breaks(Check::SiteSerials));
     }
 }
+
+#[test]
+fn a_serial_that_ticks_may_lack_a_saved_update_for_a_period_unless_its_seal_says_otherwise() {
+    let breaks = |question, period_ms, check| {
+        let Replay { mut case, round } = Replay::of(|it, _| it == question);
+        case.history.rounds.push(round);
+        let mut terms = Terms::default();
+        terms.settings.serial_period_ms = Some(period_ms);
+        judge(&case.history, &case.faults, &terms).unwrap().violations(check) > 0
+    };
+    assert!(breaks(Question::Soa, 1_000, Check::Ticks));
+    for (check, is_broken) in
+        [(Check::Ticks, false), (Check::Fresh, false), (Check::SiteSerials, true)]
+    {
+        assert_eq!(breaks(Question::Soa, 999_000, check), is_broken, "{check:?}");
+    }
+    assert!(breaks(Question::Seal, 999_000, Check::Fresh));
+}
