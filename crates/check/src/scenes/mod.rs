@@ -99,7 +99,7 @@ pub struct Options {
     #[arg(long, value_name = "STEP", requires = "scene")]
     after: Option<Step>,
     /// How many sites return in a rescue, or are restored in a restore
-    #[arg(long, requires = "scene", value_parser = clap::value_parser!(u8).range(1..=7))]
+    #[arg(long, requires = "scene", value_parser = clap::value_parser!(u8).range(0..=7))]
     count: Option<u8>,
     /// Give each site a witness, which no restore touches
     #[arg(long, requires = "scene")]

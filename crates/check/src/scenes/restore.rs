@@ -15,7 +15,7 @@ pub fn restore(stage: &mut Stage) -> Result<()> {
         stage.absence = Absence::Lost;
     }
     let (count, cast) = (stage.count.unwrap_or(stage.rng.random_range(1..=5)), stage.cast);
-    let (restored, others) = cast.split_at(count);
+    let (restored, others) = cast.split_at(count.max(1));
     let (off, sound) = others.split_at(others.len().min(2));
     stage.switch_off(off);
     sleep(WATCH / 4);
