@@ -77,6 +77,16 @@ impl Pauses {
         ours.eq(theirs)
     }
 
+    /// Whether this log has the longer pause at the first height where the two differ.
+    pub(crate) fn went_on_later_than(&self, other: &Self) -> bool {
+        let forgotten_ms = self.forgotten_ms.max(other.forgotten_ms);
+        let [ours, theirs] = [self, other].map(|pauses| {
+            let pauses = pauses.list.iter().filter(move |pause| pause.length_ms > forgotten_ms);
+            pauses.map(|pause| (std::cmp::Reverse(pause.height), pause.length_ms))
+        });
+        ours.gt(theirs)
+    }
+
     /// Reads them from `entry`, if its path leads to the root of a sealed metadata trie.
     pub fn proven_by(entry: &ProvenLeaf, metadata_root: &Hash) -> Option<Self> {
         let is_proven = entry.path.root(&Self::KEY, &entry.value) == *metadata_root;

@@ -48,8 +48,19 @@ impl Transfers {
         *self.further_sites.lock() = sites;
     }
 
-    /// Those of its roster, and the [further ones](Self::also_ask).
+    /// Also asks these sites of earlier clusters. Anyone may have their addresses by now, so only
+    /// the seals that they pass on count, and never their number.
+    pub fn ask_predecessors(&self, sites: Vec<SiteCard>) {
+        *self.predecessors.lock() = sites;
+    }
+
+    /// All that it asks.
     pub fn known_sites(&self) -> Vec<SiteCard> {
+        [self.counted_sites(), self.predecessors.lock().clone()].concat()
+    }
+
+    /// Those of its roster, and the [further ones](Self::also_ask).
+    fn counted_sites(&self) -> Vec<SiteCard> {
         let roster = self.chain.head.with(|head| head.affairs.roster.clone());
         roster.cards().chain(&*self.further_sites.lock()).cloned().collect()
     }
@@ -73,7 +84,7 @@ impl Transfers {
     }
 }
 
-/// Shows a re-founded cluster's seal at the addresses of its predecessor, until no signature of that one
+/// Shows a re-founded cluster's seal at the addresses of its predecessors, until no signature of those
 /// is valid any more. A site that was given up may come back there, and knows no address of this cluster.
 pub async fn keep_telling(ctx: &impl Runtime, transfers: &Transfers, predecessors: &Predecessors) {
     let tell = |address| async move {
@@ -90,7 +101,7 @@ pub async fn keep_telling(ctx: &impl Runtime, transfers: &Transfers, predecessor
         }
     };
     let ports = |card: &SiteCard| [0, 1].map(|incarnation| card.transfer_address(incarnation));
-    let addresses = Vec::from_iter(predecessors.sites.iter().flat_map(ports));
+    let addresses = BTreeSet::from_iter(predecessors.sites.iter().flat_map(ports));
     join_all(addresses.into_iter().map(tell)).await;
 }
 
@@ -114,9 +125,10 @@ pub async fn keep_asking(ctx: &impl Runtime, transfers: &Transfers) {
             }
         }
         let own = transfers.node.card().site_key;
+        let counted = transfers.counted_sites();
         for card in transfers.known_sites().iter().filter(|card| card.site_key != own) {
+            let site = counted.contains(card).then_some(card.id);
             for port in ports_of(card, &failed).filter(|port| busy.insert(*port)) {
-                let site = card.id;
                 asks.push(async move { (port, ask(ctx, transfers, site, port).await) });
             }
         }
@@ -130,7 +142,7 @@ fn ports_of(card: &SiteCard, failed: &BTreeSet<Port>) -> impl Iterator<Item = Po
 }
 
 /// True if it was answered.
-async fn ask(ctx: &impl Runtime, transfers: &Transfers, site: Site, port: Port) -> bool {
+async fn ask(ctx: &impl Runtime, transfers: &Transfers, site: Option<Site>, port: Port) -> bool {
     let Some(own_seal) = transfers.chain.sealed.get().map(|own| own.seal().clone()) else {
         return true;
     };
@@ -154,6 +166,7 @@ async fn ask(ctx: &impl Runtime, transfers: &Transfers, site: Site, port: Port) 
     let (cluster, seals) = (&transfers.node.cluster, seals.unwrap_or_default());
     let (mut known, served) = (transfers.known_seals.lock(), seals.successor.clone());
     let shown = known.hear(cluster, &own, seals);
+    let Some(site) = site else { return has_answered };
     match port {
         Port::Transfer(address) => known.note_shown(site, address, shown),
         Port::Dns(address) => known.note_served(cluster, &own, (site, address), served.as_ref()),

@@ -27,6 +27,7 @@ pub struct Transfers {
     pub(super) known_seals: Mutex<KnownSeals>,
     /// Sites outside its roster that may know of a later seal: those of a predecessor or a successor.
     pub(super) further_sites: Mutex<Vec<SiteCard>>,
+    pub(super) predecessors: Mutex<Vec<SiteCard>>,
     /// What they may use.
     pub allowance: Allowance,
 }
@@ -60,6 +61,7 @@ impl Transfers {
             transferred_bytes,
             known_seals,
             further_sites,
+            predecessors: Mutex::default(),
             allowance,
         }
     }

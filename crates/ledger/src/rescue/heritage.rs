@@ -54,19 +54,30 @@ pub struct Heritage {
     pub dealings: Vec<(Site, Dealing)>,
 }
 
-/// What a re-founded site keeps of the cluster before it. Some of that one's sites may still answer.
+/// What a re-founded site keeps of the clusters before it. Some of their sites may still answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Predecessors {
-    /// Those of its estate's roster.
+    /// Those of its estate's roster, and of any other cluster that has had the key.
     pub sites: Vec<SiteCard>,
     /// The Unix time by which all their signatures have expired.
     pub expiry_s: u64,
 }
 
 impl Predecessors {
+    /// No approval covers the further sites, so there is a limit to how many a survivor can have called.
+    const MAX_SITES: usize = 256;
+
     /// For a site that joins `heir` at `now_s`. The estate with these `books` must be the one that it names.
-    pub fn of(heir: &Cluster, books: &Trie, now_s: u64) -> Self {
-        let sites = crate::Affairs::read(books, None).roster.cards().cloned().collect();
+    pub fn of(heir: &Cluster, books: &Trie, further: &[SiteCard], now_s: u64) -> Self {
+        let mut sites = Vec::new();
+        for card in crate::Affairs::read(books, None).roster.cards().chain(further) {
+            if sites.len() < Self::MAX_SITES
+                && !sites.contains(card)
+                && !heir.genesis.sites.contains(card)
+            {
+                sites.push(card.clone());
+            }
+        }
         Self { sites, expiry_s: now_s + u64::from(heir.genesis.settings.signature_lifetime_s) }
     }
 }

@@ -14,26 +14,37 @@ pub struct Recency {
     pub height: u64,
     /// The date of that block.
     pub time_ms: u64,
+    /// That of its zone.
+    pub serial: u32,
     pauses: Pauses,
 }
 
 impl Recency {
-    /// That of `state`.
-    pub fn of(state: &State) -> Self {
+    /// That of `state`, whose zone has this serial.
+    pub fn of(state: &State, serial: u32) -> Self {
         Self {
             height: state.height(),
             time_ms: state.progress.time_ms,
+            serial,
             pauses: Pauses::read(state),
         }
     }
 
     /// Within one history the heights decide. A founding that was given up, or a history that was rolled
-    /// back, may be longer than the one that took its place, so between histories the dates do.
-    pub fn is_after(&self, other: &Self) -> bool {
-        match self.pauses.agree_up_to(self.height.min(other.height), &other.pauses) {
-            true => self.height > other.height,
-            false => self.time_ms > other.time_ms,
+    /// back, may be longer than the one that took its place, and may have run until later.
+    ///
+    /// Rule: of two histories, one is the later only if it began later, and also ran until later.
+    /// Otherwise this gives nothing, and the operators must choose.
+    pub fn is_after(&self, other: &Self) -> Option<bool> {
+        if self.pauses.agree_up_to(self.height.min(other.height), &other.pauses) {
+            return Some(self.height > other.height);
         }
+        let lead = self.serial.wrapping_sub(other.serial).cast_signed();
+        let began_later = match lead.unsigned_abs() >= estate::SUCCESSORS_LEAD / 2 {
+            true => lead > 0,
+            false => self.pauses.went_on_later_than(&other.pauses),
+        };
+        (began_later == (self.time_ms > other.time_ms)).then_some(began_later)
     }
 }
 

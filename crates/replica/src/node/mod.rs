@@ -247,7 +247,7 @@ impl Replica {
         predecessors: septet_ledger::rescue::Predecessors,
     ) {
         let transfers = &self.follower.transfers;
-        transfers.also_ask(predecessors.sites.clone());
+        transfers.ask_predecessors(predecessors.sites.clone());
         septet_follower::sync::seal_watch::keep_telling(&ctx, transfers, &predecessors).await;
     }
 

@@ -153,7 +153,7 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
         Arc::new(Standby::new(node, setup.policy, expiry_clock(site, setup.confirmation)));
     let follower = &standby.follower;
     follower.use_cards(&setup.replaced);
-    follower.transfers.also_ask(setup.predecessors.map(|it| it.sites).unwrap_or_default());
+    follower.transfers.ask_predecessors(setup.predecessors.map(|it| it.sites).unwrap_or_default());
     follower.transfers.allowance.limit(setup.transfer_bytes_per_s, super::lower_priority);
     let mut is_loaded = version.is_some_and(|version| follower.adopt(&version));
     start_standby(standby.clone(), setup.peer_ports, setup.listen)?;

@@ -1,5 +1,6 @@
 //! The large files of a rescue: a line that says what it is, a head, and a state's two tries.
-//! A testimony goes on with its site's recent SOAs, unless an earlier release wrote it.
+//! A testimony goes on with its site's recent SOAs, and an estate with the sites of earlier
+//! clusters, unless an earlier release wrote them.
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -56,10 +57,15 @@ impl Rest {
         Ok(self.tries_and_soas()?.0)
     }
 
-    pub fn tries_and_soas(mut self) -> Result<([Trie; 2], RecentSoas)> {
+    pub fn tries_and_soas(self) -> Result<([Trie; 2], RecentSoas)> {
+        self.tries_and()
+    }
+
+    /// The tries, and what follows them if it is there.
+    pub fn tries_and<T: BorshDeserialize + Default>(mut self) -> Result<([Trie; 2], T)> {
         let mut read = || {
             Trie::read_from(&mut self.0).with_context(|| format!("{} is damaged", self.1.display()))
         };
-        Ok(([read()?, read()?], RecentSoas::deserialize_reader(&mut self.0).unwrap_or_default()))
+        Ok(([read()?, read()?], T::deserialize_reader(&mut self.0).unwrap_or_default()))
     }
 }

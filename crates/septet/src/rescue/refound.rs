@@ -168,7 +168,7 @@ pub fn deal(
     heritage(&mut draft)?.dealings.push((me, dealing));
     let purpose = Purpose::Dealing { sites, abandon };
     survivor.take_step(&Step { number: *step, proposal: &proposal, estate: &settled, purpose })?;
-    survivor.set_dealt_estate(&estate, estate.id() != settled.id())?;
+    survivor.set_dealt_estate(&estate)?;
     files::write_json(out, &draft)?;
     say(format_args!("site {me} has dealt: send {} to whoever runs `rescue found`", out.display()));
     Ok(())
@@ -206,7 +206,7 @@ pub fn join(dir: &Path, genesis_file: &Path, estate_file: &Path) -> Result<()> {
     ensure!(cluster.genesis.sites.contains(&card), "that genesis does not hold this site's card");
 
     let (_, rest) = bundle::open::<EstateHead>(estate_file, ESTATE)?;
-    let estate = rest.tries()?;
+    let (estate, earlier_sites) = rest.tries_and::<Vec<SiteCard>>()?;
     let tries = heritage.tries(&cluster, estate.each_ref());
     let tries = tries.context("that is not the estate that the genesis names")?;
     let state =
@@ -222,7 +222,7 @@ pub fn join(dir: &Path, genesis_file: &Path, estate_file: &Path) -> Result<()> {
     }
     files::write_json(
         &folder.predecessors_file(),
-        &Predecessors::of(&cluster, &estate[1], now_s()),
+        &Predecessors::of(&cluster, &estate[1], &earlier_sites, now_s()),
     )?;
     site::install(&folder, &cluster.genesis, tries.each_ref())?;
     say(format_args!(

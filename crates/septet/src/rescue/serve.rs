@@ -96,13 +96,14 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let policy = Policy { serve_stale: config.serve_stale, ..Policy::default() };
     let standby = Arc::new(Standby::withdrawn(node, policy, &testified));
     standby.follower.use_cards(card.as_slice());
+    standby.follower.transfers.ask_predecessors(predecessors);
     start_standby(standby.clone(), ports, config.peer_listen)?;
 
     let mut held = renewed.map_or(hold(testified, false), |version| hold(version, true));
     let ask_further = |held: &Held| {
         let moved = held.estate.as_ref().map_or(&[][..], |estate| &estate.sites);
         if let Ok(successors) = survivor.successors() {
-            standby.follower.transfers.also_ask([&predecessors, moved, &successors].concat());
+            standby.follower.transfers.also_ask([moved, &successors].concat());
         }
     };
     let show = |held: &Held, files: &Files| {

@@ -18,6 +18,7 @@ use septet_warden::{Config, Folder, files};
 use septet_zone::Seal;
 use serde::{Deserialize, Serialize};
 use std::{
+    io::Write,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -25,6 +26,7 @@ use tracing::warn;
 
 pub const ESTATE: &str = "estate";
 const VERSION: &str = "version";
+const EARLIER_SITES: &str = "earlier-sites.json";
 const SUCCEEDED: &str = "succeeded";
 
 /// What a server can read of an estate's file without loading it.
@@ -282,15 +284,39 @@ impl Survivor {
     }
 
     /// Stores the estate that it has dealt, for the new sites.
-    pub fn set_dealt_estate(&self, estate: &Estate, is_changed: bool) -> Result<()> {
+    pub fn set_dealt_estate(&self, estate: &Estate) -> Result<()> {
         let (sequel, dealt_serial) = (Some(hex::encode(estate.id())), Some(estate.serial()));
         files::write_json(&self.path("used.json"), &Used { sequel, dealt_serial, ..self.used()? })?;
-        if is_changed { self.write_estate(estate) } else { Ok(()) }
+        self.write_estate(estate)
+    }
+
+    /// The sites of all clusters that its searches for remains have come across.
+    fn earlier_sites(&self) -> Result<Vec<SiteCard>> {
+        let path = self.path(EARLIER_SITES);
+        if files::exists(&path)? { files::read_json(&path) } else { Ok(Vec::new()) }
+    }
+
+    pub fn note_earlier_sites(&self, sites: &[SiteCard]) -> Result<()> {
+        let mut known = self.earlier_sites()?;
+        known.retain(|card| !sites.contains(card));
+        files::write_json(&self.path(EARLIER_SITES), &[sites, &known].concat())
+    }
+
+    /// Rule: a new cluster calls the sites of every cluster that has had the key, and may still have
+    /// valid signatures. Any of them may return, and has no other way to learn that it is replaced.
+    fn sites_to_call(&self) -> Result<Vec<SiteCard>> {
+        let older = self.folder.predecessors().filter(|it| it.expiry_s > now_s());
+        let older = older.map(|it| it.sites).unwrap_or_default();
+        Ok([self.earlier_sites()?, self.successors()?, older].concat())
     }
 
     fn write_estate(&self, estate: &Estate) -> Result<()> {
         let head = EstateHead { id: estate.id(), digest: estate.state().progress.digest };
-        bundle::write(&self.path(ESTATE), ESTATE, &head, estate.state())
+        let sites = borsh::to_vec(&self.sites_to_call()?)?;
+        files::write_with(&self.path(ESTATE), |file| {
+            bundle::write_to(file, ESTATE, &head, estate.state())?;
+            file.write_all(&sites)
+        })
     }
 
     pub fn share(&self, estate: &Estate) -> Result<Arc<Share>> {

@@ -199,6 +199,7 @@ pub fn call_predecessors(world: &World, base: &Version, new_sites: &[Process]) {
         let old = Predecessors::of(
             &world.setup.cluster,
             &base.state().books,
+            &[],
             world.time.date().as_secs(),
         );
         process.spawn("predecessors", |replica, host| async move {

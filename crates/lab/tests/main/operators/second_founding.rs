@@ -136,6 +136,13 @@ fn a_later_founding_keeps_what_one_site_or_one_folder_of_a_lost_one_has() {
     let (_wardens, third_serial) = third.serve(4, &key);
     third.assert_has(&["first", "second", "third"]);
     assert!(third_serial > named);
+    let read = |file: &str| std::fs::read_to_string(shell.folder.join(file)).unwrap();
+    let called = read("third-1/predecessors.json");
+    for earlier in ["site-2", "first-2", "second-2"] {
+        let card: serde_json::Value =
+            serde_json::from_str(&read(&format!("{earlier}/card.json"))).unwrap();
+        assert!(called.contains(card["site_key"].as_str().unwrap()), "nobody calls {earlier}");
+    }
     let (_, printed) = shell.update("third-cluster.json", &key, &add("kept"));
     assert!(printed.contains("the registry's own"), "{printed}");
 }

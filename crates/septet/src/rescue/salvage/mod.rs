@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_ledger::{
-    Block, Cluster, SiteCard, State, Summary, Version,
+    Block, Cluster, Genesis, SiteCard, State, Summary, Version,
     rescue::{Estate, Recency},
 };
 use septet_warden::{Folder, files, tether};
@@ -30,6 +30,15 @@ use std::{
 };
 
 const SALVAGE: &str = "salvage";
+
+/// Two histories, of which one began later and the other ran until later.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it holds serial {0} of one history, and another has serial {1}. Nothing shows which has replaced \
+     the other, so find out to which the registrars last sent updates. Then leave the other out: name \
+     its sites with --without, do not give it with --from, and move rescue/salvage away if that has it"
+)]
+struct Rivals(u32, u32);
 
 /// Where to look for a lost successor, besides the sites that this one has dealt to.
 #[derive(Debug, clap::Args)]
@@ -76,7 +85,11 @@ pub fn gather(survivor: &Survivor, estate: &Estate, sources: &Sources) -> Result
         search.read(path).with_context(|| format!("cannot salvage {}", path.display()))?;
     }
     let asked = search.ask_sites(&sources.without);
+    if asked.as_ref().is_err_and(|error| error.is::<Rivals>()) {
+        return asked.map(|()| None);
+    }
     search.add_renewals()?;
+    survivor.note_earlier_sites(&search.cards)?;
     let Some((summary, sealed)) = &search.newest else { return asked.map(|()| None) };
     search.tail.blocks.retain(|_, block| block.height > sealed.height());
     bundle::write(&kept, SALVAGE, &(summary, &search.tail), sealed)?;
@@ -119,9 +132,9 @@ impl Tail {
 impl<'a> Search<'a> {
     /// An estate that has been dealt may have a successor's data, so the `testified` seal counts.
     fn new(estate: &'a Estate, testified: Option<Seal>, scratch_file: PathBuf) -> Self {
-        let mut own = Recency::of(estate.state());
+        let mut own = Recency::of(estate.state(), estate.serial());
         if let Some(Seal { claim, .. }) = testified {
-            (own.height, own.time_ms) = (claim.height, claim.time_ms);
+            (own.height, own.time_ms, own.serial) = (claim.height, claim.time_ms, claim.serial);
         }
         let (cards, newest, tail, renewals) = Default::default();
         Self { scratch_file, estate, own, cards, newest, tail, renewals }
@@ -154,10 +167,16 @@ impl<'a> Search<'a> {
 
     fn add_version(&mut self, summary: Summary, tries: [Trie; 2]) -> Result<()> {
         let state = self.estate.successors_state(&summary, self.own.height, tries);
-        let state = state.filter(|state| Recency::of(state).is_after(&self.own));
+        let recency =
+            |summary: &Summary, state: &State| Recency::of(state, summary.seal.claim.serial);
+        let state =
+            state.filter(|state| recency(&summary, state).is_after(&self.own) != Some(false));
         let state = state.context("it holds no sealed zone of a successor of this cluster")?;
         self.add_cards(state.affairs.roster.cards());
-        if self.newest.as_ref().is_none_or(|it| Recency::of(&state).is_after(&Recency::of(&it.1))) {
+        let new = recency(&summary, &state);
+        let is_after = |old: &Recency| new.is_after(old).ok_or(Rivals(new.serial, old.serial));
+        is_after(&self.own)?;
+        if self.newest.as_ref().map_or(Ok(true), |it| is_after(&recency(&it.0, &it.1)))? {
             self.newest = Some((summary, state));
         }
         Ok(())
@@ -167,6 +186,8 @@ impl<'a> Search<'a> {
         if path.is_dir() {
             self.read_folder(&Folder::open(path)?)
         } else if let Ok(((summary, tail), rest)) = bundle::open::<(Summary, Tail)>(path, SALVAGE) {
+            let founded = tail.genesis_files.iter().flat_map(|json| serde_json::from_str(json));
+            founded.for_each(|genesis: Genesis| self.add_cards(&genesis.sites));
             self.tail.genesis_files.extend(tail.genesis_files);
             self.add_log(tail.blocks.into_values(), tail.certificates);
             self.add_version(summary, rest.tries()?)

@@ -1,6 +1,6 @@
 //! Asks the sites that still run. Any of them may lie, and sites of several clusters share a number.
 
-use super::Search;
+use super::{Rivals, Search};
 use crate::{process::note, roster};
 use anyhow::{Result, bail};
 use septet_client::ReplicaEntry;
@@ -29,8 +29,16 @@ impl Search<'_> {
             reports.retain(|(report, _)| report.height > self.own.height);
             reports.sort_by_key(|(report, _)| Reverse(report.height));
             for (report, site) in reports {
-                if let Err(error) = self.fetch(&site) {
-                    failures.push((report, site, error));
+                match self.fetch(&site) {
+                    Ok(()) => {}
+                    Err(error) if error.is::<Rivals>() => {
+                        return Err(error.context(format!(
+                            "site {} at {}",
+                            site.id,
+                            site.http_address()
+                        )));
+                    }
+                    Err(error) => failures.push((report, site, error)),
                 }
             }
         }
@@ -47,10 +55,15 @@ impl Search<'_> {
     }
 
     fn fetch(&mut self, site: &ReplicaEntry) -> Result<()> {
+        // Only the books tell the histories of two clusters apart.
         let may_be_newer = |theirs: &Summary| {
-            let (claim, newest) =
-                (theirs.seal.claim, self.newest.as_ref().map(|it| it.0.seal.claim));
-            newest.is_none_or(|it| claim.height > it.height || claim.time_ms > it.time_ms)
+            let is_news = |(known, _): &(Summary, _)| {
+                let (claim, newest) = (theirs.seal.claim, known.seal.claim);
+                theirs.charter != known.charter
+                    || claim.height > newest.height
+                    || claim.time_ms > newest.time_ms
+            };
+            self.newest.as_ref().is_none_or(is_news)
                 && self.estate.is_succeeded_by(theirs, self.own.height)
         };
         // A liar can take an hour over this, and the operator must know whom to leave out.
@@ -59,12 +72,18 @@ impl Search<'_> {
         self.add_version(summary, tries)
     }
 
-    /// The height of an idle cluster rises too, so only a later serial shows a loss.
+    /// The height of an idle cluster rises too, so only another serial shows a loss. A founding
+    /// can leap so far that its serial seems earlier.
     fn lacks(&self, report: &Status) -> bool {
         let settled = (self.estate.state().height(), self.estate.serial());
         let claim = self.newest.as_ref().map(|it| it.0.seal.claim);
         let (height, own) = claim.map_or(settled, |it| (it.height, it.serial));
-        let is_later = |serial: u32| serial.wrapping_sub(own).cast_signed() > 0;
-        report.height > settled.0 && report.serial.map_or(report.height > height, is_later)
+        let is_higher = report.height > height;
+        let is_news = |serial| is_later(serial, own) || (is_higher && serial != own);
+        report.height > settled.0 && report.serial.map_or(is_higher, is_news)
     }
+}
+
+fn is_later(serial: u32, other: u32) -> bool {
+    serial.wrapping_sub(other).cast_signed() > 0
 }

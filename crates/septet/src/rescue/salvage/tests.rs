@@ -119,22 +119,25 @@ fn a_renewal_is_taken_only_if_it_has_further_updates() {
 
 /// Five sites of the first founding were only cut off, and kept sealing their idle zone.
 #[test]
-#[should_panic(expected = "the second founding's updates are lost")]
-fn known_bug_430_a_founding_that_was_given_up_does_not_win_by_idling_on() {
-    let mut log = Log::serving(1, 0);
-    let mut first = log.successor();
-    first.sign_zone();
-    let second = founding(&mut log, 1, 0);
-    (0..2).for_each(|_| drop(first.idle(3_600_000)));
-    let cards = [&newest(&first), &second].map(|version| honest_site(&log, version));
-    let taken = found(&log, &cards, &[]).unwrap();
-    assert!(taken == Some(second.seal().claim), "the second founding's updates are lost");
+fn a_founding_that_was_given_up_does_not_win_by_idling_on() {
+    for is_above_the_first in [false, true] {
+        let mut log = Log::serving(1, 0);
+        let mut first = log.successor();
+        first.sign_zone();
+        log.time_ms += 3_600_000;
+        let named = newest(if is_above_the_first { &first } else { &log }).seal().claim.serial;
+        let mut second = log.successor_above(named);
+        second.sign_zone();
+        (0..2).for_each(|_| drop(first.idle(3_600_000)));
+        let cards = [&first, &second].map(|founding| honest_site(&log, &newest(founding)));
+        assert!(found(&log, &cards, &[]).unwrap_err().is::<Rivals>());
+        assert_eq!(found(&log, &cards, &cards[..1]).unwrap(), Some(newest(&second).seal().claim));
+    }
 }
 
 /// The founding began above a serial that was named, so its own does not seem later than the estate's.
 #[test]
-#[should_panic(expected = "the first founding's updates are lost")]
-fn known_bug_432_a_site_that_hands_nothing_over_is_heeded_whichever_serial_was_named() {
+fn a_site_that_hands_nothing_over_is_heeded_whichever_serial_was_named() {
     let mut log = Log::serving(1, 0);
     let mut heir = log.successor_above((1 << 31) - 1);
     heir.sign_zone();
