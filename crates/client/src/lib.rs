@@ -47,6 +47,7 @@ mod tally;
 pub mod testing;
 mod trust;
 mod update;
+mod window;
 
 pub use client::Client;
 pub use cluster::{Cluster, RegistrarEntry, ReplicaEntry};

@@ -6,7 +6,10 @@
 //! Rule: once an outcome is unknown, no update is sent for the first time.
 //! `journal/pipelined-scripts.md` has the reasons.
 
-use crate::{Client, Cluster, DEFAULT_LIFETIME, Outcome, Receipt, RegistrarKey, Update};
+use crate::{
+    Client, Cluster, DEFAULT_LIFETIME, Outcome, Receipt, RegistrarKey, Update,
+    window::{Room, Window},
+};
 use septet_ledger::update::Request;
 use septet_server::Sequencer;
 use septet_zone::Name;
@@ -14,16 +17,8 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, SetOnce},
-    time::Instant,
-};
+use tokio::{sync::SetOnce, time::Instant};
 
-/// The cost of the updates that may be open together: one second of a registrar's share, or about
-/// 2,500 ordinary updates. Sites keep 3.5 s of it waiting, and count no update more than three times.
-const WINDOW_US: u32 = 1_500_000;
-/// With a shorter timeout the window shrinks in proportion, so that the queue does not use it up.
-const FULL_WINDOW_TIMEOUT: Duration = Duration::from_secs(10);
 /// An update that has waited longer for its turn is signed anew. No site has seen the old signature.
 const MAX_SIGNATURE_AGE: Duration = Duration::from_secs(1);
 
@@ -37,8 +32,7 @@ struct Shared {
     key: RegistrarKey,
     timeout: Duration,
     sequencer: Sequencer,
-    window_us: u32,
-    free_us: Arc<Semaphore>,
+    window: Window,
     stopped: SetOnce<()>,
 }
 
@@ -48,30 +42,28 @@ pub struct Finished {
     pub outcome: Option<Outcome>,
     /// The proof of an outcome that the sites have given.
     pub receipt: Option<Receipt>,
-    _room: OwnedSemaphorePermit,
+    _room: Option<Room>,
 }
 
 impl Pipeline {
     /// Has many updates open at a time, each for `timeout` at most. Call it inside a tokio runtime.
     pub fn parallel(cluster: &Cluster, key: RegistrarKey, timeout: Duration) -> Self {
-        let part = timeout.div_duration_f64(FULL_WINDOW_TIMEOUT).min(1.0);
-        Self::new(cluster, key, timeout, ((part * f64::from(WINDOW_US)) as u32).max(1))
+        Self::new(cluster, key, timeout, Window::for_timeout(timeout))
     }
 
     /// The same, with one update at a time.
     pub fn serial(cluster: &Cluster, key: RegistrarKey, timeout: Duration) -> Self {
-        Self::new(cluster, key, timeout, 1)
+        Self::new(cluster, key, timeout, Window::of_one_update())
     }
 
-    fn new(cluster: &Cluster, key: RegistrarKey, timeout: Duration, window_us: u32) -> Self {
+    fn new(cluster: &Cluster, key: RegistrarKey, timeout: Duration, window: Window) -> Self {
         Self(Arc::new(Shared {
             client: Client::new(cluster).unordered(),
             origin: cluster.origin.clone(),
             key,
             timeout,
             sequencer: Sequencer::default(),
-            window_us,
-            free_us: Arc::new(Semaphore::new(window_us as usize)),
+            window,
             stopped: SetOnce::new(),
         }))
     }
@@ -86,19 +78,18 @@ impl Pipeline {
         // One that the sites cannot parse has no cost, but it takes memory here.
         let cost_us = Request::parse(signed.bytes().clone(), &shared.origin)
             .map_or(4 * signed.bytes().len(), |request| request.cost_us() as usize);
-        let cost_us = cost_us.min(shared.window_us as usize) as u32;
-        let room = shared.free_us.clone().acquire_many_owned(cost_us).await;
-        let _room = room.expect("the semaphore is never closed");
+        let room = shared.window.enter(cost_us).await;
         let place = shared.sequencer.enter(signed.bytes(), signed.claim(&shared.origin));
         async move {
-            let Shared { client, key, timeout, stopped, .. } = &*this.0;
+            let Shared { client, key, timeout, window, stopped, .. } = &*this.0;
             if !place.turn().await || stopped.initialized() {
                 this.stop();
-                return Finished { outcome: None, receipt: None, _room };
+                return Finished { outcome: None, receipt: None, _room: Some(room) };
             }
             let signed = if signed_at.elapsed() > MAX_SIGNATURE_AGE { sign(key).0 } else { signed };
-            let deadline = Instant::now() + *timeout;
-            let (outcome, receipt) = client.submit_for_receipt(&signed, deadline).await;
+            let sent_at = Instant::now();
+            let (outcome, receipt) = client.submit_for_receipt(&signed, sent_at + *timeout).await;
+            let _room = window.note_outcome(room, sent_at.elapsed());
             match outcome {
                 Outcome::Unknown { .. } => this.stop(),
                 _ => place.leave_with(true, receipt.as_ref().and_then(Receipt::room_bytes)),
