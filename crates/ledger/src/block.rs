@@ -1,6 +1,6 @@
 //! What the replicas agree on.
 
-use crate::{Gravity, Notice, Site, operators::Mandate, update::Request};
+use crate::{Capacity, Gravity, Notice, Site, operators::Mandate, update::Request};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_zone::{Name, trie::Hash};
@@ -84,24 +84,20 @@ impl Sighting {
 }
 
 impl Block {
-    /// The most updates in a block. One honest leader clears what two hostile ones left.
-    pub const MAX_UPDATES: usize = 4096;
-    /// The most bytes in those updates.
-    pub const MAX_UPDATE_BYTES: usize = 512 << 10;
-    /// The most that they may [cost](Request::cost_us) together. All blocks of one leader that are not
-    /// yet sealed share this, so two hostile leaders put a second of one core ahead of an update at most.
-    pub const MAX_COST_US: u32 = 500_000;
+    /// What a block may cost between near sites. See [`Capacity`].
+    pub const MAX_COST_US: u32 = Capacity::LEAST.cost_us;
     /// What [`Self::sign_more`] takes of that.
     pub const BATCH_COST_US: u32 = 240_000;
-    /// The same for those of one signer: about 350 ordinary updates, or two of the costliest. A
-    /// hostile leader can cause this much work for each registrar's key that it holds.
-    pub const MAX_SIGNER_COST_US: u32 = 160_000;
+    /// What one signer's updates may cost between near sites.
+    pub const MAX_SIGNER_COST_US: u32 = Capacity::LEAST.signer_cost_us;
     /// The most notices in a block.
     pub const MAX_NOTICES: usize = 128;
     /// The most mandates in a block.
     pub const MAX_MANDATES: usize = 4;
-    /// The longest encoding of a block.
-    pub const MAX_BYTES: usize = 2 << 20;
+    /// The most bytes that a leader gives to notices.
+    pub const MAX_NOTICE_BYTES: usize = 512 << 10;
+    /// The longest encoding of a block, at any distance.
+    pub const MAX_BYTES: usize = Capacity::MOST.bytes;
 
     /// What votes name.
     pub fn digest(&self) -> Hash {
@@ -118,13 +114,18 @@ impl Block {
         if self.sign_more { Self::BATCH_COST_US } else { 0 }
     }
 
-    /// Whether it is small enough to be held before it is judged.
+    /// Whether it is small enough to be held before it is judged, at some distance.
     pub fn is_within_limits(&self) -> bool {
-        self.updates.len() <= Self::MAX_UPDATES
+        self.fits(Capacity::MOST)
+    }
+
+    /// The same in a cluster of this capacity.
+    pub fn fits(&self, capacity: Capacity) -> bool {
+        self.updates.len() <= capacity.updates
             && self.mandates.len() <= Self::MAX_MANDATES
             && self.mandates.iter().all(Mandate::is_within_limits)
             && self.notices.len() <= Self::MAX_NOTICES
-            && borsh::object_length(self).is_ok_and(|bytes| bytes <= Self::MAX_BYTES)
+            && borsh::object_length(self).is_ok_and(|bytes| bytes <= capacity.bytes)
     }
 }
 
@@ -152,19 +153,24 @@ pub enum Flaw {
 ///
 /// Rule: leaders fill blocks by these, and voters judge by them. Execution never stops early, so
 /// every genuine update in a block that wins votes gets an outcome.
-#[derive(Default)]
 pub struct BlockLimits {
+    capacity: Capacity,
     time_ms: u64,
     updates: usize,
-    bytes: usize,
     cost_us: u32,
     cost_us_by_signer: BTreeMap<Bytes, u32>,
 }
 
 impl BlockLimits {
-    /// For an empty block of this date.
+    /// For an empty block of this date, between near sites.
     pub fn at(time_ms: u64) -> Self {
-        Self { time_ms, ..Self::default() }
+        let (updates, cost_us, cost_us_by_signer) = Default::default();
+        Self { capacity: Capacity::LEAST, time_ms, updates, cost_us, cost_us_by_signer }
+    }
+
+    /// The same with another capacity.
+    pub fn within(self, capacity: Capacity) -> Self {
+        Self { capacity, ..self }
     }
 
     /// Counts other work of the block's leader.
@@ -179,21 +185,18 @@ impl BlockLimits {
 
     /// Counts `update`, unless the block cannot take it.
     pub fn add(&mut self, update: &Request) -> Result<(), Flaw> {
-        let (bytes, cost_us) = (self.bytes + update.bytes().len(), self.cost_us + update.cost_us());
+        let cost_us = self.cost_us + update.cost_us();
         let signer = update.signer().as_octets().clone();
         let signer_cost_us = self.cost_us_by_signer.entry(signer).or_default();
         if update.is_too_long_lived(self.time_ms) {
             Err(Flaw::TooLongLived)
-        } else if *signer_cost_us + update.cost_us() > Block::MAX_SIGNER_COST_US {
+        } else if *signer_cost_us + update.cost_us() > self.capacity.signer_cost_us {
             Err(Flaw::OverShare)
-        } else if self.updates == Block::MAX_UPDATES
-            || bytes > Block::MAX_UPDATE_BYTES
-            || cost_us > Block::MAX_COST_US
-        {
+        } else if self.updates == self.capacity.updates || cost_us > self.capacity.cost_us {
             Err(Flaw::Full)
         } else {
             *signer_cost_us += update.cost_us();
-            (self.updates, self.bytes, self.cost_us) = (self.updates + 1, bytes, cost_us);
+            (self.updates, self.cost_us) = (self.updates + 1, cost_us);
             Ok(())
         }
     }

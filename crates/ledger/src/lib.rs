@@ -7,6 +7,7 @@
 mod affairs;
 mod block;
 mod books;
+mod capacity;
 mod charter;
 mod clock;
 mod cluster;
@@ -48,6 +49,7 @@ mod watermark;
 pub use affairs::{Affairs, OpenResharing, Period};
 pub use block::{Block, BlockLimits, ClockEvidence, Finalized, Flaw, Sighting};
 pub use books::{Account, Outcome, Progress, account_key};
+pub use capacity::Capacity;
 pub use charter::Charter;
 pub use clock::{CONFIRMATION_SLACK_MS, Clock, DateRange, MAX_CLOCK_SKEW_MS, MAX_DATE_STEP_MS};
 pub use cluster::Cluster;

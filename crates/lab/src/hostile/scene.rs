@@ -60,7 +60,8 @@ impl Scene {
 
     /// Adds `updates` to `block` for as long as voters would accept it. Gives how many it added.
     pub fn add_legally(&self, block: &mut Block, updates: impl Iterator<Item = Bytes>) -> usize {
-        let (mut limits, before) = (BlockLimits::at(block.time_ms), block.updates.len());
+        let mut limits = BlockLimits::at(block.time_ms).within(self.cluster().capacity());
+        let before = block.updates.len();
         let mut fits = |update: &Bytes| limits.add_bytes(update, &self.cluster().origin).is_ok();
         block.updates.retain(&mut fits);
         block.updates.extend(updates.take_while(fits));

@@ -1,8 +1,8 @@
 //! What an update costs a replica, as far as its bytes tell. Registrars share the cluster by this
 //! one number, and voters limit blocks by it, so a change to it is a change of protocol.
 //!
-//! The unit is a microsecond of one core, rounded up from the measurements in
-//! `journal/fairness.md`. An update of one delegation costs about 450. What only the state can tell
+//! The unit is a microsecond of one core with AVX2, from the measurements in
+//! `journal/block-size.md`. An update of one delegation costs about 170. What only the state can tell
 //! is limited at execution, by an [`Allowance`](super::Allowance).
 
 use super::{
@@ -10,21 +10,26 @@ use super::{
     limits::{MAX_LABELS, MAX_NAMES},
     wire::{self, Fields, Reader},
 };
-use domain::base::HeaderCounts;
+use domain::base::{HeaderCounts, Rtype};
 use septet_zone::Name;
 
 /// The check of the SIG(0), the remembered outcome, and the acknowledgment.
-const UPDATE_US: usize = 100;
+const UPDATE_US: usize = 35;
 /// An update is hashed, sent and stored several times.
-const BYTES_PER_US: usize = 2;
-/// Every site may pass an update on to every other, on links that also carry the votes. So no update
-/// costs less than this for each byte, and a registrar's rate also bounds its share of each link.
-const MIN_US_PER_BYTE: usize = 2;
-const RECORD_US: usize = 5;
+const BYTES_PER_US: usize = 16;
+/// Every update crosses the links. So none costs less than a microsecond for so many bytes, and a
+/// registrar's rate also bounds its share of each link.
+const MAX_BYTES_PER_US: usize = 2;
+/// An update of one delegation is shorter than this. A longer one costs at least
+/// [`MIN_US_PER_LONG_BYTE`] for each byte, so padding gets only a quarter of that share.
+const LONG_BYTES: usize = 1024;
+const MIN_US_PER_LONG_BYTE: usize = 2;
+const RECORD_US: usize = 3;
 /// Labels are counted with compression undone.
-const LABELS_PER_US: usize = 2;
-/// A name that may change: its leaf, its history, and up to three signatures.
-const NAME_US: usize = 200;
+const LABELS_PER_US: usize = 4;
+const SIGNATURE_US: usize = 28;
+/// A name that may change: its leaf, its history, and the signatures of two NSEC3 records.
+const NAME_US: usize = 30 + 2 * SIGNATURE_US;
 const MAX_NAME_BYTES: usize = 255;
 
 /// The cost of a message of `message_bytes`, whose framing has been checked. `body` is the part
@@ -44,6 +49,7 @@ pub(super) fn cost_us(
     let mut previous: Vec<&[u8]> = origin.iter().map(|label| label.as_slice()).collect();
     previous.pop();
     let (mut owner, mut target, mut changed_names) = (Vec::new(), Vec::new(), 0);
+    let (mut ds_sets, mut has_ds) = (0, false);
     for index in 0..records {
         names.read(reader.pos(), &mut owner)?;
         let Fields { rtype, rdata, .. } = Fields::after_name(&mut reader)?;
@@ -56,6 +62,8 @@ pub(super) fn cost_us(
             // Each label that the record before lacks may be one more name in the zone.
             let pairs = owner.iter().rev().zip(previous.iter().rev());
             changed_names += owner.len() - pairs.take_while(|(a, b)| a == b).count();
+            has_ds &= owner == previous;
+            ds_sets += usize::from(rtype == Rtype::DS && !std::mem::replace(&mut has_ds, true));
             std::mem::swap(&mut previous, &mut owner);
         }
     }
@@ -63,8 +71,13 @@ pub(super) fn cost_us(
         + message_bytes / BYTES_PER_US
         + records * RECORD_US
         + names.steps / LABELS_PER_US
-        + changed_names.min(MAX_NAMES) * NAME_US;
-    Ok((cost_us.max(message_bytes * MIN_US_PER_BYTE) as u32, names.steps))
+        + changed_names.min(MAX_NAMES) * NAME_US
+        + ds_sets.min(MAX_NAMES) * SIGNATURE_US;
+    let for_links_us = match message_bytes {
+        LONG_BYTES.. => message_bytes * MIN_US_PER_LONG_BYTE,
+        _ => message_bytes.div_ceil(MAX_BYTES_PER_US),
+    };
+    Ok((cost_us.max(for_links_us) as u32, names.steps))
 }
 
 /// Follows the names of one message, for at most [`MAX_LABELS`] labels and pointers in all.

@@ -42,7 +42,7 @@ impl Lane {
             Self::Votes | Self::Leases => 1 << 10,
             Self::Certificates | Self::Repairs => 8 << 10,
             Self::Blocks => Block::MAX_BYTES + 1024,
-            Self::Gossip => Block::MAX_BYTES / 4 + 1024,
+            Self::Gossip => Block::MAX_NOTICE_BYTES + 1024,
             Self::Signing => 64 << 10,
             Self::Heartbeats => 0,
         }

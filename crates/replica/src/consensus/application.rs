@@ -173,7 +173,7 @@ impl<E: Runtime> Inner<E> {
             });
             let unsealed = || self.ancestors(parent, sealed);
             let own_us = self.mempool.cost_us_of(block.leader, unsealed());
-            block.sign_more = own_us + Block::BATCH_COST_US <= Block::MAX_COST_US
+            block.sign_more = own_us + Block::BATCH_COST_US <= self.node.cluster.capacity().cost_us
                 && unsealed().filter(|held| held.block.sign_more).count() < max_batches;
             let proposed = self.proposed(parent);
             let arrivals = self.mempool.fill(&mut block, &proposed, parent_time_ms, own_us);
@@ -190,6 +190,7 @@ impl<E: Runtime> Inner<E> {
         }
         let finalized_view = self.blocks.finalized_view(block.epoch);
         throttle::fit(&mut block, finalized_view);
+        throttle::fit_late_views(&mut block, self.backoff.lock().extra(), &self.node.timing);
         // Sites that are short of memory vote for no updates, and may have lost their own turns.
         // Their cure is a recovery, which needs the log. But if updates only lack time, a quick empty
         // block would shorten the timeouts again before they are long enough.
@@ -287,7 +288,7 @@ impl<E: Runtime> Inner<E> {
         // A leader with much unsealed may have run out of room.
         let unsealed = self.ancestors(held.digest, self.chain.sealed.height());
         let own_us = self.mempool.cost_us_of(held.block.leader, unsealed);
-        let had_room = own_us + Block::MAX_SIGNER_COST_US <= Block::MAX_COST_US;
+        let had_room = own_us + Block::MAX_SIGNER_COST_US <= self.node.cluster.capacity().cost_us;
         crate::mempool::Proposal { censors: review.censors && had_room, ..review }
     }
 

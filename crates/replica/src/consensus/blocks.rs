@@ -28,7 +28,7 @@ use tokio::sync::mpsc;
 
 /// Blocks held from each site before consensus has named them.
 const MAX_OFFERED: usize = 2 * MAX_ANCESTORS;
-const MAX_OFFERED_BYTES: usize = 8 * Block::MAX_BYTES;
+const MAX_OFFERED_BYTES: usize = 4 * Block::MAX_BYTES;
 /// One that was away may lack hundreds of blocks, and cannot afford a round trip for each.
 const MAX_ANCESTORS: usize = 32;
 /// Blocks kept below the stored version, for peers that are a little behind.
@@ -90,14 +90,14 @@ impl Shelf {
         offered.split_off(fitting.count())
     }
 
-    /// A kept block and then its ancestors, as far as they are no larger together than one may be.
-    fn lineage(&self, digest: &Hash) -> impl Iterator<Item = Arc<Held>> {
+    /// A kept block and then its ancestors, as far as they have `max_bytes` together.
+    fn lineage(&self, digest: &Hash, max_bytes: usize) -> impl Iterator<Item = Arc<Held>> {
         let mut bytes = 0;
         std::iter::successors(self.kept(digest), |held| self.kept(&held.block.parent))
             .take(1 + MAX_ANCESTORS)
             .take_while(move |held| {
                 bytes += held.bytes;
-                bytes <= Block::MAX_BYTES
+                bytes <= max_bytes
             })
     }
 }
@@ -270,8 +270,10 @@ impl Blocks {
                 let affordable = |held: &Arc<Held>| {
                     ration.take(peer.site, held.bytes.max(MIN_WANTED_BYTES), now)
                 };
+                let max_bytes = self.node.cluster.capacity().bytes;
                 let wanted: Vec<_> = self.shelf.with(|shelf| {
-                    let lineage = shelf.lineage(&digest).take(1 + usize::from(ancestors));
+                    let lineage =
+                        shelf.lineage(&digest, max_bytes).take(1 + usize::from(ancestors));
                     lineage.take_while(affordable).collect()
                 });
                 self.hand_out(peer, wanted);
@@ -283,7 +285,8 @@ impl Blocks {
     }
 
     fn take(&self, site: Site, blocks: Vec<Arc<Block>>) {
-        if blocks.len() > MAX_ANCESTORS || !blocks.iter().all(|block| block.is_within_limits()) {
+        let capacity = self.node.cluster.capacity();
+        if blocks.len() > MAX_ANCESTORS || !blocks.iter().all(|it| it.fits(capacity)) {
             return self.peers.blame(site, "an oversized block");
         }
         let held: Vec<_> = blocks.into_iter().map(Held::new).collect();

@@ -12,8 +12,12 @@
 //! views have piled up. Only then does it grow, exponentially. A site's [return](super::returns) ends it.
 //!
 //! **Rule:** a block that is so many views after the last finalization must be small.
+//!
+//! Leaders also keep their blocks short while views take far too long. The links may be too thin for a
+//! full block to arrive within the longest timeout, and each failed view makes the next block fuller.
 
 use septet_ledger::Block;
+use septet_protocol::Timing;
 use std::{collections::BTreeSet, time::Duration};
 
 /// So many views without a finalization are not slowed down.
@@ -29,6 +33,8 @@ const MAX_PAUSE: Duration = Duration::from_secs(600);
 /// There is room for the mandate that confirms a date, without which no block may be finalized.
 pub const SMALL_BLOCK_BYTES: usize = 8 << 10;
 const SMALL_MANDATE_BYTES: usize = 1 << 10;
+/// About 800 ordinary updates. The longest timeout lets them cross a link of 25 kB a second.
+const UPDATE_BYTES_WHILE_LATE: usize = 256 << 10;
 
 /// The view that must be known to be finalized before `block` may have a vote.
 pub fn finalization_needed(block: &Block, bytes: usize) -> u64 {
@@ -43,6 +49,17 @@ pub fn fit(block: &mut Block, finalized_view: u64) {
         block
             .mandates
             .retain(|it| borsh::object_length(it).is_ok_and(|n| n <= SMALL_MANDATE_BYTES));
+    }
+}
+
+/// Shortens a leader's own block if the back-off adds more to timeouts than a view on time leaves.
+pub fn fit_late_views(block: &mut Block, added: Duration, timing: &Timing) {
+    if added > 2 * timing.overrun_once_on_time() {
+        let mut bytes = 0;
+        block.updates.retain(|update| {
+            bytes += update.len();
+            bytes <= UPDATE_BYTES_WHILE_LATE
+        });
     }
 }
 
@@ -94,6 +111,17 @@ mod tests {
         assert_eq!(block.updates.len(), 1);
         fit(&mut block, 71);
         assert!(block.updates.is_empty());
+    }
+
+    #[test]
+    fn while_timeouts_are_long_a_block_keeps_only_its_first_updates() {
+        let updates = Vec::from_iter((0..=255).map(|byte| vec![byte; 4_096].into()));
+        let mut block = Block { updates: updates.clone(), ..Block::default() };
+        let timing = Timing::new(&Default::default());
+        fit_late_views(&mut block, 2 * timing.overrun_once_on_time(), &timing);
+        assert_eq!(block.updates.len(), 256);
+        fit_late_views(&mut block, Duration::from_secs(1), &timing);
+        assert!(block.updates == updates[..64]);
     }
 
     /// At the default delays, after pauses of this `length` in all. Also gives the next paused view.

@@ -19,7 +19,7 @@ use std::{
 };
 
 /// Of a block's bytes, those for notices.
-pub(super) const NOTICE_BYTES: usize = Block::MAX_BYTES / 4;
+pub(super) const NOTICE_BYTES: usize = Block::MAX_NOTICE_BYTES;
 /// A voter checks unknown signatures at random, until so many were good or more were forged.
 const SPOT_CHECKS: usize = 8;
 /// While a leader has less than this unsealed, it takes the updates of registrars with little waiting
@@ -68,10 +68,14 @@ impl Mempool {
         block.mandates.truncate(Block::MAX_MANDATES);
         let time_ms = self.dates.date_to_propose(parent_time_ms, &block.mandates);
         if !self.is_out_of_memory() {
-            let limits = BlockLimits::at(time_ms).beside(own_us + block.batch_cost_us());
+            let limits = self.limits_at(time_ms).beside(own_us + block.batch_cost_us());
             block.updates = self.pool.with(|pool| pool.choose(proposed, signers, limits));
         }
         arrivals
+    }
+
+    fn limits_at(&self, time_ms: u64) -> BlockLimits {
+        BlockLimits::at(time_ms).within(self.node.cluster.capacity())
     }
 
     /// Whether a voter may accept the updates of a block. The error is for the log file.
@@ -86,7 +90,7 @@ impl Mempool {
         self.try_check_waiting();
         let ((exposed, known), origin) =
             (self.find_all(&held.fingerprints), &self.node.cluster.origin);
-        let mut limits = BlockLimits::at(held.block.time_ms).beside(held.block.batch_cost_us());
+        let mut limits = self.limits_at(held.block.time_ms).beside(held.block.batch_cost_us());
         let mut unchecked = Vec::new();
         for (bytes, known) in held.block.updates.iter().zip(known) {
             match known {
@@ -111,7 +115,8 @@ impl Mempool {
     /// The cost of the blocks of `leader` among the `unsealed`.
     pub fn cost_us_of(&self, leader: Site, unsealed: impl Iterator<Item = Arc<Held>>) -> u32 {
         let own = unsealed.filter(|held| held.block.leader == leader);
-        own.fold(0, |sum_us, held| Block::MAX_COST_US.min(sum_us + self.cost_us(&held)))
+        let most_us = self.node.cluster.capacity().cost_us;
+        own.fold(0, |sum_us, held| most_us.min(sum_us + self.cost_us(&held)))
     }
 
     /// Whether a voter may accept a block that has passed [`Self::check`], after these ancestors.
@@ -120,7 +125,9 @@ impl Mempool {
     /// follows what the signers get done, and no backlog of it builds up ahead of others' updates.
     pub fn has_room_for(&self, held: &Held, unsealed: impl Iterator<Item = Arc<Held>>) -> bool {
         let cost_us = self.cost_us(held);
-        cost_us == 0 || cost_us + self.cost_us_of(held.block.leader, unsealed) <= Block::MAX_COST_US
+        cost_us == 0
+            || cost_us + self.cost_us_of(held.block.leader, unsealed)
+                <= self.node.cluster.capacity().cost_us
     }
 
     /// The updates of a block that may win votes need not be passed on before `until_ms`.

@@ -23,21 +23,21 @@ use std::{
     time::Duration,
 };
 
-/// The cost that becomes due for one registrar in a millisecond: two or three ordinary updates.
-const RATE_US_PER_MS: u32 = 1_500;
+/// The cost that becomes due for one registrar in a millisecond: about twelve ordinary updates.
+const RATE_US_PER_MS: u32 = 2_000;
 /// A registrar has so many times that rate when no other has sent an update for [`ALONE_AFTER`].
 const ALONE_FACTOR: u32 = 3;
 const ALONE_AFTER: Duration = Duration::from_secs(10);
 /// What an update costs beyond this counts [`LARGE_FACTOR`] times.
 const LARGE_US: u32 = 2_000;
-const LARGE_FACTOR: u32 = 3;
-/// About 64 ordinary updates.
-pub const QUANTUM_US: u64 = 30_000;
-/// What one registrar may have waiting: about 8,000 ordinary updates. The last of them is due before
+const LARGE_FACTOR: u32 = 4;
+/// About 60 ordinary updates.
+pub const QUANTUM_US: u64 = 10_000;
+/// What one registrar may have waiting: about 40,000 ordinary updates. The last of them is due before
 /// its sender is told that the outcome is unknown.
 const MAX_QUEUE_US: u64 = 3_500 * RATE_US_PER_MS as u64;
 /// With so much waiting in all, only registrars below an equal share of it get another update in.
-const CROWDED_US: u64 = 6_000_000;
+const CROWDED_US: u64 = 4_000 * RATE_US_PER_MS as u64;
 
 /// What an update takes of its registrar's rate. Most of a small update's cost is for signatures,
 /// which several cores share. Most of a large one's is for execution, which has one thread, and all
@@ -318,7 +318,7 @@ mod tests {
 
     #[test]
     fn a_backlog_comes_at_an_even_pace_that_depends_only_on_its_cost() {
-        for (cost_us, per_s) in [(200, 7_500), (ORDINARY_US, 3_000), (10_000, 58), (40_000, 13)] {
+        for (cost_us, per_s) in [(200, 10_000), (ORDINARY_US, 4_000), (10_000, 58), (40_000, 13)] {
             let blocks = blocks_of_a_backlog(shared(), cost_us);
             assert!(blocks.iter().sum::<u32>().abs_diff(per_s * cost_us) <= cost_us);
             assert!(blocks.iter().all(|block| *block <= (per_s / 40 + 1) * cost_us));
@@ -341,7 +341,7 @@ mod tests {
     #[test]
     fn a_latecomer_is_not_behind_another_registrars_backlog() {
         let mut queue = shared();
-        (1..=1_000).for_each(|arrival| queue.push(1, arrival, ORDINARY_US, at(0)));
+        (1..=1_000).for_each(|arrival| queue.push(1, arrival, 167, at(0)));
         queue.push(2, 1_001, ORDINARY_US, at(500));
         let order: Vec<u64> = queue.due(at(500)).iter().map(|due| due.arrival).collect();
         assert_eq!((&order[59..62], order.len()), (&[60, 1_001, 61][..], 1_001));

@@ -183,14 +183,14 @@ fn registrars_that_fill_the_pool_together_leave_room_for_one_with_little_waiting
 fn after_hostile_turns_one_block_takes_each_registrars_share_of_what_waited() {
     let (log, mut pool) = (Log::serving(1, 1), Pool::default());
     let mut waiting = Vec::new();
-    for (owner, count) in [(1, 1_000), (2, 300), (3, 300), (4, 300)] {
+    for (owner, count) in [(1, 2_500), (2, 800), (3, 800), (4, 800)] {
         waiting.extend((0..count).map(|id| wait(&mut pool, owner, ordinary(&log, owner, id))));
     }
     // Two ancestors hold forged copies of them all, and replays that are nobody's business.
     let junk = waiting.iter().map(forged).chain((0..4_000).map(|id| ordinary(&log, 9, id)));
     let block = choose(&mut pool, &log, &junk.collect::<Vec<_>>(), 400);
     let share = (Block::MAX_SIGNER_COST_US / request(&waiting[0]).cost_us()) as usize;
-    let due: BTreeSet<_> = waiting[..share].iter().chain(&waiting[1_000..]).collect();
+    let due: BTreeSet<_> = waiting[..share].iter().chain(&waiting[2_500..]).collect();
     assert!(BTreeSet::from_iter(&block) == due, "it has {} of {}", block.len(), due.len());
     assert_eq!(check(&log, block.clone()), Ok(()));
 

@@ -15,7 +15,7 @@ use std::{
 use tokio::task::JoinSet;
 
 /// Names that the mover has in flight.
-const WINDOW_NAMES: usize = 8_000;
+const WINDOW_NAMES: usize = 12_000;
 const ATTEMPTS_PER_NAME: u32 = 100;
 const PATIENCE: Duration = Duration::from_secs(10);
 

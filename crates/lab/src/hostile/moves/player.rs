@@ -152,7 +152,7 @@ impl Behaviour for Player {
         }
         // Its own links would refuse to send more.
         let bytes = borsh::object_length(&*block).unwrap_or_default();
-        let excess = bytes.saturating_sub(Block::MAX_BYTES).div_ceil(16);
+        let excess = bytes.saturating_sub(scene.cluster().capacity().bytes).div_ceil(16);
         block.hellos.truncate(block.hellos.len().saturating_sub(excess));
     }
 

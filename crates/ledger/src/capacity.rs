@@ -1,0 +1,65 @@
+//! How much a block may hold, which follows from the distance between the sites.
+//!
+//! There is one block for each round trip at most. So far sites need larger blocks for the same rate
+//! of updates. But all that an honest leader may propose, a hostile one may too: docs/latency.md has
+//! the bound that follows. Voters apply these limits, and execution knows none of them.
+
+use std::time::Duration;
+
+/// The limits on one block. Costs are those of [`Request::cost_us`](crate::update::Request::cost_us).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Capacity {
+    /// The most that its updates may cost together. All blocks of one leader that are not yet sealed
+    /// share this, so two hostile leaders put twice as much ahead of an update at most.
+    pub cost_us: u32,
+    /// The same for those of one signer. A hostile leader can cause this much work for each
+    /// registrar's key that it holds.
+    pub signer_cost_us: u32,
+    /// The most updates.
+    pub updates: usize,
+    /// The longest encoding.
+    pub bytes: usize,
+}
+
+impl Capacity {
+    /// Between near sites: about 3,000 ordinary updates. One signer may have 1,000, or two of the costliest.
+    pub const LEAST: Self = Self::at(Duration::ZERO);
+    /// At any distance.
+    pub const MOST: Self = Self::at(Duration::MAX);
+
+    /// A block holds the work of so many cores in one round trip, and one signer has half of that.
+    const CORES: u32 = 3;
+    /// No two places on earth are farther apart by cable.
+    const MAX_DELAY_US: u32 = 250_000;
+
+    /// Where the longest one-way delay between two sites is `delay`.
+    pub const fn at(delay: Duration) -> Self {
+        const fn at_least(least: u32, value: u32) -> u32 {
+            if value < least { least } else { value }
+        }
+        let is_farther = delay.as_micros() > Self::MAX_DELAY_US as u128;
+        let delay_us = if is_farther { Self::MAX_DELAY_US } else { delay.as_micros() as u32 };
+        let work_us = Self::CORES * 2 * delay_us;
+        let cost_us = at_least(500_000, work_us);
+        Self {
+            cost_us,
+            signer_cost_us: at_least(160_000, work_us / 2),
+            updates: 4096 * cost_us as usize / 500_000,
+            // No update costs less than a microsecond for two bytes.
+            bytes: (2 << 20) + 2 * (cost_us as usize - 500_000),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocks_grow_with_the_delay_from_83_ms_to_250() {
+        let at = |ms| Capacity::at(Duration::from_millis(ms));
+        let costs_ms = [0, 83, 100, 164, 250, 900].map(|ms| at(ms).cost_us / 1000);
+        assert_eq!(costs_ms, [500, 500, 600, 984, 1_500, 1_500]);
+        assert_eq!([25, 100, 164].map(|ms| at(ms).signer_cost_us / 1000), [160, 300, 492]);
+    }
+}
