@@ -1,8 +1,8 @@
 //! Distance between the sites of a cluster on one machine.
 //!
 //! Where site *i* would dial `127.0.0.1:port`, it dials `127.0.1.i:port`. A proxy listens there,
-//! and so knows both ends of each link. It holds all bytes for the delay, in both directions, on
-//! plain threads: a runtime's timers would add up to a millisecond to every hop.
+//! and so knows both ends of each link. It holds all bytes for the delay, in both directions. Two
+//! threads serve all connections of a path, since hundreds of registrars share one.
 //!
 //! The proxy ends each TCP connection, so it plays only the window: [`WINDOW_BYTES`] a round trip.
 //! It has no slow start, congestion or loss.
@@ -11,15 +11,23 @@
 //! when it is healed, unless an end has given up.
 
 use anyhow::{Context, Result};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use septet_ledger::Site;
-use socket2::{Domain, Socket, Type};
 use std::{
     collections::{BTreeSet, VecDeque},
-    io::{self, Read, Write},
-    net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream},
-    sync::{Arc, Condvar, LazyLock, Mutex, mpsc},
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    os::fd::AsFd,
     thread,
     time::{Duration, Instant},
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpListener, TcpSocket, TcpStream,
+        tcp::{ReadHalf, WriteHalf},
+    },
+    sync::{mpsc, watch},
 };
 
 /// Where registrars are on a table of delays, unless told. In `deploy/world.csv` it is Washington.
@@ -29,31 +37,24 @@ const WINDOW_BYTES: usize = 3 << 20;
 const CHUNK_BYTES: usize = 64 * 1024;
 /// In one direction of one link. When they are all under way, the sender waits.
 const CHUNKS_IN_FLIGHT: usize = 1024;
-
-/// A pool whose threads never end. When paused sites wake, hundreds of connections close together.
-/// While so many threads ended, no new one could start for a second, and so no link was made.
-static RELAYS: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
-    let mut pool = tokio::runtime::Builder::new_current_thread();
-    pool.max_blocking_threads(1 << 20).thread_keep_alive(Duration::from_secs(u32::MAX.into()));
-    pool.build().expect("it has no driver that could fail")
-});
+const CHUNKS_PER_WRITE: usize = 16;
+/// Connections that wait to be accepted.
+const BACKLOG: i32 = 4096;
 
 /// The links that are cut, each from one site to another. Clones share them.
 #[derive(Clone, Default)]
-pub struct Cuts(Arc<(Mutex<BTreeSet<Link>>, Condvar)>);
+pub struct Cuts(watch::Sender<BTreeSet<Link>>);
 
 type Link = (Site, Site);
 
 impl Cuts {
     /// Cuts these, and heals all others.
     pub fn set(&self, links: impl IntoIterator<Item = Link>) {
-        *self.0.0.lock().expect("nothing panics under it") = links.into_iter().collect();
-        self.0.1.notify_all();
+        self.0.send_replace(links.into_iter().collect());
     }
 
-    fn wait_until_whole(&self, link: Link) {
-        let cuts = self.0.0.lock().expect("nothing panics under it");
-        drop(self.0.1.wait_while(cuts, |cuts| cuts.contains(&link)));
+    async fn wait_until_whole(&self, link: Link) {
+        drop(self.0.subscribe().wait_for(|cuts| !cuts.contains(&link)).await);
     }
 }
 
@@ -76,61 +77,92 @@ pub fn detour(from: Site, to: SocketAddr) -> SocketAddr {
 /// Carries connections along `path` to the address `to`, until this process ends.
 pub fn carry(path: Path, to: SocketAddr) -> Result<()> {
     let address = detour(path.link.0, to);
-    let listener = TcpListener::bind(address).with_context(|| {
+    let listener = std::net::TcpListener::bind(address).with_context(|| {
         format!("the delay proxy cannot listen on {address}: try another --port")
     })?;
+    socket2::SockRef::from(&listener).listen(BACKLOG)?;
     thread::spawn(move || {
-        for dialer in listener.incoming() {
-            // If the far end is down, the dialer sees its connection close, and tries again.
-            let _ = dialer.and_then(|dialer| link(dialer, connect(path.link.0, to)?, &path));
+        if let Err(error) = serve(listener, &path, to) {
+            eprintln!("the delay proxy on {address} has failed: {error}");
         }
     });
     Ok(())
 }
 
-/// From an address of the site that dialed, since transfer ports give each address a share.
-fn connect(from: Site, to: SocketAddr) -> io::Result<TcpStream> {
-    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
-    socket.bind(&SocketAddr::from(([127, 0, 2, from], 0)).into())?;
-    socket.connect(&to.into())?;
-    Ok(socket.into())
+/// Bytes that are under way, when they arrive, and their place in the queue at the far end.
+type Chunk = (Vec<u8>, Instant, mpsc::OwnedPermit<Vec<u8>>);
+/// All chunks of one path. They have the same delay, so they are due in this order.
+type Line = mpsc::UnboundedSender<Chunk>;
+
+fn serve(listener: std::net::TcpListener, path: &Path, to: SocketAddr) -> io::Result<()> {
+    // Most paths are never dialed, and a runtime takes several descriptors.
+    let mut dialed = [PollFd::new(listener.as_fd(), PollFlags::POLLIN)];
+    let _interrupted = poll(&mut dialed, PollTimeout::NONE);
+    listener.set_nonblocking(true)?;
+    let (line, chunks) = mpsc::unbounded_channel();
+    thread::spawn(move || deliver(chunks));
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let listener = TcpListener::from_std(listener)?;
+        loop {
+            // If the far end is down, the dialer sees its connection close, and tries again.
+            if let Ok((dialer, _)) = listener.accept().await {
+                tokio::spawn(link(dialer, to, path.clone(), line.clone()));
+            }
+        }
+    })
 }
 
-fn link(a: TcpStream, b: TcpStream, path: &Path) -> io::Result<()> {
-    a.set_nodelay(true)?;
-    b.set_nodelay(true)?;
-    relay(a.try_clone()?, b.try_clone()?, path.clone());
-    relay(b, a, Path { link: (path.link.1, path.link.0), ..path.clone() });
+/// On a plain thread, since a runtime's timers would add up to a millisecond to every hop.
+fn deliver(mut chunks: mpsc::UnboundedReceiver<Chunk>) {
+    while let Some((bytes, due, place)) = chunks.blocking_recv() {
+        thread::sleep(due.saturating_duration_since(Instant::now()));
+        place.send(bytes);
+    }
+}
+
+async fn link(mut dialer: TcpStream, to: SocketAddr, path: Path, line: Line) -> io::Result<()> {
+    // From an address of the site that dialed, since transfer ports give each address a share.
+    let socket = TcpSocket::new_v4()?;
+    socket.bind(([127, 0, 2, path.link.0], 0).into())?;
+    let mut dialed = socket.connect(to).await?;
+    dialer.set_nodelay(true)?;
+    dialed.set_nodelay(true)?;
+    let back = Path { link: (path.link.1, path.link.0), ..path.clone() };
+    let (dialer, dialed) = (dialer.split(), dialed.split());
+    tokio::join!(relay(dialer.0, dialed.1, &path, &line), relay(dialed.0, dialer.1, &back, &line));
     Ok(())
 }
 
-fn relay(mut from: TcpStream, mut to: TcpStream, Path { link, delay, cuts }: Path) {
-    let (enter, leave) = mpsc::sync_channel::<(Instant, Vec<u8>)>(CHUNKS_IN_FLIGHT);
-    RELAYS.spawn_blocking(move || {
+async fn relay(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, path: &Path, line: &Line) {
+    let (places, mut arrived) = mpsc::channel::<Vec<u8>>(CHUNKS_IN_FLIGHT);
+    let read = async move {
         let (mut buffer, mut recent, mut recent_bytes) = (vec![0; CHUNK_BYTES], VecDeque::new(), 0);
-        while let Ok(length @ 1..) = from.read(&mut buffer) {
+        while let Ok(length @ 1..) = from.read(&mut buffer).await
+            && let Ok(place) = places.clone().reserve_owned().await
+        {
             let now = Instant::now();
-            if enter.send((now + delay, buffer[..length].into())).is_err() {
-                break;
-            }
-            recent.push_back((now + 2 * delay, length));
+            let _failed = line.send((buffer[..length].into(), now + path.delay, place));
+            recent.push_back((now + 2 * path.delay, length));
             recent_bytes += length;
             while let Some((acknowledged_at, length)) =
                 recent.pop_front_if(|(at, _)| recent_bytes >= WINDOW_BYTES || *at <= now)
             {
-                thread::sleep(acknowledged_at.saturating_duration_since(Instant::now()));
+                if acknowledged_at > Instant::now() {
+                    tokio::time::sleep_until(acknowledged_at.into()).await;
+                }
                 recent_bytes -= length;
             }
         }
-    });
-    RELAYS.spawn_blocking(move || {
-        for (due, chunk) in leave {
-            thread::sleep(due.saturating_duration_since(Instant::now()));
-            cuts.wait_until_whole(link);
-            if to.write_all(&chunk).is_err() {
+    };
+    let write = async move {
+        let mut chunks = Vec::new();
+        while arrived.recv_many(&mut chunks, CHUNKS_PER_WRITE).await > 0 {
+            path.cuts.wait_until_whole(path.link).await;
+            if to.write_all(&std::mem::take(&mut chunks).concat()).await.is_err() {
                 break;
             }
         }
-        let _ = to.shutdown(Shutdown::Write);
-    });
+        let _ = to.shutdown().await;
+    };
+    tokio::join!(read, write);
 }
