@@ -6,12 +6,14 @@
 //! | [`timing`] | every timeout, derived from the delays between the sites |
 //! | [`leases`] | the read leases, which let a site answer queries without asking its peers |
 //! | [`outage`] | the pledges, which decide what a site may serve when no site has a lease |
+//! | [`mirror`] | what a mirror asks its replica, and what it may then serve |
 //!
 //! A state machine here takes events and the time as arguments, so tests step it in memory.
 
 mod format;
 mod ids;
 pub mod leases;
+pub mod mirror;
 pub mod outage;
 mod round_trips;
 mod served;

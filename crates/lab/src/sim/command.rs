@@ -61,6 +61,9 @@ pub struct Options {
     /// With --seed: leave out the hostile neighbour and the signed acknowledgments that it may draw
     #[arg(long, conflicts_with_all = ["seeds", "aim", "case", "hostile", "timed"])]
     plain: bool,
+    /// Give every site a mirror, and harm those too
+    #[arg(long, conflicts_with_all = ["aim", "case", "hostile", "timed", "plain"])]
+    mirrors: bool,
     /// Plant a bug, which should break a promise
     #[arg(long, value_name = "BUG")]
     plant: Option<Bug>,
@@ -118,8 +121,9 @@ pub fn run(options: Options) -> Result<bool> {
     #[rustfmt::skip]
     let Options {
         seed, seeds, aim, case, round, every, skip, only, log, first, hostile, plant, delay_ms,
-        delays, measure, trial, searching, plain,
+        delays, measure, trial, searching, plain, mirrors,
     } = options;
+    let random = || if mirrors { Plot::Mirrored(Plot::Random.into(), None) } else { Plot::Random };
     let uniform = delay_ms.map(|ms| Delays::uniform(Duration::from_millis(ms)));
     let is_composed = searching.search.is_some() || searching.plan.is_some();
     let delays = delays.or(uniform).or((measure || is_composed).then(Delays::default));
@@ -149,14 +153,14 @@ pub fn run(options: Options) -> Result<bool> {
         let plot = match (measure, hostile.is_empty()) {
             (true, _) => Plot::Measure(trial, Plan(hostile)),
             (false, true) if plain => Plot::Plain,
-            (false, true) => Plot::Random,
+            (false, true) => random(),
             (false, false) => Plot::Siege(Plan(hostile), Vec::new()),
         };
         let outcome = play_at(delays, seed, plot, plant, Some(log));
         figures = measure.then(|| outcome.figures.clone());
         add(format!("seed {seed}"), outcome);
     } else if let Some(seeds) = seeds {
-        let run = |seed| play_at(delays, seed, Plot::Random, plant, None);
+        let run = |seed| play_at(delays, seed, random(), plant, None);
         in_parallel(seeds, run, |outcome| add(format!("seed {}", outcome.seed), outcome));
     } else if let Some(case) = case {
         add(

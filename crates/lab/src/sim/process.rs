@@ -16,7 +16,7 @@ use septet_follower::store::StoreLimits;
 use septet_ledger::{Cluster, DiskState, Member, Notice, handover::Report};
 use septet_protocol::outage::Policy;
 use septet_replica::{Config, Replica, process::open_secrets_on};
-use septet_server::{Edge, Response, Wait};
+use septet_server::{Edge, Response, View, Wait};
 use septet_warden::witness::Record;
 use septet_zone::answer::Transport;
 use std::{
@@ -231,22 +231,7 @@ impl Process {
         if let Some(reply) = self.tap.hostile.intercept(query, Transport::Tcp, &exposed.view()) {
             return Some(reply).filter(|reply| !reply.is_empty());
         }
-        let (mut wait, mut buffer) = (Wait::new(life.machine.uptime()), [0; REPLY_BYTES]);
-        loop {
-            let (view, now) = (exposed.view(), life.machine.uptime());
-            match view.respond(query, Transport::Tcp, &mut wait, now, &mut buffer) {
-                Response::Reply(length) => return Some(buffer[..length].to_vec()),
-                Response::Wait => {}
-                Response::Update | Response::Silence => return None,
-            }
-            while !exposed.view().ends(&wait, life.machine.uptime()) {
-                select! {
-                    _ = self.tap.published.notified() => {},
-                    _ = life.machine.time.sleep(LOOK_AGAIN) => {},
-                }
-                life.awake().await?;
-            }
-        }
+        respond(life, query, || exposed.view(), || self.tap.published.notified()).await
     }
 
     /// The code of its verdict, unless the process ends first.
@@ -270,6 +255,30 @@ impl Process {
                 },
                 _ = life.machine.time.sleep(10 * LOOK_AGAIN) => life.awake().await?,
             }
+        }
+    }
+}
+
+/// What a server does with a `query` that arrives now. Gives nothing if its process ends first.
+pub async fn respond<Published: Future>(
+    life: &Life,
+    query: &[u8],
+    view: impl Fn() -> Arc<View>,
+    published: impl Fn() -> Published,
+) -> Option<Vec<u8>> {
+    let (mut wait, mut buffer) = (Wait::new(life.machine.uptime()), [0; REPLY_BYTES]);
+    loop {
+        match view().respond(query, Transport::Tcp, &mut wait, life.machine.uptime(), &mut buffer) {
+            Response::Reply(length) => return Some(buffer[..length].to_vec()),
+            Response::Wait => {}
+            Response::Update | Response::Silence => return None,
+        }
+        while !view().ends(&wait, life.machine.uptime()) {
+            select! {
+                _ = published() => {},
+                _ = life.machine.time.sleep(LOOK_AGAIN) => {},
+            }
+            life.awake().await?;
         }
     }
 }

@@ -173,7 +173,7 @@ async fn tell_old_disks(world: &World) -> Result<(), Violation> {
     clients::wait_until_all_is_well(world).await
 }
 
-fn cut_until(world: &World, site: Site, until: Duration) {
+pub(super) fn cut_until(world: &World, site: Site, until: Duration) {
     for (from, to) in world.sites().flat_map(|other| [(site, other), (other, site)]) {
         world.network.link(from, to, |link| link.cut_until = until);
     }

@@ -4,5 +4,6 @@ mod denials;
 mod encodings;
 mod freshness;
 mod lease_timing;
+mod mirrors;
 mod moved_site;
 mod outages;

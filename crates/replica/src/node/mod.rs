@@ -32,10 +32,11 @@ use septet_follower::{
     sync::server::Server,
 };
 use septet_ledger::{
-    CannotVote, Cluster, Notice, Site, SiteCard, Version, Watermark,
+    CannotVote, Cluster, MirrorCard, Notice, Site, SiteCard, Version, Watermark,
     handover::Report,
     operators::{Mandate, Void},
 };
+use septet_mirror::Feed;
 use septet_protocol::{outage::Policy, timing::as_ms};
 use septet_server::{Exposed, Serials, Verdict, tls::ServerKey};
 use std::{
@@ -254,6 +255,13 @@ impl Replica {
     /// What queries see.
     pub fn exposed(&self) -> &Exposed {
         &self.exposed
+    }
+
+    /// What serves the `admitted` mirrors, once it is [run](Feed::run).
+    pub fn feed(&self, admitted: &[MirrorCard], lower_priority: fn()) -> Feed {
+        let (node, exposed) = (self.node.clone(), self.exposed.clone());
+        let (identity, sealed) = (self.keyring.identity(), self.chain.sealed.clone());
+        Feed::new(node, identity, exposed, sealed, admitted, lower_priority)
     }
 
     /// How its server is to run: under its voting key, and behind its conduct's edge.

@@ -1,4 +1,4 @@
-//! Imports run one way between the modules of `protocol`, `follower` and `replica`.
+//! Imports run one way between the modules of `protocol`, `follower`, `mirror` and `replica`.
 //!
 //! That holds among the children of each module, at every depth. A child may use what its parent
 //! itself defines, and tests may use anything. Cargo already refuses a cycle between crates.
@@ -123,7 +123,7 @@ fn cycles(modules: &Modules) -> Vec<String> {
 
 #[test]
 fn no_modules_import_each_other_in_a_circle() {
-    let found = ["protocol", "follower", "replica"].map(|name| {
+    let found = ["protocol", "follower", "mirror", "replica"].map(|name| {
         let source = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name(name).join("src");
         let mut modules = Modules::new();
         read(&source, &Name::new(), &mut modules);

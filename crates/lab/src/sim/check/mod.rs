@@ -141,7 +141,7 @@ impl Checkers {
         // The version may be newer than the last look.
         self.look_into(site, process, world)?;
         if !process.is_honest() {
-            return Promise::Genuine.at(site, self.genuine.hostile_answer(question, reply, world));
+            return self.hostile_answer(site, question, reply, world);
         }
         let reply = Promise::Genuine.at(site, Reply::parse(reply))?;
         let is_served = reply.rcode != Rcode::SERVFAIL;
@@ -153,9 +153,31 @@ impl Checkers {
             tracing::trace!("SERVFAIL");
             return Promise::Genuine.at(site, genuine::refused(process, world));
         }
-        let counts = Promise::Genuine.at(site, self.genuine.answer(question, &reply, world))?;
+        self.served(site, (question, known), &reply, world)
+    }
+
+    /// Judges a reply that a hostile site has had a hand in.
+    pub fn hostile_answer(
+        &mut self,
+        site: Site,
+        question: Question,
+        reply: &[u8],
+        world: &World,
+    ) -> Result<(), Violation> {
+        Promise::Genuine.at(site, self.genuine.hostile_answer(question, reply, world))
+    }
+
+    /// Judges an honest reply that is no refusal.
+    pub fn served(
+        &mut self,
+        site: Site,
+        (question, known): (Question, Known),
+        reply: &Reply,
+        world: &World,
+    ) -> Result<(), Violation> {
+        let counts = Promise::Genuine.at(site, self.genuine.answer(question, reply, world))?;
         // No stock resolver reads the mark, so it excuses nothing.
-        Promise::Saved.at(site, saved::denies_none(&reply, known.acknowledged))?;
+        Promise::Saved.at(site, saved::denies_none(reply, known.acknowledged))?;
         if let Some(writer) = question.writer() {
             Promise::Saved.at(site, saved::includes(&counts, writer, known.counts[writer]))?;
             if !reply.marked {

@@ -1,0 +1,114 @@
+//! Runs in which every site has a mirror. Each query goes to both, and the checkers judge the mirror's
+//! reply as its site's. One site also has a hostile mirror.
+
+mod judge;
+mod rack;
+mod scenes;
+
+pub use judge::Slip;
+pub(super) use judge::ask_beside;
+pub(super) use rack::Rack;
+
+use super::{Outcome, Plot, Violation, world::World};
+use commonware_macros::select;
+use futures::future::join3;
+use tracing_subscriber::filter::Targets;
+
+/// What befalls the sites.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Scene {
+    /// The seed's faults. Mirrors are paused, cut off and restarted too.
+    Random,
+    /// Three sites recover in turn, and no mirror may refuse a query.
+    Recoveries,
+    /// A site and its mirror are cut off, while the others go on.
+    CutOff,
+    /// Four sites die, and the survivors lack an update that has been saved.
+    Outage,
+    /// A mirror's calls reach another site, which admits it.
+    Misled,
+}
+
+/// Runs one seed, in which all mirrors make the `slip`.
+pub fn play(seed: u64, scene: Scene, slip: Option<Slip>, shown: Option<Targets>) -> Outcome {
+    let plot = match scene {
+        Scene::Random => Plot::Random,
+        Scene::Recoveries => Plot::Story(|world| Box::pin(scenes::recoveries(world))),
+        Scene::CutOff => Plot::Story(|world| Box::pin(scenes::cut_off(world))),
+        Scene::Outage => Plot::Story(|world| Box::pin(scenes::outage(world))),
+        Scene::Misled => Plot::Story(|world| Box::pin(scenes::misled(world))),
+    };
+    super::play(seed, Plot::Mirrored(plot.into(), slip), None, shown)
+}
+
+/// Plays `plot`, with mirrors.
+pub(super) async fn run(world: &World, plot: &Plot, slip: Option<Slip>) -> Result<(), Violation> {
+    world.rack.install(world, slip);
+    let faults = async {
+        if matches!(plot, Plot::Random) {
+            scenes::harm_mirrors(world).await;
+        }
+    };
+    select! {
+        ending = Box::pin(world.run(plot)) => ending,
+        _ = join3(judge::watch(world), scenes::be_hostile(world), faults) => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::Promise, *};
+
+    fn expect(seed: u64, scene: Scene, reached: &[&str]) {
+        let Outcome { violation, tally, .. } = play(seed, scene, None, None);
+        assert_eq!(violation, None, "seed {seed}");
+        for event in reached {
+            assert!(tally.contains_key(*event), "seed {seed} never reaches `{event}`");
+        }
+    }
+
+    fn expect_caught(scene: Scene, slip: Slip) {
+        let violation = play(1, scene, Some(slip), None).violation.expect("it is not caught");
+        assert!(matches!(violation.promise, Promise::Saved | Promise::Rising), "{violation}");
+        assert!(violation.problem.starts_with("the mirror of"), "{violation}");
+    }
+
+    #[test]
+    fn mirrors_keep_the_promises_under_random_faults() {
+        for seed in [1, 2] {
+            expect(seed, Scene::Random, &["a mirror answers", "fault: a mirror is harmed"]);
+        }
+    }
+
+    #[test]
+    fn a_mirror_loses_no_query_in_its_replicas_recovery() {
+        expect(1, Scene::Recoveries, &["a mirror answers", "a site is handed over"]);
+    }
+
+    #[test]
+    fn the_mirror_of_a_site_that_is_cut_off_refuses() {
+        expect(1, Scene::CutOff, &["a mirror refuses"]);
+    }
+
+    #[test]
+    fn mirrors_serve_in_an_outage() {
+        expect(1, Scene::Outage, &["a mirror's answer is marked", "a mirror refuses"]);
+    }
+
+    #[test]
+    fn a_mirror_does_not_heed_another_site() {
+        expect(1, Scene::Misled, &["a mirror refuses"]);
+    }
+
+    #[test]
+    fn a_mirror_that_uses_an_earlier_ask_or_ignores_fences_is_found_out() {
+        expect_caught(Scene::Recoveries, Slip::EarlierAsk);
+        expect_caught(Scene::Recoveries, Slip::NoFences);
+    }
+
+    #[test]
+    fn a_mirror_that_needs_no_lease_or_ignores_doubts_is_found_out() {
+        expect_caught(Scene::CutOff, Slip::NoLease);
+        expect_caught(Scene::Outage, Slip::NoDoubts);
+    }
+}

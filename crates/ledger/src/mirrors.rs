@@ -1,0 +1,29 @@
+//! What a site knows of its mirrors. None of it is on the log.
+
+use serde::{Deserialize, Serialize};
+use std::net::IpAddr;
+
+/// A mirror that a site admits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MirrorCard {
+    /// For logs and the status.
+    pub name: String,
+    /// The address from which it calls the replica.
+    pub host: IpAddr,
+    /// Its Ed25519 key.
+    #[serde(with = "hex")]
+    pub key: [u8; 32],
+}
+
+/// What a replica says of one of its mirrors.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct MirrorStatus {
+    /// As on its card.
+    pub name: String,
+    /// The time since it last asked this process, if it ever has. A mirror asks ten times a second or more.
+    pub silent_ms: Option<u64>,
+    /// The serial that the replica served then.
+    pub serial: Option<u32>,
+}

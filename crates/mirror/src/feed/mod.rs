@@ -1,0 +1,307 @@
+//! The replica's side: replies to its mirrors' asks, and sends them its views and versions.
+//!
+//! Rule: it only reads the view, as a query does, so no stage of the replica waits for a mirror.
+//!
+//! Rule: what a mirror costs is bounded. It has a few links and a [budget](line::Budget), and keeps
+//! no old version for long. All links share one thread, but for their first fetch, which gets one
+//! of low priority.
+
+mod line;
+mod press;
+
+use crate::{
+    fetch,
+    link::{self, Handshake, Receiver, Sender},
+};
+use anyhow::{Context as _, Result, bail, ensure};
+use bytes::Bytes;
+use commonware_macros::select;
+use commonware_runtime::{Listener, Sink, Stream};
+use commonware_utils::sync::Mutex;
+use ed25519_dalek::SigningKey;
+use futures::{FutureExt as _, StreamExt as _, future::join};
+use line::{Budget, FromMirror, PART_REQUEST_BYTES, REQUEST_BYTES};
+use press::Press;
+use septet_follower::{
+    Milestone, Node,
+    runtime::{Runtime, Watched, within},
+    sync::Places,
+};
+use septet_ledger::{MirrorCard, MirrorStatus, RosterProof};
+use septet_protocol::{
+    encode,
+    mirror::{Header, News, Stamp, Subscriber, ToMirror, ToReplica},
+};
+use septet_server::{Exposed, Served};
+use std::{
+    convert::Infallible,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+/// One for a mirror, one for its successor, and one that has died unnoticed.
+const LINKS_PER_MIRROR: usize = 3;
+/// A mirror that is behind keeps old versions in the replica's memory. It has this long to catch up,
+/// and as long as the zone takes at [`MIN_BYTES_PER_S`]. Its next link goes on from what it has got.
+const CATCHING_UP: Duration = Duration::from_secs(30);
+const MIN_BYTES_PER_S: u64 = 10 << 20;
+/// While it has no version, or after a failure to accept.
+const TRY_AGAIN: Duration = Duration::from_millis(20);
+
+/// Serves the mirrors of one incarnation.
+pub struct Feed {
+    node: Arc<Node>,
+    exposed: Exposed,
+    sealed: Milestone,
+    handshake: Handshake,
+    mirrors: Vec<Arc<Admitted>>,
+    lower_priority: fn(),
+    press: Press,
+    /// Counts the views that have been published.
+    views: Watched<u64>,
+}
+
+struct Admitted {
+    card: MirrorCard,
+    places: Mutex<Places>,
+    budget: Budget,
+    /// When it last asked, and the serial that was exposed then.
+    last_ask: Mutex<Option<(Duration, Option<u32>)>>,
+}
+
+impl Feed {
+    /// For the replica with this `identity`, whose newest version is `sealed`. It calls
+    /// `lower_priority` on each thread that only sends a mirror its first version.
+    pub fn new(
+        node: Arc<Node>,
+        identity: &SigningKey,
+        exposed: Exposed,
+        sealed: Milestone,
+        admitted: &[MirrorCard],
+        lower_priority: fn(),
+    ) -> Self {
+        let admit = |card: &MirrorCard| Admitted {
+            card: card.clone(),
+            places: Places::new(LINKS_PER_MIRROR).into(),
+            budget: Budget::new(),
+            last_ask: Mutex::default(),
+        };
+        let mirrors = admitted.iter().map(admit).map(Arc::new).collect();
+        let (handshake, (press, views)) = (Handshake::new(identity), Default::default());
+        Self { node, exposed, sealed, handshake, mirrors, lower_priority, press, views }
+    }
+
+    /// Whether it admits a mirror at `host`.
+    pub fn admits(&self, host: IpAddr) -> bool {
+        self.mirrors.iter().any(|it| it.card.host == host)
+    }
+
+    /// What it knows of each mirror that it admits.
+    pub fn status(&self) -> Vec<MirrorStatus> {
+        let of = |mirror: &Arc<Admitted>| {
+            let (last_ask, now) = (*mirror.last_ask.lock(), self.node.meter.now());
+            MirrorStatus {
+                name: mirror.card.name.clone(),
+                silent_ms: last_ask.map(|(at, _)| now.saturating_sub(at).as_millis() as u64),
+                serial: last_ask.and_then(|(_, serial)| serial),
+            }
+        };
+        self.mirrors.iter().map(of).collect()
+    }
+
+    /// Listens at `address` from when the replica has a version. Ends only if it cannot bind that.
+    pub async fn run(self: Arc<Self>, ctx: impl Runtime, address: SocketAddr) -> Result<()> {
+        while self.offer().is_none() {
+            ctx.sleep(TRY_AGAIN).await;
+        }
+        let listener = ctx.bind(address).await;
+        let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+        let callers = futures::stream::unfold(listener, |mut listener| async {
+            loop {
+                match listener.accept().await {
+                    Ok(caller) => return Some((caller, listener)),
+                    Err(_) => ctx.sleep(TRY_AGAIN).await,
+                }
+            }
+        });
+        let (feed, ctx) = (&self, &ctx);
+        let attending = callers.boxed().for_each_concurrent(None, |(from, sink, stream)| async move {
+            let Err(error) = feed.attend(ctx, from, (sink, FromMirror(stream))).await;
+            tracing::debug!(%from, error = format!("{error:#}"), "a mirror's connection has ended");
+        });
+        let counting = async {
+            let mut published = self.exposed.subscribe();
+            while published.changed().await.is_ok() {
+                self.press.forget_view();
+                self.views.update(|count| *count += 1);
+            }
+        };
+        join(attending.boxed(), counting).await;
+        Ok(())
+    }
+
+    /// The sealed version from which a new link starts.
+    fn offer(&self) -> Option<Arc<Served>> {
+        let view = self.exposed.view();
+        view.fallback.clone().or_else(|| view.exposed.clone())
+    }
+
+    async fn attend(
+        &self,
+        ctx: &impl Runtime,
+        from: SocketAddr,
+        connection: (impl Sink, impl Stream),
+    ) -> Result<Infallible> {
+        // Rule: a key that has been stolen from a mirror is of no use at another address.
+        let host = from.ip().to_canonical();
+        let find =
+            |key: &[u8]| self.mirrors.iter().find(|it| it.card.host == host && it.card.key == key);
+        ensure!(self.admits(host), "no mirror is admitted at that address");
+        let roster = RosterProof::of(&*self.sealed.get().context("it has no version")?);
+        let (cluster, admits) = (&self.node.cluster, |key: &[u8]| find(key).is_some());
+        let (key, mut sender, mut receiver) =
+            self.handshake.answer(ctx, cluster, roster, admits, connection).await?;
+        let mirror = find(&key).context("it is not admitted")?;
+        let mut place =
+            mirror.places.lock().take(ctx.current()).context("it has too many links")?;
+
+        let first = self.offer().context("it has no version")?;
+        let (its_own, lower_priority) = ((mirror.clone(), first.clone()), self.lower_priority);
+        let opening = ctx.child("first").dedicated().spawn(move |ctx| async move {
+            lower_priority();
+            let (mirror, first) = its_own;
+            let parts = send_first(&ctx, &mirror.budget, &first, &mut sender, &mut receiver);
+            let ask = select! {
+                ask = within(&ctx, catching_up(&first), parts) => ask?,
+                _ = &mut place => bail!("a newer link has taken its place"),
+            };
+            Ok((ask, place, sender, receiver))
+        });
+        let (ask, place, sender, receiver) = opening.await??;
+
+        let (limit, subscriber) = (catching_up(&first), Subscriber::new(first));
+        let link = Link { feed: self, mirror, limit, state: Watched::new((subscriber, false)) };
+        select! {
+            failure = link.keep_listening(ctx, ask, receiver) => failure,
+            failure = link.keep_telling(ctx, sender) => failure,
+            _ = place => bail!("a newer link has taken its place"),
+        }
+    }
+}
+
+fn catching_up(version: &Served) -> Duration {
+    CATCHING_UP + Duration::from_secs(version.snapshot.trie().size_bytes() / MIN_BYTES_PER_S)
+}
+
+/// Offers `version`, and sends its parts until the mirror's first ask.
+async fn send_first(
+    ctx: &impl Runtime,
+    budget: &Budget,
+    version: &Served,
+    sender: &mut Sender<impl Sink>,
+    receiver: &mut Receiver<impl Stream>,
+) -> Result<Stamp> {
+    let mut message = ToMirror::Offer(Header::of(version, true).into());
+    loop {
+        budget.send(ctx, sender, vec![encode(&message)]).await?;
+        budget.spend(ctx, PART_REQUEST_BYTES).await;
+        message = match link::receive(receiver).await? {
+            ToReplica::Part(at, digests) => fetch::part(version.snapshot.trie(), at, &digests),
+            ToReplica::Ask(stamp) => return Ok(stamp),
+        };
+    }
+}
+
+/// A link whose mirror has its first version.
+struct Link<'a> {
+    feed: &'a Feed,
+    mirror: &'a Admitted,
+    /// For catching up.
+    limit: Duration,
+    /// With whether an ask is unanswered.
+    state: Watched<(Subscriber, bool)>,
+}
+
+impl Link<'_> {
+    async fn keep_listening(
+        &self,
+        ctx: &impl Runtime,
+        mut ask: Stamp,
+        mut receiver: Receiver<impl Stream>,
+    ) -> Result<Infallible> {
+        loop {
+            let arrived = self.feed.node.meter.now();
+            self.state.update(|(subscriber, is_asked)| {
+                subscriber.hear(ask, arrived);
+                *is_asked = true;
+            });
+            let serial = self.feed.exposed.current().map(|it| it.serial());
+            *self.mirror.last_ask.lock() = Some((arrived, serial));
+            self.mirror.budget.spend(ctx, REQUEST_BYTES).await;
+            let ToReplica::Ask(next) = link::receive(&mut receiver).await? else {
+                bail!("it wants a part after its first ask")
+            };
+            ask = next;
+        }
+    }
+
+    /// Nothing is queued for a slow mirror. When it has taken one view, it gets the newest.
+    async fn keep_telling(
+        &self,
+        ctx: &impl Runtime,
+        mut sender: Sender<impl Sink>,
+    ) -> Result<Infallible> {
+        let (Feed { exposed, sealed, press, views, .. }, mut told_roster) = (self.feed, None);
+        loop {
+            let seen = views.get();
+            let news = self.state.with(|(subscriber, is_asked)| {
+                *is_asked = false;
+                subscriber.news(&press.bulletin(exposed.view()))
+            });
+            if let Some(news) = news {
+                let roster = sealed.get().and_then(|version| {
+                    let roster = &version.state().affairs.roster;
+                    let is_new = told_roster
+                        .replace(roster.clone())
+                        .is_none_or(|told| !Arc::ptr_eq(&told, roster));
+                    is_new.then(|| encode(&ToMirror::Roster(RosterProof::of(&version).into())))
+                });
+                self.tell(ctx, &mut sender, Vec::from_iter(roster), news).await?;
+            }
+            select! {
+                () = self.state.until(|(_, is_asked)| *is_asked) => {},
+                () = views.until(|count| *count != seen) => {},
+            }
+        }
+    }
+
+    /// Sends `messages` and then the `news`: in one write, unless the mirror is far behind.
+    async fn tell(
+        &self,
+        ctx: &impl Runtime,
+        sender: &mut Sender<impl Sink>,
+        mut messages: Vec<Bytes>,
+        news: News,
+    ) -> Result<()> {
+        let budget = &self.mirror.budget;
+        for delta in &news.deltas {
+            if let Some(few) = self.feed.press.messages(delta) {
+                messages.extend(few);
+                continue;
+            }
+            let piecemeal = async {
+                for message in std::mem::take(&mut messages).into_iter().chain(delta.messages()) {
+                    budget.send(ctx, sender, vec![message]).await?;
+                }
+                Ok(())
+            };
+            within(ctx, self.limit, piecemeal).await?;
+        }
+        messages.extend(news.view);
+        budget.send(ctx, sender, messages).await
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,144 @@
+//! A feed with real and hostile mirrors, on simulated time.
+
+use super::*;
+use crate::{Mirror, feed_address};
+use commonware_runtime::{
+    Clock, Network, Runner, SinkOf, Spawner, StreamOf, Supervisor,
+    deterministic::{self, Context},
+};
+use septet_follower::Follower;
+use septet_ledger::testing::{Keys, Log};
+use septet_protocol::served;
+use septet_server::{Unsealed, View};
+use septet_zone::{Claim, Seal, Snapshot, seal, trie::Changes};
+use std::time::SystemTime;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn key(number: u8) -> SigningKey {
+    SigningKey::from_bytes(&[number; 32])
+}
+
+/// Site 1, which admits the key 1 on this machine, and the key 2 on another.
+struct Site {
+    ctx: Context,
+    feed: Arc<Feed>,
+    view: View,
+}
+
+fn address() -> SocketAddr {
+    ([127, 0, 0, 1], 5330).into()
+}
+
+fn with_site(delegations: usize, test: impl AsyncFnOnce(Site)) {
+    let mut keys = Keys::new(1);
+    let mut log = Log::founded_by([(); 7].map(|()| keys.member(1)), keys, delegations);
+    log.make_key();
+    log.sign_zone();
+    let version = Arc::new(log.versions.last().unwrap().0.clone());
+    let identity = log.keys.identities[&log.affairs().roster.sites[0].member.identity].clone();
+    let config = deterministic::Config::new().with_cycle(Duration::from_micros(1));
+    deterministic::Runner::new(config).start(|ctx| async move {
+        let follower = Follower::new(node(&ctx, &log.cluster), Arc::default(), Default::default());
+        follower.adopt(&version);
+        let card = |number, host: [u8; 4]| {
+            let key = key(number).verifying_key().to_bytes();
+            MirrorCard { name: format!("m{number}"), host: host.into(), key }
+        };
+        let admitted = [card(1, [127, 0, 0, 1]), card(2, [192, 0, 2, 2])];
+        let (node, sealed) = (follower.node.clone(), follower.chain.sealed.clone());
+        let feed = Arc::new(Feed::new(node, &identity, <_>::default(), sealed, &admitted, || {}));
+        let (exposed, lease_until) = (served(&log.cluster, &version), Duration::MAX);
+        let view = View { exposed, lease_until, wait_limit: SECOND / 2, ..View::default() };
+        feed.exposed.publish(view.clone());
+        let running = feed.clone();
+        ctx.child("feed").spawn(|ctx| running.run(ctx, feed_address(address(), 1)));
+        test(Site { ctx, feed, view }).await;
+    });
+}
+
+fn node(ctx: &Context, cluster: &Arc<septet_ledger::Cluster>) -> Node {
+    let clock = ctx.child("clock");
+    let uptime = move || SECOND + clock.current().duration_since(SystemTime::UNIX_EPOCH).unwrap();
+    Node::new(cluster.clone(), 1, Arc::new(uptime), Arc::new(SystemTime::now)).unwrap()
+}
+
+impl Site {
+    async fn mirror(&self, number: u8) -> Arc<Mirror> {
+        let node = node(&self.ctx, &self.feed.node.cluster);
+        let mirror = Arc::new(Mirror::new(node, &key(number), address()));
+        let running = mirror.clone();
+        self.ctx.child("mirror").spawn(|ctx| running.run(ctx));
+        self.ctx.sleep(SECOND / 4).await;
+        mirror
+    }
+
+    /// A link that has had the offer.
+    async fn link(&self) -> Result<(Sender<SinkOf<Context>>, Receiver<StreamOf<Context>>)> {
+        let connection = self.ctx.dial(feed_address(address(), 1)).await?;
+        let (_, _, sender, mut receiver) =
+            Handshake::new(&key(1)).call(&self.ctx, &self.feed.node.cluster, connection).await?;
+        link::receive::<ToMirror>(&mut receiver).await?;
+        Ok((sender, receiver))
+    }
+}
+
+#[test]
+fn only_an_admitted_key_at_its_own_address_gets_the_zone() {
+    with_site(600, async |site| {
+        for (number, is_admitted) in [(1, true), (2, false), (3, false)] {
+            assert_eq!(site.mirror(number).await.status().has_lease, is_admitted);
+        }
+        let are_heard = site.feed.status().into_iter().map(|it| it.silent_ms.is_some());
+        assert!(are_heard.eq([true, false]));
+    });
+}
+
+#[test]
+fn a_version_of_many_megabytes_comes_in_pieces() {
+    with_site(1, async |site| {
+        let (mirror, old) = (site.mirror(1).await, site.view.exposed.clone().unwrap());
+        let leaf = |number| ([number; _], Some(vec![number; 100_000].into()));
+        let zone = old.snapshot.trie().apply(&Changes::from_iter((1..=100).map(leaf)));
+        let (root, books_root, claim) = (zone.root(), old.books_root, old.snapshot.seal().claim);
+        let claim = Claim { root: seal::root(&root, &books_root), ..claim };
+        let (origin, seal) = (old.snapshot.origin().clone(), Seal { claim, signature: [0; 64] });
+        let snapshot = Snapshot::new(origin, *old.snapshot.key(), zone, seal);
+        let served = Arc::new(Served { snapshot, books_root, roster: Vec::new(), pauses: None });
+        let unsealed = Some(Unsealed { served, fences: Default::default() });
+        site.feed.exposed.publish(View { unsealed, ..site.view.clone() });
+        site.ctx.sleep(SECOND / 4).await;
+        let view = mirror.exposed.view();
+        assert_eq!(view.unsealed.as_ref().unwrap().served.snapshot.trie().root(), root);
+    });
+}
+
+#[test]
+fn a_flood_of_asks_is_read_no_faster_than_the_budget_allows() {
+    with_site(1, async |site| {
+        let (mut sender, mut receiver) = site.link().await.unwrap();
+        let asks = Vec::from_iter((1..=5_000).map(|it| encode(&ToReplica::Ask(Stamp(it)))));
+        let (began, flood) = (site.ctx.current(), link::send(&mut sender, asks));
+        let last_reply = async {
+            let is_last = |it| matches!(it, ToMirror::Cover(it) if it.asked == Stamp(5_000));
+            while !is_last(link::receive(&mut receiver).await.unwrap()) {}
+        };
+        join(flood, last_reply).await.0.unwrap();
+        assert!(site.ctx.current() > began + SECOND / 3);
+    });
+}
+
+#[test]
+fn a_mirror_has_few_links_and_no_long_message() {
+    with_site(1, async |site| {
+        let mut links = Vec::new();
+        for _ in 0..10 {
+            links.extend(site.link().await);
+        }
+        assert_eq!(links.len(), LINKS_PER_MIRROR);
+        let (sender, receiver) = &mut links[0];
+        let request = ToReplica::Part(septet_zone::trie::Prefix::ALL, vec![0; 2_000]);
+        link::send(sender, vec![encode(&request)]).await.unwrap();
+        assert!(link::receive::<ToMirror>(receiver).await.is_err());
+    });
+}

@@ -1,0 +1,238 @@
+//! The mirror's side: keeps a link to each incarnation of its replica, and asks when queries wait.
+
+use crate::{
+    fetch::fetch,
+    link::{self, Handshake, Receiver, Sender, feed_address},
+};
+use anyhow::{Context as _, Result, bail, ensure};
+use commonware_macros::select;
+use commonware_runtime::{Sink, SinkOf, Stream, StreamOf};
+use ed25519_dalek::SigningKey;
+use futures::future::join3;
+use septet_follower::{
+    Node,
+    runtime::{Runtime, Watched},
+};
+use septet_ledger::{Phase, RosterProof, Status};
+use septet_protocol::{
+    Identity, encode,
+    mirror::{Session, ToMirror, Voices, best_view},
+    status_of_view,
+};
+use septet_server::{Exposed, View};
+use septet_zone::trie::Trie;
+use std::{convert::Infallible, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
+
+/// It asks this often even if no query comes, so that both ends notice a dead link.
+const HEARTBEAT: Duration = Duration::from_millis(100);
+/// A candidate must be found well before its handover, and a restarted replica at once.
+const REDIAL: Duration = Duration::from_millis(50);
+/// The same after a replica has taken the call, and no link has come of it.
+const REDIAL_AFTER_FAILURE: Duration = Duration::from_millis(250);
+/// How often it looks whether a replica has fallen silent.
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
+
+/// One run of one mirror.
+pub struct Mirror {
+    /// Its cluster, its site and its clock.
+    pub node: Node,
+    /// What queries see.
+    pub exposed: Exposed,
+    handshake: Handshake,
+    replica: SocketAddr,
+    state: Watched<State>,
+}
+
+struct State {
+    voices: Voices,
+    /// By port.
+    sessions: [Option<(Identity, Session)>; 2],
+    /// What ended links have left. Each part is of some sealed version.
+    leaves: Trie,
+}
+
+impl State {
+    /// Those from which a new link starts.
+    fn newest_leaves(&self) -> Trie {
+        let in_use = self.sessions.iter().flatten().find_map(|it| it.1.sealed_leaves());
+        in_use.unwrap_or(&self.leaves).clone()
+    }
+}
+
+impl Mirror {
+    /// One that proves `key` to the `replica`, at the first of its two ports for mirrors. It refuses
+    /// all queries until it [runs](Self::run) and has caught up.
+    pub fn new(node: Node, key: &SigningKey, replica: SocketAddr) -> Self {
+        let (voices, (sessions, leaves)) =
+            (Voices::new(node.cluster.clone(), node.site), Default::default());
+        let (state, exposed) =
+            (Watched::new(State { voices, sessions, leaves }), Exposed::on_demand());
+        exposed.publish(View { cut_off: true, ..View::default() });
+        Self { node, exposed, handshake: Handshake::new(key), replica, state }
+    }
+
+    /// Shows it a roster, which counts if it is sealed and the highest so far. False if it is not sealed.
+    pub fn see(&self, roster: RosterProof) -> bool {
+        self.state.with(|state| state.voices.see(roster))
+    }
+
+    /// That highest roster.
+    pub fn roster(&self) -> Option<Arc<RosterProof>> {
+        self.state.with(|state| state.voices.roster().cloned())
+    }
+
+    /// What it serves, in the terms of a site's status.
+    pub fn status(&self) -> Status {
+        let (view, Node { cluster, site, .. }) = (self.exposed.view(), &self.node);
+        let has_lease = !view.cut_off && view.lease_until + view.wait_limit > self.node.meter.now();
+        let of_outage = view.outage.as_ref().map(|outage| &outage.version);
+        let version = of_outage.filter(|_| !has_lease).or(view.exposed.as_ref());
+        let status = Status {
+            id: *site,
+            state: if has_lease && version.is_some() { Phase::Serving } else { Phase::CutOff },
+            has_lease,
+            serial: version.map(|it| it.serial()),
+            height: version.map_or(0, |it| it.height()),
+            release: Some(env!("CARGO_PKG_VERSION").into()),
+            protocols: cluster.protocols,
+            signature_lifetime_s: cluster.genesis.settings.signature_lifetime_s,
+            ..Status::default()
+        };
+        status_of_view(&view, status)
+    }
+
+    /// Never ends.
+    pub async fn run(self: Arc<Self>, ctx: impl Runtime) {
+        let watching = async {
+            loop {
+                ctx.sleep(LOOK_AGAIN).await;
+                self.state.with(|state| self.publish(state));
+            }
+        };
+        let _: (_, _, ()) = join3(self.keep_link(&ctx, 0), self.keep_link(&ctx, 1), watching).await;
+    }
+
+    async fn keep_link(self: &Arc<Self>, ctx: &impl Runtime, port: usize) {
+        let (address, mut last_failure) = (feed_address(self.replica, port as u64), String::new());
+        loop {
+            let Ok(connection) = ctx.dial(self.node.hooks.route(address)).await else {
+                ctx.sleep(REDIAL).await;
+                continue;
+            };
+            let Err(failure) = self.use_connection(ctx, port, connection).await;
+            let failure = format!("{failure:#}");
+            if self.end_session(port) {
+                tracing::info!("the link to the replica at {address} has ended: {failure}");
+            } else {
+                if failure != last_failure {
+                    tracing::warn!("no link to the replica at {address}: {failure}");
+                }
+                ctx.sleep(REDIAL_AFTER_FAILURE).await;
+            }
+            last_failure = failure;
+        }
+    }
+
+    /// True if the replica had replied in it.
+    fn end_session(&self, port: usize) -> bool {
+        self.state.with(|state| {
+            let Some((_, session)) = state.sessions[port].take() else { return false };
+            session.sealed_leaves().inspect(|leaves| state.leaves = Trie::clone(leaves));
+            self.publish(state);
+            session.view().is_some()
+        })
+    }
+
+    async fn use_connection<E: Runtime>(
+        self: &Arc<Self>,
+        ctx: &E,
+        port: usize,
+        connection: (SinkOf<E>, StreamOf<E>),
+    ) -> Result<Infallible> {
+        // A thread of its own, since queries may be waiting for replies on the other link.
+        let (mirror, opening) = (self.clone(), ctx.child("open").dedicated());
+        let opening = opening.spawn(move |ctx| async move { mirror.open(&ctx, connection).await });
+        let (session, sender, receiver) = opening.await??;
+        self.state.with(|state| state.sessions[port] = Some(session));
+        select! {
+            failure = self.keep_listening(port, receiver) => failure,
+            failure = self.keep_asking(ctx, port, sender) => failure,
+        }
+    }
+
+    async fn open<O: Sink, I: Stream>(
+        &self,
+        ctx: &impl Runtime,
+        connection: (O, I),
+    ) -> Result<((Identity, Session), Sender<O>, Receiver<I>)> {
+        let cluster = &self.node.cluster;
+        let (identity, roster, mut sender, mut receiver) =
+            self.handshake.call(ctx, cluster, connection).await?;
+        let key = roster.summary.charter.verify(cluster).filter(|_| self.see(roster));
+        let key = key.context("it shows a roster that this cluster has not sealed")?;
+        let ToMirror::Offer(offer) = link::receive(&mut receiver).await? else {
+            bail!("it offers no version")
+        };
+        ensure!(offer.is_sealed_by(&cluster.origin, &key), "it offers a version with a false seal");
+        let mut zone = self.state.with(|state| state.newest_leaves());
+        let fetched = fetch(&mut zone, offer.zone_root, &mut sender, &mut receiver).await;
+        // A session has its own, and these would only grow old beside it.
+        let left = if fetched.is_err() { zone.clone() } else { Trie::default() };
+        drop(self.state.with(|state| std::mem::replace(&mut state.leaves, left)));
+        fetched?;
+        let first =
+            offer.complete(&cluster.origin, key, zone).context("its parts do not add up")?;
+        tracing::info!(height = first.height(), "a mirror has fetched its replica's version");
+        Ok(((identity, Session::new(first)), sender, receiver))
+    }
+
+    /// One ask is open at a time, so the busier the replica is, the more queries share each.
+    async fn keep_asking(
+        &self,
+        ctx: &impl Runtime,
+        port: usize,
+        mut sender: Sender<impl Sink>,
+    ) -> Result<Infallible> {
+        let demand = self.exposed.demand().expect("it was made so");
+        let mut heartbeat = pin!(ctx.sleep(HEARTBEAT));
+        loop {
+            let now = self.node.meter.now();
+            let ask = self.state.with(|state| Some(state.sessions[port].as_mut()?.1.ask(now)));
+            link::send(&mut sender, Vec::from_iter(ask.as_ref().map(encode))).await?;
+            let is_answered = |it: &(_, Session)| it.1.unanswered_since().is_none();
+            self.state.until(|state| state.sessions[port].as_ref().is_some_and(is_answered)).await;
+            select! {
+                () = demand.reaches(now) => {},
+                () = &mut heartbeat => heartbeat.set(ctx.sleep(HEARTBEAT)),
+            }
+        }
+    }
+
+    async fn keep_listening(
+        &self,
+        port: usize,
+        mut receiver: Receiver<impl Stream>,
+    ) -> Result<Infallible> {
+        loop {
+            match link::receive(&mut receiver).await? {
+                ToMirror::Roster(roster) => ensure!(self.see(*roster), "it shows a false roster"),
+                message => self.state.update(|state| self.take(state, port, message))?,
+            }
+        }
+    }
+
+    fn take(&self, state: &mut State, port: usize, message: ToMirror) -> Result<()> {
+        let (identity, session) = state.sessions[port].as_mut().context("it has no session")?;
+        if session.receive(message)? {
+            state.voices.hear(*identity);
+            self.publish(state);
+        }
+        Ok(())
+    }
+
+    fn publish(&self, State { voices, sessions, .. }: &State) {
+        let heeded = sessions.iter().flatten().filter(|(identity, _)| voices.heeds(*identity));
+        let view = best_view(heeded.map(|(_, session)| session), self.node.meter.now());
+        self.exposed.publish(self.node.hooks.publish(view));
+    }
+}

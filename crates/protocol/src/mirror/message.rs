@@ -1,0 +1,198 @@
+//! What a mirror and its replica send each other, in Borsh.
+
+use super::versions::{VersionId, Versions};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_ledger::RosterProof;
+use septet_server::{Denials, Fences, Outage, Served, Unsealed, View};
+use septet_zone::{
+    Name, Seal, Snapshot, ZoneKey,
+    proof::ProvenLeaf,
+    seal,
+    trie::{Changes, Hash, Outline, Prefix, Trie},
+};
+use std::{sync::Arc, time::Duration};
+
+/// An ask's nonce: the mirror's uptime in nanoseconds, read before the ask left. Zero is no ask.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Stamp(pub u64);
+
+impl Stamp {
+    /// The last arrival that surely came before the ask.
+    pub(super) fn covers_until(self) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(1))
+    }
+}
+
+/// From a mirror.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum ToReplica {
+    /// Send a part of the offered version, where the mirror has entries with these digests. The
+    /// first ask ends such requests.
+    Part(Prefix, Vec<u64>),
+    /// Say what a query that arrives now may be shown.
+    Ask(Stamp),
+}
+
+/// From a replica.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum ToMirror {
+    /// The sealed version from which the link starts.
+    Offer(Box<Header>),
+    /// A part that is too large to send.
+    Outline(Outline),
+    /// A part: the positions of the mirror's entries that are stale, and a chunk of those it lacks.
+    Patch(Vec<u32>, Vec<u8>),
+    /// The site's incarnations have changed.
+    Roster(Box<RosterProof>),
+    /// A new version begins as a copy of this one.
+    Base(VersionId),
+    /// Some of the leaves in which it differs.
+    Changes(Changes),
+    /// It is complete.
+    Version(Box<Header>),
+    /// The replica's view has changed. It counts from the next cover on.
+    Outlook(Box<Outlook>),
+    /// The reply to all asks so far. It comes again whenever it or the view has changed.
+    Cover(Cover),
+}
+
+/// All of a [`Served`] but its leaves.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    /// The root of those leaves.
+    pub zone_root: Hash,
+    pub(super) is_sealed: bool,
+    seal: Seal,
+    books_root: Hash,
+    roster: Vec<[u8; 32]>,
+    pauses: Option<ProvenLeaf>,
+}
+
+impl Header {
+    /// That of `version`.
+    pub fn of(version: &Served, is_sealed: bool) -> Self {
+        let Served { snapshot, books_root, roster, pauses } = version;
+        Self {
+            zone_root: snapshot.trie().root(),
+            is_sealed,
+            seal: snapshot.seal().clone(),
+            books_root: *books_root,
+            roster: roster.clone(),
+            pauses: pauses.clone(),
+        }
+    }
+
+    /// Whether `key` has sealed a whole zone with this root.
+    pub fn is_sealed_by(&self, origin: &Name, key: &ZoneKey) -> bool {
+        self.adds_up() && self.seal.verify(origin, key)
+    }
+
+    fn adds_up(&self) -> bool {
+        let claim = &self.seal.claim;
+        claim.whole && claim.root == seal::root(&self.zone_root, &self.books_root)
+    }
+
+    /// The version with the leaves `zone`, unless they are others or its seal is false.
+    pub fn complete(self, origin: &Name, key: ZoneKey, zone: Trie) -> Option<Arc<Served>> {
+        let is_sound =
+            if self.is_sealed { self.is_sealed_by(origin, &key) } else { self.adds_up() };
+        let Self { zone_root, seal, books_root, roster, pauses, .. } = self;
+        (is_sound && zone.root() == zone_root).then(|| {
+            let snapshot = Snapshot::new(origin.clone(), key, zone, seal);
+            Arc::new(Served { snapshot, books_root, roster, pauses })
+        })
+    }
+}
+
+/// Which asks a view covers. Each stamp stands for the earlier asks too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Cover {
+    /// The last that had arrived when the view was loaded.
+    pub asked: Stamp,
+    /// The last whose arrival its lease covers.
+    pub leased: Stamp,
+    /// The last whose arrival its outage covers.
+    pub pledged: Stamp,
+}
+
+/// A [`View`] without its times, and with names in place of its versions.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Outlook {
+    exposed: Option<VersionId>,
+    unsealed: Option<(VersionId, Fences)>,
+    outage: Option<(VersionId, Fences, bool, Denials)>,
+    fallback: Option<VersionId>,
+    fences: Fences,
+    fenced: u64,
+    newest_seal_s: Option<u32>,
+    is_catching_up: bool,
+    cut_off: bool,
+    awaits_grants: bool,
+    awaits_pledges: bool,
+    wait_limit_us: u64,
+    connecting_us: u64,
+}
+
+impl Outlook {
+    /// That of `view`, and the versions that it names.
+    ///
+    /// Rule: no pattern here has `..`, so that a new field of a view cannot be forgotten.
+    pub(super) fn of(view: &View) -> (Self, Versions) {
+        #[rustfmt::skip]
+        let View {
+            exposed, unsealed, outage, fallback, fences, fenced, newest_seal_s, is_catching_up,
+            cut_off, awaits_grants, awaits_pledges, wait_limit, connecting, lease_until: _,
+        } = view.clone();
+        let mut named = Versions::default();
+        #[rustfmt::skip]
+        let outlook = Self {
+            exposed: exposed.map(|it| named.add(&it, true)),
+            unsealed: unsealed.map(|Unsealed { served, fences }| (named.add(&served, false), fences)),
+            outage: outage.map(|Outage { version, doubts, is_serial_sure, denials, until: _ }| {
+                (named.add(&version, true), doubts, is_serial_sure, denials)
+            }),
+            fallback: fallback.map(|it| named.add(&it, true)),
+            wait_limit_us: wait_limit.as_micros() as u64,
+            connecting_us: connecting.as_micros() as u64,
+            fences, fenced, newest_seal_s, is_catching_up, cut_off, awaits_grants, awaits_pledges,
+        };
+        (outlook, named)
+    }
+
+    /// A view that covers no query yet, and the versions that it names. None unless all are `held`,
+    /// each with a seal if its place needs one.
+    pub(super) fn resolve(self, held: &Versions) -> Option<(View, Vec<VersionId>)> {
+        #[rustfmt::skip]
+        let Self {
+            exposed, unsealed, outage, fallback, fences, fenced, newest_seal_s, is_catching_up,
+            cut_off, awaits_grants, awaits_pledges, wait_limit_us, connecting_us,
+        } = self;
+        let mut named = Vec::new();
+        let mut find = |id: VersionId, needs_seal: bool| {
+            named.push(id);
+            held.0.get(&id).filter(|_| id.is_sealed || !needs_seal).cloned()
+        };
+        #[rustfmt::skip]
+        let mut view = View {
+            wait_limit: Duration::from_micros(wait_limit_us),
+            connecting: Duration::from_micros(connecting_us),
+            fences, fenced, newest_seal_s, is_catching_up, cut_off, awaits_grants, awaits_pledges,
+            ..View::default()
+        };
+        for (place, id) in [(&mut view.exposed, exposed), (&mut view.fallback, fallback)] {
+            if let Some(id) = id {
+                *place = Some(find(id, true)?);
+            }
+        }
+        if let Some((id, fences)) = unsealed {
+            view.unsealed = Some(Unsealed { served: find(id, false)?, fences });
+        }
+        if let Some((id, doubts, is_serial_sure, denials)) = outage {
+            let (version, until) = (find(id, true)?, Duration::ZERO);
+            view.outage = Some(Outage { until, version, doubts, is_serial_sure, denials });
+        }
+        Some((view, named))
+    }
+}

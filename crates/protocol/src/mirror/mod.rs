@@ -1,0 +1,26 @@
+//! Mirrors: machines that answer for a site, and hold neither a share nor a lease.
+//!
+//! A mirror reads some queries, asks its own replica what it may show, and answers. What it gets is the
+//! replica's [`View`](septet_server::View), with the times put on the mirror's clock. The replica
+//! promises it nothing, so no mirror can hold up an update.
+//!
+//! | Rule | Where |
+//! |---|---|
+//! | A query is answered only under the reply to an ask that left after the query arrived | [`Session`] |
+//! | The replica treats an ask like a query that has just arrived | [`Subscriber`] |
+//! | The mirror answers from just the versions that the view names, with its fences and doubts | [`Session`] |
+//! | It heeds only its own site, and drops an incarnation once a seal shows its successor and that one replies | [`Voices`] |
+//! | It keeps only what verifies against a seal. Unsealed versions end with their link | [`Session`] |
+//!
+//! A link must be authenticated, keep its order, and have keys of its own. `journal/mirrors.md` has the reasons.
+
+mod message;
+mod session;
+mod subscriber;
+mod versions;
+mod voices;
+
+pub use message::{Cover, Header, Outlook, Stamp, ToMirror, ToReplica};
+pub use session::{Breach, Session};
+pub use subscriber::{Bulletin, Delta, News, Subscriber};
+pub use voices::{Voices, best_view};

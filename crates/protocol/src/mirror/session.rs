@@ -1,0 +1,120 @@
+//! The mirror's end of a link: rebuilds the replica's view, on the mirror's own clock.
+
+use super::{
+    message::{Cover, Stamp, ToMirror, ToReplica},
+    versions::Versions,
+};
+use septet_server::{Served, View};
+use septet_zone::{Name, ZoneKey, trie::Trie};
+use std::{sync::Arc, time::Duration};
+
+/// What no honest replica sends. It ends the link.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message says what it means")]
+pub enum Breach {
+    #[error("it sends a message out of turn")]
+    OutOfTurn,
+    #[error("it sends a version that does not match its seal")]
+    FalseVersion,
+    #[error("it names a version that it has not sent, or not with a seal")]
+    UnknownVersion,
+    #[error("it replies to an ask that has not been made")]
+    Unasked,
+}
+
+/// One link to one incarnation.
+pub struct Session {
+    origin: Name,
+    key: ZoneKey,
+    held: Versions,
+    /// The leaves of the version that is being sent.
+    draft: Option<Trie>,
+    /// That of an outlook whose cover is still to come.
+    next: Option<View>,
+    view: Option<View>,
+    asked: Stamp,
+    cover: Cover,
+}
+
+impl Session {
+    /// One that starts from `first`, whose seal has been verified.
+    pub fn new(first: Arc<Served>) -> Self {
+        let (origin, key) = (first.snapshot.origin().clone(), *first.snapshot.key());
+        let (draft, next, view, asked, cover) = Default::default();
+        Self { origin, key, held: Versions::starting_from(first), draft, next, view, asked, cover }
+    }
+
+    /// An ask for the queries that arrived before `now`.
+    pub fn ask(&mut self, now: Duration) -> ToReplica {
+        self.asked = Stamp(now.as_nanos() as u64);
+        ToReplica::Ask(self.asked)
+    }
+
+    /// When the last ask was made, if that has had no reply yet.
+    pub fn unanswered_since(&self) -> Option<Duration> {
+        (self.cover.asked < self.asked).then(|| Duration::from_nanos(self.asked.0))
+    }
+
+    /// What queries may see, once the replica has replied.
+    pub fn view(&self) -> Option<&View> {
+        self.view.as_ref()
+    }
+
+    /// The only leaves that may outlast the link: those of its newest sealed version.
+    pub fn sealed_leaves(&self) -> Option<&Trie> {
+        self.held.0.iter().rfind(|(id, _)| id.is_sealed).map(|(_, it)| it.snapshot.trie())
+    }
+
+    /// Takes the next message. True if the [view](Self::view) has changed.
+    pub fn receive(&mut self, message: ToMirror) -> Result<bool, Breach> {
+        match message {
+            ToMirror::Base(id) => {
+                let base = self.held.0.get(&id).ok_or(Breach::UnknownVersion)?;
+                self.draft = Some(base.snapshot.trie().clone());
+            }
+            ToMirror::Changes(changes) => {
+                self.draft = Some(self.draft.take().ok_or(Breach::OutOfTurn)?.apply(&changes));
+            }
+            ToMirror::Version(header) => {
+                let (zone, is_sealed) = (self.draft.take(), header.is_sealed);
+                let version =
+                    header.complete(&self.origin, self.key, zone.ok_or(Breach::OutOfTurn)?);
+                self.held.add(&version.ok_or(Breach::FalseVersion)?, is_sealed);
+            }
+            ToMirror::Outlook(outlook) => {
+                let (view, named) = outlook.resolve(&self.held).ok_or(Breach::UnknownVersion)?;
+                self.held.trim(&named);
+                self.next = Some(view);
+            }
+            ToMirror::Cover(cover) => return self.take_cover(cover).map(|()| true),
+            ToMirror::Offer(_)
+            | ToMirror::Outline(_)
+            | ToMirror::Patch(..)
+            | ToMirror::Roster(_) => {
+                return Err(Breach::OutOfTurn);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Rule: a view covers no query that arrived after the last ask left.
+    fn take_cover(&mut self, cover: Cover) -> Result<(), Breach> {
+        let Cover { asked, leased, pledged } = cover;
+        if asked.max(leased).max(pledged) > self.asked {
+            return Err(Breach::Unasked);
+        }
+        let mut view = self.next.take().or(self.view.take()).ok_or(Breach::OutOfTurn)?;
+        view.lease_until = leased.covers_until();
+        view.outage.iter_mut().for_each(|outage| outage.until = pledged.covers_until());
+        (self.view, self.cover) = (Some(view), cover);
+        Ok(())
+    }
+
+    /// `view`, in which a query may wait for the next ask if the last one was covered. A replica
+    /// that is cut off decides each query at once, but it has no ask to wait for.
+    pub(super) fn with_hope(&self, mut view: View) -> View {
+        view.awaits_grants |= self.cover.leased == self.cover.asked;
+        view.awaits_pledges |= self.cover.pledged == self.cover.asked;
+        view
+    }
+}

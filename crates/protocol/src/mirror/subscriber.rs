@@ -1,0 +1,136 @@
+//! The replica's end of a link: what one mirror has asked, and what it has been sent.
+
+use super::{
+    message::{Cover, Header, Outlook, Stamp, ToMirror},
+    versions::{VersionId, Versions},
+};
+use crate::encode;
+use bytes::Bytes;
+use septet_server::{Served, View};
+use septet_zone::trie::Changes;
+use std::{collections::VecDeque, iter, sync::Arc, time::Duration};
+
+/// A lease may cover only asks that came a while ago, so their arrivals are kept. These are about as
+/// many as a busy mirror sends while a query may wait. An older one counts as not covered.
+const MAX_ASKS: usize = 8_192;
+/// A message of changes ends after so many bytes.
+const PIECE_BYTES: usize = 128 << 10;
+
+/// One of the replica's views, prepared once for all its mirrors.
+pub struct Bulletin {
+    /// That view.
+    pub view: Arc<View>,
+    named: Versions,
+    /// An encoded [`ToMirror::Outlook`].
+    outlook: Bytes,
+}
+
+impl Bulletin {
+    /// Prepares `view`.
+    pub fn of(view: Arc<View>) -> Self {
+        let (outlook, named) = Outlook::of(&view);
+        Self { view, named, outlook: encode(&ToMirror::Outlook(outlook.into())) }
+    }
+}
+
+/// The way from a version that a mirror has to one that it lacks.
+pub struct Delta {
+    from: (VersionId, Arc<Served>),
+    to: (VersionId, Arc<Served>),
+}
+
+impl Delta {
+    /// The same for all that have the same messages.
+    pub fn name(&self) -> Bytes {
+        encode(&(self.to.0, self.from.0))
+    }
+
+    /// Its encoded messages. Each takes a bounded time to make.
+    pub fn messages(&self) -> impl Iterator<Item = Bytes> + Send {
+        let ((base, from), (id, to)) = (&self.from, &self.to);
+        let mut changed = from.snapshot.trie().diff(to.snapshot.trie());
+        let pieces = iter::from_fn(move || {
+            let (mut piece, mut bytes) = (Changes::new(), 0);
+            while bytes < PIECE_BYTES
+                && let Some((key, [_, value])) = changed.next()
+            {
+                bytes += key.len() + value.map_or(0, <[u8]>::len);
+                piece.insert(*key, value.map(Bytes::copy_from_slice));
+            }
+            (!piece.is_empty()).then_some(ToMirror::Changes(piece))
+        });
+        let end = ToMirror::Version(Header::of(to, id.is_sealed).into());
+        iter::once(ToMirror::Base(*base)).chain(pieces).chain([end]).map(|it| encode(&it))
+    }
+}
+
+/// What a mirror must be sent next, in this order.
+pub struct News {
+    /// The versions that it lacks.
+    pub deltas: Vec<Delta>,
+    /// Encoded messages: the outlook if that has changed, and the cover.
+    pub view: Vec<Bytes>,
+}
+
+/// One mirror's link, as its replica sees it.
+pub struct Subscriber {
+    /// With their arrivals, the oldest first.
+    asks: VecDeque<(Duration, Stamp)>,
+    held: Versions,
+    outlook: Bytes,
+    cover: Cover,
+}
+
+impl Subscriber {
+    /// One that has fetched the sealed version `first`.
+    pub fn new(first: Arc<Served>) -> Self {
+        let (asks, outlook, cover) = Default::default();
+        Self { asks, held: Versions::starting_from(first), outlook, cover }
+    }
+
+    /// Notes an ask that had `arrived` by then.
+    pub fn hear(&mut self, stamp: Stamp, arrived: Duration) {
+        if self.asks.len() == MAX_ASKS {
+            self.asks.pop_front();
+        }
+        self.asks.push_back((arrived, stamp));
+    }
+
+    /// What the mirror has yet to be told, if anything. All of it must then be sent.
+    ///
+    /// Rule: the view was loaded after the last ask was [heard](Self::hear), as for a query. An
+    /// earlier one may lack a fence that the replica has since told its peers of.
+    pub fn news(&mut self, Bulletin { view, named, outlook }: &Bulletin) -> Option<News> {
+        let cover = Cover {
+            asked: self.last_ask_by(Duration::MAX),
+            leased: self.last_ask_by(view.lease_until),
+            pledged: view.outage.as_ref().map(|it| self.last_ask_by(it.until)).unwrap_or_default(),
+        };
+        let before = std::mem::replace(&mut self.outlook, outlook.clone());
+        let has_changed = before.as_ptr() != outlook.as_ptr() && before != outlook;
+        if std::mem::replace(&mut self.cover, cover) == cover && !has_changed {
+            return None;
+        }
+        let deltas = if has_changed { self.deltas_to(named) } else { Vec::new() };
+        let outlook = has_changed.then(|| outlook.clone());
+        let view = outlook.into_iter().chain([encode(&ToMirror::Cover(cover))]).collect();
+        Some(News { deltas, view })
+    }
+
+    fn last_ask_by(&self, time: Duration) -> Stamp {
+        let count = self.asks.partition_point(|(arrived, _)| *arrived <= time);
+        count.checked_sub(1).map(|last| self.asks[last].1).unwrap_or_default()
+    }
+
+    fn deltas_to(&mut self, named: &Versions) -> Vec<Delta> {
+        let mut deltas = Vec::new();
+        for (&id, version) in &named.0 {
+            if !self.held.0.contains_key(&id) {
+                deltas.push(Delta { from: self.held.nearest(id), to: (id, version.clone()) });
+                self.held.add(version, id.is_sealed);
+            }
+        }
+        self.held.trim(&Vec::from_iter(named.0.keys().copied()));
+        deltas
+    }
+}

@@ -1,0 +1,94 @@
+//! Whose word a mirror takes. During a recovery its site has two incarnations, and it asks both.
+
+use super::session::Session;
+use crate::Identity;
+use septet_ledger::{Cluster, RosterProof, Site};
+use septet_server::View;
+use std::{sync::Arc, time::Duration};
+
+/// An incarnation that leaves an ask open for this long gives way to one that replies.
+const SLOW: Duration = Duration::from_millis(100);
+
+/// The incarnations that speak for one site, by the highest sealed roster that a mirror has seen.
+pub struct Voices {
+    cluster: Arc<Cluster>,
+    site: Site,
+    newest: Option<Named>,
+    /// The last to have replied while it was in force.
+    last_heard: Option<Identity>,
+}
+
+struct Named {
+    proof: Arc<RosterProof>,
+    in_force: Identity,
+    /// Its ticket is on the log.
+    candidate: Option<Identity>,
+}
+
+impl Voices {
+    /// It heeds nobody until it has seen a roster.
+    pub fn new(cluster: Arc<Cluster>, site: Site) -> Self {
+        Self { cluster, site, newest: None, last_heard: None }
+    }
+
+    /// Takes a roster from anywhere. False unless the cluster has sealed it.
+    pub fn see(&mut self, proof: RosterProof) -> bool {
+        let Some(roster) = proof.verify(&self.cluster) else { return false };
+        if let Some(card) = roster.card(self.site)
+            && self.roster().is_none_or(|known| known.height() < proof.height())
+        {
+            let candidate = roster.waiting.get(&self.site).map(|it| it.identity);
+            self.newest =
+                Some(Named { in_force: card.member.identity, candidate, proof: proof.into() });
+        }
+        true
+    }
+
+    /// The highest that it has seen.
+    pub fn roster(&self) -> Option<&Arc<RosterProof>> {
+        self.newest.as_ref().map(|it| &it.proof)
+    }
+
+    /// Notes that `identity` has replied to an ask.
+    pub fn hear(&mut self, identity: Identity) {
+        if self.newest.as_ref().is_some_and(|it| it.in_force == identity) {
+            self.last_heard = Some(identity);
+        }
+    }
+
+    /// Rule: another site's word would give a hostile site a second voice. An incarnation that has
+    /// been replaced may be hostile too, and counts only until its successor replies.
+    pub fn heeds(&self, identity: Identity) -> bool {
+        let is_named = |it: &Named| it.in_force == identity || it.candidate == Some(identity);
+        self.newest.as_ref().is_some_and(is_named) || self.last_heard == Some(identity)
+    }
+}
+
+/// What queries see, given the `sessions` of the incarnations that the mirror heeds.
+///
+/// Each session's view is right for the queries that it covers, so the choice bears only on how soon
+/// they are answered. A replica that has been silent for as long as a query may wait counts as cut off.
+pub fn best_view<'a>(sessions: impl Iterator<Item = &'a Session>, now: Duration) -> View {
+    let silence = |it: &Session| it.unanswered_since().map(|since| now.saturating_sub(since));
+    let rank = |(session, view): &(&Session, &View)| {
+        let newest = view.unsealed.as_ref().map(|it| &it.served).or(view.exposed.as_ref());
+        let covered = view.outage.iter().fold(view.lease_until, |until, it| until.max(it.until));
+        let vouches = covered + 3 * SLOW >= now;
+        let height = newest.filter(|_| vouches && !view.cut_off).map(|it| it.height());
+        (
+            silence(session) < Some(SLOW),
+            height,
+            vouches,
+            !view.cut_off,
+            covered,
+            view.awaits_pledges,
+        )
+    };
+    let best = sessions.filter_map(|it| Some((it, it.view()?))).max_by_key(rank);
+    match best {
+        Some((session, view)) if silence(session) < Some(view.wait_limit) => {
+            session.with_hope(view.clone())
+        }
+        _ => View { cut_off: true, ..View::default() },
+    }
+}

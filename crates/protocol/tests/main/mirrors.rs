@@ -1,0 +1,197 @@
+//! Both ends of a mirror's link, joined in memory.
+
+use septet_ledger::{RosterProof, operators::Action, testing::Log};
+use septet_protocol::{
+    mirror::{
+        Breach, Bulletin, Cover, Session, Stamp, Subscriber, ToMirror, ToReplica, Voices, best_view,
+    },
+    served,
+};
+use septet_server::{Denials, Fences, Outage, Served, Unsealed, View, Wait};
+use septet_zone::{Fact, Seal, Snapshot};
+use std::{sync::Arc, time::Duration};
+
+const MS: Duration = Duration::from_millis(1);
+
+/// So many versions, each with another serial.
+fn versions<const N: usize>() -> [Arc<Served>; N] {
+    let mut log = Log::serving(1, 3);
+    std::array::from_fn(|number| {
+        let (name, rtype, data) = ("quill.".into(), "TXT".into(), vec![number.to_string()]);
+        let mandate = log.mandate(Action::SetRecords { name, rtype, ttl: 60, data });
+        log.append(|block| block.mandates.push(mandate));
+        served(&log.cluster, &log.versions.last().unwrap().0).unwrap()
+    })
+}
+
+fn without_seal(version: &Served) -> Arc<Served> {
+    let old = &version.snapshot;
+    let blank = Seal { signature: [0; 64], ..old.seal().clone() };
+    let snapshot = Snapshot::new(old.origin().clone(), *old.key(), old.trie().clone(), blank);
+    Arc::new(Served { snapshot, books_root: version.books_root, roster: vec![], pauses: None })
+}
+
+fn leased(version: &Arc<Served>, until_ms: u32) -> View {
+    let (exposed, fenced) = (Some(version.clone()), version.height());
+    View { exposed, fenced, lease_until: until_ms * MS, wait_limit: 500 * MS, ..View::default() }
+}
+
+/// The replica's clock is a second ahead of the mirror's.
+struct Link(Subscriber, Session);
+
+impl Link {
+    fn new(first: &Arc<Served>) -> Self {
+        Self(Subscriber::new(first.clone()), Session::new(first.clone()))
+    }
+
+    fn ask(&mut self, at_ms: u32) -> &mut Self {
+        let ToReplica::Ask(stamp) = self.1.ask(at_ms * MS) else { panic!("that is no ask") };
+        self.0.hear(stamp, (at_ms + 1_000) * MS);
+        self
+    }
+
+    fn tell(&mut self, view: &View) -> Result<View, Breach> {
+        if let Some(news) = self.0.news(&Bulletin::of(view.clone().into())) {
+            for message in news.deltas.iter().flat_map(|it| it.messages()).chain(news.view) {
+                self.1.receive(borsh::from_slice(&message).unwrap())?;
+            }
+        }
+        Ok(best_view([&self.1].into_iter(), Duration::ZERO))
+    }
+}
+
+fn waits(view: &View, arrived_ms: u32) -> bool {
+    !view.ends(&Wait::new(arrived_ms * MS), arrived_ms * MS)
+}
+
+#[test]
+fn a_reply_covers_only_the_queries_that_came_before_its_ask() {
+    let [version] = versions();
+    let view = Link::new(&version).ask(10).tell(&leased(&version, 9_000)).unwrap();
+    assert_eq!([9, 10, 11].map(|arrived_ms| waits(&view, arrived_ms)), [false, true, true]);
+}
+
+#[test]
+fn a_reply_to_an_ask_that_was_not_made_ends_the_link() {
+    let [version] = versions();
+    let mut link = Link::new(&version);
+    link.ask(10).tell(&leased(&version, 9_000)).unwrap();
+    let cover = Cover { leased: Stamp(10_000_001), ..Cover::default() };
+    assert_eq!(link.1.receive(ToMirror::Cover(cover)), Err(Breach::Unasked));
+}
+
+/// On a slow network every lease has run out when it comes.
+#[test]
+fn an_ask_waits_for_a_lease_that_covers_its_arrival_whatever_is_asked_after_it() {
+    let [version] = versions();
+    let mut link = Link::new(&version);
+    assert!(waits(&link.ask(10).tell(&leased(&version, 1_005)).unwrap(), 1));
+    let view = link.ask(20).ask(30).tell(&leased(&version, 1_025)).unwrap();
+    assert_eq!([19, 21].map(|arrived_ms| waits(&view, arrived_ms)), [false, true]);
+    assert!(waits(&link.tell(&leased(&version, 0)).unwrap(), 1), "the lease was given back");
+}
+
+#[test]
+fn an_outage_covers_asks_as_it_does_queries_and_keeps_its_doubts() {
+    let [version] = versions();
+    let (fact, denials) = (Fact::Records(Default::default()), Denials::Wait { then_refuse: true });
+    let (until, doubts) = (1_015 * MS, Fences::of([&fact]));
+    let outage = Outage { until, doubts, denials, is_serial_sure: false, version: version.clone() };
+    let own = View { outage: Some(outage), cut_off: true, ..leased(&version, 0) };
+    let mut link = Link::new(&version);
+    let view = link.ask(10).tell(&own).unwrap();
+    assert_eq!([9, 11].map(|arrived_ms| waits(&view, arrived_ms)), [false, true]);
+    let view = link.ask(20).tell(&own).unwrap();
+    assert!(!waits(&view, 11) && view.lease_until.is_zero(), "it is refused at once");
+    let outage = view.outage.unwrap();
+    assert!(outage.until < 10 * MS && outage.doubts.contains(&fact));
+    assert_eq!((outage.is_serial_sure, outage.denials), (false, denials));
+}
+
+#[test]
+fn a_mirror_serves_the_versions_that_are_named_and_not_its_newest() {
+    let [old, middle, new] = versions();
+    let [first, second] = [Fact::Records, Fact::Nsec3].map(|it| it(Default::default()));
+    let own = View {
+        unsealed: Some(Unsealed { served: without_seal(&middle), fences: Fences::of([&second]) }),
+        fences: Fences::of([&first, &second]),
+        fallback: Some(new.clone()),
+        fenced: new.height(),
+        ..leased(&old, 9_000)
+    };
+    let view = Link::new(&new).ask(10).tell(&own).unwrap();
+    let unsealed = view.unsealed.unwrap();
+    let root = |it: Arc<Served>| it.snapshot.trie().root();
+    assert_eq!(view.fenced, new.height());
+    assert_eq!(
+        [view.exposed.unwrap(), unsealed.served, view.fallback.unwrap()].map(root),
+        [old, middle, new].map(root)
+    );
+    let fenced = [view.fences, unsealed.fences].map(|it| [first, second].map(|f| it.contains(&f)));
+    assert_eq!(fenced, [[true, true], [false, true]]);
+}
+
+#[test]
+fn only_what_is_sealed_counts_as_sealed_or_outlasts_the_link() {
+    let [old, new] = versions();
+    let forged = leased(&without_seal(&new), 9_000);
+    assert_eq!(Link::new(&old).ask(10).tell(&forged).err(), Some(Breach::FalseVersion));
+
+    let unsealed = Some(Unsealed { served: without_seal(&new), fences: Fences::default() });
+    let mut link = Link::new(&old);
+    link.ask(10).tell(&View { unsealed, ..leased(&old, 9_000) }).unwrap();
+    assert_eq!(link.1.sealed_leaves().unwrap().root(), old.snapshot.trie().root());
+}
+
+#[test]
+fn neither_end_keeps_versions_that_are_past() {
+    let [first, second, third] = versions();
+    let mut link = Link::new(&first);
+    for version in [&first, &second, &third] {
+        link.ask(10).tell(&leased(version, 9_000)).unwrap();
+    }
+    assert_eq!([&first, &second].map(Arc::strong_count), [1, 1]);
+}
+
+#[test]
+fn a_mirror_takes_the_view_that_vouches_and_gives_up_on_a_silent_replica() {
+    let [old, new] = versions();
+    let [mut one, mut other] = [Link::new(&old), Link::new(&old)];
+    let best = |links: [&Link; 2], now_ms| {
+        best_view(links.into_iter().map(|it| &it.1), now_ms * MS).exposed.map(|it| it.height())
+    };
+    one.ask(1_000).tell(&leased(&old, 9_000)).unwrap();
+    other.ask(1_000).tell(&leased(&new, 0)).unwrap();
+    assert_eq!(best([&one, &other], 1_001), Some(old.height()));
+    other.tell(&leased(&new, 9_000)).unwrap();
+    assert_eq!(best([&one, &other], 1_001), Some(new.height()));
+    other.ask(1_010);
+    one.ask(1_150).tell(&leased(&old, 9_000)).unwrap();
+    assert_eq!(best([&one, &other], 1_151), Some(old.height()));
+    assert_eq!(best([one.ask(1_200), &other], 1_700), None);
+}
+
+#[test]
+fn a_mirror_heeds_its_own_site_and_drops_an_incarnation_for_good_when_its_successor_replies() {
+    let mut log = Log::serving(1, 0);
+    let proof = |log: &Log| RosterProof::of(&log.versions.last().unwrap().0);
+    let [old, stranger] = [1, 2].map(|it| log.affairs().roster.card(it).unwrap().member.identity);
+    let (before, new) = (proof(&log), log.open_refresh(1).identity);
+    let mut voices = Voices::new(log.cluster.clone(), 1);
+    let heeded = |voices: &Voices| [old, new, stranger].map(|it| voices.heeds(it));
+
+    let mut forged = proof(&log);
+    forged.summary.seal.claim.height += 1;
+    assert!(!voices.see(forged) && voices.see(before.clone()));
+    [old, new, stranger].into_iter().for_each(|it| voices.hear(it));
+    assert_eq!(heeded(&voices), [true, false, false]);
+    voices.see(proof(&log));
+    assert_eq!(heeded(&voices), [true, true, false]);
+    log.finish_resharing();
+    voices.see(proof(&log));
+    assert_eq!(heeded(&voices), [true, true, false]);
+    voices.hear(new);
+    voices.see(before);
+    voices.hear(old);
+    assert_eq!(heeded(&voices), [false, true, false]);
+}
