@@ -20,6 +20,9 @@ pub struct Cluster {
     pub dnskey: String,
     /// One for each site.
     pub replicas: Vec<ReplicaEntry>,
+    /// The mirrors that run on this machine. Updates and guards go only to the replicas.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub mirrors: Vec<MirrorEntry>,
     /// How long a site may hold a query, which grows with the distances. A guard goes by it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub query_wait_ms: Option<u64>,
@@ -48,6 +51,30 @@ pub struct ReplicaEntry {
     /// Its keys and summands.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub secrets_dir: Option<PathBuf>,
+}
+
+/// One mirror.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MirrorEntry {
+    /// The site for which it answers.
+    pub site: Site,
+    /// Its address.
+    pub host: IpAddr,
+    /// Queries.
+    pub dns_port: u16,
+    /// Status, metrics and health.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub http_port: Option<u16>,
+    /// Names the process that now answers queries.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pid_file: Option<PathBuf>,
+}
+
+impl MirrorEntry {
+    /// Where it takes queries.
+    pub fn dns_address(&self) -> SocketAddr {
+        (self.host, self.dns_port).into()
+    }
 }
 
 /// One registrar.

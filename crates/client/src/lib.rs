@@ -50,7 +50,7 @@ mod update;
 mod window;
 
 pub use client::Client;
-pub use cluster::{Cluster, RegistrarEntry, ReplicaEntry};
+pub use cluster::{Cluster, MirrorEntry, RegistrarEntry, ReplicaEntry};
 pub use export::{ExportError, Exported, REGISTRY_AS_OWNER, export, export_with_owners};
 pub use http::{seals, status, status_of};
 pub use key::RegistrarKey;

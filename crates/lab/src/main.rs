@@ -49,6 +49,9 @@ enum Command {
     /// As `septet site`. `up` runs its wardens through this
     #[command(subcommand, hide = true)]
     Site(septet::site::Command),
+    /// As `septet mirror`. `up` runs its mirrors through this
+    #[command(subcommand, hide = true)]
+    Mirror(septet::mirror::Command),
     /// Run a replica. Only its warden does this
     #[command(hide = true)]
     Replica(up::ReplicaOptions),
@@ -100,6 +103,7 @@ fn run(command: Command) -> Result<ExitCode> {
         }
         Command::Demo => septet_lab::demo::run()?,
         Command::Site(command) => septet::site::run(command)?,
+        Command::Mirror(command) => septet::mirror::run(command)?,
         Command::Replica(options) => up::run_replica(options)?,
     }
     Ok(ExitCode::SUCCESS)

@@ -16,6 +16,19 @@ pub struct MirrorCard {
     pub key: [u8; 32],
 }
 
+impl MirrorCard {
+    /// Fails unless `name` can stand as it is in TOML, in a log and in NSID.
+    pub fn check_name(name: &str) -> Result<(), String> {
+        let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b".-".contains(&it));
+        let problem = || {
+            format!(
+                "{name:?} is no name for a mirror: use 1 to 64 letters, digits, dots and hyphens"
+            )
+        };
+        (is_plain && (1..=64).contains(&name.len())).then_some(()).ok_or_else(problem)
+    }
+}
+
 /// What a replica says of one of its mirrors.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]

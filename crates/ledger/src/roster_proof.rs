@@ -26,6 +26,13 @@ impl RosterProof {
         self.summary.seal.claim.height
     }
 
+    /// Whether it may be of a later version than `other`. Either test alone could fail for long: after
+    /// a rollback the height has gone back, and after a wrong date the time.
+    pub fn may_follow(&self, other: &Self) -> bool {
+        let time_ms = |it: &Self| it.summary.seal.claim.time_ms;
+        self.height() > other.height() || time_ms(self) > time_ms(other)
+    }
+
     /// The roster, if `cluster` has sealed it.
     pub fn verify(&self, cluster: &Cluster) -> Option<&Roster> {
         // A re-founded cluster shares its key with its predecessor, but none of its heights.

@@ -99,6 +99,9 @@ pub struct Status {
     pub suspicions: std::collections::BTreeMap<Site, u64>,
     /// How often a transfer of its own has gone on without each site.
     pub passed_over: std::collections::BTreeMap<Site, u64>,
+    /// The mirrors that it admits.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub mirrors: Vec<crate::MirrorStatus>,
     /// For the plots of the status page.
     pub traffic: Traffic,
 }

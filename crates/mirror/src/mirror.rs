@@ -21,7 +21,14 @@ use septet_protocol::{
 };
 use septet_server::{Exposed, View};
 use septet_zone::trie::Trie;
-use std::{convert::Infallible, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io::{self, Read, Write},
+    net::SocketAddr,
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 /// It asks this often even if no query comes, so that both ends notice a dead link.
 const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -46,15 +53,23 @@ pub struct Mirror {
 struct State {
     voices: Voices,
     /// By port.
-    sessions: [Option<(Identity, Session)>; 2],
-    /// What ended links have left. Each part is of some sealed version.
+    sessions: [Option<Linked>; 2],
+    /// What its predecessor or an ended link has left. No query sees them.
     leaves: Trie,
+}
+
+/// The incarnation at the other end of a link.
+struct Linked {
+    identity: Identity,
+    /// The last that it has shown.
+    roster: Arc<RosterProof>,
+    session: Session,
 }
 
 impl State {
     /// Those from which a new link starts.
     fn newest_leaves(&self) -> Trie {
-        let in_use = self.sessions.iter().flatten().find_map(|it| it.1.sealed_leaves());
+        let in_use = self.sessions.iter().flatten().find_map(|it| it.session.sealed_leaves());
         in_use.unwrap_or(&self.leaves).clone()
     }
 }
@@ -71,14 +86,25 @@ impl Mirror {
         Self { node, exposed, handshake: Handshake::new(key), replica, state }
     }
 
-    /// Shows it a roster, which counts if it is sealed and the highest so far. False if it is not sealed.
+    /// Shows it a roster, which counts if it is sealed and the latest so far. False if it is not sealed.
     pub fn see(&self, roster: RosterProof) -> bool {
         self.state.with(|state| state.voices.see(roster))
     }
 
-    /// That highest roster.
+    /// That latest roster.
     pub fn roster(&self) -> Option<Arc<RosterProof>> {
         self.state.with(|state| state.voices.roster().cloned())
+    }
+
+    /// Writes what its successor can start from.
+    pub fn bequeath(&self, mut out: impl Write) -> io::Result<()> {
+        self.state.with(|state| state.newest_leaves()).write_to(&mut out)?;
+        out.flush()
+    }
+
+    /// Reads that, before it runs. It keeps only the parts whose hashes its replica's seal confirms.
+    pub fn inherit(&self, input: impl Read) -> io::Result<()> {
+        Trie::read_from(input).map(|leaves| self.state.with(|state| state.leaves = leaves))
     }
 
     /// What it serves, in the terms of a site's status.
@@ -136,8 +162,12 @@ impl Mirror {
     /// True if the replica had replied in it.
     fn end_session(&self, port: usize) -> bool {
         self.state.with(|state| {
-            let Some((_, session)) = state.sessions[port].take() else { return false };
+            let Some(Linked { session, .. }) = state.sessions[port].take() else { return false };
             session.sealed_leaves().inspect(|leaves| state.leaves = Trie::clone(leaves));
+            // After a wrong date, the roster of the link that has ended may have displaced a later one.
+            for other in state.sessions.iter().flatten() {
+                state.voices.see(other.roster.clone());
+            }
             self.publish(state);
             session.view().is_some()
         })
@@ -164,11 +194,11 @@ impl Mirror {
         &self,
         ctx: &impl Runtime,
         connection: (O, I),
-    ) -> Result<((Identity, Session), Sender<O>, Receiver<I>)> {
+    ) -> Result<(Linked, Sender<O>, Receiver<I>)> {
         let cluster = &self.node.cluster;
         let (identity, roster, mut sender, mut receiver) =
             self.handshake.call(ctx, cluster, connection).await?;
-        let key = roster.summary.charter.verify(cluster).filter(|_| self.see(roster));
+        let key = roster.summary.charter.verify(cluster).filter(|_| self.see(roster.clone()));
         let key = key.context("it shows a roster that this cluster has not sealed")?;
         let ToMirror::Offer(offer) = link::receive(&mut receiver).await? else {
             bail!("it offers no version")
@@ -183,7 +213,11 @@ impl Mirror {
         let first =
             offer.complete(&cluster.origin, key, zone).context("its parts do not add up")?;
         tracing::info!(height = first.height(), "a mirror has fetched its replica's version");
-        Ok(((identity, Session::new(first)), sender, receiver))
+        Ok((
+            Linked { identity, roster: roster.into(), session: Session::new(first) },
+            sender,
+            receiver,
+        ))
     }
 
     /// One ask is open at a time, so the busier the replica is, the more queries share each.
@@ -197,9 +231,10 @@ impl Mirror {
         let mut heartbeat = pin!(ctx.sleep(HEARTBEAT));
         loop {
             let now = self.node.meter.now();
-            let ask = self.state.with(|state| Some(state.sessions[port].as_mut()?.1.ask(now)));
+            let ask =
+                self.state.with(|state| Some(state.sessions[port].as_mut()?.session.ask(now)));
             link::send(&mut sender, Vec::from_iter(ask.as_ref().map(encode))).await?;
-            let is_answered = |it: &(_, Session)| it.1.unanswered_since().is_none();
+            let is_answered = |it: &Linked| it.session.unanswered_since().is_none();
             self.state.until(|state| state.sessions[port].as_ref().is_some_and(is_answered)).await;
             select! {
                 () = demand.reaches(now) => {},
@@ -214,25 +249,26 @@ impl Mirror {
         mut receiver: Receiver<impl Stream>,
     ) -> Result<Infallible> {
         loop {
-            match link::receive(&mut receiver).await? {
-                ToMirror::Roster(roster) => ensure!(self.see(*roster), "it shows a false roster"),
-                message => self.state.update(|state| self.take(state, port, message))?,
-            }
+            let message = link::receive(&mut receiver).await?;
+            self.state.update(|state| self.take(state, port, message))?;
         }
     }
 
     fn take(&self, state: &mut State, port: usize, message: ToMirror) -> Result<()> {
-        let (identity, session) = state.sessions[port].as_mut().context("it has no session")?;
-        if session.receive(message)? {
-            state.voices.hear(*identity);
+        let linked = state.sessions[port].as_mut().context("it has no session")?;
+        if let ToMirror::Roster(roster) = message {
+            linked.roster = roster.into();
+            ensure!(state.voices.see(linked.roster.clone()), "it shows a false roster");
+        } else if linked.session.receive(message)? {
+            state.voices.hear(linked.identity);
             self.publish(state);
         }
         Ok(())
     }
 
     fn publish(&self, State { voices, sessions, .. }: &State) {
-        let heeded = sessions.iter().flatten().filter(|(identity, _)| voices.heeds(*identity));
-        let view = best_view(heeded.map(|(_, session)| session), self.node.meter.now());
+        let heeded = sessions.iter().flatten().filter(|it| voices.heeds(it.identity));
+        let view = best_view(heeded.map(|it| &it.session), self.node.meter.now());
         self.exposed.publish(self.node.hooks.publish(view));
     }
 }

@@ -101,6 +101,7 @@ pub(crate) fn without_key(genesis: &Genesis) -> Result<Cluster> {
         origin: import::parse_name(&genesis.origin)?,
         dnskey: String::new(),
         replicas: genesis.sites.iter().map(entry).collect(),
+        mirrors: Vec::new(),
         query_wait_ms: Some(Timing::new(&genesis.settings).query_wait.as_millis() as u64),
         registrars: Vec::new(),
     })

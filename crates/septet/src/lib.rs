@@ -1,8 +1,8 @@
 //! The `septet` command, with a module for each subcommand.
 //!
 //! It is a library so that another executable can run the same cluster. [`up`] and the warden
-//! start their children from the current executable, as `site ...` and `replica ...`, so that
-//! executable must route those two subcommands to [`site::run`] and [`replica::run`].
+//! start their children from the current executable, as `site ...`, `mirror ...` and `replica ...`, so
+//! that executable must route those subcommands to [`site::run`], [`mirror::run`] and [`replica::run`].
 
 pub mod cluster_file;
 pub mod export;
@@ -11,6 +11,7 @@ pub mod guard;
 pub mod help;
 pub mod history;
 mod import;
+pub mod mirror;
 pub mod operator;
 mod owners;
 mod paths;

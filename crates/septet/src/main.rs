@@ -3,8 +3,8 @@
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use septet::{
-    cluster_file, export, genesis, guard, help, history, operator, process, receipt, registrar,
-    replica, rescue, site, status, up, update, wait_for_clock,
+    cluster_file, export, genesis, guard, help, history, mirror, operator, process, receipt,
+    registrar, replica, rescue, site, status, up, update, wait_for_clock,
 };
 use septet_follower::Honest;
 use std::{
@@ -33,6 +33,9 @@ enum Command {
     /// Set up, run, start or stop one site
     #[command(subcommand)]
     Site(site::Command),
+    /// Set up or run a machine that answers queries for a site, and holds no share of the key
+    #[command(subcommand)]
+    Mirror(mirror::Command),
     /// Make a registrar's key
     #[command(subcommand)]
     Registrar(registrar::Command),
@@ -78,6 +81,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Export(options) => export::run(options)?,
         Command::Status(options) => return status::run(options),
         Command::Site(command) => site::run(command)?,
+        Command::Mirror(command) => mirror::run(command)?,
         Command::Registrar(command) => registrar::run(command)?,
         Command::Operator(command) => return operator::run(command),
         Command::Rescue(command) => rescue::run(command)?,

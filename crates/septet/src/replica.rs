@@ -6,7 +6,7 @@ use septet_ledger::{Level, Watermark, handover::Report};
 use septet_protocol::outage::Policy;
 use septet_replica::{
     Conduct,
-    process::{PeerPorts, Setup},
+    process::{FeedPort, PeerPorts, Setup},
 };
 use septet_server::Sockets;
 use septet_warden::{Folder, Handout};
@@ -78,10 +78,17 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         .inspect_err(|_| drop(crate::scout::report(&Report::Started(Level::NEWEST))))?;
     let (cluster, Handout { config, replaced, predecessors, .. }) = (handout.cluster()?, handout);
     let memory_bytes = septet_warden::memory_bytes(&config)?;
+    // The site's vote matters more than its mirrors.
+    let mirrors = config.mirrors.clone().and_then(|mirrors| {
+        let port = FeedPort::bind(mirrors.listen, options.incarnation);
+        let port = port.inspect_err(|error| tracing::error!("no mirror is served: {error:#}"));
+        Some((port.ok()?, mirrors.admit))
+    });
     // Rule: no thread has been started yet, so this binds them all.
     if !options.unconfined {
         septet_warden::limit_resources(&config)?;
-        let (sources, listeners) = (&options.sources, peer_ports.descriptors());
+        let (sources, mut listeners) = (&options.sources, peer_ports.descriptors());
+        listeners.extend(mirrors.iter().flat_map(|(feed, _)| feed.port.descriptors()));
         let (number, calls) = (options.incarnation, options.calls.as_deref());
         for gap in septet_warden::confine_with_calls(&folder, number, sources, &listeners, calls)? {
             tracing::warn!("{}", gap.warning());
@@ -102,6 +109,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         secrets_dir: folder.secrets_dir(),
         listen: config.peer_listen,
         peer_ports,
+        mirrors,
         export_to: config.export_to,
         policy: Policy {
             serve_stale: config.serve_stale,

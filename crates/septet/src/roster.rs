@@ -17,6 +17,7 @@ pub(crate) fn sites_at(cluster: &Cluster, cards: &[SiteCard]) -> septet_client::
         origin: cluster.origin.clone(),
         dnskey: String::new(),
         replicas: cards.iter().map(entry).collect(),
+        mirrors: Vec::new(),
         query_wait_ms: None,
         registrars: Vec::new(),
     }

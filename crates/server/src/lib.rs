@@ -63,7 +63,7 @@ pub use crate::settings::Settings;
 pub use crate::sockets::{Sockets, listen_even_if_absent, make_room_for_files};
 pub use crate::stop::{Grace, Server};
 use crate::stop::{Phase, UntilClosing};
-pub use crate::sys::is_clock_synchronized;
+pub use crate::sys::{adopt, bequeath, is_clock_synchronized};
 pub use crate::view::{Denials, Outage, Served, Unsealed, View, thread_time, uptime};
 pub use crate::vigil::Vigil;
 

@@ -1,6 +1,6 @@
 //! site.toml: the settings that concern one machine alone.
 
-use crate::{Folder, Handout, files};
+use crate::{Folder, Handout, Mirrors, files};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::Site;
 use septet_server::Settings;
@@ -62,6 +62,9 @@ pub struct Config {
     /// NSID, cookies, the rate limit and secondaries.
     #[serde(default, skip_serializing_if = "Settings::is_default")]
     pub dns: Settings,
+    /// The machines that answer queries for the site, besides its replica.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mirrors: Option<Mirrors>,
 }
 
 /// An executable, and what it must be. It is read again at each recovery.
@@ -78,13 +81,11 @@ impl Config {
     /// Reads the settings of the site in `folder`.
     pub fn load(folder: &Folder) -> Result<Self> {
         let path = folder.config_file();
-        let (text, malformed) =
-            (files::read(&path)?, || format!("{} is malformed", path.display()));
-        let table: toml::Table = text.parse().with_context(malformed)?;
-        files::check_format(&path, table.get("format"), files::FORMAT)?;
-        let config = Self { format: None, ..toml::from_str(&text).with_context(malformed)? };
+        let config = Self { format: None, ..files::read_toml(&path)? };
         ensure!(!config.dns_listen.is_empty(), "{}: dns_listen is empty", path.display());
         config.dns.check().with_context(|| path.display().to_string())?;
+        let mirrors = config.mirrors.iter().try_for_each(Mirrors::check);
+        mirrors.with_context(|| path.display().to_string())?;
         Ok(config)
     }
 

@@ -119,6 +119,14 @@ pub(crate) fn check_format(path: &Path, found: Option<impl ToString>, known: u32
     Ok(())
 }
 
+/// Reads a TOML file, whose type has a field for its format.
+pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = read(path)?;
+    let table: toml::Table = text.parse().with_context(|| malformed(path))?;
+    check_format(path, table.get("format"), FORMAT)?;
+    toml::from_str(&text).with_context(|| malformed(path))
+}
+
 /// Reads a JSON file.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let mut json = parse_json(path)?;

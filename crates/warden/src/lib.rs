@@ -16,6 +16,7 @@ mod handout;
 mod listeners;
 mod log;
 pub mod machine;
+mod mirror_dir;
 mod routes;
 mod sandbox;
 mod site_dir;
@@ -29,14 +30,15 @@ pub mod witness;
 
 pub use check::check;
 pub use config::{Config, Pin};
-pub use driver::{Options, run};
+pub use driver::{Options, mirror::run_mirror, run};
 pub use handout::Handout;
-pub use listeners::{Listeners, retry_while_replica_dies};
+pub use listeners::{Listeners, retry_while_processes_die, retry_while_replica_dies};
 pub use log::{Log, LogFormat};
+pub use mirror_dir::{MirrorConfig, MirrorFolder, MirrorHandout, Mirrors};
 pub use routes::check as check_routes;
 pub use sandbox::{
     Gap, confine, confine_to, confine_to_network, confine_to_reading, confine_with_calls,
-    limits::{limit_resources, limit_scouts_resources, memory_bytes},
+    limits::{limit_mirrors_resources, limit_resources, limit_scouts_resources, memory_bytes},
 };
 pub use site_dir::Folder;
 pub use site_key::SiteKey;

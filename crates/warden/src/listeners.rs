@@ -4,7 +4,7 @@ use crate::{Config, Folder, files};
 use anyhow::{Context, Result};
 use septet_server::Sockets;
 use std::{
-    net::TcpListener,
+    net::{SocketAddr, TcpListener},
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
@@ -29,9 +29,13 @@ impl Listeners {
     pub fn bind(config: &Config) -> Result<Self> {
         let half_the_cores = thread::available_parallelism().map_or(1, usize::from).div_ceil(2);
         let workers = config.workers.map_or(half_the_cores, usize::from);
-        let dns = Sockets::bind_even_if_absent(&config.dns_listen, workers)?;
-        let http = septet_server::listen_even_if_absent(config.http_listen)
-            .with_context(|| format!("cannot listen for HTTP on {}", config.http_listen))?;
+        Self::bind_at(&config.dns_listen, config.http_listen, workers)
+    }
+
+    pub(crate) fn bind_at(dns: &[SocketAddr], http: SocketAddr, workers: usize) -> Result<Self> {
+        let dns = Sockets::bind_even_if_absent(dns, workers)?;
+        let http = septet_server::listen_even_if_absent(http)
+            .with_context(|| format!("cannot listen for HTTP on {http}"))?;
         Ok(Self { dns, http })
     }
 
@@ -49,8 +53,16 @@ impl Listeners {
 
 /// Repeats a failing `bind` for as long as the replica of a killed warden may be the obstacle.
 pub fn retry_while_replica_dies<T>(folder: &Folder, bind: impl Fn() -> Result<T>) -> Result<T> {
-    let read_pid = |file: PathBuf| files::read(&file).ok()?.trim().parse::<u32>().ok();
-    let pids = [folder.pid_file(), folder.candidate_pid_file()].map(read_pid);
+    retry_while_processes_die(&[folder.pid_file(), folder.candidate_pid_file()], bind)
+}
+
+/// The same for the processes that these `pid_files` name.
+pub fn retry_while_processes_die<T>(
+    pid_files: &[PathBuf],
+    bind: impl Fn() -> Result<T>,
+) -> Result<T> {
+    let read_pid = |file: &PathBuf| files::read(file).ok()?.trim().parse::<u32>().ok();
+    let pids = Vec::from_iter(pid_files.iter().map(read_pid));
     let deadline = Instant::now() + DYING_TIMEOUT;
     loop {
         let lingers = pids.iter().flatten().any(|pid| Path::new(&format!("/proc/{pid}")).exists());

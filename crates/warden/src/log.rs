@@ -65,7 +65,11 @@ impl Log {
     /// Continues the log of the site in `folder`, and says what is wrong with it. No fault of a log
     /// may keep a site from serving, so text and standard error stand in.
     pub fn open(folder: &Folder) -> (Self, Vec<String>) {
-        let path = folder.log_file();
+        Self::at(folder.log_file())
+    }
+
+    /// The same for the log at `path`.
+    pub fn at(path: PathBuf) -> (Self, Vec<String>) {
         let mut warnings = Vec::new();
         let file = append_to(&path).map(Mutex::new).inspect_err(|error| {
             let path = path.display();

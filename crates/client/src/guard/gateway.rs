@@ -178,7 +178,14 @@ mod tests {
     async fn a_loopback_address_that_can_come_over_a_link_gets_nothing_signed() {
         let origin: Name = "quill.".parse().unwrap();
         let (dnskey, replicas, registrars) = Default::default();
-        let cluster = Cluster { origin, dnskey, replicas, query_wait_ms: None, registrars };
+        let cluster = Cluster {
+            origin,
+            dnskey,
+            replicas,
+            mirrors: Vec::new(),
+            query_wait_ms: None,
+            registrars,
+        };
         let key = RegistrarKey::generate("r1.".parse().unwrap());
         let gateway = Gateway::new(&cluster, Some(key), false, Signed::default());
         let update = b"\0\0\x28\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x06\0\x01";

@@ -27,5 +27,12 @@ fn cluster(ports: impl IntoIterator<Item = u16>) -> Cluster {
     let replica = |(port, id)| ReplicaEntry::remote(id, Ipv4Addr::LOCALHOST.into(), port, port);
     let replicas = ports.into_iter().zip(1..).map(replica).collect();
     let dnskey = signing::zone_key().dnskey_text(&origin());
-    Cluster { origin: origin(), dnskey, replicas, query_wait_ms: None, registrars: Vec::new() }
+    Cluster {
+        origin: origin(),
+        dnskey,
+        replicas,
+        mirrors: Vec::new(),
+        query_wait_ms: None,
+        registrars: Vec::new(),
+    }
 }

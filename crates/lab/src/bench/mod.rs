@@ -107,6 +107,7 @@ fn start_cluster(options: &Options, restart: bool, runtime: &Runtime) -> Result<
         .annex(options.rivals.names(), options.rivals.registrars() + options.colluders())
         .sites(options.sites)
         .workers(options.workers)
+        .mirrors(options.mirrors.unwrap_or(0))
         .args([match &options.delays {
             Some(file) => format!("--delays={}", std::path::absolute(file)?.display()),
             None => format!("--delay-ms={}", options.delay_ms),

@@ -67,6 +67,10 @@ pub struct Options {
     #[arg(long, value_name = "MODE", conflicts_with = "ask_hostile", value_parser = ["fresh", "nearest"])]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub guard: Option<String>,
+    /// Mirrors for each site. Each is sent --qps, and the replicas get no queries
+    #[arg(long, value_name = "N", conflicts_with = "guard", value_parser = value_parser!(u16).range(..=1_000))]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mirrors: Option<u16>,
     /// Delay between the guard and any site, one way
     #[arg(long, value_name = "ONE_WAY", requires = "guard")]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -75,7 +79,7 @@ pub struct Options {
     #[arg(long)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub ask_hostile: bool,
-    /// Ask only the first N replicas, as a flood would
+    /// Ask only the first N replicas or mirrors, as a flood would
     #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..))]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub asked: Option<u8>,

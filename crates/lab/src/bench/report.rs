@@ -7,7 +7,12 @@ use crate::model::Change;
 use hdrhistogram::Histogram;
 use septet_ledger::Traffic;
 use serde::Serialize;
-use std::{collections::BTreeMap, ops::Range, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::atomic::Ordering::Relaxed,
+    time::Duration,
+};
 
 /// The latency of an update that was not saved. JSON has no infinity.
 pub const UNSAVED_MS: f64 = 1e9;
@@ -60,7 +65,8 @@ pub struct Report {
     pub stale_answers: u64,
     /// Answers with Extended DNS Error 3.
     pub marked_answers: u64,
-    /// Answers, over all the CPU time of the replicas, that for updates included.
+    /// Answers, over all the CPU time of the replicas, that for updates included. With mirrors it is
+    /// over theirs.
     pub answers_per_cpu_s: f64,
     /// User and system time of all honest replicas together, during the load.
     pub replica_cpu_s: f64,
@@ -74,6 +80,9 @@ pub struct Report {
     /// The messages that all honest replicas received from peers, without the links' framing, for
     /// each saved update. It is too low if replicas were replaced or killed.
     pub site_bytes_per_update: f64,
+    /// The CPU time of the honest sites' mirrors together, if there are any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mirror_cpu_s: Option<f64>,
     /// The CPU time of the guard, if there is one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub guard_cpu_s: Option<f64>,
@@ -130,7 +139,9 @@ impl Report {
         let late =
             changes.iter().filter_map(|c| c.saved_ns().filter(|ns| second_half.contains(ns)));
         let in_time = changes.iter().filter(|c| c.saved_ns().is_some_and(|ns| ns < run.span_ns));
-        let honest = run.replicas.iter().filter(|it| it.target.regard == Regard::Honest).count();
+        let honest = run.replicas.iter().filter(|it| it.target.regard == Regard::Honest);
+        let honest = BTreeSet::from_iter(honest.map(|it| it.site)).len();
+        let answering_cpu = usage.mirror_cpu().unwrap_or(usage.replica_cpu());
         let us_each =
             |cpu: Duration, count: usize| ratio(cpu.as_micros() as u64, count as f64).round();
         let Traffic { timed, stage_seconds, .. } = usage.traffic;
@@ -156,12 +167,13 @@ impl Report {
             wrong_answers: findings.wrong.load(Relaxed),
             stale_answers: findings.stale.load(Relaxed),
             marked_answers: tally.counts.marked,
-            answers_per_cpu_s: ratio(answered, usage.replica_cpu().as_secs_f64()).round(),
+            answers_per_cpu_s: ratio(answered, answering_cpu.as_secs_f64()).round(),
             replica_cpu_s: seconds(usage.replica_cpu()),
             load_cpu_s: seconds(usage.own_cpu()),
             cpu_us_per_update: us_each(usage.replica_cpu(), honest * in_time.count()),
             client_cpu_us_per_update: us_each(usage.registrar_cpu(), changes.len()),
             site_bytes_per_update: ratio(usage.received_bytes.iter().sum(), saved as f64).round(),
+            mirror_cpu_s: usage.mirror_cpu().map(seconds),
             guard_cpu_s: usage.guard_cpu.map(seconds),
             peak_rss_mb: ratio(usage.peak_rss_bytes, f64::from(1 << 20)),
             disk_mb: ratio(usage.disk_bytes, f64::from(1 << 20)),

@@ -23,7 +23,8 @@ const COUNTDOWN: Duration = Duration::from_millis(300);
 
 pub(super) struct Run {
     pub model: Model,
-    /// Those that are alive when the load starts. Hostile ones only if they are asked.
+    /// Those that are alive when the load starts. Hostile ones only if they are asked. Mirrors take
+    /// the place of their sites.
     pub replicas: Vec<Replica>,
     pub findings: Findings,
     pub span_ns: u64,
@@ -40,6 +41,13 @@ pub(super) struct Replica {
 }
 
 impl Replica {
+    /// A mirror in the place of its site, if that is one of these `replicas`.
+    fn mirror_among(replicas: &[Self], mirror: &septet_client::MirrorEntry) -> Option<Self> {
+        let own = replicas.iter().find(|it| it.site == mirror.site)?;
+        let target = Target { port: mirror.dns_port, ..own.target };
+        Some(Self { address: mirror.dns_address(), target, ..*own })
+    }
+
     /// Whether it must show every saved update at the end.
     pub fn is_owing(&self) -> bool {
         self.target.regard == Regard::Honest && self.kill_at_s.is_none()
@@ -77,6 +85,11 @@ impl Run {
         let mut replicas: Vec<_> =
             live.filter(|site| options.ask_hostile || !gang.contains(site)).map(replica).collect();
         replicas.reverse();
+        let mirrors = &cluster.description().mirrors;
+        if !mirrors.is_empty() {
+            replicas =
+                mirrors.iter().filter_map(|it| Replica::mirror_among(&replicas, it)).collect();
+        }
         for spared in replicas.iter_mut().skip(options.asked.map_or(usize::MAX, usize::from)) {
             spared.target.until_ns = 0;
         }

@@ -15,6 +15,7 @@ use std::{
 pub(super) struct Usage {
     /// The CPU time of each process when the load began, and when it was last seen.
     replicas: HashMap<Process, (Duration, Duration)>,
+    mirrors: HashMap<Process, (Duration, Duration)>,
     own: HashMap<Process, (Duration, Duration)>,
     /// Those of `own` that send the measured updates.
     pub registrars: Vec<Process>,
@@ -42,7 +43,8 @@ impl Usage {
         let statuses = cluster.status().into_iter().flatten();
         usage.received_before = statuses.map(|it| (it.id, it.traffic.peer_bytes)).collect();
         usage.read(cluster);
-        for (first, last) in usage.replicas.values_mut().chain(usage.own.values_mut()) {
+        let all = [&mut usage.replicas, &mut usage.mirrors, &mut usage.own];
+        for (first, last) in all.into_iter().flat_map(HashMap::values_mut) {
             *first = *last;
         }
         usage
@@ -56,7 +58,12 @@ impl Usage {
             }
             self.peak_rss_bytes = self.peak_rss_bytes.max(replica.peak_rss_bytes().unwrap_or(0));
         }
-        for (process, (_, last)) in &mut self.own {
+        let mirrors =
+            cluster.description().mirrors.iter().filter(|it| self.honest.contains(&it.site));
+        mirrors
+            .filter_map(|it| cluster.mirror(it))
+            .for_each(|it| _ = self.mirrors.entry(it).or_default());
+        for (process, (_, last)) in self.own.iter_mut().chain(&mut self.mirrors) {
             *last = process.cpu_time().unwrap_or(*last);
         }
     }
@@ -79,6 +86,11 @@ impl Usage {
 
     pub fn replica_cpu(&self) -> Duration {
         self.replicas.values().map(|&(first, last)| last - first).sum()
+    }
+
+    /// None without mirrors.
+    pub fn mirror_cpu(&self) -> Option<Duration> {
+        self.mirrors.values().map(|&(first, last)| last - first).reduce(|sum, it| sum + it)
     }
 
     pub fn registrar_cpu(&self) -> Duration {

@@ -5,6 +5,9 @@ use crate::zone::Zone;
 use anyhow::{Context, Result};
 use std::{ffi::OsString, fs, ops::Range, path::PathBuf, time::Duration};
 
+/// Two at each of up to ten sites.
+const MIRROR_PORTS: u16 = 20;
+
 /// Starts a [`Cluster`]. Left alone, it runs `septet up` with the sample zone.
 #[derive(Clone)]
 pub struct Builder {
@@ -15,6 +18,7 @@ pub struct Builder {
     registrars: Option<u32>,
     files: Vec<(&'static str, String)>,
     workers: u32,
+    mirrors: u16,
     port: Option<u16>,
     patience: Option<Duration>,
     verbose: bool,
@@ -31,6 +35,7 @@ impl Builder {
             registrars: None,
             files,
             workers: 1,
+            mirrors: 0,
             port: None,
             patience: Some(PATIENCE),
             verbose: false,
@@ -92,6 +97,12 @@ impl Builder {
         self
     }
 
+    /// Mirrors for each site.
+    pub fn mirrors(mut self, count: u16) -> Self {
+        self.mirrors = count;
+        self.args((count > 0).then(|| format!("--mirrors={count}")))
+    }
+
     /// `--port`, in place of a free one: for a test in a network namespace of its own.
     pub fn port(mut self, port: u16) -> Self {
         self.port = Some(port);
@@ -135,7 +146,7 @@ impl Builder {
     }
 
     pub(crate) fn start_in(self, dir: tempfile::TempDir) -> Result<Cluster> {
-        let ports = Ports::reserve()?;
+        let ports = Ports::reserve_with(MIRROR_PORTS * self.mirrors)?;
         let mut args = self.args;
         let mut option =
             |name: &str, value: OsString| args.extend([format!("--{name}").into(), value]);

@@ -183,16 +183,21 @@ impl Cluster {
 
     /// The process that answers a site's queries, if one is running.
     pub fn replica(&self, site: Site) -> Option<Process> {
-        self.process_in(site, "replica.pid")
+        Self::process_in(self.site_dir(site).join("replica.pid"))
     }
 
     /// The process that is to replace it, during a recovery.
     pub fn candidate(&self, site: Site) -> Option<Process> {
-        self.process_in(site, "candidate.pid")
+        Self::process_in(self.site_dir(site).join("candidate.pid"))
     }
 
-    fn process_in(&self, site: Site, pid_file: &str) -> Option<Process> {
-        let pid = fs::read_to_string(self.site_dir(site).join(pid_file)).ok()?;
+    /// The process that answers a mirror's queries, if one is running.
+    pub fn mirror(&self, entry: &septet_client::MirrorEntry) -> Option<Process> {
+        Self::process_in(self.dir().join(entry.pid_file.as_ref()?))
+    }
+
+    fn process_in(pid_file: PathBuf) -> Option<Process> {
+        let pid = fs::read_to_string(pid_file).ok()?;
         Process::find(pid.trim().parse().ok()?).filter(|process| process.is_alive())
     }
 

@@ -9,26 +9,35 @@ const BLOCK: u16 = 100;
 const FIRST: u16 = 10_000;
 const BLOCKS: u16 = 220;
 
-/// A hundred ports. No other `Ports`, in any process, has them until this one is dropped.
+/// Some hundred ports. No other `Ports`, in any process, has them until this one is dropped.
 pub struct Ports {
     first: u16,
-    _lock: File,
+    _locks: Vec<File>,
 }
 
 impl Ports {
     /// Finds a block that is neither reserved nor in use.
     pub fn reserve() -> Result<Self> {
-        let start = rand::random_range(0..BLOCKS);
-        let mut firsts = (0..BLOCKS).map(|i| FIRST + (start + i) % BLOCKS * BLOCK);
-        firsts.find_map(Self::try_reserve).context("no block of 100 ports is free: stop a cluster")
+        Self::reserve_with(0)
     }
 
-    fn try_reserve(first: u16) -> Option<Self> {
+    /// The same, with so many `more` ports behind it.
+    pub fn reserve_with(more: u16) -> Result<Self> {
+        let reserve = |first: u16| {
+            let blocks = (first..first.checked_add(BLOCK + more)?).step_by(BLOCK.into());
+            Some(Self { first, _locks: blocks.map(Self::try_reserve).collect::<Option<_>>()? })
+        };
+        let start = rand::random_range(0..BLOCKS);
+        let mut firsts = (0..BLOCKS).map(|i| FIRST + (start + i) % BLOCKS * BLOCK);
+        firsts.find_map(reserve).context("no block of 100 ports is free: stop a cluster")
+    }
+
+    fn try_reserve(first: u16) -> Option<File> {
         // Ports belong to the machine, so this does not follow TMPDIR.
         let path = format!("/tmp/septet-ports-{first}.lock");
         let lock = File::open(&path).or_else(|_| File::create(&path)).ok()?;
         lock.try_lock().ok()?;
-        (first..first + BLOCK).all(is_free).then_some(Self { first, _lock: lock })
+        (first..first + BLOCK).all(is_free).then_some(lock)
     }
 
     /// The lowest port of the block.

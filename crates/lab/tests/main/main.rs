@@ -11,6 +11,7 @@ mod hostile;
 mod interop;
 mod latency;
 mod leftovers;
+mod mirrors;
 mod operators;
 mod search;
 mod simulation;

@@ -4,7 +4,9 @@
 //!
 //! Rule: what a mirror costs is bounded. It has a few links and a [budget](line::Budget), and keeps
 //! no old version for long. All links share one thread, but for their first fetch, which gets one
-//! of low priority.
+//! of low priority. Like any connection, a link ends when it has been [dead] for some seconds.
+//!
+//! [dead]: septet_follower::runtime::DEAD_CONNECTION
 
 mod line;
 mod press;
@@ -13,7 +15,7 @@ use crate::{
     fetch,
     link::{self, Handshake, Receiver, Sender},
 };
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, bail};
 use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Listener, Sink, Stream};
@@ -34,6 +36,7 @@ use septet_protocol::{
 };
 use septet_server::{Exposed, Served};
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     net::{IpAddr, SocketAddr},
     sync::Arc,
@@ -56,6 +59,8 @@ pub struct Feed {
     sealed: Milestone,
     handshake: Handshake,
     mirrors: Vec<Arc<Admitted>>,
+    /// By address, for connections that have proved no key yet.
+    handshakes: Mutex<BTreeMap<IpAddr, Places>>,
     lower_priority: fn(),
     press: Press,
     /// Counts the views that have been published.
@@ -88,8 +93,12 @@ impl Feed {
             last_ask: Mutex::default(),
         };
         let mirrors = admitted.iter().map(admit).map(Arc::new).collect();
+        let places = |host| {
+            Places::new(LINKS_PER_MIRROR * admitted.iter().filter(|it| it.host == host).count())
+        };
+        let handshakes = Mutex::new(admitted.iter().map(|it| (it.host, places(it.host))).collect());
         let (handshake, (press, views)) = (Handshake::new(identity), Default::default());
-        Self { node, exposed, sealed, handshake, mirrors, lower_priority, press, views }
+        Self { node, exposed, sealed, handshake, mirrors, handshakes, lower_priority, press, views }
     }
 
     /// Whether it admits a mirror at `host`.
@@ -157,11 +166,14 @@ impl Feed {
         let host = from.ip().to_canonical();
         let find =
             |key: &[u8]| self.mirrors.iter().find(|it| it.card.host == host && it.card.key == key);
-        ensure!(self.admits(host), "no mirror is admitted at that address");
+        let turn = self.handshakes.lock().get_mut(&host).and_then(|it| it.take(ctx.current()));
+        let turn = turn.context("that address has no mirror, or too many handshakes")?;
         let roster = RosterProof::of(&*self.sealed.get().context("it has no version")?);
         let (cluster, admits) = (&self.node.cluster, |key: &[u8]| find(key).is_some());
-        let (key, mut sender, mut receiver) =
-            self.handshake.answer(ctx, cluster, roster, admits, connection).await?;
+        let (key, mut sender, mut receiver) = select! {
+            link = self.handshake.answer(ctx, cluster, roster, admits, connection) => link?,
+            _ = turn => bail!("a newer handshake has taken its place"),
+        };
         let mirror = find(&key).context("it is not admitted")?;
         let mut place =
             mirror.places.lock().take(ctx.current()).context("it has too many links")?;
@@ -267,7 +279,8 @@ impl Link<'_> {
                         .is_none_or(|told| !Arc::ptr_eq(&told, roster));
                     is_new.then(|| encode(&ToMirror::Roster(RosterProof::of(&version).into())))
                 });
-                self.tell(ctx, &mut sender, Vec::from_iter(roster), news).await?;
+                let telling = self.tell(ctx, &mut sender, Vec::from_iter(roster), news);
+                within(ctx, self.limit, telling).await?;
             }
             select! {
                 () = self.state.until(|(_, is_asked)| *is_asked) => {},
@@ -290,13 +303,9 @@ impl Link<'_> {
                 messages.extend(few);
                 continue;
             }
-            let piecemeal = async {
-                for message in std::mem::take(&mut messages).into_iter().chain(delta.messages()) {
-                    budget.send(ctx, sender, vec![message]).await?;
-                }
-                Ok(())
-            };
-            within(ctx, self.limit, piecemeal).await?;
+            for message in std::mem::take(&mut messages).into_iter().chain(delta.messages()) {
+                budget.send(ctx, sender, vec![message]).await?;
+            }
         }
         messages.extend(news.view);
         budget.send(ctx, sender, messages).await

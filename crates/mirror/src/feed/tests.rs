@@ -53,6 +53,7 @@ fn with_site(delegations: usize, test: impl AsyncFnOnce(Site)) {
         feed.exposed.publish(view.clone());
         let running = feed.clone();
         ctx.child("feed").spawn(|ctx| running.run(ctx, feed_address(address(), 1)));
+        ctx.sleep(SECOND / 100).await;
         test(Site { ctx, feed, view }).await;
     });
 }
@@ -140,5 +141,17 @@ fn a_mirror_has_few_links_and_no_long_message() {
         let request = ToReplica::Part(septet_zone::trie::Prefix::ALL, vec![0; 2_000]);
         link::send(sender, vec![encode(&request)]).await.unwrap();
         assert!(link::receive::<ToMirror>(receiver).await.is_err());
+    });
+}
+
+#[test]
+fn an_address_has_few_connections_that_prove_no_key() {
+    with_site(1, async |site| {
+        let mut open = Vec::new();
+        for _ in 0..10 {
+            let (sink, mut stream) = site.ctx.dial(feed_address(address(), 1)).await.unwrap();
+            open.extend(stream.recv(1).await.map(|_| (sink, stream)));
+        }
+        assert_eq!(open.len(), LINKS_PER_MIRROR);
     });
 }

@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 /// An incarnation that leaves an ask open for this long gives way to one that replies.
 const SLOW: Duration = Duration::from_millis(100);
 
-/// The incarnations that speak for one site, by the highest sealed roster that a mirror has seen.
+/// The incarnations that speak for one site, by the latest sealed roster that a mirror has seen.
 pub struct Voices {
     cluster: Arc<Cluster>,
     site: Site,
@@ -32,19 +32,19 @@ impl Voices {
     }
 
     /// Takes a roster from anywhere. False unless the cluster has sealed it.
-    pub fn see(&mut self, proof: RosterProof) -> bool {
+    pub fn see(&mut self, proof: impl Into<Arc<RosterProof>>) -> bool {
+        let proof = proof.into();
         let Some(roster) = proof.verify(&self.cluster) else { return false };
         if let Some(card) = roster.card(self.site)
-            && self.roster().is_none_or(|known| known.height() < proof.height())
+            && self.roster().is_none_or(|known| proof.may_follow(known))
         {
             let candidate = roster.waiting.get(&self.site).map(|it| it.identity);
-            self.newest =
-                Some(Named { in_force: card.member.identity, candidate, proof: proof.into() });
+            self.newest = Some(Named { in_force: card.member.identity, candidate, proof });
         }
         true
     }
 
-    /// The highest that it has seen.
+    /// The latest that it has seen.
     pub fn roster(&self) -> Option<&Arc<RosterProof>> {
         self.newest.as_ref().map(|it| &it.proof)
     }

@@ -195,3 +195,14 @@ fn a_mirror_heeds_its_own_site_and_drops_an_incarnation_for_good_when_its_succes
     voices.hear(old);
     assert_eq!(heeded(&voices), [false, true, false]);
 }
+
+#[test]
+fn a_roster_from_before_a_rollback_does_not_outrank_later_ones() {
+    let [mut before, mut after] = [(); 2].map(|()| Log::serving(1, 0));
+    (0..20).for_each(|_| drop(before.idle(5_000)));
+    after.idle(200_000);
+    let (new, mut voices) = (after.open_refresh(1).identity, Voices::new(after.cluster.clone(), 1));
+    let [old, later] = [before, after].map(|log| RosterProof::of(&log.versions.last().unwrap().0));
+    assert!(old.height() > later.height());
+    assert!(voices.see(old) && voices.see(later) && voices.heeds(new));
+}

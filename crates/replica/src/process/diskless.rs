@@ -12,7 +12,7 @@ use commonware_runtime::{
 };
 use rand::rngs::SysRng;
 use rand_core::UnwrapErr;
-use septet_follower::{Standby, pass_through};
+use septet_follower::{Standby, pass_through, runtime::Clocked};
 use std::{
     net::IpAddr,
     ops::RangeInclusive,
@@ -27,26 +27,34 @@ pub fn start_standby(
     ports: PeerPorts,
     listen: IpAddr,
 ) -> anyhow::Result<()> {
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let threads = builder.worker_threads(1).thread_name("reactor").enable_all().build();
-    let (threads, sites) = (threads.context("cannot start threads")?, standby.clone());
-    let ports = ports.with_transfers_at(standby.transfer_port());
-    let ports = ports.expecting(move |from| sites.is_site(from));
-    let ctx = OnPeerPorts { inner: Diskless { inner: UnwrapErr(SysRng) }, ports };
-    let run = move || {
-        threads.block_on(standby.run(ctx, listen));
+    let (ports, sites) = (ports.with_transfers_at(standby.transfer_port()), standby.clone());
+    run_on_thread("reactor", ports.expecting(move |from| sites.is_site(from)), async move |ctx| {
+        standby.run(ctx, listen).await;
         // Its last view would go on answering, whatever the other sites prove.
         tracing::error!("a task that follows the other sites has ended");
         std::process::exit(1)
-    };
+    })
+}
+
+/// Runs `work` on a new thread, which is also its reactor. It can listen on `ports`.
+pub fn run_on_thread(
+    name: &str,
+    ports: PeerPorts,
+    work: impl AsyncFnOnce(Clocked<OnPeerPorts<Diskless>>) + Send + 'static,
+) -> anyhow::Result<()> {
+    let reactor = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let reactor = reactor.context("cannot start a reactor")?;
+    let ctx = OnPeerPorts { inner: Diskless { inner: UnwrapErr(SysRng) }, ports };
+    let run = move || reactor.block_on(work(Clocked::steady(ctx, Arc::new(septet_server::uptime))));
     std::thread::Builder::new()
+        .name(name.into())
         .spawn(run)
-        .map(drop::<std::thread::JoinHandle<()>>)
+        .map(drop)
         .context("cannot start a thread")
 }
 
 #[derive(Clone)]
-struct Diskless {
+pub struct Diskless {
     inner: UnwrapErr<SysRng>,
 }
 
@@ -96,7 +104,7 @@ impl Spawner for Diskless {
     {
         let ((sender, receiver), reactor) = (oneshot::channel(), tokio::runtime::Handle::current());
         let task = move || drop(sender.send(Ok(reactor.block_on(async { f(self).await }))));
-        let _handle_then_fails = std::thread::Builder::new().name("standby".into()).spawn(task);
+        let _handle_then_fails = std::thread::Builder::new().name("task".into()).spawn(task);
         Handle::from_receiver(receiver)
     }
 

@@ -48,6 +48,7 @@ const NOT_SERVING: (StatusCode, &str) =
 #[derive(Default)]
 pub struct Circumstances {
     pub born_s: Option<u64>,
+    pub feed: Option<Arc<septet_mirror::Feed>>,
     pub recovery: Mutex<Option<String>>,
     /// The problems that the warden last reported.
     pub problems: Mutex<Vec<Problem>>,
@@ -80,10 +81,11 @@ impl Exports {
 
 impl Port {
     fn status(&self) -> Status {
-        let Circumstances { born_s, recovery, problems } = &*self.circumstances;
+        let Circumstances { born_s, feed, recovery, problems } = &*self.circumstances;
         let recovery = recovery.lock().clone();
         let mut status = Status { born_s: *born_s, recovery, ..self.replica.status() };
         status.problems.extend_from_slice(&problems.lock());
+        status.mirrors = feed.as_ref().map(|feed| feed.status()).unwrap_or_default();
         status.traffic.queries = septet_server::counts().by_code.iter().map(|(.., n)| n).sum();
         status
     }

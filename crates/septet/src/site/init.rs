@@ -96,6 +96,7 @@ pub(super) fn run(options: Options) -> Result<()> {
         stop_first: false,
         binary: None,
         dns: Default::default(),
+        mirrors: None,
     };
     config.save(&folder)?;
     let card =
@@ -115,7 +116,7 @@ pub(crate) fn card_digest(card: &SiteCard) -> String {
     hex::encode(&blake3::derive_key("septet 1 card", &encoded)[..16])
 }
 
-fn claim(dir: PathBuf) -> Result<Folder> {
+pub(crate) fn claim(dir: PathBuf) -> Result<Folder> {
     let failed = || format!("cannot create {}", dir.display());
     fs::create_dir_all(&dir).and_then(|()| files::sync_entry(&dir)).with_context(failed)?;
     // The root of a fresh file system is as good as empty.

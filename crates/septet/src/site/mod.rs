@@ -9,7 +9,7 @@ mod replace;
 mod token;
 
 pub(crate) use confirm::ConfirmDate;
-pub(crate) use init::card_digest;
+pub(crate) use init::{card_digest, claim};
 pub(crate) use join::{ensure_never_ran, install};
 pub(crate) use refresh::Refresh;
 

@@ -31,6 +31,9 @@ pub(crate) fn site_folder(dir: &Path, id: Site) -> Folder {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Memory {
     pub port: u16,
+    /// For each site.
+    #[serde(default)]
+    pub mirrors: u16,
     /// In the order of the genesis, and relative to the folder.
     pub private_key_files: Vec<PathBuf>,
 }

@@ -4,6 +4,7 @@
 //! keys, and takes no part in what the sites do.
 
 mod dir;
+mod mirrors;
 mod ports;
 mod probe;
 mod sample;
@@ -73,9 +74,12 @@ pub struct Options {
     /// How often each replica is replaced with a clean one, or `off`
     #[arg(long, value_name = "TIME", default_value_t)]
     refresh: Refresh,
-    /// Query threads for each replica [default: half of its share of the cores]
+    /// Query threads for each replica and mirror [default: half of its share of the cores]
     #[arg(long, value_name = "N")]
     workers: Option<NonZeroUsize>,
+    /// Mirrors for each site, which serve DNS from PORT + 100 on [default: as last time, or 0]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(..=1_000))]
+    mirrors: Option<u16>,
     /// Leave a replica that dies down, until `septet site start`
     #[arg(long)]
     no_restart: bool,
@@ -108,8 +112,10 @@ pub fn run(
         Some(memory) => resume(&dir, &options, memory)?,
         None => set_up::run(&dir, &options, &program)?,
     };
-    configure(&dir, &genesis, memory.port, &options)?;
+    let mirrors = mirrors::plan(&dir, genesis.sites.len() as Site, memory.mirrors, memory.port)?;
+    configure(&dir, &genesis, memory.port, &mirrors, &options)?;
     let mut cluster = describe(&dir, &genesis, memory)?;
+    cluster.mirrors = mirrors.iter().map(|it| it.entry.clone()).collect();
 
     stop.be_orderly();
     let mut wardens = Wardens::new(program, options.refresh, options.no_restart);
@@ -117,6 +123,7 @@ pub fn run(
         let args = replica_args(&genesis, card.id)?.into_iter().chain(confirmation.clone());
         wardens.start(card.id, dir.site(card.id), args.collect())?;
     }
+    mirrors.iter().try_for_each(|it| wardens.start_mirror(&it.name, &it.folder))?;
     let founded = septet_ledger::Cluster::new(genesis.clone())?;
     wait_until_ready(&dir, &founded, &mut cluster, &mut wardens, &stop)?;
     if !stop.is_asked() {
@@ -147,7 +154,8 @@ fn resume(dir: &Dir, options: &Options, memory: Memory) -> Result<(Genesis, Memo
         note("--zone, --owners and --registrars count only for a new cluster");
     }
 
-    let memory = Memory { port: options.port.unwrap_or(memory.port), ..memory };
+    let mirrors = options.mirrors.unwrap_or(memory.mirrors);
+    let memory = Memory { port: options.port.unwrap_or(memory.port), mirrors, ..memory };
     for card in &genesis.sites {
         let folder = dir.site(card.id);
         drop(folder.lock()?);
@@ -162,7 +170,13 @@ fn resume(dir: &Dir, options: &Options, memory: Memory) -> Result<(Genesis, Memo
     Ok((genesis, memory))
 }
 
-fn configure(dir: &Dir, genesis: &Genesis, port: u16, options: &Options) -> Result<()> {
+fn configure(
+    dir: &Dir,
+    genesis: &Genesis,
+    port: u16,
+    mirrors: &[mirrors::Planned],
+    options: &Options,
+) -> Result<()> {
     // The other half is for ordering and signing.
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let share = NonZeroUsize::new(cores / genesis.sites.len() / 2).unwrap_or(NonZeroUsize::MIN);
@@ -172,15 +186,16 @@ fn configure(dir: &Dir, genesis: &Genesis, port: u16, options: &Options) -> Resu
         if before.witness.is_none() {
             files::create_private_dir(&dir.path().join(dir::WITNESSES))?;
         }
-        let config = Config {
+        let mut config = Config {
             witness: before.witness.or_else(|| Some(["..", dir::WITNESSES].iter().collect())),
-            dns_listen: ports.dns_addresses(),
+            dns_listen: ports::dns_addresses(ports.dns),
             dns_redirected: ports.dns != card.dns_port,
             http_listen: (HOST, ports.http).into(),
             workers: options.workers.or(Some(share)),
             serve_stale: options.serve_stale || before.serve_stale,
             ..before
         };
+        mirrors::admit(mirrors, genesis, ports, config.workers, &mut config)?;
         config.save(&folder)?;
     }
     Ok(())
@@ -209,7 +224,7 @@ fn describe(dir: &Dir, genesis: &Genesis, memory: Memory) -> Result<Cluster> {
 }
 
 /// Writes cluster.json as soon as there is a key, so that `septet status` works while a large
-/// zone is being signed. Returns once every site answers, or when asked to stop.
+/// zone is being signed. Returns once every site and mirror answers, or when asked to stop.
 fn wait_until_ready(
     dir: &Dir,
     founded: &septet_ledger::Cluster,
@@ -217,9 +232,10 @@ fn wait_until_ready(
     wardens: &mut Wardens,
     stop: &Stop,
 ) -> Result<()> {
-    let probe =
-        |site: &ReplicaEntry| Ok((site.id, Probe::new(site.dns_address(), &cluster.origin)?));
-    let mut silent = cluster.replicas.iter().map(probe).collect::<Result<Vec<_>>>()?;
+    let replicas = cluster.replicas.iter().map(|it| (it.id, it.dns_address()));
+    let servers = replicas.chain(cluster.mirrors.iter().map(|it| (it.site, it.dns_address())));
+    let probe = |(site, address)| Ok((site, Probe::new(address, &cluster.origin)?));
+    let mut silent = servers.map(probe).collect::<Result<Vec<_>>>()?;
     let mut progress = Progress::new();
     while !stop.is_asked() {
         // Ctrl-C reaches the wardens too.
@@ -229,7 +245,9 @@ fn wait_until_ready(
             files::write_json(&dir.cluster_file(), cluster)?;
         }
         if !cluster.dnskey.is_empty() {
-            silent.retain(|(_, probe)| !probe.is_answered());
+            // Each probe that fails may take a while, and there may be many mirrors.
+            let answering = silent.iter().take_while(|(_, probe)| probe.is_answered()).count();
+            silent.drain(..answering);
         }
         let Some(&(id, _)) = silent.first() else { break };
         progress.show_site(id, reports[usize::from(id) - 1].as_ref());

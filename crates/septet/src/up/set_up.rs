@@ -32,6 +32,8 @@ pub(super) fn run(dir: &Dir, options: &Options, program: &Path) -> Result<(Genes
     let ids = 1..=options.sites.unwrap_or(DEFAULT_SITES);
     dir.make_room()?;
     ids.clone().try_for_each(|id| Ports::of(id, port).check_free())?;
+    let mirrors = options.mirrors.unwrap_or(0);
+    super::mirrors::plan(dir, *ids.end(), mirrors, port)?;
 
     let origin = options.origin.clone().map_or_else(|| import::parse_name(DEFAULT_ORIGIN), Ok)?;
     let numbered = (1..=options.registrars.unwrap_or(DEFAULT_REGISTRARS)).map(|k| format!("r{k}"));
@@ -64,7 +66,7 @@ pub(super) fn run(dir: &Dir, options: &Options, program: &Path) -> Result<(Genes
 
     progress.show("writing the zone to each site", None);
     install_everywhere(dir, &genesis, &zone.trie)?;
-    let memory = Memory { port, private_key_files };
+    let memory = Memory { port, mirrors, private_key_files };
     dir.finish_set_up(&memory)?;
     Ok((genesis, memory))
 }

@@ -7,7 +7,7 @@ use nix::{
     unistd::Pid,
 };
 use septet_ledger::Site;
-use septet_warden::{Folder, tether};
+use septet_warden::{Folder, MirrorFolder, tether};
 use std::{
     path::PathBuf,
     process::{Child, Stdio},
@@ -35,11 +35,18 @@ struct Launcher {
 }
 
 struct Warden {
-    id: Site,
-    folder: Folder,
-    replica_args: Vec<String>,
+    /// Such as "site 1".
+    name: String,
+    ward: Ward,
     process: Child,
     started: Instant,
+}
+
+/// What a warden runs.
+enum Ward {
+    /// With the arguments for its replicas.
+    Site(Folder, Vec<String>),
+    Mirror(MirrorFolder),
 }
 
 impl Wardens {
@@ -48,16 +55,24 @@ impl Wardens {
     }
 
     pub fn start(&mut self, id: Site, folder: Folder, replica_args: Vec<String>) -> Result<()> {
-        let process = self.launcher.spawn(&folder, &replica_args, None)?;
-        self.all.push(Warden { id, folder, replica_args, process, started: Instant::now() });
+        self.add(format!("site {id}"), Ward::Site(folder, replica_args))
+    }
+
+    pub fn start_mirror(&mut self, name: &str, folder: &MirrorFolder) -> Result<()> {
+        self.add(name.into(), Ward::Mirror(folder.clone()))
+    }
+
+    fn add(&mut self, name: String, ward: Ward) -> Result<()> {
+        let process = self.launcher.spawn(&ward, None)?;
+        self.all.push(Warden { name, ward, process, started: Instant::now() });
         Ok(())
     }
 
     /// Fails if any has ended.
     pub fn check(&mut self) -> Result<()> {
-        for Warden { id, process, .. } in &mut self.all {
+        for Warden { name, process, .. } in &mut self.all {
             if let Some(status) = process.try_wait()? {
-                bail!("the warden of site {id} ended with {status}");
+                bail!("the warden of {name} ended with {status}");
             }
         }
         Ok(())
@@ -66,16 +81,16 @@ impl Wardens {
     /// Replaces any that has ended. Its replica died with it, so `--no-restart` applies.
     pub fn revive(&mut self) -> Result<()> {
         let stopped = self.launcher.no_restart.then_some("--stopped");
-        for Warden { id, folder, replica_args, process, started } in &mut self.all {
+        for Warden { name, ward, process, started } in &mut self.all {
             let Some(status) = process.try_wait()? else { continue };
             if started.elapsed() < START_INTERVAL {
                 continue;
             }
-            note(format_args!("site {id}: the warden ended with {status}; starting another"));
+            note(format_args!("{name}: the warden ended with {status}; starting another"));
             *started = Instant::now();
-            match self.launcher.spawn(folder, replica_args, stopped) {
+            match self.launcher.spawn(ward, stopped) {
                 Ok(successor) => *process = successor,
-                Err(error) => note(format_args!("site {id}: {error:#}")),
+                Err(error) => note(format_args!("{name}: {error:#}")),
             }
         }
         Ok(())
@@ -83,12 +98,19 @@ impl Wardens {
 }
 
 impl Launcher {
-    fn spawn(&self, site: &Folder, replica_args: &[String], flag: Option<&str>) -> Result<Child> {
+    fn spawn(&self, ward: &Ward, flag: Option<&str>) -> Result<Child> {
         let mut command = tether::command(&self.program);
-        command.args(["site", "run", "--quiet", "--dir"]).arg(site.path());
+        let (kind, folder) = match ward {
+            Ward::Site(folder, _) => ("site", folder.path()),
+            Ward::Mirror(folder) => ("mirror", &*folder.0),
+        };
+        command.args([kind, "run", "--quiet", "--dir"]).arg(folder);
         command.arg(format!("--refresh={}", self.refresh));
-        command.args(self.no_restart.then_some("--no-restart")).args(flag);
-        command.arg("--").args(replica_args).stdin(Stdio::null()).stdout(Stdio::null());
+        if let Ward::Site(_, replica_args) = ward {
+            command.args(self.no_restart.then_some("--no-restart")).args(flag);
+            command.arg("--").args(replica_args);
+        }
+        command.stdin(Stdio::null()).stdout(Stdio::null());
         command.spawn().with_context(|| format!("cannot run {}", self.program.display()))
     }
 }

@@ -75,8 +75,14 @@ fn a_version_that_a_guard_sees_while_status_asks_is_no_sign_of_a_rollback() {
         ReplicaEntry::remote(*id, [127, 0, 0, 1].into(), 1, port.local_addr().unwrap().port())
     };
     let (replicas, dnskey) = (ports.iter().map(entry).collect(), zone_key().dnskey_text(&origin()));
-    let cluster =
-        Cluster { origin: origin(), dnskey, replicas, query_wait_ms: None, registrars: Vec::new() };
+    let cluster = Cluster {
+        origin: origin(),
+        dnskey,
+        replicas,
+        mirrors: Vec::new(),
+        query_wait_ms: None,
+        registrars: Vec::new(),
+    };
     machine.write("cluster.json", &serde_json::to_string(&cluster).unwrap());
     let (guard, _) = RollbackDetector::open(&machine.path("state"), &cluster, &zone_key());
     let guard = Arc::new((guard, Once::new()));

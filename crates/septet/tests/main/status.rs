@@ -27,6 +27,7 @@ fn summary(change: impl FnOnce(&mut [Option<Status>])) -> Summary {
         origin: "quill.".parse().unwrap(),
         dnskey: dnskey(1),
         replicas: (1..=7).map(entry).collect(),
+        mirrors: Vec::new(),
         query_wait_ms: None,
         registrars: Vec::new(),
     };

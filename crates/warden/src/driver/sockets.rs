@@ -42,6 +42,11 @@ pub(super) struct PublicSockets {
 }
 
 impl PublicSockets {
+    /// These `listeners`, whose UDP sockets are for incarnation `number`.
+    pub fn held_by(number: u64, listeners: Listeners) -> Self {
+        Self { listeners: Some(listeners), holder: Some(number), ..Self::default() }
+    }
+
     pub fn settings(&self) -> Option<&Config> {
         self.opened_by.as_ref().map(|release| &release.config)
     }
@@ -54,7 +59,7 @@ impl PublicSockets {
     }
 
     /// The process of incarnation `number` has ended unasked.
-    pub fn take_back_from(&mut self, number: u64, child: &mut Child) {
+    pub fn take_back_from<T>(&mut self, number: u64, child: &mut Child<T>) {
         if child.serves && self.holder == Some(number) {
             self.unserved = child.connections.take().map(Porter::take_back);
         }
@@ -78,16 +83,16 @@ impl PublicSockets {
 
     /// From now on `child` serves. The `previous` one keeps all clients until then, as a busy machine
     /// may be slow to start a server. It must end before the port is the new one's alone.
-    fn hand_to(
+    pub fn hand_to<T>(
         &mut self,
         number: u64,
-        child: &mut Child,
-        mut previous: Option<&mut Child>,
+        child: &mut Child<T>,
+        mut previous: Option<&mut Child<T>>,
     ) -> Result<()> {
         let unserved = self.unserved.take().filter(|_| self.holder == Some(number));
         child.connections.iter_mut().zip(unserved).for_each(|(it, left)| it.begin_with(left));
         let has_previous = previous.is_some();
-        let begin = |child: &mut Child| match has_previous {
+        let begin = |child: &mut Child<T>| match has_previous {
             true => child.begin_serving(),
             false => child.order(&Order::Serve),
         };
@@ -136,7 +141,7 @@ fn killing_if_held_up<T>(killers: Vec<impl Fn() + Sync>, calls: impl FnOnce() ->
     })
 }
 
-fn pass_connections(to: &mut Child, from: &mut Option<&mut Child>) -> Result<()> {
+fn pass_connections<T>(to: &mut Child<T>, from: &mut Option<&mut Child<T>>) -> Result<()> {
     let started = to.connections.iter_mut().try_for_each(Porter::start);
     started.context("cannot pass connections to the replica")?;
     from.iter_mut().for_each(|old| old.connections = None);

@@ -4,7 +4,7 @@
 //! the replica from changing them. They leave room for a successor as a rule, but cannot promise
 //! it: that is the job of the warden's suspension of the old replica.
 
-use crate::Config;
+use crate::{Config, MirrorConfig};
 use anyhow::{Context, Result};
 use nix::{
     sys::{
@@ -15,6 +15,7 @@ use nix::{
 };
 use std::{
     fs,
+    num::NonZeroU32,
     path::{Path, PathBuf},
 };
 
@@ -31,19 +32,24 @@ const MIN_CORES: u64 = 4;
 
 /// Limits this whole process for good.
 pub fn limit_resources(config: &Config) -> Result<()> {
-    limit(config, Threads::of_user()?.for_replica())
+    limit(memory_bytes(config)?, Threads::of_user()?.for_replica())
 }
 
 /// As [`limit_resources`], with room for threads that no replica can take.
 pub fn limit_scouts_resources(config: &Config) -> Result<()> {
-    limit(config, Threads::of_user()?.for_scout())
+    limit(memory_bytes(config)?, Threads::of_user()?.for_scout())
 }
 
-fn limit(config: &Config, threads: u64) -> Result<()> {
+/// As [`limit_resources`], for a mirror.
+pub fn limit_mirrors_resources(config: &MirrorConfig) -> Result<()> {
+    limit(memory_or_default(config.memory_mb, false)?, Threads::of_user()?.for_replica())
+}
+
+fn limit(memory_bytes: u64, threads: u64) -> Result<()> {
     // When memory runs out, the kernel is to kill a replica and never the warden.
     let _no_proc = fs::write("/proc/self/oom_score_adj", "1000");
     let limits = [
-        (Resource::RLIMIT_AS, memory_bytes(config)?.saturating_add(UNUSED_BYTES)),
+        (Resource::RLIMIT_AS, memory_bytes.saturating_add(UNUSED_BYTES)),
         (Resource::RLIMIT_NPROC, threads),
         (Resource::RLIMIT_NOFILE, MAX_OPEN_FILES),
     ];
@@ -64,9 +70,13 @@ pub fn gap() -> Option<&'static str> {
 /// The most that a replica may take. Recoveries need memory for two replicas, so they fail and raise
 /// alerts long before a growing zone reaches the default.
 pub fn memory_bytes(config: &Config) -> Result<u64> {
+    memory_or_default(config.memory_mb, config.stop_first)
+}
+
+fn memory_or_default(memory_mb: Option<NonZeroU32>, stop_first: bool) -> Result<u64> {
     let machine = of_cgroup("memory.max").min(sysinfo()?.ram_total());
-    let default = if config.stop_first { machine } else { machine / 4 * 3 };
-    Ok(config.memory_mb.map_or(default, |mb| u64::from(mb.get()) * 1_000_000))
+    let default = if stop_first { machine } else { machine / 4 * 3 };
+    Ok(memory_mb.map_or(default, |mb| u64::from(mb.get()) * 1_000_000))
 }
 
 /// The kernel compares a process's limit with the threads of its whole user.

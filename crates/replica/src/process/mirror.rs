@@ -1,0 +1,120 @@
+//! A [`Mirror`] as a process, behind the sockets that its warden holds. It is here because it shares a
+//! stand-in's runtime, HTTP port and pipes, and uses nothing else of a replica.
+
+use super::{client_threads, diskless, http, peer_ports::PeerPorts, start_bulk_threads, warden};
+use anyhow::{Context as _, Result};
+use commonware_macros::select;
+use septet_ledger::{
+    Phase,
+    handover::{Order, Report},
+};
+use septet_mirror::Mirror;
+use septet_protocol::encode;
+use septet_server::{Entrance, Grace, Hatch, NoUpdates, Options, Server, Settings, Sockets};
+use std::{
+    fs::File,
+    io::{BufReader, BufWriter},
+    net::Ipv4Addr,
+    sync::Arc,
+    thread,
+    time::Duration,
+};
+
+/// How often it looks whether it has something to tell its warden.
+const LOOK_AGAIN: Duration = Duration::from_millis(100);
+
+/// What the warden gives a mirror.
+pub struct MirrorSetup {
+    /// It has not been run.
+    pub mirror: Mirror,
+    /// For queries.
+    pub dns: Sockets,
+    /// How they are served.
+    pub settings: Settings,
+    /// For status, metrics and health.
+    pub http: Hatch,
+    /// Brings the zone of its predecessor.
+    pub inheritance: Option<File>,
+    /// Takes its own to its successor.
+    pub bequest: Option<File>,
+}
+
+/// Runs the mirror until its warden retires it or is gone.
+pub fn run_mirror(setup: MirrorSetup) -> Result<()> {
+    let MirrorSetup { mirror, dns, settings, http, inheritance, mut bequest } = setup;
+    start_bulk_threads(true)?;
+    let (mirror, no_ports) = (Arc::new(mirror), PeerPorts::bind(Ipv4Addr::LOCALHOST.into(), &[])?);
+    let linking = mirror.clone();
+    diskless::run_on_thread("link", no_ports, async move |ctx| {
+        if let Some(Err(error)) = inheritance.map(|pipe| linking.inherit(BufReader::new(pipe))) {
+            tracing::warn!(
+                "it fetches the whole zone, since its predecessor's is of no use: {error}"
+            );
+        }
+        linking.run(ctx).await;
+    })?;
+    let (mut orders, mut doors, mut server) = (warden::orders(), Some((dns, http, settings)), None);
+    let mut told = Told::default();
+    client_threads().context("cannot start the threads for clients")?.block_on(async {
+        loop {
+            let order = select! {
+                order = orders.recv() => order.unwrap_or(Order::Retire),
+                _ = tokio::time::sleep(LOOK_AGAIN) => {
+                    told.update(&mirror);
+                    continue;
+                },
+            };
+            match order {
+                Order::Serve if server.is_none() => {
+                    server = doors.take().map(|doors| serve(&mirror, doors)).transpose()?;
+                    warden::report(Report::Serving);
+                }
+                Order::Recovery(_) => {
+                    let (mirror, pipe) = (mirror.clone(), bequest.take());
+                    thread::spawn(move || pipe.map(|it| mirror.bequeath(BufWriter::new(it))));
+                }
+                Order::Retire => {
+                    let grace = mirror.node.timing.query_wait;
+                    if let Some(server) = server {
+                        server.stop(Grace { updates: grace, queries: grace }).await;
+                    }
+                    std::process::exit(0);
+                }
+                _ => {}
+            }
+        }
+    })
+}
+
+fn serve(
+    mirror: &Arc<Mirror>,
+    (dns, hatch, settings): (Sockets, Hatch, Settings),
+) -> Result<Server> {
+    let (own, cluster) = (mirror.clone(), mirror.node.cluster.clone());
+    let port = Entrance::of_hatch(hatch)?;
+    tokio::spawn(http::serve_status(port, settings.listed(), cluster, move || own.status()));
+    let updates = Arc::new(NoUpdates("this is a mirror: send updates to the sites' replicas"));
+    let options = Options { settings, ..Options::default() };
+    Ok(septet_server::serve_with(options, dns, mirror.exposed.clone(), updates)?)
+}
+
+/// What the warden knows.
+#[derive(Default)]
+struct Told {
+    has_caught_up: bool,
+    roster_height: u64,
+}
+
+impl Told {
+    fn update(&mut self, mirror: &Mirror) {
+        let status = mirror.status();
+        if !self.has_caught_up && (status.state == Phase::Serving || status.is_in_outage) {
+            self.has_caught_up = true;
+            warden::report(Report::Loaded);
+        }
+        if let Some(roster) = mirror.roster().filter(|it| it.height() != self.roster_height) {
+            self.roster_height = roster.height();
+            warden::report(Report::Moved(encode(&roster).into()));
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! A mirror's folder, and its settings. It holds no zone: a mirror keeps that in memory.
+
+use crate::files;
+use anyhow::{Context, Result, ensure};
+use ed25519_dalek::SigningKey;
+use septet_ledger::{Genesis, MirrorCard, Site};
+use septet_server::Settings;
+use serde::{Deserialize, Serialize};
+use std::{
+    net::{IpAddr, SocketAddr},
+    num::{NonZeroU32, NonZeroUsize},
+    path::{Path, PathBuf},
+};
+
+const HEADING: &str = "\
+# The settings of this mirror. docs/mirrors.md explains them, and the tables under [dns] are those of
+# site.toml. A change takes effect when `septet mirror run` is started again.
+
+format = 1
+";
+
+/// The content of mirror.toml.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MirrorConfig {
+    /// Checked before the rest is read.
+    #[serde(skip_serializing)]
+    pub format: Option<u32>,
+    /// The default of its NSID.
+    pub name: String,
+    /// The site for which it answers.
+    pub site: Site,
+    /// The `listen` under `[mirrors]` in that site's site.toml.
+    pub replica: SocketAddr,
+    /// Where it takes queries, over UDP and TCP.
+    pub dns_listen: Vec<SocketAddr>,
+    /// Where it serves its status, metrics and health.
+    pub http_listen: SocketAddr,
+    /// Query threads for each DNS address. Unless set, one for each core.
+    pub workers: Option<NonZeroUsize>,
+    /// The most memory that one process may take, in megabytes. Unless set, three quarters of the machine's.
+    pub memory_mb: Option<NonZeroU32>,
+    /// NSID, cookies, the rate limit and secondaries.
+    #[serde(default, skip_serializing_if = "Settings::is_default")]
+    pub dns: Settings,
+}
+
+/// The first line of a mirror's input. It reads no file.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MirrorHandout {
+    /// From mirror.toml.
+    pub config: MirrorConfig,
+    /// From genesis.json.
+    pub genesis: Genesis,
+    /// The secret half of the key that its site admits.
+    #[serde(with = "hex")]
+    pub key: [u8; 32],
+    /// The encoding of the latest [roster](septet_ledger::RosterProof) that an earlier process has seen.
+    #[serde(with = "hex")]
+    pub roster: Vec<u8>,
+    /// The descriptor of the pipe from its predecessor, if it has one.
+    pub inheritance: Option<i32>,
+    /// That of the pipe to its successor.
+    pub bequest: Option<i32>,
+}
+
+/// The paths in a mirror's folder.
+#[derive(Clone, Debug)]
+pub struct MirrorFolder(pub PathBuf);
+
+impl MirrorFolder {
+    /// Its settings. They are written last, so a folder that has them is complete.
+    pub fn config_file(&self) -> PathBuf {
+        self.0.join("mirror.toml")
+    }
+
+    /// Names the process that now answers queries.
+    pub fn pid_file(&self) -> PathBuf {
+        self.0.join("mirror.pid")
+    }
+
+    /// Its log.
+    pub fn log_file(&self) -> PathBuf {
+        self.0.join("mirror.log")
+    }
+
+    pub(crate) fn roster_file(&self) -> PathBuf {
+        self.0.join("roster")
+    }
+
+    fn genesis_file(&self) -> PathBuf {
+        self.0.join("genesis.json")
+    }
+
+    fn key_file(&self) -> PathBuf {
+        self.0.join("mirror.key")
+    }
+
+    /// Makes the folder, with a new key.
+    pub fn create(&self, genesis: &Genesis, config: &MirrorConfig) -> Result<()> {
+        config.check(&self.config_file())?;
+        files::create_private_dir(&self.0)?;
+        files::write_json(&self.genesis_file(), genesis)?;
+        files::write_secret(&self.key_file(), hex::encode(rand::random::<[u8; 32]>()).as_bytes())?;
+        self.save(config)
+    }
+
+    /// Replaces its settings.
+    pub fn save(&self, config: &MirrorConfig) -> Result<()> {
+        let text = HEADING.to_owned() + &toml::to_string(config)?;
+        files::write_secret(&self.config_file(), text.as_bytes())
+    }
+
+    /// Reads all its files, and fails if any is bad. Only the roster may be missing or damaged.
+    pub fn load(&self) -> Result<MirrorHandout> {
+        let (path, name) = (self.config_file(), self.0.display());
+        ensure!(files::exists(&path)?, "{name} holds no mirror: run `septet mirror init`");
+        let config = MirrorConfig { format: None, ..files::read_toml(&path)? };
+        config.check(&path)?;
+        let key = hex::FromHex::from_hex(files::read(&self.key_file())?.trim());
+        Ok(MirrorHandout {
+            config,
+            genesis: files::read_genesis(&self.genesis_file())?,
+            key: key.with_context(|| format!("{} is damaged", self.key_file().display()))?,
+            roster: std::fs::read(self.roster_file()).unwrap_or_default(),
+            inheritance: None,
+            bequest: None,
+        })
+    }
+}
+
+impl MirrorConfig {
+    fn check(&self, path: &Path) -> Result<()> {
+        let checked = || {
+            ensure!(!self.dns_listen.is_empty(), "dns_listen is empty");
+            MirrorCard::check_name(&self.name).map_err(anyhow::Error::msg)?;
+            Ok(self.dns.check()?)
+        };
+        checked().with_context(|| path.display().to_string())
+    }
+}
+
+impl MirrorHandout {
+    /// What its site must admit, if it calls from `host`.
+    pub fn card(&self, host: IpAddr) -> MirrorCard {
+        let key = SigningKey::from_bytes(&self.key).verifying_key().to_bytes();
+        MirrorCard { name: self.config.name.clone(), host, key }
+    }
+}
+
+/// The `[mirrors]` table of site.toml.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Mirrors {
+    /// Where replicas take their calls: on this TCP port and the next, in turn.
+    pub listen: SocketAddr,
+    /// Those that get the zone, and replies to their asks.
+    #[serde(default)]
+    pub admit: Vec<MirrorCard>,
+}
+
+impl Mirrors {
+    pub(crate) fn check(&self) -> Result<()> {
+        let has_two_ports = (1..u16::MAX).contains(&self.listen.port());
+        ensure!(has_two_ports, "in [mirrors]: listen needs a port from 1 to 65534");
+        for (at, card) in self.admit.iter().enumerate() {
+            MirrorCard::check_name(&card.name).map_err(anyhow::Error::msg)?;
+            let is_new =
+                self.admit[..at].iter().all(|it| it.name != card.name && it.key != card.key);
+            ensure!(is_new, "in [mirrors]: {} has the name or the key of another", card.name);
+        }
+        Ok(())
+    }
+}
