@@ -1,7 +1,7 @@
 //! DNS over UDP, TCP and TLS.
 //!
 //! Queries are answered from the [`View`] that is [`Exposed`]: UDP on a crew of plain threads for
-//! each address, TCP and TLS on the tokio runtime. The replica decides what is fresh, and
+//! each address, TCP and TLS on a runtime of their own. The replica decides what is fresh, and
 //! [`View::respond`] enforces it. A query that must wait for a lease or a version delays no other.
 //! Updates are passed to [`Updates`], and answered when it has a verdict.
 
@@ -157,6 +157,7 @@ pub fn serve_with(
         linger: settings.linger(),
     };
 
+    let reactor = tcp::Reactor::start()?;
     let service = tcp::Service {
         exposed,
         front,
@@ -164,6 +165,7 @@ pub fn serve_with(
         seats: seats[1].clone(),
         edge,
         rush: Default::default(),
+        traffic: reactor.traffic.clone(),
         tls,
         phase: phase.subscribe(),
         limits,
@@ -172,12 +174,16 @@ pub fn serve_with(
     let capacity = Capacity {
         connections: limits.tcp_connections,
         connections_per_source: limits.tcp_connections_per_source,
-        // One to run on each thread, and one to follow it without a pause.
-        running_tasks: 2 * tokio::runtime::Handle::current().metrics().num_workers(),
+        threads: tokio::runtime::Handle::current().metrics().num_workers(),
     };
     let entrances = sockets.tcp.into_iter().map(Entrance::of_listener);
     let entrances = entrances.chain(sockets.hatch.map(Entrance::of_hatch));
-    tasks.spawn(tcp::run(Listener::new(entrances.collect::<Result<_, _>>()?, capacity), service));
+    let entrances = {
+        let _inside = reactor.handle.enter();
+        entrances.collect::<Result<_, _>>()?
+    };
+    let serving = reactor.handle.spawn(tcp::run(Listener::new(entrances, capacity), service));
+    tasks.spawn(async move { drop((serving.await, reactor)) });
     let workers = udp::Workers::start(sockets.udp, for_udp)?;
     Ok(Server { tasks, workers, seats, phase })
 }

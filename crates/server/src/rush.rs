@@ -75,7 +75,7 @@ mod tests {
     }
 
     /// A connection with so many `attempts`, which all come at once.
-    fn racer<Done: Fn() + Send>(
+    fn racer<Done: Fn() + Send + 'static>(
         rush: &Rush,
         turns: &Arc<Turns>,
         source: u32,
@@ -91,7 +91,7 @@ mod tests {
     /// On one thread, 400 sources have so many `attempts` each. One more source has `hostile`
     /// connections in the rush, and as many that keep busy outside it. Gives the turns of those.
     fn race(attempts: usize, hostile: usize) -> usize {
-        let (rush, turns) = (Rush::default(), Turns::new(2));
+        let (rush, turns) = (Rush::default(), Turns::new(1));
         let [open, sleeps, taken] = [400 * attempts, 0, 0].map(|it| Arc::new(AtomicUsize::new(it)));
         let (is_open, slept) = (open.clone(), sleeps.clone());
         let on_park = move || _ = slept.fetch_add(is_open.load(Relaxed).min(1), Relaxed);
@@ -153,7 +153,7 @@ mod tests {
     /// For a connection that checks so many `signatures` in each turn, beside 2,000 racers.
     async fn expect_short_waits(signatures: usize) {
         let (rush, turns, attempts) =
-            (Rush::default(), Turns::new(2), Arc::new(AtomicUsize::new(0)));
+            (Rush::default(), Turns::new(1), Arc::new(AtomicUsize::new(0)));
         for source in 1..=2_000 {
             let attempts = attempts.clone();
             let count = move || _ = attempts.fetch_add(1, Relaxed);

@@ -44,7 +44,7 @@ pub(super) fn capacity(workers: usize) -> Capacity {
     Capacity {
         connections: tcp_connections.div_ceil(workers),
         connections_per_source: tcp_connections_per_source,
-        running_tasks: 2,
+        threads: 1,
     }
 }
 

@@ -31,8 +31,7 @@ use tokio::{net::TcpStream, sync::mpsc, time::Instant};
 use tower_layer::Layer as _;
 
 /// One task at a time leaves the other threads to DNS.
-const CAPACITY: Capacity =
-    Capacity { connections: 1_200, connections_per_source: 128, running_tasks: 1 };
+const CAPACITY: Capacity = Capacity { connections: 1_200, connections_per_source: 128, threads: 1 };
 /// For a request's head, and for replies that wait to be sent.
 const BUFFER_BYTES: usize = 32 << 10;
 /// Each export pins a version. These are more than there can be hostile sites.

@@ -42,8 +42,8 @@ pub struct Capacity {
     pub connections: usize,
     /// Open connections of one source.
     pub connections_per_source: usize,
-    /// Tasks that the runtime is given at a time. The others wait in the fair queue.
-    pub running_tasks: usize,
+    /// Threads that serve them at a time. All but one come from the runtime's blocking pool.
+    pub threads: usize,
 }
 
 /// Owns the entrances and every connection. Dropping it closes them.
@@ -76,7 +76,7 @@ impl Listener {
         let most = capacity.connections as u64 * files.min(FULL_OPEN_FILES);
         let most = most.div_ceil(FULL_OPEN_FILES) as usize;
         let slots = Slots::new(most, capacity.connections_per_source);
-        Self { entrances, tasks: JoinSet::new(), slots, turns: Turns::new(capacity.running_tasks) }
+        Self { entrances, tasks: JoinSet::new(), slots, turns: Turns::new(capacity.threads) }
     }
 
     /// The next connection, for [`Listener::spawn`]. Nothing is lost if this is cancelled.

@@ -292,6 +292,7 @@ impl<'a> Connection<'a> {
         let incoming = Incoming { message, client: self.client, transport: Transport::Tcp };
         let (response, transfer) =
             self.service.front.respond(view, incoming, &mut wait, now, &mut self.reply);
+        self.service.traffic.count(matches!(response, Response::Update));
         self.transfer = transfer.map(|transfer| transfer.start());
         match response {
             Response::Reply(length) => self.output.put(&self.reply[..length]),

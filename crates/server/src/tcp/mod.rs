@@ -2,6 +2,7 @@
 
 mod connection;
 mod opening;
+mod reactor;
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
+pub use self::reactor::Reactor;
 use crate::front::Front;
 use crate::room::Seats;
 use crate::rush::Rush;
@@ -28,6 +30,7 @@ pub struct Service {
     pub updates: Arc<dyn Updates>,
     pub seats: Seats,
     pub rush: Rush,
+    pub traffic: Arc<reactor::Traffic>,
     pub edge: Option<Arc<dyn Edge>>,
     pub tls: ServerKey,
     pub phase: watch::Receiver<Phase>,
