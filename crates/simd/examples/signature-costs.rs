@@ -6,20 +6,26 @@ use ed25519_dalek::{Signer, SigningKey};
 use septet_simd::{Signed, verify_each};
 use std::time::Instant;
 
+/// They sign in turn, so that their tables do not stay in the processor's nearer caches.
+const KEYS: usize = 400;
+
 fn main() {
-    let (key, message) = (SigningKey::from_bytes(&rand::random()), &[7; 250]);
-    let (public, signature) = (key.verifying_key().to_bytes(), key.sign(message).to_bytes());
-    for count in [1, 2, 3, 4, 8, 64] {
-        let signed = vec![Signed { key: &public, message, signature: &signature }; count];
+    let keys = Vec::from_iter((0..KEYS).map(|_| SigningKey::from_bytes(&rand::random())));
+    let sign = |key: &SigningKey| {
+        let message: [u8; 250] = rand::random();
+        (key.verifying_key().to_bytes(), message, key.sign(&message).to_bytes())
+    };
+    let made = Vec::from_iter(keys.iter().cycle().take(12 * KEYS).map(sign));
+    let signed = made.iter().map(|(key, message, signature)| Signed { key, message, signature });
+    let signed = Vec::from_iter(signed);
+    for count in [64, 8, 4, 3, 2, 1] {
         let time = |_| {
             let start = Instant::now();
-            assert!(!verify_each(&signed).contains(&false));
+            assert!(signed.chunks(count).all(|some| !verify_each(some).contains(&false)));
             start.elapsed()
         };
-        let least = (0..200).map(time).min().unwrap_or_default();
-        println!(
-            "{count} at once: {:.1} microseconds each",
-            least.as_secs_f64() * 1e6 / count as f64
-        );
+        let least = (0..5).map(time).min().unwrap_or_default();
+        let each_us = least.as_secs_f64() * 1e6 / signed.len() as f64;
+        println!("{count} at once: {each_us:.1} microseconds each");
     }
 }

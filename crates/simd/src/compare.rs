@@ -114,7 +114,15 @@ fn compare_verdicts(simd: Simd, choices: &mut Choices) -> Result<(), &'static st
     let signed =
         Vec::from_iter(made.iter().map(|(key, signature)| Signed { key, message, signature }));
     let agree = signed.iter().zip(simd.verify(&signed)).all(|(it, verdict)| it.verify() == verdict);
-    agree.then_some(()).ok_or("a signature's verdict")
+    ensure(agree, "a signature's verdict")?;
+    let tables = Vec::from_iter(signed.iter().map(|it| simd.table_of_key(it.key)));
+    let all = || signed.iter().copied().zip(&tables);
+    ensure(all().all(|(it, table)| table.is_some() || !it.verify()), "a key's table")?;
+    // Twice, so that they take more than one set of lanes.
+    let tabled =
+        Vec::from_iter(all().chain(all()).filter_map(|(it, table)| Some((it, table.as_ref()?))));
+    let expected = tabled.iter().map(|(it, _)| it.verify());
+    ensure(expected.eq(simd.verify_by_tables(&tabled)), "a signature's verdict by a table")
 }
 
 fn ensure(holds: bool, what: &'static str) -> Result<(), &'static str> {
@@ -246,6 +254,20 @@ mod tests {
             Signed { key, message: b"m", signature }.verify()
         };
         assert!((60..140).contains(&(0..200).filter(is_valid).count()));
+    }
+
+    #[test]
+    fn verdicts_stay_the_same_as_their_keys_get_tables() {
+        let mut choices = Choices { literal: &[], state: rand::random() };
+        let made = Vec::from_iter((0..100).map(|_| choices.signature(b"m")));
+        let each = made.iter().flat_map(|(key, signature)| {
+            [b"m", b"n"].map(|message| Signed { key, message, signature })
+        });
+        let signed = Vec::from_iter(each);
+        let expected = Vec::from_iter(signed.iter().map(Signed::verify));
+        (0..12).for_each(|_| assert_eq!(crate::verify_each(&signed), expected));
+        let tables = crate::key_tables::find(made.iter().map(|(key, _)| key));
+        assert_eq!((15..95).contains(&tables.iter().flatten().count()), Simd::get().is_some());
     }
 
     #[test]

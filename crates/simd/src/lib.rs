@@ -19,9 +19,11 @@ mod avx512;
 mod backend;
 pub mod compare;
 pub mod hash;
+mod key_tables;
 pub mod nonce;
 #[cfg(all(test, target_arch = "x86_64", target_os = "linux"))]
 mod single_step;
+mod table;
 
 pub use backend::{FixedBase, Points, Simd};
 
@@ -35,7 +37,8 @@ pub const SWITCH: &str = "SEPTET_SIMD";
 pub const LANES: usize = 8;
 /// The functions for secrets leave traces on at most so much of the stack, for the caller to clean.
 pub const SECRET_STACK_BYTES: usize = 20 << 10;
-/// Fewer signatures than this are checked faster one by one. Without AVX-512, all are.
+/// Fewer signatures than this are checked faster one by one, unless both AVX-512 and their keys'
+/// tables are there. With neither, all are.
 const MIN_SIGNATURES: usize = 2;
 
 /// An Ed25519 signature, and what it claims.
@@ -60,14 +63,36 @@ impl Signed<'_> {
 
 /// The verdict of [`Signed::verify`] on each signature. This is no batch verification: each has its
 /// own equation, so a forgery slows no other, and no verdict depends on chance.
+///
+/// Keys that sign often get a table, which makes their checks faster. All tables take up to 48 MiB.
 pub fn verify_each(signatures: &[Signed]) -> Vec<bool> {
-    let mut verdicts = Vec::with_capacity(signatures.len());
-    for group in signatures.chunks(LANES) {
-        match Simd::get().filter(|simd| simd.is_avx512() && group.len() >= MIN_SIGNATURES) {
-            Some(simd) => verdicts.extend(&simd.verify(group)[..group.len()]),
-            None => verdicts.extend(group.iter().map(Signed::verify)),
+    let Some(simd) = Simd::get().filter(|it| it.is_avx512() || signatures.len() >= MIN_SIGNATURES)
+    else {
+        return signatures.iter().map(Signed::verify).collect();
+    };
+    let tables = key_tables::find(signatures.iter().map(|it| it.key));
+    let (mut with, mut without) = (Vec::with_capacity(signatures.len()), Vec::new());
+    for (signed, table) in signatures.iter().zip(&tables) {
+        match table {
+            Some(table) => with.push((*signed, &**table)),
+            None => without.push(*signed),
         }
     }
+    let with = if with.is_empty() { Vec::new() } else { simd.verify_by_tables(&with) };
+    let mut verdicts = [verify_without_tables(simd, &without), with].map(Vec::into_iter);
+    tables.iter().filter_map(|table| verdicts[usize::from(table.is_some())].next()).collect()
+}
+
+fn verify_without_tables(simd: Simd, signatures: &[Signed]) -> Vec<bool> {
+    let mut verdicts = Vec::with_capacity(signatures.len());
+    for group in signatures.chunks(LANES) {
+        match simd.is_avx512() && group.len() >= MIN_SIGNATURES {
+            true => verdicts.extend(&simd.verify(group)[..group.len()]),
+            false => verdicts.extend(group.iter().map(Signed::verify)),
+        }
+    }
+    let good = signatures.iter().zip(&verdicts).filter(|(_, is_good)| **is_good);
+    good.for_each(|(signed, _)| key_tables::note_miss(simd, signed.key));
     verdicts
 }
 

@@ -4,6 +4,7 @@ use crate::{
     LANES, Signed,
     hash::{self, Hash, Message, Mode},
     nonce::Block,
+    table::Table,
 };
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use std::convert::Infallible;
@@ -30,6 +31,14 @@ impl Simd {
     }
 
     pub fn verify(self, _: &[Signed]) -> [bool; LANES] {
+        match self.0 {}
+    }
+
+    pub(crate) fn table_of_key(self, _: &[u8; 32]) -> Option<Table> {
+        match self.0 {}
+    }
+
+    pub(crate) fn verify_by_tables(self, _: &[(Signed, &Table)]) -> Vec<bool> {
         match self.0 {}
     }
 

@@ -6,6 +6,7 @@ use crate::{
     LANES, Signed, avx2, avx512,
     hash::{self, Hash, Message, Mode},
     nonce::Block,
+    table::Table,
 };
 use curve25519_dalek::{EdwardsPoint, Scalar};
 
@@ -90,6 +91,16 @@ impl Simd {
     /// The verdicts of [`Signed::verify`] on up to eight signatures.
     pub fn verify(self, signatures: &[Signed]) -> [bool; LANES] {
         dispatch!(self, |simd| simd.verify(signatures))
+    }
+
+    /// Gives nothing for a key under which no signature is valid.
+    pub(crate) fn table_of_key(self, key: &[u8; 32]) -> Option<Table> {
+        dispatch!(self, |simd| simd.table_of_key(key))
+    }
+
+    /// The verdicts of [`Signed::verify`] on any number of signatures, each with its key's table.
+    pub(crate) fn verify_by_tables(self, signatures: &[(Signed, &Table)]) -> Vec<bool> {
+        dispatch!(self, |simd| simd.verify_by_tables(signatures))
     }
 
     /// The hash of `block` under each of up to sixteen secret keys, by word and then by key.

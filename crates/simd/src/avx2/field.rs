@@ -97,14 +97,21 @@ impl Field {
         Self(from_fn(|i| to_register([(limbs[i / 2] >> (i % 2 * 26)) as u32 & mask(i); LANES])))
     }
 
-    /// Ignores the top bit of each. Every limb lies within four bytes.
-    pub fn from_bytes(bytes: &[[u8; 32]; LANES]) -> Self {
-        let word =
-            |lane: usize, i| u32::from_le_bytes(from_fn(|at| bytes[lane][start(i) / 8 + at]));
-        Self(from_fn(|i| to_register(from_fn(|lane| word(lane, i) >> (start(i) % 8) & mask(i)))))
-    }
-
     vectorized! {
+        /// Ignores the top bit of each. Every limb lies within four bytes.
+        pub fn from_bytes(bytes: &[[u8; 32]; LANES]) -> Self {
+            let mut limbs = [_mm256_setzero_si256(); 10];
+            each_limb!(i => {
+                let mut words = [0; LANES];
+                for (word, bytes) in words.iter_mut().zip(bytes) {
+                    *word = bytes[start(i) / 8..].first_chunk().map_or(0, |it| u32::from_le_bytes(*it));
+                }
+                let shifted = _mm256_srlv_epi32(to_register(words), _mm256_set1_epi32(start(i) as i32 % 8));
+                limbs[i] = _mm256_and_si256(shifted, _mm256_set1_epi32(mask(i) as i32));
+            });
+            Self(limbs)
+        }
+
         pub fn to_bytes(self) -> [[u8; 32]; LANES] {
             let (limbs, mut each) = (self.canonical().0, [[0; 32]; LANES]);
             each_limb!(i => for (bytes, limb) in each.iter_mut().zip(from_register(limbs[i])) {

@@ -26,11 +26,13 @@ fn is_available() -> bool {
     is_x86_feature_detected!("avx2")
 }
 
+#[inline]
 fn to_register(lanes: [u32; LANES]) -> __m256i {
     // SAFETY: both types have 32 bytes, and any bytes are a value of either.
     unsafe { std::mem::transmute(lanes) }
 }
 
+#[inline]
 fn from_register(register: __m256i) -> [u32; LANES] {
     // SAFETY: as above.
     unsafe { std::mem::transmute(register) }

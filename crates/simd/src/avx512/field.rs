@@ -1,6 +1,6 @@
 //! Integers modulo p = 2^255 - 19. No branch and no address here may depend on their values.
 
-use super::{from_register, to_register};
+use super::{from_register, load, to_register};
 use crate::LANES;
 use std::arch::x86_64::*;
 
@@ -27,16 +27,32 @@ impl Field {
         Self(limbs.map(|limb| to_register([limb; LANES])))
     }
 
-    /// Ignores the top bit of each.
-    pub fn from_bytes(bytes: &[[u8; 32]; LANES]) -> Self {
-        let lanes = bytes.map(|bytes| {
-            let [a, b, c, d] = [0, 1, 2, 3].map(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
-            [a, a >> 51 | b << 13, b >> 38 | c << 26, c >> 25 | d << 39, d >> 12]
-        });
-        Self([0, 1, 2, 3, 4].map(|limb| to_register(lanes.map(|lane| lane[limb] & MASK as u64))))
-    }
-
     vectorized! {
+        /// Ignores the top bit of each.
+        pub fn from_bytes(bytes: &[[u8; 32]; LANES]) -> Self {
+            // Two rounds of taking every second word transpose eight rows of four.
+            let pairs = bytes.as_flattened().as_chunks().0;
+            let mut words = [load(&pairs[0]), load(&pairs[1]), load(&pairs[2]), load(&pairs[3])];
+            let even = _mm512_setr_epi64(0, 2, 4, 6, 8, 10, 12, 14);
+            let odd = _mm512_setr_epi64(1, 3, 5, 7, 9, 11, 13, 15);
+            for _ in 0..2 {
+                words = [
+                    _mm512_permutex2var_epi64(words[0], even, words[1]),
+                    _mm512_permutex2var_epi64(words[2], even, words[3]),
+                    _mm512_permutex2var_epi64(words[0], odd, words[1]),
+                    _mm512_permutex2var_epi64(words[2], odd, words[3]),
+                ];
+            }
+            let [a, b, c, d] = words;
+            Self([
+                low_51_bits(a),
+                low_51_bits(_mm512_or_si512(_mm512_srli_epi64::<51>(a), _mm512_slli_epi64::<13>(b))),
+                low_51_bits(_mm512_or_si512(_mm512_srli_epi64::<38>(b), _mm512_slli_epi64::<26>(c))),
+                low_51_bits(_mm512_or_si512(_mm512_srli_epi64::<25>(c), _mm512_slli_epi64::<39>(d))),
+                low_51_bits(_mm512_srli_epi64::<12>(d)),
+            ])
+        }
+
         pub fn to_bytes(self) -> [[u8; 32]; LANES] {
             let limbs = self.canonical().0.map(from_register);
             std::array::from_fn(|lane| {

@@ -38,16 +38,19 @@ pub fn keyed_each(
     unsafe { blake3::keyed_each(mode, key, messages, hashes) }
 }
 
+#[inline]
 fn to_register(lanes: [u64; LANES]) -> __m512i {
     // SAFETY: both types have 64 bytes, and any bytes are a value of either.
     unsafe { std::mem::transmute(lanes) }
 }
 
+#[inline]
 fn from_register(register: __m512i) -> [u64; LANES] {
     // SAFETY: as above.
     unsafe { std::mem::transmute(register) }
 }
 
+#[inline]
 fn load(bytes: &[u8; 64]) -> __m512i {
     // SAFETY: as above.
     unsafe { std::mem::transmute(*bytes) }

@@ -10,10 +10,11 @@ mod constant_time;
 mod point;
 mod powers;
 mod rows;
+mod tabled;
 mod verify;
 
 use super::{blake3, digits, field, is_available};
-use crate::{LANES, Signed, hash, nonce::Block};
+use crate::{LANES, Signed, hash, nonce::Block, table::Table};
 use comb::{Comb, Scalars};
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use point::{NEUTRAL, Point};
@@ -40,6 +41,16 @@ impl Simd {
     pub fn verify(self, signatures: &[Signed]) -> [bool; LANES] {
         // SAFETY: see the top of this file.
         unsafe { verify::strictly(signatures) }
+    }
+
+    pub fn table_of_key(self, key: &[u8; 32]) -> Option<Table> {
+        // SAFETY: see the top of this file.
+        unsafe { verify::table_of_key(key) }
+    }
+
+    pub fn verify_by_tables(self, signatures: &[(Signed, &Table)]) -> Vec<bool> {
+        // SAFETY: see the top of this file.
+        unsafe { verify::by_tables(signatures) }
     }
 
     pub(crate) fn hash_with_each(

@@ -1,8 +1,14 @@
 //! Ed25519 verification by the rules of dalek's `verify_strict`: S is reduced, neither the key A nor
 //! R is of small order, and R is the canonical encoding of [S]B - [k]A, with no cofactor.
 
-use super::point::{Multiples, Point, digits};
-use crate::{LANES, Signed};
+use super::{
+    point::{Multiples, Point, digits},
+    rows, tabled,
+};
+use crate::{
+    LANES, Signed,
+    table::{BASE_BITS, KEY_BITS, Table},
+};
 use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
 use sha2::{Digest, Sha512};
 use std::sync::OnceLock;
@@ -11,21 +17,55 @@ use std::sync::OnceLock;
 const SCALAR_DIGITS: usize = 64;
 
 static BASE: OnceLock<Multiples> = OnceLock::new();
+static BASE_TABLE: OnceLock<Table> = OnceLock::new();
+
+/// S and k of each signature, and the lanes whose S is reduced. The other lanes have zeros.
+fn scalars<'a>(signatures: impl Iterator<Item = &'a Signed<'a>>) -> ([[[u8; 32]; LANES]; 2], u8) {
+    let ([mut responses, mut challenges], mut valid) = ([[[0; 32]; LANES]; 2], 0_u8);
+    for (lane, Signed { key, message, signature }) in signatures.enumerate() {
+        let [r, s] = [0, 1].map(|half| signature.as_chunks::<32>().0[half]);
+        if Scalar::from_canonical_bytes(s).is_some().into() {
+            let hash = Sha512::new().chain_update(r).chain_update(key).chain_update(message);
+            challenges[lane] =
+                Scalar::from_bytes_mod_order_wide(&hash.finalize().into()).to_bytes();
+            responses[lane] = s;
+            valid |= 1 << lane;
+        }
+    }
+    ([responses, challenges], valid)
+}
 
 vectorized! {
+    /// The table of -A, unless no signature is valid under that key.
+    pub fn table_of_key(key: &[u8; 32]) -> Option<Table> {
+        let [(key, on_curve)] = Point::decompress(&[[*key; LANES]]);
+        (on_curve & !key.small_order_lanes() != 0).then(|| tabled::table::<KEY_BITS>(&key.neg()))
+    }
+
+    /// Each signature comes with the table of its key. All share one inversion.
+    pub fn by_tables(signatures: &[(Signed, &Table)]) -> Vec<bool> {
+        let base = [ED25519_BASEPOINT_COMPRESSED.0; LANES];
+        let base = BASE_TABLE.get_or_init(|| tabled::table::<BASE_BITS>(&Point::decompress(&[base])[0].0));
+        let (mut rs, mut valid) = (Vec::with_capacity(signatures.len().div_ceil(LANES)), Vec::new());
+        for group in signatures.chunks(LANES) {
+            let ([responses, challenges], reduced) = scalars(group.iter().map(|it| &it.0));
+            let keys = std::array::from_fn(|lane| group[lane.min(group.len() - 1)].1);
+            let mut r = Point::neutral();
+            tabled::add_products::<BASE_BITS>(&mut r, &[base; LANES], &responses);
+            tabled::add_products::<KEY_BITS>(&mut r, &keys, &challenges);
+            valid.push(reduced & !r.small_order_lanes());
+            rs.push(r);
+        }
+        let encoded = rows::compress(&mut rs, signatures.len());
+        let is_valid = |at: usize| valid[at / LANES] >> (at % LANES) & 1 == 1;
+        (0..signatures.len()).map(|at| is_valid(at) && signatures[at].0.signature[..32] == encoded[at]).collect()
+    }
+
     pub fn strictly(signatures: &[Signed]) -> [bool; LANES] {
         let mut keys = [ED25519_BASEPOINT_COMPRESSED.0; LANES];
         let base = BASE.get_or_init(|| Point::decompress(&[keys])[0].0.multiples());
-        let ([mut responses, mut challenges], mut valid) = ([[[0; 32]; LANES]; 2], 0_u8);
-        for (lane, Signed { key, message, signature }) in signatures.iter().enumerate() {
-            let [r, s] = [0, 1].map(|half| signature.as_chunks::<32>().0[half]);
-            if Scalar::from_canonical_bytes(s).is_some().into() {
-                let hash = Sha512::new().chain_update(r).chain_update(key).chain_update(message);
-                challenges[lane] = Scalar::from_bytes_mod_order_wide(&hash.finalize().into()).to_bytes();
-                (keys[lane], responses[lane]) = (**key, s);
-                valid |= 1 << lane;
-            }
-        }
+        let ([responses, challenges], mut valid) = scalars(signatures.iter());
+        keys.iter_mut().zip(signatures).for_each(|(lane, it)| *lane = *it.key);
         let [(key, on_curve)] = Point::decompress(&[keys]);
         valid &= on_curve & !key.small_order_lanes();
 
