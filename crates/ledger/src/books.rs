@@ -4,8 +4,8 @@
 //! the zone, they are sealed, stored and transferred by the same code.
 
 use crate::{
-    Affairs, Clock, Level, Registrar, Renewal, Spans, operators::Proposal, update::Refusal,
-    update::Request,
+    Affairs, Clock, Level, Registrar, Renewal, Spans, operators::Proposal, purpose::Purpose,
+    update::Refusal, update::Request,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -120,7 +120,12 @@ pub(crate) fn parse_name(text: &str) -> Option<Name> {
 
 /// The place in the books of the account whose SIG(0) records have this `signer`.
 pub fn account_key(signer: &Name) -> Key {
-    let hash = crate::digest("septet 1 signer", &signer.as_slice().to_ascii_lowercase());
+    static SIGNER: Purpose = Purpose::new("septet 1 signer");
+    // As borsh encodes it, behind its length.
+    let (name, mut encoded) = (signer.as_slice(), [0; 4 + 255]);
+    encoded[0] = name.len() as u8;
+    encoded[4..].iter_mut().zip(name).for_each(|(to, from)| *to = from.to_ascii_lowercase());
+    let hash = SIGNER.hash(&encoded[..4 + name.len()]);
     let mut key = REGISTRARS;
     key[1..].copy_from_slice(&hash[..19]);
     key

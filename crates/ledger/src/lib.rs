@@ -26,6 +26,7 @@ mod pauses;
 mod period_keys;
 mod problem;
 mod protocols;
+mod purpose;
 mod quota;
 mod recent_soas;
 mod reckoning;

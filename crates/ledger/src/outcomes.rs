@@ -188,26 +188,35 @@ impl State {
         entry.map(|entry| books::decode::<Entry>(entry).outcome)
     }
 
-    /// The key whose signature the [outcome](Self::outcome) of `request` is for. The same update under
-    /// another of its registrar's keys shares its id, and may have been refused.
-    pub fn key_of_outcome(&self, request: &Request) -> Option<[u8; 32]> {
+    /// The account of the registrar that `request` names as its signer.
+    pub fn account_of(&self, request: &Request) -> Option<Account> {
+        self.books.get(request.account_key()).map(books::decode)
+    }
+
+    /// The [outcome](Self::outcome) of `request`, and the key whose signature that is for. The same
+    /// update under another of its registrar's keys shares its id, and may have been refused.
+    pub fn outcome_and_key(&self, request: &Request) -> Option<(Outcome, [u8; 32])> {
         let entry: Entry = books::decode(self.books.get(&books::outcome_key(request))?);
-        let Account { earlier_keys, registrar, .. } = self.account(request.signer())?;
-        Some(*earlier_keys.get(entry.key_number as usize).unwrap_or(&registrar.public_key))
+        let Account { earlier_keys, registrar, .. } = self.account_of(request)?;
+        let key = earlier_keys.get(entry.key_number as usize).unwrap_or(&registrar.public_key);
+        Some((entry.outcome, *key))
     }
 
     /// Whether `request` expires at or before the replay floor of its registrar's present key. It
     /// may have taken effect, and it never will again.
     pub fn is_below_replay_floor(&self, request: &Request) -> bool {
-        self.floors_of(request).is_some_and(|it| it.cover(request.validity().expiration))
+        self.account_of(request).is_some_and(|it| self.is_below_floor_of(it.owner, request))
+    }
+
+    /// The same, if its registrar is known to be `owner`.
+    pub fn is_below_floor_of(&self, owner: Owner, request: &Request) -> bool {
+        Floors::of(|key| self.books.get(key), owner).cover(request.validity().expiration)
     }
 
     /// Whether `request` may have had an outcome, under any key that its registrar has had.
     pub fn may_be_forgotten(&self, request: &Request) -> bool {
-        self.floors_of(request).is_some_and(|it| request.validity().expiration <= it.all_s)
-    }
-
-    fn floors_of(&self, request: &Request) -> Option<Floors> {
-        Some(Floors::of(|key| self.books.get(key), self.account(request.signer())?.owner))
+        let floors =
+            self.account_of(request).map(|it| Floors::of(|key| self.books.get(key), it.owner));
+        floors.is_some_and(|it| request.validity().expiration <= it.all_s)
     }
 }

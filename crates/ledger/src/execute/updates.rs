@@ -69,10 +69,9 @@ pub(super) fn run(
     for group in parsed.chunks(PREFETCH_KEYS) {
         run.prefetch(group, origin);
         for update in group {
-            let signer = update.0.signer();
-            let sender = match senders.entry(signer.as_slice()) {
+            let sender = match senders.entry(update.0.signer().as_slice()) {
                 Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(place) => place.insert(Sender::read(run.books, signer)),
+                Entry::Vacant(place) => place.insert(Sender::read(run.books, &update.0)),
             };
             sender.as_mut().and_then(|sender| run.update(update, sender));
         }
@@ -83,8 +82,8 @@ pub(super) fn run(
 }
 
 impl Sender {
-    fn read(books: &Overlay, signer: &Name) -> Option<Self> {
-        let account: Account = books::decode(books.get(&books::account_key(signer))?);
+    fn read(books: &Overlay, request: &Request) -> Option<Self> {
+        let account: Account = books::decode(books.get(request.account_key())?);
         let budget = Budget::of(|key| books.get(key), account.owner);
         let floors = Floors::of(|key| books.get(key), account.owner);
         Some(Self { account, floors, budget })

@@ -1,6 +1,6 @@
 //! A replica's signed word on what became of an update. `docs/receipts.md` gives the formats.
 
-use crate::Site;
+use crate::{Site, purpose::Purpose};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{BufMut, Bytes};
 use domain::base::iana::{ExtendedErrorCode, Rcode};
@@ -13,6 +13,10 @@ pub const OPTION: u16 = 65_302;
 
 /// So that a reply fits into 1232 bytes. One of them may be a [`Room`].
 const MAX_PATH_HASHES: usize = 10;
+
+static UPDATE: Purpose = Purpose::new("septet 1 acknowledged update");
+static LEAF: Purpose = Purpose::new("septet 1 finding");
+const PARENT_KEY: &[u8; 32] = b"septet 1 two trees of findings..";
 
 /// The room that is left in a registrar's quota, rounded down so far that sites agree on it.
 ///
@@ -77,20 +81,20 @@ impl Finding {
     ) -> Vec<TreeSignature> {
         let mut signatures = Vec::with_capacity(findings.len());
         for findings in findings.chunks(1 << (MAX_PATH_HASHES - 1)) {
-            let with_room = |(finding, room): &(Self, Option<Room>)| {
-                room.map(Room::sibling).into_iter().fold(finding.leaf(), parent)
-            };
-            let mut levels = vec![Vec::from_iter(findings.iter().map(with_room))];
+            let encoded = Vec::from_iter(findings.iter().map(|(finding, _)| finding.encoded()));
+            let leaves = LEAF.hash_each(encoded.iter().map(|it| &it[..]));
+            let rooms = findings.iter().map(|(_, room)| room.map(Room::sibling));
+            let mut levels = vec![parents(leaves.iter().copied().zip(rooms))];
             while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-                let parents = level.chunks(2).map(|pair| pair.iter().copied().reduce(parent));
-                levels.push(parents.flatten().collect());
+                levels.push(parents(level.chunks(2).map(|pair| (pair[0], pair.get(1).copied()))));
             }
             let root = levels[levels.len() - 1][0];
             let signature = voting_key.sign(&signed_bytes(site, root)).to_bytes();
             signatures.extend((0..findings.len()).map(|leaf| {
                 let siblings = (0..).zip(&levels).map(|(up, level)| level.get((leaf >> up) ^ 1));
                 let room = findings[leaf].1.map(Room::sibling);
-                let path = room.into_iter().chain(siblings.flatten().copied()).collect();
+                let mut path = Vec::with_capacity(levels.len());
+                path.extend(room.into_iter().chain(siblings.flatten().copied()));
                 TreeSignature { signature, path }
             }));
         }
@@ -113,12 +117,14 @@ impl Finding {
     /// What the Ed25519 signature in `signature` must be of. It is the same for all findings of one
     /// tree. Gives nothing if the path is too long.
     pub fn signed_bytes(&self, site: Site, signature: &TreeSignature) -> Option<[u8; 32]> {
-        let root = || signature.path.iter().copied().fold(self.leaf(), parent);
+        let root = || signature.path.iter().copied().fold(LEAF.hash(&self.encoded()), parent);
         (signature.path.len() <= MAX_PATH_HASHES).then(|| signed_bytes(site, root()))
     }
 
-    fn leaf(&self) -> Hash {
-        crate::digest("septet 1 finding", self)
+    fn encoded(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(size_of::<Self>());
+        self.serialize(&mut bytes).expect("a vector takes any input");
+        bytes
     }
 }
 
@@ -141,7 +147,15 @@ impl TreeSignature {
 /// The lesser child comes first, so a path need not say on which side each sibling is.
 fn parent(a: Hash, b: Hash) -> Hash {
     let pair = [a.min(b), a.max(b)];
-    blake3::keyed_hash(b"septet 1 two trees of findings..", pair.as_flattened()).into()
+    blake3::keyed_hash(PARENT_KEY, pair.as_flattened()).into()
+}
+
+/// The [`parent`] of each node and its sibling. One without a sibling stands for itself.
+fn parents(nodes: impl Iterator<Item = (Hash, Option<Hash>)> + Clone) -> Vec<Hash> {
+    let pairs = Vec::from_iter(nodes.clone().filter_map(|(a, b)| Some([a.min(b?), a.max(b?)])));
+    let messages = Vec::from_iter(pairs.iter().map(|pair| [pair.as_flattened(), &[]]));
+    let mut hashes = septet_simd::hash::keyed_each(PARENT_KEY, &messages).into_iter();
+    nodes.map(|(node, sibling)| sibling.and_then(|_| hashes.next()).unwrap_or(node)).collect()
 }
 
 fn signed_bytes(site: Site, root: Hash) -> [u8; 32] {
@@ -151,7 +165,12 @@ fn signed_bytes(site: Site, root: Hash) -> [u8; 32] {
 /// Stands for all of an update's bytes, its SIG(0) too: the refusal of a forged copy says nothing
 /// of the real one.
 pub fn digest(update: &[u8]) -> [u8; 32] {
-    blake3::derive_key("septet 1 acknowledged update", update)
+    UPDATE.hash(update)
+}
+
+/// The [`digest`] of each update.
+pub fn digests<'a>(updates: impl Iterator<Item = &'a Bytes>) -> Vec<[u8; 32]> {
+    UPDATE.hash_each(updates.map(|update| &update[..]))
 }
 
 /// Takes the place of a [`digest`] where a site says, with NOERROR, that `height` covers all updates
@@ -172,6 +191,20 @@ pub struct Acknowledgment {
     pub signature: TreeSignature,
     /// The newest that the replica has. It has the signer's voting key.
     pub roster: SealedRoster,
+}
+
+impl Acknowledgment {
+    /// The encoding of one for each of `signatures`. Their `roster` is encoded only once.
+    pub fn encode_each(
+        signatures: &[TreeSignature],
+        roster: &SealedRoster,
+    ) -> impl Iterator<Item = Vec<u8>> {
+        let roster = borsh::to_vec(roster).expect("a vector takes any input");
+        signatures.iter().map(move |TreeSignature { signature, path }| {
+            let length = (path.len() as u32).to_le_bytes();
+            [&signature[..], &length, path.as_flattened(), &roster].concat()
+        })
+    }
 }
 
 /// The voting keys in force, and the seal that says so.

@@ -12,7 +12,7 @@ use super::{
     wire::{self, Fields, HEADER_BYTES, Reader, Sections},
 };
 use crate::history::Change;
-use crate::undelegated;
+use crate::{purpose::Purpose, undelegated};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use domain::base::{
@@ -52,6 +52,7 @@ struct Parsed {
     body_bytes: usize,
     sig0: Sig0,
     id: UpdateId,
+    account_key: Key,
     cost_us: u32,
     labels: usize,
 }
@@ -78,8 +79,15 @@ impl Request {
         Refusal::Unsigned.unless(sig_start.is_some())?;
         let sig0 = Sig0::parse(record)?;
         let (cost_us, labels) = cost::cost_us(body, records_start, counts, bytes.len(), origin)?;
-        let id = UpdateId(blake3::derive_key("septet 1 update", &sig0::covered(body, record)));
-        Ok(Self(Arc::new(Parsed { body_bytes: body.len(), bytes, sig0, id, cost_us, labels })))
+        static ID: Purpose = Purpose::new("septet 1 update");
+        let id = UpdateId(ID.hash(&sig0::covered(body, record)));
+        let (body_bytes, account_key) = (body.len(), crate::account_key(&sig0.signer));
+        Ok(Self(Arc::new(Parsed { body_bytes, bytes, sig0, id, account_key, cost_us, labels })))
+    }
+
+    /// The place in the books of its signer's account.
+    pub(crate) fn account_key(&self) -> &Key {
+        &self.0.account_key
     }
 
     /// The same for every copy of this update.

@@ -6,6 +6,7 @@ use domain::{
     base::{
         HeaderCounts, HeaderSection, ParsedName, ToName,
         iana::{Class, Rtype},
+        name::ToLabelIter,
     },
     dep::octseq::Parser,
 };
@@ -45,8 +46,9 @@ impl<'a> Fields<'a> {
 
 /// Reads a name that may be compressed, in lower case.
 pub(super) fn name(reader: &mut Reader) -> Result<Name, Refusal> {
-    let mut name = Vec::new();
-    append_name(reader, &mut name)?;
+    let parsed = ParsedName::parse_ref(reader)?;
+    let mut name = Vec::with_capacity(parsed.compose_len().into());
+    let Ok(()) = parsed.compose_canonical(&mut name);
     Name::from_octets(Bytes::from(name)).map_err(|_| Refusal::Malformed)
 }
 

@@ -113,13 +113,11 @@ impl AckSigner {
             (Finding { zone_key, update: *update, rcode, extended_error }, *room)
         }));
         let signatures = with_clean_stack(|| Finding::sign_all(&findings, site, &key));
-        let mut roster =
+        let roster =
             SealedRoster { seal: version.seal().clone(), voting_keys: roster.voting_keys() };
-        for ((.., verdict), signature) in verdicts.into_iter().zip(signatures) {
-            let signed = Acknowledgment { signature, roster };
-            verdict.option =
-                Some((acknowledgment::OPTION, septet_protocol::encode(&signed).into()));
-            roster = signed.roster;
+        let signed = Acknowledgment::encode_each(&signatures, &roster);
+        for ((.., verdict), signed) in verdicts.into_iter().zip(signed) {
+            verdict.option = Some((acknowledgment::OPTION, signed));
         }
     }
 }

@@ -8,10 +8,10 @@ use super::{
     Fingerprint, Held, Mempool,
     fairness::Source,
     fingerprint,
-    pool::{Pending, Unchecked, Waiter},
+    pool::{Pending, Pool, Unchecked, Waiter},
     response::{
-        Answer, Reply, Unknown, is_for_stranger, judge, judge_before_key, judge_under_earlier_key,
-        judge_unsigned, may_be_signed_by,
+        Answer, Reply, Unknown, is_for_stranger, judge, judge_before_key, judge_dates,
+        judge_outcome, judge_under_earlier_key, judge_unsigned, may_be_signed_by,
     },
 };
 use bytes::Bytes;
@@ -84,7 +84,7 @@ impl Mempool {
         if exposed.outcome(&request).is_some() {
             return Prospect::Decided;
         }
-        exposed.account(request.signer()).map_or(Prospect::HARMLESS, |Account { owner, .. }| {
+        exposed.account_of(&request).map_or(Prospect::HARMLESS, |Account { owner, .. }| {
             let left_bytes = exposed.room_bytes(owner);
             Prospect::Open { most_bytes: request.most_growth_bytes(), left_bytes }
         })
@@ -126,15 +126,19 @@ impl Mempool {
         if updates.is_empty() {
             return Vec::new();
         }
-        let fingerprints = Vec::from_iter(updates.iter().map(|update| fingerprint(&update.bytes)));
-        let checked = self.check_signatures(&updates, &fingerprints);
+        let fingerprints = acknowledgment::digests(updates.iter().map(|update| &update.bytes));
+        let (exposed, known) = self.find_all(&fingerprints);
+        let checked = self.check_all(&updates, known, exposed.as_deref());
         let (now, mut turned_away) = (self.node.meter.now(), Vec::new());
         let answers = self.pool.update(|pool| {
+            let is_current =
+                pool.exposed.as_ref().map(Arc::as_ptr) == exposed.as_ref().map(Arc::as_ptr);
+            let add = if is_current { Pool::add_judged } else { Pool::add };
             let all = updates.into_iter().zip(fingerprints).zip(checked);
             let enter = |((Unchecked { mut waiter, .. }, fingerprint), checked): (_, Checked)| {
                 let enter = |(update, owner)| {
                     waiter.iter_mut().for_each(|it| it.owner = Some(Owner(owner)));
-                    pool.add(Pending::new(update, fingerprint, owner), &mut waiter, now)
+                    add(pool, Pending::new(update, fingerprint, owner), &mut waiter, now)
                 };
                 let answer = checked.and_then(enter).err()?;
                 turned_away.extend(waiter.map(|waiter| (waiter, fingerprint, answer)));
@@ -146,16 +150,18 @@ impl Mempool {
         answers
     }
 
-    fn check_signatures(
+    /// Checks the signatures, and all that `exposed` has to say. Those in the pool are `known`.
+    fn check_all(
         &self,
         updates: &[Unchecked],
-        fingerprints: &[Fingerprint],
+        known: Vec<Option<Verified>>,
+        exposed: Option<&State>,
     ) -> Vec<Checked> {
-        let (exposed, known) = self.find_all(fingerprints);
         let Some(exposed) = exposed.filter(|_| self.disk_fault.get().is_none()) else {
             return vec![Err(Err(Unknown::NotReady)); updates.len()];
         };
-        let screen = |(update, known)| self.screen(update, known, &exposed);
+        let obstacle = self.is_out_of_memory().then_some(Unknown::OutOfMemory);
+        let screen = |(update, known)| self.screen(update, known, exposed, obstacle);
         let screened: Vec<_> = updates.iter().zip(known).map(screen).collect();
         let new = screened.iter().flatten().filter(|it| it.known.is_none());
         let new = new.map(|it| (it.request.clone(), it.account.registrar.public_key));
@@ -163,11 +169,16 @@ impl Mempool {
         let mut conclude = |Screened { request, account, known }| {
             // The log's date can go back, so the key before may have signed it whatever its inception.
             let miskeyed = |refusal| {
-                let unsigned = || judge_unsigned(&exposed, &request, refusal);
-                judge_under_earlier_key(&exposed, &account, &request).unwrap_or_else(unsigned)
+                let unsigned = || judge_unsigned(exposed, &request, refusal);
+                judge_under_earlier_key(exposed, &account, &request).unwrap_or_else(unsigned)
             };
             let verdict = known.map(Ok).or_else(|| verdicts.next()).expect("each new one has one");
-            Ok((verdict.map_err(miskeyed)?, account.owner.0))
+            let update = verdict.map_err(miskeyed)?;
+            let has_lost_key = account.registrar.public_key != *update.public_key();
+            let answer = judge_outcome(exposed, &update)
+                .or_else(|| judge_dates(exposed, Some(&account), &request))
+                .or(has_lost_key.then_some(Err(Unknown::NoQuorum)));
+            answer.map_or(Ok((update, account.owner.0)), Err)
         };
         screened.into_iter().map(|screened| conclude(screened?)).collect()
     }
@@ -181,6 +192,7 @@ impl Mempool {
         Unchecked { bytes, waiter }: &Unchecked,
         known: Option<Verified>,
         exposed: &State,
+        obstacle: Option<Unknown>,
     ) -> Result<Screened, Answer> {
         let (origin, refused) = (&self.node.cluster.origin, |refusal| Ok(Err(refusal)));
         let request = match &known {
@@ -191,7 +203,7 @@ impl Mempool {
         if waiter.is_none() && judge(exposed, &request).is_some() {
             return Err(Err(Unknown::Busy));
         }
-        let account = exposed.account(request.signer());
+        let account = exposed.account_of(&request);
         let account =
             account.ok_or_else(|| judge_unsigned(exposed, &request, Refusal::UnknownKey))?;
         if account.postdates(&request) {
@@ -200,7 +212,6 @@ impl Mempool {
             return Err(earlier.unwrap_or_else(|| judge_before_key(exposed, &account, &request)));
         }
         let source = if waiter.is_some() { Source::Client } else { Source::Peer };
-        let obstacle = self.is_out_of_memory().then_some(Unknown::OutOfMemory);
         let obstacle = obstacle.or(exposed.barred(&account).map(Unknown::Barred)).or_else(|| {
             let has_room = || self.pool.with(|pool| pool.queue.admits(account.owner.0, source));
             (known.is_none() && !has_room()).then_some(Unknown::OverShare)

@@ -147,6 +147,16 @@ impl Pool {
         if self.exposed.as_ref().is_some_and(|exposed| has_lost_key(exposed, &new.update)) {
             return Err(Err(Unknown::NoQuorum));
         }
+        self.add_judged(new, waiter, now)
+    }
+
+    /// As [`Self::add`], for an update to which the exposed version is known to have no answer.
+    pub(super) fn add_judged(
+        &mut self,
+        new: Pending,
+        waiter: &mut Option<Waiter>,
+        now: Duration,
+    ) -> Result<(), Answer> {
         let arrival = match self.arrival_of.get(&new.fingerprint) {
             Some(arrival) => *arrival,
             None => self.insert(new, now)?,
@@ -159,6 +169,7 @@ impl Pool {
             }
             if pending.waiters.is_empty() {
                 self.deadlines.insert((waiter.give_up_ms, arrival));
+                pending.waiters.reserve_exact(1);
             }
             pending.waiters.push(Waiter { is_first, ..waiter });
             // The first stays, or whoever has seen an update could have its sender turned away.

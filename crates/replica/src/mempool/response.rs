@@ -51,25 +51,36 @@ impl Reply {
 
 /// The answer to a genuine update, unless it must wait for the log.
 pub fn judge(state: &State, request: &Request) -> Option<Answer> {
-    if let Some(outcome) = state.outcome(request) {
-        Some(Ok(outcome))
-    } else if state.is_below_replay_floor(request) {
+    state.outcome(request).map(Ok).or_else(|| judge_undecided(state, request))
+}
+
+/// As [`judge`], for an update that has no outcome.
+fn judge_undecided(state: &State, request: &Request) -> Option<Answer> {
+    let account = state.account_of(request);
+    judge_dates(state, account.as_ref(), request)
+        .or_else(|| state.barred(&account?).map(|why| Err(Unknown::Barred(why))))
+}
+
+/// The part of that which goes by the times in the signature.
+pub fn judge_dates(state: &State, account: Option<&Account>, request: &Request) -> Option<Answer> {
+    if account.is_some_and(|account| state.is_below_floor_of(account.owner, request)) {
         Some(judge_forgotten(state, request))
     } else if request.is_too_long_lived(state.progress.time_ms) {
         Some(Err(Unknown::TooLongLived))
-    } else if state.progress.doubts_validity_of(request) {
-        Some(Err(Unknown::DateInDoubt))
     } else {
-        state.barred(&state.account(request.signer())?).map(|why| Err(Unknown::Barred(why)))
+        state.progress.doubts_validity_of(request).then_some(Err(Unknown::DateInDoubt))
     }
 }
 
-/// As [`judge`]. Rule: an outcome is told only to bytes that the key which it is for has signed.
+/// As [`judge`], with the rule of [`judge_outcome`].
 pub fn judge_verified(state: &State, update: &Verified) -> Option<Answer> {
-    match state.key_of_outcome(update.request()) {
-        Some(key) if key != *update.public_key() => Some(Err(Unknown::NoQuorum)),
-        _ => judge(state, update.request()),
-    }
+    judge_outcome(state, update).or_else(|| judge_undecided(state, update.request()))
+}
+
+/// Rule: an outcome is told only to bytes that the key which it is for has signed.
+pub fn judge_outcome(state: &State, update: &Verified) -> Option<Answer> {
+    let (outcome, key) = state.outcome_and_key(update.request())?;
+    Some(if key == *update.public_key() { Ok(outcome) } else { Err(Unknown::NoQuorum) })
 }
 
 /// The answer to an update that may have had an outcome, and will never get another.
@@ -89,8 +100,8 @@ pub fn judge_under_earlier_key(
     request: &Request,
 ) -> Option<Answer> {
     let has_signed = |key| request.clone().verify(key).is_ok();
-    match exposed.key_of_outcome(request) {
-        Some(key) if has_signed(&key) => exposed.outcome(request).map(Ok),
+    match exposed.outcome_and_key(request) {
+        Some((outcome, key)) if has_signed(&key) => Some(Ok(outcome)),
         _ => (exposed.may_be_forgotten(request) && account.earlier_keys.iter().any(has_signed))
             .then(|| judge_forgotten(exposed, request)),
     }
@@ -131,7 +142,7 @@ pub fn is_for_stranger(answer: Answer) -> bool {
 
 /// The registrar whose present key may have signed `request`.
 pub fn may_be_signed_by(exposed: &State, request: &Request) -> Option<Account> {
-    exposed.account(request.signer()).filter(|account| !account.postdates(request))
+    exposed.account_of(request).filter(|account| !account.postdates(request))
 }
 
 pub fn has_lost_key(exposed: &State, update: &Verified) -> bool {

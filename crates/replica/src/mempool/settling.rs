@@ -1,7 +1,7 @@
 //! Answers the updates on which a newly exposed version has the last word.
 //!
 //! Most versions concern only the updates that their blocks decided. About once a second one may
-//! concern any, and all are judged. The voting thread needs the pool's lock, so that is done outside it.
+//! concern any, and all are judged. The voting thread needs the pool's lock, so they are judged outside it.
 
 use super::{
     Mempool,
@@ -40,24 +40,24 @@ impl Mempool {
         self.reply(settled.into_iter().flat_map(|(it, answer)| it.answered(answer)).collect());
     }
 
-    /// Judges what is in the pool now, if `new` may concern any of it.
+    /// Judges all that is in the pool now, and that `new` may concern.
     pub(super) fn judge_all(&self, new: &State) -> Judged {
-        let (end, accounts_differ) = self.pool.with(|pool| {
+        let (concerned, until, accounts_differ) = self.pool.with(|pool| {
             let accounts_differ = pool.has_other_accounts_than(new);
-            let concerns_any = accounts_differ || !pool.knows_all_decided_by(new);
-            (if concerns_any { pool.arrivals + 1 } else { 0 }, accounts_differ)
+            let decided = pool.decided_by(new).filter(|_| !accounts_differ);
+            let concerned = decided.unwrap_or_else(|| pool.pending.keys().copied().collect());
+            (concerned, pool.arrivals + 1, accounts_differ)
         });
-        let mut judged = Judged::default();
-        while judged.until < end {
-            let slice = self.pool.with(|pool| {
-                let slice = pool.pending.range(judged.until..end).take(SLICE);
-                Vec::from_iter(slice.map(|(arrival, it)| (*arrival, it.update.clone())))
+        let mut answers = Vec::new();
+        for slice in concerned.chunks(SLICE) {
+            let slice: Vec<_> = self.pool.with(|pool| {
+                let copy = |at: &u64| Some((*at, pool.pending.get(at)?.update.clone()));
+                slice.iter().filter_map(copy).collect()
             });
-            judged.until = slice.last().map_or(end, |(arrival, _)| arrival + 1);
             let judge = |(at, update)| Some((at, last_word(new, &update, accounts_differ)?));
-            judged.answers.extend(slice.into_iter().filter_map(judge));
+            answers.extend(slice.into_iter().filter_map(judge));
         }
-        judged
+        Judged { answers, until }
     }
 }
 
@@ -66,23 +66,19 @@ impl Pool {
     pub fn settle(&mut self, exposed: &State, judged: Judged) -> Vec<(Pending, Answer)> {
         let (Judged { mut answers, until }, accounts_differ) =
             (judged, self.has_other_accounts_than(exposed));
-        let concerned = self.decided_by(exposed).filter(|_| !accounts_differ);
-        let unjudged = || self.pending.range(until..).map(|(arrival, _)| *arrival).collect();
-        answers.extend(concerned.unwrap_or_else(unjudged).into_iter().filter_map(|arrival| {
-            let update = &self.pending.get(&arrival)?.update;
-            Some((arrival, last_word(exposed, update, accounts_differ)?))
+        self.decided = self.decided.split_off(&(exposed.height() + 1));
+        answers.extend(self.pending.range(until..).filter_map(|(arrival, pending)| {
+            Some((*arrival, last_word(exposed, &pending.update, accounts_differ)?))
         }));
         answers.into_iter().filter_map(|(at, answer)| Some((self.remove(at)?, answer))).collect()
     }
 
     /// The arrivals that the blocks up to `new` have decided. Nothing, if it may concern others.
-    pub(super) fn decided_by(&mut self, new: &State) -> Option<Vec<u64>> {
-        let is_all = self.knows_all_decided_by(new);
-        let later = self.decided.split_off(&(new.height() + 1));
-        let decided = std::mem::replace(&mut self.decided, later);
+    pub(super) fn decided_by(&self, new: &State) -> Option<Vec<u64>> {
         let copies = |id: &UpdateId| self.by_id.range((*id, 0)..=(*id, u64::MAX));
-        let ids = decided.values().flat_map(|block| &block.updates).map(|update| &update.id);
-        is_all.then(|| ids.flat_map(copies).map(|(_, arrival)| *arrival).collect())
+        let decided = self.decided.range(..=new.height()).flat_map(|(_, block)| &block.updates);
+        let arrivals = decided.flat_map(|update| copies(&update.id)).map(|(_, arrival)| *arrival);
+        self.knows_all_decided_by(new).then(|| arrivals.collect())
     }
 
     /// Not if a block was not executed here, or a second has passed, with which replay floors rise.
