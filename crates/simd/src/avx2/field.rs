@@ -24,15 +24,18 @@ macro_rules! each_limb {
     ($i:ident in $($limb:literal)* => $body:expr) => {{ $({ let $i: usize = $limb; $body; })* }};
 }
 
+#[inline]
 const fn bits(limb: usize) -> usize {
     26 - limb % 2
 }
 
+#[inline]
 const fn mask(limb: usize) -> u32 {
     (1 << bits(limb)) - 1
 }
 
 /// The place of a limb's lowest bit.
+#[inline]
 const fn start(limb: usize) -> usize {
     (51 * limb).div_ceil(2)
 }
