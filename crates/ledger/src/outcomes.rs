@@ -173,6 +173,11 @@ impl Progress {
         self.time_ms.max(self.clock.presumed_ms()) / 1000
     }
 
+    /// Whether `request` has expired by the settled date, which no step of the clocks has moved.
+    pub fn has_surely_expired(&self, request: &Request) -> bool {
+        u64::from(request.validity().expiration) < self.clock.reckoning.settled_ms() / 1000
+    }
+
     /// Whether `request` seems to be outside its validity. It is neither executed nor refused.
     pub fn doubts_validity_of(&self, request: &Request) -> bool {
         let (validity, date_s) = (request.validity(), self.latest_date_s());

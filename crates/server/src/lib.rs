@@ -31,6 +31,7 @@ mod tcp;
 pub mod testing;
 pub mod tls;
 mod udp;
+mod verdict;
 mod view;
 mod vigil;
 
@@ -49,21 +50,21 @@ pub use crate::fences::Fences;
 use crate::front::Front;
 pub use crate::hatch::{Entrance, Hatch, Porter, Unserved};
 use crate::intake::Intake;
-pub use crate::intake::{
-    BEHIND_UNKNOWN, BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Prospect, Updates,
-    Verdict,
-};
 pub use crate::listener::{Capacity, Listener, Slot, source_of};
 pub use crate::quota_order::Claim;
 pub use crate::respond::{OUTAGE, Response, Wait};
 use crate::room::Seats;
 pub use crate::secondaries::{Serials, TRANSFER_PROHIBITED};
-pub use crate::sequencer::{Place, Sequencer};
+pub use crate::sequencer::{Dated, Place, Sequencer, Stakes};
 pub use crate::settings::Settings;
 pub use crate::sockets::{Sockets, listen_even_if_absent, make_room_for_files};
 pub use crate::stop::{Grace, Server};
 use crate::stop::{Phase, UntilClosing};
 pub use crate::sys::{adopt, bequeath, is_clock_synchronized};
+pub use crate::verdict::{
+    BEHIND_UNKNOWN, BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Prospect, Updates,
+    Verdict,
+};
 pub use crate::view::{Denials, Outage, Served, Unsealed, View, thread_time, uptime};
 pub use crate::vigil::Vigil;
 
@@ -165,6 +166,7 @@ pub fn serve_with(
         seats: seats[1].clone(),
         edge,
         rush: Default::default(),
+        loans: Default::default(),
         traffic: reactor.traffic.clone(),
         tls,
         phase: phase.subscribe(),

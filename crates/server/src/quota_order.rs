@@ -43,10 +43,12 @@ pub(crate) struct Account {
     held: BTreeMap<u64, (i64, (u32, u64), End)>,
     /// The others, each with what was settled before it was sent.
     sent: BTreeMap<u64, i64>,
-    /// The numbers and claims of those that were sent, and ended without an outcome.
+    /// The numbers and claims of those that ended without an outcome, and were sent or may come again.
     unknown: BTreeMap<(u32, u64), (u64, i64)>,
     /// The sender may have sent more before it learned of those.
     is_remote: bool,
+    /// The room is told anew with each update.
+    is_at_site: bool,
 }
 
 impl Account {
@@ -55,7 +57,7 @@ impl Account {
     }
 
     pub fn is_blank(&self) -> bool {
-        self.limit.is_none() && self.open.is_empty() && self.unknown.is_empty()
+        (self.limit.is_none() || self.is_at_site) && self.open.is_empty() && self.unknown.is_empty()
     }
 
     /// Gives whether the update may be sent, once that is known. `left_bytes` is the room after all
@@ -66,7 +68,7 @@ impl Account {
             self.forget(id);
         }
         if let Some(left_bytes) = left_bytes {
-            self.limit = Some((self.settled_bytes.saturating_add(left_bytes), ticket.number));
+            self.learn_room(left_bytes);
         }
         let turn = End::default();
         self.claimed_bytes += ticket.most_bytes;
@@ -74,6 +76,13 @@ impl Account {
         self.held.insert(ticket.number, (self.claimed_bytes, ticket.id, turn.clone()));
         self.advance();
         turn
+    }
+
+    /// Takes the room after all updates that have left with an outcome, which only a site knows.
+    pub fn learn_room(&mut self, left_bytes: i64) {
+        (self.limit, self.is_at_site) =
+            (Some((self.settled_bytes.saturating_add(left_bytes), 0)), true);
+        self.advance();
     }
 
     /// Takes the room that a site with a lease has told with the outcome of this update. It follows
@@ -98,7 +107,7 @@ impl Account {
             let behind = self.held.split_off(&number);
             behind.into_values().for_each(|(.., turn)| drop(turn.set(false)));
         }
-        if was_sent && !has_outcome && !self.unknown.contains_key(&id) {
+        if (was_sent || self.is_remote) && !has_outcome && !self.unknown.contains_key(&id) {
             self.unknown.insert(id, (number, most_bytes));
         } else {
             self.settled_bytes += most_bytes;

@@ -59,8 +59,9 @@ mod tests {
     use futures::future::BoxFuture;
 
     use super::*;
-    use crate::intake::{Intake, Updates, Verdict};
+    use crate::intake::Intake;
     use crate::listener::{Turns, end_turn};
+    use crate::{Updates, Verdict};
 
     /// Takes the time of a signature check, and refuses.
     struct Refuser;

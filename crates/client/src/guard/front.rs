@@ -11,7 +11,7 @@ use domain::base::{
     Header,
     iana::{ExtendedErrorCode, Opcode, OptRcode, Rcode},
 };
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::OptionFuture, stream};
 use septet_server::{BEHIND_UNKNOWN, Capacity, Entrance, Limits, Listener, Place, Sequencer, Slot};
 use septet_zone::answer::{Query, TCP_REPLY_BYTES, Transport};
 use std::{io, net, sync::Arc, time::Duration};
@@ -19,7 +19,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
     net::{TcpStream, UdpSocket},
     sync::Semaphore,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 /// For each worker. A datagram takes one place, and one more for each KiB.
@@ -136,13 +136,22 @@ async fn converse(
         async move { (respond_in_turn(worker, &message, from, (in_order, is_late_copy)).await, place) }
     };
     let mut replies = messages.map(respond).buffer_unordered(MAX_PIPELINED).boxed();
-    while let Some((reply, _place)) = replies.next().await {
-        if let Some(reply) = reply {
-            let frame = [&(reply.len() as u16).to_be_bytes(), &reply[..]].concat();
-            timeout(TCP_IDLE, writer.write_all(&frame)).await??;
-        }
-        if sequencer.is_spent() {
+    loop {
+        let spent_at = sequencer.spent_at().filter(|_| !reading.is_aborted());
+        if spent_at.is_some_and(|at| at <= Instant::now()) {
             reading.abort();
+        }
+        tokio::select! {
+            biased;
+            next = replies.next() => match next {
+                Some((Some(reply), _place)) => {
+                    let frame = [&(reply.len() as u16).to_be_bytes(), &reply[..]].concat();
+                    timeout(TCP_IDLE, writer.write_all(&frame)).await??;
+                }
+                Some((None, _)) => {}
+                None => break,
+            },
+            Some(()) = OptionFuture::from(spent_at.map(sleep_until)) => {}
         }
     }
     // Closing with input unread would reset the connection, and replies on their way could be lost.

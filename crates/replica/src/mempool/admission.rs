@@ -20,7 +20,7 @@ use septet_ledger::{
     update::{Refusal, Request, Verified, acknowledgment},
 };
 use septet_protocol::timing::OUTCOME_WAIT_MS;
-use septet_server::Prospect;
+use septet_server::{Dated, Prospect, Stakes};
 use septet_zone::Owner;
 use std::sync::Arc;
 use tokio::sync::oneshot;
@@ -84,9 +84,22 @@ impl Mempool {
         if exposed.outcome(&request).is_some() {
             return Prospect::Decided;
         }
-        exposed.account_of(&request).map_or(Prospect::HARMLESS, |Account { owner, .. }| {
-            let left_bytes = exposed.room_bytes(owner);
-            Prospect::Open { most_bytes: request.most_growth_bytes(), left_bytes }
+        let Some(account) = exposed.account_of(&request) else { return Prospect::HARMLESS };
+        if account.postdates(&request) || exposed.is_below_floor_of(account.owner, &request) {
+            return Prospect::Decided;
+        }
+        let dated = if exposed.progress.has_surely_expired(&request) {
+            Dated::ExpiredAt(request.validity().expiration)
+        } else if exposed.progress.doubts_validity_of(&request) {
+            Dated::InDoubt
+        } else {
+            Dated::ValidFrom(request.validity().inception)
+        };
+        Prospect::Open(Stakes {
+            signer: Some(request.signer().clone()),
+            most_bytes: request.most_growth_bytes(),
+            left_bytes: exposed.room_bytes(account.owner),
+            dated,
         })
     }
 

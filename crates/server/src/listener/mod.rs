@@ -167,11 +167,15 @@ impl Slot {
         self.undecided_updates.fetch_sub(1, Relaxed);
     }
 
+    pub(crate) fn has_undecided_update(&self) -> bool {
+        self.undecided_updates.load(Relaxed) > 0
+    }
+
     /// Whether it is doing what takes a registrar's key or leave to transfer, and when it was last
     /// used. Anyone can keep a query or a forged update waiting for as long as they like.
     fn rank(&self) -> (bool, Instant) {
         let activity = *self.activity.lock().unwrap_or_else(PoisonError::into_inner);
-        (activity.is_transferring || self.undecided_updates.load(Relaxed) > 0, activity.last_used)
+        (activity.is_transferring || self.has_undecided_update(), activity.last_used)
     }
 }
 

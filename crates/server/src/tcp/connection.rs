@@ -4,6 +4,7 @@
 use std::cell::Cell;
 use std::io;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use bytes::{Buf, BufMut, BytesMut};
 use septet_zone::answer::{TCP_REPLY_BYTES, Transport};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Service;
 use crate::front::Incoming;
@@ -58,7 +59,7 @@ pub async fn serve(
     // The clerk bounds the updates that wait for one.
     let (sender, verdicts) = mpsc::unbounded_channel();
     let (intake, clerk) = Intake::new(service.updates.clone(), Default::default());
-    let clerk = clerk.of_connection(&service.rush, slot.clone());
+    let clerk = clerk.of_connection(&service.rush, slot.clone(), service.loans.clone());
     let divisor = if slot.is_listed() { LISTED_RESERVE_DIVISOR } else { RESERVE_DIVISOR };
     let reserve = Seats::new(service.limits.waiting_query_bytes / divisor);
     let state = Connection::new(service, client, intake, reserve, input);
@@ -80,12 +81,14 @@ async fn converse(
 ) -> io::Result<()> {
     let service = state.service;
     let (mut published, mut phases) = (service.exposed.subscribe(), service.phase.clone());
-    let mut replies = Vec::new();
+    // Setting a timer for each message would cost more than answering it. So one may ring too early.
+    let (mut replies, mut alarm) = (Vec::new(), pin!(sleep(service.patience(Phase::Serving))));
     loop {
         end_turn_if_long().await;
         let phase = *phases.borrow_and_update();
         let now = state.answer(phase);
         let (is_owed, has_output) = (state.is_owed(), state.output.is_pending());
+        state.is_spent |= state.spent_at.take_if(|at| *at <= Instant::now()).is_some();
         let wanted_bytes = state.wanted_bytes(phase);
         if state.output.bytes.len() > MAX_OUTPUT_BYTES {
             return Ok(());
@@ -96,9 +99,17 @@ async fn converse(
         }
         slot.set_activity(state.last_used, is_transferring);
         let (is_backed_up, has_waiting) = (state.is_backed_up, state.room.has_waiting());
+        let until_tick = state.room.until_tick(now);
         let has_room = !state.output.is_full();
         let may_read = wanted_bytes > 0 && has_room && !is_backed_up && !is_transferring;
         state.listening_since = may_read.then(|| state.listening_since.unwrap_or(now));
+        let idle_at = (!is_owed).then(|| state.last_progress + service.patience(phase));
+        let due = idle_at.into_iter().chain(state.spent_at).min();
+        if let Some(due) = due.filter(|due| {
+            *due < alarm.deadline() || (alarm.is_elapsed() && *due > alarm.deadline())
+        }) {
+            alarm.as_mut().reset(due);
+        }
         let mut reader = (&mut reader).take(wanted_bytes);
         tokio::select! {
             biased;
@@ -113,14 +124,16 @@ async fn converse(
                 }
             }
             1.. = verdicts.recv_many(&mut replies, VERDICTS_PER_WRITE) => {
-                replies.drain(..).for_each(|reply| state.put_verdict(&reply));
+                state.put_verdicts(&mut replies);
             }
             Ok(()) = published.changed(), if has_waiting => state.review(),
             Ok(()) = phases.changed() => {}
             () = state.intake.moved(), if is_backed_up => {}
             read = reader.read_buf(&mut state.input), if may_read => state.have_read(read)?,
-            () = sleep(state.room.until_tick(now)), if has_waiting => {}
-            () = sleep_until(state.last_progress + service.patience(phase)), if !is_owed => break,
+            () = async { sleep(until_tick).await }, if has_waiting => {}
+            () = &mut alarm, if due.is_some() => if idle_at.is_some_and(|at| at <= alarm.deadline()) {
+                break;
+            },
         }
     }
     timeout(LINGER, part(reader, writer)).await?
@@ -147,6 +160,9 @@ struct Connection<'a> {
     /// Since when it has been ready to read, and nothing has come.
     listening_since: Option<Duration>,
     has_given_up: bool,
+    /// See [`Intake::spent_at`]. Once that has come, it stays so.
+    spent_at: Option<Instant>,
+    is_spent: bool,
     had_message: bool,
     output: Output,
     reply: Vec<u8>,
@@ -179,6 +195,8 @@ impl<'a> Connection<'a> {
             more_input: true,
             listening_since: None,
             has_given_up: false,
+            spent_at: None,
+            is_spent: false,
             had_message: false,
             output: Output::default(),
             reply: Vec::new(),
@@ -211,7 +229,7 @@ impl<'a> Connection<'a> {
     /// A server that is stopping reads only the rest of a message, or a connection's first.
     fn wanted_bytes(&self, phase: Phase) -> u64 {
         match phase {
-            _ if !self.more_input || self.intake.is_spent() => 0,
+            _ if !self.more_input || self.is_spent => 0,
             Phase::Serving => u64::MAX,
             Phase::Draining if !self.input.is_empty() || !self.had_message => {
                 let length = self.input.first_chunk().map_or(0, |bytes| u16::from_be_bytes(*bytes));
@@ -323,11 +341,13 @@ impl<'a> Connection<'a> {
         }
     }
 
-    fn put_verdict(&mut self, reply: &[u8]) {
-        self.waiting_updates -= 1;
+    fn put_verdicts(&mut self, replies: &mut Vec<Vec<u8>>) {
+        self.waiting_updates -= replies.len();
+        self.spent_at = self.intake.spent_at();
         self.last_progress = Instant::now();
         self.last_used = self.last_progress;
-        self.output.put(reply);
+        self.output.bytes.reserve(replies.iter().map(|reply| 2 + reply.len()).sum());
+        replies.drain(..).for_each(|reply| self.output.put(&reply));
     }
 }
 
@@ -357,7 +377,9 @@ impl Output {
     /// Makes some progress, and loses nothing if it is cancelled.
     async fn write_to(&mut self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
         if !self.bytes.is_empty() {
-            return writer.write_buf(&mut self.bytes).await.map(drop);
+            let written = writer.write(&self.bytes).await?;
+            self.bytes.advance(written);
+            return Ok(());
         }
         writer.flush().await?;
         *self = Output::default();

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 
 pub use self::reactor::Reactor;
 use crate::front::Front;
+use crate::intake::Loans;
 use crate::room::Seats;
 use crate::rush::Rush;
 use crate::settings::Networks;
@@ -30,6 +31,7 @@ pub struct Service {
     pub updates: Arc<dyn Updates>,
     pub seats: Seats,
     pub rush: Rush,
+    pub loans: Loans,
     pub traffic: Arc<reactor::Traffic>,
     pub edge: Option<Arc<dyn Edge>>,
     pub tls: ServerKey,

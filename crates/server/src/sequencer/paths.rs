@@ -1,0 +1,77 @@
+//! The names by which an update may overlap others.
+
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, RandomState};
+
+use domain::base::iana::{Class, Rtype};
+
+/// Deeper names count as their ancestor at this depth below the zone, which only costs time.
+const DEPTH: usize = 4;
+/// The records, and the labels and pointers in their names, of any update that can be saved.
+const MAX_RECORDS: usize = 1024;
+const MAX_STEPS: usize = 32 * 1024;
+const HEADER_BYTES: usize = 12;
+
+/// Hashes of a name's labels from the zone down, and then zeros. So those below it follow it.
+pub type Path = [u32; DEPTH];
+
+/// Those of the prerequisites and changes. A stranger may have made `message`.
+pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<Vec<Path>> {
+    let u16_at = |at: usize| Some(u16::from_be_bytes(*message.get(at..)?.first_chunk()?));
+    let records = usize::from(u16_at(6)?) + usize::from(u16_at(8)?);
+    let is_update = message[2] & 0xf8 == 0x28 && u16_at(4)? == 1;
+    (is_update && records <= MAX_RECORDS).then_some(())?;
+    let (mut labels, mut steps_left) = (Vec::new(), MAX_STEPS);
+    let mut at = read_name(message, HEADER_BYTES, &mut labels, &mut steps_left)? + 4;
+    let zone_labels = labels.len();
+    let (mut paths, mut cuts, mut glue) = (Vec::new(), BTreeSet::new(), Vec::new());
+    for index in 0..records {
+        at = read_name(message, at, &mut labels, &mut steps_left)?;
+        let (rtype, class) = (Rtype::from_int(u16_at(at)?), Class::from_int(u16_at(at + 2)?));
+        at += 10 + usize::from(u16_at(at + 8)?);
+        let below_zone = labels.iter().rev().skip(zone_labels);
+        let mut hashes = below_zone.map(|it| hasher.hash_one(it.to_ascii_lowercase()));
+        let path = std::array::from_fn(|_| hashes.next().map_or(0, |it| (it as u32).max(1)));
+        match (index >= u16_at(6)?.into() && class == Class::IN).then_some(rtype) {
+            Some(Rtype::NS) => drop(cuts.insert(path)),
+            Some(Rtype::A | Rtype::AAAA) => glue.push(path),
+            _ => {}
+        }
+        paths.push(path);
+    }
+    // Unless the update shows where the delegation begins, that may be just below the zone.
+    glue.retain(|path| !(1..=DEPTH).any(|depth| cuts.contains(&cut(*path, depth, 0))));
+    paths.extend(glue.into_iter().map(|path| cut(path, 1, 0)));
+    Some(paths)
+}
+
+/// The first labels of `path`, and then `fill`.
+pub fn cut(path: Path, depth: usize, fill: u32) -> Path {
+    std::array::from_fn(|k| if k < depth { path[k] } else { fill })
+}
+
+/// Reads the name at `at` into `labels`, and gives the offset at which it ends.
+fn read_name<'a>(
+    message: &'a [u8],
+    mut at: usize,
+    labels: &mut Vec<&'a [u8]>,
+    steps_left: &mut usize,
+) -> Option<usize> {
+    labels.clear();
+    let mut end = None;
+    loop {
+        *steps_left = steps_left.checked_sub(1)?;
+        match *message.get(at..)? {
+            [0, ..] => return Some(end.unwrap_or(at + 1)),
+            [high @ 0xc0..=0xff, low, ..] => {
+                end.get_or_insert(at + 2);
+                at = u16::from_be_bytes([high & 0x3f, low]).into();
+            }
+            [length @ 1..=63, ref rest @ ..] => {
+                labels.push(rest.get(..length.into())?);
+                at += 1 + usize::from(length);
+            }
+            _ => return None,
+        }
+    }
+}
