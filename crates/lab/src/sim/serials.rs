@@ -292,6 +292,21 @@ pub fn beside_lesser_faults(absent: u64, bug: Option<Bug>) -> Outcome {
     super::play(absent, Plot::Story(|world| Box::pin(tell(world))), bug, None)
 }
 
+/// All disks fill up while the serial is in doubt. All sites are present, so denials first wait for it.
+pub fn on_full_disks(seed: u64) -> Outcome {
+    async fn tell(world: &World) -> Result<(), Violation> {
+        clients::wait_until_all_is_well(world).await?;
+        stop_signing(world, &[1, 2, 3], 0);
+        world.time.sleep(Duration::from_secs(1)).await;
+        let end = world.time.now() + 2 * SETTLING;
+        world.sites().for_each(|site| world.warden(site).machine.condition.lock().full_until = end);
+        world.time.sleep(Duration::from_secs(1)).await;
+        let asked = (0..7).map(|number| expect_soa(world, 7, number, false));
+        futures::future::try_join_all(asked).await.map(drop)
+    }
+    super::play(seed, Plot::Story(|world| Box::pin(tell(world))), None, None)
+}
+
 /// Waits until the zone has had a serial for each site.
 pub(super) async fn come_of_age(world: &World) -> Result<(), Violation> {
     for _ in world.sites() {

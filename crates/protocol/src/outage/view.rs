@@ -2,7 +2,7 @@
 
 use super::Superseded;
 use crate::Timing;
-use septet_server::{Outage, Served, View};
+use septet_server::{Denials, Outage, Served, View};
 use std::sync::Arc;
 
 /// What may be served without a lease.
@@ -51,6 +51,13 @@ impl Conclusion {
         let mut view = View { cut_off: true, wait_limit: timing.query_wait, ..View::default() };
         self.complete(&mut view, newest, expiry_time_s);
         view
+    }
+
+    /// For a process that has been giving denials. It goes on doing so, if need be without an SOA.
+    pub fn keep_giving_denials(view: &mut View) {
+        if let Some(Outage { denials: Denials::Wait { then_refuse }, .. }) = &mut view.outage {
+            *then_refuse = false;
+        }
     }
 
     /// Logs what has changed since `old`. True if queries may see a difference.

@@ -16,7 +16,7 @@ use commonware_macros::select;
 use commonware_runtime::Handle;
 use septet_follower::{runtime::Runtime, store};
 use septet_ledger::{CannotVote, ProblemKind};
-use septet_protocol::served;
+use septet_protocol::{outage::Conclusion, served};
 use std::sync::Arc;
 
 impl Replica {
@@ -94,7 +94,11 @@ impl Replica {
         let newest =
             self.chain.stored.get().and_then(|version| served(&self.node.cluster, &version));
         let (conclusion, _) = self.outage.take_conclusion();
-        let view = conclusion.unleased_view(newest, self.dates.expiry_time_s(), &self.node.timing);
+        let mut view =
+            conclusion.unleased_view(newest, self.dates.expiry_time_s(), &self.node.timing);
+        if self.findings.released().get() > 0 {
+            Conclusion::keep_giving_denials(&mut view);
+        }
         self.exposed().publish(self.node.hooks.publish(view));
     }
 

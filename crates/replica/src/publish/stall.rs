@@ -4,7 +4,7 @@
 //! would then wait its full time for a marked answer. A cluster that is only slow is not stalled,
 //! since most of its queries still get their version in time.
 
-use septet_protocol::Timing;
+use septet_protocol::{Timing, outage::Conclusion};
 use septet_server::{Denials, Outage, View};
 use std::time::Duration;
 
@@ -66,8 +66,8 @@ impl Stall {
     pub fn keep_giving_denials(&mut self, view: &mut View) {
         let has_lease = view.exposed.is_some() && view.lease_until >= self.looked_at;
         self.has_vouched |= has_lease && !view.cut_off && view.outage.is_none();
-        if let Some(Outage { denials: Denials::Wait { then_refuse }, .. }) = &mut view.outage {
-            *then_refuse &= !self.has_vouched;
+        if self.has_vouched {
+            Conclusion::keep_giving_denials(view);
         }
     }
 
