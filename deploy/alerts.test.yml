@@ -252,7 +252,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: "a", site: "3" }
             exp_annotations:
-              summary: "a is farther from site 3 than the genesis says: check the link."
+              summary: "a is farther from site 3 than the table of delays says: check the link."
 
   - name: two survivors give marked answers, and then withdraw
     interval: 1m

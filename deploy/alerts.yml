@@ -124,7 +124,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is farther from site {{ $labels.site }} than the genesis says: check the link."
+          summary: "{{ $labels.instance }} is farther from site {{ $labels.site }} than the table of delays says: check the link."
       # By the log, and not by the site's own word. An hour suits a --refresh of up to 20m.
       - alert: SeptetSiteNotRecovered
         expr: >

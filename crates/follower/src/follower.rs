@@ -15,6 +15,7 @@ use crate::{
 };
 use futures::future::join;
 use septet_ledger::{Affairs, Progress, Site, SiteCard, State, Version};
+use septet_protocol::Timing;
 use septet_server::Serials;
 use std::{
     collections::BTreeMap,
@@ -110,6 +111,7 @@ impl Follower {
             if self.tip.head.with(|head| head.progress.height) < version.height() {
                 self.tip.head.set(Head::of(version.state()));
             }
+            self.node.timing.follow(&Timing::at(&self.node.cluster, version));
             self.history.push(0, version, None);
             self.tip.sealed.set(Some(version.clone()));
         }
@@ -188,6 +190,7 @@ impl Follower {
         tracing::info!(height = version.height(), serial = version.seal().claim.serial, "loaded");
         // It starts on a full disk too, and then fails at its next version.
         store.note_seal(&version).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        self.node.timing.follow(&Timing::at(&self.node.cluster, &version));
         self.history.push_version(&version);
         self.tip.sealed.set(Some(version.clone()));
         self.stored.set(Some(version.clone()));

@@ -17,6 +17,7 @@
 //! It calls the program that runs it through three traits: [`sync::Role`], [`sync::Control`] and [`Hooks`].
 
 mod chain;
+mod current_timing;
 mod follower;
 mod hooks;
 pub mod meter;
@@ -29,6 +30,7 @@ pub mod store;
 pub mod sync;
 
 pub use chain::{Chain, Head, Milestone, SyncProgress, Tip};
+pub use current_timing::CurrentTiming;
 pub use follower::{Folders, Follower};
 pub use hooks::{Honest, Hooks};
 pub use node::Node;

@@ -1,6 +1,7 @@
 //! What stays the same for as long as one process runs.
 
 use crate::{
+    current_timing::CurrentTiming,
     hooks::{Honest, Hooks},
     meter::Meter,
     problems::Problems,
@@ -8,7 +9,7 @@ use crate::{
 };
 use anyhow::Context as _;
 use commonware_utils::sync::Mutex;
-use septet_ledger::{Cluster, Roster, Site, SiteCard};
+use septet_ledger::{Cluster, Roster, Settings, Site, SiteCard};
 use septet_protocol::{Identity, Timing, timing::as_ms};
 use std::sync::Arc;
 
@@ -25,7 +26,7 @@ pub struct Node {
     /// All zero for a process that has no keys. No roster names that.
     pub identity: Identity,
     /// The cluster's timeouts.
-    pub timing: Timing,
+    pub timing: CurrentTiming,
     /// Rule: no timer and no duration is on this clock.
     pub date: Date,
     /// The clock of its leases and timers.
@@ -53,7 +54,7 @@ impl Node {
             card: card.clone().into(),
             incarnation: 0,
             identity: Identity::default(),
-            timing: Timing::new(&cluster.genesis.settings),
+            timing: CurrentTiming::new(Timing::new(&cluster.genesis.settings)),
             date,
             meter: Meter::new(uptime.clone()),
             uptime,
@@ -61,6 +62,11 @@ impl Node {
             problems: Problems::default(),
             cluster,
         })
+    }
+
+    /// Those of the genesis, with the table of delays that it now goes by.
+    pub fn settings(&self) -> Settings {
+        Settings { delays: self.timing.delays, ..self.cluster.genesis.settings }
     }
 
     /// The wall clock, since 1970.

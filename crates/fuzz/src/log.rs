@@ -167,6 +167,7 @@ fn actions() -> Vec<Action> {
         Action::Suspend { registrar: "r1".into() },
         Action::Reinstate { registrar: "r1".into() },
         Action::ChangeKey(registrar("r1")),
+        Action::SetDelays(septet_ledger::Delays::from_fn(7, |a, b| 9 * u16::from(a * b)).into()),
         Action::Disown { name: "d2.quill.".into() },
         Action::IfUnchanged {
             prior: septet_ledger::operators::Prior::Owner(None),

@@ -3,7 +3,7 @@
 //! This is the public half of DESIGN.md's resharing (section 4), a function of the log alone.
 //! Key generation is the first resharing. Every later one is opened by a ticket.
 
-use crate::{Charter, Cluster, Member, Notice, Roster, Schedule, Site, Statement};
+use crate::{Charter, Cluster, Member, Notice, OrderedDelays, Roster, Schedule, Site, Statement};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_threshold::{Dealing, OneTimeKey, Resharing, Sharing};
 use septet_zone::ZoneKey;
@@ -32,6 +32,8 @@ pub struct Affairs {
     pub charter: Option<Arc<Charter>>,
     /// Who may lead.
     pub schedule: Arc<Schedule>,
+    /// The table of delays, once the operators have ordered one.
+    pub delays: Option<Arc<OrderedDelays>>,
 }
 
 /// A key period, with all that a member needs to recover its share, however long it was down.
@@ -75,6 +77,7 @@ impl Affairs {
             open: None,
             charter: key.map(|key| Arc::new(Charter { key, witnesses: BTreeMap::new() })),
             schedule: Arc::new(Schedule::at_genesis(cluster)),
+            delays: None,
         }
     }
 
@@ -88,6 +91,7 @@ impl Affairs {
             && same(&self.period, &other.period)
             && same(&self.open, &other.open)
             && same(&self.charter, &other.charter)
+            && same(&self.delays, &other.delays)
     }
 
     /// Whether both have the same voters, and so belong to one epoch.

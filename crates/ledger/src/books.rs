@@ -22,6 +22,7 @@ const PERIOD: Key = key(0x20);
 const OPEN: Key = key(0x30);
 const CHARTER: Key = key(0x40);
 const SCHEDULE: Key = key(0x48);
+pub(crate) const DELAYS: Key = key(0x4a);
 /// An entry for each site key that has been in force, and whose replacement has been ordered.
 const OUTGOING_MACHINES: Key = key(0x4c);
 pub(crate) const REGISTRARS: Key = key(0x50);
@@ -206,6 +207,7 @@ impl Affairs {
             roster: roster.expect("sealed books have a roster"),
             period: part(books, &PERIOD, known.map(|(a, c)| (a.period.as_ref(), c))),
             open: part(books, &OPEN, known.map(|(a, c)| (a.open.as_ref(), c))),
+            delays: part(books, &DELAYS, known.map(|(a, c)| (a.delays.as_ref(), c))),
             charter: part(books, &CHARTER, known.map(|(a, c)| (a.charter.as_ref(), c))),
         }
     }
@@ -224,6 +226,7 @@ impl Affairs {
             part(SCHEDULE, Some(&self.schedule), written.map(|old| &old.schedule)),
             part(PERIOD, self.period.as_ref(), written.and_then(|old| old.period.as_ref())),
             part(OPEN, self.open.as_ref(), written.and_then(|old| old.open.as_ref())),
+            part(DELAYS, self.delays.as_ref(), written.and_then(|old| old.delays.as_ref())),
             part(CHARTER, self.charter.as_ref(), written.and_then(|old| old.charter.as_ref())),
         ];
         parts.into_iter().flatten().collect()

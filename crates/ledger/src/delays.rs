@@ -1,7 +1,7 @@
 //! How far apart the sites are: the round trip that the operators expect between each two.
 
 use crate::{InvalidGenesis, Site};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr, time::Duration};
 
@@ -9,7 +9,7 @@ const MAX_SITES: usize = 10;
 const MAX_ROUND_TRIP_MS: u16 = 4_000;
 
 /// A symmetric table of round trips, for sites that are numbered from 1.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
 #[serde(try_from = "Written", into = "Written")]
 pub struct Delays {
     /// A uniform table has none, and suits a cluster of any size.
@@ -88,7 +88,8 @@ impl Delays {
         self.sites
     }
 
-    pub(crate) fn check(&self, sites: usize) -> Result<(), InvalidGenesis> {
+    /// Whether it suits a cluster of so many `sites`.
+    pub fn check(&self, sites: usize) -> Result<(), InvalidGenesis> {
         if let Some(rows) = self.sites.filter(|rows| usize::from(*rows) != sites) {
             let problem = format!("the delays are for {rows} sites, and the cluster has {sites}");
             return Err(InvalidGenesis(problem));
@@ -102,6 +103,17 @@ impl Delays {
 
 fn half(round_trip_ms: u16) -> Duration {
     Duration::from_millis(round_trip_ms.into()) / 2
+}
+
+/// Anyone can send an order, so only what a file could say is decoded.
+impl BorshDeserialize for Delays {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (sites, round_trips_ms) = BorshDeserialize::deserialize_reader(reader)?;
+        let delays = Self { sites, round_trips_ms };
+        let is_plain = sites.is_none_or(|sites| usize::from(sites) <= MAX_SITES)
+            && Self::try_from(Written::from(delays)).is_ok_and(|it| it == delays);
+        is_plain.then_some(delays).ok_or(io::ErrorKind::InvalidData.into())
+    }
 }
 
 impl Default for Delays {
@@ -142,8 +154,13 @@ impl FromStr for Delays {
                     format!("the row has {} cells, and the heading {}", cells.len(), heading.len())
                 }
                 _ => {
-                    match cells[1..].iter().map(|cell| round_trip_ms(cell).ok_or(cell)).collect() {
-                        Ok(row) => return Ok(row),
+                    match cells[1..]
+                        .iter()
+                        .map(|cell| round_trip_ms(cell).ok_or(cell))
+                        .collect::<Result<Vec<_>, _>>()
+                    {
+                        Ok(row) if row.iter().all(|ms| *ms <= MAX_ROUND_TRIP_MS) => return Ok(row),
+                        Ok(_) => format!("a round trip must be at most {MAX_ROUND_TRIP_MS} ms"),
                         Err(cell) => {
                             format!("`{cell}` is not a number of milliseconds, like 1200 or 9.5")
                         }
@@ -152,7 +169,13 @@ impl FromStr for Delays {
             };
             Err(invalid(line, &problem))
         };
-        Self::table(&rows.map(row).collect::<Result<Vec<_>, _>>()?)
+        let rows = rows.map(row).collect::<Result<Vec<_>, _>>()?;
+        match names.next() {
+            Some(name) => {
+                Err(invalid(line, &format!("the heading names `{name}`, which has no row")))
+            }
+            None => Self::table(&rows),
+        }
     }
 }
 
@@ -165,7 +188,10 @@ fn filled_rows(text: &str, separator: u8) -> Vec<(u64, Vec<String>)> {
         let mut cells =
             Vec::from_iter(row.iter().map(|it| it.trim_matches(['"', '\'']).to_owned()));
         while cells.pop_if(|cell| cell.is_empty()).is_some() {}
-        (row.position().map_or(1, csv::Position::line), cells)
+        // A row's position lies before the empty lines above it, and before the second half of a CRLF.
+        let (line, byte) = row.position().map_or((1, 0), |it| (it.line(), it.byte() as usize));
+        let skipped = text.bytes().skip(byte).take_while(|it| b"\r\n".contains(it));
+        (line + skipped.filter(|it| *it == b'\n').count() as u64, cells)
     });
     rows.filter(|(_, cells)| !cells.is_empty()).collect()
 }
@@ -231,10 +257,30 @@ mod tests {
         ] {
             assert_eq!(text.parse::<Delays>().unwrap(), expected, "{text}");
         }
-        for (text, cause) in [("site|a|b", "commas"), (";a;b\na;0;1,200\nb;9;0", "line 2: `1,200`")]
-        {
+        for (text, cause) in [
+            ("site|a|b", "commas"),
+            (",a,b\r\n\r\na,0,4001\r\nb,9,0", "line 3: a round trip"),
+            (",a,b\na,0,1", "line 1: the heading names `b`"),
+            (";a;b\na;0;1,200\nb;9;0", "line 2: `1,200`"),
+        ] {
             assert!(text.parse::<Delays>().unwrap_err().0.contains(cause), "{text}");
         }
+    }
+
+    #[test]
+    fn only_a_table_that_a_file_could_hold_is_decoded() {
+        let plain = Delays::from_fn(4, |_, _| 10);
+        let mut lopsided = plain;
+        lopsided.round_trips_ms[0][1] = 9;
+        let with_sites = |sites| {
+            let mut changed = Delays::from_fn(4, |_, _| 10);
+            changed.sites = sites;
+            changed
+        };
+        let decodes =
+            |it: &Delays| borsh::from_slice::<Delays>(&borsh::to_vec(it).unwrap()).is_ok();
+        assert!([plain, Delays::default()].iter().all(decodes) && !decodes(&lopsided));
+        assert!(![None, Some(0), Some(3), Some(200)].map(with_sites).iter().any(decodes));
     }
 
     #[test]

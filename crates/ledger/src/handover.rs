@@ -94,6 +94,8 @@ pub enum Report {
     /// The encoding of a [`crate::RosterProof`] in which a site has moved to another machine, or is to.
     /// From a mirror: the latest that it has seen.
     Moved(#[serde(with = "hex")] Vec<u8>),
+    /// The encoding of a [`crate::DelaysProof`]. The table sets the [`retirement_limit`].
+    Delays(#[serde(with = "hex")] Vec<u8>),
     /// It has stored a sealed version of the whole zone, or as a scout has seen such a seal.
     Sealed,
     /// It has a version from which it can answer queries.

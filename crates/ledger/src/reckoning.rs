@@ -132,6 +132,11 @@ impl Reckoning {
         (self.lead_ms.max(0) as u64).max(again_ms.min(self.latest_ms() - self.last_ms))
     }
 
+    /// Whether a jump is in question, so that every site's uptime may be needed.
+    pub(crate) fn is_inquiring(&self) -> bool {
+        self.inquiry.is_some()
+    }
+
     /// Whether a jump that is still in question holds up the updates of a block of `log_ms`.
     pub(crate) fn awaits_uptimes(&self, log_ms: u64) -> bool {
         self.presumed_ms() > self.date_ms.max(log_ms + MAX_JITTER_MS)

@@ -6,19 +6,24 @@
 //! The sites take turns in a fixed order, and a benched site's turn goes to a substitute from the
 //! far side of that order. The other turns never move. So replicas that do not yet agree on who is
 //! benched still agree on most leaders, and can finalize the block that tells them.
+//!
+//! While nobody is benched, a remote site may [rest](Seating::resting) in most laps.
 
-use crate::Site;
+use crate::{Site, seating::Seating};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A change takes effect at least so many laps after the block that decided it.
 const NOTICE_LAPS: u64 = 2;
+/// A resting site leads in one of so many laps, since only its own blocks carry its uptime and its accusations.
+const RESTING_LAPS: usize = 8;
 
 /// The leaders of an epoch. A lap is one view for each site.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Rotation {
     /// Whose turn each view of a lap is.
     order: Vec<Site>,
-    /// Who leads those views, before `changes_at` and from that view on.
+    /// Who leads those views, before `changes_at` and from that view on. Each repeats, and is
+    /// several laps long if a site rests.
     laps: [Vec<Site>; 2],
     changes_at: u64,
 }
@@ -30,6 +35,25 @@ impl Rotation {
         Self { order, laps: [lap.clone(), lap], changes_at: 0 }
     }
 
+    /// The same for one lap, and from then on as `seating` has it, unless that would break the Rule.
+    pub fn seated(self, seating: Option<&Seating>, benched: &[Site]) -> Self {
+        let Some(seating) = seating else { return self };
+        let mut order = seating.order();
+        let changes_at = order.len() as u64 + 1;
+        let mut shifted = (1..changes_at).map(|_| {
+            order.rotate_left(1);
+            let laps = [self.laps[0].clone(), cycle(&order, benched, seating.resting())];
+            Self { order: order.clone(), laps, changes_at }
+        });
+        shifted.find(Self::keeps_the_rule).unwrap_or(self)
+    }
+
+    fn keeps_the_rule(&self) -> bool {
+        let (at, faults) = (self.changes_at, (self.order.len() as u64 - 1) / 3);
+        let differ = |a, b| self.leader(a) != self.leader(b);
+        (at - faults..at).all(|before| (at..=before + faults).all(|after| differ(before, after)))
+    }
+
     /// Views are counted from 1.
     pub fn leader(&self, view: u64) -> Site {
         let lap = &self.laps[usize::from(view >= self.changes_at)];
@@ -38,20 +62,16 @@ impl Rotation {
 
     /// Arranges, after the block of `view`, for just the `benched` to lose their turns. It does
     /// nothing while an earlier change is still to come.
-    pub fn bench(&mut self, benched: &[Site], view: u64) {
-        let (sites, faults) = (self.order.len() as u64, (self.order.len() as u64 - 1) / 3);
-        let laps = [self.laps[1].clone(), lap(&self.order, benched)];
+    pub fn bench(&mut self, benched: &[Site], resting: Option<Site>, view: u64) {
+        let sites = self.order.len() as u64;
+        let laps = [self.laps[1].clone(), cycle(&self.order, benched, resting)];
         let earliest = view.min(u64::MAX / 2) + NOTICE_LAPS * sites;
         if view < self.changes_at || laps[0] == laps[1] {
             return;
         }
-        let keeps_the_rule = |next: &Self| {
-            let (at, differ) = (next.changes_at, |a, b| next.leader(a) != next.leader(b));
-            (at - faults..at)
-                .all(|before| (at..=before + faults).all(|after| differ(before, after)))
-        };
         let changing_at = |changes_at| Self { changes_at, laps: laps.clone(), ..self.clone() };
-        if let Some(next) = (earliest..earliest + sites).map(changing_at).find(keeps_the_rule) {
+        if let Some(next) = (earliest..earliest + sites).map(changing_at).find(Self::keeps_the_rule)
+        {
             *self = next;
         }
     }
@@ -76,9 +96,17 @@ impl Rotation {
     }
 }
 
+/// The laps that repeat. A substitute is far from its own turn, so laps with and without it can be mixed.
+fn cycle(order: &[Site], benched: &[Site], resting: Option<Site>) -> Vec<Site> {
+    match resting.filter(|_| benched.is_empty()) {
+        Some(site) => [order, &lap(order, &[site]).repeat(RESTING_LAPS - 1)].concat(),
+        None => lap(order, benched),
+    }
+}
+
 /// A substitute is one of the f sites whose own turn is more than f views away in both directions.
 /// Each of the other benched sites rules out one of them at most, so one is left.
-fn lap(order: &[Site], benched: &[Site]) -> Vec<Site> {
+pub(crate) fn lap(order: &[Site], benched: &[Site]) -> Vec<Site> {
     let (sites, faults) = (order.len(), (order.len() - 1) / 3);
     let mut lap = order.to_vec();
     for turn in (0..sites).filter(|turn| benched.contains(&order[*turn])) {
@@ -112,7 +140,7 @@ mod tests {
             {
                 let before = Rotation::new((1..=sites).collect(), old);
                 let mut after = before.clone();
-                after.bench(&new, 3);
+                after.bench(&new, None, 3);
                 let leaders = Vec::from_iter((1..6 * lap).map(|view| after.leader(view)));
                 let is_varied = |row: &[Site]| BTreeSet::from_iter(row).len() == window;
                 assert!(leaders.windows(window).all(is_varied), "{old:?} {new:?} {leaders:?}");
@@ -121,6 +149,29 @@ mod tests {
                     (4 * lap..5 * lap).all(|v| !new.contains(&after.leader(v))),
                     "{old:?} {new:?}"
                 );
+            }
+        }
+    }
+
+    #[test]
+    fn the_rule_holds_as_sites_are_seated_and_as_a_rest_ends_and_begins() {
+        for (sites, remote) in [4, 7, 10].into_iter().flat_map(|n| [1, n / 2, n].map(|it| (n, it)))
+        {
+            let ms = |a, b| u16::from(a * b) + if [a, b].contains(&remote) { 300 } else { 0 };
+            let seating = Seating::of(&crate::Delays::from_fn(sites, ms), crate::Level::V7);
+            let first = Rotation::new((1..=sites).collect(), &[]).seated(seating.as_ref(), &[]);
+            assert!(first.changes_at > 0);
+            for (benched, view) in benches(sites).iter().zip((11..100).cycle()) {
+                let mut rotation = first.clone();
+                for (benched, view) in [(&[][..], 0), (benched, view), (&[], 2 * view + 40)] {
+                    rotation.bench(benched, seating.as_ref().unwrap().resting(), view);
+                    let leaders = Vec::from_iter((1..300).map(|view| rotation.leader(view)));
+                    let is_varied = |row: &[Site]| !row[1..].contains(&row[0]);
+                    assert!(
+                        leaders.windows(usize::from(sites / 3) + 1).all(is_varied),
+                        "{leaders:?}"
+                    );
+                }
             }
         }
     }

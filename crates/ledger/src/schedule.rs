@@ -4,7 +4,7 @@
 //! f + 1 accuse, and so at least one honest site, is benched: it loses its turns but not its vote.
 //! That keeps the usual wait short under a lasting attack. The worst wait does not depend on it.
 
-use crate::{Block, Clock, Cluster, Roster, Site, rotation::Rotation};
+use crate::{Block, Clock, Cluster, Roster, Site, rotation::Rotation, seating::Seating};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
@@ -39,7 +39,9 @@ struct Term {
 impl Schedule {
     pub(crate) fn at_genesis(cluster: &Cluster) -> Self {
         let (accusations, out, terms) = Default::default();
-        let rotation = Rotation::new(cluster.group.sites().collect(), &[]);
+        let seating = Seating::of(&cluster.genesis.settings.delays, cluster.genesis.first_level());
+        let rotation =
+            Rotation::new(cluster.group.sites().collect(), &[]).seated(seating.as_ref(), &[]);
         Self { accusations, out, terms, rotation }
     }
 
@@ -54,16 +56,28 @@ impl Schedule {
     }
 
     /// Orders the turns of the epoch that follows `block`.
-    pub(crate) fn begin_epoch(&mut self, block: &Block, [old, new]: [&Roster; 2]) {
+    pub(crate) fn begin_epoch(
+        &mut self,
+        block: &Block,
+        [old, new]: [&Roster; 2],
+        seating: Option<&Seating>,
+    ) {
         let pairs = old.sites.iter().zip(&new.sites);
         let replaced = pairs.filter(|(old, new)| old.member.identity != new.member.identity);
         let newcomers = Vec::from_iter(replaced.map(|(_, new)| new.id));
+        let out = Vec::from_iter(self.out());
         self.rotation =
-            self.rotation.next_epoch(block.view, &Vec::from_iter(self.out()), &newcomers);
+            self.rotation.next_epoch(block.view, &out, &newcomers).seated(seating, &out);
     }
 
     /// The schedule after `block`, if it differs.
-    pub(crate) fn after(&self, cluster: &Cluster, block: &Block, clock: &Clock) -> Option<Self> {
+    pub(crate) fn after(
+        &self,
+        cluster: &Cluster,
+        block: &Block,
+        clock: &Clock,
+        seating: Option<&Seating>,
+    ) -> Option<Self> {
         let (mut next, steady_ms) = (self.clone(), clock.steady_ms);
         let is_leading =
             |site: &Site| cluster.group.contains(*site) && !self.out.contains_key(site);
@@ -89,7 +103,9 @@ impl Schedule {
         // Only a leader can show its uptime, and those who are out may be the honest ones that can
         // refute a step of the clocks. So they lead while updates wait for that.
         let all_lead = clock.reckoning.awaits_uptimes(block.time_ms);
-        next.rotation.bench(&Vec::from_iter(next.out().filter(|_| !all_lead)), block.view);
+        let resting =
+            seating.and_then(Seating::resting).filter(|_| !clock.reckoning.is_inquiring());
+        next.rotation.bench(&Vec::from_iter(next.out().filter(|_| !all_lead)), resting, block.view);
         (next != *self).then_some(next)
     }
 

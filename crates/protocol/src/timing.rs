@@ -2,7 +2,7 @@
 //! the slack. docs/latency.md has the argument that leads from them to [`Timing::bound`].
 
 use septet_ledger::{
-    Delays, Settings, Site,
+    Cluster, Delays, OrderedDelays, Settings, Site, Version,
     handover::{SERVING_LIMIT, retirement_limit},
 };
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -96,6 +96,12 @@ pub struct Timing {
     /// How long a replaced incarnation keeps its links: until its successor has fetched the
     /// handover and has begun to serve, and then until its warden ends it.
     pub farewell: Duration,
+    /// The height of the version that put the table in force. Zero for that of the genesis.
+    pub table_height: u64,
+    /// The longest lease under the table of the genesis.
+    first_lease: Duration,
+    /// The longest lease under this table or any earlier one.
+    peak_lease: Duration,
 }
 
 impl Timing {
@@ -107,17 +113,19 @@ impl Timing {
         // A hostile holder keeps a version fenced for a lease and a delay. Hostile voters can make
         // sites finalize it three delays apart, and a replica that does not sign must fetch it.
         let query_wait = of(180 + 2 * u64::from(settings.slack_ms), 8);
+        let (renewal, slack) = (of(50, 0), of(settings.slack_ms.into(), 0));
+        let lease = of(0, 2) + renewal + slack;
         Self {
             delays: settings.delays,
             delay: of(0, 1),
-            slack: of(settings.slack_ms.into(), 0),
+            slack,
             pace: of(25, 0),
             idle: of(200, 0).saturating_sub(of(0, 2)).clamp(of(25, 0), of(100, 0)),
             straggler: of(10, 0),
             exchange: of(200, 8),
             retry: of(50, 3),
             backlog: of(50, 7),
-            renewal: of(50, 0),
+            renewal,
             nsec3_fence_period: of(2_000, 400),
             query_wait,
             connecting: of(50, 2),
@@ -130,7 +138,28 @@ impl Timing {
             redial: of(50, 0),
             linking: of(200, 12),
             farewell: of(50, 3) + SERVING_LIMIT + retirement_limit(settings),
+            table_height: 0,
+            first_lease: lease,
+            peak_lease: lease,
         }
+    }
+
+    /// Those of the same cluster under an `ordered` table, if there is one.
+    pub fn under(self, ordered: Option<&OrderedDelays>) -> Self {
+        let Some(ordered) = ordered else { return self };
+        let slack_ms = self.slack.as_millis() as u16;
+        let peak_round_trip = Duration::from_millis(ordered.peak_round_trip_ms.into());
+        Self {
+            table_height: ordered.height,
+            first_lease: self.first_lease,
+            peak_lease: peak_round_trip + self.renewal + self.slack,
+            ..Self::new(&Settings { delays: ordered.table, slack_ms, ..Settings::default() })
+        }
+    }
+
+    /// Those in force at `version`.
+    pub fn at(cluster: &Cluster, version: &Version) -> Self {
+        Self::new(&cluster.genesis.settings).under(version.state().affairs.delays.as_deref())
     }
 
     /// The least time from one block to the next, since Simplex has no pace of its own. It counts
@@ -160,9 +189,18 @@ impl Timing {
         2 * self.delay + self.renewal + self.slack
     }
 
-    /// No grant lasts longer, however it was stretched. A restarted replica waits for so long.
+    /// How long a pledge lasts whose giver has sealed the version at `height`.
+    ///
+    /// Rule: no holder counts on more than the giver keeps to, whichever tables they know. The giver
+    /// goes by the peak of that version, and the holder by that of no later one.
+    pub fn pledge(&self, height: u64) -> Duration {
+        if height >= self.table_height { self.peak_lease } else { self.first_lease }
+    }
+
+    /// No grant or pledge under this table or an earlier one lasts longer, however it was stretched.
+    /// A restarted replica waits for so long.
     pub fn longest_grant(&self) -> Duration {
-        self.longest_lease() + MAX_STRETCH
+        self.peak_lease + MAX_STRETCH
     }
 
     /// How long site `me` waits for a proposal, beyond the leader's own wait for updates. The leader

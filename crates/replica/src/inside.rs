@@ -108,7 +108,7 @@ impl Inside {
 
     /// Its cluster's timeouts.
     pub fn timing(&self) -> Timing {
-        self.node.timing
+        *self.node.timing
     }
 
     /// As of the last block that it executed.

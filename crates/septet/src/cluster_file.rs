@@ -52,6 +52,7 @@ pub fn run(options: Options) -> Result<()> {
         }
     }
     let roster = wait_for_key(&founded, &mut cluster, *options.timeout)?;
+    cluster.query_wait_ms = query_wait_ms(&cluster, founded.faults()).or(cluster.query_wait_ms);
     files::write_json(&options.out, &cluster)?;
     note(format_args!("wrote {}", options.out.display()));
     let Some(approved) = &options.ds else {
@@ -93,6 +94,15 @@ fn wait_for_key(
         progress.show(&format!("waiting for the zone key: {answer}"), None);
         thread::sleep(POLL_INTERVAL);
     }
+}
+
+/// By the table of delays in force: the longest that f + 1 sites report.
+fn query_wait_ms(cluster: &Cluster, faults: usize) -> Option<u64> {
+    let settings =
+        septet_client::status(cluster).into_iter().flatten().filter_map(|it| it.settings);
+    let mut waits = Vec::from_iter(settings.map(|it| Timing::new(&it).query_wait));
+    waits.sort_unstable();
+    (waits.len() > 2 * faults).then(|| waits[waits.len() - 1 - faults].as_millis() as u64)
 }
 
 /// What the genesis alone tells clients.

@@ -186,7 +186,7 @@ impl Fetcher {
             if !self.is_impatient {
                 return std::future::pending().await;
             }
-            let timing = transfers.node.timing;
+            let timing = &transfers.node.timing;
             let mut asked_at = ctx.current();
             loop {
                 ctx.sleep_until(asked_at + 2 * timing.retry).await;
@@ -351,7 +351,7 @@ impl Job {
     /// One that stalls or drips has lost its work to the others, mostly before any limit ran out.
     fn name_the_slow(&self) {
         let sent = self.work.with(|work| work.sources.clone());
-        let delays = &self.transfers.node.cluster.genesis.settings.delays;
+        let delays = &self.transfers.node.timing.delays;
         let round_trip =
             |site| delays.round_trip(self.transfers.node.site, site).as_millis().max(1) as u64;
         for (&site, &chunks) in &sent {

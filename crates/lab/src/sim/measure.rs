@@ -9,6 +9,7 @@ use super::{
     clients,
     faults::{self, take_over},
     machine::{Crash, USUAL_FLUSH},
+    retimed,
     script::Script,
     workload::{self, Question},
     world::{TICK, World},
@@ -88,6 +89,9 @@ pub struct Trial {
     /// From 5 s before the load the links take this long one way, whatever the cluster's setting
     #[arg(long, value_name = "ONE_WAY", requires = "measure")]
     pub route_ms: Option<u64>,
+    /// The operators then order that delay as the cluster's table
+    #[arg(long, requires = "route_ms")]
+    pub set_delays: bool,
     /// What a connection between sites carries in one delay, in KiB [default: 256]
     #[arg(long, value_name = "KIB", value_parser = clap::value_parser!(u32).range(1..))]
     pub window_kib: Option<u32>,
@@ -162,6 +166,7 @@ impl Default for Trial {
             stall,
             loss,
             route_ms: None,
+            set_delays: false,
             window_kib,
             client_at,
             only_honest_count,
@@ -344,7 +349,14 @@ pub(super) async fn time_load(world: &World, trial: &Trial, plan: &Plan) -> Resu
     let window_bytes = trial.window_kib.map(|kib| kib as usize * 1024);
     each_link(world, |from, to| world.network.link(from, to, |l| l.window_bytes = window_bytes));
     if let Some(delay) = trial.route_ms.map(Duration::from_millis) {
-        each_link(world, |from, to| world.network.link(from, to, |link| link.delay = delay));
+        each_link(world, |from, to| {
+            if from != to {
+                world.network.link(from, to, |link| link.delay = delay);
+            }
+        });
+        if trial.set_delays {
+            retimed::order(world, delay.as_millis() as u64).await?;
+        }
         world.time.sleep(Duration::from_secs(5)).await;
     }
     tracing::info!("the load begins");
@@ -372,7 +384,7 @@ pub(super) async fn time_load(world: &World, trial: &Trial, plan: &Plan) -> Resu
     Ok(())
 }
 
-fn each_link(world: &World, change: impl Fn(Site, Site)) {
+pub(super) fn each_link(world: &World, change: impl Fn(Site, Site)) {
     world.sites().for_each(|from| world.sites().for_each(|to| change(from, to)));
 }
 

@@ -3,13 +3,13 @@
 //! That release knows one more level and speaks one more protocol. It executes as this one does.
 
 use super::{
-    Outcome, Plot, Promise, Trial, Violation, clients, measure, rough, workload, world::World,
+    Outcome, Plot, Promise, Trial, Violation, clients, measure,
+    retimed::{approved, status},
+    rough,
+    world::World,
 };
 use crate::hostile::Plan;
-use septet_ledger::{
-    Cluster, Level, ProblemKind, Site, Status,
-    operators::{Action, Mandate, Proposal},
-};
+use septet_ledger::{Cluster, Level, ProblemKind, Site, operators::Action};
 use std::time::Duration;
 
 const NEXT: Level = Level(Level::NEWEST.0 + 1);
@@ -64,7 +64,7 @@ async fn upgrade(world: &World, raise: Raise, deadline: Duration) -> Result<(), 
     for site in 1..=upgraded {
         upgrade_site(world, site).await?;
     }
-    let order = order(world);
+    let order = approved(world, Action::RaiseLevel { level: NEXT, without: Vec::new() });
     if let Raise::TooEarly = raise {
         let takes = |site: &Site| {
             world.warden(*site).answering().is_some_and(|it| it.replica.order(&order).is_ok())
@@ -94,19 +94,6 @@ async fn upgrade_site(world: &World, site: Site) -> Result<(), Violation> {
     world.warden(site).recover(false);
     let is_done = || status(world, site).max_level == NEXT && world.warden(site).is_settled();
     world.wait_for("the next release", is_done).await
-}
-
-fn order(world: &World) -> Mandate {
-    let action = Action::RaiseLevel { level: NEXT, without: Vec::new() };
-    let (cluster, expires_s) = (world.setup.cluster.id, world.time.date().as_secs() as u32 + 3_600);
-    let proposal = Proposal { action, cluster, expires_s, nonce: [0; 16] };
-    let mut mandate = Mandate { proposal, approvals: Vec::new() };
-    (1..=2).for_each(|operator| mandate.approve(&workload::operator_key(operator)));
-    mandate
-}
-
-fn status(world: &World, site: Site) -> Status {
-    world.warden(site).answering().map(|it| it.replica.status()).unwrap_or_default()
 }
 
 fn expect_no_blame(world: &World) -> Result<(), Violation> {

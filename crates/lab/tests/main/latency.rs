@@ -244,6 +244,40 @@ fn routes_that_have_grown_a_little_let_queries_wait_only_a_little_longer() {
 }
 
 #[test]
+fn sites_hold_leases_again_once_a_table_for_their_longer_routes_is_ordered() {
+    let moved = Trial { route_ms: Some(230), set_delays: true, ..Trial::default() };
+    let recover_every = Some(Duration::from_secs(4));
+    let trial = Trial { updates: 10, seconds: 12, recover_every, ..moved };
+    let sim::Outcome { violation, figures, .. } =
+        sim::measure(1, apart(25), trial, Plan::default());
+    // A handover's nine delays are over 2 s.
+    assert!(violation.is_none_or(|it| it.problem.contains("an update has waited")));
+    assert_eq!((figures.marked, figures.unsaved, figures.lost_views), (0, 0, 0));
+    assert!(figures.handovers > 0 && figures.untouched_query_max_ms == 0, "{figures:?}");
+}
+
+#[test]
+fn under_an_ordered_table_an_update_takes_six_delays() {
+    let moved = Trial { route_ms: Some(230), set_delays: true, ..Trial::default() };
+    let figures = measure(apart(25), "", moved);
+    assert!(figures.saved_max_ms <= 6 * 230 + 40, "{figures:?}");
+}
+
+#[test]
+fn all_promises_hold_while_sites_miss_or_forget_a_new_table_of_delays() {
+    for seed in 0..2 {
+        assert_eq!(sim::retimed::beside_faults(seed).violation, None, "seed {seed}");
+    }
+}
+
+#[test]
+fn on_the_map_the_order_of_leaders_keeps_the_p99_under_720_ms() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let figures = measure(map, "", Trial::default());
+    assert!(figures.saved_p99_ms < 720, "{figures:?}");
+}
+
+#[test]
 fn with_no_fault_an_update_takes_six_delays() {
     let figures = measure(apart(100), "", Trial::default());
     assert!(figures.saved_max_ms <= 6 * 100 + 40, "{figures:?}");

@@ -11,6 +11,7 @@ use crate::{
     operators::{Mandate, Office},
     outcomes,
     reckoning::MAX_JITTER_MS,
+    seating::Seating,
     undelegated,
     update::{UpdateId, Verified},
 };
@@ -258,9 +259,15 @@ impl Ledger {
             self.affairs.take_notice(&self.cluster, notice, block.height, steady_ms);
         }
         self.affairs.tick(&self.cluster, block.height, steady_ms);
+        let seating =
+            Seating::of(&self.affairs.settings(&self.cluster).delays, self.progress.level);
         if self.progress.renewal.whole
-            && let Some(schedule) =
-                self.affairs.schedule.after(&self.cluster, block, &self.progress.clock)
+            && let Some(schedule) = self.affairs.schedule.after(
+                &self.cluster,
+                block,
+                &self.progress.clock,
+                seating.as_ref(),
+            )
         {
             self.affairs.schedule = Arc::new(schedule);
         }
@@ -275,7 +282,7 @@ impl Ledger {
             }
             let Affairs { schedule, roster, .. } = &mut self.affairs;
             let rosters = [&*before.roster, &**roster];
-            Arc::make_mut(schedule).begin_epoch(block, rosters);
+            Arc::make_mut(schedule).begin_epoch(block, rosters, seating.as_ref());
         }
 
         let (key, period) = (before.zone_key(&self.cluster)?, before.period?);

@@ -85,6 +85,10 @@ impl Office<'_> {
                 let account = registrar.as_ref().map(|name| self.account(name)).transpose()?;
                 quota.write(self.books, account.map(|account| account.owner));
             }
+            Action::SetDelays(table) => {
+                Objection::Invalid.unless(table.check(self.cluster.genesis.sites.len()).is_ok())?;
+                self.affairs.set_delays(self.cluster, **table, self.progress.height);
+            }
             Action::Freeze => self.books.put(books::FROZEN, Some(Bytes::from_static(&[1]))),
             Action::Thaw => self.books.put(books::FROZEN, None),
             Action::TakeDateBack { not_before_s, .. } => {

@@ -14,7 +14,7 @@ mod records;
 pub(crate) use apply::{Office, is_key};
 pub use preview::{Preview, Prior};
 
-use crate::{Clock, Cluster, Level, Quota, Registrar, Roster, Site, SiteCard, books};
+use crate::{Clock, Cluster, Delays, Level, Quota, Registrar, Roster, Site, SiteCard, books};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
 use septet_zone::{
@@ -114,6 +114,8 @@ pub enum Action {
         #[borsh(deserialize_with = "preview::read_plain_action")]
         order: Box<Action>,
     },
+    /// Replaces the table of delays, from which the sites derive their timeouts and leases.
+    SetDelays(Box<Delays>),
 }
 
 /// All that an approval covers.
@@ -260,7 +262,7 @@ impl Action {
             | Self::TakeDateBack { .. }
             | Self::SetQuota { .. }
             | Self::RaiseLevel { .. } => Level::V6,
-            Self::Disown { .. } | Self::IfUnchanged { .. } => Level::V7,
+            Self::Disown { .. } | Self::IfUnchanged { .. } | Self::SetDelays(_) => Level::V7,
         }
     }
 

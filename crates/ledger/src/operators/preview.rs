@@ -5,7 +5,7 @@
 //! week may pass before the order is submitted.
 
 use super::{Action, Decision, Mandate, Objection, Office, Proposal, is_key, records::Rrset};
-use crate::{Cluster, Level, Progress, Quota, SiteCard, State, books, undelegated::Entry};
+use crate::{Cluster, Delays, Level, Progress, Quota, SiteCard, State, books, undelegated::Entry};
 use borsh::{BorshDeserialize, BorshSerialize, de::EnumExt, io};
 use domain::base::iana::Rtype;
 use septet_zone::{
@@ -46,6 +46,8 @@ pub enum Prior {
         #[serde(with = "hex")]
         administrator: [u8; 32],
     },
+    /// The table of delays in force.
+    Delays(Box<Delays>),
 }
 
 /// What one site says that an order would do.
@@ -98,7 +100,10 @@ impl Action {
     /// Whether its preview tells nothing that the zone and the roster do not show to anyone.
     pub fn has_public_preview(&self) -> bool {
         self.needs_administrators()
-            || matches!(self, Self::SetRecords { .. } | Self::CancelReplacement { .. })
+            || matches!(
+                self,
+                Self::SetRecords { .. } | Self::CancelReplacement { .. } | Self::SetDelays(_)
+            )
     }
 
     /// Refuses a name, key or record that no state of the zone `origin` would take.
@@ -159,6 +164,9 @@ impl Office<'_> {
             }
             Action::ChangeAdministrator { site, .. } => {
                 Prior::Key(roster.card(*site)?.administrator)
+            }
+            Action::SetDelays(_) => {
+                Prior::Delays(self.affairs.settings(self.cluster).delays.into())
             }
             Action::ReplaceSite(new) => machine(roster.card(new.id)?),
             Action::CancelReplacement { .. } => machine(&roster.pending.as_ref()?.card),

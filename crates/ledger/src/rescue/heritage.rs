@@ -98,8 +98,9 @@ impl Estate {
             sharing: period.sharing.clone(),
             dealings: Vec::new(),
         };
+        let in_force = state.affairs.settings(cluster);
         let settings =
-            Settings { delays: cluster.genesis.delays_for(&sites), ..cluster.genesis.settings };
+            Settings { delays: cluster.genesis.delays_for(&sites, in_force.delays), ..in_force };
         Genesis {
             format: state.progress.level.0,
             settings,
@@ -129,10 +130,10 @@ impl Heritage {
 
 impl Genesis {
     /// The delays of a successor with these `sites`. The table says nothing of a new address.
-    pub fn delays_for(&self, sites: &[SiteCard]) -> Delays {
+    pub fn delays_for(&self, sites: &[SiteCard], in_force: Delays) -> Delays {
         match sites.iter().map(|card| card.host).eq(self.sites.iter().map(|card| card.host)) {
-            true => self.settings.delays,
-            false => Delays::uniform(self.settings.delays.longest()),
+            true => in_force,
+            false => Delays::uniform(in_force.longest()),
         }
     }
 

@@ -1,6 +1,7 @@
 //! The ledger, through its public interface.
 
 mod dates;
+mod delays;
 mod encodings;
 mod execution;
 mod genesis;

@@ -1,8 +1,8 @@
 //! What the lease protocol needs to know of a version.
 
 use crate::Identity;
-use septet_ledger::{Affairs, Progress, State};
-use std::{collections::BTreeMap, time::Duration};
+use septet_ledger::{Affairs, OrderedDelays, Progress, State};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// A replica whose newest seal may be older than this trusts no grant, since it may have missed
 /// handovers that the rest of the cluster has stopped allowing for.
@@ -23,6 +23,8 @@ pub struct Fence {
     pub moving: Option<[Identity; 2]>,
     /// Of each incarnation in force, and the earliest of each that may come into force.
     pub voting_keys: BTreeMap<Identity, [u8; 32]>,
+    /// The table of delays that it has, unless that is the one of the genesis.
+    pub delays: Option<Arc<OrderedDelays>>,
 }
 
 impl Fence {
@@ -39,6 +41,7 @@ impl Fence {
             is_contended: false,
             moving: affairs.moving(),
             voting_keys,
+            delays: affairs.delays.clone(),
         }
     }
 

@@ -104,8 +104,9 @@ struct PeerState {
 }
 
 impl Leases {
-    /// `on_disk` is the version that the replica starts from.
+    /// `timing` is that of the genesis, and `on_disk` the version that the replica starts from.
     pub fn new(me: Peer, run: Run, quorum: usize, timing: Timing, on_disk: Fence) -> Self {
+        let timing = timing.under(on_disk.delays.as_deref());
         Self {
             me,
             run,
@@ -176,7 +177,9 @@ impl Leases {
             return;
         }
         let before = std::mem::replace(&mut self.fence, fence);
-        if before.roster != self.fence.roster {
+        if before.delays != self.fence.delays {
+            self.retime();
+        } else if before.roster != self.fence.roster {
             // Rule: a holder counts a successor's grants only once it has fenced all of the handover.
             self.deferred = Deferred::default();
         } else if self.fence.is_contended {
@@ -192,6 +195,24 @@ impl Leases {
         if self.is_in_force() {
             self.named_at.get_or_insert(self.fence.height);
         }
+    }
+
+    /// Rule: a grant under a new table has that table's version in both its floors. So a later run
+    /// that has forgotten the grant knows the table, and waits as much longer, before it can release
+    /// anything that the grant forbids.
+    fn retime(&mut self) {
+        let before = with_drift(self.timing.longest_grant());
+        self.timing = self.timing.under(self.fence.delays.as_deref());
+        self.deferred = Deferred::default();
+        self.partition.retime(&self.timing);
+        for until in self.forgotten_until.iter_mut().chain(&mut self.own_forgotten_until) {
+            *until += with_drift(self.timing.longest_grant()).saturating_sub(before);
+        }
+    }
+
+    /// That of its newest fence.
+    pub fn timing(&self) -> &Timing {
+        &self.timing
     }
 
     /// It releases nothing above `ceiling`, which its [pledges](crate::outage::Pledges) allow.

@@ -36,6 +36,11 @@ impl PartitionDetector {
         }
     }
 
+    pub fn retime(&mut self, timing: &Timing) {
+        let Self { max_renewals_in_vain, renewals_per_lease, .. } = Self::new(timing);
+        *self = Self { max_renewals_in_vain, renewals_per_lease, ..*self };
+    }
+
     pub fn count_renewal(&mut self) {
         self.renewals_in_vain = self.renewals_in_vain.saturating_add(1);
     }

@@ -18,7 +18,6 @@ use std::{sync::Arc, time::Duration};
 /// One site's use of those rules.
 pub struct DenialRule {
     cluster: Arc<Cluster>,
-    timing: Timing,
     site: Site,
     /// Its SOA for the version at this height.
     own_soa: Option<(u64, Option<SignedSerial>)>,
@@ -33,9 +32,8 @@ pub struct DenialRule {
 impl DenialRule {
     /// For `site`, before any outage.
     pub fn new(cluster: Arc<Cluster>, site: Site) -> Self {
-        let timing = Timing::new(&cluster.genesis.settings);
         let (own_soa, decided_at, were_many_absent, few_absent_since) = Default::default();
-        Self { cluster, timing, site, own_soa, decided_at, were_many_absent, few_absent_since }
+        Self { cluster, site, own_soa, decided_at, were_many_absent, few_absent_since }
     }
 
     /// To be called again and again, for as long as the site serves `version` in an outage.
@@ -43,7 +41,7 @@ impl DenialRule {
     /// With a quorum present, as after a restart of all sites, leases usually return within a second or
     /// two. So denials first wait for those. A site that has been giving denials refuses none meanwhile.
     pub fn decide(&mut self, version: &Version, absent: usize, now: Duration) -> Denials {
-        let Timing { absence, silence, .. } = self.timing;
+        let Timing { absence, silence, .. } = Timing::at(&self.cluster, version);
         if self.decided_at.replace(now).is_some_and(|last| now > last + silence) {
             (self.were_many_absent, self.few_absent_since) = Default::default();
         }

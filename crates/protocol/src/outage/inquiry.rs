@@ -27,6 +27,17 @@ pub enum Word {
 }
 
 impl Word {
+    /// Adds its length to a pledge that ends when it was asked for.
+    pub fn lasting(self, timing: &Timing) -> Self {
+        match self {
+            Self::Pledges(asked_at, doubts) => Self::Pledges(
+                asked_at.saturating_add(timing.pledge(doubts.position.height)),
+                doubts,
+            ),
+            other => other,
+        }
+    }
+
     /// From one question to the next.
     pub fn pause(&self, timing: &Timing) -> Duration {
         match self {
@@ -430,6 +441,8 @@ impl Inquiry {
         now: Duration,
     ) -> Conclusion {
         let position = Position::of(sealed, epoch);
+        // Whatever lets another site show a lower serial was given under this table or an earlier one.
+        self.tally.timing = Timing::at(&self.cluster, sealed);
         own.inspect(|own| self.tally.proven.allow_for(own));
         let serve_stale =
             self.policy.serve_stale && position.height >= self.policy.witnessed_height;

@@ -105,7 +105,7 @@ impl PledgeClient {
         Question { to, epoch, wants_proof: false, nonce, known }
     }
 
-    /// Checks an answer. A pledge lasts `until` a lease after the question was sent. It may also be
+    /// Checks an answer. A pledge counts `until` then, unless it is for good. It may also be
     /// by one of the site's `successors`, whose tickets the asker has seen on the log.
     pub fn hear(
         &mut self,

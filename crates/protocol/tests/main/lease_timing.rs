@@ -1,6 +1,6 @@
 //! What leases cost in time: what a hostile holder adds to an update, and when queries wait.
 
-use septet_ledger::{Delays, Settings, Site, handover::retirement_limit};
+use septet_ledger::{Delays, OrderedDelays, Settings, Site, handover::retirement_limit};
 use septet_protocol::{
     Peer, Timing,
     leases::{Fence, Grant, Heights, Leases, Message},
@@ -262,4 +262,45 @@ fn a_restarted_replica_defers_no_fence_beyond_its_first_grant() {
     assert_eq!(leases.fenced(), Heights { records: 1, nsec3: 0 });
     leases.on_start_confirmed();
     assert_eq!(leases.fenced(), Heights::both(1));
+}
+
+fn ordered(height: u64, one_way_ms: u32, peak_round_trip_ms: u16) -> OrderedDelays {
+    OrderedDelays { table: Delays::uniform(one_way_ms * MS), height, peak_round_trip_ms }
+}
+
+/// Its earlier run may have granted for 2.11 s under a table that was lowered again since.
+#[test]
+fn a_restarted_replica_outwaits_the_grants_of_a_table_that_it_has_forgotten() {
+    let mut leases = Leases::new(peer(1), [1; 16], 5, Timing::new(&Default::default()), fence(0));
+    leases.on_restart(START);
+    leases.on_alone(START);
+    leases.fence(Fence { delays: Some(ordered(8, 25, 2_000).into()), ..fence(9) }, START);
+    let releases = [2_110, 2_600].map(|ms| {
+        leases.settle(START + ms * MS);
+        leases.take_messages().iter().any(|(_, it)| it.released.records == 9)
+    });
+    assert_eq!(releases, [false, true]);
+}
+
+#[test]
+fn a_grant_under_a_new_table_has_that_version_in_both_floors() {
+    let mut grantor = running(1, Timing::new(&Default::default()));
+    let delays = Some(ordered(2, 500, 1_000).into());
+    grantor.fence(Fence { is_contended: true, ..fence(1) }, START);
+    grantor.fence(Fence { is_contended: true, delays, ..fence(2) }, START);
+    grantor.receive(peer(2), Message { ask: Some(0), ..Message::default() }, START);
+    grantor.renew([peer(2).identity], START);
+    let grant = grantor.take_messages().iter().find_map(|(_, it)| it.grant).unwrap();
+    assert_eq!((grant.length_us, grant.floor), (1_110_000, Heights::both(2)));
+}
+
+#[test]
+fn no_holder_counts_a_pledge_for_longer_than_its_giver_whichever_tables_they_know() {
+    let orders = [ordered(2, 10, 50), ordered(4, 500, 1_000), ordered(6, 5, 1_000)];
+    let founded = Timing::new(&Default::default());
+    let at = |height| founded.under(orders.iter().rfind(|it| it.height <= height));
+    for (giver, holder) in (0..8).flat_map(|giver| (0..8).map(move |holder| (giver, holder))) {
+        assert!(at(holder).pledge(giver) <= at(giver).pledge(giver), "{giver} {holder}");
+    }
+    assert_eq!(at(5).pledge(4), at(4).longest_lease());
 }

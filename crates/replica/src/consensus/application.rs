@@ -295,7 +295,9 @@ impl<E: Runtime> Inner<E> {
     fn view_ended(&self, round: Round, has_block: bool) {
         let leader = self.leaders.of(round.view().get()).site;
         tracing::debug!(%round, leader, has_block, "a turn has ended");
-        self.monitor.lock().turn_ended(turn(round), leader, has_block, now_ms(&self.ctx));
+        let mut monitor = self.monitor.lock();
+        monitor.timing = *self.node.timing;
+        monitor.turn_ended(turn(round), leader, has_block, now_ms(&self.ctx));
     }
 
     async fn certify(self: Arc<Self>, round: Round, digest: Hash) -> bool {

@@ -107,7 +107,7 @@ impl<E: Runtime> Consensus<E> {
         self.ctx.child("probe").spawn(move |ctx| async move {
             slowness::probe_disk(ctx, slack, &health.slowness, &probed).await;
         });
-        let monitor = Arc::new(Mutex::new(LeaderMonitor::new(*timing, *site, cluster.faults())));
+        let monitor = Arc::new(Mutex::new(LeaderMonitor::new(**timing, *site, cluster.faults())));
         let mut engines: BTreeMap<u64, (Handle<()>, Alarm)> = BTreeMap::new();
         let mut ahead: Option<(u64, EpochChannels<E>)> = None;
         let mut cleaned_below = self.stored_epoch().saturating_sub(STALE_JOURNALS);
@@ -224,7 +224,7 @@ impl<E: Runtime> Consensus<E> {
         sections: Sections<E>,
         [votes, certificates, repairs]: EpochChannels<E>,
     ) -> Handle<()> {
-        let (epoch, timing) = (progress.epoch, self.node.timing);
+        let (epoch, timing) = (progress.epoch, &self.node.timing);
         tracing::info!(epoch, height = progress.height, not_leading = ?Vec::from_iter(affairs.schedule.out()), "voting");
         let leaders = Leaders::new(&self.chain.head, epoch, affairs, scheme.participants());
         let timer = Arc::new(ViewTimer::new(

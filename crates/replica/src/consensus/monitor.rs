@@ -30,7 +30,7 @@ const WEIGHT: f64 = 0.25;
 pub type Turn = (u64, u64);
 
 pub struct LeaderMonitor {
-    timing: Timing,
+    pub timing: Timing,
     me: Site,
     faults: usize,
     /// The last turn to end, and when.

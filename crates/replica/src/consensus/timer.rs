@@ -219,7 +219,7 @@ impl ViewTimer {
     /// Returns once the leader of `view` must propose, even if it has nothing. A voter that is not
     /// idle has passed on the block that made it so, and the leader then stops idling too.
     pub fn proposal_time<'a>(&'a self, clock: &impl Clock, view: u64) -> impl Future + Send + 'a {
-        let timing = self.node.timing;
+        let timing = &self.node.timing;
         let (paced, idled) = (clock.sleep(timing.pace), clock.sleep(timing.idle));
         async move {
             paced.await;

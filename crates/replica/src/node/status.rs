@@ -33,7 +33,7 @@ impl Replica {
             _ if view.exposed.is_none() => (Phase::CatchingUp, None),
             _ => (Phase::Serving, None),
         };
-        let settings = &self.node.cluster.genesis.settings;
+        let settings = &self.node.settings();
         let round_trips_ms = self.findings.round_trips_ms();
         let bound_ms =
             |delays| septet_protocol::bound_ms(settings, delays, self.node.cluster.faults());

@@ -15,7 +15,7 @@ use septet_follower::{
 };
 use septet_ledger::{CannotVote, DiskState, Progress, Site, SiteCard, Version};
 use septet_protocol::{
-    Identity,
+    Identity, Timing,
     outage::{
         Answer, Conclusion, Doubts, Encoded, Inquiry, Lineup, MAX_BLOCKS, PledgeClient, Pledges,
         Policy, Position, Question, Tally, Word,
@@ -76,6 +76,8 @@ impl Handover {
 struct Offer {
     /// Its doubts cover every block that it has executed, which is all up to this.
     height: u64,
+    /// By the version on which its doubts build.
+    length: Duration,
     doubts: Encoded,
     keyring: Arc<Keyring>,
 }
@@ -232,8 +234,8 @@ impl OutageState {
     /// Gives the pledge that is ready, if one is.
     fn pledge(&self) -> Option<Offer> {
         let offer = self.offer.lock().clone().filter(|_| self.is_unsure.get())?;
-        let (length, now) = (self.node.timing.longest_lease(), self.node.meter.now());
-        self.pledges.lock().give(offer.height, length, now).then_some(offer)
+        let now = self.node.meter.now();
+        self.pledges.lock().give(offer.height, offer.length, now).then_some(offer)
     }
 }
 
@@ -409,8 +411,8 @@ impl Watcher {
             };
             let successors = hearing.successors.lock().clone().into_iter();
             let successors = Vec::from_iter(successors.filter(|it| it.0 == site).map(|it| it.1));
-            let until = asked_at + self.node.timing.longest_lease();
-            let word = witness.hear(&question, &successors, answer, until);
+            let word =
+                witness.hear(&question, &successors, answer, asked_at).lasting(&self.node.timing);
             let (pause, now) = (word.pause(&self.node.timing), self.node.meter.now());
             let has_answered = !matches!(word, Word::Nothing);
             hearing.inquiry.lock().tally.hear(site, word, now);
@@ -518,8 +520,10 @@ impl Watcher {
             let may_lack_next_epoch =
                 !withheld.is_empty() && head.progress.epoch > executed.progress.epoch;
             let may_pledge = !may_lack_next_epoch && self.may_pledge(&head, lists);
+            let length = Timing::at(&self.node.cluster, &sealed).pledge(sealed.height());
             let offer = own.filter(|_| missing.is_none() && may_pledge).map(|own| Offer {
                 height: executed.progress.height,
+                length,
                 doubts: own.encoded.clone(),
                 keyring: self.keyring.clone(),
             });
@@ -529,7 +533,7 @@ impl Watcher {
             let (doubts, now) = (own.map(|own| &own.doubts), self.node.meter.now());
             if self.node.is_in(&head.affairs.roster) {
                 let pledged = self.outage.pledge().and(doubts.cloned());
-                let until = now + self.node.timing.longest_lease();
+                let until = now + length;
                 let otherwise =
                     if self.outage.is_faulty() { Word::Nothing } else { Word::Abstains };
                 let word = pledged.map_or(otherwise, |doubts| Word::Pledges(until, doubts));

@@ -160,14 +160,18 @@ impl Scrape {
 
     fn distances(&self, page: &mut Page) -> fmt::Result {
         let (status, node) = (&self.own.status, &self.replica.node);
-        let settings = &node.cluster.genesis.settings;
+        let settings = node.settings();
         let seconds = |ms: u64| ConstGauge::new(ms as f64 / 1000.0);
         let row = |site: Site, ms| (vec![("site", site.to_string())], seconds(ms));
         let measured = status.round_trips_ms.iter().map(|(site, ms)| row(*site, (*ms).into()));
         page.family("site_round_trip_seconds", "To a site: the median of 5 s.", measured)?;
         let configured_ms = |to| settings.delays.round_trip(node.site, to).as_millis() as u64;
         let configured = node.peers().map(|site| row(site, configured_ms(site)));
-        page.family("site_configured_round_trip_seconds", "The same, by the genesis.", configured)?;
+        page.family(
+            "site_configured_round_trip_seconds",
+            "The same, by the table of delays.",
+            configured,
+        )?;
         let help = "How far a measured round trip may exceed the configured one.";
         let tolerance = seconds(settings.round_trip_tolerance_ms());
         page.one("round_trip_tolerance_seconds", help, &tolerance)?;

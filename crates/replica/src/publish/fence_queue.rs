@@ -10,7 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 const MAX_TIMED: usize = 256;
 
 pub struct FenceQueue<T> {
-    patience: Duration,
+    pub patience: Duration,
     /// When unexposed versions were executed.
     timed: VecDeque<(u64, Duration)>,
     /// Bounded by the versions that the pipeline has in signing.

@@ -189,24 +189,23 @@ impl Publisher {
         (outbox, mut inbox): Channel<Message>,
         on_disk: Fence,
     ) {
-        let timing = self.node.timing;
+        let timing = Timing::new(&self.node.cluster.genesis.settings);
         let me = Peer { site: self.node.site, identity: self.node.identity };
-        let mut view = View {
-            fenced: on_disk.height,
-            wait_limit: timing.query_wait,
-            connecting: timing.connecting,
-            ..View::default()
-        };
+        let mut view =
+            View { fenced: on_disk.height, wait_limit: timing.query_wait, ..View::default() };
         let mut leases =
             Leases::new(me, random(&mut ctx), self.node.cluster.quorum(), timing, on_disk);
         match self.is_first_run {
             true => leases.on_first_run(),
             false => leases.on_restart((self.uptime)()),
         }
-        let mut unexposed = Unexposed::new(timing);
+        let mut unexposed = Unexposed::new(*leases.timing());
         let (mut renew_at, mut said_hello) = (Duration::ZERO, None);
         loop {
             let (is_surrendering, hello) = self.read_news(&mut ctx, &mut leases, &mut unexposed);
+            self.node.timing.follow(leases.timing());
+            unexposed.queue.patience = leases.timing().backlog;
+            view.connecting = leases.timing().connecting;
             let now = (self.uptime)();
             let is_renewing = now >= renew_at;
             if is_renewing {
@@ -217,7 +216,7 @@ impl Publisher {
                 let faults = self.node.cluster.faults();
                 leases.stretch_by(self.findings.round_trips.lock().growth(
                     self.node.site,
-                    &timing,
+                    &self.node.timing,
                     faults,
                 ));
             }

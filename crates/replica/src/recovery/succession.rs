@@ -10,8 +10,8 @@ use septet_follower::{
     sync::{Source, Transfers, repeat, snapshot},
 };
 use septet_ledger::{
-    Affairs, Candidacy, CannotVote, MAX_INCARNATION_STEP, Member, Notice, ProblemKind, RosterProof,
-    SiteCard, Statement, Tenure, Version,
+    Affairs, Candidacy, CannotVote, DelaysProof, MAX_INCARNATION_STEP, Member, Notice, ProblemKind,
+    RosterProof, SiteCard, Statement, Tenure, Version,
     handover::{Report, Standing, StoredSeal},
 };
 use septet_protocol::wire::{Reply, Request};
@@ -127,6 +127,7 @@ impl Succession {
         let roster = self.watch_roster(&ctx, &standing, &report);
         futures::join!(
             self.report_moves(&report),
+            self.report_delays(&report),
             self.gate.report_watermarks(&ctx, || self.watcher.blocks.get().is_some(), &report),
             founded,
             sourceless,
@@ -263,6 +264,20 @@ impl Succession {
                 report(Report::Moved(septet_protocol::encode(&RosterProof::of(&version)).into()));
                 told = now;
             }
+        }
+    }
+
+    /// Shows the warden each table of delays that is ordered, so that it waits long enough for a
+    /// replica that retires.
+    async fn report_delays(&self, report: &impl Fn(Report)) {
+        let mut told = None;
+        loop {
+            let is_news = |version: &Arc<Version>| version.state().affairs.delays != told;
+            let version = self.chain.stored.wait(|it| it.clone().filter(is_news)).await;
+            if let Some(proof) = DelaysProof::of(&version) {
+                report(Report::Delays(septet_protocol::encode(&proof).into()));
+            }
+            told = version.state().affairs.delays.clone();
         }
     }
 

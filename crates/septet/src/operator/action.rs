@@ -1,7 +1,7 @@
 //! From a command line to an action.
 
 use super::raise_level;
-use crate::{import, process::now_s, registrar};
+use crate::{genesis::read_delays, import, process::now_s, registrar};
 use anyhow::{Context, Result};
 use domain::base::iana::Rtype;
 use septet_ledger::{
@@ -77,6 +77,11 @@ pub enum Wish {
         /// In seconds [default: that of the records which it replaces, or else 3600]
         #[arg(long)]
         ttl: Option<u32>,
+    },
+    /// Replace the table of delays, from which the sites derive their timeouts and leases
+    SetDelays {
+        /// The round trip in milliseconds between each two sites, as in deploy/world.csv
+        file: String,
     },
     /// Refuse all registrars' updates
     Freeze,
@@ -174,6 +179,11 @@ impl Wish {
                 without.dedup();
                 raise_level::check(cluster, sites, Level(level), &without)?;
                 Action::RaiseLevel { level: Level(level), without }
+            }
+            Self::SetDelays { file } => {
+                let table = read_delays(&file).context(file.clone())?;
+                table.check(cluster.genesis.sites.len()).context(file)?;
+                Action::SetDelays(table.into())
             }
             Self::Freeze => Action::Freeze,
             Self::Thaw => Action::Thaw,

@@ -10,7 +10,7 @@ use crate::{
 use anyhow::{Context, Result};
 use domain::base::iana::Rtype;
 use septet_ledger::{
-    Cluster, Quota, SiteCard,
+    Cluster, Delays, Quota, SiteCard,
     operators::{Action, Operator, Prior},
 };
 use septet_zone::{Name, import::typed_record, loadable, rdata_text};
@@ -93,6 +93,14 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
             }
         }
         Action::RaiseLevel { level, without } => raise_level::describe(*level, without),
+        Action::SetDelays(table) => {
+            return format!(
+                "expect {}\n    and whatever is ordered later, allow for a round trip of {} ms \
+                 after each outage and restart",
+                round_trips(table, "\n    "),
+                (2 * table.longest()).as_millis()
+            );
+        }
         Action::Freeze => "freeze all updates".into(),
         Action::Thaw => "thaw updates".into(),
         Action::TakeDateBack { not_before_s, .. } => format!(
@@ -127,15 +135,33 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
             );
             let operator =
                 |o: &Operator| format!("operator {}: key {}", o.name, hex::encode(o.public_key));
-            let delays = (cluster.genesis.delays_for(sites) != cluster.genesis.settings.delays)
-                .then(|| {
-                    "the sites have moved, so each delay in the table becomes its longest".into()
-                });
+            let table = cluster.genesis.settings.delays;
+            let delays = (cluster.genesis.delays_for(sites, table) != table).then(|| {
+                "the sites have moved, so each delay in the table becomes its longest".into()
+            });
             let lines = sites.iter().map(site).chain(operators.iter().map(operator)).chain(delays);
             return lines.fold(first, |all, line| format!("{all}\n    {}", printable(&line)));
         }
     };
     printable(&words)
+}
+
+/// Each pair of sites once, with `before_row` before the pairs of each site.
+fn round_trips(table: &Delays, before_row: &str) -> String {
+    let Some(last) = table.sites() else {
+        return format!(
+            "round trips of {} ms between all sites",
+            table.round_trip(1, 2).as_millis()
+        );
+    };
+    let row = |a| {
+        let pair = |b| format!("{a}-{b}: {}", table.round_trip(a, b).as_millis());
+        format!("{before_row}{}", Vec::from_iter((a + 1..=last).map(pair)).join(", "))
+    };
+    format!(
+        "these round trips between sites, in ms:{}",
+        Vec::from_iter((1..last).map(row)).join(",")
+    )
 }
 
 /// An approver checks the card's digest with whoever runs that site.
@@ -165,6 +191,7 @@ fn condition(prior: &Prior) -> String {
         Prior::Quota(Quota { growth_mib, outcomes }) => {
             format!("the quota is still {growth_mib} MiB and {outcomes} outcomes")
         }
+        Prior::Delays(table) => format!("the sites still expect {}", round_trips(table, " ")),
         Prior::Key(key) => format!("the old key is still {}", hex::encode(key)),
         Prior::Machine { host, administrator, .. } => format!(
             "the machine that goes is still that at {host}, with administrator's key {}",

@@ -1,4 +1,4 @@
-//! The measured round trips between the sites against those of the genesis, and what follows.
+//! The measured round trips between the sites against the table of delays, and what follows.
 //!
 //! A pair's round trip is the lower of what its two ends report. So a hostile site can make only
 //! its own links look slow, as it could by holding its messages back.
@@ -16,9 +16,9 @@ const MAX_NAMED: usize = 6;
 #[allow(missing_docs)]
 pub struct Distances {
     pub links: Vec<Link>,
-    /// The longest that an update takes under attack between handovers, by the genesis.
+    /// The longest that an update takes under attack between handovers, by the table.
     pub bound_ms: u64,
-    /// The same for a genesis that had the measured round trips, where there are any.
+    /// The same for a table that had the measured round trips, where there are any.
     pub measured_bound_ms: u64,
 }
 
@@ -67,8 +67,9 @@ impl Distances {
         let names = Vec::from_iter(slow.iter().take(MAX_NAMED).map(name)).join(", ");
         let more = slow.len().checked_sub(MAX_NAMED + 1).map(|n| format!(" and {} more", n + 1));
         let advice = format!(
-            "Round trips are longer than the genesis says between sites {names}{}, so timeouts may \
-             run out and updates take longer: check those links, and the load of those sites.",
+            "Round trips are longer than the table of delays says between sites {names}{}, so timeouts may \
+             run out and updates take longer: check those links and the load of those sites, or \
+             order set-delays.",
             more.unwrap_or_default()
         );
         (!slow.is_empty()).then_some((Health::Warning, advice))

@@ -10,8 +10,9 @@ use super::{Binary, data_level};
 use crate::{Config, Folder, Handout, SiteKey, token::TokenKey};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
-    Charter, Cluster, Member, Problem, ProblemKind, RosterProof, Site, SiteCard, Tenure,
-    handover::Standing,
+    Charter, Cluster, DelaysProof, Member, OrderedDelays, Problem, ProblemKind, RosterProof, Site,
+    SiteCard, Tenure,
+    handover::{self, Standing},
 };
 use septet_zone::ZoneKey;
 use std::{
@@ -61,6 +62,8 @@ pub(super) struct Releases {
     has_token: bool,
     /// The peer ports of the machines in the rosters that replicas have shown, pending ones included.
     shown_ports: BTreeSet<u16>,
+    /// The latest table of delays that a replica has proven.
+    delays: Option<OrderedDelays>,
 }
 
 impl Releases {
@@ -114,6 +117,7 @@ impl Releases {
             repaired: None,
             has_token: false,
             shown_ports: BTreeSet::new(),
+            delays: None,
         };
         releases.reload(folder, None);
         releases.check_level(&releases.newest().binary)?;
@@ -270,6 +274,18 @@ impl Releases {
             self.read_cards(folder)?;
         }
         Ok(())
+    }
+
+    /// Keeps the table of delays in `proof`, if it is sealed and newer.
+    pub fn learn_delays(&mut self, proof: &[u8]) {
+        let proof = borsh::from_slice::<DelaysProof>(proof).ok();
+        let proven = proof.and_then(|proof| proof.verify(&self.cluster));
+        self.delays = proven.into_iter().chain(self.delays.take()).max_by_key(|it| it.height);
+    }
+
+    pub fn retirement_limit(&self) -> Duration {
+        let founded = self.cluster.genesis.settings;
+        handover::retirement_limit(&founded.under(self.delays.as_ref()))
     }
 
     /// What the roster in `proof` says of an `incarnation` on this machine, if it is sealed.

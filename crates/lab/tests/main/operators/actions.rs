@@ -263,3 +263,26 @@ fn an_operators_key_is_changed_with_administrators_approval() {
     shell.approve(&approve, "../new/o3");
     shell.succeed("operator submit proposal.json");
 }
+
+#[test]
+fn a_new_table_of_delays_reaches_the_status_a_successor_and_the_cluster_file() {
+    let cluster = cluster();
+    let shell = Shell::of(&cluster);
+    let write = |text: &str| fs::write(shell.folder.join("far.csv"), text).unwrap();
+    let table =
+        "\u{feff}site;a;b;c;d\r\na;0;90;90;90\r\nb;90;0;90;90\r\nc;90;90;0;200\r\nd;90;90;200;0";
+    write(&table.replace("0;200", "0;far"));
+    shell.fail("operator propose set-delays far.csv", "far.csv: line 4: `far`");
+    write("site,a,b\na,0,9\nb,9,0");
+    shell.fail("operator propose set-delays far.csv", "far.csv: the delays are for 2 sites");
+    write(table);
+    order(&shell, "set-delays far.csv");
+    shell.succeed("site recover 1 --dir .");
+    wait_until("all sites go by the table", || {
+        let reports = septet_client::status(cluster.description()).into_iter();
+        reports.map(|it| Some(it?.settings?.delays.longest().as_millis())).all(|it| it == Some(100))
+    });
+    shell.succeed("cluster-file --genesis genesis.json --out new.json");
+    let written = septet_client::Cluster::load(shell.folder.join("new.json")).unwrap();
+    assert!(written.query_wait_ms > cluster.description().query_wait_ms);
+}

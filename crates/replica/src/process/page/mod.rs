@@ -27,7 +27,7 @@ async fn sites(State(replica): State<Arc<Replica>>) -> Json<Value> {
     let roster = chain.head.with(|head| head.affairs.roster.clone());
     let http = roster.sites.iter().map(|card| SocketAddr::new(card.host, card.http_port));
     let origin = node.cluster.origin.fmt_with_dot().to_string();
-    let (settings, sites) = (&node.cluster.genesis.settings, || node.cluster.group.sites());
+    let (settings, sites) = (node.settings(), || node.cluster.group.sites());
     let row = |a| Vec::from_iter(sites().map(|b| settings.delays.round_trip(a, b).as_millis()));
     Json(json!({
         "origin": origin,

@@ -161,7 +161,7 @@ function showDistances(reports) {
   // The longest link has two ends, so it takes the word of two sites.
   const measured = reports.map((report) => report?.measuredBound).filter((ms) => ms != null).sort((a, b) => b - a)[1];
   const [configured, isSlow] = [reached(reports.map((report) => report?.bound)), $("#distances .warning") != null];
-  $("#bound").textContent = `${isSlow ? "Some links are slower than the genesis says. " : ""}Under attack an update`
+  $("#bound").textContent = `${isSlow ? "Some links are slower than the table of delays says. " : ""}Under attack an update`
     + ` takes at most ${figure(configured)} ms as configured, and ${figure(measured)} ms as measured.`;
   return isSlow;
 }

@@ -1,0 +1,69 @@
+//! The operators change the table of delays under load.
+
+use super::{
+    Outcome, Plot, Violation, clients,
+    faults::{self, Blow},
+    machine::Crash,
+    rough, workload,
+    world::World,
+};
+use crate::zone::dice;
+use rand::RngExt;
+use septet_ledger::{
+    Delays, Site, Status,
+    operators::{Action, Mandate, Proposal},
+};
+use std::time::Duration;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The table is raised and lowered again, each time while one site is cut off and misses the order,
+/// and another loses power at about that moment.
+pub fn beside_faults(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(tell_faults(world))), None, None)
+}
+
+async fn tell_faults(world: &World) -> Result<(), Violation> {
+    let mut blow = Blow { world, dice: dice(world.seed, b't', 0) };
+    for one_way_ms in [blow.dice.random_range(40..100), 25] {
+        clients::wait_until_all_is_well(world).await?;
+        let [deaf, forgetful] = [1..=3, 4..=7].map(|sites| blow.dice.random_range(sites));
+        blow.partition(&[deaf], world.time.now() + 3 * SECOND);
+        let crash = async {
+            world.time.sleep(blow.dice.random_range(Duration::ZERO..SECOND / 2)).await;
+            faults::crash(world, forgetful, Crash::PowerLoss, world.time.now() + SECOND / 10);
+        };
+        futures::join!(order(world, one_way_ms), crash).0?;
+        world.time.sleep(3 * SECOND).await;
+        wait_for_table(world, one_way_ms).await?;
+    }
+    blow.partition(&[5, 6, 7], world.time.now() + 5 * SECOND);
+    world.time.sleep(5 * SECOND).await;
+    clients::wait_until_all_is_well(world).await
+}
+
+fn table(one_way_ms: u64) -> Delays {
+    Delays::uniform(Duration::from_millis(one_way_ms))
+}
+
+pub(super) async fn order(world: &World, one_way_ms: u64) -> Result<(), Violation> {
+    let mandate = approved(world, Action::SetDelays(table(one_way_ms).into()));
+    rough::order(world, &mandate, world.time.now() + 30 * SECOND).await
+}
+
+async fn wait_for_table(world: &World, one_way_ms: u64) -> Result<(), Violation> {
+    let has_it = |site| status(world, site).settings.map(|it| it.delays) == Some(table(one_way_ms));
+    world.wait_for("the new table", || world.sites().all(has_it)).await
+}
+
+pub(super) fn approved(world: &World, action: Action) -> Mandate {
+    let (cluster, expires_s) = (world.setup.cluster.id, world.time.date().as_secs() as u32 + 3_600);
+    let proposal = Proposal { action, cluster, expires_s, nonce: [0; 16] };
+    let mut mandate = Mandate { proposal, approvals: Vec::new() };
+    (1..=2).for_each(|operator| mandate.approve(&workload::operator_key(operator)));
+    mandate
+}
+
+pub(super) fn status(world: &World, site: Site) -> Status {
+    world.warden(site).answering().map(|it| it.replica.status()).unwrap_or_default()
+}
