@@ -12,6 +12,9 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [overlapping-rounds](overlapping-rounds.md): each delay and flush of an update, and the one that could go.
 - [slow-leaders](slow-leaders.md): who loses its turns, and what each attack costs.
 - [burnt-turns](burnt-turns.md): why two hostile leaders cost more than two timeouts, and dead ones less.
+- [leader-order](leader-order.md): an order of leaders that suits the table of delays, and a remote site that seldom leads.
+- [set-delays](set-delays.md): leases and pledges while sites differ on the table of delays.
+- [slow-links-after-a-pause](slow-links-after-a-pause.md): the lab's proxy, and candidates that dial too often.
 - [view-timer](view-timer.md): four rules for timeouts, and benching that ends no epoch, against none.
 - [unsealed-versions](unsealed-versions.md): taking the seal off an update's path.
 - [unfinalized-views](unfinalized-views.md): views that are never finalized used up every descriptor, and now slow down until the absent site returns.
@@ -369,5 +372,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 372](bug-372-one-old-disk.md): one old disk and two sites that had been down denied a saved update.
 - [Bug 373](bug-373-three-restored-sites.md): three restored sites and two that had been down lost saved updates.
 - [Bugs 420 to 422, and 427](bug-420-replayed-and-unheard-seals.md): old seals passed for a successor's, and sites that knew better went unheard.
+- [Bug 434](bug-434-denials-on-a-full-disk.md): a site with a full disk refused denials for 3 s.
 - [Bug 392](bug-392-backlog.md): work for a block that does not grow with the backlog, and one task for a connection.
 - [Bug 410](bug-410-fast-uptime-withholds-its-vote.md): a site with a fast uptime withheld its vote after a stall.

@@ -39,8 +39,8 @@ What was wrong in the check itself, and was changed after a run had failed for i
 | 5034, 5064 | Beside two hostile sites, answers were marked 5 to 7 s after an outage had ended, where 5 s are allowed. The recorder itself stood still for up to 0.3 and 1 s. | Not diagnosed. It resembles [bug 124](bug-124-late-answers-when-an-outage-ends.md). |
 | 5006 | At 9c93cd50, 18 late answers after failed writes, while the recorder stood still for up to 1.2 s. | Not diagnosed. |
 | 5090 | One answer was 18 ms late, 3 s after an outage had ended. | Not diagnosed. |
-| 5091 | Twelve refusals, 2 to 3 s after four disks had filled, of names that no update under way explains. | Not diagnosed. |
-| 5092 | **The last run failed a check of safety.** Five sites had been paused for 27 s. From 5.1 s after they woke, where 5 s are allowed, five marked denials still had an older SOA, while updates were being saved again. No three agreed, and no name was stale. There were also 88 marks and 11 gaps. The logs show that links were still silent then. | Open, and not diagnosed. Runs 5034 and 5090 also failed just after long pauses. It was not compared with 9c93cd50. |
+| 5091 | Twelve refusals, 2 to 3 s after four disks had filled, of names that no update under way explains. | [Bug 434](bug-434-denials-on-a-full-disk.md). |
+| 5092 | **The last run failed a check of safety.** Five sites had been paused for 27 s. From 5.1 s after they woke, where 5 s are allowed, five marked denials still had an older SOA, while updates were being saved again. No three agreed, and no name was stale. There were also 88 marks and 11 gaps. The logs show that links were still silent then. | [Two causes were found](slow-links-after-a-pause.md). Runs 5034 and 5090 also failed just after long pauses. It was not compared with 9c93cd50. |
 | 5065 | The map was judged by the limits for 25 ms, so only its safety counts. | |
 
 `stampede`, of [the other check](../experiments/promise-check/README.md), needs ten cores, and kept these six 95% busy. It found no wrong answer or verdict.
