@@ -10,6 +10,7 @@ use super::source::{DataFolder, ReadOnlyFile};
 use anyhow::{Context as _, bail};
 use bytes::{Buf, BufMut, Bytes};
 use commonware_runtime::{Blob, BlobVersion, Error, ReadOptions, Storage, WriteOptions};
+use std::io::ErrorKind;
 
 /// The format of all files of records, and of what is in them.
 const FORMAT: BlobVersion = BlobVersion::new(1);
@@ -90,11 +91,20 @@ impl<B: Blob> Writer<B> {
             buffer.put_slice(record);
         }
         let end = self.size + buffer.len() as u64;
-        let written = self.blob.write_at(self.size, buffer, WriteOptions::default()).await;
-        written.with_context(|| format!("cannot write to {}: is the disk full?", self.name))?;
+        match self.blob.write_at(self.size, buffer, WriteOptions::SYNC).await {
+            Err(error @ Error::BlobSyncFailed(..)) if !is_for_lack_of_room(&error) => {
+                return Err(error).context(format!("cannot flush {}", self.name));
+            }
+            written => written
+                .with_context(|| format!("cannot write to {}: is the disk full?", self.name))?,
+        }
         self.size = end;
-        self.blob.sync().await.with_context(|| format!("cannot flush {}", self.name))
+        Ok(())
     }
+}
+
+fn is_for_lack_of_room(error: &Error) -> bool {
+    matches!(error, Error::BlobSyncFailed(.., cause) if cause.kind() == ErrorKind::StorageFull)
 }
 
 enum Contents<B> {

@@ -34,7 +34,7 @@ use crate::{
     secrets::Keyring,
     vote_gate::VoteGate,
     votes::{
-        Alarm, Finalizations, Reminder, Scheme,
+        Alarm, Finalizations, Reminder, Scheme, VoteSender,
         journal::{Sections, VoteJournal},
         journal_of,
     },
@@ -253,8 +253,10 @@ impl<E: Runtime> Consensus<E> {
         let (finalizations, identity) = (self.finalizations.clone(), self.node.identity);
         let certificates =
             (certificates.0, Reminder { inner, finalizations, identity, epoch, view: 0 });
+        let votes = (VoteSender(votes.0, sections.unsent()), votes.1);
+        sections.flush_after_seals(self.chain.clone());
         let config = Config {
-            scheme,
+            scheme: scheme.noting(sections.unsent()),
             elector: leaders,
             blocker: TolerantBlocker::new(self.blocker.clone(), self.node.clone()),
             automaton: voter.clone(),

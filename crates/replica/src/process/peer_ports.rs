@@ -13,6 +13,7 @@
 //! port cannot be limited so, since a hostile replica shares its address with its scout and its
 //! successor. Its connections have a reactor of their own instead, as their server has a thread.
 
+use super::flushing::Flushing;
 use anyhow::Context as _;
 use commonware_runtime as runtime;
 use commonware_runtime::{
@@ -30,6 +31,7 @@ use std::{
     net::{IpAddr, Shutdown, SocketAddr},
     ops::RangeInclusive,
     os::fd::{AsFd, AsRawFd, OwnedFd, RawFd},
+    path::Path,
     sync::{Arc, LazyLock},
     thread::{self, JoinHandle},
     time::{Duration, Instant, SystemTime},
@@ -264,10 +266,11 @@ impl runtime::Stream for Stream {
     }
 }
 
-/// A runtime that listens on `ports`. All but its network is passed through.
+/// A runtime that listens on `ports`, and whose files in `folder` are [`Flushing`]. All else is passed through.
 pub struct OnPeerPorts<E> {
     pub inner: E,
     pub ports: PeerPorts,
+    pub folder: Option<Arc<Path>>,
 }
 
 impl<E: Send + Sync + 'static> runtime::Network for OnPeerPorts<E> {
@@ -307,15 +310,20 @@ impl<E: Resolver> Resolver for OnPeerPorts<E> {
 }
 
 impl<E: Storage> Storage for OnPeerPorts<E> {
-    type Blob = E::Blob;
+    type Blob = Flushing<E::Blob>;
 
     async fn open_versioned(
         &self,
         partition: &str,
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(E::Blob, u64, BlobVersion), Error> {
-        self.inner.open_versioned(partition, name, versions).await
+    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
+        let (blob, size, version) = self.inner.open_versioned(partition, name, versions).await?;
+        Ok((
+            Flushing::new(blob, size, self.folder.as_deref(), partition, name).await,
+            size,
+            version,
+        ))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
@@ -327,8 +335,8 @@ impl<E: Storage> Storage for OnPeerPorts<E> {
     }
 }
 
-septet_follower::pass_through!([E: Supervisor] Supervisor(ports) for OnPeerPorts<E>);
-septet_follower::pass_through!([E: Spawner] Spawner(ports) for OnPeerPorts<E>);
+septet_follower::pass_through!([E: Supervisor] Supervisor(ports, folder) for OnPeerPorts<E>);
+septet_follower::pass_through!([E: Spawner] Spawner(ports, folder) for OnPeerPorts<E>);
 septet_follower::pass_through!([E: Clock] RateClock for OnPeerPorts<E>);
 septet_follower::pass_through!([E: Metrics] Metrics for OnPeerPorts<E>);
 septet_follower::pass_through!([E: CryptoRng] CryptoRng for OnPeerPorts<E>);

@@ -5,6 +5,7 @@ mod alarm;
 mod floor;
 pub mod journal;
 mod scheme;
+mod unsent;
 
 pub use alarm::Alarm;
 pub use floor::{Finalization, Finalizations, Reminder};
@@ -12,3 +13,4 @@ pub use floor::{Finalization, Finalizations, Reminder};
 pub use journal::tests::store_vote_to_finalize;
 pub use journal::{StoredVotes, journal_of};
 pub use scheme::Scheme;
+pub use unsent::{UnsentVote, VoteSender};

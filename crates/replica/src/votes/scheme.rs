@@ -8,6 +8,7 @@
 //! Rule: a vote is bound to the *anchor* of its epoch: the block that began it, or the genesis. A cluster
 //! that is rolled back uses the same epochs and voting keys again, but begins each with another block.
 
+use super::UnsentVote;
 use crate::net::directory::public_key;
 use commonware_consensus::{
     Viewable,
@@ -44,6 +45,7 @@ pub struct Scheme {
     signer: Option<(Participant, Arc<PrivateKey>)>,
     /// The view in which it has [rejoined](crate::vote_gate::fitness::rejoin) without its earlier votes.
     rejoined_view: Option<u64>,
+    unsent: UnsentVote,
 }
 
 impl Scheme {
@@ -55,7 +57,13 @@ impl Scheme {
         keys.sort();
         let (identities, voting_keys): (Vec<_>, _) = keys.into_iter().unzip();
         let identities = Generic::verifier(anchor, Set::from_iter_dedup(identities));
-        Self { identities, voting_keys, signer: None, rejoined_view: None }
+        Self {
+            identities,
+            voting_keys,
+            signer: None,
+            rejoined_view: None,
+            unsent: Default::default(),
+        }
     }
 
     /// Also votes for `site` with `key`. Gives nothing if the roster has no such site.
@@ -74,6 +82,11 @@ impl Scheme {
     /// Casts no vote that could conflict with those that it lost before it rejoined in `view`.
     pub fn rejoined_in(self, view: Option<u64>) -> Self {
         Self { rejoined_view: view, ..self }
+    }
+
+    /// Notes each signature in `unsent`, which the journal of its engine reads.
+    pub fn noting(self, unsent: UnsentVote) -> Self {
+        Self { unsent, ..self }
     }
 
     /// Whether each signature is its participant's vote for `subject`.
@@ -162,6 +175,7 @@ impl certificate::Scheme for Scheme {
             return None;
         }
         let ((signer, key), namespace) = (self.signer.as_ref()?, &self.identities.namespace);
+        self.unsent.note_signature();
         let signature =
             with_clean_stack(|| key.sign(subject.namespace(namespace), &subject.message()));
         Some(Attestation { signer: *signer, signature: signature.into() })

@@ -5,44 +5,42 @@
 //! descriptors. So its files are [`Section`]s in memory, and flushing one appends all of it to the
 //! real file as one record. A crash therefore never shows Simplex half a write.
 //!
-//! **Rule:** a section is on disk when its flush returns. Simplex sends a vote only after that.
+//! **Rule:** a vote is on disk before it is sent, with all that Simplex wrote before it. So is the first
+//! entry of any later view, since marks and witnesses go by the last view on disk.
+//!
+//! Simplex also asks for a flush after each certificate. That is deferred to the next vote's flush.
+//! A certificate commits this replica to nothing, so a crash that loses it is like one just before it came.
 //!
 //! **Rule:** each real file begins with a record of all sections, and the older files go once that
 //! is on disk. Each run begins a new file, so no record follows a torn one, and no vote is sent
 //! again that an earlier run left only in the page cache.
 
+mod files;
 mod section;
 #[cfg(test)]
 pub(super) mod tests;
 
+pub use files::FILE_BYTES;
 pub use section::{Section, Sections};
 
-use super::{Alarm, Scheme};
+use super::{Alarm, Scheme, UnsentVote};
 use crate::Unfit;
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_consensus::simplex::types::Artifact;
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
-use commonware_runtime::{Clock, Storage, buffer::paged::CacheRef};
+use commonware_runtime::{Clock, Spawner, Storage, buffer::paged::CacheRef};
 use commonware_storage::journal::segmented::variable;
 use commonware_utils::{NZU16, NZUsize, sync::Mutex};
+use files::Files;
 use septet_follower::{
     runtime::Runtime,
-    store::{FROM_DISK, Flaw, Reader, Writer, unlink},
+    store::{FROM_DISK, Flaw, Reader},
 };
 use septet_protocol::encode;
-use std::{
-    collections::BTreeMap,
-    num::NonZeroUsize,
-    time::{Duration, SystemTime},
-};
+use std::{collections::BTreeMap, num::NonZeroUsize, time::Duration};
 
-/// A file is replaced when it has grown by this much. A view takes a few kB.
-pub const FILE_BYTES: u64 = 64 << 10;
-/// It is also replaced at this age. A backup that is unpacked over the folder then does not
-/// overwrite the newest votes, and a folder that was deleted is soon noticed.
-const FILE_AGE: Duration = Duration::from_secs(1);
-/// Only many unfinalized views make a file begin with more than this, which is too much to copy so often.
-const MAX_AGING_BYTES: u64 = 1 << 20;
+/// How long [`VoteJournal::flush_soon`] waits for a vote. In a busy cluster one comes sooner.
+const MAX_DEFERRAL: Duration = Duration::from_millis(15);
 
 /// Of Simplex's own buffers. It keeps one for each view, so they are small.
 pub const BUFFER_BYTES: NonZeroUsize = NZUsize!(1 << 10);
@@ -139,34 +137,24 @@ fn damage_to(file: &str) -> anyhow::Error {
 
 /// The journal of one engine.
 pub struct VoteJournal<S: Storage> {
-    storage: S,
-    folder: String,
-    file_bytes: u64,
     contents: Mutex<Contents>,
-    files: tokio::sync::Mutex<Files<S::Blob>>,
+    flushes: Mutex<Flushes>,
+    files: tokio::sync::Mutex<Files<S>>,
+    unsent: UnsentVote,
     /// Is told of each view whose section has reached the disk.
     on_flushed: Box<dyn Fn(u64) + Send + Sync>,
 }
 
-struct Files<B> {
-    numbers: Vec<u64>,
-    open: Option<OpenFile<B>>,
+#[derive(Default)]
+struct Flushes {
+    /// The sections whose flush was deferred, as they were then.
+    deferred: Contents,
+    begun: u64,
+    /// The latest view of which anything is on disk.
+    last_view: Option<u64>,
 }
 
-/// The file that takes records, and when it is replaced.
-struct OpenFile<B> {
-    writer: Writer<B>,
-    limit_bytes: u64,
-    expires_at: Option<SystemTime>,
-}
-
-impl<B> OpenFile<B> {
-    fn is_spent(&self, now: SystemTime) -> bool {
-        self.writer.size >= self.limit_bytes || self.expires_at.is_some_and(|at| at <= now)
-    }
-}
-
-impl<S: Storage + Clock> VoteJournal<S> {
+impl<S: Storage + Clock + Spawner> VoteJournal<S> {
     /// Continues after `stored`, in files that grow by about `file_bytes`. It has written nothing yet.
     fn new(
         storage: S,
@@ -175,9 +163,10 @@ impl<S: Storage + Clock> VoteJournal<S> {
         on_flushed: impl Fn(u64) + Send + Sync + 'static,
     ) -> Self {
         let StoredVotes { folder, contents, file_numbers, .. } = stored;
-        let files = tokio::sync::Mutex::new(Files { numbers: file_numbers, open: None });
+        let files = Files::new(storage, folder, file_numbers, file_bytes).into();
         let (contents, on_flushed) = (Mutex::new(contents), Box::new(on_flushed));
-        Self { storage, folder, file_bytes, contents, files, on_flushed }
+        let (flushes, unsent) = Default::default();
+        Self { contents, flushes, files, unsent, on_flushed }
     }
 
     /// Opens the journal of `epoch` for voting. Fails with [`Unfit`] if it may have lost votes.
@@ -195,36 +184,62 @@ impl<S: Storage + Clock> VoteJournal<S> {
         let journal = Self::new(storage, stored, file_bytes, on_flushed);
         if let Some(view) = last_view {
             journal.flush(view).await?;
+            journal.files.lock().await.finish_removal().await?;
         }
         Ok(journal)
     }
 
-    /// When this returns, the section of `view` is on disk.
-    async fn flush(&self, view: u64) -> anyhow::Result<()> {
-        let Files { numbers, open } = &mut *self.files.lock().await;
-        match open.as_mut().filter(|file| !file.is_spent(self.storage.current())) {
-            Some(file) => file.writer.append([&self.record(view..=view)]).await?,
-            None => {
-                let number = numbers.last().map_or(0, |last| last.saturating_add(1));
-                let mut file = Writer::create(&self.storage, &self.folder, number).await?;
-                file.append([&self.record(0..=u64::MAX)]).await?;
-                for old in std::mem::replace(numbers, vec![file.number]) {
-                    unlink(&self.storage, &self.folder, old).await?;
-                }
-                // The cost of copying stays in proportion, however many views are unfinalized.
-                let limit_bytes = file.size + file.size.max(self.file_bytes);
-                let expires_at =
-                    (file.size <= MAX_AGING_BYTES).then(|| self.storage.current() + FILE_AGE);
-                *open = Some(OpenFile { writer: file, limit_bytes, expires_at });
-            }
+    /// Simplex has ended a write to the section of `view`.
+    async fn flush_or_defer(&self, view: u64) -> anyhow::Result<()> {
+        if self.unsent.exists() || self.flushes.lock().last_view < Some(view) {
+            return self.flush(view).await;
         }
+        let section = self.section(view);
+        self.flushes.lock().deferred.extend(section);
+        Ok(())
+    }
+
+    /// When this returns, the section of `view` is on disk, and so are all deferred ones.
+    async fn flush(&self, view: u64) -> anyhow::Result<()> {
+        let mut files = self.files.lock().await;
+        let mut sections = self.take_deferred();
+        if files.is_spent() {
+            let all = self.contents.lock().clone();
+            files.begin(&self.record(all)).await?;
+        } else {
+            sections.extend(self.section(view));
+            files.append(&self.record(sections)).await?;
+        }
+        let last_view = &mut self.flushes.lock().last_view;
+        *last_view = Some(view).max(*last_view);
         (self.on_flushed)(view);
         Ok(())
     }
 
-    fn record(&self, views: std::ops::RangeInclusive<u64>) -> bytes::Bytes {
-        let contents = self.contents.lock();
-        let sections = contents.range(views).map(|(view, bytes)| (*view, bytes.clone())).collect();
-        encode(&Record { oldest_view: contents.keys().next().copied().unwrap_or(0), sections })
+    /// Flushes what is deferred by now, unless a vote soon does that.
+    async fn flush_soon(&self, clock: &impl Clock) -> anyhow::Result<()> {
+        let begun = self.flushes.lock().begun;
+        clock.sleep(MAX_DEFERRAL).await;
+        let mut files = self.files.lock().await;
+        if self.flushes.lock().begun != begun {
+            return Ok(());
+        }
+        let sections = self.take_deferred();
+        if sections.is_empty() { Ok(()) } else { files.append(&self.record(sections)).await }
+    }
+
+    fn take_deferred(&self) -> Contents {
+        let mut flushes = self.flushes.lock();
+        flushes.begun += 1;
+        std::mem::take(&mut flushes.deferred)
+    }
+
+    fn section(&self, view: u64) -> Option<(u64, Vec<u8>)> {
+        Some((view, self.contents.lock().get(&view)?.clone()))
+    }
+
+    fn record(&self, sections: Contents) -> bytes::Bytes {
+        let oldest_view = self.contents.lock().keys().next().copied().unwrap_or(0);
+        encode(&Record { oldest_view, sections })
     }
 }

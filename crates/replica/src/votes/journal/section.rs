@@ -1,12 +1,13 @@
 //! Shows a [`VoteJournal`] to Simplex as the folder of files that it expects.
 
 use super::VoteJournal;
-use crate::votes::Alarm;
+use crate::votes::{Alarm, UnsentVote};
 use bytes::Buf;
 use commonware_runtime::{
-    Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, Metrics, ReadOptions, Storage,
-    WriteOptions,
+    Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, Metrics, ReadOptions, Spawner,
+    Storage, WriteOptions,
 };
+use septet_follower::Chain;
 use std::{
     ops::RangeInclusive,
     sync::{
@@ -18,18 +19,39 @@ use std::{
 /// A runtime whose only folder, under any name, is the journal. Its files are named by their views.
 pub struct Sections<S: Storage> {
     inner: S,
-    journal: Arc<VoteJournal<S>>,
+    pub(super) journal: Arc<VoteJournal<S>>,
     alarm: Alarm,
 }
 
-impl<S: Storage> Sections<S> {
+impl<S: Storage + Clock + Spawner> Sections<S> {
     /// A failure of the disk raises `alarm`.
     pub fn new(inner: S, journal: VoteJournal<S>, alarm: Alarm) -> Self {
         Self { inner, journal: Arc::new(journal), alarm }
     }
+
+    /// For the engine's [`Scheme`](crate::votes::Scheme) and its channel for votes.
+    pub fn unsent(&self) -> UnsentVote {
+        self.journal.unsent.clone()
+    }
+
+    /// Puts the finalization of each sealed version on disk, without waiting for an idle cluster's
+    /// next vote. Peers that were restored [start from it](crate::votes::Finalizations).
+    pub fn flush_after_seals(&self, chain: Arc<Chain>) {
+        let (journal, alarm) = (Arc::downgrade(&self.journal), self.alarm.clone());
+        self.inner.child("deferred").spawn(|ctx| async move {
+            let mut height = chain.sealed.height();
+            loop {
+                height = chain.sealed.after(height).await.height();
+                let Some(journal) = journal.upgrade() else { return };
+                if let Err(failure) = journal.flush_soon(&ctx).await {
+                    return alarm.raise(failure);
+                }
+            }
+        });
+    }
 }
 
-impl<S: Storage + Clock> Storage for Sections<S> {
+impl<S: Storage + Clock + Spawner> Storage for Sections<S> {
     type Blob = Section<S>;
 
     async fn open_versioned(
@@ -78,7 +100,7 @@ impl<S: Storage> Section<S> {
     }
 }
 
-impl<S: Storage + Clock> Blob for Section<S> {
+impl<S: Storage + Clock + Spawner> Blob for Section<S> {
     async fn read_at_buf(
         &self,
         offset: u64,
@@ -119,7 +141,7 @@ impl<S: Storage + Clock> Blob for Section<S> {
     /// Simplex waits for one flush before it asks for the next.
     async fn sync(&self) -> Result<(), Error> {
         if self.is_dirty.swap(false, Relaxed) {
-            self.alarm.guard(self.journal.flush(self.view)).await;
+            self.alarm.guard(self.journal.flush_or_defer(self.view)).await;
         }
         Ok(())
     }

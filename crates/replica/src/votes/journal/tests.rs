@@ -11,6 +11,8 @@ use septet_ledger::Roster;
 type Disk = deterministic::Context;
 
 const FOLDER: &str = "votes-0";
+/// Lets the journal's other tasks run.
+const MOMENT: Duration = Duration::from_millis(5);
 
 async fn start(disk: &Disk) -> anyhow::Result<Sections<Disk>> {
     let journal = VoteJournal::open(disk.child("votes"), 0, 1_000, |_| {}).await?;
@@ -18,6 +20,12 @@ async fn start(disk: &Disk) -> anyhow::Result<Sections<Disk>> {
 }
 
 async fn vote(sections: &Sections<Disk>, view: u64, options: WriteOptions) {
+    sections.unsent().note_signature();
+    write(sections, view, options).await;
+    sections.unsent().note_sending();
+}
+
+async fn write(sections: &Sections<Disk>, view: u64, options: WriteOptions) {
     let (section, size) = sections.open("", &view.to_be_bytes()).await.unwrap();
     section.write_at(size, vec![view as u8; 50], options).await.unwrap();
 }
@@ -82,6 +90,7 @@ fn pruned_views_leave_the_disk() {
             vote(&sections, view, WriteOptions::SYNC).await;
         }
         drop(sections);
+        disk.sleep(MOMENT).await;
         let files = Reader::own_files(&disk, FOLDER).await.unwrap();
         assert!(files.iter().map(|file| file.size).sum::<u64>() < 1_500);
         drop(files);
@@ -107,4 +116,53 @@ fn a_torn_last_record_is_a_crash_and_a_bad_earlier_one_is_damage_at_every_start(
             assert!(start(&disk).await.err().unwrap().is::<Unfit>());
         }
     });
+}
+
+/// How many entries of each view a replica would find if it lost its power now.
+async fn entries_after_crash(sections: Sections<Disk>, disk: &Disk) -> Vec<usize> {
+    drop(sections);
+    let stored = StoredVotes::read(disk, 0).await.unwrap();
+    stored.contents.values().map(|bytes| bytes.len() / 50).collect()
+}
+
+#[test]
+fn a_certificate_reaches_the_disk_with_the_next_vote_or_view_or_soon_if_that_is_asked() {
+    for (then, expected) in [
+        ("nothing", &[1, 1][..]),
+        ("a vote", &[2, 2]),
+        ("a later view", &[2, 1, 1]),
+        ("a seal", &[2, 1]),
+    ] {
+        deterministic::Runner::default().start(|disk| async move {
+            let sections = start(&disk).await.unwrap();
+            vote(&sections, 1, WriteOptions::SYNC).await;
+            vote(&sections, 2, WriteOptions::SYNC).await;
+            write(&sections, 1, WriteOptions::SYNC).await;
+            match then {
+                "a vote" => vote(&sections, 2, WriteOptions::SYNC).await,
+                "a later view" => write(&sections, 3, WriteOptions::SYNC).await,
+                "a seal" => sections.journal.flush_soon(&disk).await.unwrap(),
+                _ => {}
+            }
+            assert_eq!(entries_after_crash(sections, &disk).await, expected, "after {then}");
+        });
+    }
+}
+
+#[test]
+fn the_next_file_is_made_ahead_and_is_not_used_after_a_standstill() {
+    for (pause_ms, used) in [(150, 1_u64), (5_000, 2)] {
+        deterministic::Runner::default().start(|disk| async move {
+            let sections = start(&disk).await.unwrap();
+            for (view, pause_ms) in [(1, 900), (2, pause_ms)] {
+                vote(&sections, view, WriteOptions::SYNC).await;
+                disk.sleep(Duration::from_millis(pause_ms)).await;
+            }
+            assert_eq!(disk.scan(FOLDER).await.unwrap().len(), 2);
+            vote(&sections, 3, WriteOptions::SYNC).await;
+            disk.sleep(MOMENT).await;
+            assert_eq!(disk.scan(FOLDER).await.unwrap(), [used.to_be_bytes()]);
+            assert_eq!(entries_after_crash(sections, &disk).await, [1, 1, 1]);
+        });
+    }
 }
