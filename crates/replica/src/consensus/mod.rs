@@ -30,7 +30,12 @@ use crate::{
     dates::Dates,
     hooks::VoterHooks,
     mempool::Mempool,
-    net::{budget::Budgets, link_pair::LinkBlocker, links::RawChannel},
+    net::{
+        budget::Budgets,
+        bundling::{Bundle, Bundled, Urgency},
+        link_pair::LinkBlocker,
+        links::RawChannel,
+    },
     secrets::Keyring,
     vote_gate::VoteGate,
     votes::{
@@ -81,6 +86,7 @@ pub struct Consensus<E: Runtime> {
     pub finalizations: Arc<Finalizations>,
     pub notarized: Arc<Notarized>,
     pub budgets: Arc<Budgets>,
+    pub bundle: Arc<Bundle>,
     pub health: Arc<PeerHealth>,
     pub keyring: Arc<Keyring>,
     pub blocks: Arc<Blocks>,
@@ -239,7 +245,7 @@ impl<E: Runtime> Consensus<E> {
         let ctx = self.ctx.child("epoch").with_attribute("number", epoch);
         let voter = Voter::new(ctx.child("voter"), self, &leaders, &timer, backoff, monitor);
         let certificates = (
-            certificates.0,
+            Bundled(certificates.0, self.bundle.clone(), Urgency::Soon),
             laggards::Certificates {
                 inner: certificates.1,
                 scheme: scheme.clone(),
@@ -253,7 +259,10 @@ impl<E: Runtime> Consensus<E> {
         let (finalizations, identity) = (self.finalizations.clone(), self.node.identity);
         let certificates =
             (certificates.0, Reminder { inner, finalizations, identity, epoch, view: 0 });
-        let votes = (VoteSender(votes.0, sections.unsent()), votes.1);
+        let votes = (
+            VoteSender(Bundled(votes.0, self.bundle.clone(), Urgency::Now), sections.unsent()),
+            votes.1,
+        );
         sections.flush_after_seals(self.chain.clone());
         let config = Config {
             scheme: scheme.noting(sections.unsent()),

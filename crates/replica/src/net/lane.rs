@@ -86,6 +86,8 @@ impl Early {
 #[derive(Clone)]
 pub struct Ends {
     pub lane: Lane,
+    /// Whether it sends on the bulk connections.
+    pub is_bulk: bool,
     pub net: Arc<Net>,
     pub directory: Directory,
     pub aliases: Arc<Aliases>,
@@ -103,7 +105,7 @@ impl Ends {
                 others.map(|(_, (_, key))| key.clone()).collect()
             }
         };
-        Recipients::Some(match self.lane.is_bulk() {
+        Recipients::Some(match self.is_bulk {
             true => peers.iter().filter_map(|peer| self.aliases.of(peer)).collect(),
             false => peers,
         })

@@ -5,6 +5,7 @@
 use super::Net;
 use crate::net::{
     admission::{MAX_INCARNATIONS_PER_SITE, follow_rosters},
+    bundling::{Bundle, Urgency},
     directory::{Directory, public_key},
     inbox::Inbox,
     lane::{Ends, Receiving, Sending},
@@ -30,6 +31,8 @@ use septet_protocol::{Identity, Peer, encode, wire::Lane};
 use std::{collections::BTreeMap, marker::PhantomData, net::SocketAddr, sync::Arc, time::Duration};
 
 const MAX_MESSAGE_BYTES: usize = Lane::Blocks.max_bytes();
+/// A packet of signing up to this size goes on the control connection, beside a vote or a fence.
+const MAX_SMALL_PACKET_BYTES: usize = Lane::Votes.max_bytes();
 /// From one address, which all sites share on one machine.
 pub const HANDSHAKES_PER_S: u32 = 128;
 
@@ -108,11 +111,11 @@ pub fn start<E: Runtime>(
     // A lane over its rate holds up its whole link. The rates are so far above honest traffic
     // that what piled up during a pause or a partition is read in a small part of that time.
     // Queues are allocated ahead as burst times peers, and a burst defaults to a second's worth.
-    let mut channel = |lane, per_second, burst| {
+    let mut channel = |lane: Lane, per_second, burst| {
         let quota = Quota::per_second(NZU32!(per_second)).allow_burst(NZU32!(burst));
         let (sender, receiver) = network.register(lane as u64, quota);
         let (directory, aliases) = (directory.clone(), aliases.clone());
-        let ends = Ends { lane, net: net.clone(), directory, aliases };
+        let ends = Ends { lane, is_bulk: lane.is_bulk(), net: net.clone(), directory, aliases };
         senders.insert(lane, (sender.clone(), ends.clone()));
         let receiving = Receiving::new(ctx.child("lane"), receiver, ends.clone(), blocker.clone());
         (Sending(sender, ends), receiving)
@@ -140,6 +143,7 @@ pub fn start<E: Runtime>(
         select! {
             _ = network => {},
             _ = beat(ctx.child("heartbeats"), heartbeats.0, net.node.timing.renewal) => {},
+            _ = net.bundle.keep_time(ctx.child("bundle")) => {},
             _ = follow_rosters(ctx, &net, oracle, &directory, &aliases) => {},
         }
         None.with_context(|| format!("the peer links on {listen} failed: is the port free?"))
@@ -158,21 +162,32 @@ async fn beat(clock: impl Runtime, outbox: Outbox<()>, period: Duration) {
 fn typed<E: Runtime, M: BorshDeserialize + 'static>(
     (sender, receiver): RawChannel<E>,
 ) -> Channel<M> {
-    let (directory, sender) = (receiver.ends.directory.clone(), Mutex::new(sender));
-    let send = Arc::new(move |to, bytes: Bytes| drop(sender.lock().send(to, bytes, true)));
-    (Outbox { send, directory, message: PhantomData }, Inbox::new(receiver))
+    let Ends { lane, directory, net, .. } = receiver.ends.clone();
+    let sender = Mutex::new(sender);
+    let send = Arc::new(move |to, bytes: Bytes| {
+        let is_small = lane == Lane::Signing && bytes.len() <= MAX_SMALL_PACKET_BYTES;
+        let mut sender = sender.lock();
+        sender.1.is_bulk = lane.is_bulk() && !is_small;
+        sender.send(to, bytes, true);
+    });
+    (
+        Outbox { send, directory, bundle: net.bundle.clone(), message: PhantomData },
+        Inbox::new(receiver),
+    )
 }
 
 pub struct Outbox<M> {
     send: Arc<dyn Fn(Recipients<PublicKey>, Bytes) + Send + Sync>,
     directory: Directory,
+    bundle: Arc<Bundle>,
     message: PhantomData<fn(M)>,
 }
 
 impl<M: BorshSerialize> Outbox<M> {
     #[cfg(test)]
     pub fn without_links() -> Self {
-        Self { send: Arc::new(|_, _| {}), directory: Default::default(), message: PhantomData }
+        let (directory, bundle) = Default::default();
+        Self { send: Arc::new(|_, _| {}), directory, bundle, message: PhantomData }
     }
 
     pub fn broadcast(&self, message: &M) {
@@ -185,10 +200,25 @@ impl<M: BorshSerialize> Outbox<M> {
     }
 
     pub fn send(&self, to: &Identity, message: &M) {
-        let known = self.directory.read().get(to).map(|(_, key)| key.clone());
-        if let Some(key) = known {
-            (self.send)(Recipients::One(key), encode(message));
+        if let Some(to) = self.recipient(to) {
+            (self.send)(to, encode(message));
         }
+    }
+
+    /// Sends each message to its peer, or to all, as one part of a [bundle](super::bundling).
+    pub fn post(&self, urgency: Urgency, messages: impl Iterator<Item = (Option<Identity>, M)>) {
+        let addressed = Vec::from_iter(messages.filter_map(|(to, message)| {
+            Some((to.map_or(Some(Recipients::All), |to| self.recipient(&to))?, encode(&message)))
+        }));
+        if !addressed.is_empty() {
+            let send = self.send.clone();
+            let send_all = move || addressed.into_iter().for_each(|(to, bytes)| send(to, bytes));
+            self.bundle.add(urgency, send_all);
+        }
+    }
+
+    fn recipient(&self, peer: &Identity) -> Option<Recipients<PublicKey>> {
+        self.directory.read().get(peer).map(|(_, key)| Recipients::One(key.clone()))
     }
 }
 

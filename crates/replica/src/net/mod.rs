@@ -6,6 +6,7 @@
 
 mod admission;
 pub mod budget;
+pub mod bundling;
 pub mod directory;
 pub mod inbox;
 pub mod lane;
@@ -17,6 +18,7 @@ mod watchdog;
 
 use crate::hooks::VoterHooks;
 use budget::Budgets;
+use bundling::Bundle;
 use septet_follower::{Chain, Node, Peers, runtime::Writer};
 use septet_ledger::Site;
 use std::{collections::BTreeMap, sync::Arc};
@@ -29,6 +31,8 @@ pub struct Net {
     hooks: Arc<dyn VoterHooks>,
     /// What is read from each peer's link.
     pub budgets: Arc<Budgets>,
+    /// The small messages that wait to share a packet.
+    pub bundle: Arc<Bundle>,
     /// By site: how many links have come up. What was sent between two of them is lost.
     links_made: Writer<BTreeMap<Site, u64>>,
 }
@@ -42,6 +46,6 @@ impl Net {
         links_made: Writer<BTreeMap<Site, u64>>,
     ) -> Self {
         let budgets = Arc::new(Budgets::new(node.cluster.faults()));
-        Self { node, chain, peers, hooks, budgets, links_made }
+        Self { node, chain, peers, hooks, budgets, bundle: Arc::default(), links_made }
     }
 }

@@ -96,6 +96,7 @@ impl Replica {
             notarized: self.notarized.clone(),
             health: self.health.clone(),
             budgets: self.net.budgets.clone(),
+            bundle: self.net.bundle.clone(),
             keyring: keyring.clone(),
             blocks: blocks.clone(),
             mempool: mempool.clone(),

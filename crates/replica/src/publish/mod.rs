@@ -18,7 +18,10 @@ use crate::{
     consensus::{PeerHealth, RETAINED_BLOCKS},
     dates::Dates,
     mempool::Mempool,
-    net::links::{Channel, Outbox},
+    net::{
+        bundling::Urgency,
+        links::{Channel, Outbox},
+    },
     outage::OutageState,
     secrets::Keyring,
     vote_gate::fitness::witness::Witnessed,
@@ -35,7 +38,7 @@ use septet_follower::{
 use septet_ledger::{Block, Signed, State, Version};
 use septet_protocol::{
     Peer, Timing,
-    leases::{Fence, Leases, Message, Run},
+    leases::{Fence, Heights, Leases, Message, Run},
     served,
     wire::Gossip,
 };
@@ -201,6 +204,7 @@ impl Publisher {
         }
         let mut unexposed = Unexposed::new(*leases.timing());
         let (mut renew_at, mut said_hello) = (Duration::ZERO, None);
+        let mut told_fence = Heights::default();
         loop {
             let (is_surrendering, hello) = self.read_news(&mut ctx, &mut leases, &mut unexposed);
             self.node.timing.follow(leases.timing());
@@ -234,17 +238,7 @@ impl Publisher {
             self.mempool.note_lease(view.lease_until);
             self.acknowledge(released, &mut unexposed.unacknowledged);
             // Only now that queries see the fences may peers hear of them.
-            let disk_is_slow = self.health.own_disk_is_slow();
-            for (to, message) in leases.take_messages() {
-                let message = Message { disk_is_slow, ..message };
-                match to {
-                    Some(peer) => {
-                        let tags = message.grant.map(|grant| self.keyring.tag_grant(&peer, &grant));
-                        outbox.send(&peer, &Message { tags: tags.unwrap_or_default(), ..message });
-                    }
-                    None => outbox.broadcast(&message),
-                }
-            }
+            self.send(&mut leases, &outbox, &mut told_fence);
             if is_surrendering && !leases.owes_release(now) {
                 self.freshness.0.update(|news| news.surrendered = true);
             }
@@ -264,6 +258,27 @@ impl Publisher {
                 self.receive(&mut leases, peer, message);
             }
         }
+    }
+
+    fn send(&self, leases: &mut Leases, outbox: &Outbox<Message>, told_fence: &mut Heights) {
+        let messages = leases.take_messages();
+        let urgency = match &messages[..] {
+            [] => return,
+            // Peers that hear what this replica hears have concluded that release themselves.
+            [(None, it)] if it.fenced == *told_fence && leases.agreed().reaches(it.released) => {
+                Urgency::Soon
+            }
+            // Nothing is published before the signature shares, which follow at once.
+            [(None, it)] if it.fenced.records > told_fence.records => Urgency::WithOthers,
+            _ => Urgency::Now,
+        };
+        let disk_is_slow = self.health.own_disk_is_slow();
+        let complete = |(to, message): (Option<_>, Message)| {
+            *told_fence = message.fenced;
+            let tags = to.zip(message.grant).map(|(to, it)| self.keyring.tag_grant(&to, &it));
+            (to, Message { disk_is_slow, tags: tags.unwrap_or_default(), ..message })
+        };
+        outbox.post(urgency, messages.into_iter().map(complete));
     }
 
     /// Rule: a grant counts only if its grantor has a voting key that the newest fence names.

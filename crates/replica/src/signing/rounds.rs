@@ -6,7 +6,7 @@
 
 use crate::{
     hooks::VoterHooks,
-    net::{inbox::Inbox, links::Outbox},
+    net::{bundling::Urgency, inbox::Inbox, links::Outbox},
     secrets::Keyring,
 };
 use commonware_macros::select;
@@ -214,6 +214,10 @@ impl<E: Runtime> Signer<E> {
             count => ctx.shared(count > SMALL_BATCH_MESSAGES),
         };
         let signing = ctx.spawn(move |mut ctx| async move {
+            // Round 1 is needed only when the votes beside it have arrived.
+            let is_beside_votes =
+                id.part != BatchId::SEAL_PART && messages.len() <= SMALL_BATCH_MESSAGES;
+            let urgency = if is_beside_votes { Urgency::WithOthers } else { Urgency::Now };
             let mut batch = Batch::start(share, messages, &mut ctx);
             batch.suspect(peers.lies().into_keys());
             let mut rounds = Rounds {
@@ -228,7 +232,7 @@ impl<E: Runtime> Signer<E> {
                 repeated_at: BTreeMap::new(),
             };
             select! {
-                _ = rounds.run(ctx, &mut packets, committed) => {},
+                _ = rounds.run(ctx, urgency, &mut packets, committed) => {},
                 _ = chain.sealed.after(id.height - 1) => {},
             }
             (rounds, packets)
@@ -308,11 +312,12 @@ impl Rounds {
     async fn run(
         &mut self,
         ctx: impl Runtime,
+        first_urgency: Urgency,
         packets: &mut mpsc::UnboundedReceiver<Queued>,
         mut committed: oneshot::Receiver<Done>,
     ) {
         let mut links_made = self.links_made.get();
-        self.tell_all(1, false);
+        self.tell_all(1, false, if committed.is_empty() { first_urgency } else { Urgency::Now });
         let done = loop {
             select! {
                 done = &mut committed => match done {
@@ -337,7 +342,7 @@ impl Rounds {
                 "a signature share was miscalculated: test the memory"
             );
             if self.batch.rounds_ready() > rounds_sent {
-                self.tell_all(rounds_sent + 1, false);
+                self.tell_all(rounds_sent + 1, false, Urgency::Now);
                 rounds_sent = self.batch.rounds_ready();
             }
             if let Some(signatures) = self.batch.signatures() {
@@ -345,7 +350,7 @@ impl Rounds {
             }
             select! {
                 _ = ctx.sleep_until(retry_at) => {
-                    self.tell_all(1, true);
+                    self.tell_all(1, true, Urgency::Now);
                     patience = (patience * 2).min(MAX_RETRY.max(patience));
                     retry_at = ctx.current() + patience;
                 },
@@ -380,16 +385,24 @@ impl Rounds {
         }
     }
 
-    fn tell_all(&self, from_round: u8, again: bool) {
-        for card in self.roster.sites.iter().filter(|card| card.id != self.node.site) {
-            self.tell(card.id, &card.member.identity, from_round, again);
-        }
+    fn tell_all(&self, from_round: u8, again: bool, urgency: Urgency) {
+        let others = self.roster.sites.iter().filter(|card| card.id != self.node.site);
+        let messages = others.flat_map(|card| {
+            self.messages(card.id, from_round, again).map(|it| (Some(card.member.identity), it))
+        });
+        self.outbox.post(urgency, messages);
     }
 
     fn tell(&self, site: Site, identity: &Identity, from_round: u8, again: bool) {
-        for packet in self.batch.packets_for(site).into_iter().filter(|p| p.round() >= from_round) {
-            let again = again && packet.round() == 1;
-            self.outbox.send(identity, &Message { batch: self.id, packet, again });
-        }
+        self.messages(site, from_round, again).for_each(|it| self.outbox.send(identity, &it));
+    }
+
+    fn messages(&self, site: Site, from_round: u8, again: bool) -> impl Iterator<Item = Message> {
+        let packets = self.batch.packets_for(site).into_iter();
+        packets.filter(move |packet| packet.round() >= from_round).map(move |packet| Message {
+            batch: self.id,
+            again: again && packet.round() == 1,
+            packet,
+        })
     }
 }
