@@ -6,6 +6,7 @@ mod floor;
 pub mod journal;
 mod scheme;
 mod unsent;
+mod verified;
 
 pub use alarm::Alarm;
 pub use floor::{Finalization, Finalizations, Reminder};

@@ -8,7 +8,7 @@
 //! Rule: a vote is bound to the *anchor* of its epoch: the block that began it, or the genesis. A cluster
 //! that is rolled back uses the same epochs and voting keys again, but begins each with another block.
 
-use super::UnsentVote;
+use super::{UnsentVote, verified::Verified};
 use crate::net::directory::public_key;
 use commonware_consensus::{
     Viewable,
@@ -27,9 +27,11 @@ use commonware_utils::{
     N3f1, Participant,
     iter::NonEmpty,
     ordered::{Quorum as _, Set},
+    union_unique,
 };
 use rand_core::CryptoRng;
 use septet_ledger::{Roster, Site};
+use septet_simd::Signed;
 use septet_threshold::with_clean_stack;
 use septet_zone::trie::Hash;
 use std::sync::Arc;
@@ -46,6 +48,7 @@ pub struct Scheme {
     /// The view in which it has [rejoined](crate::vote_gate::fitness::rejoin) without its earlier votes.
     rejoined_view: Option<u64>,
     unsent: UnsentVote,
+    verified: Arc<Verified>,
 }
 
 impl Scheme {
@@ -57,13 +60,8 @@ impl Scheme {
         keys.sort();
         let (identities, voting_keys): (Vec<_>, _) = keys.into_iter().unzip();
         let identities = Generic::verifier(anchor, Set::from_iter_dedup(identities));
-        Self {
-            identities,
-            voting_keys,
-            signer: None,
-            rejoined_view: None,
-            unsent: Default::default(),
-        }
+        let (unsent, verified) = Default::default();
+        Self { identities, voting_keys, signer: None, rejoined_view: None, unsent, verified }
     }
 
     /// Also votes for `site` with `key`. Gives nothing if the roster has no such site.
@@ -102,10 +100,10 @@ impl Scheme {
         let with_key = |(signer, signature): (Participant, Option<&'a Signature>)| {
             self.voting_keys.get(usize::from(signer)).zip(signature)
         };
-        match votes.map(with_key).collect::<Option<Vec<_>>>().as_deref() {
-            None | Some([]) => false,
-            Some([(key, signature)]) => key.verify(namespace, &message, signature),
-            Some(votes) => PublicKey::verify_batch(
+        let Some(votes) = votes.map(with_key).collect::<Option<Vec<_>>>() else { return false };
+        let judge = || match &votes[..] {
+            [(key, signature)] => key.verify(namespace, &message, signature),
+            votes => PublicKey::verify_batch(
                 rng,
                 votes,
                 |_, &(public_key, signature)| BatchEntry {
@@ -116,7 +114,14 @@ impl Scheme {
                 },
                 strategy,
             ),
-        }
+        };
+        let whole_message = union_unique(namespace, &message);
+        let signed = Vec::from_iter(votes.iter().map(|(key, signature)| Signed {
+            key: key.first_chunk().expect("an Ed25519 key has 32 bytes"),
+            message: &whole_message,
+            signature: signature.first_chunk().expect("an Ed25519 signature has 64 bytes"),
+        }));
+        !votes.is_empty() && self.verified.check(&signed, judge)
     }
 }
 
