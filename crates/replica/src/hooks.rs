@@ -1,6 +1,7 @@
 //! The edges that a replica has beyond a follower's. The lab wraps them to turn it hostile.
 
 use bytes::Bytes;
+use commonware_runtime::IoBufs;
 use septet_follower::{Honest, Hooks};
 use septet_ledger::Block;
 use septet_protocol::{
@@ -20,6 +21,9 @@ pub trait VoterHooks: Hooks {
 
     /// Takes one message for one peer. [`Inside::send`](crate::Inside::send) would send it.
     fn divert(&self, _lane: Lane, _to: Peer, _message: Bytes) {}
+
+    /// Sees each message of [`Lane::Votes`] as it leaves.
+    fn vote(&self, _message: &IoBufs) {}
 
     /// Whether the replica proposes only blocks for whose date it would vote.
     fn heeds_dates(&self) -> bool {

@@ -27,6 +27,8 @@ pub enum Bug {
     EarlyAck,
     /// Votes to finalize a block that is not on disk: the journal of blocks is never flushed
     UnflushedBlocks,
+    /// Sends votes that are not on disk: their journal is never flushed
+    UnflushedVotes,
     /// A quorum of 2f: one site more than f grants and releases everything
     SmallQuorum,
     /// No query waits for a version that is on its way

@@ -117,6 +117,7 @@ impl Process {
         let vault = open_secrets_on(files, &mut keys, secrets_dir, data_dir, owner, is_new)?;
         let calendar = machine.clone();
         let tap = Arc::new(Tap::new(site, setup.bug));
+        tap.folder.get_or_init(|| (machine.clone(), data.clone()));
         let is_upgraded = setup.upgraded.borrow().contains(&site);
         let replica = Arc::new(Replica::new(Config {
             cluster: Arc::clone(if is_upgraded { &setup.cluster } else { &setup.released }),

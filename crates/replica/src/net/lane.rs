@@ -147,12 +147,14 @@ impl<C: CheckedSender<PublicKey = PublicKey>> CheckedSender for Checked<'_, C> {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
-        let ends = self.1;
+        let (ends, mut message): (_, IoBufs) = (self.1, message.into());
+        if ends.lane == Lane::Votes {
+            ends.net.hooks.vote(&message);
+        }
         if !ends.net.hooks.diverts() {
             // Gossip can wait: a block or a version may hold up queries, and gossip only an update.
             return self.0.send(message, priority && ends.lane != Lane::Gossip);
         }
-        let mut message: IoBufs = message.into();
         let message: Bytes = message.copy_to_bytes(message.remaining());
         for to in self.recipients().iter().filter_map(|key| ends.peer(key)) {
             ends.net.hooks.divert(ends.lane, to, message.clone());

@@ -18,7 +18,7 @@ use super::{
     world::World,
 };
 use crate::dns::Reply;
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use domain::base::iana::Rcode;
 use septet_ledger::{Cluster, Site};
 use std::{fmt, sync::Arc, time::Duration};
@@ -209,6 +209,9 @@ impl Checkers {
                 Sight::Signs(batch, period, digest) => {
                     Promise::Genuine.at(site, self.genuine.signs(batch, period, digest))?;
                 }
+                Sight::VotesUnflushed if incarnation.is_damaged() => {}
+                Sight::VotesUnflushed => Promise::Saved
+                    .at(site, Err(anyhow!("it sends a vote that is not on its disk")))?,
                 Sight::Skips(_) if !process.is_honest() => {}
                 Sight::Skips(leader) => world.meter.borrow_mut().skipped(leader),
                 Sight::Commits(batch, block) => {

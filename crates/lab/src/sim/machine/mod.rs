@@ -89,8 +89,8 @@ pub struct Condition {
     pub flush: Range<Duration>,
     /// A planted bug: flushes of stored versions return before they are done.
     pub flushes_late: bool,
-    /// A planted bug: a flush of the journal of blocks does nothing.
-    pub skips_block_flushes: bool,
+    /// A planted bug: a flush does nothing in the folders whose names begin so.
+    pub never_flushed: Option<&'static str>,
     /// Until then every write fails with ENOSPC.
     pub full_until: Duration,
     /// Until then every flush fails with EIO.
@@ -142,7 +142,7 @@ impl Machine {
             paused_until: Duration::ZERO,
             flush: USUAL_FLUSH,
             flushes_late: false,
-            skips_block_flushes: false,
+            never_flushed: None,
             full_until: Duration::ZERO,
             failing_until: Duration::ZERO,
             flush_failure: FlushFailure::Retried,

@@ -70,7 +70,7 @@ impl Storage for Host {
         let condition = life.machine.condition.lock();
         let writes_left_out = match partition {
             "steps" if condition.flushes_late => 1,
-            "blocks" if condition.skips_block_flushes => u64::MAX,
+            _ if condition.never_flushed.is_some_and(|it| partition.starts_with(it)) => u64::MAX,
             _ => 0,
         };
         Ok((OpenBlob { handle, writes_left_out }, size, version))
