@@ -149,7 +149,10 @@ impl<E: Runtime> Inner<E> {
         let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
         let parent_at = self.proposed_at(self.blocks.get(&parent).as_deref(), parent_time_ms);
         let since_parent = self.node.meter.now().saturating_sub(parent_at);
-        self.ctx.sleep(self.mempool.block_gap().saturating_sub(since_parent)).await;
+        // Even a sleep of no length would last until the timers' next millisecond.
+        if let Some(rest) = self.mempool.block_gap().checked_sub(since_parent) {
+            self.ctx.sleep(rest).await;
+        }
 
         let mut block = Block {
             epoch: view.round.epoch().get(),
