@@ -55,7 +55,7 @@ use commonware_cryptography::{certificate::Scheme as _, ed25519::PublicKey};
 use commonware_macros::select;
 use commonware_p2p::utils::mux::{MuxHandle, Muxer, SubReceiver, SubSender};
 use commonware_parallel::Sequential;
-use commonware_runtime::Handle;
+use commonware_runtime::{Handle, Spawner as _, Supervisor as _};
 use commonware_utils::{NZUsize, NonZeroDuration, sync::Mutex};
 use futures::{StreamExt, stream::FuturesUnordered};
 use leaders::Leaders;
@@ -263,7 +263,6 @@ impl<E: Runtime> Consensus<E> {
             VoteSender(Bundled(votes.0, self.bundle.clone(), Urgency::Now), sections.unsent()),
             votes.1,
         );
-        sections.flush_after_seals(self.chain.clone());
         let config = Config {
             scheme: scheme.noting(sections.unsent()),
             elector: leaders,
@@ -291,7 +290,10 @@ impl<E: Runtime> Consensus<E> {
             // The application forwards, also blocks that are certified after their view.
             forward: ForwardPolicy::Disabled,
         };
-        let ctx = EngineRuntime::new(ctx.child("simplex"), timer, sections);
+        let (sections, chain) = (Arc::new(sections), self.chain.clone());
+        let ctx = EngineRuntime::new(ctx.child("simplex"), timer, sections.clone());
+        // As a child of the engine's context, this task ends with the engine.
+        ctx.child("overdue").spawn(|_| async move { sections.flush_overdue(&chain).await });
         Engine::new(ctx, config).start(votes, certificates, repairs)
     }
 }

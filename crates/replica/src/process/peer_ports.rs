@@ -371,7 +371,7 @@ mod tests {
         drop(runtime::Listener::accept(&mut listener).await.unwrap());
 
         let peer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let runtime = OnPeerPorts { inner: (), ports };
+        let runtime = OnPeerPorts { inner: (), ports, folder: None };
         let halves = runtime::Network::dial(&runtime, peer.local_addr().unwrap()).await.unwrap();
         let (dialled, _) = peer.accept().await.unwrap();
         drop(halves);

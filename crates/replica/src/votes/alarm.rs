@@ -13,13 +13,9 @@ impl Alarm {
     /// Returns only if `work` succeeds.
     pub async fn guard(&self, work: impl Future<Output = anyhow::Result<()>>) {
         if let Err(failure) = work.await {
-            self.raise(failure);
+            self.0.update(|first| _ = first.get_or_insert(failure));
             std::future::pending().await
         }
-    }
-
-    pub fn raise(&self, failure: anyhow::Error) {
-        self.0.update(|first| _ = first.get_or_insert(failure));
     }
 
     pub async fn raised(self) -> anyhow::Error {

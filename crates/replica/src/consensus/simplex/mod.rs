@@ -8,6 +8,8 @@
 //! - **Accusations.** Simplex has a peer cut off for one vote that may be honest, so a
 //!   [`TolerantBlocker`] stands between. This could go if it said why it accuses.
 //! - **Files.** Simplex makes one for each view, and is given the [`Sections`] of a single one.
+//! - **Flushes.** Simplex asks for one after each certificate, and the [`Sections`] defer those. This
+//!   could go if it flushed only for its votes.
 
 mod blocker;
 
@@ -41,9 +43,9 @@ pub struct EngineRuntime<E: Storage> {
 }
 
 impl<E: Runtime> EngineRuntime<E> {
-    pub fn new(inner: E, timer: Arc<ViewTimer>, sections: Sections<E>) -> Self {
+    pub fn new(inner: E, timer: Arc<ViewTimer>, sections: Arc<Sections<E>>) -> Self {
         let clock = Arc::new(inner.child("timer"));
-        Self { sections: Arc::new(sections), inner, timer, clock }
+        Self { sections, inner, timer, clock }
     }
 }
 

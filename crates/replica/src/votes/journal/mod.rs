@@ -28,19 +28,24 @@ use crate::Unfit;
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_consensus::simplex::types::Artifact;
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
+use commonware_macros::select;
 use commonware_runtime::{Clock, Spawner, Storage, buffer::paged::CacheRef};
 use commonware_storage::journal::segmented::variable;
 use commonware_utils::{NZU16, NZUsize, sync::Mutex};
 use files::Files;
+use futures::{Stream, StreamExt as _};
 use septet_follower::{
-    runtime::Runtime,
+    runtime::{Runtime, Watched},
     store::{FROM_DISK, Flaw, Reader},
 };
 use septet_protocol::encode;
 use std::{collections::BTreeMap, num::NonZeroUsize, time::Duration};
 
-/// How long [`VoteJournal::flush_soon`] waits for a vote. In a busy cluster one comes sooner.
-const MAX_DEFERRAL: Duration = Duration::from_millis(15);
+/// How long a certificate waits for a vote's flush. Even in an idle cluster one comes sooner.
+const MAX_DEFERRAL: Duration = Duration::from_millis(250);
+/// The same once a version is sealed. Peers that were restored [start from](super::Finalizations)
+/// its finalization.
+const MAX_DEFERRAL_AFTER_SEAL: Duration = Duration::from_millis(15);
 
 /// Of Simplex's own buffers. It keeps one for each view, so they are small.
 pub const BUFFER_BYTES: NonZeroUsize = NZUsize!(1 << 10);
@@ -138,7 +143,7 @@ fn damage_to(file: &str) -> anyhow::Error {
 /// The journal of one engine.
 pub struct VoteJournal<S: Storage> {
     contents: Mutex<Contents>,
-    flushes: Mutex<Flushes>,
+    flushes: Watched<Flushes>,
     files: tokio::sync::Mutex<Files<S>>,
     unsent: UnsentVote,
     /// Is told of each view whose section has reached the disk.
@@ -191,11 +196,11 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
 
     /// Simplex has ended a write to the section of `view`.
     async fn flush_or_defer(&self, view: u64) -> anyhow::Result<()> {
-        if self.unsent.exists() || self.flushes.lock().last_view < Some(view) {
+        if self.unsent.exists() || self.flushes.with(|it| it.last_view) < Some(view) {
             return self.flush(view).await;
         }
         let section = self.section(view);
-        self.flushes.lock().deferred.extend(section);
+        self.flushes.update(|it| it.deferred.extend(section));
         Ok(())
     }
 
@@ -210,28 +215,41 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
             sections.extend(self.section(view));
             files.append(&self.record(sections)).await?;
         }
-        let last_view = &mut self.flushes.lock().last_view;
-        *last_view = Some(view).max(*last_view);
+        self.flushes.with(|it| it.last_view = it.last_view.max(Some(view)));
         (self.on_flushed)(view);
         Ok(())
     }
 
-    /// Flushes what is deferred by now, unless a vote soon does that.
-    async fn flush_soon(&self, clock: &impl Clock) -> anyhow::Result<()> {
-        let begun = self.flushes.lock().begun;
-        clock.sleep(MAX_DEFERRAL).await;
-        let mut files = self.files.lock().await;
-        if self.flushes.lock().begun != begun {
-            return Ok(());
+    /// Flushes the deferred sections that no vote follows in time. Ends only if the disk fails.
+    async fn flush_overdue(
+        &self,
+        clock: &impl Clock,
+        mut seals: impl Stream<Item = ()> + Unpin,
+    ) -> anyhow::Result<()> {
+        loop {
+            let begun = self.flushes.wait(|it| (!it.deferred.is_empty()).then_some(it.begun)).await;
+            let after_seal = async {
+                seals.next().await;
+                clock.sleep(MAX_DEFERRAL_AFTER_SEAL).await;
+            };
+            select! {
+                _ = self.flushes.until(|it| it.begun != begun) => continue,
+                _ = after_seal => {},
+                _ = clock.sleep(MAX_DEFERRAL) => {},
+            }
+            let mut files = self.files.lock().await;
+            let sections = self.take_deferred();
+            if !sections.is_empty() {
+                files.append(&self.record(sections)).await?;
+            }
         }
-        let sections = self.take_deferred();
-        if sections.is_empty() { Ok(()) } else { files.append(&self.record(sections)).await }
     }
 
     fn take_deferred(&self) -> Contents {
-        let mut flushes = self.flushes.lock();
-        flushes.begun += 1;
-        std::mem::take(&mut flushes.deferred)
+        self.flushes.update(|flushes| {
+            flushes.begun += 1;
+            std::mem::take(&mut flushes.deferred)
+        })
     }
 
     fn section(&self, view: u64) -> Option<(u64, Vec<u8>)> {

@@ -7,6 +7,7 @@ use commonware_runtime::{
     Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, Metrics, ReadOptions, Spawner,
     Storage, WriteOptions,
 };
+use futures::{FutureExt as _, StreamExt as _};
 use septet_follower::Chain;
 use std::{
     ops::RangeInclusive,
@@ -34,20 +35,11 @@ impl<S: Storage + Clock + Spawner> Sections<S> {
         self.journal.unsent.clone()
     }
 
-    /// Puts the finalization of each sealed version on disk, without waiting for an idle cluster's
-    /// next vote. Peers that were restored [start from it](crate::votes::Finalizations).
-    pub fn flush_after_seals(&self, chain: Arc<Chain>) {
-        let (journal, alarm) = (Arc::downgrade(&self.journal), self.alarm.clone());
-        self.inner.child("deferred").spawn(|ctx| async move {
-            let mut height = chain.sealed.height();
-            loop {
-                height = chain.sealed.after(height).await.height();
-                let Some(journal) = journal.upgrade() else { return };
-                if let Err(failure) = journal.flush_soon(&ctx).await {
-                    return alarm.raise(failure);
-                }
-            }
-        });
+    /// Flushes the certificates that no vote follows in time. It is to run for as long as the engine.
+    pub async fn flush_overdue(&self, chain: &Chain) {
+        let next = |height| chain.sealed.after(height).map(|it| Some(((), it.height())));
+        let seals = futures::stream::unfold(chain.sealed.height(), next).boxed();
+        self.alarm.guard(self.journal.flush_overdue(&self.inner, seals)).await;
     }
 }
 

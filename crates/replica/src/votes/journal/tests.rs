@@ -6,6 +6,7 @@ use commonware_consensus::{
 };
 use commonware_cryptography::{Signer as _, ed25519::PrivateKey};
 use commonware_runtime::{Blob, ReadOptions, Runner, Supervisor, WriteOptions, deterministic};
+use futures::stream;
 use septet_ledger::Roster;
 
 type Disk = deterministic::Context;
@@ -126,23 +127,32 @@ async fn entries_after_crash(sections: Sections<Disk>, disk: &Disk) -> Vec<usize
 }
 
 #[test]
-fn a_certificate_reaches_the_disk_with_the_next_vote_or_view_or_soon_if_that_is_asked() {
+fn a_certificate_reaches_the_disk_with_the_next_vote_or_view_or_after_a_while() {
     for (then, expected) in [
         ("nothing", &[1, 1][..]),
         ("a vote", &[2, 2]),
         ("a later view", &[2, 1, 1]),
         ("a seal", &[2, 1]),
+        ("a standstill", &[2, 1]),
     ] {
         deterministic::Runner::default().start(|disk| async move {
             let sections = start(&disk).await.unwrap();
             vote(&sections, 1, WriteOptions::SYNC).await;
             vote(&sections, 2, WriteOptions::SYNC).await;
             write(&sections, 1, WriteOptions::SYNC).await;
+            let pass = async |ms, is_sealed: bool| {
+                let seals = stream::iter(is_sealed.then_some(())).chain(stream::pending());
+                select! {
+                    _ = sections.journal.flush_overdue(&disk, seals) => {},
+                    _ = disk.sleep(Duration::from_millis(ms)) => {},
+                }
+            };
             match then {
                 "a vote" => vote(&sections, 2, WriteOptions::SYNC).await,
                 "a later view" => write(&sections, 3, WriteOptions::SYNC).await,
-                "a seal" => sections.journal.flush_soon(&disk).await.unwrap(),
-                _ => {}
+                "a seal" => pass(20, true).await,
+                "a standstill" => pass(260, false).await,
+                _ => pass(200, false).await,
             }
             assert_eq!(entries_after_crash(sections, &disk).await, expected, "after {then}");
         });
