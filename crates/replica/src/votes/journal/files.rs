@@ -33,6 +33,13 @@ pub struct Files<S: Storage> {
 
 type Task<T> = Handle<anyhow::Result<T>>;
 
+impl<S: Storage> Drop for Files<S> {
+    fn drop(&mut self) {
+        self.next.iter().for_each(|(_, making)| making.abort());
+        self.removal.iter().for_each(Handle::abort);
+    }
+}
+
 /// The file that takes records, and when it is replaced.
 struct OpenFile<B> {
     writer: Writer<B>,

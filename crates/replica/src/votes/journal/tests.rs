@@ -90,8 +90,8 @@ fn pruned_views_leave_the_disk() {
             sections.remove("", Some(&(view - 3).to_be_bytes())).await.unwrap();
             vote(&sections, view, WriteOptions::SYNC).await;
         }
-        drop(sections);
         disk.sleep(MOMENT).await;
+        drop(sections);
         let files = Reader::own_files(&disk, FOLDER).await.unwrap();
         assert!(files.iter().map(|file| file.size).sum::<u64>() < 1_500);
         drop(files);
