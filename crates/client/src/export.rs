@@ -10,7 +10,7 @@ use septet_ledger::{
     update::acknowledgment::{Acknowledgment, Finding, fence_digest},
 };
 use septet_zone::{
-    Leaf, Name, Owner, Seal, Snapshot, ZoneKey,
+    Leaf, Name, Owner, Revision, Seal, Snapshot, ZoneKey,
     key::DnskeyError,
     proof::ProvenLeaf,
     seal,
@@ -19,7 +19,7 @@ use septet_zone::{
 };
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, HashSet},
     io::{self, BufReader, Read, Write},
     thread,
     time::{Duration, Instant},
@@ -84,6 +84,8 @@ enum Failure {
     NoOwners,
     #[error("its seal is old, of height {0}")]
     Behind(u64),
+    #[error("its zone has changed since its serial rose")]
+    NotExact,
 }
 
 /// Writes the newest version that can be had as a zone file. Nothing is written before all of it
@@ -100,14 +102,15 @@ pub fn export_with_owners(
 ) -> Result<Exported, ExportError> {
     let key = cluster.zone_key()?;
     let saved_height = saved_height(cluster, key);
-    let (origin, (download, serials)) = (&cluster.origin, Default::default());
+    let (origin, (download, revisions)) = (&cluster.origin, Default::default());
     let fetcher = Fetcher {
         origin,
         key,
         wants_owners: owners.is_some(),
         has_undelegated: true,
+        wants_exact: true,
         download,
-        serials,
+        revisions,
     };
     let (snapshot, names, undelegated) = fetcher.newest(cluster, saved_height.unwrap_or(0))?;
     septet_zone::export(&snapshot, out).map_err(ExportError::Write)?;
@@ -157,9 +160,11 @@ struct Fetcher<'a> {
     wants_owners: bool,
     /// False at level 6, which has no such names, and whose sites may send no proof of that.
     has_undelegated: bool,
+    /// False once f + 1 sites, or all that answer, lack one: the cluster has stopped between two ticks.
+    wants_exact: bool,
     download: Download,
     /// Of the versions that it has begun to read.
-    serials: BTreeSet<u32>,
+    revisions: HashSet<Revision>,
 }
 
 impl Fetcher<'_> {
@@ -180,13 +185,14 @@ impl Fetcher<'_> {
         let mut failures = Vec::new();
         for _ in 0..MAX_ROUNDS {
             failures.clear();
-            let mut last_resort = None;
+            let (mut last_resort, mut inexact) = (None, 0);
             let (received_bytes, mut needs_time) = (self.download.received_bytes(), false);
             for (_, replica) in &sources {
                 let began = Instant::now();
                 match self.fetch(replica, floor, turn) {
                     Ok(fetched) => return Ok(fetched),
                     Err(Failure::Behind(height)) => last_resort = last_resort.max(Some(height)),
+                    Err(Failure::NotExact) => inexact += 1,
                     Err(failure) => {
                         let failure =
                             format!("site {} at {}: {failure}", replica.id, replica.http_address());
@@ -195,9 +201,12 @@ impl Fetcher<'_> {
                     }
                 }
                 needs_time |= began.elapsed() >= turn && turn < LONGEST_TURN;
+                self.wants_exact &= inexact < cluster.threshold();
             }
             if self.download.received_bytes() > received_bytes || needs_time {
                 turn = LONGEST_TURN.min(2 * turn);
+            } else if inexact > 0 {
+                self.wants_exact = false;
             } else if let Some(height) = last_resort {
                 floor = height;
             } else {
@@ -210,7 +219,7 @@ impl Fetcher<'_> {
     /// All that is kept of the reply will have been checked, so only its time is limited.
     fn ask(&self, replica: &ReplicaEntry, turn: Duration) -> Result<Box<dyn Read>, ureq::Error> {
         let get = |path: &str| http::get(replica, path, turn, u64::MAX);
-        let is_brief = self.serials.len() <= 1 && turn == FIRST_TURN;
+        let is_brief = self.revisions.len() <= 1 && turn == FIRST_TURN;
         let max_bytes = if is_brief { BRIEF_SUMMARY_BYTES } else { Summary::MAX_BYTES };
         Ok(match self.download.summary(max_bytes) {
             None => Box::new(get("/zone")?),
@@ -235,8 +244,10 @@ impl Fetcher<'_> {
             return Err(Failure::NotWhole);
         } else if seal.claim.height < least_height {
             return Err(Failure::Behind(seal.claim.height));
+        } else if self.wants_exact && !seal.claim.is_exact() {
+            return Err(Failure::NotExact);
         }
-        self.serials.insert(seal.claim.serial);
+        self.revisions.insert(seal.claim.revision());
         let is_sealed = |zone: &Hash| seal::root(zone, &books) == seal.claim.root;
         let zone = self.download.read_from(&mut body, is_sealed)?;
 

@@ -85,7 +85,7 @@ impl Standby {
 
     /// A withdrawn site answers from `holding` from now on. With none it refuses all queries.
     pub fn hold(&self, holding: Option<Holding>) {
-        holding.iter().for_each(|it| self.follower.transfers.show_estate_serial(it.covered));
+        holding.iter().for_each(|it| self.follower.transfers.show_estate_revision(it.covered));
         if let Duty::Withdrawn { holds, .. } = &mut self.state.lock().duty {
             *holds = holding.map(|holding| Withdrawn::new(holding).into());
         }
@@ -125,6 +125,7 @@ impl Standby {
         if let Some(version) = self.version(&self.state.lock()) {
             let (claim, state) = (version.seal().claim, version.state());
             (status.serial, status.height) = (Some(claim.serial), claim.height);
+            status.pending_versions = claim.revision().pending;
             status.key_period = state.affairs.period.as_ref().map_or(0, |period| period.number);
             status.level = state.progress.level;
             status.dnskey = Some(version.key().dnskey_text(&cluster.origin));
@@ -243,9 +244,9 @@ impl Standby {
         }
     }
 
-    /// Whether it has no version, or knows of a seal with a later serial.
+    /// Whether it has no version, or knows of a seal with a later revision.
     fn is_behind(&self) -> bool {
-        self.follower.chain.sealed.height() == 0 || self.follower.transfers.knows_later_serial()
+        self.follower.chain.sealed.height() == 0 || self.follower.transfers.knows_later_revision()
     }
 
     /// The one from which it answers.
@@ -276,13 +277,13 @@ impl Standby {
         let mut fallback = served(&node.cluster, &version);
         let conclusion = match &mut state.duty {
             Duty::StandIn => {
-                inquiry.tally.proven = transfers.proven(&newest, newest.seal().claim.serial);
+                inquiry.tally.proven = transfers.proven(&newest, newest.seal().claim.revision());
                 inquiry.conclude(&newest, epoch, None, now)
             }
             Duty::Withdrawn { testified_height, holds: Some(holds) } if state.has_listened => {
                 let proven = transfers.proven(&newest, holds.holding().covered);
                 // Its own testimony proves nothing: its administrator may have given that up.
-                let is_shown = newest.height() > *testified_height || proven.has_later_serial();
+                let is_shown = newest.height() > *testified_height || proven.has_later_revision();
                 if is_shown
                     && proven.supersedes(Position::of(&version, epoch)).is_none()
                     && !self.policy.serve_stale

@@ -37,6 +37,8 @@ pub(crate) const FORGETTING: Key = key(0x6e);
 pub(crate) const DECISIONS: Key = key(0x70);
 /// Present while updates are frozen.
 pub(crate) const FROZEN: Key = key(0x78);
+/// Present once the cluster has had a serial period.
+pub(crate) const TICKER: Key = key(0x7a);
 pub(crate) const UNDELEGATED: Key = key(0x7c);
 pub(crate) const HISTORY: Key = key(0x80);
 pub(crate) const HISTORY_QUEUE: Key = key(0x88);

@@ -1,7 +1,7 @@
 //! The founding document of a cluster. It is public, and every site holds the same one.
 
 use crate::{
-    Delays, Level, Member, Site,
+    Delays, Level, Member, SerialPeriod, Site,
     operators::{self, OPERATORS, Operator},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -35,6 +35,10 @@ pub struct Genesis {
     /// What it takes over, if it is founded on what another cluster has left.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub heritage: Option<crate::rescue::Heritage>,
+    /// The serial period with which it begins. A re-founded cluster keeps its predecessor's instead.
+    #[serde(default, rename = "serial_period_ms", skip_serializing_if = "SerialPeriod::is_off")]
+    #[borsh(serialize_with = "SerialPeriod::write_last")]
+    pub serial_period: SerialPeriod,
 }
 
 /// All that one site makes public about itself.
@@ -125,7 +129,13 @@ impl Genesis {
         self.check_registrars()?;
         self.check_operators()?;
         self.check_administrators()?;
-        self.settings.check(self.sites.len())
+        self.settings.check(self.sites.len())?;
+        let may_tick = self.first_level() >= Level::V7 && self.heritage.is_none();
+        ensure(
+            may_tick || self.serial_period.is_off(),
+            "only a new cluster of format 7 or later can begin with a serial period",
+        )?;
+        self.serial_period.check(&self.settings).map_err(|why| InvalidGenesis(why.to_string()))
     }
 
     /// The part of [`Self::check`] that concerns the sites' cards.

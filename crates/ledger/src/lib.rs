@@ -44,6 +44,7 @@ mod spans;
 mod status;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod ticker;
 mod tickets;
 pub mod undelegated;
 pub mod update;
@@ -80,6 +81,7 @@ pub use schedule::{Gravity, Schedule};
 pub use size_claim::SizeClaim;
 pub use spans::Spans;
 pub use status::{Phase, Status, Traffic};
+pub use ticker::{InvalidPeriod, SerialPeriod};
 pub use tickets::MAX_INCARNATION_STEP;
 pub use version::{Signed, State, Step, Summary, Unsealed, Unsound, Version};
 pub use watermark::{DiskState, Watermark};

@@ -26,7 +26,7 @@ impl RecentSoas {
     /// With `later` ones.
     pub fn followed_by(&self, later: &Self) -> Self {
         let mut all = Vec::from_iter(later.newest_first().chain(self.newest_first()));
-        all.dedup();
+        all.dedup_by_key(|soa| soa.serial);
         all.truncate(KEPT);
         all.reverse();
         Self(all.into())

@@ -4,6 +4,10 @@
 //! space at a steady pace renews signatures at a steady rate, with no index of expiry times.
 //! A lap takes half a signature's lifetime: the other half is the operators' time to react.
 //!
+//! A renewal raises the serial, for which all denials wait. So the leaves that are due go along with
+//! versions that change the zone anyway. Failing that, they are *gathered* for some seconds, and then
+//! renewed in one version (`journal/bug-393-denials-wait.md`).
+//!
 //! After a short outage the walk catches up in small steps, which delay no update. After a long one
 //! it is *urgent*: every version renews the apex, and leaders ask for batches as large as those of
 //! the first signing.
@@ -22,6 +26,22 @@ const MIN_STEP_LEAVES: usize = 8;
 /// Renewal becomes urgent when it is overdue by this part of a lap. A third of the oldest
 /// signature's lifetime is then left.
 const URGENT_AT_PART_OF_LAP: u64 = 3;
+/// Leaves are gathered for so long. Between continents a new serial holds denials up for a hundredth of that.
+const GATHERING_MS: u64 = 12_000;
+/// The most that are then renewed at once. With the default lifetime that does for 250 million names.
+const GATHERED_LEAVES: usize = 3 * BATCH_LEAVES;
+
+/// What decides how much one version renews.
+pub(crate) struct Turn {
+    /// The date by which it signs.
+    pub time_ms: u64,
+    /// The steady time since the last version.
+    pub gap_ms: u64,
+    /// Its leader offers a batch.
+    pub has_room: bool,
+    /// False at level 6, where each version renews what is due.
+    pub may_gather: bool,
+}
 
 /// Where the walk stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -69,16 +89,9 @@ impl Renewal {
         self.behind = true;
     }
 
-    /// Marks the leaves that are due at `time_ms`. `has_room` is the leader's offer of a batch,
-    /// and `gap_ms` the steady time since the last version.
-    pub(crate) fn renew(
-        &mut self,
-        zone: &mut Draft,
-        settings: &Settings,
-        time_ms: u64,
-        has_room: bool,
-        gap_ms: u64,
-    ) {
+    /// Marks the leaves that this version is to renew, after all its other changes.
+    pub(crate) fn renew(&mut self, zone: &mut Draft, settings: &Settings, turn: Turn) {
+        let Turn { time_ms, gap_ms, has_room, may_gather } = turn;
         let lap_length_ms = lap_length_ms(settings);
         // However long an outage was, one lap makes up for it.
         let excess_ms = self.overdue_ms(settings, time_ms).saturating_sub(lap_length_ms);
@@ -89,6 +102,13 @@ impl Renewal {
         if is_urgent {
             zone.renew_apex();
         }
+        let gathering_ms = GATHERING_MS.min(lap_length_ms / (2 * URGENT_AT_PART_OF_LAP));
+        let is_gathering =
+            may_gather && !(is_urgent || self.behind) && overdue_ms <= 2 * gathering_ms;
+        let has_gathered = is_gathering && overdue_ms >= gathering_ms;
+        if is_gathering && !has_gathered && !zone.is_changed() {
+            return;
+        }
         let elapsed_ms = time_ms.saturating_sub(self.lap_ms);
         let until = (elapsed_ms < lap_length_ms).then(|| {
             let position = (u128::from(elapsed_ms) << 64) / u128::from(lap_length_ms);
@@ -96,10 +116,16 @@ impl Renewal {
             key[..8].copy_from_slice(&(position as u64).to_be_bytes());
             key.max(self.cursor)
         });
-        let step_leaves = (gap_ms as usize).clamp(MIN_STEP_LEAVES, STEP_LEAVES);
-        let max_leaves = if is_urgent && has_room { BATCH_LEAVES } else { step_leaves };
+        let max_leaves = match () {
+            _ if has_gathered => GATHERED_LEAVES,
+            _ if is_urgent && has_room => BATCH_LEAVES,
+            _ => (gap_ms as usize).clamp(MIN_STEP_LEAVES, STEP_LEAVES),
+        };
         let stopped_at = zone.renew(&self.cursor, until.as_ref(), max_leaves);
-        self.behind = stopped_at.is_some() || until.is_none();
+        self.behind = match is_gathering {
+            true => has_gathered && stopped_at.is_some(),
+            false => stopped_at.is_some() || until.is_none(),
+        };
         self.put_off_ms = if self.behind { self.put_off_ms + excess_ms } else { 0 };
         self.cursor = stopped_at.or(until).unwrap_or_else(|| {
             self.lap_ms += lap_length_ms;

@@ -23,6 +23,12 @@ pub struct Status {
     pub state: Phase,
     /// The serial of the version that it serves.
     pub serial: Option<u32>,
+    /// How many versions up to that one have changed the zone since the serial rose.
+    #[serde(default)]
+    pub pending_versions: u32,
+    /// The serial period in force, or 0 if it is off.
+    #[serde(default)]
+    pub serial_period_ms: u32,
     /// Whether it can answer unmarked without asking its peers.
     pub has_lease: bool,
     /// Whether it gives marked answers: it knows of an outage, or has been told to serve anyway.

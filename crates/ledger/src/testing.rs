@@ -5,8 +5,8 @@
 
 use crate::{
     Affairs, Block, Candidacy, Cluster, Executed, Finalized, Genesis, Ledger, Level, Member,
-    Notice, Period, PeriodKeys, Registrar, Settings, Site, SiteCard, State, Statement, Step,
-    Version,
+    Notice, Period, PeriodKeys, Registrar, SerialPeriod, Settings, Site, SiteCard, State,
+    Statement, Step, Version,
     operators::{Action, Mandate, Operator, Proposal},
     rescue::{Estate, Resigning},
 };
@@ -164,6 +164,7 @@ impl Log {
             registrars: vec![Registrar { name: "r1".into(), sig0_name: "r1.".into(), public_key }],
             operators: operators(),
             heritage: None,
+            serial_period: SerialPeriod::OFF,
             settings: Settings { signature_lifetime_s: Self::LIFETIME_S, ..Settings::default() },
         };
         amend(&mut genesis);
@@ -189,9 +190,17 @@ impl Log {
 
     /// As [`Self::serving`], founded at `level`.
     pub fn serving_at(level: Level, seed: u64, delegations: usize) -> Self {
+        Self::serving_with(seed, delegations, |genesis| Genesis { format: level.0, ..genesis })
+    }
+
+    /// As [`Self::serving`], founded with a serial period.
+    pub fn ticking(serial_period: SerialPeriod, seed: u64, delegations: usize) -> Self {
+        Self::serving_with(seed, delegations, |genesis| Genesis { serial_period, ..genesis })
+    }
+
+    fn serving_with(seed: u64, delegations: usize, amend: impl Fn(Genesis) -> Genesis) -> Self {
         let Self { cluster, keys, genesis: state, .. } = Self::new(seed, delegations);
-        let genesis = Genesis { format: level.0, ..cluster.genesis.clone() };
-        let mut log = Self::of_genesis(genesis, keys, state.zone);
+        let mut log = Self::of_genesis(amend(cluster.genesis.clone()), keys, state.zone);
         log.make_key();
         log.sign_zone();
         log

@@ -2,15 +2,16 @@
 
 use crate::{
     Account, Affairs, Charter, Clock, Cluster, Executed, Pauses, Progress, RecentSoas,
-    UnknownLevel, books, rescue,
+    UnknownLevel, books, rescue, ticker::Ticker,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
-    Claim, Draft, Name, Owner, Seal, ZoneKey,
+    Claim, Name, Owner, Seal, ZoneKey,
     proof::ProvenLeaf,
     seal,
     trie::{Changes, Hash, Key, Prefix, Trie},
 };
+use std::sync::Arc;
 
 /// All replicated state after some block. Immutable, and cheap to clone.
 #[derive(Clone)]
@@ -33,6 +34,8 @@ pub struct Version {
     state: State,
     seal: Seal,
     key: ZoneKey,
+    /// If it is not exact: an exact version with its serial, if this site has had one.
+    last_exact: Option<Arc<Version>>,
 }
 
 /// What leads from one version to the next. It is what replicas store, and hand to each other.
@@ -138,6 +141,10 @@ impl State {
         };
         let mut entries = Affairs::at_genesis(cluster).changes(None);
         entries.insert(books::PROGRESS, Some(books::encode(&progress)));
+        if !cluster.genesis.serial_period.is_off() {
+            let ticker = Ticker::at_genesis(cluster.genesis.serial_period);
+            entries.insert(books::TICKER, Some(books::encode(&ticker)));
+        }
         for (registrar, number) in cluster.genesis.registrars.iter().zip(1..) {
             let signer = books::parse_name(&registrar.sig0_name).expect("genesis is checked");
             let account = Account {
@@ -218,7 +225,8 @@ impl State {
     /// The version to which a peer's `step` leads from here.
     ///
     /// Rule: a step shows every leaf that changed on the way, since a follower fences no others.
-    /// Several made into one would hide a change that was undone. The serial counts the changes.
+    /// Several made into one would hide a change that was undone. Each version that changes the zone
+    /// adds one to the serial, or else to a count in the books.
     pub fn follow(&self, cluster: &Cluster, step: &Step) -> Result<Version, Unsound> {
         let books = self.books.apply(&step.books);
         let key = match self.affairs.zone_key(cluster) {
@@ -228,17 +236,18 @@ impl State {
         let zone = self.zone.apply(&step.zone);
         check_seal(cluster, &key, &step.seal, [zone.root(), books.root()])?;
         check_level(cluster, &books)?;
-        let serial = Draft::new(cluster.origin.clone(), self.zone.clone()).serial();
-        if step.seal.claim.serial.wrapping_sub(serial) > 1 {
-            return Err(Unsound::Leap);
-        }
         let affairs = Affairs::read(&books, Some((&self.affairs, &step.books)));
         let recent_soas = self.recent_soas.after(&step.zone);
         let state = State { recent_soas, ..State::read(zone, books, affairs) };
+        let ticks = step.seal.claim.serial.wrapping_sub(self.revision(&cluster.origin).serial);
+        let unticked = Ticker::of(&state).unticked.wrapping_sub(Ticker::of(self).unticked);
+        if unticked.saturating_add(ticks.into()) > 1 {
+            return Err(Unsound::Leap);
+        }
         if !Pauses::read(self).agree_up_to(self.height(), &Pauses::read(&state)) {
             return Err(Unsound::Fork);
         }
-        Ok(Version { state, seal: step.seal.clone(), key })
+        Ok(Version { state, seal: step.seal.clone(), key, last_exact: None })
     }
 
     pub(crate) fn read(zone: Trie, books: Trie, affairs: Affairs) -> Self {
@@ -267,7 +276,7 @@ impl Unsealed {
     pub fn seal(self, signature: [u8; 64]) -> (Version, Step) {
         let (seal, [zone, books]) = (Seal { claim: self.claim, signature }, self.changes);
         let step = Step { after: self.after, zone, books, seal: seal.clone() };
-        (Version { state: self.state, seal, key: self.key }, step)
+        (Version { state: self.state, seal, key: self.key, last_exact: None }, step)
     }
 }
 
@@ -283,13 +292,31 @@ impl Version {
         check_level(cluster, &books)?;
         let affairs = Affairs::read(&books, None);
         let recent_soas = RecentSoas::of(cluster.apex(&zone));
-        Ok(Self { state: State { recent_soas, ..State::read(zone, books, affairs) }, seal, key })
+        let state = State { recent_soas, ..State::read(zone, books, affairs) };
+        Ok(Self { state, seal, key, last_exact: None })
     }
 
     /// For a version that was read or fetched whole, and so does not know the SOAs before it.
     pub fn after_soas(mut self, earlier: &RecentSoas) -> Self {
         self.state.recent_soas = earlier.followed_by(&self.state.recent_soas);
         self
+    }
+
+    /// Takes over the [last exact version](Self::last_exact) from the one `before`. Readers that see
+    /// only the newest version would otherwise miss the ticks of a busy zone.
+    pub fn after(self: Arc<Self>, before: Option<&Arc<Self>>) -> Arc<Self> {
+        if self.seal.claim.is_exact() {
+            return self;
+        }
+        let last_exact = before.and_then(Self::last_exact);
+        let last_exact = last_exact.filter(|it| it.seal.claim.serial == self.seal.claim.serial);
+        Self { last_exact: last_exact.cloned(), ..Arc::unwrap_or_clone(self) }.into()
+    }
+
+    /// The zone that its serial names, which is what transfers and exports give. That is this version
+    /// if it is exact. A site that has started or leapt since the last tick has none.
+    pub fn last_exact(self: &Arc<Self>) -> Option<&Arc<Self>> {
+        if self.seal.claim.is_exact() { Some(self) } else { self.last_exact.as_ref() }
     }
 
     /// What was sealed.

@@ -26,7 +26,14 @@ pub fn run(options: Options) -> Result<()> {
     let cluster = Cluster::load(&options.cluster)?;
     let mut out = BufWriter::with_capacity(1 << 20, io::stdout());
     let mut owners = options.owners.as_ref().map(|_| Vec::new());
-    if !septet_client::export_with_owners(&cluster, &mut out, owners.as_mut())?.is_fresh {
+    let exported = septet_client::export_with_owners(&cluster, &mut out, owners.as_mut())?;
+    if !exported.seal.claim.is_exact() {
+        note(
+            "warning: the cluster has stopped between two ticks of its serial, so this zone has \
+             changes that other copies with the same serial lack",
+        );
+    }
+    if !exported.is_fresh {
         note(
             "warning: too few sites vouch that this version is the newest, so it may lack saved updates",
         );

@@ -8,7 +8,9 @@ use crate::{
     registrar,
 };
 use anyhow::{Context, Result};
-use septet_ledger::{Delays, Genesis, Registrar, Settings, SiteCard, operators::Operator};
+use septet_ledger::{
+    Delays, Genesis, Registrar, SerialPeriod, Settings, SiteCard, operators::Operator,
+};
 use septet_warden::files;
 use septet_zone::Name;
 use std::{
@@ -61,6 +63,19 @@ pub struct Timing {
     /// What timeouts allow beyond the delays, for flushes, computing and jitter [default: 60ms]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     slack: Option<Duration>,
+    /// Raise the serial at most once in this time, such as 3s, so that denials seldom wait for it.
+    /// With `off` each change of the zone raises it, as RFC 2136 asks [default: off]
+    #[arg(long, value_name = "TIME|off", value_parser = parse_serial_period)]
+    pub(crate) serial_period: Option<SerialPeriod>,
+}
+
+/// Reads the value of `--serial-period`.
+pub fn parse_serial_period(text: &str) -> Result<SerialPeriod> {
+    if text.eq_ignore_ascii_case("off") {
+        return Ok(SerialPeriod::OFF);
+    }
+    let length = humantime::parse_duration(text).ok();
+    Ok(SerialPeriod::new(length.context("the serial period must be `off`, or a time such as 3s")?)?)
 }
 
 /// Reads the file of `--delays`.
@@ -128,6 +143,7 @@ pub(crate) fn assemble(
         registrars,
         operators,
         heritage: None,
+        serial_period: timing.serial_period.unwrap_or_default(),
         settings: timing.applied_to(Settings::default()),
     };
     genesis.check().context("cannot found this cluster")?;

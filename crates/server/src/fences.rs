@@ -6,32 +6,52 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{Fact, trie::Key};
 
-/// One lookup in this many gets past the filter in vain.
-const FILTER_BITS_PER_KEY: usize = 32;
+/// Each fact sets two bits. So about one lookup in 200 gets past the filter in vain.
+const FILTER_BITS_PER_FACT: usize = 32;
+
+/// Some facts of one version. They are sorted once, and shared by all [`Fences`] that have them.
+#[derive(Clone, Debug)]
+pub struct FactSet(Arc<[Fact]>);
+
+impl FromIterator<Fact> for FactSet {
+    fn from_iter<I: IntoIterator<Item = Fact>>(facts: I) -> Self {
+        let mut sorted = Vec::from_iter(facts);
+        sorted.sort_unstable();
+        sorted.dedup();
+        Self(sorted.into())
+    }
+}
 
 /// A set of facts, made for lookups that miss. It is cheap to clone, and empty by default.
+///
+/// The serial is a fact of its own, which every denial shows. It counts as fenced unless the maker
+/// [says otherwise](Self::keeping_serial).
 #[derive(Clone, Debug, Default)]
 pub struct Fences {
     everything: bool,
-    /// A bit for each value of a key's first bytes. Whoever grinds names only gets as far as the
-    /// binary search. The length is a power of two.
+    keeps_serial: bool,
+    /// A Bloom filter with all bits of a key in one word. Whoever grinds names only gets as far as
+    /// the binary searches. The length is a power of two.
     filter: Arc<[u64]>,
-    sorted: Arc<[Fact]>,
+    sets: Arc<[FactSet]>,
 }
 
 impl Fences {
     /// Fences around these facts, given in any order.
     pub fn of<'a>(facts: impl IntoIterator<Item = &'a Fact>) -> Fences {
-        let mut sorted: Vec<Fact> = facts.into_iter().copied().collect();
-        sorted.sort_unstable();
-        sorted.dedup();
-        let mut filter =
-            vec![0; (sorted.len() * FILTER_BITS_PER_KEY).div_ceil(64).next_power_of_two()];
-        for fact in &sorted {
-            let (word, bit) = place(fact.key(), filter.len());
-            filter[word] |= bit;
+        Fences::around([&facts.into_iter().copied().collect()])
+    }
+
+    /// Fences around the facts of all these sets.
+    pub fn around<'a>(sets: impl IntoIterator<Item = &'a FactSet>) -> Fences {
+        let sets: Arc<[_]> = sets.into_iter().filter(|set| !set.0.is_empty()).cloned().collect();
+        let count: usize = sets.iter().map(|set| set.0.len()).sum();
+        let mut filter = vec![0; (count * FILTER_BITS_PER_FACT).div_ceil(64).next_power_of_two()];
+        for fact in sets.iter().flat_map(|set| &*set.0) {
+            let (word, bits) = place(fact.key(), filter.len());
+            filter[word] |= bits;
         }
-        Fences { everything: false, filter: filter.into(), sorted: sorted.into() }
+        Fences { filter: filter.into(), sets, ..Fences::default() }
     }
 
     /// For when it is not known what will change.
@@ -39,33 +59,47 @@ impl Fences {
         Fences { everything: true, ..Fences::default() }
     }
 
+    /// Says whether all fenced versions have the serial of the one that is served.
+    pub fn keeping_serial(self, keeps_serial: bool) -> Fences {
+        Fences { keeps_serial: keeps_serial && !self.everything, ..self }
+    }
+
+    /// Whether the serial is fenced.
+    #[inline]
+    pub fn contains_serial(&self) -> bool {
+        !self.keeps_serial
+    }
+
     /// Whether this fact is fenced.
     #[inline]
     pub fn contains(&self, fact: &Fact) -> bool {
-        if self.sorted.is_empty() {
+        if self.sets.is_empty() {
             return self.everything;
         }
-        let (word, bit) = place(fact.key(), self.filter.len());
-        self.filter[word] & bit != 0 && self.sorted.binary_search(fact).is_ok()
+        let (word, bits) = place(fact.key(), self.filter.len());
+        self.filter[word] & bits == bits
+            && self.sets.iter().any(|set| set.0.binary_search(fact).is_ok())
     }
 }
 
 /// For mirrors.
 impl BorshSerialize for Fences {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (!self.everything).then_some(&*self.sorted).serialize(writer)
+        let sets = Vec::from_iter(self.sets.iter().map(|set| &*set.0));
+        (!self.everything).then_some((sets, self.keeps_serial)).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Fences {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Fences> {
-        let facts = Option::<Vec<Fact>>::deserialize_reader(reader)?;
-        Ok(facts.as_ref().map_or_else(Fences::everything, Fences::of))
+        let known = Option::<(Vec<Vec<Fact>>, bool)>::deserialize_reader(reader)?;
+        let Some((sets, keeps_serial)) = known else { return Ok(Fences::everything()) };
+        let sets = Vec::from_iter(sets.into_iter().map(FactSet::from_iter));
+        Ok(Fences::around(&sets).keeping_serial(keeps_serial))
     }
 }
 
 #[inline]
-fn place(&[a, b, c, d, ..]: &Key, words: usize) -> (usize, u64) {
-    let number = u32::from_le_bytes([a, b, c, d]) as usize;
-    ((number / 64) & (words - 1), 1 << (number % 64))
+fn place(&[a, b, c, d, e, f, ..]: &Key, words: usize) -> (usize, u64) {
+    (u32::from_le_bytes([a, b, c, d]) as usize & (words - 1), 1 << (e % 64) | 1 << (f % 64))
 }

@@ -46,7 +46,7 @@ use tokio::task::JoinSet;
 pub use crate::counts::{Counts, counts};
 pub use crate::demand::Demand;
 pub use crate::exposed::Exposed;
-pub use crate::fences::Fences;
+pub use crate::fences::{FactSet, Fences};
 use crate::front::Front;
 pub use crate::hatch::{Entrance, Hatch, Porter, Unserved};
 use crate::intake::Intake;

@@ -5,8 +5,8 @@
 //!
 //! 1. It waits for a view whose lease covers its arrival. That view has fenced all such versions.
 //! 2. If the answer reads nothing that they change, it is given at once.
-//! 3. If it does, the query waits until they are exposed, and not for any fenced later. Any version
-//!    may change the serial, which every denial shows.
+//! 3. If it does, the query waits until they are exposed, and not for any fenced later. The serial
+//!    is such a fact too, and every denial shows it.
 //!
 //! Ordinary answers may come from a version that is not yet sealed. Proofs, the SOA and the seal
 //! itself wait for the seal.
@@ -232,8 +232,7 @@ impl View {
         let answer = out.answer(served, fences, Mark::None);
         let tells_version = match answer.shows {
             Shows::Leaves => false,
-            // Its SOA shows the serial.
-            Shows::Denial => true,
+            Shows::Denial => fences.is_some_and(Fences::contains_serial),
             Shows::Version if !wait.needs_seal => {
                 *wait = Wait { needs_seal: true, ..before };
                 return self.fresh_from_sealed(out, wait);

@@ -32,7 +32,9 @@ impl Socketless {
         let mut buffer = vec![0; bytes];
         let length = match self.0.respond(view, incoming, &mut Wait::new(now), now, &mut buffer) {
             (_, Some(transfer)) => {
-                let mut messages = transfer.start();
+                let exposed = crate::Exposed::default();
+                exposed.publish(view.clone());
+                let mut messages = transfer.start(exposed);
                 return std::iter::from_fn(|| messages.blocking_recv()).collect();
             }
             (Response::Reply(length), _) => Some(length),

@@ -108,7 +108,9 @@ impl Outage {
 pub struct View {
     /// The newest sealed version that may be served unmarked.
     pub exposed: Option<Arc<Served>>,
-    /// A newer one, from which ordinary answers come two delays sooner.
+    /// If that is not [exact](septet_zone::Claim::is_exact): the exact one with its serial, for transfers.
+    pub last_exact: Option<Arc<Served>>,
+    /// A newer one than `exposed`, from which ordinary answers come two delays sooner.
     pub unsealed: Option<Unsealed>,
     /// Without this, a query that cannot be answered fresh gets SERVFAIL.
     pub outage: Option<Outage>,
@@ -139,6 +141,17 @@ pub struct View {
 }
 
 impl View {
+    /// The newest exposed version whose serial names its zone.
+    pub fn exact(&self) -> Option<&Arc<Served>> {
+        self.exposed.iter().chain(&self.last_exact).find(|it| it.snapshot.seal().claim.is_exact())
+    }
+
+    /// The version from which ordinary answers come.
+    #[inline]
+    pub fn newest(&self) -> Option<&Arc<Served>> {
+        self.unsealed.as_ref().map(|it| &it.served).or(self.exposed.as_ref())
+    }
+
     /// Whether it gives a validating resolver denials that have no SOA.
     pub fn omits_soa(&self) -> bool {
         let Some(outage) = self.outage.as_ref().filter(|it| !it.is_serial_sure) else {

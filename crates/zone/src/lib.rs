@@ -20,6 +20,7 @@ pub mod names;
 pub mod nsec3;
 pub mod proof;
 mod records;
+mod revision;
 pub mod seal;
 mod signed_serial;
 #[cfg(feature = "testing")]
@@ -35,6 +36,7 @@ pub use import::{ImportError, Imported, import};
 pub use key::{Validity, ZoneKey};
 pub use leaf::{Leaf, Node, Owner, Record};
 pub use records::Records;
+pub use revision::{Pending, Revision};
 pub use seal::{Claim, Seal};
 pub use signed_serial::SignedSerial;
 pub use trie::Trie;

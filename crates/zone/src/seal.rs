@@ -6,20 +6,24 @@
 //! _seal.example. 0 IN TXT "septet=1" "height=812" "serial=2027010144" "time_ms=1798773754000"
 //!                         "roster=<hex>" "root=<hex>" "whole=true"
 //! ```
+//!
+//! If changes are [`Pending`], two strings such as `"pending=3" "since=809"` follow.
 
 use std::str::FromStr;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use domain::base::iana::{Class, Rtype};
 
-use crate::Name;
 use crate::key::{Validity, ZoneKey};
 use crate::trie::Hash;
+use crate::{Name, Pending, Revision};
 
 /// The first label of the seal's owner, in wire form.
 pub const SEAL_LABEL: &[u8] = b"\x05_seal";
 /// A cached seal would be an old seal.
 pub(crate) const SEAL_TTL_S: u32 = 0;
+/// In an encoded claim this stands in the place of `whole`, and says that [`Pending`] ends it.
+const WHOLE_AND_PENDING: u8 = 2;
 
 /// A version's root, from those of the zone's trie and of the books.
 pub fn root(zone: &Hash, books: &Hash) -> Hash {
@@ -28,7 +32,7 @@ pub fn root(zone: &Hash, books: &Hash) -> Hash {
 }
 
 /// What a seal says of a version.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Claim {
     /// The block that made the version.
     pub height: u64,
@@ -44,9 +48,44 @@ pub struct Claim {
     pub whole: bool,
     /// That of the seal's RRSIG.
     pub validity: Validity,
+    /// None in an exact version, and so always while the cluster has no serial period.
+    pub pending: Option<Pending>,
+}
+
+/// Rule: an exact version's claim has the encoding of format 6, which disks and old clients hold.
+impl BorshSerialize for Claim {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { height, serial, time_ms, roster, root, whole, validity, pending } = self;
+        let form = if pending.is_some() { WHOLE_AND_PENDING } else { u8::from(*whole) };
+        (height, serial, time_ms, roster, root, form, validity).serialize(writer)?;
+        pending.iter().try_for_each(|pending| pending.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Claim {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (height, serial, time_ms, roster, root, form, validity) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let pending = match form {
+            0 | 1 => None,
+            WHOLE_AND_PENDING => Some(Pending::deserialize_reader(reader)?),
+            _ => return Err(io::ErrorKind::InvalidData.into()),
+        };
+        Ok(Self { height, serial, time_ms, roster, root, whole: form != 0, validity, pending })
+    }
 }
 
 impl Claim {
+    /// Which state of the zone it seals.
+    pub fn revision(&self) -> Revision {
+        Revision { serial: self.serial, pending: self.pending.map_or(0, |it| it.versions.get()) }
+    }
+
+    /// Whether the zone has not changed since its serial rose.
+    pub fn is_exact(&self) -> bool {
+        self.pending.is_none()
+    }
+
     /// Its time as an RRSIG counts it: in seconds, modulo 2³².
     pub fn time_s(&self) -> u32 {
         (self.time_ms / 1000) as u32
@@ -73,7 +112,7 @@ impl Claim {
     }
 
     fn txt_rdata(&self) -> Vec<u8> {
-        let strings = [
+        let mut strings = vec![
             "septet=1".to_string(),
             format!("height={}", self.height),
             format!("serial={}", self.serial),
@@ -82,6 +121,9 @@ impl Claim {
             format!("root={}", hex::encode(self.root)),
             format!("whole={}", self.whole),
         ];
+        if let Some(Pending { versions, since_height }) = self.pending {
+            strings.extend([format!("pending={versions}"), format!("since={since_height}")]);
+        }
         strings.iter().flat_map(|text| [text.len() as u8].into_iter().chain(text.bytes())).collect()
     }
 }
@@ -126,6 +168,8 @@ impl Seal {
             root: hex::FromHex::from_hex(fields.text("root=")?).ok()?,
             whole: fields.value("whole=")?,
             validity: Validity { expiration: time_at(8)?, inception: time_at(12)? },
+            pending: (fields.value("pending=").zip(fields.value("since=")))
+                .map(|(versions, since_height)| Pending { versions, since_height }),
         };
         let signature = *rrsig_rdata.last_chunk()?;
         // A claim has one spelling. This also refuses other formats and trailing strings.

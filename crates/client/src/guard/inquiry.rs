@@ -9,6 +9,8 @@
 //!   versions count for a serial. Else a liar with a seal that no honest site has
 //!   exposed yet could raise the guard's floor above all of them.
 //!
+//! Between two ticks of a ticking serial, a denial's digest covers its serial, and so counts like the same leaves.
+//!
 //! Nothing needs two sites to be at the same version, so a name that changes in every version is
 //! answered too. In `nearest` mode the same holds with one site in place of f+1.
 //!
@@ -82,7 +84,7 @@ impl Words {
     }
 
     fn has_same_leaves(&self, proof: &Proven) -> bool {
-        proof.shows() == Shows::Leaves
+        proof.is_all_in_digest()
             && self.0.iter().flatten().any(|word| word.digest == proof.digest())
     }
 
@@ -364,10 +366,14 @@ impl<'a> QuorumRead<'a> {
             && !is_borne_out(|source| source.sure);
         // An answer with no serial is just as much that of the witnesses' earlier version.
         let exposed = self.exposed_by_enough(height(&proof), roster);
-        let serial_height = self.first_with_serial_of(&proof);
+        let serial_height = self.first_with_zone_of(&proof);
+        let has_witnesses = marked || self.needed > 1;
+        let tick = proof.seal().claim.pending.map(|pending| pending.since_height);
         let height = match proof.shows() {
-            Shows::Leaves if marked || self.needed > 1 => exposed,
+            Shows::Leaves if has_witnesses => exposed,
             _ if withholds_serial => exposed,
+            // Only liars may have the proof's version, but an honest site has its serial.
+            Shows::Denial if has_witnesses && tick.is_some() => exposed.max(tick.unwrap_or(0)),
             _ if marked => serial_height,
             _ => height(&proof),
         };
@@ -381,10 +387,10 @@ impl<'a> QuorumRead<'a> {
         }
     }
 
-    /// The lowest version in hand that has this serial. Only liars may have a later one.
-    fn first_with_serial_of(&self, proof: &Proven) -> u64 {
+    /// The lowest version in hand that has this revision. Only liars may have a later one.
+    fn first_with_zone_of(&self, proof: &Proven) -> u64 {
         let claims = self.proofs.iter().map(|(other, _)| &other.seal().claim);
-        let alike = claims.filter(|claim| claim.serial == proof.seal().claim.serial);
+        let alike = claims.filter(|claim| claim.revision() == proof.seal().claim.revision());
         alike.map(|claim| claim.height).fold(height(proof), u64::min)
     }
 

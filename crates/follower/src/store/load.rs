@@ -281,9 +281,10 @@ impl<'a> Replay<'a> {
             self.tries[1] = State::books_at_genesis(cluster, &self.tries[1]);
         }
         let (claim, leaves) = (&step.seal.claim, step.zone.len());
-        let is_new_serial = self.seal.as_ref().is_none_or(|it| it.claim.serial != claim.serial);
+        let is_new_zone =
+            self.seal.as_ref().is_none_or(|it| it.claim.revision() != claim.revision());
         let serials =
-            serials.filter(|(all, now_ms)| is_new_serial && all.wants(claim.time_ms, *now_ms));
+            serials.filter(|(all, now_ms)| is_new_zone && all.wants(claim.time_ms, *now_ms));
         self.height = claim.height;
         self.seal = Some(step.seal);
         self.soas = self.soas.after(&step.zone);

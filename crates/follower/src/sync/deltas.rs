@@ -255,7 +255,7 @@ impl Poller {
             ctx.sleep(transfers.node.timing.retry).await;
             // A replica that does not vote hears of no block, and its vote may wait for a version.
             let expects_more =
-                executed > height || !self.role.votes() || transfers.knows_later_serial();
+                executed > height || !self.role.votes() || transfers.knows_later_revision();
             if expects_more && transfers.chain.sealed.height() == height {
                 break;
             }

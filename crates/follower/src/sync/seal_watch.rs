@@ -16,7 +16,7 @@ use septet_protocol::{
     outage::{Proven, Seals},
     wire::{Reply, Request},
 };
-use septet_zone::{Name, Seal, seal::SEAL_LABEL};
+use septet_zone::{Name, Revision, Seal, seal::SEAL_LABEL};
 use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
 /// From one question to the next, at a port that answers at once.
@@ -38,9 +38,9 @@ impl Transfers {
         }
     }
 
-    /// Sets what it says as its [`Seals::estate_serial`].
-    pub fn show_estate_serial(&self, serial: u32) {
-        self.known_seals.lock().estate_serial = Some(serial);
+    /// Sets what it says as its [`Seals::estate_revision`].
+    pub fn show_estate_revision(&self, revision: Revision) {
+        self.known_seals.lock().estate_revision = Some(revision);
     }
 
     /// Also asks these sites for their seals, in place of those that were given before.
@@ -66,14 +66,14 @@ impl Transfers {
     }
 
     /// See [`septet_protocol::outage::KnownSeals::proven`].
-    pub fn proven(&self, own: &Version, covered: u32) -> Proven {
+    pub fn proven(&self, own: &Version, covered: Revision) -> Proven {
         self.known_seals.lock().proven(own, covered)
     }
 
-    /// Whether it has heard of a seal of its log with a later serial than its newest version has.
-    pub fn knows_later_serial(&self) -> bool {
+    /// Whether it has heard of a seal of its log with a later revision than its newest version has.
+    pub fn knows_later_revision(&self) -> bool {
         let own = self.chain.sealed.get();
-        own.is_some_and(|own| self.proven(&own, own.seal().claim.serial).has_later_serial())
+        own.is_some_and(|own| self.proven(&own, own.seal().claim.revision()).has_later_revision())
     }
 
     /// The answer to a caller whose own seal is `callers`.

@@ -113,6 +113,7 @@ fn start_cluster(options: &Options, restart: bool, runtime: &Runtime) -> Result<
             None => format!("--delay-ms={}", options.delay_ms),
         }])
         .args(options.refresh.iter().flat_map(|period| ["--refresh", period]))
+        .args(options.serial_period.iter().flat_map(|period| ["--serial-period", period]))
         .args(options.hostile.iter().map(|role| format!("--hostile={role}")))
         .args(["--attack-from", "cue"])
         .args(&options.up_args)

@@ -74,6 +74,10 @@ pub struct Options {
     /// In place of --delay-ms: the round trip between each two sites, as in deploy/world.csv
     #[arg(long, value_name = "FILE", value_parser = read_delays, conflicts_with_all = ["aim", "case"])]
     delays: Option<Delays>,
+    /// The cluster's serial period, as for `septet up`
+    #[arg(long, value_name = "TIME|off", value_parser = septet::genesis::parse_serial_period)]
+    #[arg(conflicts_with_all = ["aim", "case", "search", "plan"])]
+    serial_period: Option<septet_ledger::SerialPeriod>,
     /// With --seed: in place of the seed's faults, time a steady load, and end with a line of JSON
     #[arg(long, group = "timed", help_heading = "Measuring")]
     measure: bool,
@@ -121,9 +125,13 @@ pub fn run(options: Options) -> Result<bool> {
     #[rustfmt::skip]
     let Options {
         seed, seeds, aim, case, round, every, skip, only, log, first, hostile, plant, delay_ms,
-        delays, measure, trial, searching, plain, mirrors,
+        delays, measure, trial, searching, plain, mirrors, serial_period,
     } = options;
     let random = || if mirrors { Plot::Mirrored(Plot::Random.into(), None) } else { Plot::Random };
+    let play_at = |delays, seed, plot, bug, log| {
+        let play = || play_at(delays, seed, plot, bug, log);
+        super::ticks::with_period(serial_period.unwrap_or_default(), play)
+    };
     let uniform = delay_ms.map(|ms| Delays::uniform(Duration::from_millis(ms)));
     let is_composed = searching.search.is_some() || searching.plan.is_some();
     let delays = delays.or(uniform).or((measure || is_composed).then(Delays::default));

@@ -59,6 +59,9 @@ pub struct Trial {
     /// The registrars ask for signed acknowledgments, as Septet's client does
     #[arg(long, requires = "measure")]
     pub receipts: bool,
+    /// Also ask all sites for a name that does not exist, to see how many denials wait
+    #[arg(long, requires = "measure")]
+    pub denials: bool,
     /// Recover one site this often, in turn among those that have no fault
     #[arg(long, value_name = "S", value_parser = seconds)]
     pub recover_every: Option<Duration>,
@@ -156,6 +159,7 @@ impl Default for Trial {
             neighbour: None,
             attempts: 0,
             receipts: false,
+            denials: false,
             recover_every,
             kill,
             pause: Vec::new(),
@@ -212,7 +216,7 @@ pub struct Figures {
     /// How many of those waited at all, in thousandths.
     #[serde(default)]
     pub untouched_waited_permille: u64,
-    /// The same for the denials of one name, which are asked for only beside a hostile neighbour.
+    /// The same for the denials of one name, which are asked for only with `denials` or a neighbour.
     #[serde(default)]
     pub denials_waited_permille: u64,
     /// The lowest limit that one of those sites had on a query's wait.
@@ -370,9 +374,9 @@ pub(super) async fn time_load(world: &World, trial: &Trial, plan: &Plan) -> Resu
         futures::join!(strike(world, trial), recoveries, count_handovers(world))
     };
     let denials = async {
-        match trial.neighbour {
-            Some(_) => clients::ask_steadily(world, Question::Absent).await,
-            None => std::future::pending().await,
+        match trial.denials || trial.neighbour.is_some() {
+            true => clients::ask_steadily(world, Question::Absent).await,
+            false => std::future::pending().await,
         }
     };
     select! {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use clap::ValueEnum;
 use septet_ledger::{Block, Site};
 use septet_replica::Inside;
-use septet_server::{Denials, Outage, Served, View};
+use septet_server::{Denials, Outage, Served, Unsealed, View};
 use septet_warden::machine::{Event, Exit, Report};
 use septet_zone::{SignedSerial, Snapshot};
 use std::{
@@ -33,6 +33,8 @@ pub enum Bug {
     SmallQuorum,
     /// No query waits for a version that is on its way
     NoFence,
+    /// No denial waits for a new serial
+    UnfencedSerial,
     /// A leaf is served as `bad-chunks` sent it, with its last bit flipped
     UncheckedChunk,
     /// A ticketed candidate that fails loses its versions, and if the roster then names it, all
@@ -155,6 +157,12 @@ impl Bug {
                 unsealed: None,
                 ..view
             },
+            (Self::UnfencedSerial, _) => {
+                let unfenced =
+                    |it: Unsealed| Unsealed { fences: it.fences.keeping_serial(true), ..it };
+                let unsealed = view.unsealed.map(unfenced);
+                View { fences: view.fences.keeping_serial(true), unsealed, ..view }
+            }
             (Self::UncheckedChunk, Some(exposed)) => {
                 View { exposed: Some(with_spoiled_leaf(exposed)), ..view }
             }

@@ -341,7 +341,7 @@ async fn lose_at_once(
 }
 
 /// `sites` get no batch out from `part` on.
-fn stop_signing(world: &World, sites: &[Site], part: u32) {
+pub(super) fn stop_signing(world: &World, sites: &[Site], part: u32) {
     for site in sites {
         // The checkers cannot see that its messages are lost, and would count it as correct.
         world.checkers.borrow_mut().live.disturb(&[*site]);

@@ -15,4 +15,5 @@ mod mirrors;
 mod operators;
 mod search;
 mod simulation;
+mod ticks;
 mod upgrade;

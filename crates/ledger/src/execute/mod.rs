@@ -11,12 +11,14 @@ use crate::{
     operators::{Mandate, Office},
     outcomes,
     reckoning::MAX_JITTER_MS,
+    renewal::Turn,
     seating::Seating,
+    ticker::Ticker,
     undelegated,
     update::{UpdateId, Verified},
 };
 use septet_zone::{
-    Claim, Draft, Owner, Unsigned, ZoneKey,
+    Claim, Draft, Owner, Revision, Unsigned, ZoneKey,
     trie::{Changes, Hash, Overlay},
 };
 use std::sync::Arc;
@@ -83,6 +85,11 @@ impl Executed {
         self.progress.height
     }
 
+    /// The serial of its SOA.
+    pub fn serial(&self) -> u32 {
+        self.claim.serial
+    }
+
     /// The digest of its block.
     pub fn digest(&self) -> Hash {
         self.progress.digest
@@ -139,9 +146,9 @@ impl Rehearsal {
         self.ledger.rebase(signed);
     }
 
-    /// The facts that it would change, and the serial afterwards, if it would make a version.
-    pub fn changes(&self) -> Option<(&[septet_zone::Fact], u32)> {
-        self.executed.as_ref().map(|next| (next.zone.touched(), next.claim.serial))
+    /// The facts that it would change, and the revision afterwards, if it would make a version.
+    pub fn changes(&self) -> Option<(&[septet_zone::Fact], Revision)> {
+        self.executed.as_ref().map(|next| (next.zone.touched(), next.claim.revision()))
     }
 
     /// Whether it was made of this block.
@@ -294,6 +301,7 @@ impl Ledger {
         }
         let (mut results, mut next_level) = (updates::Results::default(), self.progress.level);
         if whole {
+            self.zone.has_pending_changes = Ticker::read(&self.books).pending().is_some();
             changed |= self.run_mandates(&block.mandates, &mut next_level);
             let Self { cluster, zone, books, progress, written, .. } = self;
             let dates = [progress, &written.0];
@@ -313,7 +321,9 @@ impl Ledger {
         if whole {
             let settings = &self.cluster.genesis.settings;
             let time_ms = self.progress.clock.signing_ms;
-            self.progress.renewal.renew(&mut self.zone, settings, time_ms, block.sign_more, gap_ms);
+            let may_gather = self.progress.level >= Level::V7;
+            let turn = Turn { time_ms, gap_ms, has_room: block.sign_more, may_gather };
+            self.progress.renewal.renew(&mut self.zone, settings, turn);
         }
         let updates::Results { decided, deferred, crowded_out, .. } = results;
         history::drop_oldest_pages(&mut self.books);
@@ -348,6 +358,7 @@ impl Ledger {
     fn is_seal_due(&self) -> bool {
         let (now, last) = (&self.progress, &self.written.0);
         now.renewal.behind
+            || Ticker::read(&self.books).is_due(now.clock.steady_ms)
             || now.time_ms.abs_diff(last.time_ms) >= RESEAL_MS
             || now.height >= last.height + RESEAL_BLOCKS
     }
@@ -358,7 +369,7 @@ impl Ledger {
         period: Arc<Period>,
         signers: Arc<Roster>,
         affairs: Changes,
-        bump_serial: bool,
+        was_whole: bool,
     ) -> Executed {
         for (key, value) in affairs {
             self.books.put(key, value);
@@ -368,7 +379,14 @@ impl Ledger {
 
         let Progress { height, time_ms, clock, renewal, .. } = self.progress;
         let validity = clock.validity(time_ms, &self.cluster.genesis.settings);
-        let zone = self.zone.finish(height, &key, validity, bump_serial);
+        let mut ticker = Ticker::read(&self.books);
+        if !was_whole {
+            ticker.start_over();
+        } else if ticker.count(self.zone.is_changed(), height, clock.steady_ms) {
+            self.zone.advance_serial(1);
+        }
+        ticker.write(&mut self.books);
+        let zone = self.zone.finish(height, &key, validity, false);
         let claim = Claim {
             height,
             serial: self.zone.serial(),
@@ -377,6 +395,7 @@ impl Ledger {
             root: [0; 32],
             whole: renewal.whole,
             validity,
+            pending: ticker.pending(),
         };
         let (books, affairs) = (self.books.commit(height), self.affairs.clone());
         let (progress, decided) = (self.progress, Vec::new());

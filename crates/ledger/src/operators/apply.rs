@@ -5,6 +5,7 @@ use crate::{
     Account, Affairs, Cluster, Level, Progress, Registrar, Usage, books,
     history::{self, Author, Change},
     outcomes,
+    ticker::Ticker,
     undelegated::{self, Entry},
     update::{held_bytes, records_bytes},
 };
@@ -88,6 +89,12 @@ impl Office<'_> {
             Action::SetDelays(table) => {
                 Objection::Invalid.unless(table.check(self.cluster.genesis.sites.len()).is_ok())?;
                 self.affairs.set_delays(self.cluster, **table, self.progress.height);
+            }
+            Action::SetSerialPeriod { period_ms: period } => {
+                period.check(&self.cluster.genesis.settings).or(Err(Objection::Invalid))?;
+                let mut ticker = Ticker::read(self.books);
+                ticker.set_period(*period);
+                ticker.write(self.books);
             }
             Action::Freeze => self.books.put(books::FROZEN, Some(Bytes::from_static(&[1]))),
             Action::Thaw => self.books.put(books::FROZEN, None),

@@ -14,7 +14,9 @@ mod records;
 pub(crate) use apply::{Office, is_key};
 pub use preview::{Preview, Prior};
 
-use crate::{Clock, Cluster, Delays, Level, Quota, Registrar, Roster, Site, SiteCard, books};
+use crate::{
+    Clock, Cluster, Delays, Level, Quota, Registrar, Roster, SerialPeriod, Site, SiteCard, books,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
 use septet_zone::{
@@ -116,6 +118,8 @@ pub enum Action {
     },
     /// Replaces the table of delays, from which the sites derive their timeouts and leases.
     SetDelays(Box<Delays>),
+    /// Has the serial rise at most once in this period, or with 0 at each change of the zone.
+    SetSerialPeriod { period_ms: SerialPeriod },
 }
 
 /// All that an approval covers.
@@ -262,7 +266,10 @@ impl Action {
             | Self::TakeDateBack { .. }
             | Self::SetQuota { .. }
             | Self::RaiseLevel { .. } => Level::V6,
-            Self::Disown { .. } | Self::IfUnchanged { .. } | Self::SetDelays(_) => Level::V7,
+            Self::Disown { .. }
+            | Self::IfUnchanged { .. }
+            | Self::SetDelays(_)
+            | Self::SetSerialPeriod { .. } => Level::V7,
         }
     }
 

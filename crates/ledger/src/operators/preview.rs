@@ -5,7 +5,10 @@
 //! week may pass before the order is submitted.
 
 use super::{Action, Decision, Mandate, Objection, Office, Proposal, is_key, records::Rrset};
-use crate::{Cluster, Delays, Level, Progress, Quota, SiteCard, State, books, undelegated::Entry};
+use crate::{
+    Cluster, Delays, Level, Progress, Quota, SerialPeriod, SiteCard, State, books, ticker::Ticker,
+    undelegated::Entry,
+};
 use borsh::{BorshDeserialize, BorshSerialize, de::EnumExt, io};
 use domain::base::iana::Rtype;
 use septet_zone::{
@@ -48,6 +51,8 @@ pub enum Prior {
     },
     /// The table of delays in force.
     Delays(Box<Delays>),
+    /// The serial period in force.
+    SerialPeriodMs(SerialPeriod),
 }
 
 /// What one site says that an order would do.
@@ -102,7 +107,10 @@ impl Action {
         self.needs_administrators()
             || matches!(
                 self,
-                Self::SetRecords { .. } | Self::CancelReplacement { .. } | Self::SetDelays(_)
+                Self::SetRecords { .. }
+                    | Self::CancelReplacement { .. }
+                    | Self::SetDelays(_)
+                    | Self::SetSerialPeriod { .. }
             )
     }
 
@@ -167,6 +175,9 @@ impl Office<'_> {
             }
             Action::SetDelays(_) => {
                 Prior::Delays(self.affairs.settings(self.cluster).delays.into())
+            }
+            Action::SetSerialPeriod { .. } => {
+                Prior::SerialPeriodMs(Ticker::read(self.books).period)
             }
             Action::ReplaceSite(new) => machine(roster.card(new.id)?),
             Action::CancelReplacement { .. } => machine(&roster.pending.as_ref()?.card),

@@ -9,7 +9,7 @@ use crate::{
     Affairs, Block, Cluster, Finalized, Ledger, Period, Progress, Roster, State, Version, books,
 };
 use septet_zone::{
-    Draft, Validity, ZoneKey,
+    Draft, Revision, Validity, ZoneKey,
     trie::{Changes, Hash, Trie},
 };
 use std::{collections::BTreeMap, sync::Arc};
@@ -133,7 +133,12 @@ impl Estate {
 
     /// The zone's serial.
     pub fn serial(&self) -> u32 {
-        Draft::new(self.cluster.origin.clone(), self.state.zone.clone()).serial()
+        self.revision().serial
+    }
+
+    /// The zone's revision.
+    pub fn revision(&self) -> Revision {
+        self.state.revision(&self.cluster.origin)
     }
 }
 

@@ -109,6 +109,7 @@ impl Estate {
             registrars: Vec::new(),
             operators,
             heritage: Some(heritage),
+            serial_period: crate::SerialPeriod::OFF,
             ..cluster.genesis.clone()
         }
     }

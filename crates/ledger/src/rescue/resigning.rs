@@ -4,9 +4,11 @@
 //!
 //! Rule: a renewal changes no record, and so keeps the estate's serial. A survivor that misses it then
 //! shows no older serial than the others. No survivor feeds a secondary, which would need a new one.
+//!
+//! It keeps the pending changes too. If it ticked, a late testimony could give a second zone that serial.
 
 use super::Estate;
-use crate::{Progress, State, Unsealed, books, clock::validity_at};
+use crate::{Progress, State, Unsealed, books, clock::validity_at, ticker::Ticker};
 use septet_zone::{
     Claim, Draft, Unsigned, Validity, seal,
     trie::{Changes, Key, Trie},
@@ -79,6 +81,7 @@ impl Resigning {
             root: seal::root(&self.zone.root(), &books.root()),
             whole: true,
             validity: self.validity,
+            pending: Ticker::of(old).pending(),
         };
         let state = State { zone: self.zone, books, progress, ..old.clone() };
         Unsealed { state, claim, key, after: old.height(), changes: Default::default() }

@@ -44,8 +44,8 @@ pub(super) fn check<'a>(
         Refusal::RrsetMissing.unless(!found.is_empty())?;
         let is_same = found.iter().map(|it| it.rdata).eq(wanted.iter().map(|it| it.rdata));
         Refusal::RrsetDiffers.unless(is_same)?;
-        // The serial rises once for a whole block. After the block's first change no serial
+        // The serial rises once for a whole block or period. After its first change no serial
         // describes the zone, so of the updates that require one serial only one changes it.
-        Refusal::SerialChanged.unless(rtype != Rtype::SOA || !zone.is_changed())
+        Refusal::SerialChanged.unless(rtype != Rtype::SOA || zone.is_exact())
     })
 }

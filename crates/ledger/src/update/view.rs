@@ -57,9 +57,9 @@ impl<'a> View<'a> {
         self.draft.apex().rrset(Rtype::NS).into_iter().flat_map(|rrset| rrset.rdatas())
     }
 
-    /// Whether an earlier update or order in this block has changed the zone.
-    pub fn is_changed(&self) -> bool {
-        self.draft.is_changed()
+    /// Whether nothing has changed the zone since its serial rose, in this block or before it.
+    pub fn is_exact(&self) -> bool {
+        self.draft.is_exact()
     }
 
     /// Whether a lower-case name is the seal's. [`Self::find`] does not give its TXT record, which

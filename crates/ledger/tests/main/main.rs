@@ -17,6 +17,7 @@ mod rescue;
 mod resharing;
 mod schedule;
 mod tickets;
+mod ticks;
 mod undelegated;
 mod update;
 mod versions;

@@ -157,3 +157,17 @@ fn an_idle_zone_is_sealed_anew_every_two_seconds() {
     let claim = log.versions.last().unwrap().0.seal().claim;
     assert_eq!((claim.serial, claim.time_ms), (serial, log.time_ms));
 }
+
+/// 3,000 names in a lap of 500 s, so that every idle seal would find some of them due.
+#[test]
+fn renewal_alone_raises_the_serial_once_in_twelve_seconds_and_keeps_up() {
+    let mut log = Log::serving(1, 3_000);
+    let serial = |log: &Log| log.versions.last().unwrap().0.seal().claim.serial;
+    let first = serial(&log);
+    for _ in 0..300 {
+        log.idle(1_990);
+        assert!(reported_expiry_s(&log) + 25 >= log.time_ms / 1000 + LIFETIME_S / 2);
+    }
+    assert!(reported_expiry_s(&log) <= earliest_expiry_s(&log));
+    assert!((45..=52).contains(&(serial(&log) - first)), "{} serials", serial(&log) - first);
+}

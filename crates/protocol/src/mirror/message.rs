@@ -124,6 +124,7 @@ pub struct Outlook {
     unsealed: Option<(VersionId, Fences)>,
     outage: Option<(VersionId, Fences, bool, Denials)>,
     fallback: Option<VersionId>,
+    last_exact: Option<VersionId>,
     fences: Fences,
     fenced: u64,
     newest_seal_s: Option<u32>,
@@ -142,6 +143,7 @@ impl Outlook {
     pub(super) fn of(view: &View) -> (Self, Versions) {
         #[rustfmt::skip]
         let View {
+            last_exact,
             exposed, unsealed, outage, fallback, fences, fenced, newest_seal_s, is_catching_up,
             cut_off, awaits_grants, awaits_pledges, wait_limit, connecting, lease_until: _,
         } = view.clone();
@@ -154,6 +156,7 @@ impl Outlook {
                 (named.add(&version, true), doubts, is_serial_sure, denials)
             }),
             fallback: fallback.map(|it| named.add(&it, true)),
+            last_exact: last_exact.map(|it| named.add(&it, true)),
             wait_limit_us: wait_limit.as_micros() as u64,
             connecting_us: connecting.as_micros() as u64,
             fences, fenced, newest_seal_s, is_catching_up, cut_off, awaits_grants, awaits_pledges,
@@ -166,6 +169,7 @@ impl Outlook {
     pub(super) fn resolve(self, held: &Versions) -> Option<(View, Vec<VersionId>)> {
         #[rustfmt::skip]
         let Self {
+            last_exact,
             exposed, unsealed, outage, fallback, fences, fenced, newest_seal_s, is_catching_up,
             cut_off, awaits_grants, awaits_pledges, wait_limit_us, connecting_us,
         } = self;
@@ -181,7 +185,11 @@ impl Outlook {
             fences, fenced, newest_seal_s, is_catching_up, cut_off, awaits_grants, awaits_pledges,
             ..View::default()
         };
-        for (place, id) in [(&mut view.exposed, exposed), (&mut view.fallback, fallback)] {
+        for (place, id) in [
+            (&mut view.exposed, exposed),
+            (&mut view.fallback, fallback),
+            (&mut view.last_exact, last_exact),
+        ] {
             if let Some(id) = id {
                 *place = Some(find(id, true)?);
             }

@@ -3,7 +3,7 @@
 use crate::Identity;
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::Version;
-use septet_zone::Fact;
+use septet_zone::{Fact, Revision};
 
 /// Ordering stops 256 blocks ahead of the seals. A replica with far more is catching up.
 pub const MAX_BLOCKS: usize = 512;
@@ -30,8 +30,8 @@ pub struct Doubts {
 pub struct Change {
     /// Its height.
     pub height: u64,
-    /// Its serial.
-    pub serial: u32,
+    /// Its revision.
+    pub revision: Revision,
     /// What it changes.
     pub facts: Vec<Fact>,
 }
@@ -42,7 +42,7 @@ pub struct Position {
     /// Of its newest sealed version.
     pub height: u64,
     /// Of the same.
-    pub serial: u32,
+    pub revision: Revision,
     /// The consensus epoch whose roster it takes to be in force.
     pub epoch: u64,
 }
@@ -50,6 +50,6 @@ pub struct Position {
 impl Position {
     /// That of a site with this version.
     pub fn of(sealed: &Version, epoch: u64) -> Self {
-        Self { height: sealed.height(), serial: sealed.seal().claim.serial, epoch }
+        Self { height: sealed.height(), revision: sealed.seal().claim.revision(), epoch }
     }
 }

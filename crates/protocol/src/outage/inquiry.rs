@@ -5,8 +5,8 @@ use super::{
 };
 use crate::{Identity, Timing, leases::with_drift, outage::Policy, served};
 use septet_ledger::{Cluster, Roster, Site, Version};
-use septet_server::{Fences, Outage};
-use septet_zone::Fact;
+use septet_server::{Denials, Fences, Outage};
+use septet_zone::{Fact, Revision, SignedSerial};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -139,8 +139,8 @@ impl Tally {
     }
 
     /// The highest genuine seal that a peer has shown is of this version.
-    pub fn note_seal(&mut self, height: u64, serial: u32) {
-        self.proven.ahead = Some((height, serial));
+    pub fn note_seal(&mut self, height: u64, revision: Revision) {
+        self.proven.ahead = Some((height, revision));
     }
 
     /// From now on `site` is asked until it answers.
@@ -161,9 +161,9 @@ impl Tally {
             self.unanswered.remove(&site);
         }
         if let Word::Pledges(_, doubts) = &word
-            && self.serials.get(&site).is_none_or(|it| it.0 != doubts.position.serial)
+            && self.serials.get(&site).is_none_or(|it| it.0 != doubts.position.revision.serial)
         {
-            self.serials.insert(site, (doubts.position.serial, now));
+            self.serials.insert(site, (doubts.position.revision.serial, now));
         }
         self.words.insert(site, (now, word));
     }
@@ -259,7 +259,7 @@ impl Tally {
     fn is_settled(&self, serial: u32, needed: usize, now: Duration) -> bool {
         let longest = with_drift(self.timing.longest_grant());
         let settled = self.serials.values().filter(|it| it.0 == serial && it.1 + longest <= now);
-        settled.count() >= needed && !self.proven.has_later_serial()
+        settled.count() >= needed && !self.proven.has_later_revision()
     }
 
     /// For a site at `own`.
@@ -299,7 +299,7 @@ impl Tally {
         let until = end.min(now + self.timing.renewal);
         sets.iter_mut().for_each(|set| set.retain(|pledge| pledge.1 >= until));
         let sets = sets.iter().filter(|set| end_of(set).is_some()).map(|set| doubts_of(set));
-        let is_serial_settled = self.is_settled(own.serial, quota.sites, now);
+        let is_serial_settled = self.is_settled(own.revision.serial, quota.sites, now);
         let pledged = Pledged { quota, sets: sets.collect(), is_serial_settled };
         Finding::Outage(until, pledged)
     }
@@ -321,7 +321,7 @@ impl Tally {
         let (knowing_better, pledges) = self.sort(own, now);
         let least = if pledges.len() > self.faults { self.faults + 1 } else { 0 };
         let needed = (pledges.len() + knowing_better).saturating_sub(self.faults).max(least);
-        let is_serial_settled = self.is_settled(own.serial, needed, now);
+        let is_serial_settled = self.is_settled(own.revision.serial, needed, now);
         Pledged { quota: Quota::any(needed), sets: vec![doubts_of(&pledges)], is_serial_settled }
     }
 }
@@ -351,8 +351,9 @@ impl Pledged {
         // Rule: whatever the others say, no site denies what it may have acknowledged.
         facts.extend(own.iter().flat_map(|own| position.newer(own)).flat_map(|it| &it.facts));
         // A serial that f + 1 have sealed is fenced by one of any quorum, so none lower follows it.
-        let agrees =
-            |it: &Arc<Doubts>| it.position.serial == position.serial && !position.may_be_passed(it);
+        let agrees = |it: &Arc<Doubts>| {
+            it.position.revision.serial == position.revision.serial && !position.may_be_passed(it)
+        };
         let is_agreed =
             |set: &Vec<Arc<Doubts>>| self.quota.is_met(set.iter().filter(|it| agrees(it)));
         let is_sure = own.is_none_or(agrees) && self.sets.iter().any(is_agreed);
@@ -367,9 +368,9 @@ impl Pledged {
 }
 
 impl Position {
-    /// Versions with one serial have the same zone.
+    /// Versions with one revision have the same zone.
     fn lacks_the_zone_of(&self, other: &Self) -> bool {
-        other.height > self.height && other.serial != self.serial
+        other.height > self.height && other.revision != self.revision
     }
 
     fn newer<'a>(&self, doubts: &'a Doubts) -> impl Iterator<Item = &'a Change> {
@@ -378,7 +379,7 @@ impl Position {
 
     /// Whether another serial may follow its own.
     fn may_be_passed(&self, doubts: &Doubts) -> bool {
-        self.newer(doubts).any(|change| change.serial != self.serial)
+        self.newer(doubts).any(|change| change.revision.serial != self.revision.serial)
     }
 
     /// The facts that no `quota` of these leaves in no doubt. All of them together meet it.
@@ -481,15 +482,25 @@ impl Inquiry {
             && let Some(version) = served(&self.cluster, sealed)
         {
             let (facts, is_sure) = pledged.weigh(position, own);
-            let is_serial_sure = is_sure || serve_stale;
-            let outage =
-                Outage { doubts: Fences::of(&facts), is_serial_sure, ..Outage::lasting(version) };
+            // Rule: between two ticks the serial can be sure while names are not. The seal and ZONEVERSION
+            // would then name a zone that may lack a saved update, so only denials show the serial.
+            let is_serial_sure = (is_sure && facts.is_empty()) || serve_stale;
+            let sure_soa = self.cluster.apex(&sealed.state().zone).filter(|_| is_sure);
+            let denials = sure_soa
+                .and_then(SignedSerial::of)
+                .map_or(Denials::WithoutSoa, Denials::WithOlderSoa);
+            let doubts = Fences::of(&facts);
+            let outage = Outage { doubts, is_serial_sure, denials, ..Outage::lasting(version) };
             self.last = Some((pledged, own.cloned(), outage));
         }
         let denials =
             self.denials.decide(sealed, self.tally.absent() + self.tally.withdrawn(), now);
-        let outage =
-            self.last.as_ref().map(|(.., outage)| Outage { until, denials, ..outage.clone() });
+        let outage = self.last.as_ref().map(|(.., outage)| match outage.denials {
+            Denials::WithOlderSoa(_) if !outage.is_serial_sure => {
+                Outage { until, ..outage.clone() }
+            }
+            _ => Outage { until, denials, ..outage.clone() },
+        });
         Conclusion { awaits_pledges: outage.is_some(), outage, superseded: None }
     }
 }
@@ -502,7 +513,7 @@ mod tests {
     #[test]
     fn a_site_that_has_pledged_for_good_counts_as_gone_for_the_soa_of_denials() {
         let doubts = Arc::new(Doubts {
-            position: Position { height: 1, serial: 1, epoch: 0 },
+            position: Position { height: 1, revision: Revision::exact(1), epoch: 0 },
             roster: vec![Identity::default(); 7],
             leaving: None,
             has_lost_votes: false,

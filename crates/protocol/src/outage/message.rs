@@ -163,7 +163,7 @@ mod tests {
     fn a_pledge_counts_only_from_its_giver_for_its_question_and_with_its_own_doubts() {
         let doubts = |height| {
             Encoded::of(&Doubts {
-                position: Position { height, serial: 1, epoch: 0 },
+                position: Position { height, revision: septet_zone::Revision::exact(1), epoch: 0 },
                 roster: Vec::new(),
                 leaving: None,
                 has_lost_votes: false,
@@ -200,7 +200,7 @@ mod tests {
     fn only_a_pledge_that_was_signed_for_good_outlasts_its_giver() {
         let key = SigningKey::from_bytes(&[1; 32]);
         let doubts = Encoded::of(&Doubts {
-            position: Position { height: 5, serial: 1, epoch: 0 },
+            position: Position { height: 5, revision: septet_zone::Revision::exact(1), epoch: 0 },
             roster: Vec::new(),
             leaving: None,
             has_lost_votes: false,
@@ -225,7 +225,7 @@ mod tests {
     fn word_after_handover(signer: u8, knows_ticket: bool) -> Word {
         let key = |seed| SigningKey::from_bytes(&[seed; 32]);
         let [to, successor] = [1, 2].map(|seed| key(seed).verifying_key().to_bytes());
-        let position = Position { height: 5, serial: 1, epoch: 1 };
+        let position = Position { height: 5, revision: septet_zone::Revision::exact(1), epoch: 1 };
         let doubts = Doubts {
             position,
             roster: vec![successor],

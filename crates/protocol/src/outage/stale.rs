@@ -3,7 +3,7 @@
 //! Whatever answers without a lease keeps asking every address that it knows for [`Seals`], and
 //! passes on what it has heard. Only the zone key's signature is believed.
 //!
-//! **Rule:** no pledge outweighs a seal with a later serial than the site can account for.
+//! **Rule:** no pledge outweighs a seal with a later revision than the site can account for.
 //!
 //! | The seal is | The site refuses |
 //! |---|---|
@@ -18,12 +18,12 @@
 //! so has a version that is near enough.
 //!
 //! An update can be saved and never sealed. So a site also refuses all if more than f sites say that they
-//! have withdrawn with a later serial than its own doubts reach. Forging that only causes refusals.
+//! have withdrawn with a later revision than its own doubts reach. Forging that only causes refusals.
 
 use super::{Doubts, Position, doubts::MAX_BLOCKS};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{Cluster, PausesProof, SealedPauses, Site, Version, rescue::SUCCESSORS_LEAD};
-use septet_zone::{Claim, Seal};
+use septet_zone::{Claim, Revision, Seal};
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
@@ -43,14 +43,14 @@ pub struct Seals {
     pub heard: [Option<PausesProof>; 2],
     /// The latest of a successor. Its history does not matter, so it may come from a DNS answer.
     pub successor: Option<Seal>,
-    /// It has withdrawn, and its estate or its own last blocks end with this serial.
-    pub estate_serial: Option<u32>,
+    /// It has withdrawn, and its estate or its own last blocks end with this revision.
+    pub estate_revision: Option<Revision>,
 }
 
 /// What a site has shown of itself.
 pub struct Shown {
     own: SealedPauses,
-    estate_serial: Option<u32>,
+    estate_revision: Option<Revision>,
 }
 
 /// Why a site refuses all queries.
@@ -72,32 +72,33 @@ pub enum Superseded {
 /// What [`KnownSeals`] prove at one moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Proven {
-    /// The height and the serial of the log's highest seal, if the site cannot account for that serial.
-    pub(super) ahead: Option<(u64, u32)>,
-    /// More than f sites hold a later serial than the site has fetched, or can account for.
+    /// The height and the revision of the log's highest seal, if the site cannot account for that.
+    pub(super) ahead: Option<(u64, Revision)>,
+    /// More than f sites hold a later revision than the site has fetched, or can account for.
     pub(super) is_outrun: bool,
-    /// A later serial that more than f sites have withdrawn with.
-    estate_serial: Option<u32>,
+    /// A later revision that more than f sites have withdrawn with.
+    estate_revision: Option<Revision>,
     superseded: Option<Superseded>,
 }
 
 impl Proven {
     /// For a replica, which refuses all that its `own` doubts list.
     pub(super) fn allow_for(&mut self, own: &Doubts) {
-        self.estate_serial.take_if(|serial| own.changes.iter().any(|it| it.serial == *serial));
+        self.estate_revision.take_if(|theirs| own.changes.iter().any(|it| it.revision == *theirs));
     }
 
     /// Why a site at `own` must refuse all queries, if it must.
     pub fn supersedes(&self, own: Position) -> Option<Superseded> {
-        let is_far =
-            |(height, serial)| height > own.height + MAX_BLOCKS as u64 && serial != own.serial;
+        let is_far = |(height, revision)| {
+            height > own.height + MAX_BLOCKS as u64 && revision != own.revision
+        };
         self.superseded
             .or(self.ahead.is_some_and(is_far).then_some(Superseded::FarBehind))
-            .or(self.estate_serial.map(|_| Superseded::ByEstate))
+            .or(self.estate_revision.map(|_| Superseded::ByEstate))
     }
 
-    /// Whether a client may have seen a later serial than the site's.
-    pub fn has_later_serial(&self) -> bool {
+    /// Whether a client may have seen a later revision than the site's.
+    pub fn has_later_revision(&self) -> bool {
         self.ahead.is_some()
     }
 }
@@ -108,8 +109,8 @@ struct Verified(SealedPauses, PausesProof);
 /// The latest genuine seal of each kind, so that no kind can hide another.
 #[derive(Default)]
 pub struct KnownSeals {
-    /// What this site says as its [`Seals::estate_serial`].
-    pub estate_serial: Option<u32>,
+    /// What this site says as its [`Seals::estate_revision`].
+    pub estate_revision: Option<Revision>,
     of_log: Option<Verified>,
     renewal: Option<Verified>,
     successor: Option<Seal>,
@@ -125,6 +126,21 @@ fn lead(theirs: &Claim, own: &Claim) -> u32 {
         true => theirs.serial.wrapping_sub(own.serial).cast_signed().max(0).cast_unsigned(),
         false if theirs.height > own.height => u32::MAX,
         false => 0,
+    }
+}
+
+/// A version's height and revision.
+type Place = (u64, Revision);
+
+fn place(claim: &Claim) -> Place {
+    (claim.height, claim.revision())
+}
+
+/// Whether the first has a later zone than the second.
+fn is_later((height, theirs): Place, (own_height, own): Place) -> bool {
+    match height.abs_diff(own_height) < WRAPPING_BLOCKS {
+        true => theirs.is_after(own),
+        false => height > own_height,
     }
 }
 
@@ -148,16 +164,16 @@ fn is_relevant(cluster: &Cluster, seal: &Seal) -> bool {
     seal.claim.whole && heritage.is_none_or(|it| seal.claim.height > it.height)
 }
 
-/// The latest serial that more than `faults` sites have reached, if that is later than `own`.
-fn serial_of_more_than(
+/// The latest revision that more than `faults` sites have reached, if that is later than `own`.
+fn revision_of_more_than(
     faults: usize,
-    claims: impl Iterator<Item = (Site, Claim)>,
-    own: &Claim,
-) -> Option<u32> {
-    let leads = claims.map(|(site, claim)| (site, lead(&claim, own))).filter(|it| it.1 > 0);
-    let mut leads = Vec::from_iter(BTreeMap::from_iter(leads).into_values());
-    leads.sort_unstable();
-    Some(own.serial.wrapping_add(*leads.iter().nth_back(faults)?))
+    places: impl Iterator<Item = (Site, Place)>,
+    own: Place,
+) -> Option<Revision> {
+    let later = BTreeMap::from_iter(places.filter(|it| is_later(it.1, own)));
+    let mut later = Vec::from_iter(later.into_values().map(|(_, revision)| revision));
+    later.sort_unstable_by_key(|it| (it.serial.wrapping_sub(own.1.serial), it.pending));
+    later.into_iter().nth_back(faults)
 }
 
 impl KnownSeals {
@@ -178,19 +194,19 @@ impl KnownSeals {
             let theirs = proof.clone().verify(&cluster.origin, &key);
             let theirs = theirs.filter(|it| is_relevant(cluster, &it.seal))?;
             let is_renewal = proof.is_of_renewal(&cluster.genesis.settings)?;
-            let place = if is_renewal { &mut self.renewal } else { &mut self.of_log };
-            place.take_if(|known| !history.agrees_with(&known.0));
-            let is_news = place.as_ref().is_none_or(|Verified(known, _)| match is_renewal {
-                true => lead(&theirs.seal.claim, &known.seal.claim) > 0,
+            let slot = if is_renewal { &mut self.renewal } else { &mut self.of_log };
+            slot.take_if(|known| !history.agrees_with(&known.0));
+            let is_news = slot.as_ref().is_none_or(|Verified(known, _)| match is_renewal {
+                true => is_later(place(&theirs.seal.claim), place(&known.seal.claim)),
                 false => theirs.height() > known.height(),
             });
             if is_news && history.agrees_with(&theirs) {
-                *place = Some(Verified(theirs.clone(), proof));
+                *slot = Some(Verified(theirs.clone(), proof));
             }
             Some(theirs)
         };
         seals.heard.into_iter().flatten().for_each(|proof| drop(take(proof)));
-        seals.own.and_then(take).map(|own| Shown { own, estate_serial: seals.estate_serial })
+        seals.own.and_then(take).map(|own| Shown { own, estate_revision: seals.estate_revision })
     }
 
     /// Notes what `site` has just shown as its own at `port`, or that it has shown nothing.
@@ -221,7 +237,7 @@ impl KnownSeals {
             own: PausesProof::of(own).filter(|_| as_successor.is_none()),
             heard: [&self.of_log, &self.renewal].map(|it| it.as_ref().map(|it| it.1.clone())),
             successor: self.successor_of(own).or(as_successor).cloned(),
-            estate_serial: self.estate_serial,
+            estate_revision: self.estate_revision,
         }
     }
 
@@ -230,15 +246,14 @@ impl KnownSeals {
     }
 
     /// For a site whose newest version of the log is `own`, and which refuses all that has changed up
-    /// to the serial `covered`.
+    /// to the revision `covered`.
     ///
     /// Rule: histories are compared anew each time, since this one may have forked meanwhile.
-    pub fn proven(&self, own: &Version, covered: u32) -> Proven {
-        let (history, covered) =
-            (SealedPauses::of(own), Claim { serial: covered, ..own.seal().claim });
+    pub fn proven(&self, own: &Version, covered: Revision) -> Proven {
+        let (history, covered) = (SealedPauses::of(own), (own.seal().claim.height, covered));
         let later = |known: &Option<Verified>| {
             let Verified(theirs, _) = known.as_ref().filter(|it| history.agrees_with(&it.0))?;
-            Some(theirs.seal.claim).filter(|claim| lead(claim, &covered) > 0)
+            Some(place(&theirs.seal.claim)).filter(|theirs| is_later(*theirs, covered))
         };
         let is_fork = |theirs: &SealedPauses| {
             !history.agrees_with(theirs) && !succeeds(own.seal(), &theirs.seal)
@@ -252,15 +267,16 @@ impl KnownSeals {
             _ => None,
         };
         let held = self.shown.values().map(|(site, it)| (*site, it.own.seal.claim));
-        let held = held.chain(self.served.values().copied());
-        let unfetched = held.filter(|it| lead(&it.1, &own.seal().claim) > 0);
-        let estates = self.shown.values().filter_map(|(site, it)| {
-            Some((*site, Claim { serial: it.estate_serial?, ..it.own.seal.claim }))
-        });
+        let held = held.chain(self.served.values().copied()).map(|it| (it.0, place(&it.1)));
+        let unfetched = held.filter(|it| is_later(it.1, place(&own.seal().claim)));
+        let estates = self
+            .shown
+            .values()
+            .filter_map(|(site, it)| Some((*site, (it.own.height(), it.estate_revision?))));
         Proven {
-            ahead: later(&self.of_log).map(|it| (it.height, it.serial)),
-            is_outrun: serial_of_more_than(faults, unfetched, &covered).is_some(),
-            estate_serial: serial_of_more_than(faults, estates, &covered),
+            ahead: later(&self.of_log),
+            is_outrun: revision_of_more_than(faults, unfetched, covered).is_some(),
+            estate_revision: revision_of_more_than(faults, estates, covered),
             superseded,
         }
     }

@@ -14,7 +14,7 @@ use super::{Conclusion, Inquiry, Policy, Position};
 use crate::served;
 use septet_ledger::{Cluster, Version};
 use septet_server::{Denials, Fences, Outage};
-use septet_zone::{Fact, differences};
+use septet_zone::{Fact, Revision, differences};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// What a withdrawn site knows from its own files.
@@ -24,8 +24,8 @@ pub struct Holding {
     pub version: Arc<Version>,
     /// What differs in its estate. Until it has settled one, its own last blocks stand for that.
     pub changed: Arc<[Fact]>,
-    /// The serial up to which it lacks nothing else.
-    pub covered: u32,
+    /// The revision up to which it lacks nothing else.
+    pub covered: Revision,
     /// `version` has the records and the serial of the estate that it has settled.
     pub is_of_estate: bool,
 }
@@ -33,8 +33,8 @@ pub struct Holding {
 /// A [`Holding`], and what has been worked out from it.
 pub struct Withdrawn {
     holding: Holding,
-    /// The serial of a later version of the log, and what differs in that.
-    later: Option<(u32, Vec<Fact>)>,
+    /// The revision of a later version of the log, and what differs in that.
+    later: Option<(Revision, Vec<Fact>)>,
     /// The last outage, with the doubts of others that it includes.
     last: Option<(BTreeSet<Fact>, Outage)>,
 }
@@ -52,9 +52,9 @@ impl Withdrawn {
 
     /// Another site has shown this version of the log.
     pub fn note_version(&mut self, theirs: &Version) {
-        let (own, serial) = (&self.holding.version, theirs.seal().claim.serial);
-        if is_later(serial, self.later.as_ref().map_or(own.seal().claim.serial, |it| it.0)) {
-            self.later = Some((serial, differences(&own.state().zone, &theirs.state().zone)));
+        let (own, revision) = (&self.holding.version, theirs.seal().claim.revision());
+        if revision.is_after(self.later.as_ref().map_or(own.seal().claim.revision(), |it| it.0)) {
+            self.later = Some((revision, differences(&own.state().zone, &theirs.state().zone)));
             self.last = None;
         }
     }
@@ -82,8 +82,8 @@ impl Withdrawn {
             let outage = served(cluster, version).map(Outage::lasting);
             self.last = outage.map(|outage| (doubted, Outage { doubts, ..outage }));
         }
-        let is_passed = tally.proven.has_later_serial()
-            || self.later.as_ref().is_some_and(|it| is_later(it.0, *covered));
+        let is_passed = tally.proven.has_later_revision()
+            || self.later.as_ref().is_some_and(|it| it.0.is_after(*covered));
         let is_serial_sure = policy.serve_stale || (*is_of_estate && !is_passed);
         // It is itself a fault, so it need not wait to find the silent sites absent. It has no date to
         // judge by, so its SOA must last as long as the zone's other signatures.
@@ -99,9 +99,4 @@ impl Withdrawn {
             self.last.as_ref().map(|it| Outage { is_serial_sure, denials, ..it.1.clone() });
         Conclusion { outage, ..Conclusion::REFUSAL }
     }
-}
-
-/// By RFC 1982.
-fn is_later(serial: u32, other: u32) -> bool {
-    serial.wrapping_sub(other).cast_signed() > 0
 }

@@ -11,7 +11,7 @@ use septet_protocol::{
     outage::{Change, Doubts, Finding, Pledges, Position, Tally, Word},
 };
 use septet_server::thread_time;
-use septet_zone::Fact;
+use septet_zone::{Fact, Revision};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -132,7 +132,7 @@ fn fence(height: u64) -> Fence {
 }
 
 fn at(height: u64) -> Position {
-    Position { height, serial: height as u32, epoch: 0 }
+    Position { height, revision: Revision::exact(height as u32), epoch: 0 }
 }
 
 impl World {
@@ -399,7 +399,7 @@ impl World {
         let top = if self.is(Mutant::OnlyExecutedBlocks) { executed } else { on_disk };
         let change = |height: u64| Change {
             height,
-            serial: height as u32,
+            revision: Revision::exact(height as u32),
             facts: vec![Fact::Records([self.touched[height as usize]; 20])],
         };
         let own = doubts(at(sealed), (sealed + 1..=top).map(change).collect());
@@ -529,7 +529,11 @@ fn every_clause_of_the_rule_for_outages_is_needed() {
 }
 
 fn pledge(sealed: u64, facts: &[Fact]) -> Word {
-    let change = Change { height: sealed + 1, serial: sealed as u32 + 1, facts: facts.to_vec() };
+    let change = Change {
+        height: sealed + 1,
+        revision: Revision::exact(sealed as u32 + 1),
+        facts: facts.to_vec(),
+    };
     let changes = if facts.is_empty() { Vec::new() } else { vec![change] };
     Word::Pledges(Duration::MAX, doubts(at(sealed), changes))
 }
@@ -638,12 +642,22 @@ fn no_pledges_make_a_site_serve_that_has_seen_a_seal_far_above_its_own() {
     let serves = |height, serial| {
         let mut tally = Tally::new(Timing::new(&Default::default()), roster(), STEP);
         (1..=5).for_each(|site| tally.hear(site, pledge(9, &[]), STEP));
-        tally.note_seal(height, serial);
+        tally.note_seal(height, Revision::exact(serial));
         matches!(tally.find(at(9), STEP), Finding::Outage(..))
     };
     assert!(!serves(1_000, 10), "it serves a zone that it knows to be old");
     assert!(serves(1_000, 9), "the zone is the same");
     assert!(serves(10, 10), "a liar that withholds one version darkens it");
+}
+
+/// A pledge lists nothing that its giver has sealed.
+#[test]
+fn between_two_ticks_no_pledge_counts_whose_giver_has_sealed_a_change_that_this_site_lacks() {
+    let beside = |pending| {
+        let theirs = Position { height: 12, revision: Revision { serial: 9, pending }, epoch: 0 };
+        served_on(&vec![Word::Pledges(Duration::MAX, doubts(theirs, Vec::new())); 3], 9)
+    };
+    assert_eq!([beside(0), beside(1)], [EVERYTHING, None]);
 }
 
 #[test]

@@ -197,7 +197,7 @@ impl<E: Runtime> Pipeline<E> {
             outage.hold_for_lineup(lineup, &mut self.unnoted);
             let fence = Fence::executed(self.ledger.progress(), self.ledger.affairs());
             mempool.note_rooms(self.ledger.rooms());
-            freshness.fence(fence, Some(executed.zone.touched().to_vec()));
+            freshness.fence(fence, Some((executed.zone.touched().to_vec(), executed.serial())));
         }
         freshness.executed(block, held.digest);
         mempool.executed(held, executed.as_ref());
@@ -278,7 +278,10 @@ impl<E: Runtime> Pipeline<E> {
         let signature = self.stages.signer.sign_seal(&unsealed, &signers);
         let finished = async move { Some(Finished::Seal { height, signature: signature.await? }) };
         self.batches.push(finished.boxed());
-        match executed.decides_updates() {
+        // Denials wait for a renewal or a tick. But nothing is served before the first whole seal.
+        let changes_served_zone =
+            self.signed.progress.renewal.whole && !executed.zone.messages().is_empty();
+        match executed.decides_updates() || changes_served_zone {
             true => self.stages.freshness.offer(unsealed.signed()),
             false => self.stages.freshness.signed(height),
         }
@@ -293,7 +296,8 @@ impl<E: Runtime> Pipeline<E> {
         for (step, version) in steps {
             if step.after == self.sealed.height() {
                 let before = self.sealed.zone.clone();
-                self.skip_to(version.state(), || Some(septet_zone::touched(&before, &step.zone)));
+                let touched = || septet_zone::touched(&before, &step.zone);
+                self.skip_to(version.state(), || Some((touched(), step.seal.claim.serial)));
                 self.pass_on(version, Some(&step)).await;
             }
         }
@@ -309,7 +313,7 @@ impl<E: Runtime> Pipeline<E> {
     }
 
     /// Gives up the work that `sealed` makes needless.
-    fn skip_to(&mut self, sealed: &State, touched: impl FnOnce() -> Option<Vec<Fact>>) {
+    fn skip_to(&mut self, sealed: &State, touched: impl FnOnce() -> Option<(Vec<Fact>, u32)>) {
         let height = sealed.height();
         self.signing.retain(|waiting| waiting.executed.height() > height);
         self.sealing.retain(|waiting| waiting.0.state.height() > height);
@@ -332,12 +336,13 @@ impl<E: Runtime> Pipeline<E> {
 
     async fn pass_on(&mut self, version: Arc<Version>, step: Option<&Step>) {
         let Stages { node, tip, serials, history, store, .. } = &self.stages;
+        let version = version.after(tip.sealed.get().as_ref());
         node.meter.passed(Stage::Sealing, version.height());
         node.meter.versions.inc();
-        let serial = |version: &Version| version.seal().claim.serial;
+        let revision = |version: &Version| version.seal().claim.revision();
         if let Some(step) = step
             && serials.is_on()
-            && tip.sealed.get().is_none_or(|before| serial(&before) != serial(&version))
+            && tip.sealed.get().is_none_or(|before| revision(&before) != revision(&version))
             && let Some(first) = served(&node.cluster, &version)
         {
             serials.push(first, step.zone.len());

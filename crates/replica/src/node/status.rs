@@ -33,6 +33,9 @@ impl Replica {
             _ if view.exposed.is_none() => (Phase::CatchingUp, None),
             _ => (Phase::Serving, None),
         };
+        let revision = (view.exposed.as_ref().filter(|_| !view.cut_off))
+            .or(view.fallback.as_ref().filter(|_| !view.is_catching_up))
+            .map(|served| served.snapshot.seal().claim.revision());
         let settings = &self.node.settings();
         let round_trips_ms = self.findings.round_trips_ms();
         let bound_ms =
@@ -50,12 +53,9 @@ impl Replica {
             is_disk_unconfirmed: self.gate.witnessed.disk() == DiskState::Unconfirmed,
             cannot_vote: self.gate.objection(&self.outage.known_head().affairs.roster),
             problems: self.node.problems.list().into_iter().chain(self.chain.replaced()).collect(),
-            serial: view
-                .exposed
-                .as_ref()
-                .filter(|_| !view.cut_off)
-                .or(view.fallback.as_ref().filter(|_| !view.is_catching_up))
-                .map(|served| served.snapshot.seal().claim.serial),
+            serial: revision.map(|it| it.serial),
+            pending_versions: revision.map_or(0, |it| it.pending),
+            serial_period_ms: self.stored().map_or(0, |it| it.state().serial_period().0),
             height: self.chain.stored.height(),
             date_ms: Some(self.node.date_ms()),
             log_date_ms: (progress.time_ms > 0).then_some(progress.time_ms),

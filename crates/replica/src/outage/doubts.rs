@@ -38,9 +38,9 @@ pub(super) struct Outcome {
 impl From<Rehearsal> for Outcome {
     fn from(rehearsal: Rehearsal) -> Self {
         let (progress, affairs) = (*rehearsal.progress(), rehearsal.affairs().clone());
-        let change = rehearsal.changes().map(|(facts, serial)| Change {
+        let change = rehearsal.changes().map(|(facts, revision)| Change {
             height: progress.height,
-            serial,
+            revision,
             facts: facts.to_vec(),
         });
         Self { progress, affairs, change, rehearsal: Some(rehearsal) }
@@ -317,9 +317,10 @@ mod tests {
             log.time_ms += 30_000;
             let update = addition_of(&[letter], (log.time_ms / 1000) as u32);
             let executed = log.append(|block| block.updates.push(update)).unwrap();
-            let Position { height, serial, .. } = Position::of(&log.versions.last().unwrap().0, 0);
+            let Position { height, revision, .. } =
+                Position::of(&log.versions.last().unwrap().0, 0);
             assert!(!executed.zone.touched().is_empty());
-            made.push(Change { height, serial, facts: executed.zone.touched().to_vec() });
+            made.push(Change { height, revision, facts: executed.zone.touched().to_vec() });
         }
         let blocks = &log.blocks[log.blocks.len() - made.len()..];
         let (mut rehearsed, mut executions) = (Rehearsed::new(), 0);
@@ -438,9 +439,9 @@ mod tests {
                         Some(parent) => parent.rehearse(&held.block, held.digest, |_| None),
                         None => root.rehearse(&held.block, held.digest, |_| None),
                     };
-                    let (facts, serial) = ledger.changes().unwrap();
+                    let (facts, revision) = ledger.changes().unwrap();
                     assert!(!facts.is_empty());
-                    expected.push(Change { height, serial, facts: facts.to_vec() });
+                    expected.push(Change { height, revision, facts: facts.to_vec() });
                     ledgers.push(ledger);
                 }
                 branches.blocks.insert((height, held.digest), held);

@@ -122,7 +122,11 @@ fn a_site_that_is_told_to_serve_shows_a_serial_that_is_in_doubt() {
     let (version, policy) =
         (newest(&log), septet_protocol::outage::Policy { serve_stale: true, witnessed_height: 0 });
     let (position, roster) = (Position::of(&version, 0), &version.state().affairs.roster);
-    let next = Change { height: position.height + 1, serial: position.serial + 1, facts: vec![] };
+    let next = Change {
+        height: position.height + 1,
+        revision: septet_zone::Revision::exact(position.revision.serial + 1),
+        facts: vec![],
+    };
     let own = Arc::new(Doubts {
         position,
         roster: vec![],

@@ -39,6 +39,8 @@ const MAX_EXPORTS: usize = 4;
 const EXPORT_BUFFER_BYTES: usize = 1 << 20;
 /// An export whose reader takes nothing for this long is cut off.
 const EXPORT_STALL: Duration = Duration::from_secs(30);
+/// An export waits for no tick at a site that is cut off, and has stored nothing for this long.
+const SEAL_PATIENCE: Duration = Duration::from_secs(1);
 
 const NOT_SERVING: (StatusCode, &str) =
     (StatusCode::SERVICE_UNAVAILABLE, "not serving: see /status\n");
@@ -274,6 +276,7 @@ async fn zone(
     let Some(version) = port.replica.stored().filter(|version| version.seal().claim.whole) else {
         return (StatusCode::SERVICE_UNAVAILABLE, "no zone yet\n").into_response();
     };
+    let version = if uri.path() == "/state" { version } else { next_exact(replica, version).await };
     let (sender, mut pieces) = mpsc::channel(2);
     tokio::task::spawn_blocking(move || {
         // The reader sees a failure as a short body.
@@ -286,6 +289,23 @@ async fn zone(
     });
     let pieces = futures::stream::poll_fn(move |task| pieces.poll_recv(task));
     Body::from_stream(pieces).into_response()
+}
+
+/// Rule: an export waits for the next exact version, since that of the last tick lacks saved updates.
+/// A cluster that has stopped never ticks, and its operators need the zone most. They get the newest.
+async fn next_exact(replica: &Replica, mut newest: Arc<Version>) -> Arc<Version> {
+    let least_height = newest.height();
+    loop {
+        if let Some(exact) = newest.last_exact().filter(|it| it.height() >= least_height) {
+            return exact.clone();
+        }
+        match tokio::time::timeout(SEAL_PATIENCE, replica.chain.stored.after(newest.height())).await
+        {
+            Ok(next) => newest = next,
+            Err(_) if replica.exposed().view().cut_off => return newest,
+            Err(_) => {}
+        }
+    }
 }
 
 async fn read_summary(request: Body) -> Option<Vec<u8>> {

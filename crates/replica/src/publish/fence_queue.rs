@@ -4,7 +4,11 @@
 //! far ahead of busy signers, and queries for its leaves would wait out their whole backlog, or
 //! be marked. Then a fence goes up only for the last stretch. None of this bears on what is safe:
 //! a version that is not fenced here is neither released nor exposed here.
+//!
+//! A version that changes only the serial, for a renewal or a tick, is always fenced that late. No
+//! registrar waits for it, and all denials would.
 
+use super::fenced::Touched;
 use std::{collections::VecDeque, time::Duration};
 
 const MAX_TIMED: usize = 256;
@@ -14,26 +18,40 @@ pub struct FenceQueue<T> {
     /// When unexposed versions were executed.
     timed: VecDeque<(u64, Duration)>,
     /// Bounded by the versions that the pipeline has in signing.
-    unfenced: VecDeque<(u64, T)>,
+    unfenced: VecDeque<(u64, T, Touched)>,
+    /// That of the last version to be fenced, if it is known.
+    serial: Option<u32>,
 }
 
 impl<T> FenceQueue<T> {
     pub fn new(patience: Duration) -> Self {
-        Self { patience, timed: VecDeque::new(), unfenced: VecDeque::new() }
+        Self { patience, timed: VecDeque::new(), unfenced: VecDeque::new(), serial: None }
     }
 
-    pub fn push(&mut self, height: u64, fence: T, now: Duration) {
+    pub fn push(&mut self, height: u64, fence: T, touched: Touched, now: Duration) {
         self.timed.truncate(MAX_TIMED - 1);
         self.timed.push_back((height, now));
-        self.unfenced.push_back((height, fence));
+        self.unfenced.push_back((height, fence, touched));
     }
 
     /// The versions to fence now, in order. Those up to `needed` are not put off.
-    pub fn take_due(&mut self, needed: u64, exposed: u64, now: Duration) -> Vec<T> {
+    pub fn take_due(&mut self, needed: u64, exposed: u64, now: Duration) -> Vec<(T, Touched)> {
         self.timed.retain(|(height, _)| *height > exposed);
         let is_backed_up = self.timed.front().is_some_and(|(_, at)| *at + self.patience <= now);
-        let due = self.unfenced.partition_point(|(height, _)| !is_backed_up || *height <= needed);
-        self.unfenced.drain(..due).map(|(_, fence)| fence).collect()
+        let changes_facts = |touched: &Touched| touched.as_ref().is_none_or(|it| !it.0.is_empty());
+        let urgent = self.unfenced.iter().rfind(|it| changes_facts(&it.2)).map_or(0, |it| it.0);
+        let mut due = Vec::new();
+        while let Some((height, _, touched)) = self.unfenced.front() {
+            let serial = touched.as_ref().map(|it| it.1);
+            let may_wait = is_backed_up
+                || (*height > urgent && self.serial.is_some_and(|it| serial != Some(it)));
+            if may_wait && *height > needed {
+                break;
+            }
+            self.serial = serial;
+            due.extend(self.unfenced.pop_front().map(|(_, fence, touched)| (fence, touched)));
+        }
+        due
     }
 }
 
@@ -46,13 +64,27 @@ mod tests {
         let mut queue = FenceQueue::new(Duration::from_secs(2));
         let mut due_with = |height, needed, exposed| {
             let now = Duration::from_secs(height);
-            queue.push(height, height, now);
-            queue.take_due(needed, exposed, now)
+            queue.push(height, height, None, now);
+            Vec::from_iter(queue.take_due(needed, exposed, now).into_iter().map(|it| it.0))
         };
         assert_eq!(due_with(1, 0, 0), [1]);
         assert_eq!(due_with(2, 0, 0), [2]);
         assert!(due_with(3, 2, 0).is_empty());
         assert_eq!(due_with(4, 3, 1), [3]);
         assert_eq!(due_with(5, 3, 3), [4, 5]);
+    }
+
+    #[test]
+    fn a_new_serial_alone_is_fenced_once_it_is_signed_or_an_update_follows() {
+        let mut queue = FenceQueue::new(Duration::from_secs(2));
+        let mut due_with = |height, facts, serial, needed| {
+            let facts = vec![septet_zone::Fact::Records([0; 20]); facts];
+            queue.push(height, height, Some((facts, serial)), Duration::ZERO);
+            Vec::from_iter(queue.take_due(needed, 0, Duration::ZERO).into_iter().map(|it| it.0))
+        };
+        assert_eq!([due_with(1, 0, 7, 0), due_with(2, 0, 7, 0)], [[1], [2]]);
+        assert!(due_with(3, 0, 8, 2).is_empty() && due_with(4, 0, 8, 2).is_empty());
+        assert_eq!(due_with(5, 0, 9, 3), [3, 4]);
+        assert_eq!(due_with(6, 1, 10, 3), [5, 6]);
     }
 }

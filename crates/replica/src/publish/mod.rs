@@ -7,6 +7,7 @@
 
 mod contention;
 mod fence_queue;
+mod fenced;
 mod findings;
 mod seal_age;
 mod stall;
@@ -29,6 +30,7 @@ use crate::{
 use commonware_macros::select;
 use contention::Contention;
 use fence_queue::FenceQueue;
+use fenced::{FencedVersions, Touched};
 use futures::FutureExt;
 use seal_age::SealAge;
 use septet_follower::{
@@ -43,12 +45,12 @@ use septet_protocol::{
     wire::Gossip,
 };
 use septet_server::{Exposed, Fences, Served, Unsealed, View};
-use septet_zone::{Fact, trie::Hash};
+use septet_zone::trie::Hash;
 use stall::Stall;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use unsealed::UnsealedVersions;
 
-/// Versions that may be fenced, or stored, and not yet exposed. More are merged.
+/// Versions that may be stored and not yet exposed. More are passed over.
 const MAX_UNEXPOSED: usize = 512;
 /// More that wait to be acknowledged are passed over: a later version covers them.
 const MAX_UNACKNOWLEDGED: usize = 64;
@@ -56,9 +58,6 @@ const MAX_UNACKNOWLEDGED: usize = 64;
 const MIN_SLEEP: Duration = Duration::from_millis(1);
 /// Messages taken in before conclusions are drawn.
 const MAX_BURST: usize = 64;
-
-/// The facts that a version changes, or nothing if it may change any.
-type Touched = Option<Vec<Fact>>;
 
 /// What the other stages have to tell this one.
 #[derive(Default)]
@@ -170,8 +169,8 @@ pub struct Publisher {
 
 /// The versions between the exposed one and the newest.
 struct Unexposed {
-    queue: FenceQueue<(Fence, Touched)>,
-    fenced: VecDeque<(u64, Touched)>,
+    queue: FenceQueue<Fence>,
+    fenced: FencedVersions,
     contention: Contention,
     /// The view has the fences of NSEC3 records up to this height.
     nsec3_fenced: u64,
@@ -311,8 +310,8 @@ impl Publisher {
             let now = (self.uptime)();
             for (mut fence, touched) in news.fences.drain(..) {
                 fence.is_contended =
-                    touched.as_ref().is_some_and(|facts| unexposed.contention.note(facts, now));
-                unexposed.queue.push(fence.height, (fence, touched), now);
+                    touched.as_ref().is_some_and(|it| unexposed.contention.note(&it.0, now));
+                unexposed.queue.push(fence.height, fence, touched, now);
             }
             news.offered.drain(..).for_each(|version| unexposed.unsealed.offer(version));
             // Rule: the block that confirms the start is fenced before any grant is given.
@@ -322,7 +321,7 @@ impl Publisher {
             };
             for (fence, touched) in unexposed.queue.take_due(needed, unexposed.exposed_height, now)
             {
-                unexposed.fenced.push_back((fence.height, touched));
+                unexposed.fenced.push(fence.height, touched);
                 leases.fence(fence, now);
             }
             if news.alone && news.hello.is_none() {
@@ -381,8 +380,11 @@ impl Publisher {
             newly_exposed = Some(next);
         }
         if let Some((version, served)) = &newly_exposed {
-            unexposed.fenced.retain(|(height, _)| *height > version.height());
+            unexposed.fenced.forget_up_to(version.height());
             view.exposed = served.clone();
+            let last_exact = version.last_exact().filter(|it| it.height() < version.height());
+            view.last_exact =
+                last_exact.and_then(|it| septet_protocol::served(&self.node.cluster, it));
             view.unsealed.take_if(|unsealed| unsealed.served.height() <= version.height());
             unexposed.exposed_height = version.height();
             unexposed.unsealed.supersede(version.height(), version.state().progress.epoch);
@@ -470,7 +472,7 @@ impl Unexposed {
     fn new(timing: Timing) -> Self {
         Self {
             queue: FenceQueue::new(timing.backlog),
-            fenced: VecDeque::new(),
+            fenced: FencedVersions::default(),
             contention: Contention::new(timing),
             nsec3_fenced: 0,
             unsealed: UnsealedVersions::default(),
@@ -483,28 +485,10 @@ impl Unexposed {
     }
 
     fn set_fences(&mut self, view: &mut View) {
-        if self.fenced.len() > MAX_UNEXPOSED {
-            self.fenced =
-                self.fenced.pop_back().map(|(height, _)| (height, None)).into_iter().collect();
-        }
-        view.fences = self.fences_above(0);
+        view.fences = self.fenced.above(view.exposed.as_deref(), self.nsec3_fenced);
         if let Some(unsealed) = &mut view.unsealed {
-            unsealed.fences = self.fences_above(unsealed.served.height());
+            unsealed.fences = self.fenced.above(Some(&unsealed.served), self.nsec3_fenced);
         }
-    }
-
-    fn fences_above(&self, height: u64) -> Fences {
-        let versions = || self.fenced.iter().filter(|it| it.0 > height);
-        if versions().any(|(_, touched)| touched.is_none()) {
-            return Fences::everything();
-        }
-        Fences::of(versions().flat_map(|(height, touched)| {
-            let is_deferred = *height > self.nsec3_fenced;
-            touched
-                .iter()
-                .flatten()
-                .filter(move |it| !(is_deferred && matches!(it, Fact::Nsec3(_))))
-        }))
     }
 }
 

@@ -5,7 +5,7 @@ use crate::{genesis::read_delays, import, process::now_s, registrar};
 use anyhow::{Context, Result};
 use domain::base::iana::Rtype;
 use septet_ledger::{
-    Cluster, Level, Quota, Site,
+    Cluster, Level, Quota, SerialPeriod, Site,
     operators::{Action, Operator, Prior},
 };
 use septet_warden::files;
@@ -82,6 +82,12 @@ pub enum Wish {
     SetDelays {
         /// The round trip in milliseconds between each two sites, as in deploy/world.csv
         file: String,
+    },
+    /// Raise the serial at most once in a period, so that denials seldom wait for it
+    SetSerialPeriod {
+        /// Such as 3s. With `off` each change of the zone raises the serial
+        #[arg(value_name = "TIME|off", value_parser = crate::genesis::parse_serial_period)]
+        period: SerialPeriod,
     },
     /// Refuse all registrars' updates
     Freeze,
@@ -185,6 +191,7 @@ impl Wish {
                 table.check(cluster.genesis.sites.len()).context(file)?;
                 Action::SetDelays(table.into())
             }
+            Self::SetSerialPeriod { period } => Action::SetSerialPeriod { period_ms: period },
             Self::Freeze => Action::Freeze,
             Self::Thaw => Action::Thaw,
             Self::TakeDateBack => Action::TakeDateBack {

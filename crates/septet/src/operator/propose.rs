@@ -86,6 +86,7 @@ pub(super) fn check_offline(cluster: &Cluster, action: &Action) -> Result<()> {
             (1..=count).contains(&usize::from(*site)),
             "there is no site {site}: this cluster has sites 1 to {count}, and their number cannot change"
         ),
+        Action::SetSerialPeriod { period_ms } => period_ms.check(&cluster.genesis.settings)?,
         Action::ChangeOperator(new) if operators.iter().all(|old| old.name != new.name) => {
             return Err(Objection::NoSuchOperator).context(REFUSED);
         }

@@ -101,6 +101,13 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
                 (2 * table.longest()).as_millis()
             );
         }
+        Action::SetSerialPeriod { period_ms: period } if period.is_off() => {
+            "turn the serial period off, so that each change of the zone raises the serial".into()
+        }
+        Action::SetSerialPeriod { period_ms: period } => format!(
+            "set the serial period to {period}: the serial, transfers and exports then trail updates \
+             by that much, and guards and clients must be of release 0.1 or later"
+        ),
         Action::Freeze => "freeze all updates".into(),
         Action::Thaw => "thaw updates".into(),
         Action::TakeDateBack { not_before_s, .. } => format!(
@@ -192,6 +199,7 @@ fn condition(prior: &Prior) -> String {
             format!("the quota is still {growth_mib} MiB and {outcomes} outcomes")
         }
         Prior::Delays(table) => format!("the sites still expect {}", round_trips(table, " ")),
+        Prior::SerialPeriodMs(period) => format!("the serial period is still {period}"),
         Prior::Key(key) => format!("the old key is still {}", hex::encode(key)),
         Prior::Machine { host, administrator, .. } => format!(
             "the machine that goes is still that at {host}, with administrator's key {}",

@@ -21,7 +21,7 @@ use septet_replica::{
 };
 use septet_server::{Entrance, NoUpdates, Options};
 use septet_warden::{Config, Listeners, files};
-use septet_zone::{Fact, Seal, differences};
+use septet_zone::{Fact, Revision, Seal, differences};
 use std::{
     fs,
     path::Path,
@@ -152,7 +152,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
                     continue;
                 }
                 standby.announce(&new.version);
-                if new.version.seal().claim.serial != held.version.seal().claim.serial {
+                if new.version.seal().claim.revision() != held.version.seal().claim.revision() {
                     thread::sleep(NOTICE);
                 }
                 held = new;
@@ -205,7 +205,7 @@ struct Held {
 /// How an estate differs from the version that is held.
 struct Comparison {
     changed: Arc<[Fact]>,
-    serial: u32,
+    revision: Revision,
     sites: Vec<SiteCard>,
 }
 
@@ -232,7 +232,7 @@ impl Held {
             let sites = self.version.state().affairs.roster.sites.clone();
             return Ok(Comparison {
                 changed: Arc::default(),
-                serial: self.version.seal().claim.serial,
+                revision: self.version.seal().claim.revision(),
                 sites,
             });
         }
@@ -247,7 +247,7 @@ impl Held {
             self.equals = Some(estate.state().progress.digest);
         }
         let sites = estate.state().affairs.roster.sites.clone();
-        Ok(Comparison { changed: facts.into(), serial: estate.serial(), sites })
+        Ok(Comparison { changed: facts.into(), revision: estate.revision(), sites })
     }
 
     /// None if it must refuse all queries.
@@ -258,19 +258,19 @@ impl Held {
             );
             return None;
         }
-        let serial = self.version.seal().claim.serial;
+        let own = self.version.seal().claim.revision();
         let (changed, mut covered) = match &self.estate {
-            Some(estate) => (estate.changed.clone(), estate.serial),
-            None if serve_stale => (Arc::default(), serial),
+            Some(estate) => (estate.changed.clone(), estate.revision),
+            None if serve_stale => (Arc::default(), own),
             None => {
                 warn!("this site refuses all queries");
                 return None;
             }
         };
-        if self.is_renewed && self.is_recent && serial.wrapping_sub(covered).cast_signed() > 0 {
-            covered = serial;
+        if self.is_renewed && self.is_recent && own.is_after(covered) {
+            covered = own;
         }
-        info!(serial, "this site has withdrawn, and only answers queries");
+        info!(serial = own.serial, "this site has withdrawn, and only answers queries");
         let is_of_estate = self.is_of_estate(files);
         if !is_of_estate && !serve_stale {
             info!(

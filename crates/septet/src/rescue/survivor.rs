@@ -60,6 +60,9 @@ struct Used {
     /// The serial of the estate that it has last dealt.
     #[serde(default)]
     dealt_serial: Option<u32>,
+    /// The rest of its revision.
+    #[serde(default)]
+    dealt_pending: u32,
 }
 
 /// Where an estate lies in the log.
@@ -120,9 +123,9 @@ pub enum Purpose<'a> {
     },
 }
 
-/// Whether `one` has a higher serial than `other`.
+/// Whether `one` has a later revision than `other`.
 pub fn is_later(one: &Seal, other: &Seal) -> bool {
-    one.claim.serial.wrapping_sub(other.claim.serial).cast_signed() > 0
+    one.claim.revision().is_after(other.claim.revision())
 }
 
 impl Survivor {
@@ -226,8 +229,10 @@ impl Survivor {
 
     /// Whether a late survivor's testimony has added updates to `estate` since the last dealing.
     pub fn has_settled_more_than_it_dealt(&self, estate: &Estate) -> Result<bool> {
-        let is_behind = |dealt| estate.serial().wrapping_sub(dealt).cast_signed() > 0;
-        Ok(self.used()?.dealt_serial.is_some_and(is_behind))
+        let Used { dealt_serial, dealt_pending: pending, .. } = self.used()?;
+        let is_behind =
+            |serial| estate.revision().is_after(septet_zone::Revision { serial, pending });
+        Ok(dealt_serial.is_some_and(is_behind))
     }
 
     pub fn set_version(&self, version: &Version) -> Result<()> {
@@ -286,7 +291,9 @@ impl Survivor {
     /// Stores the estate that it has dealt, for the new sites.
     pub fn set_dealt_estate(&self, estate: &Estate) -> Result<()> {
         let (sequel, dealt_serial) = (Some(hex::encode(estate.id())), Some(estate.serial()));
-        files::write_json(&self.path("used.json"), &Used { sequel, dealt_serial, ..self.used()? })?;
+        let used =
+            Used { sequel, dealt_serial, dealt_pending: estate.revision().pending, ..self.used()? };
+        files::write_json(&self.path("used.json"), &used)?;
         self.write_estate(estate)
     }
 

@@ -134,7 +134,7 @@ fn check_own(survivor: &Survivor, evidence: &Evidence, estate: &Estate) -> Resul
         evidence.includes(estate, &Position::of(&saved)),
         "it holds final blocks up to height {}, with serial {}, which the others lack",
         saved.state().height(),
-        saved.serial()
+        saved.revision()
     );
     Ok(())
 }
@@ -184,7 +184,7 @@ pub fn settle(survivor: &Survivor, paths: &[PathBuf], drop_own: bool) -> Result<
         list(&sites),
         base.height(),
         estate.state().height(),
-        estate.serial(),
+        estate.revision(),
         estate.period().number
     ));
     say(format_args!("estate: {}", hex::encode(estate.id())));

@@ -129,7 +129,7 @@ pub fn examine(dir: &Path, losses: Option<&Losses>) -> Result<()> {
         note(format_args!(
             "without sites {}, this one holds serial {} at height {}, and {} later blocks",
             list(&[&losses.lost[..], &losses.hostile].concat()),
-            version.seal().claim.serial,
+            version.seal().claim.revision(),
             version.height(),
             blocks.len()
         ));

@@ -64,7 +64,7 @@ pub struct Primary {
     keys: HashMap<(KeyName, Algorithm), Arc<Key>>,
     allow: Vec<(IpNet, Option<Arc<Key>>)>,
     pub targets: Vec<Target>,
-    pub history: History,
+    pub history: Arc<History>,
     running: Arc<Semaphore>,
 }
 
@@ -85,7 +85,7 @@ impl Primary {
             allow: allow.collect::<io::Result<_>>()?,
             targets: targets.collect::<io::Result<_>>()?,
             keys: keys.into_iter().map(|k| ((k.name().clone(), k.algorithm()), k)).collect(),
-            history: History::new(settings.ixfr_leaves, serials),
+            history: History::new(settings.ixfr_leaves, serials).into(),
             running: Arc::new(Semaphore::new(settings.max_transfers.into())),
         })
     }
@@ -157,7 +157,10 @@ impl Primary {
             _ => return Err(OTHER_TYPE),
         };
         let _place = self.running.clone().try_acquire_owned().map_err(|_| BUSY)?;
-        Ok(Grant::Transfer(transfer::Plan { from, to: self.history.pin(served), _place }))
+        let (min_height, history) =
+            (view.newest().unwrap_or(served).height(), self.history.clone());
+        let is_incremental = query.qtype() == Rtype::IXFR;
+        Ok(Grant::Transfer(transfer::Plan { from, min_height, is_incremental, history, _place }))
     }
 
     fn allows(&self, client: IpAddr, key: Option<&Key>) -> bool {

@@ -24,6 +24,8 @@ struct Recent {
     /// The oldest first, each with the number of leaves that it changed.
     firsts: VecDeque<(Arc<Served>, usize)>,
     leaves: usize,
+    /// Those that have changed since the last tick of the serial.
+    pending_leaves: usize,
 }
 
 impl Serials {
@@ -43,10 +45,16 @@ impl Serials {
         self.is_on() && now_ms.saturating_sub(time_ms) <= KEPT_MS
     }
 
-    /// Takes a version whose seal is verified, and which changed the serial and so many leaves.
+    /// Takes a version whose seal is verified, and which changed so many leaves. Rule: only an exact one
+    /// is kept, since no secondary has the changes of another.
     pub fn push(&self, first: Arc<Served>, leaves: usize) {
         let time_ms = |served: &Served| served.snapshot.seal().claim.time_ms;
         let (now_ms, mut recent) = (time_ms(&first), self.recent());
+        recent.pending_leaves += leaves;
+        if !first.snapshot.seal().claim.is_exact() {
+            return;
+        }
+        let leaves = std::mem::take(&mut recent.pending_leaves);
         recent.firsts.push_back((first, leaves));
         recent.leaves += leaves;
         // A serial ages from when the next one began.

@@ -1,5 +1,8 @@
 //! One AXFR (RFC 5936) or IXFR (RFC 1995). It holds its version, so no update can disturb it, and
 //! has a thread of its own, so that it delays no vote or answer.
+//!
+//! Rule: a transfer gives an exact version, so that one serial names one zone at all secondaries. It
+//! waits for one that has all that this site had published when it was asked.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -9,19 +12,43 @@ use septet_zone::{Record, Records};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::messages::Messages;
-use crate::Served;
+use super::{History, NOT_READY, Refusal};
 use crate::counts::{self, Event};
+use crate::{Exposed, Served};
 
 /// A secondary that reads slowly cannot hold a version for longer.
 const TIME_LIMIT: Duration = Duration::from_secs(3600);
 /// How far the thread runs ahead of the connection.
 const QUEUED_MESSAGES: usize = 8;
+/// After this an IXFR makes do with the last tick. Knot hangs up after 5 s, and a secondary that is
+/// notified always asks just after a tick, so with a long serial period it would never get anything.
+const IXFR_PATIENCE: Duration = Duration::from_secs(4);
 
 pub struct Plan {
     /// The version that the secondary has. Without one it gets the whole zone.
     pub from: Option<Arc<Served>>,
-    pub to: Arc<Served>,
+    /// The least height of the version that it is to get.
+    pub min_height: u64,
+    pub is_incremental: bool,
+    pub history: Arc<History>,
     pub _place: OwnedSemaphorePermit,
+}
+
+impl Plan {
+    /// None if the site is cut off first.
+    async fn wait_for_version(&self, exposed: &Exposed) -> Option<Arc<Served>> {
+        let (mut views, began) = (exposed.subscribe(), Instant::now());
+        loop {
+            let view = exposed.view();
+            let is_late = self.is_incremental && began.elapsed() >= IXFR_PATIENCE;
+            match view.exact().filter(|it| is_late || it.height() >= self.min_height) {
+                Some(exact) => return Some(self.history.pin(exact)),
+                None if view.cut_off => return None,
+                // Each renewal of the lease is a new view.
+                None => views.changed().await.ok()?,
+            }
+        }
+    }
 }
 
 pub struct Transfer {
@@ -32,25 +59,35 @@ pub struct Transfer {
 
 impl Transfer {
     /// Dropping the receiver ends the transfer.
-    pub fn start(mut self) -> mpsc::Receiver<Vec<u8>> {
+    pub fn start(mut self, exposed: Exposed) -> mpsc::Receiver<Vec<u8>> {
         let (sender, receiver) = mpsc::channel(QUEUED_MESSAGES);
-        tokio::task::spawn_blocking(move || {
-            let (client, serial) = (self.client, self.plan.to.serial());
-            match self.run(&sender) {
+        tokio::spawn(async move {
+            let to = tokio::select! {
+                to = self.plan.wait_for_version(&exposed) => to,
+                () = sender.closed() => return,
+            };
+            let Some(to) = to else {
+                let Refusal(rcode, code, text) = NOT_READY;
+                return drop(
+                    self.messages.refusal(rcode, code, text).map(|it| sender.try_send(it)),
+                );
+            };
+            let (client, serial) = (self.client, to.serial());
+            tokio::task::spawn_blocking(move || match self.run(&to, &sender) {
                 Some(event) => counts::event(event),
                 None => tracing::warn!(%client, serial, "a secondary's transfer was not completed"),
-            }
+            });
         });
         receiver
     }
 
-    fn run(&mut self, sender: &mpsc::Sender<Vec<u8>>) -> Option<Event> {
-        let new = Records::new(&self.plan.to.snapshot)?;
+    fn run(&mut self, to: &Served, sender: &mpsc::Sender<Vec<u8>>) -> Option<Event> {
+        let new = Records::new(&to.snapshot)?;
         let soa = |version: &Records| [version.soa().clone()].into_iter();
         let Some(from) = &self.plan.from else {
             let records = soa(&new).chain(new.all_but_soa()).chain(soa(&new));
             send(&mut self.messages, records, sender)?;
-            tracing::info!(client = %self.client, serial = self.plan.to.serial(), "AXFR sent");
+            tracing::info!(client = %self.client, serial = to.serial(), "AXFR sent");
             return Some(Event::Axfr);
         };
         // All versions in between are condensed into one step (RFC 1995 §6).

@@ -97,13 +97,16 @@ async fn converse(
         if !(wanted_bytes > 0 || is_owed || has_output || is_transferring) {
             break;
         }
+        // A transfer may wait for a whole serial period.
+        let awaits_zone = is_transferring && !has_output && phase == Phase::Serving;
         slot.set_activity(state.last_used, is_transferring);
         let (is_backed_up, has_waiting) = (state.is_backed_up, state.room.has_waiting());
         let until_tick = state.room.until_tick(now);
         let has_room = !state.output.is_full();
         let may_read = wanted_bytes > 0 && has_room && !is_backed_up && !is_transferring;
         state.listening_since = may_read.then(|| state.listening_since.unwrap_or(now));
-        let idle_at = (!is_owed).then(|| state.last_progress + service.patience(phase));
+        let idle_at =
+            (!is_owed && !awaits_zone).then(|| state.last_progress + service.patience(phase));
         let due = idle_at.into_iter().chain(state.spent_at).min();
         if let Some(due) = due.filter(|due| {
             *due < alarm.deadline() || (alarm.is_elapsed() && *due > alarm.deadline())
@@ -311,7 +314,7 @@ impl<'a> Connection<'a> {
         let (response, transfer) =
             self.service.front.respond(view, incoming, &mut wait, now, &mut self.reply);
         self.service.traffic.count(matches!(response, Response::Update));
-        self.transfer = transfer.map(|transfer| transfer.start());
+        self.transfer = transfer.map(|transfer| transfer.start(self.service.exposed.clone()));
         match response {
             Response::Reply(length) => self.output.put(&self.reply[..length]),
             Response::Wait => self.hold(incoming, wait, view, now),

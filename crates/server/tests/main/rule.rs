@@ -80,6 +80,17 @@ fn only_what_a_fenced_version_changes_waits() {
 }
 
 #[test]
+fn while_the_serial_stays_a_denial_waits_only_for_its_own_facts() {
+    let view = View { fences: between(1, 2).fences.keeping_serial(true), ..between(1, 2) };
+    let cases = [("still.quill.", Rtype::DS), ("born.quill.", Rtype::A), ("quill.", Rtype::SOA)];
+    for (plain, waits) in cases.map(|it| query(1, it.0, it.1)).into_iter().zip([false, true, true])
+    {
+        assert_eq!(whole(&view, &asking(Wants::Digest, 0, &plain)).is_none(), waits);
+        assert_eq!(whole(&view, &plain).is_none(), waits);
+    }
+}
+
+#[test]
 fn only_ordinary_answers_come_from_a_version_that_is_not_yet_sealed() {
     let ahead = |height, fenced| View {
         unsealed: Some(Unsealed {

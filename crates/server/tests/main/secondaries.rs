@@ -6,10 +6,10 @@ use domain::base::iana::{Rcode, Rtype};
 use domain::base::{Message, MessageBuilder, ParsedName};
 use domain::rdata::{AllRecordData, tsig::Time48};
 use domain::tsig::{Algorithm, ClientTransaction, Key};
-use septet_server::settings::{Allow, Secondaries, Secret, TsigKey};
-use septet_server::{Served, Settings, View};
+use septet_server::settings::{Allow, Notify, Secondaries, Secret, TsigKey};
+use septet_server::{Options, Serials, Served, Settings, View};
 use septet_zone::testing::LocalSigner;
-use septet_zone::{Name, Snapshot, Validity};
+use septet_zone::{Name, Pending, Snapshot, Validity};
 
 use crate::fixture::*;
 
@@ -17,12 +17,17 @@ const EXTENDED_ERROR: u16 = 15;
 
 /// The delegations numbered from `serial`, sealed at `height`.
 fn version(serial: u32, height: u64) -> View {
+    version_with(serial, height, None)
+}
+
+fn version_with(serial: u32, height: u64, pending: Option<Pending>) -> View {
     let signer = LocalSigner::new(Validity { inception: 1000, expiration: 2000 });
     let origin: Name = "quill.".parse().unwrap();
     let mut text = format!("$TTL 60\n@ SOA ns.example. x {serial} 1 1 1 1\n@ NS ns.example.\n");
     text.extend((serial..serial + 2000).map(|i| format!("d{i} NS ns.d{i}\nns.d{i} A 192.0.2.1\n")));
     let trie = signer.sign_zone(&origin, &text);
-    let seal = signer.seal(&origin, &trie, height);
+    let mut seal = signer.seal(&origin, &trie, height);
+    seal.claim.pending = pending;
     let snapshot = Snapshot::new(origin, signer.key(), trie, seal);
     View::settled(Served { snapshot, books_root: [0; 32], roster: vec![], pauses: None })
 }
@@ -86,6 +91,49 @@ fn a_transfer_keeps_its_version_and_an_ixfr_leads_from_there_to_the_next() {
     assert_eq!(whole(&tcp, &ixfr(3)), second, "no secondary was given that serial");
     assert_eq!(records(&tcp.ask(&ixfr(5))).len(), 1);
     assert_eq!(records(&Udp::to(fixture.address).ask(&ixfr(1))).len(), 1);
+}
+
+#[test]
+fn between_two_ticks_a_transfer_waits_for_the_next_although_no_view_exposes_just_that() {
+    let after_tick = |serial, since_height| {
+        let pending = Pending { versions: 1.try_into().unwrap(), since_height };
+        let last_exact = version(serial, since_height).exposed;
+        View { last_exact, ..version_with(serial, since_height + 1, Some(pending)) }
+    };
+    let fixture = serving(Secondaries { max_transfers: 1, ..Secondaries::default() });
+    let start_waiting = || {
+        let tcps = [(); 2].map(|()| Tcp::to(fixture.address));
+        tcps.iter().for_each(|tcp| tcp.send(&axfr()));
+        let is_refused = |tcp: &Tcp| {
+            tcp.0.set_nonblocking(true).unwrap();
+            (tcp.0.peek(&mut [0]).is_ok(), tcp.0.set_nonblocking(false).unwrap()).0
+        };
+        wait_until("one finds the only place taken", || tcps.iter().any(is_refused));
+        tcps.into_iter().find(|tcp| !is_refused(tcp)).expect("the other waits")
+    };
+    fixture.exposed.publish(after_tick(1, 1));
+    let tcp = start_waiting();
+    fixture.exposed.publish(View { cut_off: true, ..after_tick(1, 1) });
+    assert_eq!(id_and_rcode(&tcp.receive()).1, Rcode::SERVFAIL);
+
+    fixture.exposed.publish(after_tick(1, 1));
+    let tcp = start_waiting();
+    fixture.exposed.publish(after_tick(2, 7));
+    let zone = runs(&tcp, Vec::new(), 2).remove(0);
+    assert!(zone.iter().any(|it| it.contains("height=7") && !it.contains("pending")));
+}
+
+#[test]
+fn no_ixfr_starts_from_a_version_between_two_ticks_to_which_the_site_has_leapt() {
+    let secondary = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let notify = vec![Notify { to: secondary.local_addr().unwrap(), from: None, key: None }];
+    let serials = Serials::new(&Secondaries { notify, ..Secondaries::default() });
+    let pending = Pending { versions: 1.try_into().unwrap(), since_height: 1 };
+    serials.push(version_with(1, 2, Some(pending)).exposed.unwrap(), 1);
+    let options = Options { serials: serials.into(), ..Options::default() };
+    let fixture = Fixture::with(options, bind_in_order());
+    fixture.exposed.publish(version(2, 3));
+    assert!(whole(&Tcp::to(fixture.address), &ixfr(1)).len() > 4 * 2000);
 }
 
 #[test]

@@ -223,9 +223,11 @@ impl<'a> Reply<'a> {
     }
 
     /// Adds ZONEVERSION, of type SOA-SERIAL (RFC 9660 §4).
-    pub(super) fn set_version(&mut self, zone_labels: u8, serial: u32) {
-        let [a, b, c, d] = serial.to_be_bytes();
-        self.version = Some([zone_labels, 0, a, b, c, d]);
+    ///
+    /// Rule: it is left out unless the serial names the very zone that gives this answer.
+    pub(super) fn set_version(&mut self, zone_labels: u8, exact_serial: Option<u32>) {
+        let serial = exact_serial.map(u32::to_be_bytes);
+        self.version = serial.map(|[a, b, c, d]| [zone_labels, 0, a, b, c, d]);
         self.show(Shows::Version);
     }
 

@@ -26,6 +26,7 @@ pub struct Answerer {
     pub(super) apex: Apex,
     key_tag: u16,
     serial: u32,
+    is_exact: bool,
     whole: bool,
     sealed_at_s: u32,
     /// The seal's TXT and signature, encoded as a leaf so that they are served like any others.
@@ -47,10 +48,16 @@ impl Answerer {
             origin,
             key_tag: key.tag(),
             serial: seal.claim.serial,
+            is_exact: seal.claim.is_exact(),
             whole: seal.claim.whole,
             sealed_at_s: seal.claim.time_s(),
             seal_records: node.encode(),
         }
+    }
+
+    /// The serial, if the zone has changed since it rose.
+    pub(crate) fn inexact_serial(&self) -> Option<u32> {
+        (!self.is_exact).then_some(self.serial)
     }
 
     /// Fills in the reply to a query of [`Kind::Question`](super::Kind::Question).
@@ -66,7 +73,10 @@ impl Answerer {
             return reply.fail(OptRcode::REFUSED);
         }
         if query.wants_version() {
-            reply.set_version(label_count(self.origin.as_slice()), self.serial);
+            reply.set_version(
+                label_count(self.origin.as_slice()),
+                self.is_exact.then_some(self.serial),
+            );
         }
         let dnssec = query.edns().is_some_and(|edns| edns.dnssec_ok);
         let now_s = reply.newest_seal_s.unwrap_or(self.sealed_at_s);

@@ -68,6 +68,8 @@ pub struct Draft {
     edited: Changes,
     /// The leaves whose signatures are all to be made anew.
     renewed: BTreeSet<Key>,
+    /// A finished version has changed the zone since the serial rose. Its owner keeps this up to date.
+    pub has_pending_changes: bool,
 }
 
 impl Draft {
@@ -76,7 +78,14 @@ impl Draft {
         let origin = lower_case(&origin);
         let apex = key_of(&origin);
         let finished = Overlay::new(zone);
-        Draft { origin, apex, finished, edited: Changes::new(), renewed: BTreeSet::new() }
+        Draft {
+            origin,
+            apex,
+            finished,
+            edited: Changes::new(),
+            renewed: BTreeSet::new(),
+            has_pending_changes: false,
+        }
     }
 
     /// The zone's name.
@@ -243,6 +252,11 @@ impl Draft {
     /// Whether [`finish`](Self::finish) would change the zone. Edits that cancel out do not.
     pub fn is_changed(&self) -> bool {
         !self.edited.is_empty() || !self.renewed.is_empty()
+    }
+
+    /// Whether the serial names the zone as it is now, with all edits so far.
+    pub fn is_exact(&self) -> bool {
+        !(self.has_pending_changes || self.is_changed())
     }
 
     /// Ends the version at `height`, and returns its net change. With `bump_serial`, any change

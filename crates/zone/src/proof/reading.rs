@@ -21,6 +21,8 @@ pub struct Reading<'a> {
     /// In order, and each once.
     facts: Vec<Fact>,
     shows: Shows,
+    /// That of a denial, if the digest covers it.
+    serial: Option<u32>,
     /// The hosts of an RRset before this index have their addresses looked up.
     pub(super) hosts: usize,
 }
@@ -60,7 +62,8 @@ impl<'a> Reading<'a> {
         facts.sort_unstable();
         facts.dedup();
         let hosts = recorder.hosts.get();
-        (!recorder.lacked.get()).then_some(Reading { leaves, facts, shows, hosts })
+        let serial = answerer.inexact_serial().filter(|_| shows == Shows::Denial);
+        (!recorder.lacked.get()).then_some(Reading { leaves, facts, shows, serial, hosts })
     }
 
     /// What the answer says of the zone.
@@ -80,6 +83,9 @@ impl<'a> Reading<'a> {
 
     /// The hash of the facts. It changes exactly when one of them is [touched](crate::touched), and
     /// so not with the serial or a renewed signature. Glue that no proof shows does not count.
+    ///
+    /// In a version that is not exact, a denial's digest covers its serial too. Sites that are some
+    /// versions apart then still agree on all that it says.
     pub fn digest(&self) -> Hash {
         let mut hasher = blake3::Hasher::new_derive_key("septet leaves digest 1");
         for fact in &self.facts {
@@ -92,7 +98,15 @@ impl<'a> Reading<'a> {
             hasher.update(&[kind]).update(fact.key());
             hasher.update(&(content.len() as u32).to_le_bytes()).update(&content);
         }
+        if let Some(serial) = self.serial {
+            hasher.update(&[3]).update(&serial.to_le_bytes());
+        }
         hasher.finalize().into()
+    }
+
+    /// Whether two answers with the same digest say the same.
+    pub fn is_all_in_digest(&self) -> bool {
+        self.shows == Shows::Leaves || self.serial.is_some()
     }
 
     /// The proof of the leaves. None unless `snapshot` has them.

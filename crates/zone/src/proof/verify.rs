@@ -81,7 +81,8 @@ impl Proof {
         let (books_root, leaves) = ((!leaves.is_empty()).then_some(books_root), Checked(leaves));
         let reading = Reading::of(&sealed.answerer, &leaves, query).ok_or(ProofError::Omission)?;
         let (digest, shows, hosts) = (reading.digest(), reading.shows(), reading.hosts);
-        Ok(Proven { sealed, roster, books_root, leaves, hosts, digest, shows })
+        let is_all_in_digest = reading.is_all_in_digest();
+        Ok(Proven { sealed, roster, books_root, leaves, hosts, digest, shows, is_all_in_digest })
     }
 }
 
@@ -95,6 +96,7 @@ pub struct Proven {
     hosts: usize,
     digest: Hash,
     shows: Shows,
+    is_all_in_digest: bool,
 }
 
 impl Proven {
@@ -118,7 +120,12 @@ impl Proven {
         self.digest
     }
 
-    /// With [`Shows::Version`], equal digests do not make the answer fresh: heights count too.
+    /// Otherwise equal digests do not make the answer fresh, and only heights count.
+    pub fn is_all_in_digest(&self) -> bool {
+        self.is_all_in_digest
+    }
+
+    /// What the answer tells.
     pub fn shows(&self) -> Shows {
         self.shows
     }

@@ -18,6 +18,7 @@ fn sealed() -> (ZoneKey, Seal) {
         root: [0xcd; 32],
         whole: true,
         validity: Validity { inception: 0x0102_0304, expiration: 0x0506_0708 },
+        pending: None,
     };
     (key, Seal { claim, signature: secret.sign(&claim.message(&origin(), &key)).to_bytes() })
 }
@@ -88,4 +89,22 @@ fn a_seal_is_read_back_from_its_records_and_from_nothing_else() {
 fn the_root_of_a_version_is_pinned() {
     let expected = blake3::derive_key("septet version root 1", [[1; 32], [2; 32]].as_flattened());
     assert_eq!(seal::root(&[1; 32], &[2; 32]), expected);
+}
+
+#[test]
+fn pending_changes_are_signed_and_follow_all_that_an_exact_claim_has() {
+    let (key, exact) = sealed();
+    let pending = septet_zone::Pending { versions: 3.try_into().unwrap(), since_height: 809 };
+    let seal = Seal { claim: Claim { pending: Some(pending), ..exact.claim }, ..exact.clone() };
+    assert!(!seal.verify(&origin(), &key));
+    assert_eq!(seal.txt_rdata(), [&exact.txt_rdata(), &b"\x09pending=3\x09since=809"[..]].concat());
+    let parsed = Seal::parse(&seal.txt_rdata(), &seal.rrsig_rdata(&origin(), &key));
+    assert_eq!(parsed.as_ref(), Some(&seal));
+
+    let mut bytes = borsh::to_vec(&(exact.claim, 3_u32, 809_u64)).unwrap();
+    assert_eq!(std::mem::replace(&mut bytes[84], 2), 1);
+    assert_eq!(borsh::to_vec(&seal.claim).unwrap(), bytes);
+    assert_eq!(borsh::from_slice(&bytes).ok(), Some(seal.claim));
+    bytes[84] = 3;
+    assert!(borsh::from_slice::<Claim>(&bytes).is_err());
 }

@@ -5,6 +5,7 @@ mod outage;
 mod rollback;
 mod stage;
 mod strangers;
+mod ticks;
 mod updates;
 
 use crate::{

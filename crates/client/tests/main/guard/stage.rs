@@ -22,7 +22,7 @@ use septet_client::{
 use septet_ledger::Pauses;
 use septet_server::{Edge, Exposed, Options, Served, Server, Sockets, Updates, Verdict, View};
 use septet_zone::{
-    Claim, Snapshot, Trie, Validity,
+    Claim, Pending, Snapshot, Trie, Validity,
     answer::{Query, Transport},
     proof::ProvenLeaf,
     testing::LocalSigner,
@@ -74,6 +74,14 @@ pub fn version_of(
          {records}"
     );
     sealed_zone(&text, u32::MAX, pauses, (height, roster), edit)
+}
+
+/// So many `versions` after the one whose height and serial are `tick`. They differ in no record.
+pub fn after_tick(tick: u64, versions: u32) -> Served {
+    let text = format!("$TTL 60\n@ SOA ns.example. op.example. {tick} 1 1 1 1\n@ NS ns.example.\n");
+    let pending = Pending { versions: versions.try_into().unwrap(), since_height: tick };
+    let place = (tick + u64::from(versions), &FIRST[..]);
+    sealed_zone(&text, u32::MAX, &Pauses::default(), place, |claim| claim.pending = Some(pending))
 }
 
 /// Version 10, as it was sealed `age_s` ago with signatures for `lifetime_s`.

@@ -144,6 +144,7 @@ impl Options {
             workers: self.workers.unwrap_or(part(2)),
             delay_ms: self.delay_ms,
             delays: None,
+            serial_period: None,
             refresh: Some(format!("{}s", self.seconds / 2)),
             dead: 0,
             kill_at: Vec::new(),

@@ -32,6 +32,8 @@ pub struct Genuine {
     committed: BTreeMap<u64, Hash>,
     /// By height: every version that was served, and how many of each writer's updates it holds.
     history: BTreeMap<u64, (Claim, [Count; WRITERS])>,
+    /// By serial and pending versions: the root of the one zone that has that revision.
+    zones: BTreeMap<(u32, u32), Hash>,
     /// The heights whose seals have been verified.
     sealed: BTreeSet<u64>,
     key: Option<(ZoneKey, Validator)>,
@@ -39,8 +41,8 @@ pub struct Genuine {
 
 impl Genuine {
     pub fn new(cluster: Arc<Cluster>, imported_leaves: usize) -> Self {
-        let (batches, committed, history, sealed, key) = Default::default();
-        Self { cluster, imported_leaves, batches, committed, history, sealed, key }
+        let (batches, committed, history, zones, sealed, key) = Default::default();
+        Self { cluster, imported_leaves, batches, committed, history, zones, sealed, key }
     }
 
     pub fn has_seen_a_version(&self) -> bool {
@@ -84,6 +86,10 @@ impl Genuine {
             ensure!(*first == claim, "there are two versions at height {height}");
             return Ok(());
         }
+
+        let revision = claim.revision();
+        let first = self.zones.entry((revision.serial, revision.pending)).or_insert(zone.root());
+        ensure!(*first == zone.root(), "there are two zones with the revision {revision}");
 
         // All signatures that a version adds have the validity of its seal.
         let (validity, now_s) = (claim.validity, world.time.date().as_secs() as u32);
@@ -170,7 +176,9 @@ pub fn refused(process: &Process, world: &World) -> Result<()> {
 }
 
 fn precedes(one: &(Claim, [Count; WRITERS]), other: &(Claim, [Count; WRITERS])) -> bool {
-    one.0.serial <= other.0.serial && one.1.iter().zip(other.1).all(|(one, other)| *one <= other)
+    one.0.serial <= other.0.serial
+        && !one.0.revision().is_after(other.0.revision())
+        && one.1.iter().zip(other.1).all(|(one, other)| *one <= other)
 }
 
 /// With `dnssec` it fails for a version that holds an expired signature for one of the counts.

@@ -80,7 +80,7 @@ impl Keyless {
 
     pub fn hold(&self, version: Arc<Version>, is_of_estate: bool) {
         self.standby.announce(&version);
-        let (changed, covered) = (Arc::default(), version.seal().claim.serial);
+        let (changed, covered) = (Arc::default(), version.seal().claim.revision());
         self.standby.hold(Some(Holding { version, changed, covered, is_of_estate }));
     }
 

@@ -180,7 +180,8 @@ fn search(arena: &Arena, options: &Options, length: Duration) -> Result<bool> {
     let (chooser, end) = (climb.clone(), Instant::now() + length);
     let plot = arena.plot(move || chooser.lock().choose(end));
     on_one_thread(|| {
-        let outcome = play_here(Some(arena.delays), arena.seed, plot, arena.bug, None);
+        let outcome =
+            play_here((Some(arena.delays), Default::default()), arena.seed, plot, arena.bug, None);
         let violation = outcome.violation.map(|violation| violation.to_string());
         let mut climb = climb.lock();
         if let Some(reporter) = std::mem::replace(&mut climb.ending, Ok(None))? {

@@ -38,8 +38,8 @@ impl Listener {
 
     /// Why it refuses all, and whether it withholds its serial.
     fn verdict(&self) -> (Option<Superseded>, bool) {
-        let proven = self.2.proven(&self.1, self.1.seal().claim.serial);
-        (proven.supersedes(Position::of(&self.1, 0)), proven.has_later_serial())
+        let proven = self.2.proven(&self.1, self.1.seal().claim.revision());
+        (proven.supersedes(Position::of(&self.1, 0)), proven.has_later_revision())
     }
 }
 
@@ -92,7 +92,11 @@ fn only_the_renewal_of_a_later_estate_supersedes() {
     log.time_ms -= 2 * u64::from(Log::LIFETIME_S) * 1_000;
     site.ask_holder_of(2, &log.renewal());
     assert_eq!(site.verdict().0, Some(Superseded::ByRenewal));
-    assert_eq!(site.2.proven(&site.1, serial), Proven::default(), "it has settled that estate");
+    assert_eq!(
+        site.2.proven(&site.1, Revision::exact(serial)),
+        Proven::default(),
+        "it has settled that estate"
+    );
 }
 
 #[test]
@@ -193,14 +197,14 @@ fn three_sites_with_a_later_serial_know_better_at_whichever_port_they_show_it() 
     let serve = |site: &mut Listener, number, seal: &Seal| {
         let port = ([192, 0, 2, number], 53).into();
         site.2.note_served(&site.0, &site.1, (number, port), Some(seal));
-        site.2.proven(&site.1, site.1.seal().claim.serial).is_outrun
+        site.2.proven(&site.1, site.1.seal().claim.revision()).is_outrun
     };
     site.ask_holder_of(2, &later);
     assert!(!serve(&mut site, 2, later.seal()) && !serve(&mut site, 3, later.seal()));
     assert!(!serve(&mut site, 4, &Seal { signature: [0; 64], ..later.seal().clone() }));
     assert!(serve(&mut site, 4, later.seal()));
-    assert!(!site.2.proven(&site.1, later.seal().claim.serial).is_outrun, "it has settled");
-    assert!(!site.2.proven(&later, site.1.seal().claim.serial).is_outrun, "it has fetched it");
+    assert!(!site.2.proven(&site.1, later.seal().claim.revision()).is_outrun, "it has settled");
+    assert!(!site.2.proven(&later, site.1.seal().claim.revision()).is_outrun, "it has fetched it");
 }
 
 /// The last update was saved and never sealed, and this site was restored from before it.
@@ -211,20 +215,35 @@ fn three_survivors_supersede_a_site_whose_doubts_do_not_reach_their_estate() {
     let position = Position::of(&site.1, 0);
     for (number, lead) in [(6, 900), (7, 900), (1, 1)] {
         assert_eq!(site.verdict(), (None, false));
-        survivor.2.estate_serial = Some(position.serial + lead);
+        survivor.2.estate_revision = Some(Revision::exact(position.revision.serial + lead));
         site.ask(number, &survivor);
     }
     assert_eq!(site.verdict().0, Some(Superseded::ByEstate));
 
-    let (height, serial) = (position.height + 1, position.serial + 1);
-    let mut proven = site.2.proven(&site.1, position.serial);
+    let (height, revision) = (position.height + 1, Revision::exact(position.revision.serial + 1));
+    let mut proven = site.2.proven(&site.1, position.revision);
     proven.allow_for(&Doubts {
         position,
         roster: Vec::new(),
         leaving: None,
         has_lost_votes: false,
         is_disk_confirmed: true,
-        changes: vec![crate::outage::Change { height, serial, facts: Vec::new() }],
+        changes: vec![crate::outage::Change { height, revision, facts: Vec::new() }],
     });
     assert_eq!(proven.supersedes(position), None, "it has that block");
+}
+
+#[test]
+fn between_two_ticks_a_seal_with_the_same_serial_can_prove_a_later_zone() {
+    let mut log = Log::ticking(septet_ledger::SerialPeriod(100_000), 1, 200);
+    let mut renew = || log.idle(25_000).map(|_| (newest(&log), log.renewal())).unwrap();
+    let ((first, first_renewal), (second, second_renewal)) = (renew(), renew());
+    assert_eq!(first.seal().claim.serial, second.seal().claim.serial);
+    let mut site = Listener::at(&log, &first);
+    (2..=4).for_each(|number| site.ask_holder_of(number, &second));
+    assert_eq!(site.verdict(), (None, true));
+    assert!(site.2.proven(&first, first.seal().claim.revision()).is_outrun);
+    [first_renewal, second_renewal].iter().for_each(|it| site.ask_holder_of(2, it));
+    assert_eq!(site.verdict().0, Some(Superseded::ByRenewal));
+    assert_eq!(site.2.proven(&first, log.estate().revision()), Proven::default());
 }

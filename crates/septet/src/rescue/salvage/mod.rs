@@ -104,7 +104,7 @@ pub fn gather(survivor: &Survivor, estate: &Estate, sources: &Sources) -> Result
         kept.display(),
         sealed.height(),
         salvaged.state().height(),
-        salvaged.serial()
+        salvaged.revision()
     ));
     if survivor.has_settled_more_than_it_dealt(estate)? {
         note(
@@ -149,10 +149,10 @@ impl<'a> Search<'a> {
     /// is taken only if the blocks in hand do not lead as far.
     fn add_renewals(&mut self) -> Result<()> {
         for renewal in std::mem::take(&mut self.renewals) {
-            let reached = self.newest.as_ref().map(|it| self.estate_after(&it.0, &it.1).serial());
-            let (serial, State { zone, books, .. }) =
-                (renewal.seal().claim.serial, renewal.state());
-            if reached.is_none_or(|it| serial.wrapping_sub(it).cast_signed() > 0) {
+            let reached = self.newest.as_ref().map(|it| self.estate_after(&it.0, &it.1).revision());
+            let (revision, State { zone, books, .. }) =
+                (renewal.seal().claim.revision(), renewal.state());
+            if reached.is_none_or(|it| revision.is_after(it)) {
                 self.add_version(renewal.summary(), [zone.clone(), books.clone()])?;
             }
         }

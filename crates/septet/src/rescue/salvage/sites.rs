@@ -72,18 +72,17 @@ impl Search<'_> {
         self.add_version(summary, tries)
     }
 
-    /// The height of an idle cluster rises too, so only another serial shows a loss. A founding
+    /// The height of an idle cluster rises too, so only another revision shows a loss. A founding
     /// can leap so far that its serial seems earlier.
     fn lacks(&self, report: &Status) -> bool {
-        let settled = (self.estate.state().height(), self.estate.serial());
+        let settled = (self.estate.state().height(), self.estate.revision());
         let claim = self.newest.as_ref().map(|it| it.0.seal.claim);
-        let (height, own) = claim.map_or(settled, |it| (it.height, it.serial));
+        let (height, own) = claim.map_or(settled, |it| (it.height, it.revision()));
         let is_higher = report.height > height;
-        let is_news = |serial| is_later(serial, own) || (is_higher && serial != own);
+        let is_news = |serial| {
+            let theirs = septet_zone::Revision { serial, pending: report.pending_versions };
+            theirs.is_after(own) || (is_higher && theirs != own)
+        };
         report.height > settled.0 && report.serial.map_or(is_higher, is_news)
     }
-}
-
-fn is_later(serial: u32, other: u32) -> bool {
-    serial.wrapping_sub(other).cast_signed() > 0
 }

@@ -1,0 +1,63 @@
+//! In the simulator, denials wait only for a new serial, and a serial that ticks breaks no promise.
+
+use septet_lab::hostile::Plan;
+use septet_lab::sim::{self, Bug, Outcome, Promise, Trial, rescue, ticks};
+use septet_ledger::{Delays, SerialPeriod};
+
+/// Short runs see many ticks with the first, and with the second none but the first change's.
+const SHORT: SerialPeriod = SerialPeriod(700);
+const LONG: SerialPeriod = SerialPeriod(3_600_000);
+
+fn holds(period: SerialPeriod, play: impl FnOnce() -> Outcome) -> Outcome {
+    let outcome = ticks::with_period(period, play);
+    assert_eq!(outcome.violation, None, "seed {}, period {period}", outcome.seed);
+    outcome
+}
+
+fn waiting_permille(period: SerialPeriod, delays: Delays) -> u64 {
+    let trial = Trial { updates: 30, seconds: 12, denials: true, ..Trial::default() };
+    holds(period, || sim::measure(1, delays, trial, Plan::default()))
+        .figures
+        .denials_waited_permille
+}
+
+#[test]
+fn orders_turn_the_period_on_and_off_and_its_rules_hold() {
+    holds(SerialPeriod::OFF, || ticks::on_and_off(0));
+}
+
+#[test]
+fn with_a_period_of_three_seconds_few_denials_wait() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let waiting = [map, Delays::default()].map(|it| waiting_permille(SerialPeriod(3_000), it));
+    assert!(waiting[0] < 60 && waiting[1] < 20, "{waiting:?} in a thousand wait");
+}
+
+#[test]
+fn seeds_keep_every_promise_while_the_serial_ticks() {
+    (0..3).for_each(|seed| drop(holds(SHORT, || sim::simulate(seed, None, None))));
+}
+
+#[test]
+fn a_tick_that_fences_no_denial_makes_the_serial_fall() {
+    let play =
+        |seed| ticks::with_period(SHORT, || sim::simulate(seed, Some(Bug::UnfencedSerial), None));
+    let broken = (0..8).find_map(|seed| play(seed).violation);
+    assert_eq!(broken.map(|it| it.promise), Some(Promise::Rising));
+}
+
+#[test]
+fn in_an_outage_between_ticks_denials_keep_their_soa_and_no_version_is_shown() {
+    holds(LONG, || ticks::outage_after_a_tick(0));
+}
+
+#[test]
+fn a_survivor_finds_that_it_lacks_updates_although_the_serial_is_the_same() {
+    holds(LONG, || rescue::survivors_that_are_behind(0));
+    holds(LONG, || rescue::return_after_one_withdrawal(0));
+}
+
+#[test]
+fn a_cluster_that_stops_between_two_ticks_is_renewed_and_founded_anew() {
+    holds(LONG, || rescue::return_before_a_founding(0));
+}

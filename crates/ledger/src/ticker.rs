@@ -1,0 +1,170 @@
+//! Decides when the serial rises: with each change of the zone, or at most once in a period.
+//!
+//! Every denial shows the serial, and so waits whenever that is about to rise. With a period, few do.
+//! It is off by default, because RFC 2136 §3.6 wants a new serial for each change that is shown. Turn it
+//! on if the sites are far apart and updates never pause. `journal/ticking-serial.md` has the figures.
+//!
+//! Rule: the serial *ticks*, by one, when the zone has changed since the last tick and the period has
+//! passed in steady time. An empty block ticks too.
+
+use crate::{Settings, State, books};
+use borsh::{BorshDeserialize, BorshSerialize, io};
+use septet_zone::{Draft, Pending, Revision, trie::Overlay};
+use serde::{Deserialize, Serialize};
+use std::{fmt, num::NonZeroU32, ops::RangeInclusive, time::Duration};
+
+/// The least time between two rises of the serial, in milliseconds.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(transparent)]
+pub struct SerialPeriod(pub u32);
+
+/// Why a cluster cannot have a period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message says what it means")]
+pub enum InvalidPeriod {
+    #[error("the serial period must be `off`, or lie between 100 ms and an hour")]
+    OutOfRange,
+    #[error(
+        "the serial period must be at most an eighth of the signature lifetime, or signatures \
+         could expire at secondaries"
+    )]
+    OutlastsSignatures,
+}
+
+impl SerialPeriod {
+    /// Each version that changes the zone raises the serial.
+    pub const OFF: Self = Self(0);
+    const RANGE_MS: RangeInclusive<u32> = 100..=3_600_000;
+
+    /// A period of this length.
+    pub fn new(length: Duration) -> Result<Self, InvalidPeriod> {
+        let length_ms = u32::try_from(length.as_millis()).ok();
+        length_ms
+            .filter(|ms| Self::RANGE_MS.contains(ms))
+            .map(Self)
+            .ok_or(InvalidPeriod::OutOfRange)
+    }
+
+    /// Zero if it is off.
+    pub fn length(self) -> Duration {
+        Duration::from_millis(self.0.into())
+    }
+
+    /// See [`Self::OFF`].
+    pub fn is_off(&self) -> bool {
+        *self == Self::OFF
+    }
+
+    /// Whether a cluster with these settings can have it.
+    pub fn check(self, settings: &Settings) -> Result<(), InvalidPeriod> {
+        let lifetime = Duration::from_secs(settings.signature_lifetime_s.into());
+        let fits = self.is_off() || 8 * Self::new(self.length())?.length() <= lifetime;
+        fits.then_some(()).ok_or(InvalidPeriod::OutlastsSignatures)
+    }
+
+    /// Ends an encoded genesis. One without a period keeps the digest that it had in format 6.
+    pub(crate) fn write_last(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        if self.is_off() { Ok(()) } else { BorshSerialize::serialize(self, writer) }
+    }
+}
+
+impl fmt::Display for SerialPeriod {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        if self.is_off() { f.write_str("off") } else { write!(f, "{:?}", self.length()) }
+    }
+}
+
+/// Its entry in the books. A cluster that never had a period has none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Ticker {
+    pub period: SerialPeriod,
+    /// The steady time and the height of the last tick.
+    ticked_ms: u64,
+    ticked_height: u64,
+    /// The versions that have changed the zone since.
+    pending: u32,
+    /// All versions that ever changed the zone and not its serial.
+    pub unticked: u64,
+}
+
+impl Ticker {
+    pub fn of(state: &State) -> Self {
+        Self::from_entry(state.books.get(&books::TICKER))
+    }
+
+    pub fn read(books: &Overlay) -> Self {
+        Self::from_entry(books.get(&books::TICKER))
+    }
+
+    fn from_entry(entry: Option<&[u8]>) -> Self {
+        entry.map(books::decode).unwrap_or_default()
+    }
+
+    /// For a cluster that is founded with `period`.
+    pub fn at_genesis(period: SerialPeriod) -> Self {
+        Self { period, ..Self::default() }
+    }
+
+    pub fn write(self, books: &mut Overlay) {
+        if self != Self::read(books) {
+            books.put(books::TICKER, Some(books::encode(&self)));
+        }
+    }
+
+    /// From off, the first change ticks at once, since the height of the last rise is not on record.
+    pub fn set_period(&mut self, period: SerialPeriod) {
+        if self.period.is_off() && self.pending == 0 {
+            self.ticked_height = 0;
+        }
+        self.period = period;
+    }
+
+    fn has_period_passed(&self, steady_ms: u64) -> bool {
+        self.ticked_height == 0 || steady_ms.saturating_sub(self.ticked_ms) >= self.period.0.into()
+    }
+
+    /// Whether a block must make a version even if it changes nothing.
+    pub fn is_due(&self, steady_ms: u64) -> bool {
+        self.pending > 0 && self.has_period_passed(steady_ms)
+    }
+
+    /// Counts the version at `height`, and says whether it ticks.
+    pub fn count(&mut self, changes_zone: bool, height: u64, steady_ms: u64) -> bool {
+        let ticks = (changes_zone || self.pending > 0) && self.has_period_passed(steady_ms);
+        if ticks {
+            self.pending = 0;
+        } else if changes_zone {
+            (self.pending, self.unticked) = (self.pending.saturating_add(1), self.unticked + 1);
+        }
+        if ticks && !self.period.is_off() {
+            (self.ticked_ms, self.ticked_height) = (steady_ms, height);
+        }
+        ticks
+    }
+
+    /// For the first signing. Rule: a founding raises the serial, and so ticks an estate that is not exact.
+    pub fn start_over(&mut self) {
+        (self.pending, self.ticked_height) = (0, 0);
+    }
+
+    /// What the seal says.
+    pub fn pending(&self) -> Option<Pending> {
+        let versions = NonZeroU32::new(self.pending)?;
+        Some(Pending { versions, since_height: self.ticked_height })
+    }
+}
+
+impl State {
+    /// The period in force.
+    pub fn serial_period(&self) -> SerialPeriod {
+        Ticker::of(self).period
+    }
+
+    /// That of its seal, if it has one.
+    pub fn revision(&self, origin: &septet_zone::Name) -> Revision {
+        let serial = Draft::new(origin.clone(), self.zone.clone()).serial();
+        Revision { serial, pending: Ticker::of(self).pending }
+    }
+}

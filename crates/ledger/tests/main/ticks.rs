@@ -1,0 +1,117 @@
+//! The serial that rises at most once in a period.
+
+use crate::execution::{add, delete, run};
+use crate::operators::order;
+use septet_ledger::{
+    Genesis, Level, SerialPeriod, Step, Unsound,
+    operators::{Action, Objection, Preview, Prior, Void},
+    testing::Log,
+};
+use septet_zone::Claim;
+
+const PERIOD: SerialPeriod = SerialPeriod(3_000);
+
+fn set(period_ms: SerialPeriod) -> Action {
+    Action::SetSerialPeriod { period_ms }
+}
+
+fn claim(log: &Log) -> Claim {
+    log.versions.last().unwrap().0.seal().claim
+}
+
+/// The revision after an update that adds the name.
+fn after_adding(log: &mut Log, label: &str) -> String {
+    let update = add(log, label);
+    run(log, &[&update]);
+    claim(log).revision().to_string()
+}
+
+#[test]
+fn the_serial_ticks_by_one_when_the_period_has_passed_and_the_zone_has_changed() {
+    let mut log = Log::ticking(PERIOD, 1, 0);
+    assert_eq!(after_adding(&mut log, "a"), "2", "a quiet zone ticks at once");
+    let ticked = claim(&log);
+    assert_eq!(["b", "c", "c"].map(|label| after_adding(&mut log, label)), ["2+1", "2+2", "2+2"]);
+    log.idle(ticked.time_ms + 2_980 - log.time_ms);
+    assert_eq!(claim(&log).pending.unwrap().since_height, ticked.height);
+    assert_eq!(log.idle(0).expect("an empty block ticks").zone.messages().len(), 1);
+    assert_eq!(claim(&log).revision().to_string(), "3");
+    log.idle(4_000);
+    assert_eq!(claim(&log).revision().to_string(), "3");
+}
+
+#[test]
+fn a_leaders_date_brings_no_tick_forward() {
+    let mut log = Log::ticking(PERIOD, 1, 0);
+    (2..=7).for_each(|leader| drop(log.append(|block| block.leader = leader)));
+    assert_eq!(["a", "b"].map(|label| after_adding(&mut log, label)), ["2", "2+1"]);
+    log.append(|block| block.time_ms += 4_000);
+    assert_eq!(claim(&log).revision().to_string(), "2+1");
+}
+
+#[test]
+fn orders_change_the_period_and_no_two_changes_can_pass_for_one_step() {
+    let mut log = Log::serving(1, 0);
+    let first = log.versions.len();
+    for (period, expected) in [(SerialPeriod::OFF, "3"), (PERIOD, "4+1"), (SerialPeriod::OFF, "7")]
+    {
+        assert_eq!(order(&mut log, set(period)), Ok(()));
+        assert!(claim(&log).is_exact() && log.state().serial_period() == period);
+        for change in [add, delete] {
+            let update = change(&log, &format!("brief{}", &expected[..1]));
+            run(&mut log, &[&update]);
+        }
+        assert_eq!(claim(&log).revision().to_string(), expected);
+    }
+    for start in first..log.versions.len() {
+        let before = log.versions[start - 1].0.state();
+        let (mut merged, mut changes): (Step, _) = (log.versions[start].1.clone(), 0);
+        for (_, step) in &log.versions[start..] {
+            merged.zone.extend(step.zone.clone());
+            merged.books.extend(step.books.clone());
+            merged.seal = step.seal.clone();
+            changes += usize::from(!step.zone.is_empty());
+            let refusal = before.follow(&log.cluster, &merged).err();
+            assert_eq!(refusal, (changes > 1).then_some(Unsound::Leap));
+        }
+    }
+}
+
+#[test]
+fn a_period_is_previewed_and_one_that_does_not_fit_the_cluster_is_refused() {
+    let mut log = Log::ticking(PERIOD, 1, 0);
+    let Preview { decision, prior, .. } =
+        Preview::of(&log.cluster, log.state(), set(SerialPeriod::OFF));
+    assert_eq!((decision, prior), (Ok(()), Some(Prior::SerialPeriodMs(PERIOD))));
+    let genesis = log.cluster.genesis.clone();
+    for serial_period in [99, Log::LIFETIME_S * 1000 / 8 + 1, u32::MAX].map(SerialPeriod) {
+        assert_eq!(order(&mut log, set(serial_period)), Err(Objection::Invalid));
+        assert!(Genesis { serial_period, ..genesis.clone() }.check().is_err());
+    }
+    assert_eq!(set(PERIOD).check_level(&log.cluster, Level::V6), Err(Void::NeedsLevel(Level::V7)));
+    assert!(Genesis { format: 6, ..genesis.clone() }.check().is_err());
+    assert_ne!(genesis.digest(), Genesis { serial_period: SerialPeriod::OFF, ..genesis }.digest());
+}
+
+#[test]
+fn a_renewal_keeps_the_revision_of_an_estate_and_a_founding_ticks_it() {
+    let mut log = Log::ticking(PERIOD, 1, 0);
+    assert_eq!(["a", "b"].map(|label| after_adding(&mut log, label)), ["2", "2+1"]);
+    assert_eq!(log.renewal().seal().claim.revision(), claim(&log).revision());
+    let mut heir = log.successor();
+    heir.sign_zone();
+    assert!(claim(&heir).is_exact() && claim(&heir).serial > 2);
+    assert_eq!(heir.state().serial_period(), PERIOD);
+}
+
+/// A site in an outage needs an SOA whose serial fits its own number.
+#[test]
+fn an_soa_that_is_signed_again_and_again_displaces_no_older_serial() {
+    let mut log = Log::ticking(SerialPeriod(100_000), 1, 0);
+    for refresh in 1..30 {
+        let data = vec![format!("ns.example. a.example. 1 {} 1 1 1", 1 + refresh % 2)];
+        let (name, rtype) = ("quill.".into(), "SOA".into());
+        assert_eq!(order(&mut log, Action::SetRecords { name, rtype, ttl: 60, data }), Ok(()));
+    }
+    assert_eq!(Vec::from_iter(log.state().recent_soas.newest_first().map(|it| it.serial)), [2, 1]);
+}
