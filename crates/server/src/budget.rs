@@ -26,7 +26,8 @@ impl Budget {
         self.bytes.available_permits() < self.all_bytes
     }
 
-    pub fn take(&self, message: &[u8]) -> Option<Portion> {
-        self.bytes.clone().try_acquire_many_owned((message.len() + self.overhead_bytes) as u32).ok()
+    /// For `count` messages that have so many `bytes` in all.
+    pub fn take(&self, bytes: usize, count: usize) -> Option<Portion> {
+        self.bytes.clone().try_acquire_many_owned((bytes + count * self.overhead_bytes) as u32).ok()
     }
 }

@@ -28,7 +28,7 @@ thread_local! {
 struct Row {
     types: [[AtomicU64; TYPES]; 2],
     codes: [[AtomicU64; CODES]; 2],
-    events: [AtomicU64; 4],
+    events: [AtomicU64; 5],
 }
 
 fn zeroes<const N: usize>() -> [[AtomicU64; N]; 2] {
@@ -41,6 +41,7 @@ pub(crate) enum Event {
     Slipped,
     Axfr,
     Ixfr,
+    Shed,
 }
 
 /// Totals since the process started. The lists leave out what is zero.
@@ -58,6 +59,8 @@ pub struct Counts {
     pub axfr: u64,
     /// Differences sent to secondaries.
     pub ixfr: u64,
+    /// UDP queries that were dropped, since more were waiting than could be answered in time.
+    pub shed: u64,
 }
 
 /// Reads the counters, without delaying any query.
@@ -79,9 +82,10 @@ pub fn counts() -> Counts {
     }
     by_type.retain(|(.., count)| *count > 0);
     by_code.retain(|(.., count)| *count > 0);
-    let [dropped, slipped, axfr, ixfr] = [Event::Dropped, Event::Slipped, Event::Axfr, Event::Ixfr]
-        .map(|event| sum(&|row| &row.events[event as usize]));
-    Counts { by_type, by_code, dropped, slipped, axfr, ixfr }
+    let [dropped, slipped, axfr, ixfr, shed] =
+        [Event::Dropped, Event::Slipped, Event::Axfr, Event::Ixfr, Event::Shed]
+            .map(|event| sum(&|row| &row.events[event as usize]));
+    Counts { by_type, by_code, dropped, slipped, axfr, ixfr, shed }
 }
 
 #[inline]

@@ -6,6 +6,7 @@ use std::thread::Thread;
 use arc_swap::{ArcSwap, Guard};
 use tokio::sync::watch;
 
+use crate::bell::Bell;
 use crate::{Demand, Served, View};
 
 /// The view being served. Clones share it. Until one is published, queries get SERVFAIL.
@@ -18,6 +19,7 @@ struct Shared {
     /// Who has waiting queries: tasks for TCP, and threads for UDP.
     tasks: watch::Sender<()>,
     threads: Mutex<Vec<Thread>>,
+    bells: Mutex<Vec<Arc<Bell>>>,
     demand: Option<Demand>,
 }
 
@@ -39,6 +41,8 @@ impl Exposed {
         self.0.tasks.send_replace(());
         let mut threads = self.0.threads.lock().unwrap_or_else(PoisonError::into_inner);
         threads.drain(..).for_each(|thread| thread.unpark());
+        let mut bells = self.0.bells.lock().unwrap_or_else(PoisonError::into_inner);
+        bells.drain(..).for_each(|bell| bell.ring());
     }
 
     /// The view published last.
@@ -54,6 +58,14 @@ impl Exposed {
     /// Changes with each view that is published.
     pub fn subscribe(&self) -> watch::Receiver<()> {
         self.0.tasks.subscribe()
+    }
+
+    /// Has `bell` rung by the next view that is published.
+    pub(crate) fn ring_at_next_view(&self, bell: &Arc<Bell>) {
+        let mut bells = self.0.bells.lock().unwrap_or_else(PoisonError::into_inner);
+        if !bells.iter().any(|known| Arc::ptr_eq(known, bell)) {
+            bells.push(bell.clone());
+        }
     }
 
     /// Has the calling thread unparked by the next view that is published.

@@ -5,6 +5,7 @@
 //! [`View::respond`] enforces it. A query that must wait for a lease or a version delays no other.
 //! Updates are passed to [`Updates`], and answered when it has a verdict.
 
+mod bell;
 mod budget;
 mod counts;
 mod demand;
@@ -79,7 +80,7 @@ pub struct Limits {
     /// reply to wait for (RFC 7766 §6.2.3).
     pub tcp_idle: Duration,
     /// Memory for waiting queries, each counted as its length and 256 bytes. One that does not fit
-    /// is refused. UDP and TCP have this much each, and a quarter more for queries that ask
+    /// is refused. TCP and each UDP thread have this much, and a quarter more for queries that ask
     /// for a height above the fenced one. Each connection also has a small reserve of its own.
     pub waiting_query_bytes: usize,
 }
@@ -134,7 +135,8 @@ pub fn serve_with(
 ) -> io::Result<Server> {
     let (mut tasks, phase) = (JoinSet::new(), watch::Sender::new(Phase::Serving));
     let updates = Arc::new(UntilClosing { updates, phase: phase.subscribe() });
-    let seats = [(); 2].map(|()| Seats::new(limits.waiting_query_bytes));
+    let seats =
+        [sockets.udp.len(), 1].map(|n| Seats::new(limits.waiting_query_bytes.saturating_mul(n)));
 
     let front = Arc::new(Front::new(&settings, serials)?);
     let (chores, mut phases) =

@@ -39,6 +39,8 @@ const IN_DOUBT: &str = "a change to this answer may have been saved before the o
 #[derive(Clone, Copy, PartialEq)]
 enum Mark<'a> {
     None,
+    /// It is written only to see whether it fits.
+    Unsent,
     Stale,
     Outage,
     /// An outage that leaves the serial in doubt, and the SOA that a denial gets instead.
@@ -174,11 +176,10 @@ impl View {
         }
         // A proof that fits now may not fit after the wait: its paths change with any update.
         let wants_proof = out.query.ask().is_some_and(|ask| ask.wants != Wants::Digest);
-        wants_proof
-            || self.exposed.as_deref().is_some_and(|exposed| {
-                out.answer(exposed, None, Mark::None);
-                Header::for_message_slice(out.buffer).tc()
-            })
+        if let Some(exposed) = self.exposed.as_deref().filter(|_| !(wants_proof || out.is_tried)) {
+            out.answer(exposed, None, Mark::Unsent);
+        }
+        wants_proof || (out.is_tried && Header::for_message_slice(out.buffer).tc())
     }
 
     fn gives_up(&self, wait: &Wait, now: Duration) -> bool {
@@ -290,6 +291,8 @@ pub(crate) struct Out<'a> {
     extended_rcode: Option<OptRcode>,
     /// See [`View::newest_seal_s`].
     newest_seal_s: Option<u32>,
+    /// The buffer holds an answer.
+    is_tried: bool,
 }
 
 /// A reply that has been written, and may yet be held back.
@@ -302,7 +305,15 @@ struct Answer {
 impl<'a> Out<'a> {
     #[inline]
     pub fn new(query: &'a Query<'a>, transport: Transport, buffer: &'a mut [u8]) -> Self {
-        Out { query, transport, buffer, options: &[], extended_rcode: None, newest_seal_s: None }
+        Out {
+            query,
+            transport,
+            buffer,
+            options: &[],
+            extended_rcode: None,
+            newest_seal_s: None,
+            is_tried: false,
+        }
     }
 
     /// The code of the reply that has been written.
@@ -329,11 +340,17 @@ impl<'a> Out<'a> {
 
     #[inline]
     fn answer(&mut self, from: &Served, fences: Option<&Fences>, mark: Mark) -> Answer {
+        self.is_tried = true;
         if let Some(ask) = self.query.ask() {
             return self.evidence(from, ask.wants, fences, mark);
         }
         let leaves = Watched { snapshot: &from.snapshot, fences, read_fenced: Cell::new(false) };
         let mut reply = self.reply(mark);
+        if mark == Mark::Unsent
+            || (mark == Mark::None && fences.is_some_and(Fences::contains_serial))
+        {
+            reply.skip_denial();
+        }
         from.snapshot.answerer().answer(&leaves, &mut reply);
         let (shows, read_fenced) = (reply.shows(), leaves.read_fenced.get());
         Answer { length: reply.finish(), read_fenced, shows }
@@ -377,7 +394,7 @@ impl<'a> Out<'a> {
         let mut reply = Reply::new(self.query, self.transport, self.buffer);
         reply.set_options(self.options);
         reply.set_newest_seal_time(self.newest_seal_s);
-        if mark != Mark::None {
+        if !matches!(mark, Mark::None | Mark::Unsent) {
             let text = match mark {
                 Mark::WithoutSerial(_) if self.query.ask().is_some() => OUTAGE_WITHOUT_SERIAL,
                 Mark::Outage | Mark::WithoutSerial(_) => OUTAGE,

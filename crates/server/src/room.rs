@@ -1,6 +1,6 @@
 //! The waiting room: queries that wait for a lease or for a version.
 //!
-//! UDP has a room for each worker, each on a thread. Each TCP connection has its own, so that replies are
+//! UDP has a room for each address. Each TCP connection has its own, so that replies are
 //! made no faster than its client reads them.
 
 use std::collections::VecDeque;
@@ -18,12 +18,11 @@ pub const TICK: Duration = Duration::from_millis(10);
 /// What a waiting query is taken to cost besides its own bytes.
 const OVERHEAD_BYTES: usize = 256;
 
-/// A query, and the address `To` which its reply goes.
+/// A query, or several that wait alike, and the address `To` which each reply goes.
 pub struct Waiting<To> {
     pub to: To,
-    message: Box<[u8]>,
-    client: IpAddr,
-    wait: Wait,
+    pub message: Box<[u8]>,
+    pub wait: Wait,
     _seat: Portion,
 }
 
@@ -47,23 +46,22 @@ impl Seats {
         self.usual.is_in_use()
     }
 
-    /// None if the room is full: the caller then [falls back](View::fall_back).
+    /// For the bytes of so many queries. None if the room is full: the caller then [falls back](View::fall_back).
     pub fn take<To>(
         &self,
-        query: Incoming,
+        (message, count): (Box<[u8]>, usize),
         wait: Wait,
         view: &View,
         to: To,
     ) -> Option<Waiting<To>> {
         let budget = if wait.min_height() > view.fenced { &self.ahead } else { &self.usual };
-        let _seat = budget.take(query.message)?;
-        Some(Waiting { to, message: query.message.into(), client: query.client, wait, _seat })
+        let _seat = budget.take(message.len(), count)?;
+        Some(Waiting { to, message, wait, _seat })
     }
 }
 
 /// Queries in no particular order. Their [`Seats`] bound them.
 pub struct DeferredQueries<To> {
-    transport: Transport,
     waiting: Vec<Waiting<To>>,
     /// Those whose wait has ended, and that are still to be tried again.
     due: VecDeque<Waiting<To>>,
@@ -71,10 +69,20 @@ pub struct DeferredQueries<To> {
     closing: bool,
 }
 
-impl<To> DeferredQueries<To> {
-    pub fn new(transport: Transport) -> DeferredQueries<To> {
+impl<To> Default for DeferredQueries<To> {
+    fn default() -> Self {
         let (waiting, due) = Default::default();
-        DeferredQueries { transport, waiting, due, next_tick: Duration::ZERO, closing: false }
+        DeferredQueries { waiting, due, next_tick: Duration::ZERO, closing: false }
+    }
+}
+
+impl<To> DeferredQueries<To> {
+    pub fn has_due(&self) -> bool {
+        !self.due.is_empty()
+    }
+
+    pub fn next_due(&mut self) -> Option<Waiting<To>> {
+        self.due.pop_front()
     }
 
     /// Whether some query needs a new view, or the passing of time.
@@ -82,7 +90,7 @@ impl<To> DeferredQueries<To> {
         !self.waiting.is_empty()
     }
 
-    /// How long until [`Room::review`] should be called, if no view is published before.
+    /// How long until [`Self::review`] should be called, if no view is published before.
     pub fn until_tick(&self, now: Duration) -> Duration {
         self.next_tick.saturating_sub(now)
     }
@@ -119,19 +127,22 @@ impl<To> DeferredQueries<To> {
         self.closing = true;
         self.due.extend(self.waiting.drain(..));
     }
+}
 
-    /// Writes the next reply that is ready, and returns its address and length.
+/// That of a connection, with its client's address.
+impl DeferredQueries<IpAddr> {
+    /// Writes the next reply that is ready, and returns its length.
     pub fn reply(
         &mut self,
         front: &Front,
         view: &View,
         now: Duration,
         buffer: &mut [u8],
-    ) -> Option<(To, usize)> {
+    ) -> Option<usize> {
         loop {
             let mut query = self.due.pop_front()?;
-            let (message, client) = (&*query.message, query.client);
-            let incoming = Incoming { message, client, transport: self.transport };
+            let (message, client) = (&*query.message, query.to);
+            let incoming = Incoming { message, client, transport: Transport::Tcp };
             let length = match front.respond(view, incoming, &mut query.wait, now, buffer).0 {
                 Response::Reply(length) => Some(length),
                 Response::Wait if self.closing => front.fall_back(view, incoming, now, buffer),
@@ -142,8 +153,8 @@ impl<To> DeferredQueries<To> {
                 }
                 Response::Update | Response::Silence => None,
             };
-            if let Some(length) = length {
-                return Some((query.to, length));
+            if length.is_some() {
+                return length;
             }
         }
     }

@@ -212,6 +212,8 @@ fn queries(page: &mut Page) -> fmt::Result {
     let of = |name, (value, n): (&str, u64)| (vec![(name, value.into())], ConstCounter::new(n));
     let limited = [("dropped", counts.dropped), ("slipped", counts.slipped)];
     page.family("rate_limited", "Replies over the rate limit.", limited.map(|l| of("action", l)))?;
+    let shed = [of("transport", ("udp", counts.shed))];
+    page.family("queries_shed", "Dropped, since too many others were waiting.", shed)?;
     let transfers = [("AXFR", counts.axfr), ("IXFR", counts.ixfr)];
     page.family("zone_transfers", "Transfers to secondaries.", transfers.map(|t| of("type", t)))
 }

@@ -169,7 +169,7 @@ struct Connection<'a> {
     had_message: bool,
     output: Output,
     reply: Vec<u8>,
-    room: DeferredQueries<()>,
+    room: DeferredQueries<IpAddr>,
     reserve: Seats,
     intake: Intake<()>,
     /// The input holds a whole message, which waits for the intake.
@@ -203,7 +203,7 @@ impl<'a> Connection<'a> {
             had_message: false,
             output: Output::default(),
             reply: Vec::new(),
-            room: DeferredQueries::new(Transport::Tcp),
+            room: DeferredQueries::default(),
             reserve,
             intake,
             is_backed_up: false,
@@ -264,8 +264,7 @@ impl<'a> Connection<'a> {
         self.reply = REPLY.take();
         self.reply.resize(TCP_REPLY_BYTES, 0);
         while !self.output.is_full() {
-            if let Some(((), length)) =
-                self.room.reply(&self.service.front, &view, now, &mut self.reply)
+            if let Some(length) = self.room.reply(&self.service.front, &view, now, &mut self.reply)
             {
                 self.output.put(&self.reply[..length]);
             } else if let Some(message) = first_message(&input).filter(|_| self.transfer.is_none())
@@ -332,7 +331,10 @@ impl<'a> Connection<'a> {
     fn hold(&mut self, incoming: Incoming, wait: Wait, view: &View, now: Duration) {
         self.service.exposed.demand().inspect(|demand| demand.raise(now));
         let seats = [&self.service.seats, &self.reserve];
-        match seats.iter().find_map(|seats| seats.take(incoming, wait, view, ())) {
+        match seats
+            .iter()
+            .find_map(|seats| seats.take((incoming.message.into(), 1), wait, view, self.client))
+        {
             Some(query) => self.room.admit(query, view, now),
             None => {
                 if let Some(length) =

@@ -14,18 +14,22 @@ use std::time::Duration;
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
+use crate::bell::Bell;
 use crate::sys::Inbox;
 
 /// Sockets that are bound to the same address, so that any of them can send any reply.
 pub struct Crew {
     pub sockets: Vec<Arc<UdpSocket>>,
+    /// Rings when a view may have ended some waits.
+    pub bell: Arc<Bell>,
     is_dismissed: Mutex<bool>,
     call: Condvar,
 }
 
 impl Crew {
-    fn new(sockets: Vec<Arc<UdpSocket>>) -> Crew {
-        Crew { sockets, is_dismissed: Mutex::new(false), call: Condvar::new() }
+    fn new(sockets: Vec<Arc<UdpSocket>>) -> io::Result<Crew> {
+        let bell = Bell::new()?.into();
+        Ok(Crew { sockets, bell, is_dismissed: Mutex::new(false), call: Condvar::new() })
     }
 
     /// One for each address.
@@ -34,7 +38,7 @@ impl Crew {
         for socket in sockets {
             by_address.entry(socket.local_addr()?).or_default().push(Arc::new(socket));
         }
-        Ok(by_address.into_values().map(Crew::new).collect())
+        by_address.into_values().map(Crew::new).collect()
     }
 
     /// Wakes one helper, if any rests. A thread that stays behind calls again.
@@ -59,24 +63,32 @@ impl Crew {
 
 /// One thread's way around the sockets.
 pub struct Round<'a> {
-    sockets: Vec<PollFd<'a>>,
+    /// The sockets, and last the bell.
+    watched: Vec<PollFd<'a>>,
+    bell: &'a Bell,
     /// Each batch starts behind where the last one ended, so that no flood starves a socket.
     next: usize,
 }
 
 impl<'a> Round<'a> {
     pub fn new(crew: &'a Crew, first: usize) -> Self {
-        let watch = |socket: &'a Arc<UdpSocket>| PollFd::new(socket.as_fd(), PollFlags::POLLIN);
-        Round { sockets: crew.sockets.iter().map(watch).collect(), next: first }
+        let all = crew.sockets.iter().map(AsFd::as_fd).chain([crew.bell.as_fd()]);
+        let watched = all.map(|fd| PollFd::new(fd, PollFlags::POLLIN)).collect();
+        Round { watched, bell: &crew.bell, next: first }
     }
 
-    /// Fills the inbox with what has come, having waited up to `patience` for the first of it.
+    /// Fills the inbox with what has come, having waited up to `patience` for that or the bell.
     pub fn gather(&mut self, inbox: &mut Inbox, patience: Duration) -> io::Result<()> {
         inbox.clear();
-        poll(&mut self.sockets, PollTimeout::try_from(patience).unwrap_or(PollTimeout::MAX))?;
-        for _ in 0..self.sockets.len() {
-            let socket = &self.sockets[self.next];
-            self.next = (self.next + 1) % self.sockets.len();
+        let patience_ms = patience.as_nanos().div_ceil(1_000_000);
+        poll(&mut self.watched, PollTimeout::try_from(patience_ms).unwrap_or(PollTimeout::MAX))?;
+        let (bell, sockets) = self.watched.split_last().expect("there is a bell");
+        if bell.any() != Some(false) {
+            self.bell.silence();
+        }
+        for _ in 0..sockets.len() {
+            let socket = &sockets[self.next];
+            self.next = (self.next + 1) % sockets.len();
             if socket.any() != Some(false) {
                 inbox.receive(socket.as_fd())?;
             }
@@ -103,7 +115,7 @@ mod tests {
             }
             socket.peek(&mut [0]).unwrap();
         }
-        let crew = Crew::new(sockets.into());
+        let crew = Crew::new(sockets.into()).unwrap();
         let (mut round, mut inbox) = (Round::new(&crew, 0), Inbox::new());
         let mut gather = || {
             round.gather(&mut inbox, Duration::ZERO).unwrap();

@@ -68,6 +68,7 @@ pub struct Reply<'a> {
     /// Encoded, and the same whatever the answer.
     options: &'a [u8],
     shows: Shows,
+    pub(super) skips_denial: bool,
     pub(super) withholds_serial: bool,
     /// What a denial then shows instead.
     pub(super) other_soa: Option<&'a SignedSerial>,
@@ -117,6 +118,7 @@ impl<'a> Reply<'a> {
             evidence: None,
             options: &[],
             shows: Shows::Leaves,
+            skips_denial: false,
             withholds_serial: false,
             other_soa: None,
             newest_seal_s: None,
@@ -170,6 +172,12 @@ impl<'a> Reply<'a> {
     /// The most that the client takes.
     pub fn limit_bytes(&self) -> usize {
         self.limit_bytes
+    }
+
+    /// For a caller that would hold a denial back. One that is sure to fit is then not written: the reply
+    /// [shows](Self::shows) a denial, and is SERVFAIL.
+    pub fn skip_denial(&mut self) {
+        self.skips_denial = true;
     }
 
     /// Keeps the version's serial out of a denial, in a reply that the caller has marked. The denial
@@ -241,8 +249,13 @@ impl<'a> Reply<'a> {
     /// Whether all that was written leaves room for the OPT record.
     #[inline]
     pub(super) fn fits(&self) -> bool {
+        self.has_room_for(0)
+    }
+
+    #[inline]
+    pub(super) fn has_room_for(&self, bytes: usize) -> bool {
         let opt_bytes = self.query.edns().map_or(0, |_| OPT_BYTES + self.option_bytes());
-        self.wire.length() + opt_bytes <= self.limit_bytes
+        self.wire.length() + bytes + opt_bytes <= self.limit_bytes
     }
 
     pub(super) fn checkpoint(&self) -> Checkpoint {

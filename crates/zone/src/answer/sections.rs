@@ -18,6 +18,11 @@ use crate::{Name, SignedSerial, nsec3};
 
 /// How many hosts of one RRset are looked up for their addresses. It bounds the work of a query.
 const MAX_HOSTS: usize = 32;
+/// A record with a compressed name and no data, an RRSIG without its signer's name, and an NSEC3 record
+/// whose types end at CAA. With higher types, a denial may wait and then be truncated all the same.
+const RECORD_BYTES: usize = 12;
+const RRSIG_BYTES: usize = RECORD_BYTES + 18 + 64;
+const NSEC3_BYTES: usize = RECORD_BYTES + 33 + 26 + 37;
 
 /// All that answering needs of one version, besides its leaves.
 #[derive(Clone, Debug)]
@@ -239,12 +244,21 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
     fn put_negative_soa(&mut self) -> Option<u32> {
         let (soa, ttl) = self.soa()?;
         self.reply.show(Shows::Denial);
+        if self.reply.skips_denial && self.reply.has_room_for(self.most_denial_bytes(&soa)?) {
+            return None;
+        }
         if !self.reply.withholds_serial {
             self.put_rrset(Section::Authority, self.lookup.origin, &soa, ttl);
         } else if let Some(other) = self.reply.other_soa.filter(|it| it.is_valid_at(self.now_s)) {
             self.put_other_soa(&soa, other, ttl)?;
         }
         Some(ttl)
+    }
+
+    /// An SOA, and with DNSSEC three NSEC3 records and four signatures.
+    fn most_denial_bytes(&self, soa: &RrsetView) -> Option<usize> {
+        let proof_bytes = 3 * NSEC3_BYTES + 4 * (RRSIG_BYTES + self.lookup.origin.len());
+        Some(RECORD_BYTES + soa.rdatas().next()?.len() + if self.dnssec { proof_bytes } else { 0 })
     }
 
     #[cold]
