@@ -14,10 +14,14 @@ pub(crate) struct Cluster {
     pub replicas: Vec<Replica>,
     #[serde(default)]
     pub registrars: Vec<Registrar>,
+    #[serde(default)]
+    pub mirrors: Vec<Replica>,
 }
 
+/// A replica, or a mirror.
 #[derive(Deserialize)]
 pub(crate) struct Replica {
+    #[serde(alias = "site")]
     pub id: u8,
     host: String,
     dns_port: u16,

@@ -45,6 +45,8 @@ pub enum Server {
     Replica(u8),
     /// A guard in `fresh` mode.
     Guard(u8),
+    /// Of this site, the mirror with this number. It is held to all that its site's answers promise.
+    Mirror(u8, u8),
 }
 
 /// What an update does besides creating its receipt.
@@ -118,7 +120,7 @@ pub enum Question {
     Soa,
     /// The TXT at `_seal`.
     Seal,
-    /// The proof of the zone's SOA. Guards are not asked.
+    /// The proof of the zone's SOA. Only replicas are asked.
     Proof,
     /// The zone's DNSKEY.
     Key,
@@ -219,7 +221,7 @@ impl Header {
     pub fn sites(&self) -> impl Iterator<Item = u8> {
         self.servers.iter().filter_map(|server| match server {
             Server::Replica(site) => (*site < FOUNDING).then_some(*site),
-            Server::Guard(_) => None,
+            _ => None,
         })
     }
 
@@ -264,11 +266,22 @@ impl Update {
     }
 }
 
+impl Server {
+    /// The site for which it speaks.
+    pub fn site(self) -> Option<u8> {
+        match self {
+            Self::Replica(site) | Self::Mirror(site, _) => Some(site),
+            Self::Guard(_) => None,
+        }
+    }
+}
+
 impl fmt::Display for Server {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Replica(site) => write!(out, "replica {site}"),
             Self::Guard(number) => write!(out, "guard {number}"),
+            Self::Mirror(site, number) => write!(out, "mirror {number} of site {site}"),
         }
     }
 }

@@ -87,6 +87,8 @@ pub enum Effect {
     DiskFailing,
     /// They count as faulty, and must go on answering.
     WrongDate,
+    /// Their mirrors need not answer, and nobody else may notice.
+    MirrorsDown,
     /// They have withdrawn, or their cluster has a successor. Only a scene has this and the next two.
     LeftOver,
     /// They may serve a rescue's renewal, which has new signatures under an old serial.

@@ -74,8 +74,8 @@ impl Answer<'_> {
 
     /// Whether it is promised to hold every saved update. A replica's mark excuses nothing else.
     pub fn holds_all_saved(&self) -> bool {
-        let is_replica = self.honest && matches!(self.server, Server::Replica(_));
-        self.is_fresh() || (is_replica && !self.is_only_for_a_guard())
+        let is_of_site = self.honest && self.server.site().is_some();
+        self.is_fresh() || (is_of_site && !self.is_only_for_a_guard())
     }
 
     /// The serial of the version that it claims to come from.
@@ -133,7 +133,7 @@ pub fn validate<'a>(
         let now_s = ((header.unix_us + reply.from.first().map_or(0, |it| it.1)) / SECOND) as u32;
         let Some(read) = resolver.read(round, &reply.message, now_s).transpose() else { continue };
         for &(server, received_us) in &reply.from {
-            let honest = !matches!(server, Server::Replica(site) if terms.hostile.contains(&site));
+            let honest = server.site().is_none_or(|site| !terms.hostile.contains(&site));
             let flaw = read.as_ref().map_or_else(Some, |(_, unsigned)| unsigned.as_ref().err());
             if honest {
                 report.expect(Check::Valid, flaw.is_none(), || {

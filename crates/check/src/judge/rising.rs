@@ -34,7 +34,7 @@ pub fn check(
 ) {
     let all = answers.iter().flat_map(|answer| serials_in(answer, windows));
     let (mut of_sites, of_guards): (Vec<_>, Vec<_>) =
-        all.partition(|it| matches!(it.answer.server, Server::Replica(_)));
+        all.partition(|it| it.answer.server.site().is_some());
     check_rising(Check::MatchingSerials, &matching(&of_sites, history.header.quorum()), report);
 
     // Two hostile sites could match any one honest answer, so P3 must hold for each of those alone.
@@ -65,8 +65,9 @@ fn serials_in<'a>(answer: &'a Answer, windows: &Windows) -> impl Iterator<Item =
     };
     let in_denial = answer.denial_serial().map(|serial| {
         let may_be_older = marked
-            && matches!(answer.server, Server::Replica(site)
-                if windows.may_miss_more_than_f(site, answer.round.sent_us, answer.received_us));
+            && answer.server.site().is_some_and(|site| {
+                windows.may_miss_more_than_f(site, answer.round.sent_us, answer.received_us)
+            });
         Shown { serial, current_us, may_be_older, answer }
     });
     let claimed = claimed.map(|serial| Shown { serial, current_us, may_be_older: false, answer });
@@ -74,13 +75,16 @@ fn serials_in<'a>(answer: &'a Answer, windows: &Windows) -> impl Iterator<Item =
 }
 
 /// Every serial that a matching client could accept, in whatever order the replies had reached it.
-/// Hostile replicas count like any other, and so do sites that a rescue has left over.
+/// Hostile replicas count like any other, and so do sites that a rescue has left over. A site and its
+/// mirrors are one voice.
 fn matching<'a>(shown: &[Shown<'a>], quorum: usize) -> Vec<Shown<'a>> {
     let mut accepted = Vec::new();
     for round in shown.chunk_by(|a, b| std::ptr::eq(a.answer.round, b.answer.round)) {
-        let mut voices = BTreeMap::<u32, BTreeMap<Server, &Answer>>::new();
+        let mut voices = BTreeMap::<u32, BTreeMap<Option<u8>, &Answer>>::new();
         for it in round {
-            voices.entry(it.serial).or_default().insert(it.answer.server, it.answer);
+            let first = voices.entry(it.serial).or_default().entry(it.answer.server.site());
+            let first = first.or_insert(it.answer);
+            *first = std::cmp::min_by_key(*first, it.answer, |it| it.received_us);
         }
         for (serial, same) in voices.into_iter().filter(|(_, same)| same.len() >= quorum) {
             let mut same: Vec<_> = same.into_values().collect();

@@ -7,7 +7,7 @@ use super::fates::Fates;
 use super::windows::Windows;
 use super::{Check, Highest, Report};
 use crate::faults::Effect;
-use crate::history::{History, Micros, SECOND, Server};
+use crate::history::{History, Micros, SECOND};
 
 /// A block's time may be 10 s ahead of a voter's clock, and that 10 s ahead of the recorder's.
 const SEAL_AHEAD_MAX: Micros = 20 * SECOND;
@@ -91,8 +91,7 @@ fn check_seals(history: &History, answers: &[Answer], windows: &Windows, report:
 
 /// Once an honest replica has shown an update unmarked, saved or not, no other may deny it.
 fn check_linear(answers: &[Answer], report: &mut Report) {
-    let fresh =
-        answers.iter().filter(|it| it.is_fresh() && matches!(it.server, Server::Replica(_)));
+    let fresh = answers.iter().filter(|it| it.is_fresh() && it.server.site().is_some());
     let mut first_shown = HashMap::<u64, &Answer>::new();
     for answer in fresh {
         match answer.content.fact {
@@ -128,7 +127,7 @@ fn check_prefixes(fates: &Fates, report: &mut Report) {
 mod tests {
     use super::*;
     use crate::faults::Fault;
-    use crate::history::{Header, Question, Round};
+    use crate::history::{Header, Question, Round, Server};
     use crate::judge::{Terms, answers::Content};
 
     /// No real history can be falsified in this way, since the hashes are signed.

@@ -212,7 +212,7 @@ impl Service<'_> {
                 };
                 let wait_us = to_us - from_us - own_us;
                 report.expect(Check::Served, wait_us <= limit, story);
-                if patient && received_us.is_some() && matches!(server, Server::Replica(_)) {
+                if patient && received_us.is_some() && server.site().is_some() {
                     report.expect(Check::QueryWait, wait_us <= one_wait, story);
                 }
             }

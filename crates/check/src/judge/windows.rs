@@ -37,7 +37,12 @@ impl Window<'_> {
         let silent_from_us = match self.fault.effect {
             Effect::Down | Effect::Impaired | Effect::LeftOver => self.from_us,
             Effect::DiskFailing => self.to_us,
-            Effect::CutOff | Effect::WrongDate | Effect::Renewed | Effect::Dark | Effect::None => {
+            Effect::CutOff
+            | Effect::WrongDate
+            | Effect::Renewed
+            | Effect::MirrorsDown
+            | Effect::Dark
+            | Effect::None => {
                 return false;
             }
         };
@@ -48,6 +53,7 @@ impl Window<'_> {
 pub struct Windows<'a> {
     pub all: Vec<Window<'a>>,
     sites: Vec<u8>,
+    servers: Vec<Server>,
     pub terms: &'a Terms,
 }
 
@@ -62,13 +68,18 @@ impl<'a> Windows<'a> {
         };
         let mut all: Vec<_> = faults.iter().map(window).collect();
         all.sort_by_key(|window| window.from_us);
-        Self { all, sites: history.header.sites().collect(), terms }
+        let (sites, servers) = (history.header.sites().collect(), history.header.servers.clone());
+        Self { all, sites, servers, terms }
     }
 
     /// The faults that may be felt at some time in this stretch.
     fn touching(&self, from_us: Micros, to_us: Micros) -> impl Iterator<Item = &Fault> {
         let felt = move |it: &&Window| it.from_us <= to_us && from_us < it.settled_us();
-        self.all.iter().filter(felt).map(|it| it.fault).filter(|it| it.effect != Effect::None)
+        self.all
+            .iter()
+            .filter(felt)
+            .map(|it| it.fault)
+            .filter(|it| !matches!(it.effect, Effect::None | Effect::MirrorsDown))
     }
 
     fn faulty(&self, from_us: Micros, to_us: Micros) -> usize {
@@ -108,10 +119,10 @@ impl<'a> Windows<'a> {
         for Window { fault, replaced_us, .. } in holding {
             let still_down =
                 |site: &&u8| !replaced_us.iter().any(|it| it.0 == **site && it.1 < to_us);
-            let inside = fault.sites.iter().any(|&site| server == Server::Replica(site));
-            match (fault.effect, server) {
+            let inside = fault.sites.iter().any(|&site| server.site() == Some(site));
+            match (fault.effect, server.site()) {
                 (Effect::Down, _) => unreachable.extend(fault.sites.iter().filter(still_down)),
-                (Effect::CutOff, Server::Replica(_)) => {
+                (Effect::CutOff, Some(_)) => {
                     let beyond = |site: &&u8| fault.sites.contains(site) != inside;
                     unreachable.extend(self.sites.iter().filter(beyond));
                 }
@@ -161,8 +172,16 @@ impl<'a> Windows<'a> {
 
     /// Whether this server must answer, in this whole stretch.
     pub fn is_up(&self, server: Server, from_us: Micros, to_us: Micros) -> bool {
-        let Server::Replica(site) = server else { return self.is_live(from_us, to_us) };
-        let silences = |it: &Window| it.fault.sites.contains(&site) && it.silences(from_us, to_us);
+        let Some(site) = server.site() else { return self.is_live(from_us, to_us) };
+        let silences = |it: &Window| {
+            let is_down = match (it.fault.effect, server) {
+                (Effect::MirrorsDown, Server::Mirror(..)) => {
+                    it.from_us <= to_us && from_us < it.settled_us()
+                }
+                _ => it.silences(from_us, to_us),
+            };
+            is_down && it.fault.sites.contains(&site)
+        };
         !self.terms.hostile.contains(&site) && !self.all.iter().any(silences)
     }
 
@@ -175,7 +194,7 @@ impl<'a> Windows<'a> {
                 && it.from_us + ONSET <= from_us
                 && to_us <= it.to_us
         };
-        matches!(server, Server::Replica(_))
+        server.site().is_some()
             && (self.is_stranded(server, from_us, to_us) || self.all.iter().any(stops_the_log))
     }
 
@@ -203,14 +222,18 @@ impl<'a> Windows<'a> {
         from_us: Micros,
         to_us: Micros,
     ) -> bool {
-        let Server::Replica(site) = server else { return false };
+        let Some(site) = server.site() else { return false };
         let is_live = self.is_live(from_us, to_us);
         let parts = |fault: &Fault, other: &u8| match fault.effect {
             Effect::CutOff => fault.sites.contains(&site) != fault.sites.contains(other),
             Effect::Down | Effect::Impaired | Effect::LeftOver => fault.sites.contains(other),
             // Such a site follows no versions, and so falls behind while the others go on.
             Effect::DiskFailing => fault.sites.contains(&site) && is_live,
-            Effect::WrongDate | Effect::Renewed | Effect::Dark | Effect::None => false,
+            Effect::WrongDate
+            | Effect::Renewed
+            | Effect::MirrorsDown
+            | Effect::Dark
+            | Effect::None => false,
         };
         let honest = self.sites.iter().filter(|it| !self.terms.hostile.contains(it));
         let in_reach =
@@ -252,11 +275,12 @@ impl<'a> Windows<'a> {
                 in_flight > 0 && (fresh + marked > 0 || !anyone_must_answer)
             };
             report.expect(Check::Evidence, tested, || format!("no evidence during {title}"));
-            for &site in fault.sites.iter().filter(|site| !self.terms.hostile.contains(site)) {
+            let is_victim =
+                |site| fault.sites.contains(&site) && !self.terms.hostile.contains(&site);
+            for &server in self.servers.iter().filter(|it| it.site().is_some_and(is_victim)) {
                 let after = answers.iter().rev().take_while(|answer| answer.round.sent_us > to_us);
-                let back =
-                    after.filter(|it| it.server == Server::Replica(site)).any(Answer::is_fresh);
-                let how = || format!("replica {site} gave no unmarked answer after {title}");
+                let back = after.filter(|it| it.server == server).any(Answer::is_fresh);
+                let how = || format!("{server} gave no unmarked answer after {title}");
                 report.expect(Check::Evidence, back, how);
             }
         }

@@ -175,6 +175,10 @@ fn prepare(options: &Options, lines: mpsc::SyncSender<Line>) -> Result<Clients> 
     for replica in &cluster.replicas {
         servers.push((Server::Replica(replica.id), replica.address()?));
     }
+    for (at, mirror) in cluster.mirrors.iter().enumerate() {
+        let number = cluster.mirrors[..=at].iter().filter(|it| it.id == mirror.id).count();
+        servers.push((Server::Mirror(mirror.id, number.try_into()?), mirror.address()?));
+    }
     servers.extend(options.successors.iter().map(|&(site, at)| (Server::Replica(site), at)));
     servers.extend((1..).map(Server::Guard).zip(options.guard.iter().copied()));
 

@@ -212,3 +212,18 @@ fn a_serial_that_ticks_may_lack_a_saved_update_for_a_period_unless_its_seal_says
     }
     assert!(breaks(Question::Seal, 999_000, Check::Fresh));
 }
+
+#[test]
+fn a_mirror_is_held_to_its_sites_promises_and_adds_no_voice() {
+    let by_mirrors = |sites: [u8; 3]| {
+        let mut replay = Replay::of_soa().marked().by(&sites).in_outage();
+        let voices = replay.round.replies[0].from.iter_mut().zip(sites).zip(1..);
+        voices.for_each(|((voice, site), number)| voice.0 = Server::Mirror(site, number));
+        replay
+    };
+    assert!(
+        by_mirrors([7; 3]).breaks(Check::Fresh) && by_mirrors([7; 3]).breaks(Check::SiteSerials)
+    );
+    assert!(!by_mirrors([6, 7, 7]).breaks(Check::MatchingSerials));
+    assert!(by_mirrors([5, 6, 7]).breaks(Check::MatchingSerials));
+}
