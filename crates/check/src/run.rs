@@ -20,7 +20,10 @@ use crate::scenes::{self, Stage};
 use crate::{faults, record};
 
 const REGISTRARS: u32 = 5;
-const GUARD_PORT_OFFSET: u16 = 100;
+/// A guard has the port before the cluster's first, since mirrors and successors take those after it.
+const GUARD_PORT_BELOW: u16 = 1;
+/// Those of a guard, a cluster, and one mirror at each site.
+const PORTS: u16 = 128;
 
 /// What to run.
 #[derive(Args)]
@@ -31,8 +34,8 @@ pub struct Options {
     /// The folder of `septet` and `septet-lab` [default: that of this program]
     #[arg(long, value_name = "DIR")]
     binaries: Option<PathBuf>,
-    /// The first of 101 ports [default: some free ones]
-    #[arg(long)]
+    /// The first port of the cluster. A guard gets the one before [default: some free ones]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(2..))]
     port: Option<u16>,
     /// Also start a guard, and ask it
     #[arg(long)]
@@ -117,7 +120,7 @@ pub fn run(options: &Options) -> Result<Report> {
         load: options.load.clone(),
     };
     if options.guard {
-        let address = SocketAddr::from(([127, 0, 0, 1], port + GUARD_PORT_OFFSET));
+        let address = SocketAddr::from(([127, 0, 0, 1], port - GUARD_PORT_BELOW));
         let mut guard = Command::new(founding.join("septet"));
         guard.env("STATE_DIRECTORY", dir);
         guard.args(["guard", "--mode", "fresh", "--listen", &address.to_string(), "--cluster"]);
@@ -170,9 +173,9 @@ fn record_during<T>(options: &record::Options, work: impl FnOnce() -> T) -> Resu
 /// Below the ports that the kernel hands out to clients, and those that other tests use.
 fn free_ports() -> Result<u16> {
     let in_use = |port| TcpStream::connect(("127.0.0.1", port)).is_ok();
-    let candidates = (0..20).map(|step| 2100 + 128 * ((std::process::id() + step) % 20) as u16);
-    let mut free = candidates.filter(|&first| !(first..=first + GUARD_PORT_OFFSET).any(in_use));
-    free.next().context("found no free ports: give --port")
+    let candidates = (0..20).map(|step| 2100 + PORTS * ((std::process::id() + step) % 20) as u16);
+    let mut free = candidates.filter(|&first| !(first..first + PORTS).any(in_use));
+    free.next().map(|first| first + GUARD_PORT_BELOW).context("found no free ports: give --port")
 }
 
 /// A program that prints `ready` and stays, until this is dropped.
@@ -236,7 +239,7 @@ mod tests {
         let mut up = Command::new(binaries.join("septet-lab"));
         up.args(["up", "--refresh", "off", "--workers", "1", "--port", &port.to_string(), "--dir"]);
         let _up = Service::start(up.arg(file.parent().unwrap()), &dir.path().join("up")).unwrap();
-        let address = SocketAddr::from(([127, 0, 0, 1], port + GUARD_PORT_OFFSET));
+        let address = SocketAddr::from(([127, 0, 0, 1], port - GUARD_PORT_BELOW));
         let mut guard = Command::new(binaries.join("septet"));
         guard.args(["guard", "--mode", "fresh", "--listen", &address.to_string(), "--cluster"]);
         let _guard = Service::start(guard.arg(&file), &dir.path().join("guard")).unwrap();

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
+use nix::sys::signal::{Signal, kill};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -128,6 +129,8 @@ pub enum Kind {
     OneWay,
     /// The sites fall into two halves, each too small
     Split,
+    /// Some sites' mirrors are paused, briefly and for long, and then killed. This needs `--mirrors`
+    Mirrors,
 }
 
 /// Which faults, and for how long.
@@ -203,6 +206,7 @@ impl Injector<'_> {
     fn run(&mut self, schedule: &Schedule) -> Result<()> {
         let all = schedule.kinds.is_empty();
         let mut kinds = if all { Kind::value_variants() } else { &schedule.kinds }.to_vec();
+        kinds.retain(|&kind| !all || kind != Kind::Mirrors || self.sites.has_mirrors());
         sleep(CALM / 2);
         for _ in 0..schedule.passes {
             kinds.shuffle(&mut self.rng);
@@ -240,6 +244,10 @@ impl Injector<'_> {
                 self.partition(if mute { "mute" } else { "deafen" }, few, (mute, !mute), hold)
             }
             Kind::Split => self.partition("split", &order[..=most], (true, true), hold),
+            Kind::Mirrors => {
+                let count = self.rng.random_range(1..=order.len());
+                self.upset_mirrors(&order[..count], hold)
+            }
             Kind::Relay => {
                 self.without(&[last], Means::Pause, wait)?;
                 self.without(few, Means::Kill, wait)
@@ -307,6 +315,19 @@ impl Injector<'_> {
                 sleep(Duration::from_millis(pair[1] / 2));
             }
             Ok(())
+        })
+    }
+
+    fn upset_mirrors(&mut self, sites: &[u8], hold: Duration) -> Result<()> {
+        let brief = [(); 6].map(|()| Duration::from_millis(self.rng.random_range(50..600)));
+        self.noted("pause and kill the mirrors of", Effect::MirrorsDown, sites, |this| {
+            for pause in brief.into_iter().chain([hold]) {
+                let paused = this.sites.signal_mirrors(sites, Signal::SIGSTOP)?;
+                sleep(pause);
+                paused.into_iter().for_each(|pid| _ = kill(pid, Signal::SIGCONT));
+                sleep(pause / 2);
+            }
+            this.sites.signal_mirrors(sites, Signal::SIGKILL).map(drop)
         })
     }
 

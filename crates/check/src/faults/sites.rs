@@ -33,13 +33,14 @@ pub struct Sites {
     dir: PathBuf,
     septet: PathBuf,
     replicas: Vec<Replica>,
+    mirrors: Vec<Replica>,
     paused: Vec<(u8, Pid)>,
 }
 
 impl Sites {
     pub fn of(dir: &Path, septet: &Path) -> Result<Self> {
-        let replicas = Cluster::read(&dir.join("cluster.json"))?.replicas;
-        Ok(Self { dir: dir.into(), septet: septet.into(), replicas, paused: Vec::new() })
+        let Cluster { replicas, mirrors, .. } = Cluster::read(&dir.join("cluster.json"))?;
+        Ok(Self { dir: dir.into(), septet: septet.into(), replicas, mirrors, paused: Vec::new() })
     }
 
     pub fn ids(&self) -> Vec<u8> {
@@ -63,6 +64,19 @@ impl Sites {
             }
         }
         Ok(())
+    }
+
+    pub fn has_mirrors(&self) -> bool {
+        !self.mirrors.is_empty()
+    }
+
+    /// Signals the processes that answer at these sites' mirrors, and returns them.
+    pub fn signal_mirrors(&self, sites: &[u8], signal: Signal) -> Result<Vec<Pid>> {
+        let mirrors = self.mirrors.iter().filter(|mirror| sites.contains(&mirror.id));
+        let pids = mirrors.filter_map(|it| read_pid(&self.dir.join(it.pid_file.as_ref()?)));
+        let hit: Vec<_> = pids.filter(|&pid| kill(pid, signal).is_ok()).collect();
+        ensure!(!hit.is_empty(), "no mirror runs at the sites {sites:?}");
+        Ok(hit)
     }
 
     pub fn watch_paused(&self, sites: &[u8]) -> Result<Watch> {
