@@ -5,7 +5,7 @@ use crate::{
     node::Node,
     peers::Peers,
     runtime::{Reader, Runtime, Writer},
-    store::{DataFolder, Found, Loader, Room, Seals, Store, StoreLimits},
+    store::{DataFolder, Found, Loader, Room, Seals, Segments, Store, StoreLimits},
     sync::{
         Control, History, Role, Transfers,
         deltas::{Fetched, Poller},
@@ -57,6 +57,8 @@ pub struct Folders {
     pub room: Room,
     /// Its data folder, unless that is simulated.
     pub path: OnceLock<PathBuf>,
+    /// Where the segments of a large zone are. Without them, every image holds the whole zone.
+    pub segments: OnceLock<Arc<Segments>>,
     /// The site's other data folders, which it reads until its own holds a version that names it.
     pub sources: Vec<Arc<dyn DataFolder>>,
 }
@@ -146,7 +148,12 @@ impl Follower {
         stored_before: u64,
     ) -> anyhow::Result<(Store<E>, State)> {
         let serials = Some((&*self.serials, self.node.date_ms()));
-        let loader = Loader { cluster: &self.node.cluster, history: Some(&self.history), serials };
+        let loader = Loader {
+            cluster: &self.node.cluster,
+            history: Some(&self.history),
+            serials,
+            segments: folders.segments.get(),
+        };
         let (mut store, own) = Store::open(
             ctx.child("store"),
             folders.limits,

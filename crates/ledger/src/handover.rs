@@ -7,13 +7,58 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 /// An incarnation whose data folder has a folder of this name is known to have lost votes.
 pub const LOST_VOTES: &str = "lost-votes";
 
 /// In a data folder. One of them begins with the [`StoredSeal`] of the newest version there.
 pub const SEAL_FILES: [&str; 2] = ["seal-0", "seal-1"];
+
+/// In `data`. It has a folder for each incarnation, with its links to the segments of a large zone.
+pub const SEGMENTS: &str = "segments";
+/// A smaller zone is copied in a fraction of a second, and gets no segments.
+pub const MIN_SEGMENTED_BYTES: u64 = 64 << 20;
+/// The sizes that a segment's file may have.
+pub const SEGMENT_BYTES: RangeInclusive<u64> = 256 << 10..=32 << 20;
+/// The most that one incarnation may have. It is half of the mappings that Linux allows a process.
+pub const MAX_SEGMENTS: usize = 1 << 15;
+
+/// The name of a segment's file.
+pub fn segment_file_name(name: u64) -> String {
+    format!("{name:016x}")
+}
+
+/// From a replica, on a socket that serves only for segments. Each gets one [`SegmentReply`].
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum SegmentRequest {
+    /// Make and flush a segment of so many bytes, which follow.
+    Write(u64),
+    /// Pass this one, open for reading. If only a source has it, link it first.
+    Open(u64),
+    /// Flush the incarnation's links, and name them.
+    List,
+    /// Remove the incarnation's link to this one.
+    Remove(u64),
+}
+
+/// From the warden.
+#[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum SegmentReply {
+    /// The name of the new segment.
+    Written(u64),
+    /// The file comes with this.
+    Opened {
+        /// The kernel ends the replica before it lets anyone change the file.
+        is_leased: bool,
+    },
+    /// The names of the incarnation's links.
+    Listed(Vec<u64>),
+    /// The link is gone.
+    Removed,
+    /// The system's code for the error.
+    Failed(i32),
+}
 
 /// Shows a warden which history a replica has stored, and up to which height.
 #[derive(BorshSerialize, BorshDeserialize)]

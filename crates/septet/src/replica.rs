@@ -84,16 +84,18 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         let port = port.inspect_err(|error| tracing::error!("no mirror is served: {error:#}"));
         Some((port.ok()?, mirrors.admit))
     });
+    let mut gaps = Vec::new();
     // Rule: no thread has been started yet, so this binds them all.
     if !options.unconfined {
         septet_warden::limit_resources(&config)?;
         let (sources, mut listeners) = (&options.sources, peer_ports.descriptors());
         listeners.extend(mirrors.iter().flat_map(|(feed, _)| feed.port.descriptors()));
         let (number, calls) = (options.incarnation, options.calls.as_deref());
-        for gap in septet_warden::confine_with_calls(&folder, number, sources, &listeners, calls)? {
-            tracing::warn!("{}", gap.warning());
-        }
+        gaps = septet_warden::confine_with_calls(&folder, number, sources, &listeners, calls)?;
+        gaps.iter().for_each(|gap| tracing::warn!("{}", gap.warning()));
     }
+    let segments = septet_server::shared_file::inherit_channel()
+        .filter(|_| septet_warden::obstacle_to_segments(&gaps, memory_bytes).is_none());
     septet_replica::process::run(Setup {
         replaced,
         predecessors,
@@ -106,6 +108,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         memory_bytes,
         data_dir: folder.data_dir(),
         sources: options.sources,
+        segments,
         secrets_dir: folder.secrets_dir(),
         listen: config.peer_listen,
         peer_ports,

@@ -23,6 +23,7 @@ mod rush;
 mod secondaries;
 mod sequencer;
 pub mod settings;
+pub mod shared_file;
 mod sockets;
 mod stop;
 mod succession;

@@ -1,5 +1,5 @@
-//! The edge of the system, and the only `unsafe` code: batches of datagrams, and sockets that pass
-//! from one process to another.
+//! The edge of the system, and with `shared_file` the only `unsafe` code: batches of datagrams, and
+//! sockets that pass from one process to another.
 //!
 //! The `sendmmsg` of `nix` gives all datagrams of a batch the same control message, and each of
 //! our replies needs its own source address. So this module calls libc.

@@ -8,7 +8,7 @@ use crate::{
     witness::WitnessFile,
 };
 use anyhow::{Context, Result, bail, ensure};
-use septet_ledger::SiteCard;
+use septet_ledger::{SiteCard, handover::MIN_SEGMENTED_BYTES};
 use std::{
     io::ErrorKind,
     net::{SocketAddr, TcpListener, UdpSocket},
@@ -68,6 +68,14 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
     }
     let tried = thread::scope(|scope| scope.spawn(|| confine(folder, 0, &[], &[])).join());
     let gaps = tried.expect("a panic ends the process")?;
+    // This process's limit on locked memory may not be the unit's, so it counts only if a large zone
+    // is without segments.
+    let is_copied = folder.incarnation().is_ok_and(|active| {
+        crate::segments::size_bytes(folder, active) == 0
+            && reserve::image_bytes(folder, active) >= MIN_SEGMENTED_BYTES
+    });
+    let to_lock = if is_copied { crate::memory_bytes(config)? } else { 0 };
+    warnings.extend(crate::obstacle_to_segments(&gaps, to_lock).map(String::from));
     warnings.extend(gaps.into_iter().map(|gap| gap.warning().to_owned()));
     warnings.extend(crate::sandbox::limits::gap().map(String::from));
     if [0, 1].into_iter().flat_map(|number| handout.peer_ports(number)).any(is_ephemeral) {

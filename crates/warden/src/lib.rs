@@ -19,6 +19,7 @@ pub mod machine;
 mod mirror_dir;
 mod routes;
 mod sandbox;
+mod segments;
 mod site_dir;
 mod site_key;
 pub mod systemd;
@@ -39,7 +40,9 @@ pub use routes::check as check_routes;
 pub use sandbox::{
     Gap, confine, confine_to, confine_to_network, confine_to_reading, confine_with_calls,
     limits::{limit_mirrors_resources, limit_resources, limit_scouts_resources, memory_bytes},
+    obstacle_to_segments,
 };
+pub use segments::Keeper;
 pub use site_dir::Folder;
 pub use site_key::SiteKey;
 pub use volumes::{check as check_volumes, check_durable};

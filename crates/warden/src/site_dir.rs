@@ -123,6 +123,14 @@ impl Folder {
         self.data_dir().join(incarnation.to_string())
     }
 
+    pub(crate) fn segments_dir(&self) -> PathBuf {
+        self.data_dir().join(septet_ledger::handover::SEGMENTS)
+    }
+
+    pub(crate) fn segments_of(&self, incarnation: u64) -> PathBuf {
+        self.segments_dir().join(incarnation.to_string())
+    }
+
     pub(crate) fn secrets_of(&self, incarnation: u64) -> PathBuf {
         self.secrets_dir().join(incarnation.to_string())
     }

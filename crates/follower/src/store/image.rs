@@ -1,10 +1,12 @@
-//! A whole state in one file: the chunks of both tries, and then its seal.
+//! A state in one file: the chunks of both tries, and then its seal. For a part of the zone that has
+//! a [segment](super::segments), the file holds only what differs from that.
 
 use super::{
     pace::Pace,
     prune::{self, StoredFile},
     records::{Reader, Writer},
-    room::{Room, image_bytes},
+    room::Room,
+    segments::{Layout, Listing, Segments},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -13,12 +15,13 @@ use rayon::{
     iter::Either::{Left, Right},
     prelude::*,
 };
-use septet_ledger::RecentSoas;
+use septet_ledger::{Charter, Cluster, RecentSoas, Version};
 use septet_protocol::{Table, encode};
 use septet_zone::{
     Seal,
-    trie::{Prefix, Subtree, Trie},
+    trie::{Changes, Prefix, Subtree, Trie},
 };
+use std::sync::Arc;
 
 pub const PARTITION: &str = prune::IMAGES;
 const CHUNK_BYTES: usize = 256 << 10;
@@ -35,6 +38,24 @@ enum Record {
     End(Option<Seal>),
     /// Before the end, if there are any. A release that does not know it passes over it.
     Soas(RecentSoas),
+    /// The first record, if there is one. Only images of level 7 or later have it.
+    Segments(Listing),
+    /// What differs from the segment with this prefix.
+    Changes(Prefix, Changes),
+}
+
+/// What the image of a sealed version holds beside its tries.
+pub struct Sealed {
+    seal: Seal,
+    soas: RecentSoas,
+    charter: Charter,
+}
+
+impl Sealed {
+    pub fn of(version: &Version) -> Self {
+        let (summary, soas) = (version.summary(), version.state().recent_soas.clone());
+        Self { seal: summary.seal, soas, charter: summary.charter }
+    }
 }
 
 /// Writes a new image beside the others. Its name is its height if that is free, but only for
@@ -42,14 +63,15 @@ enum Record {
 pub async fn write(
     ctx: &(impl Storage + Clock),
     tries: [&Trie; 2],
-    sealed: Option<&(Seal, RecentSoas)>,
+    layout: &Layout,
+    sealed: Option<Sealed>,
     pace: &Pace,
     room: &Room,
 ) -> anyhow::Result<StoredFile> {
-    room.check(image_bytes(tries))?;
-    let height = sealed.map_or(0, |(seal, _)| seal.claim.height);
+    room.check(layout.changed_bytes() + tries[1].size_bytes())?;
+    let height = sealed.as_ref().map_or(0, |sealed| sealed.seal.claim.height);
     let mut file = Writer::create(ctx, PARTITION, height).await?;
-    let written = fill(ctx, &mut file, tries, sealed, pace, room).await;
+    let written = fill(ctx, &mut file, tries, layout, sealed, pace, room).await;
     let (number, size) = (file.number, file.size);
     drop(file);
     if written.is_err() {
@@ -62,33 +84,55 @@ async fn fill(
     clock: &impl Clock,
     file: &mut Writer<impl Blob>,
     tries: [&Trie; 2],
-    sealed: Option<&(Seal, RecentSoas)>,
+    layout: &Layout,
+    sealed: Option<Sealed>,
     pace: &Pace,
     room: &Room,
 ) -> anyhow::Result<()> {
-    let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-    for (table, trie) in Table::BOTH.into_iter().zip(tries) {
-        let mut prefixes = vec![Prefix::ALL];
-        while let Some(prefix) = prefixes.pop() {
-            if let Some(outline) = crate::sync::outline_if_large(trie, prefix, CHUNK_BYTES) {
-                prefixes.extend(outline.parts().map(|part| part.0));
-                continue;
-            }
-            let record = encode(&Record::Chunk(table, prefix, trie.chunk(prefix).into()));
-            batch_bytes += record.len();
-            batch.push(record);
-            if batch_bytes >= FLUSH_BYTES {
-                // The site's other replica may be writing an image too.
-                room.check(batch_bytes as u64)?;
-                pace.step(clock, file.append(&std::mem::take(&mut batch))).await?;
-                batch_bytes = 0;
-            }
+    let listing =
+        sealed.as_ref().map(|it| Listing { charter: it.charter.clone(), names: layout.names() });
+    let listing = listing.filter(|it| !it.names.is_empty()).map(Record::Segments);
+    let (mut batch, mut batch_bytes) = (Vec::from_iter(listing.as_ref().map(encode)), 0);
+    for record in contents(tries, layout) {
+        let record = encode(&record);
+        batch_bytes += record.len();
+        batch.push(record);
+        if batch_bytes >= FLUSH_BYTES {
+            // The site's other replica may be writing an image too.
+            room.check(batch_bytes as u64)?;
+            pace.step(clock, file.append(&std::mem::take(&mut batch))).await?;
+            batch_bytes = 0;
         }
     }
-    batch.extend(sealed.map(|(_, soas)| encode(&Record::Soas(soas.clone()))));
+    let (seal, soas) = sealed.map(|it| (it.seal, it.soas)).unzip();
+    batch.extend(soas.map(|soas| encode(&Record::Soas(soas))));
     // The end is written apart, so that it cannot reach the disk before the rest.
     file.append(&batch).await?;
-    file.append([&encode(&Record::End(sealed.map(|it| it.0.clone())))]).await
+    file.append([&encode(&Record::End(seal))]).await
+}
+
+fn contents<'a>(
+    [zone, books]: [&'a Trie; 2],
+    layout: &'a Layout,
+) -> Box<dyn Iterator<Item = Record> + Send + 'a> {
+    let zone = layout.0.iter().flat_map(|part| match part.changes(zone) {
+        Some(changes) => Left(std::iter::once(Record::Changes(part.prefix, changes))),
+        None => Right(chunks(Table::Zone, zone, part.prefix)),
+    });
+    Box::new(zone.chain(chunks(Table::Books, books, Prefix::ALL)))
+}
+
+fn chunks(table: Table, trie: &Trie, within: Prefix) -> impl Iterator<Item = Record> {
+    let mut prefixes = vec![within];
+    std::iter::from_fn(move || {
+        loop {
+            let prefix = prefixes.pop()?;
+            match crate::sync::outline_if_large(trie, prefix, CHUNK_BYTES) {
+                Some(outline) => prefixes.extend(outline.parts().map(|part| part.0)),
+                None => return Some(Record::Chunk(table, prefix, trie.chunk(prefix).into())),
+            }
+        }
+    })
 }
 
 /// An image's file, and what its last record alleges.
@@ -97,16 +141,19 @@ pub struct Image<B> {
     /// Whether its writer got to the end.
     pub is_finished: bool,
     pub seal: Option<Seal>,
+    /// Those that it lists, and that were found damaged or missing.
+    pub lost_segments: Vec<u64>,
 }
 
 impl<B: Blob> Image<B> {
     /// Reads only the last record.
     pub async fn open(file: Reader<B>) -> anyhow::Result<Self> {
         let last = file.last_record(MAX_END_BYTES).await?;
-        Ok(match last.and_then(|record| borsh::from_slice(&record).ok()) {
-            Some(Record::End(seal)) => Self { file, is_finished: true, seal },
-            _ => Self { file, is_finished: false, seal: None },
-        })
+        let (is_finished, seal) = match last.and_then(|record| borsh::from_slice(&record).ok()) {
+            Some(Record::End(seal)) => (true, seal),
+            _ => (false, None),
+        };
+        Ok(Self { file, is_finished, seal, lost_segments: Vec::new() })
     }
 
     pub fn height(&self) -> u64 {
@@ -114,16 +161,28 @@ impl<B: Blob> Image<B> {
     }
 
     /// Reads what it can. Only a seal can tell whether that is all.
-    pub async fn read(&mut self) -> anyhow::Result<([Trie; 2], RecentSoas)> {
+    pub async fn read(
+        &mut self,
+        cluster: &Cluster,
+        segments: Option<&Arc<Segments>>,
+    ) -> anyhow::Result<([Trie; 2], RecentSoas)> {
         let (mut tries, mut soas) = <([Trie; 2], RecentSoas)>::default();
         // The page cache will do: the last record is written only once these are flushed.
         while let Some(records) = self.file.read(ReadOptions::default()).await? {
+            if let (Some((0, first)), Some(segments)) = (records.first(), segments)
+                && let Ok(Record::Segments(listing)) = borsh::from_slice(first)
+            {
+                (tries[0], self.lost_segments) = segments.load(cluster, &listing)?;
+            }
             let decode = |(_, record): &(u64, Bytes)| match borsh::from_slice(record).ok()? {
                 Record::Chunk(table, prefix, chunk) => {
                     Some(Left((table, Subtree::decode(prefix, &chunk).ok()?)))
                 }
                 Record::Soas(soas) => Some(Right(soas)),
-                Record::End(_) => None,
+                Record::Changes(prefix, changes) => {
+                    Some(Left((Table::Zone, tries[0].only(prefix).apply(&changes).subtree(prefix))))
+                }
+                Record::End(_) | Record::Segments(_) => None,
             };
             for part in records.par_iter().filter_map(decode).collect::<Vec<_>>() {
                 match part {

@@ -9,6 +9,7 @@ use super::{
     leap,
     prune::StoredFile,
     records::{FROM_DISK, Flaw, Reader},
+    segments::Segments,
     source::DataFolder,
 };
 use crate::sync::History;
@@ -74,6 +75,8 @@ pub struct Loaded {
     pub base: Option<StoredFile>,
     /// The own folder's images and segments.
     pub files: Vec<StoredFile>,
+    /// The zone's segments that an image lists, and that are damaged or missing.
+    pub lost_segments: Vec<u64>,
 }
 
 /// Reads folders.
@@ -85,14 +88,17 @@ pub struct Loader<'a> {
     pub history: Option<&'a History>,
     /// Gets the latest versions, for the secondaries. The number is the date in milliseconds.
     pub serials: Option<(&'a Serials, u64)>,
+    /// Those of the site, for images that list any.
+    pub segments: Option<&'a Arc<Segments>>,
 }
 
 /// What a start would load from this folder alone, if that is a sealed version.
 pub async fn stored_version(
     storage: &impl Storage,
     cluster: &Cluster,
+    segments: Option<&Arc<Segments>>,
 ) -> anyhow::Result<Option<Arc<Version>>> {
-    let loaded = Loader { cluster, history: None, serials: None }.own(storage).await?;
+    let loaded = Loader { cluster, history: None, serials: None, segments }.own(storage).await?;
     Ok(if let Found::Sealed(version) = loaded.found { Some(version) } else { None })
 }
 
@@ -100,9 +106,12 @@ pub async fn stored_version(
 pub async fn foreign_version<B: Blob>(
     folders: &[impl DataFolder],
     cluster: &Cluster,
+    segments: Option<&Arc<Segments>>,
 ) -> anyhow::Result<Option<Arc<Version>>> {
-    let (loader, mut found) =
-        (Loader { cluster, history: None, serials: None }, Found::Remains(<_>::default()));
+    let (loader, mut found) = (
+        Loader { cluster, history: None, serials: None, segments },
+        Found::Remains(<_>::default()),
+    );
     for folder in folders {
         found.keep_better(loader.foreign::<B>(folder).await?);
     }
@@ -153,7 +162,7 @@ impl Loader<'_> {
         // With no image at all the steps are read all the same, for the heights in each segment.
         for index in 0..images.len().clamp(1, MAX_IMAGES) {
             let ((tries, soas), seal) = match images.get_mut(index) {
-                Some(image) => (image.read().await?, image.seal.clone()),
+                Some(image) => (image.read(self.cluster, self.segments).await?, image.seal.clone()),
                 None => Default::default(),
             };
             let mut replay = Replay::new(self, tries, seal, soas);
@@ -180,6 +189,7 @@ impl Loader<'_> {
         let segments = segments.iter().filter_map(|it| StoredFile::of(STEPS, &it.file, it.height));
         Ok(Loaded {
             found,
+            lost_segments: images.iter().flat_map(|it| it.lost_segments.clone()).collect(),
             is_complete: base.is_some(),
             base: base.and_then(|index| describe(images.get(index)?)),
             files: images.iter().filter_map(describe).chain(segments).collect(),

@@ -3,9 +3,10 @@
 //! Storing a version is one append and one flush, and another for its [`Seals`]. When the journal has grown to a fixed part of
 //! the state, a new image is written beside the traffic, and all before it is dropped, both at
 //! a [`Pace`] that leaves the disk to the traffic. [`load`] does all reading, and [`prune`] all
-//! deleting.
+//! deleting. A large zone lies in [`segments`], so its images are small, and are written more often.
 
 mod image;
+mod imaging;
 mod journal;
 mod leap;
 mod load;
@@ -14,6 +15,7 @@ mod prune;
 mod records;
 mod room;
 mod seals;
+mod segments;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -26,6 +28,7 @@ pub use records::open as open_records;
 pub use records::{Flaw, Reader, Writer};
 pub use room::{NoRoom, Room, image_bytes};
 pub use seals::Seals;
+pub use segments::{SegmentFiles, SegmentFolder, Segments};
 pub use source::{DataFolder, FolderOnDisk, ReadOnlyFile};
 
 use crate::{
@@ -42,8 +45,12 @@ use commonware_utils::sync::Mutex;
 use load::Loaded;
 use pace::Pace;
 use prune::StoredFile;
-use septet_ledger::{ProblemKind, RecentSoas, State, Version};
-use septet_zone::{Seal, trie::Trie};
+use segments::{Layout, Occasion};
+use septet_ledger::{
+    ProblemKind, State, Version,
+    handover::{MIN_SEGMENTED_BYTES, segment_file_name},
+};
+use septet_zone::trie::Trie;
 use std::sync::Arc;
 use tokio::sync::mpsc;
 
@@ -62,6 +69,10 @@ pub struct StoreLimits {
     pub min_journal_bytes: u64,
     /// A peer that fetches a stored version gets it in chunks of at most this size.
     pub chunk_bytes: usize,
+    /// A zone of this size is kept in segments.
+    pub min_segmented_bytes: u64,
+    /// The most that one of those holds.
+    pub zone_segment_bytes: usize,
 }
 
 impl Default for StoreLimits {
@@ -70,6 +81,8 @@ impl Default for StoreLimits {
             segment_bytes: 64 << 20,
             min_journal_bytes: 4 << 20,
             chunk_bytes: crate::sync::CHUNK_BYTES,
+            min_segmented_bytes: MIN_SEGMENTED_BYTES,
+            zone_segment_bytes: 16 << 20,
         }
     }
 }
@@ -80,6 +93,13 @@ pub struct ToStore {
     pub version: Arc<Version>,
     /// The encoded step to it, unless it was fetched whole.
     pub step: Option<Bytes>,
+}
+
+/// Rounds of segments and images take turns.
+#[derive(Clone, Copy, PartialEq)]
+enum Next {
+    Segments(Occasion),
+    Image,
 }
 
 /// Writes the versions of one data folder.
@@ -98,8 +118,11 @@ pub struct Store<E: Runtime> {
     inherited_bytes: u64,
     /// A file was found damaged, and the next image will make up for it.
     is_damaged: bool,
-    /// Writes an image, and removes what that makes needless.
-    imaging: Option<(Handle<anyhow::Result<()>>, Pace)>,
+    segments: Option<Arc<Segments>>,
+    /// Writes segments, or writes an image and removes what that makes needless.
+    imaging: Option<(Handle<anyhow::Result<Next>>, Pace)>,
+    /// What follows that, if the zone is kept in segments.
+    next: Next,
     /// Only a real process has a warden that reads them.
     pub seals: Option<Seals>,
 }
@@ -111,7 +134,8 @@ pub async fn store_imported(storage: &(impl Storage + Clock), zone: &Trie) -> an
 
 /// As [`store_imported`], with the books that a re-founded cluster carries over.
 pub async fn store_unsealed(ctx: &(impl Storage + Clock), tries: [&Trie; 2]) -> anyhow::Result<()> {
-    image::write(ctx, tries, None, &Pace::hurried(), &Room::unknown()).await.map(drop)
+    let layout = Layout::whole(tries[0]);
+    image::write(ctx, tries, &layout, None, &Pace::hurried(), &Room::unknown()).await.map(drop)
 }
 
 /// Whether the disk takes and flushes as large a write as the store makes for an image.
@@ -149,7 +173,7 @@ impl<E: Runtime> Store<E> {
         stored_before: u64,
         problems: &Problems,
     ) -> anyhow::Result<(Self, Found)> {
-        let Loaded { found, is_complete, base, files } = loader.own(&ctx).await?;
+        let Loaded { found, is_complete, base, files, lost_segments } = loader.own(&ctx).await?;
         // A crash tears only what was never flushed, so a tear that has cost something is damage.
         let has_lost = found.height() < stored_before || (!is_complete && stored_before > 0);
         let is_base = |file: &StoredFile| base.as_ref().is_some_and(|it| it.name() == file.name());
@@ -164,11 +188,23 @@ impl<E: Runtime> Store<E> {
         for file in damaged.iter().filter(|file| !has_only_a_hole(file)) {
             problems.raise(ProblemKind::DamagedFile, format!("{} is damaged", file.name()));
         }
+        if let Some(name) = lost_segments.first().copied().map(segment_file_name) {
+            let text =
+                format!("the segment {name} is damaged or missing, {} in all", lost_segments.len());
+            problems.raise(ProblemKind::DamagedFile, text);
+        }
         // Otherwise each crash while writing an image would leave less room for the next attempt.
         if let Some(base) = base.as_ref().filter(|_| !has_lost) {
             files = prune::superseded_by(&ctx, base, files, &Pace::hurried()).await;
+            let images = files.iter().chain(&damaged).filter(|file| file.partition != STEPS);
+            if let (1, Some(segments), Found::Sealed(version)) =
+                (images.count(), loader.segments, &found)
+            {
+                let listed = version.state().zone.segments().iter().map(|it| it.name()).collect();
+                prune::unlisted_segments(&ctx, segments, &listed, &Pace::hurried()).await;
+            }
         }
-        let is_damaged = !damaged.is_empty();
+        let is_damaged = !damaged.is_empty() || !lost_segments.is_empty();
         let (segments, images) =
             files.into_iter().chain(damaged).partition(|f| f.partition == STEPS);
         let journal = Journal::resume(ctx.child("journal"), STEPS, limits.segment_bytes, segments);
@@ -188,7 +224,9 @@ impl<E: Runtime> Store<E> {
             files,
             inherited_bytes,
             is_damaged,
+            segments: loader.segments.cloned(),
             imaging: None,
+            next: Next::Segments(Occasion::Loaded),
             seals: None,
         };
         Ok((store, found))
@@ -257,7 +295,7 @@ impl<E: Runtime> Store<E> {
     /// Stores `version` as an image, in place of all that is no newer.
     async fn replace(&mut self, version: &Version) -> anyhow::Result<()> {
         if let Some((imaging, pace)) = self.imaging.take() {
-            pace.hurry();
+            pace.stop();
             let _superseded = imaging.await?;
         }
         if self.has_only_remains && self.check_room(version).is_err() {
@@ -267,7 +305,7 @@ impl<E: Runtime> Store<E> {
         }
         self.check_room(version)?;
         self.begin_image(version, Pace::hurried()).await??;
-        self.has_only_remains = false;
+        (self.has_only_remains, self.next) = (false, Next::Segments(Occasion::Loaded));
         Ok(())
     }
 
@@ -292,8 +330,14 @@ impl<E: Runtime> Store<E> {
                     // The journal still holds everything. Another image is due when it has grown
                     // by as much again.
                     match outcome? {
-                        Ok(()) => node.problems.clear(ProblemKind::DiskFull),
+                        Ok(next) => {
+                            self.next = next;
+                            node.problems.clear(ProblemKind::DiskFull);
+                        }
                         Err(error) => node.problems.raise(ProblemKind::DiskFull, format!("{error:#}")),
+                    }
+                    if let (Next::Image, Some(newest)) = (self.next, stored.get()) {
+                        self.image_if_due(&newest, &node.problems);
                     }
                 },
                 _ = queue.recv_many(&mut batch, MAX_QUEUED_VERSIONS) => {
@@ -303,6 +347,7 @@ impl<E: Runtime> Store<E> {
                     self.note_seal(&newest)?;
                     heights.into_iter().for_each(|h| node.meter.passed(Stage::Storing, h));
                     stored.set(Some(newest.clone()));
+                    self.segments_if_due(node, stored.reader());
                     self.image_if_due(&newest, &node.problems);
                 },
             }
@@ -330,70 +375,6 @@ impl<E: Runtime> Store<E> {
             self.newest = last;
         }
         Ok(())
-    }
-
-    fn max_journal_bytes(&self, version: &Version) -> u64 {
-        let State { zone, books, .. } = version.state();
-        self.limits.min_journal_bytes.max((zone.size_bytes() + books.size_bytes()) / 4)
-    }
-
-    fn check_room(&self, version: &Version) -> Result<(), NoRoom> {
-        self.room.check(room::image_bytes([&version.state().zone, &version.state().books]))
-    }
-
-    fn image_if_due(&mut self, version: &Version, problems: &Problems) {
-        let limit = self.max_journal_bytes(version);
-        // The first signing rewrites every leaf once, so one image at its end is enough.
-        if !version.seal().claim.whole || (self.journal.size_bytes() <= limit && !self.is_damaged) {
-            return;
-        }
-        match &self.imaging {
-            // The next one is due already, and rests would let the journal grow without bound.
-            Some((_, pace)) => pace.hurry(),
-            // During a recovery the room comes back when the old incarnation's data is removed.
-            None if self.check_room(version).is_err() => {
-                if self.journal.size_bytes() > 2 * limit {
-                    let text =
-                        "the disk is too small for a new image, so the journal keeps growing";
-                    problems.raise(ProblemKind::DiskFull, text);
-                }
-            }
-            None => {
-                // If the last run did not get through with rests, this one may not either.
-                let is_overdue = std::mem::take(&mut self.inherited_bytes) > limit;
-                let pace = if is_overdue { Pace::hurried() } else { Pace::restful() };
-                self.imaging = Some((self.begin_image(version, pace.clone()), pace));
-            }
-        }
-    }
-
-    fn begin_image(&mut self, version: &Version, pace: Pace) -> Handle<anyhow::Result<()>> {
-        self.is_damaged = false;
-        self.journal.close_segment();
-        self.files.lock().extend(self.journal.disown(version.height()));
-        let sealed = (version.seal().clone(), version.state().recent_soas.clone());
-        self.write_image(tries_of(version.state()), Some(sealed), pace)
-    }
-
-    /// Once the image is on disk, the files that it supersedes go. One image is written at a time.
-    fn write_image(
-        &self,
-        tries: [Trie; 2],
-        sealed: Option<(Seal, RecentSoas)>,
-        pace: Pace,
-    ) -> Handle<anyhow::Result<()>> {
-        let (files, room) = (self.files.clone(), self.room.clone());
-        self.ctx.child("image").dedicated().spawn(move |ctx| async move {
-            let image = image::write(&ctx, tries.each_ref(), sealed.as_ref(), &pace, &room).await?;
-            tracing::debug!(height = image.height, "wrote an image");
-            // They keep in memory all that has changed since.
-            drop(tries);
-            let older = std::mem::take(&mut *files.lock());
-            let kept = prune::superseded_by(&ctx, &image, older, &pace).await;
-            tracing::debug!(height = image.height, "removed all before the image");
-            files.lock().extend(kept.into_iter().chain([image]));
-            Ok(())
-        })
     }
 }
 

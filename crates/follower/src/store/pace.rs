@@ -5,7 +5,7 @@ use commonware_runtime::Clock;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicU8, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -17,28 +17,45 @@ const MAX_REST: Duration = Duration::from_millis(100);
 
 /// Clones share it.
 #[derive(Clone)]
-pub struct Pace(Arc<AtomicBool>);
+pub struct Pace(Arc<AtomicU8>);
+
+const RESTFUL: u8 = 0;
+const HURRIED: u8 = 1;
+const STOPPED: u8 = 2;
 
 impl Pace {
     pub fn restful() -> Self {
-        Self(Arc::new(true.into()))
+        Self(Arc::new(RESTFUL.into()))
     }
 
     pub fn hurried() -> Self {
-        Self(Arc::new(false.into()))
+        Self(Arc::new(HURRIED.into()))
     }
 
     pub fn hurry(&self) {
-        self.0.store(false, Relaxed);
+        self.0.fetch_max(HURRIED, Relaxed);
+    }
+
+    /// As [`Self::hurry`], and work that can be left undone ends.
+    pub fn stop(&self) {
+        self.0.store(STOPPED, Relaxed);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.0.load(Relaxed) == STOPPED
     }
 
     pub async fn step<T>(&self, clock: &impl Clock, work: impl Future<Output = T>) -> T {
         let began = clock.current();
         let outcome = work.await;
-        if self.0.load(Relaxed) {
-            let took = clock.current().duration_since(began).unwrap_or_default();
-            clock.sleep(MAX_REST.min(took * REST_RATIO)).await;
-        }
+        let took = clock.current().duration_since(began).unwrap_or_default();
+        self.rest(clock, MAX_REST.min(took * REST_RATIO)).await;
         outcome
+    }
+
+    pub async fn rest(&self, clock: &impl Clock, length: Duration) {
+        if self.0.load(Relaxed) == RESTFUL {
+            clock.sleep(length).await;
+        }
     }
 }

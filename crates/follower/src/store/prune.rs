@@ -7,9 +7,11 @@
 use super::{
     pace::Pace,
     records::{self, Flaw, Reader},
+    segments::Segments,
 };
 use anyhow::Context as _;
 use commonware_runtime::{Blob, Clock, Storage};
+use std::collections::BTreeSet;
 
 /// The folder of the images.
 pub const IMAGES: &str = "images";
@@ -62,6 +64,28 @@ pub async fn superseded_by(
         }
     }
     kept
+}
+
+/// Removes the incarnation's links to the zone's segments, but for the `listed` ones.
+///
+/// Rule: the caller's flushed image lists those, and is the only image in the folder.
+pub async fn unlisted_segments(
+    clock: &impl Clock,
+    segments: &Segments,
+    listed: &BTreeSet<u64>,
+    pace: &Pace,
+) {
+    let remove = async {
+        for name in segments.files.list()?.into_iter().filter(|name| !listed.contains(name)) {
+            pace.step(clock, async { segments.files.remove(name) }).await?;
+        }
+        std::io::Result::Ok(())
+    };
+    if segments.files.can_write()
+        && let Err(error) = remove.await
+    {
+        tracing::warn!("cannot remove an old segment: {error}");
+    }
 }
 
 /// Deletes the images without a seal, in a folder from which no state could be loaded, and gives the

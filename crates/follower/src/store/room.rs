@@ -11,7 +11,7 @@ const MARGIN_INODES: u64 = 32;
 /// In the chain of an error that only a larger disk can mend.
 #[derive(Debug, thiserror::Error)]
 #[error("the disk is too small: a copy of the zone needs {0} MB more than is free")]
-pub struct NoRoom(u64);
+pub struct NoRoom(pub(super) u64);
 
 /// Tells how many bytes are free on the disk of the data folder.
 #[derive(Clone)]

@@ -17,7 +17,7 @@ const MAX_FILES: usize = 256;
 /// The runtime puts a header of one page before the contents of each file.
 const RUNTIME_HEADER_BYTES: u64 = 4096;
 /// Without `NONBLOCK`, opening a FIFO or a file under a lease would wait for its owner.
-const READ_ONLY: OFlags =
+pub(super) const READ_ONLY: OFlags =
     OFlags::RDONLY.union(OFlags::NOFOLLOW).union(OFlags::NONBLOCK).union(OFlags::CLOEXEC);
 
 /// Another incarnation's data folder.

@@ -138,6 +138,7 @@ impl Process {
             store_limits: setup.store_limits,
             room: septet_follower::store::Room::unknown(),
         })?);
+        replica.use_segments(super::machine::Links::new(life.clone(), is_cold));
         replica.note_boot(machine.condition.lock().booted_at.as_millis() as u32);
         let confirmation = machine.condition.lock().confirmation;
         confirmation.into_iter().for_each(|confirmation| replica.confirm_date(confirmation));

@@ -13,8 +13,15 @@ use std::{num::NonZeroU32, time::Duration};
 
 /// With these a short run closes a segment about twice a second, and writes several images. Even
 /// the small zone is fetched in several chunks.
-pub const SMALL_STORE: StoreLimits =
-    StoreLimits { segment_bytes: 8 << 10, min_journal_bytes: 24 << 10, chunk_bytes: 2 << 10 };
+pub const SMALL_STORE: StoreLimits = StoreLimits {
+    segment_bytes: 8 << 10,
+    min_journal_bytes: 24 << 10,
+    chunk_bytes: 2 << 10,
+    min_segmented_bytes: u64::MAX,
+    zone_segment_bytes: 4 << 10,
+};
+/// With these even the small zone lies in several segments.
+pub const SEGMENTED_STORE: StoreLimits = StoreLimits { min_segmented_bytes: 0, ..SMALL_STORE };
 
 #[derive(Debug)]
 pub struct Script {

@@ -34,7 +34,9 @@ impl Chore {
                 let overwritten = files.iter().try_for_each(|path| overwrite(warden, path));
                 remove(warden, "secrets", &number.to_string()).and(overwritten)
             }
-            Self::DeleteData(number) => remove(warden, "data", &number.to_string()),
+            Self::DeleteData(number) => ["data", "data/segments"]
+                .iter()
+                .try_for_each(|dir| remove(warden, dir, &number.to_string())),
             Self::DropVersions(number) => {
                 VERSIONS.iter().try_for_each(|name| remove(warden, &format!("data/{number}"), name))
             }

@@ -42,7 +42,7 @@ const CHORE_RETRY: Duration = Duration::from_secs(1);
 pub const VERSIONS: [&str; 2] = ["images", "steps"];
 
 pub fn holds_versions(folder: &str) -> bool {
-    VERSIONS.contains(&folder)
+    VERSIONS.contains(&folder) || folder == handover::SEGMENTS
 }
 
 pub struct Warden {

@@ -55,6 +55,12 @@ fn the_surveys_have_the_steps_that_matter() {
         (Scenario::Resharing, "Rename secrets/1/summands-1"),
         (Scenario::Image, "Delete data/1/images"),
         (Scenario::Image, "Delete data/1/steps"),
+        (Scenario::Segments, "Rename data/segments/1"),
+        (Scenario::Segments, "FlushDir data/segments/1"),
+        (Scenario::Segments, "Delete data/1/images"),
+        (Scenario::Segments, "Delete data/segments/1"),
+        (Scenario::SegmentedHandover, "Create data/segments/2"),
+        (Scenario::SegmentedHandover, "Delete data/segments/1"),
         (Scenario::Rotation, "Create data/1/steps"),
         (Scenario::Rotation, "Create data/1/votes-"),
     ] {

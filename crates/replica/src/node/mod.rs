@@ -28,7 +28,7 @@ use futures::future::{join, select_all};
 use septet_follower::{
     Chain, Folders, Follower, Node,
     runtime::{self, Clocked, Date, Runtime, Uptime, Writer},
-    store::{DataFolder, Room, StoreLimits},
+    store::{DataFolder, Room, SegmentFiles, Segments, StoreLimits},
     sync::server::Server,
 };
 use septet_ledger::{
@@ -182,7 +182,13 @@ impl Replica {
             ack_signer,
             watcher,
             highest_block,
-            folders: Folders { limits, room, path: OnceLock::new(), sources },
+            folders: Folders {
+                segments: OnceLock::new(),
+                limits,
+                room,
+                path: OnceLock::new(),
+                sources,
+            },
             notarized: Arc::default(),
             freshness: Arc::default(),
             findings,
@@ -197,6 +203,11 @@ impl Replica {
     /// See [`Follower::use_cards`].
     pub fn use_cards(&self, cards: &[SiteCard]) {
         self.follower.use_cards(cards);
+    }
+
+    /// Says where the segments of a large zone are, before it runs.
+    pub fn use_segments(&self, files: impl SegmentFiles) {
+        self.folders.segments.get_or_init(|| Segments::new(files));
     }
 
     /// Passes on an administrator's word that the date is right, after a long stop.

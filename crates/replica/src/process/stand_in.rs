@@ -89,10 +89,15 @@ fn newest(setup: &Setup) -> Result<Option<Arc<Version>>> {
     newest_version(&setup.cluster, [&setup.sources[..], &[own]].concat())
 }
 
-/// The newest version of the whole zone in these data folders, which are only read.
+/// The newest version of the whole zone in these data folders of one site, which are only read.
 pub fn newest_version(cluster: &Cluster, folders: Vec<PathBuf>) -> Result<Option<Arc<Version>>> {
+    let segments = folders.first().and_then(|it| it.parent()).map(store::Segments::read_only);
     let sources: Vec<_> = folders.into_iter().map(FolderOnDisk).collect();
-    let load = store::foreign_version::<<runtime::Context as Storage>::Blob>(&sources, cluster);
+    let load = store::foreign_version::<<runtime::Context as Storage>::Blob>(
+        &sources,
+        cluster,
+        segments.as_ref(),
+    );
     Ok(futures::executor::block_on(load)?.filter(|version| version.seal().claim.whole))
 }
 

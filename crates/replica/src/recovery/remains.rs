@@ -13,7 +13,7 @@ use commonware_parallel::Sequential;
 use commonware_runtime::Runner as _;
 use septet_follower::{
     runtime::{Runtime, runner},
-    store::{Journal, stored_version},
+    store::{Journal, Segments, stored_version},
 };
 use septet_ledger::{Block, Cluster, Progress, Roster, Site, Version, rescue::Tip};
 use std::{fs, path::Path, sync::Arc};
@@ -36,12 +36,12 @@ pub struct Remains {
 impl Remains {
     /// Reads every incarnation under `data_dir`. None of them may be running.
     pub fn read(cluster: &Cluster, data_dir: &Path) -> anyhow::Result<Self> {
-        let mut remains = Self::default();
+        let (mut remains, segments) = (Self::default(), Segments::read_only(data_dir));
         for incarnation in incarnations(data_dir)? {
             let folder = data_dir.join(incarnation.to_string());
             let epochs = numbered(&folder, journal_of(0).trim_end_matches('0'))?;
             runner(&folder)
-                .start(|ctx| remains.add(ctx, cluster, epochs))
+                .start(|ctx| remains.add(ctx, cluster, &segments, epochs))
                 .with_context(|| format!("cannot read {}", folder.display()))?;
         }
         let height = remains.version.as_ref().map_or(0, |version| version.height());
@@ -53,9 +53,10 @@ impl Remains {
         &mut self,
         ctx: impl Runtime,
         cluster: &Cluster,
+        segments: &Arc<Segments>,
         epochs: Vec<u64>,
     ) -> anyhow::Result<()> {
-        if let Some(version) = stored_version(&ctx, cluster).await? {
+        if let Some(version) = stored_version(&ctx, cluster, Some(segments)).await? {
             let both = self.version.take().into_iter().chain([version]);
             self.version = both.max_by_key(|version| version.height());
         }

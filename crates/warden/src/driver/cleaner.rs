@@ -7,7 +7,7 @@ use super::{
     inventory::{Inode, Inventory},
     shrink::Shrinker,
 };
-use crate::{Folder, files};
+use crate::{Folder, files, segments};
 use anyhow::{Context, Result, ensure};
 use nix::{
     errno::Errno,
@@ -101,7 +101,10 @@ impl Task {
             // While the job waited, another folder may have been put in the place of its own.
             _ if Inode::at(&path).is_some_and(|found| Some(found) != self.meant) => Ok(()),
             Job::EraseSecrets(_) => erase_secrets(&path),
-            _ => delete_data(&path, shrinker),
+            Job::Announce(_) => Ok(()),
+            Job::DeleteData(number) => delete_data(&path, shrinker).map(|()| {
+                segments::set_aside(folder, number).into_iter().for_each(|it| shrinker.unlink(it));
+            }),
         };
         let error = removed.err().map(|error| format!("{error:#}"));
         let before = std::mem::replace(&mut *self.error(), error.clone());

@@ -368,13 +368,18 @@ fn fit(
     Ok(())
 }
 
-/// Room for the largest image, and half as much again for the journals of both replicas.
+/// Room for a copy of the zone, and half as much again for the journals of both replicas.
 fn data_bytes(folder: &Folder, active: u64) -> u64 {
-    let images = fs::read_dir(folder.data_of(active).join("images")).into_iter().flatten();
+    let zone = image_bytes(folder, active).max(crate::segments::size_bytes(folder, active));
+    zone.saturating_add(zone / 2 + MIN_BYTES)
+}
+
+/// The size of an incarnation's largest image.
+pub(crate) fn image_bytes(folder: &Folder, number: u64) -> u64 {
+    let images = fs::read_dir(folder.data_of(number).join("images")).into_iter().flatten();
     let sizes =
         images.take(MAX_IMAGES).filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
-    let image = sizes.max().unwrap_or(0);
-    image.saturating_add(image / 2 + MIN_BYTES)
+    sizes.max().unwrap_or(0)
 }
 
 fn create(dir: &Path) -> Result<File> {

@@ -5,9 +5,10 @@
 //! no name by then: if the warden dies halfway, the kernel frees the rest.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io,
     os::unix::fs::MetadataExt,
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -35,14 +36,34 @@ impl Shrinker {
 
     /// `files` are open for writing, and have been unlinked.
     pub fn free(&self, files: Vec<File>) {
+        let rest = self.rests();
+        // A file that cannot be shrunk is freed whole when it is closed.
+        thread::spawn(move || files.into_iter().for_each(|file| drop(shrink(&file, &rest))));
+    }
+
+    /// Removes a folder of segments one by one. Each is small, and must not be shrunk.
+    pub fn unlink(&self, folder: PathBuf) {
+        let rest = self.rests();
+        thread::spawn(move || {
+            for entry in fs::read_dir(&folder).into_iter().flatten().map_while(Result::ok) {
+                let (began, about) = (Instant::now(), entry.metadata());
+                if fs::remove_file(entry.path()).is_ok() && about.is_ok_and(|it| it.nlink() == 1) {
+                    let _ = File::open(&folder).and_then(|folder| folder.sync_all());
+                    rest(began.elapsed());
+                }
+            }
+            fs::remove_dir(folder)
+        });
+    }
+
+    /// Rests after a step that took so long, until the next call of [`Self::hurry`].
+    fn rests(&self) -> impl Fn(Duration) + use<> {
         let (hurried, before) = (self.hurried.clone(), self.hurried.load(Relaxed));
-        let rest = move |took: Duration| {
+        move |took| {
             if hurried.load(Relaxed) == before {
                 thread::sleep(MAX_REST.min(took * REST_RATIO));
             }
-        };
-        // A file that cannot be shrunk is freed whole when it is closed.
-        thread::spawn(move || files.into_iter().for_each(|file| drop(shrink(&file, &rest))));
+        }
     }
 
     /// The files that it has been given so far are freed with no more pauses.

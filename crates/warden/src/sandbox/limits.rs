@@ -50,6 +50,7 @@ fn limit(memory_bytes: u64, threads: u64) -> Result<()> {
     let _no_proc = fs::write("/proc/self/oom_score_adj", "1000");
     let limits = [
         (Resource::RLIMIT_AS, memory_bytes.saturating_add(UNUSED_BYTES)),
+        (Resource::RLIMIT_MEMLOCK, memory_bytes),
         (Resource::RLIMIT_NPROC, threads),
         (Resource::RLIMIT_NOFILE, MAX_OPEN_FILES),
     ];
@@ -58,6 +59,16 @@ fn limit(memory_bytes: u64, threads: u64) -> Result<()> {
         setrlimit(resource, most.min(soft), most.min(soft))
             .with_context(|| format!("cannot lower {resource:?}"))
     })
+}
+
+/// Whether this process may lock so much memory.
+pub fn can_lock(bytes: u64) -> bool {
+    const CAP_IPC_LOCK: u64 = 1 << 14;
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("CapEff:"));
+    let capabilities = mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    capabilities.is_some_and(|all| all & CAP_IPC_LOCK != 0)
+        || getrlimit(Resource::RLIMIT_MEMLOCK).is_ok_and(|(soft, _)| soft >= bytes)
 }
 
 /// What an operator should know, if the kernel would not enforce one of the limits.

@@ -65,6 +65,22 @@ impl Gap {
     }
 }
 
+/// Why this process must not share segments with other replicas, if its sandbox has `gaps` and it may
+/// take `memory_bytes`. Without seccomp, a call of `truncate` that Landlock refuses would still break
+/// the lease of a successor, and end it.
+pub fn obstacle_to_segments(gaps: &[Gap], memory_bytes: u64) -> Option<&'static str> {
+    if gaps.iter().any(|gap| matches!(gap, Gap::Files | Gap::Truncation | Gap::SystemCalls)) {
+        return Some(
+            "each recovery copies the whole zone, since the kernel cannot protect segments: use \
+             Landlock of Linux 6.2 or later, and seccomp",
+        );
+    }
+    (!limits::can_lock(memory_bytes)).then_some(
+        "each recovery copies the whole zone, unless the site may lock it in memory: set \
+         LimitMEMLOCK=infinity in its unit",
+    )
+}
+
 /// Confines this thread, and all that it starts, to the two folders of `incarnation`. It may
 /// also read the stored versions in the data folders `sources`, and listen on the `listeners`, which
 /// must have been bound to ports of the caller's choice.
@@ -90,8 +106,8 @@ pub fn confine_with_calls(
     let mut parents = vec![folder.data_dir(), folder.secrets_dir()];
     parents.retain(|parent| parent.is_dir());
     // Not the whole folder: whoever can open the runtime's lock file there can keep its owner out.
-    let versions: Vec<_> =
-        sources.iter().flat_map(|it| [it.join("images"), it.join("steps")]).collect();
+    let versions = sources.iter().flat_map(|it| [it.join("images"), it.join("steps")]);
+    let versions = Vec::from_iter(versions.chain([folder.segments_dir()]));
     let grants =
         [(&own[..], READ_AND_WRITE), (&parents, AccessFs::ReadDir.into()), (&versions, READ)];
     enter(&grants, &[], listeners, calls)

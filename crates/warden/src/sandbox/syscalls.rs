@@ -37,7 +37,7 @@ pub(super) const TO_WRITE_AS_OWNER: &[i64] = &[SYS_setfsuid, SYS_setfsgid];
 const WITH_ANY_ARGUMENTS: &[i64] = &[
     // Memory.
     SYS_brk, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_msync, SYS_mincore, SYS_mbind,
-    SYS_get_mempolicy, SYS_membarrier,
+    SYS_get_mempolicy, SYS_membarrier, SYS_mlock,
     // Threads and signal handlers.
     SYS_futex, SYS_set_robust_list, SYS_set_tid_address, SYS_rseq, SYS_sched_yield, SYS_exit,
     SYS_exit_group, SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_rt_sigpending,
@@ -55,7 +55,7 @@ const WITH_ANY_ARGUMENTS: &[i64] = &[
     SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_write, SYS_writev, SYS_pwrite64,
     SYS_pwritev, SYS_pwritev2, SYS_lseek, SYS_copy_file_range, SYS_dup, SYS_pipe2,
     // Files. The runtime reads past the page cache with asynchronous I/O.
-    SYS_openat, SYS_mkdirat, SYS_unlinkat, SYS_getdents64, SYS_readlinkat, SYS_faccessat,
+    SYS_mkdirat, SYS_unlinkat, SYS_getdents64, SYS_readlinkat, SYS_faccessat,
     SYS_faccessat2, SYS_fstat, SYS_newfstatat, SYS_statx, SYS_statfs, SYS_fstatfs, SYS_ftruncate,
     SYS_fallocate, SYS_flock, SYS_fsync, SYS_fdatasync, SYS_syncfs, SYS_readahead, SYS_io_setup,
     SYS_io_submit, SYS_io_getevents, SYS_io_cancel, SYS_io_destroy,
@@ -68,7 +68,7 @@ const WITH_ANY_ARGUMENTS: &[i64] = &[
 #[cfg(target_arch = "x86_64")]
 #[rustfmt::skip]
 const OF_THIS_ARCHITECTURE: &[i64] = &[
-    SYS_open, SYS_mkdir, SYS_rmdir, SYS_unlink, SYS_rename, SYS_renameat, SYS_readlink, SYS_access,
+    SYS_mkdir, SYS_rmdir, SYS_unlink, SYS_rename, SYS_renameat, SYS_readlink, SYS_access,
     SYS_stat, SYS_lstat, SYS_getdents, SYS_fadvise64, SYS_sync_file_range, SYS_pipe,
     SYS_poll, SYS_select, SYS_pause, SYS_epoll_create, SYS_epoll_wait, SYS_eventfd, SYS_time,
     SYS_getrlimit,
@@ -112,6 +112,12 @@ fn with_some_arguments(listeners: &[RawFd]) -> Vec<(i64, Vec<Test>)> {
         // A pair for datagrams could send to any local address, and so park a socket there.
         (SYS_socketpair, vec![(0, Eq, AF_UNIX), (1, TYPE, SOCK_STREAM)]),
     ];
+    // Landlock lets any file be opened in the fourth access mode, and that breaks a lease on it.
+    for mode in [O_RDONLY, O_WRONLY, O_RDWR] {
+        calls.push((SYS_openat, vec![(2, MaskedEq(3), mode)]));
+        #[cfg(target_arch = "x86_64")]
+        calls.push((SYS_open, vec![(1, MaskedEq(3), mode)]));
+    }
     // TCP Fast Open would connect without asking Landlock.
     for (call, flags) in [(SYS_sendto, 3), (SYS_sendmsg, 2), (SYS_sendmmsg, 3)] {
         calls.push((call, vec![(flags, MaskedEq(MSG_FASTOPEN as u64), 0)]));

@@ -7,7 +7,7 @@ use septet_simd::hash::{Message, keyed, keyed_each};
 
 use super::bucket::Entry;
 use super::prefix::bit;
-use super::{Hash, KEY_BITS, Key};
+use super::{Hash, KEY_BITS, Key, Prefix};
 
 /// The hash of no entries.
 pub const EMPTY_HASH: Hash = [0; 32];
@@ -52,6 +52,11 @@ impl Path {
     /// The root that this path leads to. If it is a trie's, then that trie holds this entry.
     pub fn root(&self, key: &Key, value: &[u8]) -> Hash {
         self.root_above(key, leaf(key, value))
+    }
+
+    /// The root to which the [proof of a part](super::Trie::prove_part) leads from its `hash`.
+    pub fn root_of_part(&self, prefix: Prefix, hash: Hash) -> Option<Hash> {
+        (self.siblings.len() == prefix.bits()).then(|| climb(hash, &prefix.first(), &self.siblings))
     }
 
     /// As [`Self::root`], for an entry whose hash is known.

@@ -33,11 +33,13 @@ mod overlay;
 mod prefetch;
 mod prefix;
 mod rehash;
+mod segment;
 mod span;
 mod transfer;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -50,6 +52,8 @@ use node::{Change, Tree};
 pub use overlay::Overlay;
 pub use prefetch::PREFETCH_KEYS;
 pub use prefix::Prefix;
+use segment::Catalog;
+pub use segment::Segment;
 use span::Span;
 pub use transfer::{ChunkError, Outline, Subtree};
 
@@ -68,9 +72,18 @@ const BUILD_BATCH_ENTRIES: usize = 1 << 16;
 
 /// One version of the map. Values are opaque, and meant to be at most about a megabyte.
 #[derive(Clone, Default)]
-pub struct Trie(Tree);
+pub struct Trie {
+    tree: Tree,
+    catalog: Arc<Catalog>,
+    /// It has moved into the segments that were added to the catalog before this number.
+    moves: u64,
+}
 
 impl Trie {
+    fn of(tree: Tree) -> Trie {
+        Trie { tree, ..Trie::default() }
+    }
+
     /// Builds a trie on all cores. Entries out of order are only slower, and the last of equal
     /// keys wins.
     pub fn from_sorted<V: AsRef<[u8]>>(entries: impl IntoIterator<Item = (Key, V)>) -> Trie {
@@ -79,7 +92,7 @@ impl Trie {
         loop {
             let batch: Vec<(Key, V)> = entries.by_ref().take(BUILD_BATCH_ENTRIES).collect();
             if batch.is_empty() {
-                return Trie(tree);
+                return Trie::of(tree);
             }
             let mut changes: Vec<Change> =
                 batch.iter().rev().map(|(key, value)| (key, Some(value.as_ref()))).collect();
@@ -92,33 +105,33 @@ impl Trie {
     /// The next version. Deleting a key that is absent does nothing.
     #[must_use]
     pub fn apply(&self, changes: &Changes) -> Trie {
-        if changes.is_empty() {
-            return self.clone();
-        }
+        self.moved_into_new_segments().changed(changes)
+    }
+
+    fn changed(self, changes: &Changes) -> Trie {
         let changes: Vec<Change> =
             changes.iter().map(|(key, value)| (key, value.as_deref())).collect();
-        self.0.node.prefetch_for_copying(0, &changes);
-        Trie(Tree::of(self.0.node.apply(0, &changes), 0))
+        Trie { tree: self.tree.apply(&changes), ..self }
     }
 
     /// The value of `key`.
     pub fn get(&self, key: &Key) -> Option<&[u8]> {
-        self.0.node.get(key)
+        self.tree.node.get(key)
     }
 
     /// The entry of `key`, or else the one before it: the name or its denial, in one descent.
     pub fn at_or_before(&self, key: &Key) -> Option<(&Key, &[u8])> {
-        self.0.node.floor::<true>(0, key)
+        self.tree.node.floor::<true>(0, key)
     }
 
     /// The entry with the greatest key that is less than `key`. It does not wrap around.
     pub fn before(&self, key: &Key) -> Option<(&Key, &[u8])> {
-        self.0.node.floor::<false>(0, key)
+        self.tree.node.floor::<false>(0, key)
     }
 
     /// The entry with the greatest key.
     pub fn last(&self) -> Option<(&Key, &[u8])> {
-        self.0.node.last()
+        self.tree.node.last()
     }
 
     /// All entries, in the order of their keys.
@@ -128,12 +141,12 @@ impl Trie {
 
     /// The entries from `key` on, its own included.
     pub fn iter_from(&self, key: &Key) -> Iter<'_> {
-        Iter::new(&self.0.node, key)
+        Iter::new(&self.tree.node, key)
     }
 
     /// The number of entries.
     pub fn len(&self) -> usize {
-        self.0.node.size().entries
+        self.tree.node.size().entries
     }
 
     /// Whether there is no entry.
@@ -143,12 +156,12 @@ impl Trie {
 
     /// The length of all entries as one chunk. In memory they take a little more.
     pub fn size_bytes(&self) -> u64 {
-        self.0.node.size().bytes as u64
+        self.tree.node.size().bytes as u64
     }
 
     /// The hash of all entries.
     pub fn root(&self) -> Hash {
-        self.0.hash
+        self.tree.hash
     }
 
     /// The hash of the entries under `prefix`.
@@ -164,15 +177,31 @@ impl Trie {
         while span.has_several() {
             let side = prefix::bit(key, siblings.len());
             let halves = span.halves();
-            siblings.push(halves[1 - side].hash());
+            siblings.push(halves[1 - side]);
             span = halves[side];
         }
-        Some(Path::new(siblings))
+        Some(Path::new(rehash::spans(&siblings)))
+    }
+
+    /// The proof of [`Self::hash_of`] a prefix whose parent has several entries.
+    pub fn prove_part(&self, prefix: Prefix) -> Path {
+        let mut span = self.span(Prefix::ALL);
+        let sibling = |depth| {
+            let (side, halves) = (prefix::bit(&prefix.first(), depth), span.halves());
+            span = halves[side];
+            halves[1 - side].hash()
+        };
+        Path::new((0..prefix.bits()).map(sibling).collect())
+    }
+
+    /// Whether more than one entry lies under `prefix`.
+    pub fn has_several(&self, prefix: Prefix) -> bool {
+        self.span(prefix).has_several()
     }
 
     fn span(&self, prefix: Prefix) -> Span<'_> {
         let sides = (0..prefix.bits()).map(|depth| prefix::bit(&prefix.first(), depth));
-        sides.fold(Span::of(&self.0.node, 0), |span, side| span.halves()[side])
+        sides.fold(Span::of(&self.tree.node, 0), |span, side| span.halves()[side])
     }
 }
 

@@ -42,7 +42,7 @@ impl Size {
         Size { entries: 1, bytes: ENTRY_OVERHEAD_BYTES + entry.value.len() }
     }
 
-    fn fits_bucket(self) -> bool {
+    pub fn fits_bucket(self) -> bool {
         self.entries <= 1 || (self.entries <= MAX_BUCKET_ENTRIES && self.bytes <= MAX_BUCKET_BYTES)
     }
 }
@@ -193,6 +193,14 @@ impl Tree {
         Tree { hash: rehash::nodes(vec![&mut node], depth)[0], node }
     }
 
+    pub fn apply(&self, changes: &[Change]) -> Tree {
+        if changes.is_empty() {
+            return self.clone();
+        }
+        self.node.prefetch_for_copying(0, changes);
+        Tree::of(self.node.apply(0, changes), 0)
+    }
+
     /// The entries of `donor` under `prefix`, and our own elsewhere.
     pub fn graft(&self, depth: usize, prefix: Prefix, donor: &Tree) -> Tree {
         if depth >= prefix.bits() || self.hash == donor.hash {
@@ -216,7 +224,7 @@ impl Tree {
 }
 
 impl Branch {
-    const EMPTY: Branch = Branch {
+    pub const EMPTY: Branch = Branch {
         children: [const { Node::Empty }; FAN_OUT],
         hashes: [EMPTY_HASH; 2 * FAN_OUT],
         stale: [false; 2 * FAN_OUT],
@@ -239,7 +247,7 @@ impl Branch {
     }
 
     /// A copy with some children replaced, which becomes a bucket if it fits in one.
-    fn with(&self, depth: usize, children: impl IntoIterator<Item = (usize, Node)>) -> Node {
+    pub fn with(&self, depth: usize, children: impl IntoIterator<Item = (usize, Node)>) -> Node {
         let mut copy = Arc::new(self.clone());
         let branch = Arc::get_mut(&mut copy).expect("it is new");
         for (slot, child) in children {
@@ -293,7 +301,7 @@ fn merge<'a>(old: impl Iterator<Item = Entry<'a>>, changes: &[Change<'a>]) -> Ve
             old.next_if(|entry| as_numbers(entry.key) < as_numbers(key))
         }));
         old.next_if(|entry| entry.key == key);
-        merged.extend(value.map(|value| Entry { key, value, hash: None }));
+        merged.extend(value.map(|value| Entry::new(key, value)));
     }
     merged.extend(old);
     merged

@@ -21,7 +21,7 @@ impl Trie {
     /// Makes [`Trie::at_or_before`] faster for the first [`PREFETCH_KEYS`] of `keys`, if it is
     /// called soon. It has no other effect.
     pub fn prefetch(&self, keys: &[Key]) {
-        let mut nodes = [&self.0.node; PREFETCH_KEYS];
+        let mut nodes = [&self.tree.node; PREFETCH_KEYS];
         for depth in (0..KEY_BITS).step_by(STRIDE_BITS) {
             let mut moved = false;
             for (node, key) in nodes.iter_mut().zip(keys) {

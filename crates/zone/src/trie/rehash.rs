@@ -73,7 +73,7 @@ fn branches(mut branches: Vec<&mut Branch>, depth: usize) {
 }
 
 /// As [`Span::hash`], for each of `all`.
-fn spans(all: &[Span]) -> Vec<Hash> {
+pub(super) fn spans(all: &[Span]) -> Vec<Hash> {
     let (mut leaves, mut halves) =
         (Vec::with_capacity(all.len()), Vec::with_capacity(2 * all.len()));
     for span in all {

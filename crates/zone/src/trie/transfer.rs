@@ -106,7 +106,10 @@ impl Subtree {
     /// Decodes and hashes a chunk from anywhere. The caller bounds its length: it takes little more
     /// than that in memory, but up to about 70 times as much if a liar made its keys collide.
     pub fn decode(prefix: Prefix, chunk: &[u8]) -> Result<Subtree, ChunkError> {
-        Ok(Subtree { prefix, donor: Trie(Tree::of(Node::build(0, &entries(prefix, chunk)?), 0)) })
+        Ok(Subtree {
+            prefix,
+            donor: Trie::of(Tree::of(Node::build(0, &entries(prefix, chunk)?), 0)),
+        })
     }
 
     /// Whether a source that cuts parts at `chunk_bytes` may have sent `chunk`.
@@ -157,7 +160,7 @@ fn take_entry<'a>(chunk: &mut &'a [u8]) -> Option<Entry<'a>> {
     let (length, rest) = rest.split_first_chunk()?;
     let (value, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
     *chunk = rest;
-    Some(Entry { key, value, hash: None })
+    Some(Entry::new(key, value))
 }
 
 impl Trie {
@@ -246,7 +249,7 @@ impl Trie {
         let mut changes: Changes = gone.map(|(_, (key, _))| (*key, None)).collect();
         let new = entries(prefix, chunk)?.into_iter();
         changes.extend(new.map(|entry| (*entry.key, Some(entry.value.to_vec().into()))));
-        Ok(self.apply(&changes).subtree(prefix))
+        Ok(self.clone().changed(&changes).subtree(prefix))
     }
 
     /// The entries under `prefix`, to be grafted into another trie with no copying or hashing.
@@ -257,6 +260,6 @@ impl Trie {
     /// Replaces all that is under the subtree's prefix. The cost does not depend on its size.
     #[must_use]
     pub fn graft(&self, subtree: Subtree) -> Trie {
-        Trie(self.0.graft(0, subtree.prefix, &subtree.donor.0))
+        Trie { tree: self.tree.graft(0, subtree.prefix, &subtree.donor.tree), ..self.clone() }
     }
 }

@@ -1,6 +1,7 @@
 //! What a crash or a bad disk leaves of journals and images, on a simulated disk.
 
 mod inheritance;
+mod segments;
 mod small_disk;
 
 use super::{records::Writer, *};
@@ -116,7 +117,7 @@ fn log() -> Log {
 }
 
 fn loader(log: &Log) -> Loader<'_> {
-    Loader { cluster: &log.cluster, history: None, serials: None }
+    Loader { cluster: &log.cluster, history: None, serials: None, segments: None }
 }
 
 async fn open_store<E: Runtime>(
@@ -285,7 +286,8 @@ fn what_a_crash_leaves_half_freed_does_no_harm() {
         image::write(
             &ctx,
             tries,
-            Some(&(second.0.seal().clone(), Default::default())),
+            &Layout::whole(tries[0]),
+            Some(image::Sealed::of(&second.0)),
             &Pace::hurried(),
             &Room::unknown(),
         )
@@ -353,7 +355,8 @@ fn a_sound_image_is_not_deleted_for_a_newer_one_that_does_not_verify() {
         image::write(
             &ctx,
             tries.each_ref(),
-            Some(&(newest.seal().clone(), Default::default())),
+            &Layout::whole(&tries[0]),
+            Some(image::Sealed::of(newest)),
             &Pace::hurried(),
             &Room::unknown(),
         )

@@ -24,6 +24,10 @@ pub enum Scenario {
     Rotation,
     /// An update has been acknowledged, and no site has stored its version yet
     Unsealed,
+    /// Segments of the zone are written anew, an image lists them, and the old ones are removed
+    Segments,
+    /// Site 1 replaces its replica, and the candidate takes over the zone's segments
+    SegmentedHandover,
 }
 
 /// The sites that the fault strikes.
@@ -149,7 +153,11 @@ impl Case {
         let is_sampled = (!is_routine || one_in(11)) && (!is_costly || one_in(5));
         // Only one or two of these steps leave two sites ahead of all others.
         let needs_every_step = is_plain || self.victims == Victims::FiveAtOnce;
-        is_wanted && self.harm.can_strike(target.op) && (needs_every_step || is_sampled)
+        // The other steps of these two are those of an image and of a handover.
+        let is_new = !matches!(self.scenario, Scenario::Segments | Scenario::SegmentedHandover)
+            || ["/segments", "/images"].iter().any(|place| target.place.contains(place))
+            || target.place == "data";
+        is_wanted && is_new && self.harm.can_strike(target.op) && (needs_every_step || is_sampled)
     }
 
     /// This case and its variants. A kill just before a directory's flush leaves a name that looks

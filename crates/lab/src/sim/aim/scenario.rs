@@ -4,7 +4,7 @@ use super::{Scenario, trap::Step};
 use crate::sim::{
     check::Violation,
     machine::Op,
-    script::{SMALL_STORE, Script},
+    script::{SEGMENTED_STORE, SMALL_STORE, Script},
     world::World,
 };
 use septet_follower::store::StoreLimits;
@@ -17,6 +17,8 @@ use std::{
 
 /// Long enough for two images under [`SMALL_STORE`], and for many views.
 const STORING_TIME: Duration = Duration::from_secs(5);
+/// By then the first segments are all written, and an image lists them.
+const FIRST_SEGMENTS_TIME: Duration = Duration::from_millis(500);
 /// The seals that were nearly made when the losses began are stored by then.
 const SEALING_TIME: Duration = Duration::from_millis(100);
 /// Long enough for a few views, and for a fault to reach all its victims.
@@ -27,6 +29,7 @@ impl Scenario {
         let store_limits = match self {
             Self::Image => SMALL_STORE,
             Self::Rotation => StoreLimits { min_journal_bytes: u64::MAX, ..SMALL_STORE },
+            Self::Segments | Self::SegmentedHandover => SEGMENTED_STORE,
             _ => StoreLimits::default(),
         };
         Script { store_limits, ..Script::quiet(sites) }
@@ -39,12 +42,18 @@ impl Scenario {
         }
         world.wait_for("the founding", || Self::Founding.is_over(world, Duration::ZERO)).await?;
         let (last, quorum) = (world.script.sites, world.setup.cluster.quorum() as Site);
+        if matches!(self, Self::Segments | Self::SegmentedHandover) {
+            let has_some =
+                |site| !world.warden(site).machine.disk.files("data/segments").is_empty();
+            world.wait_for("segments", || world.sites().all(has_some)).await?;
+            world.time.sleep(FIRST_SEGMENTS_TIME).await;
+        }
         let replaced = match self {
-            Self::Handover => 1..=1,
+            Self::Handover | Self::SegmentedHandover => 1..=1,
             Self::Handovers => 1..=quorum,
             Self::Resharing => last..=last,
             Self::Unsealed => return hold_seals_back(world).await,
-            Self::Founding | Self::Image | Self::Rotation => return Ok(()),
+            Self::Founding | Self::Image | Self::Rotation | Self::Segments => return Ok(()),
         };
         replaced.for_each(|site| world.warden(site).recover(false));
         if self == Self::Resharing {
@@ -63,8 +72,10 @@ impl Scenario {
             Self::Founding => {
                 is_settled_in(1) && world.progress.saved.iter().any(|saved| saved.get() > 0)
             }
-            Self::Handover | Self::Handovers | Self::Resharing => is_settled_in(2),
-            Self::Image | Self::Rotation => elapsed >= STORING_TIME,
+            Self::Handover | Self::Handovers | Self::Resharing | Self::SegmentedHandover => {
+                is_settled_in(2)
+            }
+            Self::Image | Self::Rotation | Self::Segments => elapsed >= STORING_TIME,
             Self::Unsealed => !has_unsealed(world),
         }
     }
@@ -78,12 +89,14 @@ impl Scenario {
         let middle = match self {
             Self::Image => after(0, Op::Create, "/images")?,
             Self::Rotation => after(0, Op::Create, "/steps")?,
+            Self::Segments => after(0, Op::Create, "/segments")?,
             _ => return Some(steps),
         };
         // From the version that makes it due, to the first version that is stored afterwards.
         let first = steps[..middle].iter().rposition(is(Op::Write, "/steps")).unwrap_or(0);
         let done = match self {
             Self::Image => after(after(middle, Op::Delete, "/images")?, Op::Delete, "/steps")?,
+            Self::Segments => after(middle, Op::Delete, "/segments")?,
             _ => after(after(middle, Op::Create, "/votes-")?, Op::Delete, "/votes-")?,
         };
         Some(&steps[first..=after(after(done, Op::Write, "/steps")?, Op::Flush, "/steps")?])

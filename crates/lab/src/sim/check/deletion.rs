@@ -43,6 +43,7 @@ fn content(path: &str) -> Option<(u64, Content)> {
     let parts: Vec<&str> = path.split('/').collect();
     let number_after = |prefix, name: &str| name.strip_prefix(prefix)?.parse().ok();
     let content = match parts[..] {
+        ["data", "segments", owner, ..] => return Some((owner.parse().ok()?, Content::Versions)),
         ["data", _, folder, ..] if holds_versions(folder) => Some(Content::Versions),
         ["data", _, name] => number_after("votes-", name).map(|epoch| Content::Votes { epoch }),
         ["secrets", _, name] => {

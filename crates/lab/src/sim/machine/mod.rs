@@ -3,6 +3,7 @@
 mod disk;
 mod host;
 mod network;
+mod segments;
 mod steps;
 mod storage;
 mod wakes;
@@ -10,6 +11,7 @@ mod wakes;
 pub use disk::{Disk, FlushFailure};
 pub use host::{Host, Life, WARDEN};
 pub use network::Network;
+pub use segments::Links;
 pub use steps::{Deletion, Files, Op, Trigger};
 
 use crate::{sim::check::Fingerprint, zone::Dice};

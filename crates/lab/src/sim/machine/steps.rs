@@ -115,6 +115,12 @@ impl Life {
         self.disk().link(path, Node::File(file.clone())).map(|()| file)
     }
 
+    /// Gives a file a second name.
+    pub fn link(&self, file: Inode<File>, path: &str) -> io::Result<()> {
+        self.step(Op::Create, path)?;
+        self.disk().link(path, Node::File(file))
+    }
+
     pub fn sync_dir(&self, path: &str) -> io::Result<()> {
         self.step(Op::FlushDir, path)?;
         self.disk().flush_dir(path)

@@ -3,6 +3,7 @@
 mod image;
 mod map;
 mod overlay;
+mod segment;
 mod transfer;
 
 use std::collections::BTreeMap;

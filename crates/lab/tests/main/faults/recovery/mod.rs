@@ -6,6 +6,7 @@ mod loot;
 mod memory;
 mod outages;
 mod rolling;
+mod segments;
 mod settings;
 mod sources;
 mod steps;

@@ -1,0 +1,165 @@
+//! Decides when the store writes segments and images, and runs that work beside the traffic.
+
+use super::{
+    Next, STEPS, Store,
+    image::{self, Sealed},
+    pace::Pace,
+    prune,
+    room::NoRoom,
+    segments::{Layout, Occasion, Round, Segments},
+    tries_of,
+};
+use crate::{
+    node::Node,
+    problems::Problems,
+    runtime::{Reader, Runtime},
+};
+use commonware_runtime::Handle;
+use septet_ledger::{Level, ProblemKind, State, Version};
+use septet_zone::trie::{Prefix, Trie};
+use std::{collections::BTreeSet, sync::Arc};
+
+/// With segments, an image is due when the journal has one part in so many of the zone's size, and a
+/// quarter of the last image's.
+const SEGMENTED_JOURNAL_RATIO: u64 = 128;
+
+impl<E: Runtime> Store<E> {
+    pub(super) fn max_journal_bytes(&self, version: &Version) -> u64 {
+        let State { zone, books, .. } = version.state();
+        self.limits.min_journal_bytes.max((zone.size_bytes() + books.size_bytes()) / 4)
+    }
+
+    pub(super) fn check_room(&self, version: &Version) -> Result<(), NoRoom> {
+        self.room.check(self.least_image_bytes(version))
+    }
+
+    /// What `version` has beyond the size of its segments.
+    fn least_image_bytes(&self, version: &Version) -> u64 {
+        let State { zone, books, .. } = version.state();
+        let segments = self.segments_for(version).map(|_| zone.segments()).unwrap_or_default();
+        let held: u64 = segments.iter().map(|segment| segment.entries().size_bytes()).sum();
+        zone.size_bytes().saturating_sub(held) + books.size_bytes()
+    }
+
+    /// Rule: below level 7 a site may go back to a release that cannot read segments.
+    fn segments_for(&self, version: &Version) -> Option<&Arc<Segments>> {
+        let State { zone, progress, .. } = version.state();
+        let is_large = zone.size_bytes() >= self.limits.min_segmented_bytes;
+        self.segments
+            .as_ref()
+            .filter(|it| is_large && progress.level >= Level::V7 && it.files.can_write())
+    }
+
+    /// Begins a round of segments, after which an image is due unless the round was needless.
+    pub(super) fn segments_if_due(&mut self, node: &Node, stored: Reader<Option<Arc<Version>>>) {
+        let (None, Next::Segments(occasion)) = (&self.imaging, self.next) else { return };
+        // A candidate leaves the disk and the memory to the replica that it is to replace.
+        let is_in_force =
+            |it: &Arc<Version>| it.seal().claim.whole && node.is_in(&it.state().affairs.roster);
+        let Some(version) = stored.get().filter(is_in_force) else { return };
+        let Some(segments) = self.segments_for(&version).cloned() else { return };
+        if occasion == Occasion::Grown && !self.has_grown(&version) {
+            return;
+        }
+        let pace = Pace::restful();
+        let round = Round {
+            segments,
+            cluster: node.cluster.clone(),
+            stored,
+            max_bytes: self.limits.zone_segment_bytes,
+            room: self.room.clone(),
+            pace: pace.clone(),
+        };
+        let run = move |ctx| async move {
+            let wants_image = round.run(&ctx, occasion).await?;
+            Ok(if wants_image { Next::Image } else { Next::Segments(Occasion::Grown) })
+        };
+        self.imaging = Some((self.ctx.child("segments").dedicated().spawn(run), pace));
+        self.next = Next::Image;
+    }
+
+    fn has_grown(&self, version: &Version) -> bool {
+        let files = self.files.lock();
+        let image = files.iter().rfind(|file| file.partition != STEPS).map_or(0, |file| file.size);
+        let image = image.max(self.least_image_bytes(version));
+        let limit = (version.state().zone.size_bytes() / SEGMENTED_JOURNAL_RATIO).max(image / 4);
+        self.journal.size_bytes() > limit.max(self.limits.min_journal_bytes)
+    }
+
+    pub(super) fn image_if_due(&mut self, version: &Version, problems: &Problems) {
+        let limit = self.max_journal_bytes(version);
+        let is_due = self.journal.size_bytes() > limit || self.is_damaged;
+        // The first signing rewrites every leaf once, so one image at its end is enough.
+        if !version.seal().claim.whole || !(is_due || self.next == Next::Image) {
+            return;
+        }
+        match &self.imaging {
+            // The next one is due already, and rests would let the journal grow without bound.
+            Some((_, pace)) if is_due => pace.hurry(),
+            Some(_) => {}
+            // During a recovery the room comes back when the old incarnation's data is removed.
+            None if self.check_room(version).is_err() => {
+                if self.journal.size_bytes() > 2 * limit {
+                    let text =
+                        "the disk is too small for a new image, so the journal keeps growing";
+                    problems.raise(ProblemKind::DiskFull, text);
+                }
+            }
+            None => {
+                // If the last run did not get through with rests, this one may not either.
+                let is_overdue = std::mem::take(&mut self.inherited_bytes) > limit;
+                let pace = if is_overdue { Pace::hurried() } else { Pace::restful() };
+                self.imaging = Some((self.begin_image(version, pace.clone()), pace));
+            }
+        }
+    }
+
+    pub(super) fn begin_image(
+        &mut self,
+        version: &Version,
+        pace: Pace,
+    ) -> Handle<anyhow::Result<Next>> {
+        (self.is_damaged, self.next) = (false, Next::Segments(Occasion::Grown));
+        self.journal.close_segment();
+        self.files.lock().extend(self.journal.disown(version.height()));
+        self.write_image(tries_of(version.state()), Some(version), pace)
+    }
+
+    /// Once the image is on disk, the files that it supersedes go. One image is written at a time.
+    pub(super) fn write_image(
+        &self,
+        tries: [Trie; 2],
+        version: Option<&Version>,
+        pace: Pace,
+    ) -> Handle<anyhow::Result<Next>> {
+        let (files, room, sealed) =
+            (self.files.clone(), self.room.clone(), version.map(Sealed::of));
+        let (segments, max_bytes) =
+            (version.and(self.segments.clone()), self.limits.zone_segment_bytes);
+        let usable = version.and_then(|version| self.segments_for(version)).cloned();
+        self.ctx.child("image").dedicated().spawn(move |ctx| async move {
+            let zone = &tries[0];
+            let layout = match usable.map(|it| it.durable(zone)).transpose()?.unwrap_or_default() {
+                none if none.is_empty() => Layout::whole(zone),
+                durable => Layout::of(zone, Prefix::ALL, durable, max_bytes),
+            };
+            let image = image::write(&ctx, tries.each_ref(), &layout, sealed, &pace, &room).await?;
+            tracing::debug!(height = image.height, bytes = image.size, "wrote an image");
+            let listed = BTreeSet::from_iter(layout.names().into_iter().map(|(_, name)| name));
+            if segments.is_some() {
+                zone.retain_segments(|it| it.is_decoded() && listed.contains(&it.name()));
+            }
+            // They keep in memory all that has changed since.
+            drop((tries, layout));
+            let older = std::mem::take(&mut *files.lock());
+            let kept = prune::superseded_by(&ctx, &image, older, &pace).await;
+            if let Some(segments) = segments.filter(|_| kept.iter().all(|it| it.partition == STEPS))
+            {
+                prune::unlisted_segments(&ctx, &segments, &listed, &pace).await;
+            }
+            tracing::debug!(height = image.height, "removed all before the image");
+            files.lock().extend(kept.into_iter().chain([image]));
+            Ok(Next::Segments(Occasion::Grown))
+        })
+    }
+}

@@ -1,0 +1,96 @@
+//! Before an image, writes anew the segments that differ most from the zone.
+//!
+//! What differs is written by every image and every recovery, and a candidate needs memory of its own
+//! for it. The less may differ, the more often each segment is written.
+
+use super::{
+    layout::{Layout, Part},
+    sealed::Segments,
+};
+use crate::{
+    runtime::Reader,
+    store::{pace::Pace, room::Room},
+};
+use commonware_runtime::Clock;
+use septet_ledger::{Cluster, Version};
+use septet_zone::trie::Prefix;
+use std::{cmp::Reverse, sync::Arc, time::Duration};
+
+/// A round ends when each part has a segment, and no more of the zone than this differs from them.
+const GOAL_PER_MILLE: u64 = 25;
+/// A replica that has just loaded the zone begins a round only if more than this differs.
+const TOLERATED_PER_MILLE: u64 = 33;
+/// A round writes at most so many times what an image would hold without it. Until that image is
+/// written, the disk and any candidate also hold the segments that were replaced.
+const MAX_IMAGE_RATIO: u64 = 3;
+/// Unless hurried, segments are replaced no faster than this. Under a heavy load more then differs.
+const REPLACED_BYTES_PER_S: f64 = 32e6;
+/// A part with less than one part in so many of the largest size stays in the image.
+const SMALLEST_RATIO: usize = 32;
+
+/// Why a round begins.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Occasion {
+    /// A whole version has been loaded, inherited or fetched.
+    Loaded,
+    /// The journal has grown.
+    Grown,
+}
+
+/// One round of rewriting.
+pub struct Round {
+    pub segments: Arc<Segments>,
+    pub cluster: Arc<Cluster>,
+    /// Each segment is made from the version that is the newest then, so the round keeps no old one
+    /// in memory, and the next version has few changes to carry over.
+    pub stored: Reader<Option<Arc<Version>>>,
+    pub max_bytes: usize,
+    pub room: Room,
+    pub pace: Pace,
+}
+
+impl Round {
+    /// Returns whether an image should follow.
+    pub async fn run(self, clock: &impl Clock, occasion: Occasion) -> anyhow::Result<bool> {
+        let Some(version) = self.stored.get() else { return Ok(false) };
+        let zone = &version.state().zone;
+        let (zone_bytes, books_bytes) = (zone.size_bytes(), version.state().books.size_bytes());
+        let layout = Layout::of(zone, Prefix::ALL, self.segments.durable(zone)?, self.max_bytes);
+        drop(version);
+        let mut changed = layout.changed_bytes();
+        if occasion == Occasion::Loaded && changed * 1000 <= zone_bytes * TOLERATED_PER_MILLE {
+            return Ok(false);
+        }
+        let (most, mut written) = (MAX_IMAGE_RATIO * (changed + books_bytes), 0);
+        // Without their segments, which would stay mapped.
+        let bare = |part: Part| (part.segment.is_some(), Part { segment: None, ..part });
+        let mut parts = Vec::from_iter(layout.0.into_iter().map(bare));
+        parts.sort_by_key(|(_, part)| Reverse((part.changed_bytes << 16) / part.size_bytes.max(1)));
+        for (has_segment, part) in parts {
+            let left = changed - part.changed_bytes as u64;
+            let has_room = self.room.check(part.size_bytes as u64 + left + books_bytes).is_ok();
+            let is_enough = changed * 1000 <= zone_bytes * GOAL_PER_MILLE || written >= most;
+            if (has_segment && is_enough) || !has_room || self.pace.is_stopped() {
+                break;
+            }
+            self.pace.step(clock, async { self.write(part.prefix) }).await?;
+            (changed, written) = (left, written + part.size_bytes as u64);
+            if has_segment {
+                let rest = Duration::from_secs_f64(part.size_bytes as f64 / REPLACED_BYTES_PER_S);
+                self.pace.rest(clock, rest).await;
+            } else {
+                self.segments.files.expect_free_heap();
+            }
+        }
+        tracing::debug!(written, changed, zone_bytes, books_bytes, "wrote segments");
+        Ok(written > 0 || occasion == Occasion::Grown)
+    }
+
+    /// A part that has grown too large becomes several segments.
+    fn write(&self, prefix: Prefix) -> anyhow::Result<()> {
+        let Some(version) = self.stored.get() else { return Ok(()) };
+        let parts = Layout::of(&version.state().zone, prefix, Vec::new(), self.max_bytes).0;
+        let mut large = parts.iter().filter(|it| it.size_bytes > self.max_bytes / SMALLEST_RATIO);
+        large.try_for_each(|part| self.segments.write(&self.cluster, &version, part.prefix))
+    }
+}

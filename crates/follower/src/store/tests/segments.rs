@@ -1,0 +1,182 @@
+//! Images that build on segments, which lie in memory here.
+
+use super::{inheritance::on_disk, *};
+use crate::{
+    runtime::runner,
+    store::segments::{Listing, Round},
+};
+use septet_ledger::Level;
+use std::{collections::BTreeMap, io, path::Path};
+
+const LIMITS: StoreLimits = StoreLimits {
+    segment_bytes: 1 << 20,
+    min_journal_bytes: 1 << 20,
+    chunk_bytes: 1 << 20,
+    min_segmented_bytes: 0,
+    zone_segment_bytes: 1 << 10,
+};
+
+#[derive(Default)]
+struct Disk {
+    files: BTreeMap<u64, Vec<u8>>,
+    written: u64,
+    opened: usize,
+    is_failing: bool,
+}
+
+#[derive(Clone, Default)]
+struct Files(Arc<Mutex<Disk>>);
+
+impl SegmentFiles for Files {
+    fn open(&self, name: u64) -> io::Result<Bytes> {
+        let mut disk = self.0.lock();
+        disk.opened += 1;
+        match disk.files.get(&name) {
+            Some(_) if disk.is_failing => Err(io::ErrorKind::Other.into()),
+            file => Ok(file.ok_or(io::ErrorKind::NotFound)?.clone().into()),
+        }
+    }
+
+    fn can_write(&self) -> bool {
+        true
+    }
+
+    fn write(&self, bytes: &[u8]) -> io::Result<u64> {
+        let disk = &mut *self.0.lock();
+        disk.written += 1;
+        disk.files.insert(disk.written, bytes.into());
+        Ok(disk.written)
+    }
+
+    fn list(&self) -> io::Result<Vec<u64>> {
+        Ok(self.0.lock().files.keys().copied().collect())
+    }
+
+    fn remove(&self, name: u64) -> io::Result<()> {
+        self.0.lock().files.remove(&name);
+        Ok(())
+    }
+}
+
+/// Stores the first whole version in segments, and the last as an image that builds on them.
+fn predecessor(folder: &Path, log: &Log) -> Files {
+    let files = Files::default();
+    let segments = Segments::new(files.clone());
+    runner(folder).start(|ctx| async move {
+        let mut versions = log.versions.iter().map(|it| &it.0).filter(|it| it.seal().claim.whole);
+        let stored = runtime::Writer::new(versions.next().cloned().map(Arc::new));
+        let mut store = reopen(&ctx, log).await.0;
+        (store.segments, store.limits) = (Some(segments.clone()), LIMITS);
+        let round = Round {
+            segments,
+            cluster: log.cluster.clone(),
+            stored: stored.reader(),
+            max_bytes: LIMITS.zone_segment_bytes,
+            room: Room::unknown(),
+            pace: Pace::hurried(),
+        };
+        assert!(round.run(&ctx, Occasion::Loaded).await.unwrap());
+        store.replace(versions.next_back().unwrap()).await.unwrap();
+    });
+    files
+}
+
+/// What the incarnation in `own` starts from, and the problems that it reports.
+fn start(
+    own: &Path,
+    sources: &[&Path],
+    log: &Log,
+    files: &Files,
+) -> anyhow::Result<(Found, usize)> {
+    let (segments, problems) = (Segments::new(files.clone()), Problems::default());
+    let loader = Loader { segments: Some(&segments), ..loader(log) };
+    runner(own).start(|ctx| async move {
+        let (mut store, own) =
+            Store::open(ctx, LIMITS, Room::unknown(), loader, 0, &problems).await?;
+        Ok((store.inherit(own, &on_disk(sources), loader).await?, problems.list().len()))
+    })
+}
+
+fn large_log(level: Level) -> Log {
+    let mut log = Log::serving_at(level, 1, 300);
+    // A few signatures are renewed.
+    let first = log.state().zone.root();
+    while log.state().zone.root() == first {
+        log.idle(1_000);
+    }
+    log
+}
+
+#[test]
+fn a_successor_writes_no_segment_and_keeps_only_those_that_it_lists() {
+    let (log, dir) = (large_log(Level::NEWEST), tempfile::tempdir().unwrap());
+    let [old, new] = ["1", "2"].map(|name| dir.path().join(name));
+    let files = predecessor(&old, &log);
+    let listed = files.list().unwrap();
+    files.write(b"a stray").unwrap();
+    assert_eq!(start(&new, &[&old], &log, &files).unwrap().0.height(), log.state().height());
+    let image = FolderOnDisk(new.clone()).open_files(image::PARTITION).remove(0).1.size();
+    assert!(image < log.state().books.size_bytes() + log.state().zone.size_bytes() / 4);
+    assert_eq!(files.list().unwrap(), listed);
+    assert_eq!(start(&new, &[], &log, &files).unwrap().0.height(), log.state().height());
+}
+
+#[test]
+fn a_damaged_truncated_or_missing_segment_costs_only_its_own_entries() {
+    let (log, dir) = (large_log(Level::NEWEST), tempfile::tempdir().unwrap());
+    let files = predecessor(dir.path(), &log);
+    let sound = files.0.lock().files.clone();
+    let harms: [fn(&mut Disk); 4] = [
+        |disk| *disk.files.get_mut(&1).unwrap().last_mut().unwrap() ^= 1,
+        |disk| _ = disk.files.get_mut(&1).unwrap().pop(),
+        |disk| _ = disk.files.insert(1, disk.files[&2].clone()),
+        |disk| _ = disk.files.remove(&1),
+    ];
+    for harm in harms {
+        files.0.lock().files = sound.clone();
+        harm(&mut files.0.lock());
+        let before = files.list().unwrap();
+        let Ok((Found::Remains([zone, _]), 1)) = start(dir.path(), &[], &log, &files) else {
+            panic!("the damage is believed, or not reported")
+        };
+        let lost = log.state().zone.size_bytes() - zone.size_bytes();
+        assert!(lost <= LIMITS.zone_segment_bytes as u64 && files.list().unwrap() == before);
+    }
+    files.0.lock().is_failing = true;
+    assert!(start(dir.path(), &[], &log, &files).is_err(), "a read error is taken for a loss");
+}
+
+#[test]
+fn no_byte_of_a_segment_is_free_and_false_listings_cost_little() {
+    let (log, dir) = (large_log(Level::NEWEST), tempfile::tempdir().unwrap());
+    let (files, version) = (predecessor(dir.path(), &log), &log.versions.last().unwrap().0);
+    let segments = version.state().zone.segments();
+    let mut names = Vec::from_iter(segments.iter().map(|it| (it.prefix(), it.name())));
+    names.sort();
+    let load = |names: &[_]| {
+        files.0.lock().opened = 0;
+        let listing = Listing { charter: version.summary().charter, names: names.into() };
+        let (zone, _) = Segments::new(files.clone()).load(&log.cluster, &listing).unwrap();
+        (zone.segments().len(), files.0.lock().opened)
+    };
+    assert!(load(&names) == (names.len(), names.len()) && names.len() > 40);
+    assert_eq!(load(&[names[0]; 2]), (0, 0));
+
+    let flip = |name, at: usize| files.0.lock().files.get_mut(&name).unwrap()[at] ^= 1 << (at % 8);
+    let length = files.0.lock().files[&names[0].1].len();
+    for at in 0..length {
+        flip(names[0].1, at);
+        assert_eq!(load(&names[..1]).0, 0, "byte {at}");
+        flip(names[0].1, at);
+    }
+    names.iter().for_each(|(_, name)| flip(*name, 100));
+    assert_eq!(load(&names), (0, 32));
+}
+
+#[test]
+fn below_level_7_an_image_holds_the_whole_zone() {
+    let (log, dir) = (large_log(Level::V6), tempfile::tempdir().unwrap());
+    assert!(predecessor(dir.path(), &log).list().unwrap().is_empty());
+    let (found, _) = start(dir.path(), &[], &log, &Files::default()).unwrap();
+    assert_eq!(found.height(), log.state().height());
+}

@@ -1,0 +1,70 @@
+//! A zone that is just large enough to be kept in segments.
+
+use super::*;
+use std::{
+    collections::BTreeSet,
+    os::unix::fs::{FileExt, PermissionsExt},
+};
+
+fn segments(cluster: &Cluster, incarnation: u64) -> Vec<(PathBuf, u64)> {
+    files(&cluster.site_dir(1).join(format!("data/segments/{incarnation}")))
+}
+
+/// Whether that incarnation of site 1 has one image, which holds little of the zone.
+fn is_segmented(cluster: &Cluster, incarnation: u64) -> bool {
+    let images = files(&cluster.site_dir(1).join(format!("data/{incarnation}/images")));
+    let segment_bytes: u64 = segments(cluster, incarnation).iter().map(|file| file.1).sum();
+    matches!(images[..], [(_, bytes)] if bytes < segment_bytes / 20)
+}
+
+/// The inodes of the segments that the replica of site 1 has mapped.
+fn mapped(cluster: &Cluster) -> BTreeSet<String> {
+    let maps = fs::read_to_string(format!("/proc/{}/maps", cluster.replica(1).unwrap().pid()));
+    let inode = |line: &str| line.split_whitespace().nth(4).unwrap().into();
+    maps.unwrap().lines().filter(|line| line.contains("/data/segments/")).map(inode).collect()
+}
+
+#[test]
+fn a_successor_shares_the_segments_and_damaged_ones_are_fetched_again() {
+    let builder = Cluster::builder().zone(&Zone::new(230_000)).sites(4);
+    let cluster = builder.args(["--refresh", "off"]).start();
+    let load = Load::start(&cluster, Weight::Light);
+    let config = septet_warden::Config::load(&septet_warden::Folder::new(cluster.site_dir(1)));
+    let memory_bytes = septet_warden::memory_bytes(&config.unwrap()).unwrap();
+    let gaps = thread::spawn(|| septet_warden::confine_to_network(&[]).unwrap()).join().unwrap();
+    if septet_warden::obstacle_to_segments(&gaps, memory_bytes).is_some() {
+        cluster.recover(1);
+        assert_eq!(folders(&cluster, 1, "data"), ["2"], "this machine cannot protect segments");
+        return load.audit(&cluster);
+    }
+    wait_until("the zone is in segments", || is_segmented(&cluster, 1));
+    let before = mapped(&cluster);
+    cluster.recover(1);
+    assert!(before.len() >= 4 && mapped(&cluster) == before && is_segmented(&cluster, 2));
+    wait_until("the old links are gone", || folders(&cluster, 1, "data/segments") == ["2"]);
+
+    // The kernel lets this open the file only when the replica that has mapped it has ended.
+    let (replica, files) = (cluster.replica(1).unwrap(), segments(&cluster, 2));
+    fs::remove_file(&files[0].0).unwrap();
+    fs::set_permissions(&files[1].0, fs::Permissions::from_mode(0o600)).unwrap();
+    let file = fs::File::options().write(true).open(&files[1].0).unwrap();
+    file.write_all_at(&[0; 4096], files[1].1 / 2).unwrap();
+    drop(file);
+    wait_until("the replica has ended", || !replica.is_alive());
+    wait_until("it has fetched the two", || cluster.log(1).contains("complete=true"));
+    wait_until_serving(&cluster, 1);
+    let status = status(&cluster, 1);
+    assert!(status.problems.iter().any(|it| it.text.contains("segment")), "{status:?}");
+    assert!(status.transferred_bytes < status.state_bytes / 2, "{status:?}");
+    wait_until("they are written anew", || !files[1].0.exists() && is_segmented(&cluster, 2));
+
+    // A stand-in and a rescue read them without a warden.
+    cluster.stop(1);
+    let genuine = septet_ledger::Cluster::new(cluster.genesis()).unwrap();
+    let data = cluster.site_dir(1).join("data");
+    let read = septet_replica::process::newest_version(&genuine, vec![data.join("2")]).unwrap();
+    let remains = septet_replica::remains::Remains::read(&genuine, &data).unwrap();
+    assert_eq!(read.unwrap().seal(), remains.version.unwrap().seal());
+    cluster.start(1);
+    load.audit(&cluster);
+}

@@ -1,0 +1,193 @@
+//! The entries under one prefix, laid out so that a trie can use them where they lie, as in a file
+//! that several processes have mapped.
+//!
+//! ```text
+//! for each bucket, in order:  entries: u8  rows  values
+//! a row:                      key: 20 bytes  where its value ends, from the first row: u32, little-endian
+//! ```
+//!
+//! Rule: given entries have one layout, and no other is accepted. So the hash covers every byte.
+//! That is also why a segment stores no hashes.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+
+use super::bucket::{Bucket, Mapping};
+use super::node::{Branch, Change, Node, STRIDE_BITS, Tree, slot};
+use super::{Prefix, Trie, rehash};
+
+/// Keys that collide cost a branch for every four bits. Those of a segment may take this many
+/// times its length, where hashed keys take a fifth of it at most.
+const MAX_BRANCH_RATIO: usize = 2;
+/// For the way down to a long prefix, and for small segments.
+const FREE_BRANCHES: usize = 4096;
+/// One [`Trie::apply`] moves into no more segments than this.
+const MAX_MOVES: usize = 64;
+
+/// The entries of one, with their hashes.
+#[derive(Debug)]
+pub struct Segment {
+    name: u64,
+    prefix: Prefix,
+    entries: Trie,
+    is_decoded: bool,
+}
+
+impl Segment {
+    /// Checks the layout of `bytes` from anywhere, and hashes them. Its buckets lie in those bytes.
+    /// The `name` is the caller's.
+    pub fn decode(name: u64, prefix: Prefix, bytes: Bytes) -> Option<Segment> {
+        let (length, mapping) = (bytes.len(), Arc::new(Mapping(bytes)));
+        let (mut buckets, mut offset) = (Vec::<Bucket>::new(), 0);
+        while offset < length {
+            let bucket = Bucket::mapped(&mapping, offset)?;
+            let [first, last] = [0, bucket.len() - 1].map(|index| bucket.key(index));
+            let follows = buckets.last().is_none_or(|it| it.key(it.len() - 1) < first);
+            if !(follows && prefix.contains(first) && prefix.contains(last)) {
+                return None;
+            }
+            offset += 1 + bucket.size_bytes();
+            buckets.push(bucket);
+        }
+        let mut branches = FREE_BRANCHES + MAX_BRANCH_RATIO * length / size_of::<Branch>();
+        let entries = Trie::of(Tree::of(assemble(&buckets, 0, &mut branches)?, 0));
+        Some(Segment { name, prefix, entries, is_decoded: true })
+    }
+
+    /// Stands for one that was written from `trie`, and takes no memory besides that version's.
+    pub fn written_from(name: u64, prefix: Prefix, trie: &Trie) -> Segment {
+        Segment { name, prefix, entries: trie.only(prefix), is_decoded: false }
+    }
+
+    /// Whether it was made by [`Self::decode`].
+    pub fn is_decoded(&self) -> bool {
+        self.is_decoded
+    }
+
+    /// What its maker calls it.
+    pub fn name(&self) -> u64 {
+        self.name
+    }
+
+    /// Where it belongs.
+    pub fn prefix(&self) -> Prefix {
+        self.prefix
+    }
+
+    /// All that it holds.
+    pub fn entries(&self) -> &Trie {
+        &self.entries
+    }
+}
+
+/// The node over sorted `buckets`, if [`Node::build`] would have made just these buckets.
+fn assemble(buckets: &[Bucket], depth: usize, branches_left: &mut usize) -> Option<Node> {
+    if let [bucket] = buckets {
+        return Some(Node::Bucket(bucket.clone())).filter(|node| node.size().fits_bucket());
+    }
+    *branches_left = branches_left.checked_sub(1)?;
+    let slot_of = |bucket: &Bucket| slot(bucket.key(0), depth);
+    if buckets.iter().any(|it| slot(it.key(it.len() - 1), depth) != slot_of(it)) {
+        return None;
+    }
+    let child = |group: &[Bucket]| {
+        Some((slot_of(&group[0]), assemble(group, depth + STRIDE_BITS, branches_left)?))
+    };
+    let children: Option<Vec<_>> =
+        buckets.chunk_by(|a, b| slot_of(a) == slot_of(b)).map(child).collect();
+    let mut node = Branch::EMPTY.with(depth, children?);
+    rehash::branch(&mut node, depth);
+    matches!(node, Node::Branch(_)).then_some(node)
+}
+
+/// The segments of a trie, and of all tries that are made from it. No two overlap.
+#[derive(Default)]
+pub(super) struct Catalog(Mutex<Listed>);
+
+#[derive(Default)]
+struct Listed {
+    /// How many have ever been added.
+    count: u64,
+    /// By the count before each was added.
+    segments: BTreeMap<u64, Arc<Segment>>,
+}
+
+impl Catalog {
+    fn lock(&self) -> MutexGuard<'_, Listed> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Trie {
+    /// Only the entries under `prefix`, in the memory where they are.
+    pub fn only(&self, prefix: Prefix) -> Trie {
+        Trie::of(Tree::default().graft(0, prefix, &self.tree))
+    }
+
+    /// Appends the entries under `prefix` in the layout of a [`Segment`].
+    pub fn write_segment(&self, prefix: Prefix, out: &mut Vec<u8>) {
+        fn write(node: &Node, out: &mut Vec<u8>) {
+            match node {
+                Node::Empty => {}
+                Node::Bucket(bucket) => bucket.write_to(out),
+                Node::Branch(branch) => branch.children.iter().for_each(|child| write(child, out)),
+            }
+        }
+        let part = self.only(prefix);
+        out.reserve(part.size_bytes() as usize + part.len());
+        write(&part.tree.node, out);
+    }
+
+    /// A trie of the entries of `segments`, of which no two overlap.
+    pub fn from_segments(segments: Vec<Arc<Segment>>) -> Trie {
+        let graft = |tree: Tree, it: &Arc<Segment>| tree.graft(0, it.prefix, &it.entries.tree);
+        let (tree, count) = (segments.iter().fold(Tree::default(), graft), segments.len() as u64);
+        let listed = Listed { count, segments: (0..).zip(segments).collect() };
+        Trie { tree, catalog: Arc::new(Catalog(listed.into())), moves: count }
+    }
+
+    /// Adds a segment to those of this trie and all its versions, in place of any that it overlaps.
+    ///
+    /// No entry changes. From the next [`Self::apply`] on, the entries that equal the segment's lie
+    /// in its memory, and their old memory is freed with the last version that has it.
+    pub fn add_segment(&self, segment: Arc<Segment>) {
+        let (mut listed, new) = (self.catalog.lock(), segment.prefix);
+        let overlaps = |old: Prefix| old.contains(&new.first()) || new.contains(&old.first());
+        let old = Vec::from_iter(listed.segments.extract_if(.., |_, old| overlaps(old.prefix)));
+        let number = listed.count;
+        listed.segments.insert(number, segment);
+        listed.count += 1;
+        // Freeing them takes a while, and the next version waits for the lock.
+        drop(listed);
+        drop(old);
+    }
+
+    /// Forgets segments. Entries stay where they are.
+    pub fn retain_segments(&self, is_kept: impl Fn(&Segment) -> bool) {
+        let old = Vec::from_iter(self.catalog.lock().segments.extract_if(.., |_, it| !is_kept(it)));
+        drop(old);
+    }
+
+    /// The segments of this trie and all its versions. Each may be older or newer than this one.
+    pub fn segments(&self) -> Vec<Arc<Segment>> {
+        self.catalog.lock().segments.values().cloned().collect()
+    }
+
+    /// The same entries, moved into the segments that were added since the last time.
+    pub(super) fn moved_into_new_segments(&self) -> Trie {
+        let listed = self.catalog.lock();
+        let new = listed.segments.range(self.moves..).take(MAX_MOVES);
+        let new = Vec::from_iter(new.map(|(number, segment)| (*number, segment.clone())));
+        drop(listed);
+        let mut trie = self.clone();
+        for (number, segment) in new {
+            let own = trie.only(segment.prefix);
+            let changes = segment.entries.diff(&own).map(|(key, [_, value])| (key, value));
+            let moved = segment.entries.tree.apply(&Vec::<Change>::from_iter(changes));
+            (trie.tree, trie.moves) = (trie.tree.graft(0, segment.prefix, &moved), number + 1);
+        }
+        trie
+    }
+}
