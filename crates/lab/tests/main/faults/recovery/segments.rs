@@ -24,15 +24,19 @@ fn mapped(cluster: &Cluster) -> BTreeSet<String> {
     maps.unwrap().lines().filter(|line| line.contains("/data/segments/")).map(inode).collect()
 }
 
+fn can_protect_segments(cluster: &Cluster) -> bool {
+    let config = septet_warden::Config::load(&septet_warden::Folder::new(cluster.site_dir(1)));
+    let memory_bytes = septet_warden::memory_bytes(&config.unwrap()).unwrap();
+    let gaps = thread::spawn(|| septet_warden::confine_to_network(&[]).unwrap()).join().unwrap();
+    septet_warden::obstacle_to_segments(&gaps, memory_bytes).is_none()
+}
+
 #[test]
 fn a_successor_shares_the_segments_and_damaged_ones_are_fetched_again() {
     let builder = Cluster::builder().zone(&Zone::new(230_000)).sites(4);
     let cluster = builder.args(["--refresh", "off"]).start();
     let load = Load::start(&cluster, Weight::Light);
-    let config = septet_warden::Config::load(&septet_warden::Folder::new(cluster.site_dir(1)));
-    let memory_bytes = septet_warden::memory_bytes(&config.unwrap()).unwrap();
-    let gaps = thread::spawn(|| septet_warden::confine_to_network(&[]).unwrap()).join().unwrap();
-    if septet_warden::obstacle_to_segments(&gaps, memory_bytes).is_some() {
+    if !can_protect_segments(&cluster) {
         cluster.recover(1);
         assert_eq!(folders(&cluster, 1, "data"), ["2"], "this machine cannot protect segments");
         return load.audit(&cluster);
@@ -66,5 +70,31 @@ fn a_successor_shares_the_segments_and_damaged_ones_are_fetched_again() {
     let remains = septet_replica::remains::Remains::read(&genuine, &data).unwrap();
     assert_eq!(read.unwrap().seal(), remains.version.unwrap().seal());
     cluster.start(1);
+    load.audit(&cluster);
+}
+
+#[test]
+fn an_old_replica_neither_changes_its_successors_segments_nor_ends_or_bloats_it() {
+    let builder = Cluster::builder().zone(&Zone::new(230_000)).sites(4).lab();
+    let attack = ["--refresh=off", "--attack-from=cue", "--hostile=1=spoil-segments"];
+    let cluster = builder.args(attack).start();
+    if !can_protect_segments(&cluster) {
+        return assert!(mapped(&cluster).is_empty());
+    }
+    let load = Load::start(&cluster, Weight::Light);
+    wait_until("the zone is in segments", || is_segmented(&cluster, 1));
+    let contents = |number| {
+        let files = segments(&cluster, number).into_iter().filter(|file| file.1 > 0);
+        BTreeSet::from_iter(files.map(|file| fs::read(file.0).unwrap()))
+    };
+    let before = (mapped(&cluster), contents(1));
+    cluster.attack("1=spoil-segments");
+    wait_until("the attack", || cluster.log(1).contains("began to spoil its segments"));
+    cluster.attack("");
+    cluster.recover(1);
+    let log = cluster.log(1);
+    assert_eq!(log.matches("recovery: started").count(), 1, "a candidate was ended: {log}");
+    assert_eq!(mapped(&cluster), before.0, "it has copied a segment: {log}");
+    assert!(contents(2) == before.1, "a segment has changed");
     load.audit(&cluster);
 }
