@@ -26,13 +26,16 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
     thread,
+    time::Duration,
 };
 
 /// A flush of no more than this does not hold up the votes, and the kernel caches it in huge pages.
 const WRITE_BYTES: u64 = 4 << 20;
 const DRAFT: &str = "draft";
-/// A replica that runs as root counts as a writer for an instant, until Landlock has refused it.
-const LEASE_TRIES: usize = 1000;
+/// A replica that runs as root counts as a writer until Landlock has refused it, and may lose its core
+/// meanwhile. For all leases of one process, the warden waits for that only so often.
+const MAX_LEASE_WAITS: usize = 2000;
+const LEASE_WAIT: Duration = Duration::from_millis(1);
 
 /// Serves one process, on a thread of its own, until this is dropped.
 pub struct Keeper(Arc<UnixStream>);
@@ -78,7 +81,7 @@ struct Links {
 
 impl Links {
     fn serve(&self, channel: &UnixStream) -> io::Result<()> {
-        let mut input = BufReader::new(channel);
+        let (mut input, mut waits) = (BufReader::new(channel), 0..MAX_LEASE_WAITS);
         loop {
             let mut opened = None;
             let outcome = match borsh::BorshDeserialize::deserialize_reader(&mut input)? {
@@ -88,10 +91,8 @@ impl Links {
                     io::copy(&mut contents, &mut io::sink())?;
                     written.map(SegmentReply::Written)
                 }
-                SegmentRequest::Open(name) => self.open(name).map(|file| {
-                    let file = &*opened.insert(file);
-                    let lease = |_| shared_file::lease(file, self.process).is_ok();
-                    SegmentReply::Opened { is_leased: (0..LEASE_TRIES).any(lease) }
+                SegmentRequest::Open(name) => self.open(name).map(|file| SegmentReply::Opened {
+                    is_leased: self.lease(opened.insert(file), &mut waits),
                 }),
                 SegmentRequest::List => self.list().map(SegmentReply::Listed),
                 SegmentRequest::Remove(name) => {
@@ -146,6 +147,17 @@ impl Links {
             fs::hard_link(other, &path)?;
         }
         Ok(rustix::fs::open(path, OFlags::RDONLY | flags, Mode::empty())?.into())
+    }
+
+    fn lease(&self, file: &File, waits: &mut impl Iterator) -> bool {
+        loop {
+            match shared_file::lease(file, self.process) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock && waits.next().is_some() => {
+                    thread::sleep(LEASE_WAIT);
+                }
+                outcome => return outcome.is_ok(),
+            }
+        }
     }
 
     /// Also removes the drafts that a crash has left.
