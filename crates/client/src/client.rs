@@ -2,24 +2,25 @@
 
 use crate::{
     Cluster, Outcome, Receipt, SignedUpdate,
+    congestion::{Congestion, Permit},
     link::{Backoff, Link, ReplyTo},
     tally::{Reply, Tally},
     trust::Trust,
 };
 use domain::base::iana::Rcode;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use septet_ledger::{
     Site,
     update::{Refusal, limits::MAX_MESSAGE_BYTES},
 };
-use septet_server::{BEHIND_UNKNOWN, Sequencer};
+use septet_server::{BEHIND_UNKNOWN, BUSY, Sequencer};
 use std::{
     pin::pin,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 use tokio::{
-    sync::{SetOnce, mpsc},
+    sync::mpsc,
     time::{Instant, sleep, sleep_until, timeout_at},
 };
 
@@ -44,12 +45,15 @@ const SIGN_AGAIN: Duration = Duration::from_millis(750);
 ///
 /// The same holds for any updates of one registrar that may not all fit its quota. Each outcome
 /// tells how much room is left, so the first update of each registrar goes alone.
+///
+/// When the sites have no room for more of its updates, the rest wait in the client, in their order.
 #[derive(Clone)]
 pub struct Client {
     links: Arc<[(Site, Link)]>,
     /// None if the cluster file has no zone key.
     trust: Option<Arc<Trust>>,
     sequencer: Option<Sequencer>,
+    congestion: Arc<Congestion>,
 }
 
 impl Client {
@@ -63,7 +67,12 @@ impl Client {
     pub fn with_patience(cluster: &Cluster, patience: Duration) -> Self {
         let links = cluster.replicas.iter().map(|r| (r.id, Link::spawn(r.dns_address(), patience)));
         let trust = cluster.zone_key().map(|key| Arc::new(Trust::new(cluster.origin.clone(), key)));
-        Self { links: links.collect(), trust: trust.ok(), sequencer: Some(Sequencer::default()) }
+        Self {
+            links: links.collect(),
+            trust: trust.ok(),
+            sequencer: Some(Sequencer::default()),
+            congestion: Congestion::new().into(),
+        }
     }
 
     /// Makes it, and its siblings, send every update at once, in an order that a hostile site can
@@ -101,16 +110,22 @@ impl Client {
             return unsent(Rcode::NOTAUTH, "the cluster file lacks the zone's DNSKEY".into());
         };
         let deadline = deadline.into().min(last_safe_moment(update));
-        let mut tally = Tally::new(trust, update);
+        let unknown = |reason: &str| {
+            (Outcome::Unknown { until: update.expiry(), reason: Some(reason.into()) }, None)
+        };
         let place =
             self.sequencer.as_ref().map(|it| it.enter(update.bytes(), update.claim(&trust.origin)));
         if let Some(place) = &place
             && timeout_at(deadline, place.turn()).await != Ok(true)
         {
-            let reason = Some(BEHIND_UNKNOWN.into());
-            return (Outcome::Unknown { until: update.expiry(), reason }, None);
+            return unknown(BEHIND_UNKNOWN);
         }
-        let settled = self.ask_until(deadline, update, &mut tally).await;
+        let Ok(permit) = timeout_at(deadline, self.congestion.permit(deadline)).await else {
+            return unknown(BUSY);
+        };
+        let mut tally = Tally::new(trust, update);
+        // Thousands may wait for a permit, and need no memory for this yet.
+        let settled = Box::pin(self.ask_until(deadline, update, permit, &mut tally)).await;
         let is_known = settled.as_ref().is_some_and(|it| !matches!(it.0, Outcome::Unknown { .. }));
         let room_bytes = settled.as_ref().and_then(|it| it.1.as_ref()?.room_bytes());
         place.into_iter().for_each(|place| place.leave_with(is_known, room_bytes));
@@ -123,6 +138,7 @@ impl Client {
         &self,
         deadline: Instant,
         update: &SignedUpdate,
+        permit: Permit<'_>,
         tally: &mut Tally<'_>,
     ) -> Option<(Outcome, Option<Receipt>)> {
         let start = Some(Instant::now()).filter(|now| *now < deadline)?;
@@ -131,56 +147,71 @@ impl Client {
         let send = |to: usize| self.links[to].1.send(update, ReplyTo::new(to, sender.clone()));
         (0..self.links.len()).for_each(send);
 
-        let (decided, mut have_signed) = (SetOnce::new(), Vec::new());
+        let (mut permit, mut retry, mut is_decided) = (Some(permit), None, false);
+        let (mut have_signed, mut are_full, mut obstacles) = (Vec::new(), Vec::new(), 0);
         let (mut backoffs, mut pauses) = (Vec::new(), FuturesUnordered::new());
         let mut timer = pin!(sleep_until(deadline.min(start + SIGN_AGAIN)));
+        let threshold = crate::cluster::threshold(self.links.len());
         loop {
             tokio::select! {
                 biased;
                 Some((from, frame)) = replies.recv() => {
-                    let (site, link) = &self.links[from];
                     let reply = frame.and_then(|frame| Reply::parse(&frame));
                     let is_signed = reply.as_ref().is_some_and(Reply::is_signed);
-                    let is_busy = reply.as_ref().is_some_and(Reply::is_busy);
-                    let count = |reply| tally.count(*site, reply, SystemTime::now());
+                    let is_busy = reply.as_ref().map(Reply::is_busy);
+                    let count = |reply| tally.count(self.links[from].0, reply, SystemTime::now());
+                    let mut pause = |to: usize| {
+                        backoffs.resize_with(self.links.len(), Backoff::default);
+                        pauses.push(sleep(backoffs[to].next_pause()).map(move |()| to));
+                    };
                     if let Some(settled) = reply.and_then(count) {
+                        self.congestion.note_outcome();
                         return Some(settled);
                     } else if is_signed {
-                        let _already = decided.set(());
+                        // The others need no room to say the same.
+                        is_decided = true;
+                        are_full.drain(..).for_each(pause);
                         have_signed.push(from);
+                    } else if is_busy == Some(true) && !is_decided {
+                        are_full.push(from);
+                        // Rule: hostile sites alone cannot slow the client down.
+                        if are_full.len() >= threshold && retry.is_none() {
+                            let kept = permit.take().and_then(|it| self.congestion.note_turned_away(it));
+                            retry = Some(Box::pin(self.next_permit(kept, deadline)));
+                        }
                     } else {
-                        backoffs.resize_with(self.links.len(), Backoff::default);
-                        let time = backoffs[from].next_pause();
-                        pauses.push(pause(from, time, is_busy.then_some(link), &decided));
+                        // An update that the sites cannot decide must not keep others from being sent.
+                        obstacles += usize::from(is_busy == Some(false));
+                        permit.take_if(|_| obstacles >= threshold);
+                        pause(from);
                     }
                 }
                 () = &mut timer => {
                     let now = Some(Instant::now()).filter(|now| *now < deadline)?;
                     have_signed.drain(..).for_each(send);
+                    if retry.is_none() {
+                        are_full.drain(..).for_each(send);
+                    }
                     timer.as_mut().reset(deadline.min(now + SIGN_AGAIN));
+                }
+                Some(next) = OptionFuture::from(retry.as_mut()) => {
+                    (permit, retry) = (Some(next), None);
+                    are_full.drain(..).for_each(send);
                 }
                 Some(to) = pauses.next() => send(to),
             }
         }
+    }
+
+    /// For an update that was turned away. Holding on to a `kept` permit lets the sites rest too.
+    async fn next_permit(&self, kept: Option<Permit<'_>>, deadline: Instant) -> Permit<'_> {
+        Backoff::default().wait().await;
+        drop(kept);
+        self.congestion.permit(deadline).await
     }
 }
 
 fn last_safe_moment(update: &SignedUpdate) -> Instant {
     let left = update.expiry().duration_since(SystemTime::now()).unwrap_or_default();
     Instant::now() + left.saturating_sub(EXPIRY_MARGIN.min(left / 4))
-}
-
-/// Gives `place` when the site there may be sent the update again. One that was `busy` is sent few
-/// at a time. But once any site has `decided`, the others need no room to say the same.
-async fn pause(place: usize, time: Duration, busy: Option<&Link>, decided: &SetOnce<()>) -> usize {
-    busy.inspect(|link| link.note_busy());
-    sleep(time).await;
-    if let Some(link) = busy {
-        tokio::select! {
-            biased;
-            _ = decided.wait() => {}
-            () = link.turn_to_insist() => {}
-        }
-    }
-    place
 }

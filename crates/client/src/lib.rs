@@ -29,6 +29,7 @@
 
 mod client;
 mod cluster;
+mod congestion;
 mod export;
 mod floor;
 pub mod guard;

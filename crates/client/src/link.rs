@@ -10,15 +10,13 @@
 
 use crate::SignedUpdate;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use std::{
     collections::HashMap,
     convert::Infallible,
     io::{self, ErrorKind},
     net::SocketAddr,
-    sync::{
-        Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
 use tokio::{
@@ -26,7 +24,7 @@ use tokio::{
     net::TcpStream,
     sync::{Notify, mpsc},
     task::AbortHandle,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 /// Updates that wait for the connection. More are sent again after a pause.
@@ -40,10 +38,6 @@ const READ_BYTES: [usize; 2] = [4 << 10, 64 << 10];
 const KIND: u8 = 0xf8;
 const REPLY_TO_QUERY: u8 = 0x80;
 const REPLY_TO_UPDATE: u8 = 0xa8;
-/// Between two updates that are offered again to a replica that had no room for them.
-const INSISTING_GAP: Duration = Duration::from_millis(5);
-/// The same while that replica is still turning updates away.
-const BUSY_GAP: Duration = Duration::from_millis(50);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A replica that owes a reply is pinged after so much silence, and has twice as long to answer.
 const MIN_PING_GAP: Duration = Duration::from_millis(500);
@@ -56,9 +50,6 @@ const PING: [u8; 14] = [0, 12, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 pub(crate) struct Link {
     queue: mpsc::Sender<Job>,
     task: AbortHandle,
-    may_insist_at: tokio::sync::Mutex<Instant>,
-    /// The replica has turned an update away since the last turn to insist.
-    is_busy: AtomicBool,
 }
 
 struct Job {
@@ -103,20 +94,7 @@ impl Link {
     pub fn spawn(address: SocketAddr, patience: Duration) -> Self {
         let (queue, jobs) = mpsc::channel(MAX_QUEUED);
         let task = tokio::spawn(run(address, patience, jobs)).abort_handle();
-        Self { queue, task, may_insist_at: Instant::now().into(), is_busy: false.into() }
-    }
-
-    pub fn note_busy(&self) {
-        self.is_busy.store(true, Relaxed);
-    }
-
-    /// Waits until one more update that the replica had no room for may be sent again. Without
-    /// such a limit, an overloaded replica would do little but send the same updates away.
-    pub async fn turn_to_insist(&self) {
-        let mut at = self.may_insist_at.lock().await;
-        sleep_until(*at).await;
-        *at = Instant::now()
-            + if self.is_busy.swap(false, Relaxed) { BUSY_GAP } else { INSISTING_GAP };
+        Self { queue, task }
     }
 
     /// Sends the update once. There is no reply if it cannot be sent just now, or the connection ends.
@@ -225,13 +203,16 @@ impl Connection {
         stream.set_nodelay(true)?;
         let (reader, writer) = stream.split();
         let ping_gap = MIN_PING_GAP.max(patience / PINGS_PER_PATIENCE) + dialled.elapsed();
+        // In a set of their own they are polled only when their timers ring.
+        let watchers =
+            [self.listen_for_life(ping_gap).left_future(), self.watch(patience).right_future()];
+        let mut watchers = FuturesUnordered::from_iter(watchers);
         // In this order, so that a pause of our own is not taken for the replica's silence.
         tokio::select! {
             biased;
             ended = self.receive(reader) => ended,
             ended = self.send(writer, first, jobs) => ended,
-            ended = self.listen_for_life(ping_gap) => ended,
-            ended = self.watch(patience) => ended,
+            Some(ended) = watchers.next() => ended,
         }
     }
 
@@ -266,6 +247,7 @@ impl Connection {
             {
                 by_id.insert(message_id, (now, reply));
                 silent_since.get_or_insert(now);
+                frames.reserve(2 + bytes.len());
                 frames.put_u16(bytes.len() as u16);
                 frames.put_slice(&bytes);
             }

@@ -138,6 +138,31 @@ async fn updates_that_found_no_room_all_get_their_turn_again() {
 }
 
 #[tokio::test]
+async fn full_sites_are_spared_most_further_updates_and_a_hostile_one_holds_none_back() {
+    let full = (Rcode::SERVFAIL, septet_server::BUSY_ERROR, septet_server::BUSY);
+    // No two of these agree, so all updates stay open.
+    let open = [SAVED, (Rcode::REFUSED, 0, ""), (Rcode::YXDOMAIN, 0, ""), full];
+    for (answers, are_all_sent) in [([full; 4], false), (open, true)] {
+        let seen = std::sync::Arc::new(std::sync::Mutex::new(std::collections::BTreeSet::new()));
+        let site = |(site, answer)| {
+            let seen = seen.clone();
+            replica(move |update| {
+                seen.lock().unwrap().insert(update.to_vec());
+                reply(site, 4, update, answer)
+            })
+        };
+        let client =
+            Client::new(&cluster(join_all((1..).zip(answers).map(site)).await)).unordered();
+        for count in [1, 400] {
+            let updates = Vec::from_iter((0..count).map(|_| sign(DEFAULT_LIFETIME)));
+            let deadline = Instant::now() + Duration::from_secs(1);
+            join_all(updates.iter().map(|update| client.submit(update, deadline))).await;
+        }
+        assert_eq!(seen.lock().unwrap().len() > 200, are_all_sent);
+    }
+}
+
+#[tokio::test]
 async fn without_agreement_the_outcome_is_unknown() {
     let answers =
         [SAVED, SAVED, (Rcode::REFUSED, 0, ""), (Rcode::NOTAUTH, 0, ""), BUSY, BUSY, BUSY];

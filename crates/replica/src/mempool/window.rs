@@ -27,20 +27,20 @@ use std::{
 const CORES_FOR_ALL: u64 = 3;
 /// One registrar may have so many at most.
 const CORES_FOR_ONE: u64 = 2;
-/// About 130 ordinary updates.
+/// About 350 ordinary updates.
 const MIN_WINDOW_US: u64 = 60_000;
 const GROWTH_US_PER_MS: u64 = 50;
 /// Of the work that the signers have proven, one registrar may have this part in flight.
 const PROVEN_PART: u64 = 8;
-/// While the window is tight, a block has half of the proven work, or about 500 ordinary updates.
+/// While the window is tight, a block has half of the proven work, or about 1,800 ordinary updates.
 const BLOCKS_PER_PROVEN: u64 = 2;
 const MIN_BLOCK_US: u64 = 300_000;
 /// It stays tight for so long after the signers were behind, or much was waiting.
 const TIGHT_FOR: Duration = Duration::from_secs(5);
 /// The backlog after a site's failure is gone sooner, so none of it is turned away.
 const OVERLOAD_AFTER: Duration = Duration::from_secs(1);
-/// What may wait in an overload, at least: about 1,700 ordinary updates.
-const MIN_QUEUE_US: u64 = 1_000_000;
+/// What may wait in an overload, at least: about 2,400 ordinary updates.
+const MIN_QUEUE_US: u64 = 400_000;
 /// What large blocks add to the signers' usual time, with room to catch up.
 const LARGE_BLOCKS: Duration = Duration::from_millis(250);
 

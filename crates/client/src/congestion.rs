@@ -1,0 +1,94 @@
+//! How many of a [`Client`](crate::Client)'s updates may be at the sites together.
+//!
+//! There is no limit until the sites have no room for one. Turning updates away takes time from saving
+//! them, and full sites each take different ones. So the rest then wait here, where they cost nothing.
+//! Each update that is turned away gives up its *permit* for good, which leaves as many as the sites
+//! have taken. Outcomes slowly bring new ones. See `journal/bug-392-overload.md`.
+
+use std::{
+    sync::{Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::{Instant, sleep, timeout_at},
+};
+
+const MIN_PERMITS: usize = 4;
+const MAX_PERMITS: usize = 1 << 24;
+/// So about one of so many updates is turned away in a lasting overload.
+const OUTCOMES_PER_PERMIT: usize = 32;
+/// When none has been for this long, each outcome brings a permit.
+const CALM_AFTER: Duration = Duration::from_secs(3);
+/// An update that is sent just before it is given up takes room in vain. So for this long before, or
+/// for a third of its time, it gets only a permit that no other waits for.
+const LAST_PHASE: Duration = Duration::from_secs(3);
+/// It then looks for one so many times.
+const LAST_LOOKS: u32 = 4;
+
+pub(crate) struct Congestion {
+    free: Semaphore,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// Free or not.
+    permits: usize,
+    outcomes: usize,
+    calm_at: Instant,
+}
+
+pub(crate) type Permit<'a> = SemaphorePermit<'a>;
+
+impl Congestion {
+    pub fn new() -> Self {
+        let state = State { permits: MAX_PERMITS, outcomes: 0, calm_at: Instant::now() };
+        Self { free: Semaphore::new(MAX_PERMITS), state: state.into() }
+    }
+
+    /// Waits until an update may be sent, which will be given up at `deadline`. That may be never.
+    pub async fn permit(&self, deadline: Instant) -> Permit<'_> {
+        if let Ok(permit) = self.free.try_acquire() {
+            return permit;
+        }
+        let last_phase = LAST_PHASE.min((deadline - Instant::now()) / 3);
+        if let Ok(Ok(permit)) = timeout_at(deadline - last_phase, self.free.acquire()).await {
+            return permit;
+        }
+        loop {
+            sleep(last_phase / LAST_LOOKS).await;
+            if let Ok(permit) = self.free.try_acquire() {
+                return permit;
+            }
+        }
+    }
+
+    /// The sites have had no room for an update. Gives its permit back if the last few must stay.
+    pub fn note_turned_away<'a>(&self, permit: Permit<'a>) -> Option<Permit<'a>> {
+        let mut state = self.state();
+        state.calm_at = Instant::now() + CALM_AFTER;
+        state.permits -= self.free.forget_permits(state.permits - MIN_PERMITS);
+        if state.permits == MIN_PERMITS {
+            return Some(permit);
+        }
+        state.permits -= 1;
+        permit.forget();
+        None
+    }
+
+    pub fn note_outcome(&self) {
+        let mut state = self.state();
+        state.outcomes += 1;
+        if state.permits < MAX_PERMITS
+            && (state.outcomes.is_multiple_of(OUTCOMES_PER_PERMIT)
+                || state.calm_at <= Instant::now())
+        {
+            state.permits += 1;
+            self.free.add_permits(1);
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
