@@ -73,6 +73,8 @@ pub struct Mempool {
     disk_fault: Reader<Option<CannotVote>>,
     pub ack_signer: Arc<AckSigner>,
     pool: Watched<Pool>,
+    /// The newest version that waits to be settled, or is being settled.
+    unsettled: Watched<Option<Arc<State>>>,
     /// Held while clients' updates are checked, so that they enter the pool in their order.
     checking: Mutex<()>,
     max_state_bytes: OnceLock<u64>,
@@ -89,7 +91,18 @@ impl Mempool {
         ack_signer: Arc<AckSigner>,
     ) -> Self {
         let (pool, checking, max_state_bytes, rooms) = Default::default();
-        Self { node, chain, dates, disk_fault, ack_signer, pool, checking, max_state_bytes, rooms }
+        Self {
+            node,
+            chain,
+            dates,
+            disk_fault,
+            ack_signer,
+            unsettled: Watched::new(None),
+            pool,
+            checking,
+            max_state_bytes,
+            rooms,
+        }
     }
 
     /// From this size of the state on, the replica has no part in ordering updates.
@@ -266,9 +279,14 @@ impl Mempool {
         take.await
     }
 
+    /// The mempool's own work, which needs a thread.
+    pub async fn tend(&self, ctx: impl Runtime, outbox: &Outbox<Gossip>) {
+        futures::join!(self.tick(ctx, outbox), self.settle_large_versions());
+    }
+
     /// Passes on the updates for which clients wait here, since `nsupdate` tells only one
     /// replica, and sends away the clients that have waited too long.
-    pub async fn tend(&self, ctx: impl Runtime, outbox: &Outbox<Gossip>) {
+    async fn tick(&self, ctx: impl Runtime, outbox: &Outbox<Gossip>) {
         let Node { meter, timing, .. } = &*self.node;
         loop {
             self.pool.until(|pool| !pool.pending.is_empty() || !pool.unchecked.is_empty()).await;

@@ -17,6 +17,8 @@ use std::sync::Arc;
 
 /// So many updates are copied out of the pool at a time.
 const SLICE: usize = 256;
+/// Answering so many takes about a millisecond.
+const MAX_SETTLED_AT_ONCE: usize = 256;
 
 /// What a version says of all updates that arrived before number `until`.
 #[derive(Default)]
@@ -26,9 +28,29 @@ pub struct Judged {
 }
 
 impl Mempool {
+    /// As [`Self::settle`]. The caller keeps the leases, which must not lapse over thousands of
+    /// acknowledgments. So it leaves those to [`Self::settle_large_versions`].
+    pub fn settle_soon(&self, exposed: Arc<State>) {
+        match self.unsettled.with(|it| it.is_none()) && self.pending() <= MAX_SETTLED_AT_ONCE {
+            true => self.settle(exposed),
+            false => drop(self.unsettled.update(|it| it.replace(exposed))),
+        }
+    }
+
+    /// One that is behind goes straight to the newest.
+    pub(super) async fn settle_large_versions(&self) {
+        loop {
+            let exposed = self.unsettled.wait(|it| it.clone()).await;
+            self.settle(exposed.clone());
+            self.unsettled.with(|it| it.take_if(|newest| Arc::ptr_eq(newest, &exposed)));
+            commonware_runtime::reschedule().await;
+        }
+    }
+
     /// Acknowledges, or refuses for good, all updates whose outcome `exposed` holds.
-    pub fn settle(&self, exposed: Arc<State>) {
+    pub(super) fn settle(&self, exposed: Arc<State>) {
         let (signers, judged) = (Signers::of(&self.node, &self.chain), self.judge_all(&exposed));
+        let height = exposed.height();
         // The version before is freed, and the senders are woken, outside the lock.
         let (settled, _before) = self.pool.with(|pool| {
             if let Some(came_at) = pool.decided.get(&exposed.height()).and_then(|it| it.came_at) {
@@ -38,6 +60,7 @@ impl Mempool {
             (pool.settle(&exposed, judged), pool.exposed.replace(exposed))
         });
         self.reply(settled.into_iter().flat_map(|(it, answer)| it.answered(answer)).collect());
+        self.node.meter.exposed(height);
     }
 
     /// Judges all that is in the pool now, and that `new` may concern.

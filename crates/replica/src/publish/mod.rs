@@ -461,9 +461,7 @@ impl Publisher {
     fn acknowledge(&self, released: u64, published: &mut VecDeque<State>) {
         let due = std::iter::from_fn(|| published.pop_front_if(|it| it.height() <= released));
         if let Some(state) = due.last() {
-            let height = state.height();
-            self.mempool.settle(Arc::new(state));
-            self.node.meter.exposed(height);
+            self.mempool.settle_soon(Arc::new(state));
         }
     }
 }
