@@ -41,12 +41,23 @@ pub struct Quota {
 }
 
 impl Quota {
-    /// Over a million more delegations, and 6,000 updates a second that are signed for five minutes.
-    pub const DEFAULT: Self = Self { growth_mib: 512, outcomes: 2_000_000 };
+    /// Over a million more delegations, and 13,000 updates a second that are signed for five minutes.
+    pub const DEFAULT: Self = Self { growth_mib: 512, outcomes: 4_000_000 };
+    /// What books without a default mean. From level 7 on they have one.
+    const BEFORE_LEVEL_7: Self = Self { growth_mib: 512, outcomes: 2_000_000 };
+
+    /// Writes [`Self::DEFAULT`], unless the operators have set another.
+    pub(crate) fn write_default(books: &mut Overlay) {
+        if books.get(&books::owner_key(QUOTAS, Owner::REGISTRY)).is_none() {
+            Self::DEFAULT.write(books, None);
+        }
+    }
 
     pub(crate) fn of<'a>(books: impl Fn(&Key) -> Option<&'a [u8]>, owner: Owner) -> Self {
         let set_for = |owner| books(&books::owner_key(QUOTAS, owner));
-        set_for(owner).or_else(|| set_for(Owner::REGISTRY)).map_or(Self::DEFAULT, books::decode)
+        set_for(owner)
+            .or_else(|| set_for(Owner::REGISTRY))
+            .map_or(Self::BEFORE_LEVEL_7, books::decode)
     }
 
     /// Sets it for `owner`, or for all that have none of their own.

@@ -6,8 +6,8 @@
 mod updates;
 
 use crate::{
-    Affairs, Block, Cluster, Finalized, Level, Pauses, Period, Progress, Roster, State, books,
-    history,
+    Affairs, Block, Cluster, Finalized, Level, Pauses, Period, Progress, Quota, Roster, State,
+    books, history,
     operators::{Mandate, Office},
     outcomes,
     reckoning::MAX_JITTER_MS,
@@ -330,6 +330,9 @@ impl Ledger {
         outcomes::forget_expired(&mut self.books, &self.progress, decided.len());
         if self.progress.level < Level::V7 && next_level >= Level::V7 {
             undelegated::adopt_orphan_glue(&mut self.books, &self.zone);
+        }
+        if next_level >= Level::V7 {
+            Quota::write_default(&mut self.books);
         }
         self.progress.level = next_level;
         Some(Executed {

@@ -60,4 +60,5 @@ fn recorded_blocks_reach_the_recorded_roots() {
         ledger.rebase(&state);
     }
     assert!(state.height() == last.height() && state.height() > 200);
+    assert_eq!(state.quota(septet_zone::Owner(1)).outcomes, 2_000_000);
 }

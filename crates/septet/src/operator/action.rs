@@ -39,7 +39,7 @@ pub enum Wish {
         registrar: String,
     },
     /// Set what a registrar may leave in the state. A limit that is left out stays as it is. With
-    /// neither, both get their defaults: 512 MiB and 2,000,000 outcomes
+    /// neither, both get their defaults: 512 MiB and 4,000,000 outcomes
     SetQuota {
         /// Without one, it is for every registrar that has no quota of its own
         #[arg(value_parser = registrar::parse_name)]
