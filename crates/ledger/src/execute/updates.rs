@@ -13,7 +13,7 @@ use septet_zone::{
     Draft, Name,
     trie::{Key, Overlay, PREFETCH_KEYS},
 };
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::HashMap;
 
 /// What the books say of one registrar. It is read once for a block, in which only that registrar's
 /// own updates change any of it.
@@ -46,6 +46,9 @@ pub(super) struct Results {
 
 /// An update, and its check if it has had one.
 type Parsed = (Request, Option<Verified>);
+/// By the keys of their accounts. Each writes only its own entry in the books, so their order does not
+/// matter.
+type Senders = HashMap<Key, Option<Sender>>;
 
 pub(super) fn run(
     origin: &Name,
@@ -61,19 +64,20 @@ pub(super) fn run(
         Some(checked) => Some((checked.request().clone(), Some(checked))),
         None => Some((Request::parse(bytes.clone(), origin).ok()?, None)),
     };
-    let parsed: Vec<Parsed> = updates.iter().enumerate().filter_map(parse).collect();
+    let mut parsed: Vec<Parsed> = updates.iter().enumerate().filter_map(parse).collect();
     let is_frozen = books.get(&books::FROZEN).is_some();
     let pool = Pool::of(|key| books.get(key));
     let mut run = Run { zone, books, progress, last, is_frozen, pool, results: Results::default() };
-    let mut senders = BTreeMap::new();
+    let mut senders = Senders::new();
+    for (request, _) in &parsed {
+        senders.entry(*request.account_key()).or_insert_with(|| Sender::read(run.books, request));
+    }
+    run.check_together(&mut parsed, &senders);
     for group in parsed.chunks(PREFETCH_KEYS) {
         run.prefetch(group, origin);
         for update in group {
-            let sender = match senders.entry(update.0.signer().as_slice()) {
-                Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(place) => place.insert(Sender::read(run.books, &update.0)),
-            };
-            sender.as_mut().and_then(|sender| run.update(update, sender));
+            let sender = senders.get_mut(update.0.account_key()).and_then(Option::as_mut);
+            sender.and_then(|sender| run.update(update, sender));
         }
     }
     senders.into_values().flatten().for_each(|sender| sender.budget.write(run.books));
@@ -91,6 +95,35 @@ impl Sender {
 }
 
 impl Run<'_> {
+    /// Checks the signatures that [`Self::update`] would check one by one, and drops the forgeries.
+    fn check_together(&self, parsed: &mut Vec<Parsed>, senders: &Senders) {
+        let to_check = |(at, (request, checked)): (usize, &Parsed)| {
+            checked.is_none().then_some(())?;
+            let sender = senders[request.account_key()]
+                .as_ref()
+                .filter(|it| self.may_decide(request, it))?;
+            Some((at, (request.clone(), sender.account.registrar.public_key)))
+        };
+        let (places, requests): (Vec<_>, Vec<_>) =
+            parsed.iter().enumerate().filter_map(to_check).unzip();
+        let mut verdicts = places.into_iter().zip(Request::verify_each(&requests)).peekable();
+        let mut places = 0..;
+        parsed.retain_mut(|(_, checked)| {
+            let place = places.next();
+            let verdict = verdicts.next_if(|(at, _)| Some(*at) == place);
+            verdict.is_none_or(|(_, verdict)| verdict.map(|update| *checked = Some(update)).is_ok())
+        });
+    }
+
+    /// Whether `request` may get an outcome, if it is genuine.
+    fn may_decide(&self, request: &Request, Sender { account, floors, budget }: &Sender) -> bool {
+        !(request.is_too_long_lived(self.progress.time_ms)
+            || self.progress.doubts_validity_of(request)
+            || account.postdates(request)
+            || outcomes::is_replay(self.books, floors, request)
+            || budget.barred(&self.pool, account).is_some())
+    }
+
     /// Each update reads three places that are in no cache. Fetching those of several together
     /// overlaps the waits for memory.
     fn prefetch(&self, group: &[Parsed], origin: &Name) {
@@ -107,17 +140,10 @@ impl Run<'_> {
     /// in doubt, or if its own registrar is [barred](crate::Barred) or must wait. Others' updates
     /// bear on that only through the pool behind the default quotas.
     fn update(&mut self, (request, checked): &Parsed, sender: &mut Sender) -> Option<()> {
-        let Sender { account, floors, budget, .. } = sender;
         let is_untimely = self.progress.doubts_validity_of(request);
         self.results.has_overdue |= is_untimely && !self.last.doubts_validity_of(request);
-        if request.is_too_long_lived(self.progress.time_ms)
-            || is_untimely
-            || account.postdates(request)
-            || outcomes::is_replay(self.books, floors, request)
-            || budget.barred(&self.pool, account).is_some()
-        {
-            return None;
-        }
+        self.may_decide(request, sender).then_some(())?;
+        let Sender { account, budget, .. } = sender;
         let (key, owner) = (&account.registrar.public_key, account.owner);
         let update = match checked.clone().filter(|checked| checked.public_key() == key) {
             Some(checked) => checked,

@@ -11,7 +11,7 @@ use super::{
     pool::{Pending, Pool, Unchecked, Waiter},
     response::{
         Answer, Reply, Unknown, is_for_stranger, judge, judge_before_key, judge_dates,
-        judge_outcome, judge_under_earlier_key, judge_unsigned, may_be_signed_by,
+        judge_outcome, judge_under_earlier_key, judge_unsigned,
     },
 };
 use bytes::Bytes;
@@ -235,23 +235,9 @@ impl Mempool {
         }
     }
 
-    /// The updates of a block whose signatures are good under their registrars' published keys.
-    /// Execution checks the others itself, one at a time.
+    /// The updates of a block whose signatures have been checked here. Execution checks the others.
     pub fn checked(&self, held: &Held) -> Vec<Option<Verified>> {
-        let (exposed, mut known) = self.find_all(&held.fingerprints);
-        let Some(exposed) = exposed else { return known };
-        let to_check = |(at, bytes): (usize, &Bytes)| {
-            known[at].is_none().then_some(())?;
-            let request = Request::parse(bytes.clone(), &self.node.cluster.origin).ok()?;
-            let key = may_be_signed_by(&exposed, &request)?.registrar.public_key;
-            judge(&exposed, &request).is_none().then_some((at, (request, key)))
-        };
-        let (places, requests): (Vec<_>, Vec<_>) =
-            held.block.updates.iter().enumerate().filter_map(to_check).unzip();
-        for (at, verdict) in places.into_iter().zip(Request::verify_each(&requests)) {
-            known[at] = verdict.ok();
-        }
-        known
+        self.find_all(&held.fingerprints).1
     }
 
     /// The version whose outcomes may be told, and those of these updates that are in the pool.
