@@ -2,7 +2,7 @@
 
 use crate::{
     Cluster, Outcome, Receipt, SignedUpdate,
-    congestion::{Congestion, Permit},
+    congestion::{BySigner, Congestion, Permit},
     link::{Backoff, Link, ReplyTo},
     tally::{Reply, Tally},
     trust::Trust,
@@ -46,14 +46,14 @@ const SIGN_AGAIN: Duration = Duration::from_millis(750);
 /// The same holds for any updates of one registrar that may not all fit its quota. Each outcome
 /// tells how much room is left, so the first update of each registrar goes alone.
 ///
-/// When the sites have no room for more of its updates, the rest wait in the client, in their order.
+/// When the sites have no room for more of one registrar's updates, the rest wait in the client, in their order.
 #[derive(Clone)]
 pub struct Client {
     links: Arc<[(Site, Link)]>,
     /// None if the cluster file has no zone key.
     trust: Option<Arc<Trust>>,
     sequencer: Option<Sequencer>,
-    congestion: Arc<Congestion>,
+    congestion: Arc<BySigner>,
 }
 
 impl Client {
@@ -71,7 +71,7 @@ impl Client {
             links: links.collect(),
             trust: trust.ok(),
             sequencer: Some(Sequencer::default()),
-            congestion: Congestion::new().into(),
+            congestion: Arc::default(),
         }
     }
 
@@ -120,12 +120,14 @@ impl Client {
         {
             return unknown(BEHIND_UNKNOWN);
         }
-        let Ok(permit) = timeout_at(deadline, self.congestion.permit(deadline)).await else {
+        let congestion = self.congestion.get(&update.signer);
+        let Ok(permit) = timeout_at(deadline, congestion.permit(deadline)).await else {
             return unknown(BUSY);
         };
         let mut tally = Tally::new(trust, update);
         // Thousands may wait for a permit, and need no memory for this yet.
-        let settled = Box::pin(self.ask_until(deadline, update, permit, &mut tally)).await;
+        let settled =
+            Box::pin(self.ask_until(deadline, update, (&congestion, permit), &mut tally)).await;
         let is_known = settled.as_ref().is_some_and(|it| !matches!(it.0, Outcome::Unknown { .. }));
         let room_bytes = settled.as_ref().and_then(|it| it.1.as_ref()?.room_bytes());
         place.into_iter().for_each(|place| place.leave_with(is_known, room_bytes));
@@ -138,7 +140,7 @@ impl Client {
         &self,
         deadline: Instant,
         update: &SignedUpdate,
-        permit: Permit<'_>,
+        (congestion, permit): (&Congestion, Permit<'_>),
         tally: &mut Tally<'_>,
     ) -> Option<(Outcome, Option<Receipt>)> {
         let start = Some(Instant::now()).filter(|now| *now < deadline)?;
@@ -165,7 +167,7 @@ impl Client {
                         pauses.push(sleep(backoffs[to].next_pause()).map(move |()| to));
                     };
                     if let Some(settled) = reply.and_then(count) {
-                        self.congestion.note_outcome();
+                        congestion.note_outcome();
                         return Some(settled);
                     } else if is_signed {
                         // The others need no room to say the same.
@@ -176,8 +178,8 @@ impl Client {
                         are_full.push(from);
                         // Rule: hostile sites alone cannot slow the client down.
                         if are_full.len() >= threshold && retry.is_none() {
-                            let kept = permit.take().and_then(|it| self.congestion.note_turned_away(it));
-                            retry = Some(Box::pin(self.next_permit(kept, deadline)));
+                            let kept = permit.take().and_then(|it| congestion.note_turned_away(it));
+                            retry = Some(Box::pin(congestion.next_permit(kept, deadline)));
                         }
                     } else {
                         // An update that the sites cannot decide must not keep others from being sent.
@@ -201,13 +203,6 @@ impl Client {
                 Some(to) = pauses.next() => send(to),
             }
         }
-    }
-
-    /// For an update that was turned away. Holding on to a `kept` permit lets the sites rest too.
-    async fn next_permit(&self, kept: Option<Permit<'_>>, deadline: Instant) -> Permit<'_> {
-        Backoff::default().wait().await;
-        drop(kept);
-        self.congestion.permit(deadline).await
     }
 }
 

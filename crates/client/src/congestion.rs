@@ -1,12 +1,15 @@
-//! How many of a [`Client`](crate::Client)'s updates may be at the sites together.
+//! How many of one registrar's updates a [`Client`](crate::Client) may have at the sites together.
 //!
 //! There is no limit until the sites have no room for one. Turning updates away takes time from saving
 //! them, and full sites each take different ones. So the rest then wait here, where they cost nothing.
 //! Each update that is turned away gives up its *permit* for good, which leaves as many as the sites
 //! have taken. Outcomes slowly bring new ones. See `journal/bug-392-overload.md`.
 
+use crate::link::Backoff;
+use septet_zone::Name;
 use std::{
-    sync::{Mutex, MutexGuard, PoisonError},
+    collections::HashMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
 use tokio::{
@@ -25,6 +28,23 @@ const CALM_AFTER: Duration = Duration::from_secs(3);
 const LAST_PHASE: Duration = Duration::from_secs(3);
 /// It then looks for one so many times.
 const LAST_LOOKS: u32 = 4;
+/// With so many signers, those without an open update are forgotten. A stranger can invent them.
+const MAX_IDLE_SIGNERS: usize = 256;
+
+/// One for each signer, since sites turn away only the registrars that have much waiting.
+#[derive(Default)]
+pub(crate) struct BySigner(Mutex<HashMap<Name, Arc<Congestion>>>);
+
+impl BySigner {
+    pub fn get(&self, signer: &Name) -> Arc<Congestion> {
+        let mut all = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if all.len() >= MAX_IDLE_SIGNERS.max(all.capacity()) {
+            all.retain(|_, it| Arc::strong_count(it) > 1);
+            all.reserve(MAX_IDLE_SIGNERS);
+        }
+        all.entry(signer.clone()).or_insert_with(|| Congestion::new().into()).clone()
+    }
+}
 
 pub(crate) struct Congestion {
     free: Semaphore,
@@ -41,7 +61,7 @@ struct State {
 pub(crate) type Permit<'a> = SemaphorePermit<'a>;
 
 impl Congestion {
-    pub fn new() -> Self {
+    fn new() -> Self {
         let state = State { permits: MAX_PERMITS, outcomes: 0, calm_at: Instant::now() };
         Self { free: Semaphore::new(MAX_PERMITS), state: state.into() }
     }
@@ -61,6 +81,13 @@ impl Congestion {
                 return permit;
             }
         }
+    }
+
+    /// The same for an update that was turned away. Holding on to a `kept` permit lets the sites rest too.
+    pub async fn next_permit(&self, kept: Option<Permit<'_>>, deadline: Instant) -> Permit<'_> {
+        Backoff::default().wait().await;
+        drop(kept);
+        self.permit(deadline).await
     }
 
     /// The sites have had no room for an update. Gives its permit back if the last few must stay.

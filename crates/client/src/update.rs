@@ -121,7 +121,13 @@ impl Update {
         let message_id = next_message_id();
         let message = self.encode(message_id, rand::random());
         let bytes = append_sig0(message, key, now, lifetime);
-        SignedUpdate { sent: bytes.clone(), bytes, message_id, expiry: now + lifetime }
+        SignedUpdate {
+            signer: key.name().clone(),
+            sent: bytes.clone(),
+            bytes,
+            message_id,
+            expiry: now + lifetime,
+        }
     }
 
     /// Counts and lengths that overflow make a message far above the size limit, never sent.
@@ -163,15 +169,18 @@ pub struct SignedUpdate {
     /// That of `sent`.
     pub(crate) message_id: u16,
     expiry: SystemTime,
+    pub(crate) signer: Name,
 }
 
 impl SignedUpdate {
     /// Takes an update that was signed earlier, or by another program such as `nsupdate`. It need
     /// not ask for signed acknowledgments itself. Its signature is left to the replicas.
     pub fn from_bytes(bytes: Bytes, zone: &Name) -> Result<Self, Refusal> {
-        let Validity { expiration, .. } = Request::parse(bytes.clone(), zone)?.validity();
+        let request = Request::parse(bytes.clone(), zone)?;
+        let (expiration, signer) = (request.validity().expiration, request.signer().clone());
         let message_id = next_message_id();
         Ok(Self {
+            signer,
             sent: acknowledgment::enclose(&bytes, message_id).into(),
             bytes,
             message_id,
