@@ -9,6 +9,7 @@ mod contention;
 mod fence_queue;
 mod fenced;
 mod findings;
+mod mailbox;
 mod seal_age;
 mod stall;
 mod unsealed;
@@ -31,7 +32,7 @@ use commonware_macros::select;
 use contention::Contention;
 use fence_queue::FenceQueue;
 use fenced::{FencedVersions, Touched};
-use futures::FutureExt;
+use mailbox::Mailbox;
 use seal_age::SealAge;
 use septet_follower::{
     Chain, Node,
@@ -56,8 +57,6 @@ const MAX_UNEXPOSED: usize = 512;
 const MAX_UNACKNOWLEDGED: usize = 64;
 /// Timers are no finer than this.
 const MIN_SLEEP: Duration = Duration::from_millis(1);
-/// Messages taken in before conclusions are drawn.
-const MAX_BURST: usize = 64;
 
 /// What the other stages have to tell this one.
 #[derive(Default)]
@@ -183,12 +182,19 @@ struct Unexposed {
     stall: Stall,
 }
 
+/// What the peers were last told.
+#[derive(Default)]
+struct Told {
+    fenced: Heights,
+    released: Heights,
+}
+
 impl Publisher {
     /// `on_disk` is the version from which the pipeline starts.
     pub async fn run(
         self,
         mut ctx: impl Runtime,
-        (outbox, mut inbox): Channel<Message>,
+        (outbox, inbox): Channel<Message>,
         on_disk: Fence,
     ) {
         let timing = Timing::new(&self.node.cluster.genesis.settings);
@@ -203,7 +209,7 @@ impl Publisher {
         }
         let mut unexposed = Unexposed::new(*leases.timing());
         let (mut renew_at, mut said_hello) = (Duration::ZERO, None);
-        let mut told_fence = Heights::default();
+        let (mailbox, mut told) = (Mailbox::start(ctx.child("mailbox"), inbox), Told::default());
         loop {
             let (is_surrendering, hello) = self.read_news(&mut ctx, &mut leases, &mut unexposed);
             self.node.timing.follow(leases.timing());
@@ -237,7 +243,7 @@ impl Publisher {
             self.mempool.note_lease(view.lease_until);
             self.acknowledge(released, &mut unexposed.unacknowledged);
             // Only now that queries see the fences may peers hear of them.
-            self.send(&mut leases, &outbox, &mut told_fence);
+            self.send(&mut leases, &outbox, &mut told);
             if is_surrendering && !leases.owes_release(now) {
                 self.freshness.0.update(|news| news.surrendered = true);
             }
@@ -248,32 +254,30 @@ impl Publisher {
                 _ = self.freshness.0.until(|news| news.unread) => {},
                 _ = self.chain.stored.after(unexposed.stored_height) => {},
                 _ = self.outage.news() => {},
-                (peer, message) = inbox.recv() => self.receive(&mut leases, peer, message),
+                _ = mailbox.due(!told.released.lower(leases.agreed()).reaches(told.fenced)) => {},
                 _ = ctx.sleep((wake_at - now).max(MIN_SLEEP)) => {},
             }
-            for (peer, message) in
-                std::iter::from_fn(|| inbox.recv().now_or_never()).take(MAX_BURST)
-            {
+            for (peer, message) in mailbox.take() {
                 self.receive(&mut leases, peer, message);
             }
         }
     }
 
-    fn send(&self, leases: &mut Leases, outbox: &Outbox<Message>, told_fence: &mut Heights) {
+    fn send(&self, leases: &mut Leases, outbox: &Outbox<Message>, told: &mut Told) {
         let messages = leases.take_messages();
         let urgency = match &messages[..] {
             [] => return,
             // Peers that hear what this replica hears have concluded that release themselves.
-            [(None, it)] if it.fenced == *told_fence && leases.agreed().reaches(it.released) => {
+            [(None, it)] if it.fenced == told.fenced && leases.agreed().reaches(it.released) => {
                 Urgency::Soon
             }
             // Nothing is published before the signature shares, which follow at once.
-            [(None, it)] if it.fenced.records > told_fence.records => Urgency::WithOthers,
+            [(None, it)] if it.fenced.records > told.fenced.records => Urgency::WithOthers,
             _ => Urgency::Now,
         };
         let disk_is_slow = self.health.own_disk_is_slow();
         let complete = |(to, message): (Option<_>, Message)| {
-            *told_fence = message.fenced;
+            *told = Told { fenced: message.fenced, released: message.released };
             let tags = to.zip(message.grant).map(|(to, it)| self.keyring.tag_grant(&to, &it));
             (to, Message { disk_is_slow, tags: tags.unwrap_or_default(), ..message })
         };
