@@ -53,13 +53,19 @@ fn steady_ms(version: &Version) -> u64 {
 }
 
 impl History {
-    /// `step` leads to `version` from the one at height `after`.
-    pub fn push(&self, after: u64, version: &Arc<Version>, step: Option<Bytes>) {
+    /// `step` leads to `version` from the one at height `after`. Gives the versions that it
+    /// has let go, for the caller to free.
+    pub fn push(
+        &self,
+        after: u64,
+        version: &Arc<Version>,
+        step: Option<Bytes>,
+    ) -> Vec<Arc<Version>> {
         match step {
             Some(step) => self.push_step(after, &step),
             None => self.clear(),
         }
-        self.push_version(version);
+        self.push_version(version)
     }
 
     /// It keeps a copy, since `step` may lie in a far larger buffer.
@@ -73,7 +79,7 @@ impl History {
     }
 
     /// Offers `version` to the peers that fetch a whole one.
-    pub fn push_version(&self, version: &Arc<Version>) {
+    pub fn push_version(&self, version: &Arc<Version>) -> Vec<Arc<Version>> {
         let mut recent = self.0.lock();
         let zone_bytes = version.state().zone.size_bytes() as usize;
         if recent.held_until_ms > steady_ms(version) {
@@ -84,11 +90,13 @@ impl History {
         }
         recent.versions.push_back(version.clone());
         let is_old = |old: &Version| steady_ms(old) + VERSION_AGE_MS < steady_ms(version);
+        let mut old = Vec::new();
         while recent.versions.len() > MAX_VERSIONS
             || (recent.versions.len() > MIN_VERSIONS && is_old(&recent.versions[0]))
         {
-            recent.versions.pop_front();
+            old.extend(recent.versions.pop_front());
         }
+        old
     }
 
     /// Keeps its steps for a while, because a peer is about to need them.

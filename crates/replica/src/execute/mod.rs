@@ -4,7 +4,7 @@
 //! for the seal of the one before. They leave in order. A version that a peer has already sealed
 //! may come in from the side at any time, and then takes the place of this replica's own work.
 
-mod assembler;
+mod helper;
 mod speculations;
 
 use crate::{
@@ -16,9 +16,9 @@ use crate::{
     signing::{Signature, Signer, Signers},
 };
 use anyhow::Context as _;
-use assembler::Assembler;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use helper::{Helper, MIN_ENTRIES};
 use septet_follower::{
     Head, Node, Tip,
     meter::Stage,
@@ -26,13 +26,15 @@ use septet_follower::{
     store::ToStore,
     sync::{History, deltas::Fetched},
 };
-use septet_ledger::{Executed, Finalized, Ledger, Period, Roster, State, Step, Unsealed, Version};
+use septet_ledger::{
+    Executed, Finalized, Ledger, Period, Roster, State, Step, Unsealed, Version, update::Verified,
+};
 use septet_protocol::{encode, leases::Fence, outage::Lineup, served};
 use septet_server::Serials;
 use septet_zone::Fact;
 use speculations::{Speculation, Speculations};
 use std::{collections::VecDeque, sync::Arc};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 /// No block is executed while this many versions, or signatures, are on their way.
 const MAX_VERSIONS: usize = 64;
@@ -58,7 +60,10 @@ pub struct Pipeline<E> {
     ledger: Ledger,
     speculations: Speculations,
     signing: VecDeque<Signing>,
-    assembler: Assembler,
+    /// Puts the signatures into the tries, which takes half as long as execution.
+    assembler: Helper,
+    /// Checks the next block's updates, and frees old versions.
+    chores: Helper,
     /// The last version whose records are signed.
     signed: State,
     sealing: VecDeque<(Unsealed, Option<Signature>)>,
@@ -77,6 +82,10 @@ struct Signing {
     signatures: Option<Vec<Signature>>,
 }
 
+/// A finalized block, and the check of its updates if that has been begun.
+type Queued = (Finalized, Arc<Held>, Option<oneshot::Receiver<Checked>>);
+type Checked = Vec<Option<Verified>>;
+
 enum Finished {
     Records { height: u64, signatures: Vec<Signature> },
     Assembly(Box<Unsealed>),
@@ -90,7 +99,8 @@ impl<E: Runtime> Pipeline<E> {
             stages,
             speculations: Speculations::default(),
             signing: VecDeque::new(),
-            assembler: Assembler::start(ctx.child("assemble")),
+            assembler: Helper::start(ctx.child("assemble")),
+            chores: Helper::start(ctx.child("chores")),
             signed: state.clone(),
             sealing: VecDeque::new(),
             sealed: state,
@@ -104,6 +114,7 @@ impl<E: Runtime> Pipeline<E> {
         mut blocks: mpsc::Receiver<(Finalized, Arc<Held>)>,
         mut fetched: mpsc::Receiver<Fetched>,
     ) -> anyhow::Result<()> {
+        let mut next = None;
         loop {
             let (has_room, is_signing) = (self.has_room(), !self.batches.is_empty());
             let (notarized, last) = (self.stages.notarized.clone(), *self.ledger.progress());
@@ -112,9 +123,10 @@ impl<E: Runtime> Pipeline<E> {
                 finished = only_if(is_signing, self.batches.next()) => {
                     self.note(finished.flatten());
                 },
-                block = only_if(has_room, blocks.recv()) => {
-                    let (block, held) = block.context("ordering has stopped")?;
-                    self.execute(&block, &held)?;
+                block = only_if(has_room, take_next(&mut next, &mut blocks)) => {
+                    let (block, held, check) = block.context("ordering has stopped")?;
+                    next = blocks.try_recv().ok().map(|it| self.check_ahead(it));
+                    self.execute(&block, &held, check.and_then(|mut it| it.try_recv().ok()))?;
                 },
                 fetched = fetched.recv() => match fetched.context("transfer has stopped")? {
                     Fetched::Steps(steps, verdict) => _ = verdict.send(self.follow(steps).await),
@@ -136,6 +148,16 @@ impl<E: Runtime> Pipeline<E> {
     fn has_room(&self) -> bool {
         let signatures: usize = self.signing.iter().map(|s| s.executed.zone.messages().len()).sum();
         self.signing.len() + self.sealing.len() < MAX_VERSIONS && signatures < MAX_SIGNATURES
+    }
+
+    /// In a backlog, a block's updates are checked while the one before it is executed. Under
+    /// overload many of them were never admitted here, and each costs half of its execution again.
+    fn check_ahead(&self, (block, held): (Finalized, Arc<Held>)) -> Queued {
+        let (mempool, its) = (self.stages.mempool.clone(), held.clone());
+        let is_worth_it = held.block.updates.len() >= MIN_ENTRIES
+            && held.block.height > self.ledger.progress().height
+            && self.speculations.of(&held.digest).is_none();
+        (block, held, is_worth_it.then(|| self.chores.run(move || mempool.checked(&its))))
     }
 
     /// Runs round 1, which is safe for any input, beside the votes that finalize the block.
@@ -166,7 +188,12 @@ impl<E: Runtime> Pipeline<E> {
         Signers::of(node, keyring, period, roster)
     }
 
-    fn execute(&mut self, finalized: &Finalized, held: &Held) -> anyhow::Result<()> {
+    fn execute(
+        &mut self,
+        finalized: &Finalized,
+        held: &Held,
+        checked: Option<Checked>,
+    ) -> anyhow::Result<()> {
         let Stages { node, tip, outage, mempool, freshness, signer, .. } = &self.stages;
         let (block, progress) = (finalized.block(), self.ledger.progress());
         if (block.parent, block.epoch) != (progress.digest, progress.epoch) {
@@ -187,7 +214,7 @@ impl<E: Runtime> Pipeline<E> {
         let executed = match self.speculations.finalize(finalized, held.digest) {
             Some(speculation) => self.ledger.adopt(speculation.result, finalized),
             None => {
-                let checked = mempool.checked(held);
+                let checked = checked.unwrap_or_else(|| mempool.checked(held));
                 self.ledger.execute(finalized, |at| checked[at].clone())
             }
         };
@@ -252,9 +279,9 @@ impl<E: Runtime> Pipeline<E> {
         while let Some(Signing { executed, signatures, .. }) = self.signing.front_mut()
             && let Some(signatures) = signatures.take()
         {
-            if Assembler::is_worth_it(executed) {
-                let unsealed =
-                    self.assembler.assemble(self.signed.clone(), executed.clone(), signatures);
+            if entries_of(executed) >= MIN_ENTRIES {
+                let (before, executed) = (self.signed.clone(), executed.clone());
+                let unsealed = self.assembler.run(move || before.assemble(&executed, &signatures));
                 let finished =
                     async move { Some(Finished::Assembly(Box::new(unsealed.await.ok()?))) };
                 self.batches.push(finished.boxed());
@@ -289,6 +316,8 @@ impl<E: Runtime> Pipeline<E> {
         self.ledger.rebase(&self.signed);
         self.speculations.rebase(&self.signed);
         self.sealing.push_back((unsealed, None));
+        let entries = entries_of(&executed);
+        self.chores.free(executed, entries);
     }
 
     async fn follow(&mut self, steps: Vec<(Step, Arc<Version>)>) -> bool {
@@ -347,12 +376,27 @@ impl<E: Runtime> Pipeline<E> {
         {
             serials.push(first, step.zone.len());
         }
-        let step = step.map(encode);
-        history.push(self.sealed.height(), &version, step.clone());
+        let (entries, step) = (step.map_or(usize::MAX, |it| it.zone.len()), step.map(encode));
+        self.chores.free(history.push(self.sealed.height(), &version, step.clone()), entries);
         self.sealed = version.state().clone();
         tip.sealed.set(Some(version.clone()));
         // The store's own task reports its failure.
         let _ = store.send(ToStore { version, step }).await;
+    }
+}
+
+fn entries_of(executed: &Executed) -> usize {
+    executed.zone.messages().len() + executed.decided.len()
+}
+
+/// Safe to cancel.
+async fn take_next(
+    next: &mut Option<Queued>,
+    blocks: &mut mpsc::Receiver<(Finalized, Arc<Held>)>,
+) -> Option<Queued> {
+    match next.take() {
+        None => blocks.recv().await.map(|(block, held)| (block, held, None)),
+        next => next,
     }
 }
 

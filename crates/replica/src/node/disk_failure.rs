@@ -82,7 +82,10 @@ impl Replica {
     fn serve_transfers(&self, ctx: &impl Runtime) -> Handle<()> {
         let (server, listen) = (self.server.clone(), self.listen);
         // The pipeline may have been aborted before it had added its last version.
-        self.chain.sealed.get().inspect(|version| self.follower.history.push_version(version));
+        self.chain
+            .sealed
+            .get()
+            .inspect(|version| drop(self.follower.history.push_version(version)));
         // The aborted stage may still hold the port.
         ctx.child("transfers").spawn(move |ctx| server.run_when_port_is_free(ctx, listen))
     }
