@@ -30,12 +30,13 @@ use std::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 const PARTS: usize = 4;
-const MIN_PART_MESSAGES: usize = 96;
+/// Each part costs twelve packets, and a wake-up for most of them.
+const MIN_PART_MESSAGES: usize = 256;
 const MAX_BATCH_MESSAGES: usize = 1024;
 /// A batch up to this size takes about a millisecond in all, and needs no thread of its own.
-const SMALL_BATCH_MESSAGES: usize = 24;
+const SMALL_BATCH_MESSAGES: usize = 32;
 /// From this size a batch's thread ends with it. One of the pool would live on, and keep megabytes.
-const LARGE_BATCH_MESSAGES: usize = 256;
+const LARGE_BATCH_MESSAGES: usize = MIN_PART_MESSAGES + 1;
 /// Packets held from each site for batches that this replica has not yet begun.
 const MAX_EARLY_PACKETS: usize = 256;
 /// Packets from each site that wait for one batch's task. No site can crowd out another's.
