@@ -1,7 +1,7 @@
 //! Makes the check of a certificate's signatures cheap.
 //!
 //! The same votes come one by one and in several peers' certificates, so the last genuine ones are
-//! remembered. The others are checked side by side, if the processor has AVX-512.
+//! remembered. The others are checked side by side, if the processor has AVX2 or AVX-512.
 //!
 //! **Rule:** this only ever accepts. What it does not accept is judged by commonware's rules
 //! (ZIP 215), which accept all that the strict ones do. So every processor reaches the same verdict.
@@ -28,7 +28,7 @@ impl Verified {
     /// Whether all `votes` are genuine. `judge` has the last word on that.
     pub fn check(&self, votes: &[Signed], judge: impl FnOnce() -> bool) -> bool {
         let new = Vec::from_iter(votes.iter().filter(|vote| !self.has(vote)).copied());
-        let has_lanes = || Simd::get().is_some_and(Simd::is_avx512);
+        let has_lanes = || Simd::get().is_some();
         let are_genuine =
             new.is_empty() || (has_lanes() && !verify_each(&new).contains(&false)) || judge();
         if are_genuine {
