@@ -168,7 +168,9 @@ impl Timing {
     pub fn block_gap(&self, updates_per_s: u32, turnaround: Duration) -> Duration {
         let longest = (2 * self.pace).min(self.pace + self.delays.shortest_round_trip());
         let shortest = turnaround.clamp(Duration::from_millis(8), self.pace);
-        (updates_per_s * Duration::from_micros(20)).clamp(shortest, longest)
+        // From some hundred updates a second every gap ends in a block, so the gap sets the cost.
+        let steady = (updates_per_s * Duration::from_micros(60)).min(Duration::from_millis(12));
+        (updates_per_s * Duration::from_micros(20)).max(steady).clamp(shortest, longest)
     }
 
     /// How long a grant between two sites lasts. The holder counts it from one delay before it is
