@@ -53,6 +53,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 
 **The zone**
 
+- [block-cost](block-cost.md): fewer flushes, packets and wake-ups for each block.
 - [execution-cost](execution-cost.md): from a notarized block to a sealed version in half the time.
 - [zone-structure](zone-structure.md): the shape of the trie.
 - [store](store.md): a journal and an image, against two databases.
