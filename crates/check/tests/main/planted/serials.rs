@@ -175,6 +175,20 @@ fn three_sites_that_are_left_over_may_not_agree_on_an_older_serial() {
 }
 
 #[test]
+fn those_three_have_two_seconds_from_a_successors_first_serial() {
+    let breaks = |left_over, since_s: i64| {
+        let mut stale =
+            Replay::of_soa().marked().by(THREE).with(Effect::LeftOver, left_over, -9, 9);
+        let mut first = stale.case.round(|it, _| it.question == Question::Soa && it.audit);
+        first.sent_us = stale.round.sent_us - since_s * SECOND;
+        first.replies[0].from = vec![(Server::Replica(101), first.sent_us + 1)];
+        stale.case.history.rounds.push(first);
+        stale.breaks(Check::MatchingSerials)
+    };
+    assert!(!breaks(THREE, 1) && breaks(THREE, 3) && breaks(&[7], 1));
+}
+
+#[test]
 fn a_marked_proof_has_a_serial_if_any_client_would_get_its_answer() {
     let marked_with = |text: &str| {
         let mut replay = Replay::of(|it, _| it == Question::Proof).by(&[5, 6, 7]).in_outage();
