@@ -8,7 +8,7 @@ Both changes here were made from the documents, by a model that wrote none of th
 
 Every serial that a stock client can see now counts, and the recorder also asks for a missing name without EDNS, whose denial cannot be marked.
 One honest site's serial is held to all that any honest site has shown, which is more than matching needs. The exception for a marked denial goes by the list of faults, and not by what the site says.
-A marked proof is left out, since it is documented as possibly stale and only a guard reads it. The guard's own answers have no exception.
+A marked proof was left out, since it is documented as possibly stale and only a guard reads it. [That has changed](stricter-check.md). The guard's own answers have no exception.
 With this judge, 9c93cd50 broke no check of serials under the usual faults (5005, 5006).
 
 ## Scenes
