@@ -2,7 +2,7 @@
 
 use domain::base::{Message, ParsedName, Rtype};
 use domain::rdata::AllRecordData;
-use septet_zone::leaf::Signer;
+use septet_zone::leaf::{Signatures, Signer};
 use septet_zone::trie::Key;
 use septet_zone::{Claim, Draft, Node, Owner, Seal, Snapshot, Trie, Unsigned, Validity, ZoneKey};
 use septet_zone::{export, import, nsec3};
@@ -64,8 +64,13 @@ fn signatures(zone: &Trie, key: &ZoneKey) {
         let signed = node.rrsets.iter().filter(|rrset| node.signs(rrset.rtype));
         for (name, rrset) in signed.map(|rrset| (&node.name, rrset)).chain([(&link_name, &link)]) {
             let signature = rrset.signature.expect("it is signed");
-            let message = signer.message(name, rrset, signature.validity);
-            assert_eq!(signature.bytes, stamp(&message), "{name} {}", rrset.rtype);
+            let message = signer.message(name, rrset, signature.validity());
+            assert_eq!(
+                signature,
+                Signatures::by_cluster_key(signature.validity(), &stamp(&message)),
+                "{name} {}",
+                rrset.rtype
+            );
         }
     }
 }

@@ -17,7 +17,7 @@ use septet_protocol::{
 };
 use septet_replica::{Conduct, Inside, VoterHooks};
 use septet_server::{Edge, View};
-use septet_threshold::Share;
+use septet_threshold::any::Share;
 use std::{
     net::SocketAddr,
     path::{Path, PathBuf},

@@ -218,7 +218,9 @@ impl Bench {
         assert_eq!(executed.decided.len(), updates.len());
         end_stage();
         // Signing takes a copy of each.
-        black_box(executed.messages().iter().map(|message| message.to_vec()).collect::<Vec<_>>());
+        black_box(
+            executed.messages()[0].1.iter().map(|message| message.to_vec()).collect::<Vec<_>>(),
+        );
         self.signing.push_back(executed);
         end_stage();
         if self.signing.len() <= SIGNING_VERSIONS {

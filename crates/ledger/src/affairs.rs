@@ -3,14 +3,14 @@
 //! This is the public half of DESIGN.md's resharing (section 4), a function of the log alone.
 //! Key generation is the first resharing. Every later one is opened by a ticket.
 
-use crate::{Charter, Cluster, Member, Notice, OrderedDelays, Roster, Schedule, Site, Statement};
+use crate::{
+    Charter, Cluster, Member, Notice, OpenResharing, OrderedDelays, Roster, Schedule, Site, Statement,
+    keys::{LaterKey, Trailing, ZoneKeys},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_threshold::{Dealing, OneTimeKey, Resharing, Sharing};
 use septet_zone::ZoneKey;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 /// How long after the first ticket a resharing opens. Tickets that come meanwhile share it.
 const GATHERING_MS: u64 = 500;
@@ -30,6 +30,8 @@ pub struct Affairs {
     pub open: Option<Arc<OpenResharing>>,
     /// Begun when the key is made.
     pub charter: Option<Arc<Charter>>,
+    /// None while the cluster key alone signs, and no other is published.
+    pub keys: Option<Arc<ZoneKeys>>,
     /// Who may lead.
     pub schedule: Arc<Schedule>,
     /// The table of delays, once the operators have ordered one.
@@ -47,23 +49,8 @@ pub struct Period {
     pub resharing: Resharing,
     /// The first f + 1 good dealings.
     pub dealings: Vec<(Site, Dealing)>,
-}
-
-/// A resharing under way.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct OpenResharing {
-    /// What every dealing is bound to.
-    pub resharing: Resharing,
-    /// The next roster, by site, with the keys that are pinned.
-    pub next: Vec<Member>,
-    /// The block time at which it opened.
-    pub opened_ms: u64,
-    /// Who has dealt. A site has one attempt.
-    pub dealt: BTreeSet<Site>,
-    /// The dealings that passed the public checks, and who has acknowledged each.
-    pub dealings: BTreeMap<Site, (Arc<Dealing>, BTreeSet<Site>)>,
-    /// Dealers whose dealings a quorum has acknowledged, in the order of the log.
-    pub good: Vec<Site>,
+    /// The same for the keys after the cluster key.
+    pub later: Trailing<LaterKey>,
 }
 
 impl Affairs {
@@ -75,13 +62,14 @@ impl Affairs {
             roster: Arc::new(roster),
             period: cluster.first_period.clone(),
             open: None,
+            keys: cluster.genesis.first_keys().map(Arc::new),
             charter: key.map(|key| Arc::new(Charter { key, witnesses: BTreeMap::new() })),
             schedule: Arc::new(Schedule::at_genesis(cluster)),
             delays: None,
         }
     }
 
-    /// Whether `other` is a clone of this, with no change since.
+    /// Whether `other` is a clone of this, with no change since but in the steps of its `keys`.
     pub fn is_same(&self, other: &Self) -> bool {
         fn same<T>(a: &Option<Arc<T>>, b: &Option<Arc<T>>) -> bool {
             a.as_ref().map(Arc::as_ptr) == b.as_ref().map(Arc::as_ptr)
@@ -105,6 +93,12 @@ impl Affairs {
         self.charter.as_ref().filter(|charter| charter.is_complete(cluster)).map(|c| c.key)
     }
 
+    /// The keys that sign the zone, once the cluster key is made.
+    pub fn zone_keys(&self) -> Option<ZoneKeys> {
+        let only = || Some(ZoneKeys::only(&self.charter.as_ref()?.key));
+        self.keys.as_deref().cloned().or_else(only)
+    }
+
     /// Every incarnation that is in force or may soon be.
     pub fn incarnations(&self) -> impl Iterator<Item = (Site, &Member)> {
         let in_force = self.roster.sites.iter().map(|card| (card.id, &card.member));
@@ -124,14 +118,15 @@ impl Affairs {
                 let queue = self.roster.key_queue(self.member(site, identity)?);
                 (queue.wanted() == Some(*index)).then_some(*identity)
             }
-            Statement::Dealing { resharing, .. } => {
+            Statement::Dealings { resharing, .. } if open(*resharing)?.later.is_empty() => None,
+            Statement::Dealing { resharing, .. } | Statement::Dealings { resharing, .. } => {
                 (!open(*resharing)?.dealt.contains(&site)).then_some(card.member.identity)
             }
             Statement::Acknowledgment { resharing, dealer, digest } => {
                 let open = open(*resharing)?;
-                let (dealing, checkers) = open.dealings.get(dealer)?;
+                let (_, checkers) = open.dealings.get(dealer)?;
                 let wanted = checkers.len() < cluster.quorum() && !checkers.contains(&site);
-                (wanted && dealing.digest() == *digest)
+                (wanted && open.digest_of(*dealer)? == *digest)
                     .then_some(open.next[usize::from(site) - 1].identity)
             }
             Statement::Witness(key) => {
@@ -166,12 +161,9 @@ impl Affairs {
                 let member = *self.member(site, identity).expect("expected above");
                 Arc::make_mut(&mut self.roster).key_queue_mut(&member).push(*keys);
             }
-            Statement::Dealing { dealing, .. } => {
-                let open = self.open_mut();
-                open.dealt.insert(site);
-                if open.resharing.admit(site, dealing).is_ok() {
-                    open.dealings.insert(site, (dealing.clone(), BTreeSet::new()));
-                }
+            Statement::Dealing { dealing, .. } => self.open_mut().take(site, dealing, &[]),
+            Statement::Dealings { dealing, later, .. } => {
+                self.open_mut().take(site, dealing, later)
             }
             Statement::Acknowledgment { dealer, .. } => {
                 let open = self.open_mut();
@@ -197,10 +189,9 @@ impl Affairs {
 
     fn begin_period(&mut self, height: u64, time_ms: u64) {
         let open = self.open.take().expect("the last acknowledgment names an open resharing");
-        let dealing_of = |site: &Site| (*site, Dealing::clone(&open.dealings[site].0));
-        let dealings: Vec<_> = open.good.iter().map(dealing_of).collect();
+        let number = self.period.as_ref().map_or(1, |period| period.number + 1);
         // Admitted dealings always combine, save for a sum of zero. Then another resharing opens.
-        let Ok(sharing) = open.resharing.combine(&dealings) else { return };
+        let Ok(period) = open.period(number) else { return };
 
         let roster = Arc::make_mut(&mut self.roster);
         for (site, next) in (1..).zip(&open.next) {
@@ -210,11 +201,14 @@ impl Affairs {
             }
         }
         roster.waiting_since_ms = time_ms;
-        let key = ZoneKey(sharing.public_key());
+        let key = ZoneKey(period.sharing.public_key());
         self.charter.get_or_insert_with(|| Arc::new(Charter { key, witnesses: BTreeMap::new() }));
-        let number = self.period.as_ref().map_or(1, |period| period.number + 1);
-        let resharing = open.resharing.clone();
-        self.period = Some(Arc::new(Period { number, sharing, resharing, dealings }));
+        if let Some(keys) = &mut self.keys
+            && let Some(new) = period.later.iter().find(|key| key.number > keys.made)
+        {
+            Arc::make_mut(keys).admit(new.public());
+        }
+        self.period = Some(Arc::new(period));
     }
 
     /// Gives up a resharing that cannot finish, and opens one that is due. A resharing's number
@@ -236,14 +230,8 @@ impl Affairs {
             recipients: next.iter().map(|member| OneTimeKey(member.one_time_key)).collect(),
             previous: self.period.as_ref().map(|period| period.sharing.clone()),
         };
-        self.open = Some(Arc::new(OpenResharing {
-            resharing,
-            next,
-            opened_ms: time_ms,
-            dealt: BTreeSet::new(),
-            dealings: BTreeMap::new(),
-            good: Vec::new(),
-        }));
+        let (keys, period) = (self.keys.as_deref(), self.period.as_deref());
+        self.open = Some(Arc::new(OpenResharing::new(resharing, next, time_ms, keys, period)));
     }
 
     /// Who a resharing would deal to if it opened now.
@@ -256,7 +244,13 @@ impl Affairs {
         let roster = &self.roster;
         let all_fresh = self.next_members().all(|next| !roster.key_queue(next).unused.is_empty());
         let wait_ms = if all_fresh { GATHERING_MS } else { FRESH_KEYS_MS };
-        let wanted = !roster.waiting.is_empty() && time_ms >= roster.waiting_since_ms + wait_ms;
+        // That makes a new key, and erases the shares of a retired one.
+        let keys_differ =
+            self.keys.as_ref().zip(self.period.as_ref()).is_some_and(|(keys, period)| {
+                keys.later_numbers().ne(period.later.iter().map(|key| key.number))
+            });
+        let wanted = (keys_differ || !roster.waiting.is_empty())
+            && time_ms >= roster.waiting_since_ms + wait_ms;
         wanted || self.period.is_none()
     }
 }

@@ -21,6 +21,7 @@ pub(crate) const ROSTER: Key = key(0x10);
 const PERIOD: Key = key(0x20);
 const OPEN: Key = key(0x30);
 const CHARTER: Key = key(0x40);
+const ZONE_KEYS: Key = key(0x42);
 const SCHEDULE: Key = key(0x48);
 pub(crate) const DELAYS: Key = key(0x4a);
 /// An entry for each site key that has been in force, and whose replacement has been ordered.
@@ -210,6 +211,7 @@ impl Affairs {
             period: part(books, &PERIOD, known.map(|(a, c)| (a.period.as_ref(), c))),
             open: part(books, &OPEN, known.map(|(a, c)| (a.open.as_ref(), c))),
             delays: part(books, &DELAYS, known.map(|(a, c)| (a.delays.as_ref(), c))),
+            keys: part(books, &ZONE_KEYS, known.map(|(a, c)| (a.keys.as_ref(), c))),
             charter: part(books, &CHARTER, known.map(|(a, c)| (a.charter.as_ref(), c))),
         }
     }
@@ -229,6 +231,7 @@ impl Affairs {
             part(PERIOD, self.period.as_ref(), written.and_then(|old| old.period.as_ref())),
             part(OPEN, self.open.as_ref(), written.and_then(|old| old.open.as_ref())),
             part(DELAYS, self.delays.as_ref(), written.and_then(|old| old.delays.as_ref())),
+            part(ZONE_KEYS, self.keys.as_ref(), written.and_then(|old| old.keys.as_ref())),
             part(CHARTER, self.charter.as_ref(), written.and_then(|old| old.charter.as_ref())),
         ];
         parts.into_iter().flatten().collect()

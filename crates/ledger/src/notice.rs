@@ -3,7 +3,7 @@
 use crate::{Cluster, Member, PeriodKeys, Site};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
-use septet_threshold::Dealing;
+use septet_threshold::{Dealing, any};
 use septet_zone::{Seal, ZoneKey, trie::Hash};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -52,6 +52,15 @@ pub enum Statement {
     },
     /// A founding member saw key generation end with this key. It signs this with its voting key.
     Witness(ZoneKey),
+    /// As [`Self::Dealing`], in a resharing that has later keys.
+    Dealings {
+        /// The open resharing's number.
+        resharing: u64,
+        /// The summands of the cluster key.
+        dealing: Arc<Dealing>,
+        /// Those of each later key, in order.
+        later: Vec<any::Dealing>,
+    },
 }
 
 /// A new incarnation's keys, and its own word that they are for this site.
@@ -100,12 +109,17 @@ impl Statement {
         crate::digest("septet 1 notice", &(cluster, site, self))
     }
 
+    /// Whether it deals, for one key or for several.
+    pub fn is_dealing(&self) -> bool {
+        matches!(self, Self::Dealing { .. } | Self::Dealings { .. })
+    }
+
     /// An honest replica has at most one statement of each topic outstanding.
     pub fn topic(&self) -> (u8, Site) {
         match self {
             Self::Ticket(_) => (0, 0),
             Self::PeriodKeys { identity, .. } => (1, identity[0]),
-            Self::Dealing { .. } => (2, 0),
+            Self::Dealing { .. } | Self::Dealings { .. } => (2, 0),
             Self::Acknowledgment { dealer, .. } => (3, *dealer),
             Self::Witness(_) => (4, 0),
         }

@@ -7,13 +7,14 @@ use crate::{
     Affairs, Block, Candidacy, Cluster, Executed, Finalized, Genesis, Ledger, Level, Member,
     Notice, Period, PeriodKeys, Registrar, SerialPeriod, Settings, Site, SiteCard, State,
     Statement, Step, Version,
+    keys::{CLUSTER_KEY, KeyNumber, Shares},
     operators::{Action, Mandate, Operator, Proposal},
     rescue::{Estate, Resigning},
 };
 use ed25519_dalek::SigningKey;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
-use septet_threshold::{Batch, Committed, OneTimeSecret, Share};
+use septet_threshold::{Committed, OneTimeSecret, Share, any::Batch};
 use septet_zone::{Owner, Seal, Trie, ZoneKey, import};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -111,7 +112,7 @@ pub struct Log {
     pub time_ms: u64,
     ledger: Ledger,
     /// A quorum's shares of one key period.
-    signers: (u64, Vec<Arc<Share>>),
+    signers: (u64, Vec<Shares>),
 }
 
 impl Log {
@@ -223,7 +224,9 @@ impl Log {
     pub fn renewal(&mut self) -> Version {
         let period = self.period();
         let mut resigning = Resigning::new(&self.estate(), 1, self.time_ms / 1000 + 60);
-        while resigning.advance(|batch| Ok::<_, ()>(self.sign(&period, batch))) == Ok(true) {}
+        while resigning.advance(|key, batch| Ok::<_, ()>(self.sign_with(key, &period, batch)))
+            == Ok(true)
+        {}
         let unsealed = resigning.finish();
         let signature = self.sign(&period, &[unsealed.message(&self.cluster)])[0];
         unsealed.seal(signature).0
@@ -241,12 +244,9 @@ impl Log {
         let card = |old: &SiteCard| SiteCard { member: keys.member(1), ..old.clone() };
         let sites = self.cluster.genesis.sites.iter().map(card).collect();
         let mut genesis = estate.draft(1, sites, operators());
-        let resharing = genesis.first_resharing().unwrap();
-        let deal = |site| {
-            let share = self.share(site, &self.period());
-            (site, resharing.deal(site, Some(&share), &mut keys.rng).unwrap())
-        };
-        genesis.heritage.as_mut().unwrap().dealings = (1..=3).map(deal).collect();
+        for site in 1..=3 {
+            genesis.deal(site, &self.shares(site, &self.period()), &mut keys.rng).unwrap();
+        }
         let (cluster, State { zone, books, .. }) = (Cluster::new(genesis).unwrap(), estate.state());
         let tries = cluster.genesis.heritage.as_ref().unwrap().tries(&cluster, [zone, books]);
         let mut heir = Self::starting_from(cluster, keys, tries.unwrap());
@@ -296,7 +296,12 @@ impl Log {
         self.blocks.push(Finalized::by_consensus(block.into(), digest));
         let executed = self.ledger.execute(self.blocks.last()?, |_| None)?;
 
-        let signatures = self.sign(&executed.period, executed.zone.messages());
+        let sign = |(key, messages): (_, Vec<&[u8]>)| {
+            let messages = Vec::from_iter(messages.into_iter().map(Vec::from));
+            self.sign_with(key, &executed.period, &messages)
+        };
+        let signatures = executed.messages().into_iter().flat_map(sign);
+        let signatures = Vec::from_iter(signatures.take(executed.zone.messages().len()));
         let unsealed = self.state().assemble(&executed, &signatures);
         let signature = self.sign(&executed.period, &[unsealed.message(&self.cluster)])[0];
         self.ledger.rebase(&unsealed.state);
@@ -383,15 +388,15 @@ impl Log {
     /// An honest dealing for the open resharing.
     pub fn dealing(&mut self, site: Site) -> Notice {
         let open = self.affairs().open.clone().expect("a resharing is open");
-        let share = self.affairs().period.as_ref().map(|period| self.share(site, period));
-        let dealing = open.resharing.deal(site, share.as_ref(), &mut self.keys.rng).unwrap().into();
-        self.notice(site, Statement::Dealing { resharing: open.resharing.number, dealing })
+        let shares = self.affairs().period.as_ref().map(|period| self.shares(site, period));
+        let statement = open.deal(site, shares.as_ref(), &mut self.keys.rng).unwrap();
+        self.notice(site, statement)
     }
 
     /// Signed by the site's member of the next roster.
     pub fn acknowledgment(&self, site: Site, dealer: Site) -> Notice {
         let open = self.affairs().open.as_ref().expect("a resharing is open");
-        let digest = open.dealings.get(&dealer).map_or([0; 32], |(dealing, _)| dealing.digest());
+        let digest = open.digest_of(dealer).unwrap_or_default();
         let statement =
             Statement::Acknowledgment { resharing: open.resharing.number, dealer, digest };
         let key = &self.keys.identities[&open.next[usize::from(site) - 1].identity];
@@ -440,20 +445,36 @@ impl Log {
         Share::load(&period.sharing, site, &summands).unwrap()
     }
 
-    /// Runs both rounds among sites 3 to 7.
+    /// The same for all keys.
+    pub fn shares(&self, site: Site, period: &Period) -> Shares {
+        let secret = &self.keys.one_time[&period.resharing.recipients[usize::from(site) - 1].0];
+        Shares::load(period, site, &Shares::summands(period, site, secret).unwrap()).unwrap()
+    }
+
     fn sign(&mut self, period: &Period, messages: &[Vec<u8>]) -> Vec<[u8; 64]> {
+        self.sign_with(CLUSTER_KEY, period, messages)
+    }
+
+    /// Runs both rounds among sites 3 to 7.
+    fn sign_with(
+        &mut self,
+        key: KeyNumber,
+        period: &Period,
+        messages: &[Vec<u8>],
+    ) -> Vec<[u8; 64]> {
         if messages.is_empty() {
             return Vec::new();
         }
         if self.signers.0 != period.number {
-            let shares = (3..=7).map(|site| self.share(site, period).into());
+            let shares = (3..=7).map(|site| self.shares(site, period));
             self.signers = (period.number, shares.collect());
         }
-        let start = |share: &Arc<Share>| {
+        let start = |shares: &Shares| {
             let mut rng = ChaCha20Rng::seed_from_u64(self.time_ms);
-            let mut batch = Batch::start(share.clone(), messages.to_vec(), &mut rng);
+            let mut batch =
+                Batch::start(shares.of(key).unwrap().clone(), messages.to_vec(), &mut rng);
             batch.commit(Committed::by_finalized_block());
-            (share.site(), batch)
+            (shares.cluster.site(), batch)
         };
         let mut batches: Vec<_> = self.signers.1.iter().map(start).collect();
         // The first round among all, and then the second to one.

@@ -9,7 +9,7 @@ use septet_protocol::{
     outage::{Answer, Question},
     wire::{BatchId, Lane},
 };
-use septet_threshold::Share;
+use septet_threshold::any::Share;
 use std::sync::Arc;
 
 /// Every method's default is what an honest replica does.

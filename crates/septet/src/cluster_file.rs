@@ -68,7 +68,7 @@ pub fn run(options: Options) -> Result<()> {
         )
     })?;
     note("the parent zone needs this record:");
-    say(cluster.zone_key()?.ds_text(&cluster.origin));
+    say(cluster.zone_key()?.public().ds_text(&cluster.origin));
     Ok(())
 }
 

@@ -7,7 +7,7 @@
 //! - A [`Batch`] signs a list of messages in two rounds. A signature depends only on the message
 //!   and the sharing, so every site gets the same bytes, and there is no nonce to store.
 //!
-//! Those names are for Ed25519. [`p256`] has the same for ECDSA, and [`generic`] for either.
+//! Those names are for Ed25519. [`p256`] has the same for ECDSA, and [`generic`] and [`any`] for either.
 //! [`frost`] signs with f+1 shares of an Ed25519 key, when fewer than 2f+1 sites are left.
 //!
 //! # What keeps the key secret
@@ -37,6 +37,7 @@
 //! Ed25519 follows Arctic (Komlo and Goldberg, ePrint 2024/466). No outside cryptographer has
 //! reviewed its composition with resharing, or any part of the ECDSA.
 
+pub mod any;
 mod curve;
 mod ed25519;
 mod error;

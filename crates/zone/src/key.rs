@@ -1,31 +1,18 @@
-//! The public half of the zone key, and the parts of an RRSIG that depend only on it.
-//!
-//! The zone has one combined signing key, Ed25519 (RFC 8080).
+//! The public half of the cluster key, which is Ed25519 (RFC 8080), and the start of an RRSIG.
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use borsh::{BorshDeserialize, BorshSerialize};
-use domain::base::iana::{Rtype, SecurityAlgorithm};
-use domain::rdata::Dnskey;
-use ed25519_dalek::{Signature, VerifyingKey};
-use sha2::{Digest, Sha256};
+use domain::base::iana::Rtype;
 
-use crate::Name;
+use crate::{DNSKEY_TTL_S, KeyId, Name, PublicKey};
 
 /// Ed25519's DNSSEC algorithm number.
 pub const ALGORITHM: u8 = 15;
-/// The TTL of the apex DNSKEY, and of the DS that is offered to the parent.
-pub(crate) const DNSKEY_TTL_S: u32 = 3600;
 /// The length of an RRSIG's rdata before the signer's name.
 const RRSIG_HEADER_BYTES: usize = 18;
 
-/// Zone key and secure entry point (RFC 4034 §2.1.1).
-const DNSKEY_FLAGS: u16 = 257;
-
-/// The only value there is (RFC 4034 §2.1.2).
-const PROTOCOL: u8 = 3;
-
-/// The zone's public key.
+/// The cluster key. It signs the seals, and also the zone until the first rollover.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ZoneKey(pub [u8; 32]);
 
@@ -35,18 +22,14 @@ pub struct ZoneKey(pub [u8; 32]);
 pub struct DnskeyError;
 
 impl ZoneKey {
-    /// The key tag (RFC 4034 appendix B).
-    pub fn tag(&self) -> u16 {
-        tag(DNSKEY_FLAGS, &self.0)
+    /// It as a key that signs the zone.
+    pub fn public(&self) -> PublicKey {
+        PublicKey::Ed25519(self.0)
     }
 
-    /// The rdata of the apex DNSKEY.
-    pub fn dnskey_rdata(&self) -> [u8; 36] {
-        let mut rdata = [0; 36];
-        rdata[..2].copy_from_slice(&DNSKEY_FLAGS.to_be_bytes());
-        rdata[2..4].copy_from_slice(&[PROTOCOL, ALGORITHM]);
-        rdata[4..].copy_from_slice(&self.0);
-        rdata
+    /// The key tag (RFC 4034 appendix B).
+    pub fn tag(&self) -> u16 {
+        self.public().id().tag
     }
 
     /// The DNSKEY as a line of a zone file, without the line's end.
@@ -65,32 +48,15 @@ impl ZoneKey {
         key.try_into().map(ZoneKey).map_err(|_| DnskeyError)
     }
 
-    /// The DS for the parent zone, with SHA-256 (RFC 4509), as a line of a zone file.
-    pub fn ds_text(&self, origin: &Name) -> String {
-        let digest = hex::encode_upper(&self.ds_rdata(origin)[4..]);
-        let origin = origin.fmt_with_dot();
-        format!("{origin} {DNSKEY_TTL_S} IN DS {} {ALGORITHM} 2 {digest}", self.tag())
-    }
-
-    /// The data of that record, and of the CDS.
-    pub(crate) fn ds_rdata(&self, origin: &Name) -> Vec<u8> {
-        let owner = origin.as_slice().to_ascii_lowercase();
-        let digest = Sha256::new().chain_update(owner).chain_update(self.dnskey_rdata());
-        [&self.tag().to_be_bytes(), &[ALGORITHM, 2], &digest.finalize()[..]].concat()
-    }
-
     /// Whether this key signed `message`, by the strict rule: what passes here passes everywhere.
     pub fn verify(&self, message: &[u8], signature: &[u8; 64]) -> bool {
-        VerifyingKey::from_bytes(&self.0)
-            .and_then(|key| key.verify_strict(message, &Signature::from_bytes(signature)))
-            .is_ok()
+        self.public().verify(message, signature)
     }
 }
 
 /// The tag (RFC 4034 appendix B) of a DNSKEY or KEY record with these flags and this Ed25519 key.
 pub fn tag(flags: u16, public_key: &[u8; 32]) -> u16 {
-    let record = Dnskey::new(flags, PROTOCOL, SecurityAlgorithm::ED25519, public_key);
-    record.expect("32 bytes fit in a record").key_tag()
+    PublicKey::Ed25519(*public_key).tag_with(flags)
 }
 
 /// The length of a DS digest, if its type is a known one. One digest of the wrong length would make
@@ -102,6 +68,13 @@ pub fn ds_digest_bytes(digest_type: u8) -> Option<usize> {
         4 => Some(48),             // SHA-384
         _ => None,
     }
+}
+
+/// Sets the algorithm and the tag in what begins like an RRSIG's rdata.
+#[inline]
+pub(crate) fn name_key(rrsig: &mut [u8], key: KeyId) {
+    rrsig[2] = key.algorithm;
+    rrsig[16..RRSIG_HEADER_BYTES].copy_from_slice(&key.tag.to_be_bytes());
 }
 
 /// When a signature holds, in seconds since 1970 modulo 2³² (RFC 4034 §3.1.5).
@@ -127,16 +100,15 @@ impl Validity {
         covered: Rtype,
         labels: u8,
         ttl_s: u32,
-        key_tag: u16,
+        key: KeyId,
     ) -> [u8; RRSIG_HEADER_BYTES] {
         let mut header = [0; RRSIG_HEADER_BYTES];
         header[..2].copy_from_slice(&covered.to_int().to_be_bytes());
-        header[2] = ALGORITHM;
         header[3] = labels;
         header[4..8].copy_from_slice(&ttl_s.to_be_bytes());
         header[8..12].copy_from_slice(&self.expiration.to_be_bytes());
         header[12..16].copy_from_slice(&self.inception.to_be_bytes());
-        header[16..].copy_from_slice(&key_tag.to_be_bytes());
+        name_key(&mut header, key);
         header
     }
 
@@ -147,12 +119,12 @@ impl Validity {
         covered: Rtype,
         labels: u8,
         ttl_s: u32,
-        key_tag: u16,
+        key: KeyId,
         origin: &Name,
     ) -> Vec<u8> {
         // With room for what usually follows: a signature, one DS or one NSEC3 record.
         let mut prefix = Vec::with_capacity(128);
-        prefix.extend(self.rrsig_header(covered, labels, ttl_s, key_tag));
+        prefix.extend(self.rrsig_header(covered, labels, ttl_s, key));
         prefix.extend(origin.as_slice().iter().map(u8::to_ascii_lowercase));
         prefix
     }

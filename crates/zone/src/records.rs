@@ -62,7 +62,7 @@ impl<'a> Records<'a> {
         for rrset in &node.rrsets {
             self.push_rrset(&mut out, &node.name, rrset);
         }
-        if node.is_seal {
+        if node.is_seal && node.rrsets.is_empty() {
             let rrsig = seal.rrsig_rdata(origin, self.snapshot.key());
             out.push(record(&node.name, SEAL_TTL_S, Rtype::TXT, seal.txt_rdata().into()));
             out.push(record(&node.name, SEAL_TTL_S, Rtype::RRSIG, rrsig.into()));
@@ -75,8 +75,8 @@ impl<'a> Records<'a> {
     fn push_rrset(&self, out: &mut Vec<Record>, name: &Name, rrset: &Rrset) {
         let Rrset { rtype, ttl, .. } = *rrset;
         out.extend(rrset.rdatas.iter().map(|rdata| record(name, ttl, rtype, rdata.clone())));
-        let rrsig = self.signer.rrsig(name, rrset);
-        out.extend(rrsig.map(|rdata| record(name, ttl, Rtype::RRSIG, rdata)));
+        let rrsigs = self.signer.rrsigs(name, rrset);
+        out.extend(rrsigs.map(|rdata| record(name, ttl, Rtype::RRSIG, rdata)));
     }
 }
 

@@ -108,7 +108,7 @@ impl Claim {
     fn rrsig_prefix(&self, origin: &Name, key: &ZoneKey) -> Vec<u8> {
         // The origin's count includes the root, which an RRSIG's does not, and lacks `_seal`.
         let labels = origin.label_count() as u8;
-        self.validity.rrsig_prefix(Rtype::TXT, labels, SEAL_TTL_S, key.tag(), origin)
+        self.validity.rrsig_prefix(Rtype::TXT, labels, SEAL_TTL_S, key.public().id(), origin)
     }
 
     fn txt_rdata(&self) -> Vec<u8> {

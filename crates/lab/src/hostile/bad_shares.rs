@@ -7,7 +7,7 @@ use curve25519_dalek::{
     edwards::CompressedEdwardsY,
 };
 use septet_protocol::wire::SigningMessage;
-use septet_threshold::{Packet, Round};
+use septet_threshold::Round;
 use std::collections::BTreeMap;
 
 const MAX_BATCHES: usize = 256;
@@ -76,7 +76,7 @@ impl BadShares {
             return None;
         }
         scene.did("lied in signing");
-        let packet = Packet::new(&share, &messages, round, row, letter.to.site)?;
+        let packet = share.packet(&messages, round, row, letter.to.site)?;
         Some(letter.saying(&SigningMessage { packet, ..message }))
     }
 }

@@ -3,7 +3,7 @@
 
 use super::{letter::encode, *};
 use septet_protocol::wire::SigningMessage;
-use septet_threshold::{Batch, Packet, Round};
+use septet_threshold::{Round, any::Batch};
 
 pub struct Uncommitted;
 
@@ -14,8 +14,8 @@ impl Behaviour for Uncommitted {
         let mut dice = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(real.height);
         let forged = Batch::start(share.clone(), messages.clone(), &mut dice);
         for victim in scene.victims() {
-            let row = vec![[1; 32]; messages.len()];
-            let shares = Packet::new(share, &messages, Round::Shares, row, victim.site);
+            let row = vec![[1; 32]; messages.len() * share.words()];
+            let shares = share.packet(&messages, Round::Shares, row, victim.site);
             for packet in forged.packets_for(victim.site).into_iter().chain(shares) {
                 for batch in [real, BatchId { height: real.height + 1, ..real }] {
                     let message = SigningMessage { batch, packet: packet.clone(), again: true };

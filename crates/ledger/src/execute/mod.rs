@@ -8,6 +8,7 @@ mod updates;
 use crate::{
     Affairs, Block, Cluster, Finalized, Level, Pauses, Period, Progress, Quota, Roster, State,
     books, history,
+    keys::{KeyNumber, ZoneKeys},
     operators::{Mandate, Office},
     outcomes,
     reckoning::MAX_JITTER_MS,
@@ -58,6 +59,8 @@ pub struct Executed {
     /// Those that got none because the pool behind the default quotas is used up. Their senders
     /// may send them again.
     pub crowded_out: Vec<Decided>,
+    /// The keys that sign its records.
+    keys: Vec<KeyNumber>,
     block_name: Vec<u8>,
     pub(crate) books: Changes,
     pub(crate) progress: Progress,
@@ -95,14 +98,19 @@ impl Executed {
         self.progress.digest
     }
 
-    /// All that is signed before the seal: the zone's messages, and last the block's own name if
+    /// All that is signed before the seal: each key's messages, and with the last key's the block's own name if
     /// it decided any update.
     ///
     /// **Rule:** no update is answered unless the zone key has signed for its block. A refusal
     /// changes no record, so the records' signatures would not show that the block is genuine.
-    pub fn messages(&self) -> Vec<&[u8]> {
+    pub fn messages(&self) -> Messages<'_> {
         let name = self.decides_updates().then_some(&self.block_name);
-        self.zone.messages().iter().chain(name).map(Vec::as_slice).collect()
+        let (all, count) = (self.zone.messages(), self.zone.messages().len() / self.keys.len());
+        let of_key = |(index, key): (usize, &KeyNumber)| {
+            let name = name.filter(|_| index + 1 == self.keys.len());
+            (*key, all[index * count..][..count].iter().chain(name).map(Vec::as_slice).collect())
+        };
+        self.keys.iter().enumerate().map(of_key).collect()
     }
 
     /// Whether any update got its outcome in it.
@@ -118,7 +126,8 @@ pub struct Rehearsal {
     executed: Option<Executed>,
 }
 
-type Messages<'a> = Vec<&'a [u8]>;
+/// What each key must sign.
+pub type Messages<'a> = Vec<(KeyNumber, Vec<&'a [u8]>)>;
 
 impl Rehearsal {
     /// Where the log would stand.
@@ -292,10 +301,9 @@ impl Ledger {
             Arc::make_mut(schedule).begin_epoch(block, rosters, seating.as_ref());
         }
 
-        let (key, period) = (before.zone_key(&self.cluster)?, before.period?);
+        let (key, period) = (before.zone_key(&self.cluster)?, before.period.clone()?);
         let (whole, mut changed) = (self.progress.renewal.whole, false);
         if self.written.0.height == 0 {
-            self.zone.publish_key(&key);
             undelegated::take_from_import(&mut self.books, &mut self.zone);
             changed = true;
         }
@@ -314,6 +322,7 @@ impl Ledger {
             self.progress.renewal.sign_first(&mut self.zone, self.progress.clock.signing_ms);
             changed = true;
         }
+        let keys = self.advance_keys(&key, &before, gap_ms);
         let affairs = self.affairs.changes(Some(&self.written.1));
         if !changed && affairs.is_empty() && !self.is_seal_due() {
             return None;
@@ -339,8 +348,28 @@ impl Ledger {
             decided,
             deferred,
             crowded_out,
+            keys,
             ..self.finish(key, period, before.roster, affairs, whole)
         })
+    }
+
+    /// Takes a rollover's next step, and publishes the keys. Gives those that sign this version.
+    ///
+    /// Rule: they are the keys from before the block, like its key period. So a new key's walk
+    /// begins only after the block that has made it.
+    fn advance_keys(&mut self, key: &ZoneKey, before: &Affairs, gap_ms: u64) -> Vec<KeyNumber> {
+        let (now_ms, whole) = (self.progress.clock.steady_ms, self.written.0.renewal.whole);
+        let may_step = whole && self.affairs.keys == before.keys;
+        if let Some(keys) =
+            self.affairs.keys.as_mut().filter(|it| may_step && it.is_step_due(now_ms))
+        {
+            let settings = &self.cluster.genesis.settings;
+            Arc::make_mut(keys).advance(&mut self.zone, settings, now_ms, gap_ms);
+        }
+        if self.written.0.height == 0 || self.affairs.keys != before.keys {
+            self.affairs.zone_keys().expect("the key is made").publish(&mut self.zone, key);
+        }
+        ZoneKeys::sign(before.keys.as_deref(), &mut self.zone)
     }
 
     /// True if any was decided.
@@ -409,6 +438,7 @@ impl Ledger {
             decided,
             deferred: Vec::new(),
             crowded_out: Vec::new(),
+            keys: Vec::new(),
             block_name: [&b"septet 1 block"[..], &books::encode(&(height, progress.digest))]
                 .concat(),
             books,

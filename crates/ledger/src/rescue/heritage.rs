@@ -11,10 +11,12 @@ use super::{
 };
 use crate::{
     Cluster, Delays, Genesis, InvalidGenesis, Period, Settings, Site, SiteCard, Spans,
+    keys::{KeyNumber, LaterKey, Shares, Trailing, ZoneKeys},
     operators::Operator,
 };
-use borsh::BorshSerialize;
-use septet_threshold::{Dealing, OneTimeKey, Resharing, Sharing};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand_core::CryptoRng;
+use septet_threshold::{Dealing, Error, OneTimeKey, OneTimeSecret, Resharing, Sharing, any};
 use septet_zone::{
     ZoneKey,
     trie::{Hash, Trie},
@@ -52,6 +54,36 @@ pub struct Heritage {
     /// Those of f + 1 survivors. A draft has fewer.
     #[serde(with = "crate::encoded")]
     pub dealings: Vec<(Site, Dealing)>,
+    /// One entry, if the cluster key is not the zone's only key.
+    #[serde(default, with = "crate::encoded", skip_serializing_if = "<[_]>::is_empty")]
+    pub keys: Trailing<InheritedKeys>,
+}
+
+/// The zone's keys, and what the later ones have in place of a heritage's `sharing` and `dealings`.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct InheritedKeys {
+    keys: ZoneKeys,
+    later: Vec<InheritedKey>,
+}
+
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+struct InheritedKey {
+    number: KeyNumber,
+    sharing: any::Sharing,
+    dealings: Vec<(Site, any::Dealing)>,
+}
+
+impl InheritedKeys {
+    fn of(keys: &ZoneKeys, period: &Period) -> Self {
+        let kept =
+            period.later.iter().filter(|key| keys.later_numbers().any(|it| it == key.number));
+        let later = kept.map(|key| InheritedKey {
+            number: key.number,
+            sharing: key.sharing.clone(),
+            dealings: Vec::new(),
+        });
+        Self { keys: keys.clone(), later: later.collect() }
+    }
 }
 
 /// What a re-founded site keeps of the clusters before it. Some of their sites may still answer.
@@ -97,6 +129,9 @@ impl Estate {
             period: period.number,
             sharing: period.sharing.clone(),
             dealings: Vec::new(),
+            keys: Trailing(
+                state.affairs.keys.iter().map(|it| InheritedKeys::of(it, period)).collect(),
+            ),
         };
         let in_force = state.affairs.settings(cluster);
         let settings =
@@ -121,6 +156,20 @@ impl Heritage {
         ZoneKey(self.sharing.public_key())
     }
 
+    /// Adds the dealings of `other`, which is the same draft.
+    pub fn merge(&mut self, mut other: Self) {
+        self.dealings.append(&mut other.dealings);
+        self.dealings.sort_by_key(|(dealer, _)| *dealer);
+        for (key, other) in self.later_mut().zip(other.later_mut()) {
+            key.dealings.append(&mut other.dealings);
+            key.dealings.sort_by_key(|(dealer, _)| *dealer);
+        }
+    }
+
+    fn later_mut(&mut self) -> impl Iterator<Item = &mut InheritedKey> {
+        self.keys.0.iter_mut().flat_map(|keys| &mut keys.later)
+    }
+
     /// The zone and the books from which `heir` starts, if `estate` is the one that it names.
     pub fn tries(&self, heir: &Cluster, estate: [&Trie; 2]) -> Option<[Trie; 2]> {
         let is_named = Estate::id_of(&self.predecessor, estate) == self.estate;
@@ -141,8 +190,38 @@ impl Genesis {
     /// This file without its dealings, which are bound to all the rest.
     pub fn undealt(&self) -> Self {
         let mut draft = self.clone();
-        draft.heritage.iter_mut().for_each(|heritage| heritage.dealings.clear());
+        if let Some(heritage) = &mut draft.heritage {
+            heritage.dealings.clear();
+            heritage.later_mut().for_each(|key| key.dealings.clear());
+        }
         draft
+    }
+
+    /// Adds a survivor's dealing for each key.
+    ///
+    /// # Panics
+    ///
+    /// If this is no [draft](Estate::draft).
+    pub fn deal(
+        &mut self,
+        site: Site,
+        shares: &Shares,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), Error> {
+        let first = self.first_resharing().expect("a draft has a heritage");
+        let heritage = self.heritage.as_mut().expect("a draft has a heritage");
+        heritage.dealings.push((site, first.deal(site, Some(&shares.cluster), rng)?));
+        for key in heritage.later_mut() {
+            let resharing = key.sharing.refresh_beside(&first, key.number);
+            let share = shares.of(key.number).map(|share| &**share);
+            key.dealings.push((site, resharing.deal(site, share, rng)?));
+        }
+        Ok(())
+    }
+
+    /// The zone's keys before the first block, unless the cluster key is to be the only one.
+    pub fn first_keys(&self) -> Option<ZoneKeys> {
+        Some(self.heritage.as_ref()?.keys.first()?.keys.clone())
     }
 
     /// What the survivors deal for.
@@ -163,8 +242,28 @@ impl Genesis {
             return Ok(None);
         };
         let (dealings, number) = (heritage.dealings.clone(), heritage.period.saturating_add(1));
-        let sharing = resharing.combine(&dealings);
-        let sharing = sharing.map_err(|error| InvalidGenesis(format!("its dealings: {error}")))?;
-        Ok(Some(Period { number, sharing, resharing, dealings }))
+        let invalid = |error| InvalidGenesis(format!("its dealings: {error}"));
+        let sharing = resharing.combine(&dealings).map_err(invalid)?;
+        let later = heritage.keys.iter().flat_map(|keys| &keys.later).map(|key| {
+            let resharing = key.sharing.refresh_beside(&resharing, key.number);
+            LaterKey::new(key.number, resharing, key.dealings.clone()).map_err(invalid)
+        });
+        let later = Trailing(later.collect::<Result<_, _>>()?);
+        Ok(Some(Period { number, sharing, resharing, dealings, later }))
+    }
+}
+
+impl Period {
+    /// Checks every dealing as an acknowledgment would. No log has done so for a re-founded cluster.
+    pub fn check(&self, me: Site, secret: &OneTimeSecret) -> Result<(), Error> {
+        for (dealer, dealing) in &self.dealings {
+            self.resharing.check(*dealer, dealing, me, secret)?;
+        }
+        for key in self.later.iter() {
+            for (dealer, dealing) in &key.dealings {
+                key.resharing.check(*dealer, dealing, me, secret)?;
+            }
+        }
+        Ok(())
     }
 }

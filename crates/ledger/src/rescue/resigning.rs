@@ -8,7 +8,7 @@
 //! It keeps the pending changes too. If it ticked, a late testimony could give a second zone that serial.
 
 use super::Estate;
-use crate::{Progress, State, Unsealed, books, clock::validity_at, ticker::Ticker};
+use crate::{Progress, State, Unsealed, books, clock::validity_at, keys::{KeyNumber, ZoneKeys}, ticker::Ticker};
 use septet_zone::{
     Claim, Draft, Unsigned, Validity, seal,
     trie::{Changes, Key, Trie},
@@ -40,16 +40,20 @@ impl Resigning {
         Self { estate: estate.clone(), step, validity, signed_at_ms, zone, cursor }
     }
 
-    /// Has `sign` give the verified signatures of the next batch. False if there was none left.
+    /// Has `sign` give the verified signatures of the next batch, key by key. False if there was none left.
     pub fn advance<E>(
         &mut self,
-        sign: impl FnOnce(&[Vec<u8>]) -> Result<Vec<[u8; 64]>, E>,
+        mut sign: impl FnMut(KeyNumber, &[Vec<u8>]) -> Result<Vec<[u8; 64]>, E>,
     ) -> Result<bool, E> {
         let Some(cursor) = self.cursor else { return Ok(false) };
         let mut draft = Draft::new(self.estate.cluster.origin.clone(), self.zone.clone());
         let next = draft.renew(&cursor, None, BATCH_LEAVES);
+        let keys = ZoneKeys::sign(self.estate.state.affairs.keys.as_deref(), &mut draft);
         let batch: Unsigned = draft.finish(1, &self.estate.key(), self.validity, false);
-        self.zone = self.zone.apply(&batch.signed(&self.zone, &sign(batch.messages())?));
+        let by_key = keys.iter().zip(batch.messages().chunks(batch.messages().len() / keys.len()));
+        let signatures: Vec<_> =
+            by_key.map(|(key, messages)| sign(*key, messages)).collect::<Result<_, _>>()?;
+        self.zone = self.zone.apply(&batch.signed(&self.zone, &signatures.concat()));
         self.cursor = next;
         Ok(true)
     }

@@ -227,7 +227,11 @@ fn replay(log: &Log, start: &State, lag: usize, checked: impl Fn(&Bytes) -> Opti
         let leaves = step.zone.values().flatten().map(|leaf| Leaf::new(leaf));
         let of_leaf = |leaf: Leaf| -> Vec<_> {
             let signatures = leaf.rrsets().map(|rrset| rrset.signature());
-            signatures.chain([leaf.nsec3_signature()]).flatten().map(|s| s.bytes).collect()
+            signatures
+                .chain([leaf.nsec3_signature()])
+                .flatten()
+                .map(|s| *s.each(septet_zone::KeyId { algorithm: 15, tag: 0 }).next().unwrap().1)
+                .collect()
         };
         let known: Vec<[u8; 64]> = leaves.flat_map(of_leaf).collect();
         let find = |message: &Vec<u8>| {

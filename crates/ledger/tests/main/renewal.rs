@@ -13,7 +13,7 @@ const LIFETIME_S: u64 = Log::LIFETIME_S as u64;
 
 /// When each leaf's NSEC3 signature expires, if it has one.
 fn expiries_s(log: &Log) -> Vec<Option<u64>> {
-    let expiry = |value| Some(Leaf::new(value).nsec3_signature()?.validity.expiration.into());
+    let expiry = |value| Some(Leaf::new(value).nsec3_signature()?.validity().expiration.into());
     log.state().zone.iter().map(|(_, value)| expiry(value)).collect()
 }
 
@@ -96,7 +96,9 @@ fn after_a_long_stop_the_apex_comes_first_and_the_rest_in_batches_beside_updates
     log.idle(20 * LIFETIME_S * 1000);
     let now_s = log.time_ms / 1000;
     let apex = Leaf::new(log.state().zone.get(&nsec3::hash(b"\x05quill\0")).unwrap());
-    assert!(apex.rrsets().all(|it| u64::from(it.signature().unwrap().validity.expiration) > now_s));
+    assert!(
+        apex.rrsets().all(|it| u64::from(it.signature().unwrap().validity().expiration) > now_s)
+    );
     for (name, qtype) in
         [("quill.", Rtype::DNSKEY), ("quill.", Rtype::A), ("_seal.quill.", Rtype::A)]
     {
@@ -104,7 +106,7 @@ fn after_a_long_stop_the_apex_comes_first_and_the_rest_in_batches_beside_updates
     }
     let wildcard = log.state().zone.at_or_before(&nsec3::hash(b"\x01*\x05quill\0")).unwrap();
     assert!(
-        u64::from(Leaf::new(wildcard.1).nsec3_signature().unwrap().validity.expiration) > now_s
+        u64::from(Leaf::new(wildcard.1).nsec3_signature().unwrap().validity().expiration) > now_s
     );
 
     let failures = |log: &Log, dnssec_ok| {

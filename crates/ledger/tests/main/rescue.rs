@@ -69,7 +69,7 @@ fn a_renewal_is_valid_by_its_own_seal_even_if_the_estate_has_a_date_in_the_futur
         log.idle(ahead_ms);
         let base = log.versions.last().unwrap().0.clone();
         let mut renewal = Resigning::new(&settle(&log, &base, &[], &[]).0, 1, now_s);
-        while renewal.advance(|all| Ok::<_, ()>(vec![[0; 64]; all.len()])).unwrap() {}
+        while renewal.advance(|_, all| Ok::<_, ()>(vec![[0; 64]; all.len()])).unwrap() {}
         let claim = renewal.finish().seal([0; 64]).0.seal().claim;
         let sealed_s = (claim.time_ms / 1000) as u32;
         assert!((claim.validity.inception..claim.validity.expiration).contains(&sealed_s));

@@ -330,7 +330,7 @@ mod tests {
             let blocks = held.map(|it| ((it.block.height, it.digest), it)).collect();
             // A second execution would write its messages to other memory.
             let message =
-                |it: &Outcome| it.rehearsal.as_ref().unwrap().to_sign().unwrap().0[0].as_ptr();
+                |it: &Outcome| it.rehearsal.as_ref().unwrap().to_sign().unwrap().0[0].1[0].as_ptr();
             let before: BTreeMap<_, _> =
                 rehearsed.iter().map(|it| (*it.0, message(it.1))).collect();
             let sealed = &log.versions[first + start].0;

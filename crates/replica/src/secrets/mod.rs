@@ -17,14 +17,16 @@ use commonware_utils::{sync::Mutex, sys_rng};
 use ed25519_dalek::SigningKey;
 use grant_keys::GrantKeys;
 use rand_core::CryptoRng;
-use septet_ledger::{Affairs, Member, PausesProof, Period, PeriodKeys, Roster, Site, Tenure};
+use septet_ledger::{
+    Affairs, Member, PausesProof, Period, PeriodKeys, Roster, Site, Tenure, keys::Shares,
+};
 use septet_protocol::{
     Tag,
     leases::{Grant, Message},
     outage::Lineup,
     wire::{Mark, SignedMark},
 };
-use septet_threshold::{OneTimeKey, OneTimeSecret, Share, Summands, with_clean_stack};
+use septet_threshold::{OneTimeKey, OneTimeSecret, Share, with_clean_stack};
 use series::{Series, VotingSecret};
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 use zeroize::Zeroizing;
@@ -88,8 +90,8 @@ pub struct Keyring {
     vault: Arc<dyn Vault>,
     one_time: Series<OneTimeSecret>,
     voting: Series<VotingSecret>,
-    /// The periods whose summands are in the vault, with the share once it has been loaded.
-    periods: Mutex<BTreeMap<u64, Option<Arc<Share>>>>,
+    /// The periods whose summands are in the vault, with the shares once they have been loaded.
+    periods: Mutex<BTreeMap<u64, Option<Shares>>>,
     /// As read at the start. They are written with each mark of its own.
     pub(crate) peers_marks: Arc<PeersMarks>,
     /// So is the seal of its stored version, which it shows while it loads that version.
@@ -226,34 +228,37 @@ impl Keyring {
         })
     }
 
-    /// The share of `site` in `period`. Rule: the summands that it received are stored, and are
-    /// checked against the logged points at every load.
+    /// The share of the cluster key, among its [`Self::shares`].
     pub fn share(&self, site: Site, period: &Period) -> anyhow::Result<Arc<Share>> {
-        let mut periods = self.periods.lock();
-        let is_stored = match periods.get(&period.number) {
-            Some(Some(share)) => return Ok(share.clone()),
-            unloaded => unloaded.is_some(),
-        };
-        let share = Arc::new(with_clean_stack(|| self.load_share(site, period, is_stored))?);
-        periods.insert(period.number, Some(share.clone()));
-        Ok(share)
+        Ok(self.shares(site, period)?.cluster)
     }
 
-    fn load_share(&self, site: Site, period: &Period, is_stored: bool) -> anyhow::Result<Share> {
+    /// The shares of `site` in `period`. Rule: the summands that it received are stored, and are
+    /// checked against the logged points at every load.
+    pub fn shares(&self, site: Site, period: &Period) -> anyhow::Result<Shares> {
+        let mut periods = self.periods.lock();
+        let is_stored = match periods.get(&period.number) {
+            Some(Some(shares)) => return Ok(shares.clone()),
+            unloaded => unloaded.is_some(),
+        };
+        let shares = with_clean_stack(|| self.load_shares(site, period, is_stored))?;
+        periods.insert(period.number, Some(shares.clone()));
+        Ok(shares)
+    }
+
+    fn load_shares(&self, site: Site, period: &Period, is_stored: bool) -> anyhow::Result<Shares> {
         let name = format!("{SUMMANDS}{}", period.number);
         let summands = if is_stored {
-            Summands::from_bytes(&self.vault.read(&name).or_unfit()?)
-                .with_context(|| format!("the secret {name} is malformed"))
-                .context(Unfit)?
+            self.vault.read(&name).or_unfit()?
         } else {
             let secret =
                 self.one_time_secret(&period.resharing.recipients[usize::from(site) - 1])?;
-            let summands = period.resharing.receive(&period.dealings, site, &secret)?;
-            self.vault.write(&name, &summands.to_bytes())?;
+            let summands = Shares::summands(period, site, &secret)?;
+            self.vault.write(&name, &summands)?;
             summands
         };
-        Share::load(&period.sharing, site, &summands)
-            .with_context(|| format!("the secret {name} is not this cluster's"))
+        Shares::load(period, site, &summands)
+            .with_context(|| format!("the secret {name} is malformed, or is not this cluster's"))
             .context(Unfit)
     }
 

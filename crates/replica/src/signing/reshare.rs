@@ -153,18 +153,13 @@ impl<E: Runtime> Resharer<E> {
     /// Rule: the summands that a replica deals are never stored. After a restart it deals anew.
     fn deal(&mut self, affairs: &Affairs, open: &OpenResharing) -> anyhow::Result<()> {
         let site = self.node.site;
-        let is_dealing =
-            |(notice, _): &(Notice, _)| matches!(notice.statement, Statement::Dealing { .. });
+        let is_dealing = |(notice, _): &(Notice, _)| notice.statement.is_dealing();
         let has_dealt =
             open.dealt.contains(&site) || self.notes.outstanding.values().any(is_dealing);
         if self.node.is_in(&affairs.roster) && !has_dealt {
-            let share = affairs
-                .period
-                .as_ref()
-                .map(|period| self.keyring.share(site, period))
-                .transpose()?;
-            let dealing = Arc::new(open.resharing.deal(site, share.as_deref(), &mut self.ctx)?);
-            self.say(affairs, Statement::Dealing { resharing: open.resharing.number, dealing });
+            let shares = affairs.period.as_ref().map(|period| self.keyring.shares(site, period));
+            let dealing = open.deal(site, shares.transpose()?.as_ref(), &mut self.ctx)?;
+            self.say(affairs, dealing);
             tracing::info!(number = open.resharing.number, "resharing: dealt");
         }
         Ok(())
@@ -177,9 +172,9 @@ impl<E: Runtime> Resharer<E> {
                 self.peers.blame(dealer, "a dealing that fails the public checks");
             }
         }
-        for (&dealer, (dealing, _)) in &open.dealings {
-            let acknowledgment =
-                Statement::Acknowledgment { resharing, dealer, digest: dealing.digest() };
+        for &dealer in open.dealings.keys() {
+            let digest = open.digest_of(dealer).expect("it was admitted");
+            let acknowledgment = Statement::Acknowledgment { resharing, dealer, digest };
             if !self.is_new(affairs, &acknowledgment)
                 || self.notes.rejected.contains(&(resharing, dealer))
             {
@@ -187,7 +182,7 @@ impl<E: Runtime> Resharer<E> {
             }
             let secret =
                 self.keyring.one_time_secret(&open.resharing.recipients[usize::from(site) - 1])?;
-            match open.resharing.check(dealer, dealing, site, &secret) {
+            match open.check(dealer, site, &secret) {
                 Ok(()) => {
                     tracing::info!(number = resharing, dealer, "resharing: acknowledged");
                     self.say(affairs, acknowledgment);

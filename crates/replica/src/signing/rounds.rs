@@ -15,12 +15,18 @@ use septet_follower::{
     Chain, Node, Peers,
     runtime::{Reader, Runtime},
 };
-use septet_ledger::{Executed, Period, Roster, Site, Unsealed};
+use septet_ledger::{
+    Executed, Messages, Period, Roster, Site, Unsealed,
+    keys::{CLUSTER_KEY, KeyNumber, Shares},
+};
 use septet_protocol::{
     Identity, Peer,
     wire::{BatchId, SigningMessage as Message},
 };
-use septet_threshold::{Batch, Committed, Share};
+use septet_threshold::{
+    Committed,
+    any::{Batch, Share},
+};
 use septet_zone::trie::Hash;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -32,7 +38,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 const PARTS: usize = 4;
 /// Each part costs twelve packets, and a wake-up for most of them.
 const MIN_PART_MESSAGES: usize = 256;
-const MAX_BATCH_MESSAGES: usize = 1024;
+/// A packet with so many words fits the lane.
+const MAX_ROW_WORDS: usize = 1024;
 /// A batch up to this size takes about a millisecond in all, and needs no thread of its own.
 const SMALL_BATCH_MESSAGES: usize = 32;
 /// From this size a batch's thread ends with it. One of the pool would live on, and keep megabytes.
@@ -45,11 +52,18 @@ const MAX_RETRY: Duration = Duration::from_secs(1);
 
 pub type Signature = [u8; 64];
 
-/// The key period of a version: this replica's share, and who holds the others.
+/// The key period of a version: this replica's shares, and who holds the others.
 #[derive(Clone)]
 pub struct Signers {
-    share: Arc<Share>,
+    shares: Shares,
     roster: Arc<Roster>,
+}
+
+/// What one batch signs, and with which key.
+struct Part<'a> {
+    id: BatchId,
+    key: KeyNumber,
+    messages: &'a [&'a [u8]],
 }
 
 impl Signers {
@@ -60,8 +74,27 @@ impl Signers {
         period: &Period,
         roster: &Arc<Roster>,
     ) -> anyhow::Result<Option<Self>> {
-        let share = node.is_in(roster).then(|| keyring.share(node.site, period)).transpose()?;
-        Ok(share.map(|share| Self { share, roster: roster.clone() }))
+        let shares = node.is_in(roster).then(|| keyring.shares(node.site, period)).transpose()?;
+        Ok(shares.map(|shares| Self { shares, roster: roster.clone() }))
+    }
+
+    fn share(&self, key: KeyNumber) -> &Arc<Share> {
+        self.shares.of(key).expect("a key period has every key that signs in it")
+    }
+
+    /// Cuts a version's messages into batches, alike at every site, so that several cores share them.
+    fn parts<'a>(
+        &self,
+        (height, block): (u64, Hash),
+        by_key: &'a Messages<'a>,
+    ) -> impl Iterator<Item = Part<'a>> {
+        let batches = by_key.iter().flat_map(|(key, messages)| {
+            let most = MAX_ROW_WORDS / self.share(*key).words();
+            let size = messages.len().div_ceil(PARTS).clamp(MIN_PART_MESSAGES, most);
+            messages.chunks(size).map(|messages| (*key, messages))
+        });
+        let id = move |part| BatchId { height, block, part };
+        batches.zip(0..).map(move |((key, messages), part)| Part { id: id(part), key, messages })
     }
 }
 
@@ -131,10 +164,8 @@ impl<E: Runtime> Signer<E> {
     }
 
     /// Starts round 1 for the records of a block that is not yet final.
-    pub fn prepare(&self, block: (u64, Hash), messages: &[&[u8]], signers: &Signers) {
-        for (id, messages) in parts(block, messages) {
-            self.start(id, messages, signers);
-        }
+    pub fn prepare(&self, block: (u64, Hash), messages: &Messages, signers: &Signers) {
+        signers.parts(block, messages).for_each(|part| self.start(&part, signers));
     }
 
     /// Signs a version's records, and its block's name. Gives the records' signatures, or nothing if the version is retired first.
@@ -144,9 +175,8 @@ impl<E: Runtime> Signer<E> {
         signers: &Signers,
     ) -> impl Future<Output = Option<Vec<Signature>>> + use<E> {
         let (messages, records) = (executed.messages(), executed.zone.messages().len());
-        let parts = parts((executed.height(), executed.digest()), &messages);
-        let parts: Vec<_> =
-            parts.map(|(id, messages)| self.commit(id, messages, signers)).collect();
+        let parts = signers.parts((executed.height(), executed.digest()), &messages);
+        let parts: Vec<_> = parts.map(|part| self.commit(&part, signers)).collect();
         async move {
             let mut signatures = futures::future::try_join_all(parts).await.ok()?.concat();
             signatures.truncate(records);
@@ -163,30 +193,27 @@ impl<E: Runtime> Signer<E> {
         let progress = &unsealed.state.progress;
         let id =
             BatchId { height: progress.height, block: progress.digest, part: BatchId::SEAL_PART };
-        let signatures = self.commit(id, &[&unsealed.message(&self.node.cluster)], signers);
+        let message = unsealed.message(&self.node.cluster);
+        let signatures =
+            self.commit(&Part { id, key: CLUSTER_KEY, messages: &[&message] }, signers);
         async move { signatures.await.ok()?.pop() }
     }
 
     /// Rule: round 2 only for messages that this replica derived from finalized blocks. The two
     /// callers take theirs from types that only the execution of such a block can make, and a
     /// batch that was prepared under the same name has the messages of the same block.
-    fn commit(
-        &self,
-        id: BatchId,
-        messages: &[&[u8]],
-        signers: &Signers,
-    ) -> oneshot::Receiver<Vec<Signature>> {
-        self.start(id, messages, signers);
+    fn commit(&self, part: &Part, signers: &Signers) -> oneshot::Receiver<Vec<Signature>> {
+        self.start(part, signers);
         let (done, signatures) = oneshot::channel();
         if let Some(commit) =
-            self.routes.lock().running.get_mut(&id).and_then(|route| route.commit.take())
+            self.routes.lock().running.get_mut(&part.id).and_then(|route| route.commit.take())
         {
             let _ = commit.send(done);
         }
         signatures
     }
 
-    fn start(&self, id: BatchId, messages: &[&[u8]], signers: &Signers) {
+    fn start(&self, &Part { id, key, messages }: &Part, signers: &Signers) {
         if self.routes.lock().running.contains_key(&id) {
             return;
         }
@@ -207,7 +234,7 @@ impl<E: Runtime> Signer<E> {
         let (node, chain, peers) = (self.node.clone(), self.chain.clone(), self.peers.clone());
         let (hooks, links_made, outbox) =
             (self.hooks.clone(), self.links_made.clone(), self.outbox.clone());
-        let Signers { share, roster } = signers.clone();
+        let (share, roster) = (signers.share(key).clone(), signers.roster.clone());
         self.hooks.sign(id, &share, &messages);
         let ctx = self.ctx.child("batch");
         let ctx = match messages.len() {
@@ -263,18 +290,6 @@ impl<E: Runtime> Signer<E> {
     }
 }
 
-/// Cuts a version's messages into batches, alike at every site, so that several cores share them.
-fn parts<'a>(
-    (height, block): (u64, Hash),
-    messages: &'a [&'a [u8]],
-) -> impl Iterator<Item = (BatchId, &'a [&'a [u8]])> {
-    let size = messages.len().div_ceil(PARTS).clamp(MIN_PART_MESSAGES, MAX_BATCH_MESSAGES);
-    messages
-        .chunks(size)
-        .zip(0..)
-        .map(move |(messages, part)| (BatchId { height, block, part }, messages))
-}
-
 impl Routes {
     fn retire(&mut self, height: u64) {
         self.retired_height = height;
@@ -288,7 +303,7 @@ impl Routes {
         if let Some(route) = self.running.get_mut(&message.batch) {
             route.offer(peer, message);
         } else if message.batch.height > self.retired_height
-            && message.packet.row().len() <= MAX_BATCH_MESSAGES
+            && message.packet.row().len() <= MAX_ROW_WORDS
         {
             let early = self.early.entry(peer.site).or_default();
             early.truncate(MAX_EARLY_PACKETS - 1);

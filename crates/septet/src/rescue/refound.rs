@@ -15,7 +15,7 @@ use crate::{
     process::{now_s, say},
     site,
 };
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rand::{rand_core::UnwrapErr, rngs::SysRng};
 use septet_ledger::{
     Cluster, Genesis, Roster, SiteCard, State, Tenure,
@@ -147,7 +147,7 @@ pub fn deal(
 ) -> Result<()> {
     paths::ensure_free(out)?;
     let settled = survivor.estate()?;
-    let share = survivor.share(&settled)?;
+    let shares = survivor.shares(&settled)?;
     let estate = estate_for(survivor, &settled, file, sources)?;
     let proposal = survivor.approved(file, &estate)?;
     let (Action::Refound { step, sites, operators, .. }
@@ -163,9 +163,7 @@ pub fn deal(
     }
     let me = survivor.config.id;
     let mut draft = draft(&estate, *step, sites, operators)?;
-    let resharing = draft.first_resharing().context("a draft has a heritage")?;
-    let dealing = resharing.deal(me, Some(&share), &mut UnwrapErr(SysRng))?;
-    heritage(&mut draft)?.dealings.push((me, dealing));
+    draft.deal(me, &shares, &mut UnwrapErr(SysRng))?;
     let purpose = Purpose::Dealing { sites, abandon };
     survivor.take_step(&Step { number: *step, proposal: &proposal, estate: &settled, purpose })?;
     survivor.set_dealt_estate(&estate)?;
@@ -181,9 +179,8 @@ pub fn found(dealings: &[PathBuf], out: &Path) -> Result<()> {
     let mut whole = drafts.first().context("there is no dealing")?.undealt();
     for (mut draft, path) in drafts.into_iter().zip(dealings) {
         ensure!(draft.undealt() == whole.undealt(), "{} is for another proposal", path.display());
-        heritage(&mut whole)?.dealings.append(&mut heritage(&mut draft)?.dealings);
+        heritage(&mut whole)?.merge(heritage(&mut draft)?.clone());
     }
-    heritage(&mut whole)?.dealings.sort_by_key(|(dealer, _)| *dealer);
     let cluster = Cluster::new(whole).context("cannot found this cluster")?;
     files::write_json(out, &cluster.genesis)?;
     say(genesis::fingerprint(&cluster.genesis));
@@ -212,14 +209,14 @@ pub fn join(dir: &Path, genesis_file: &Path, estate_file: &Path) -> Result<()> {
     let state =
         State::at_start(&cluster, tries.clone()).context("the genesis and its estate differ")?;
 
-    let resharing = cluster.genesis.first_resharing().context("a heritage has a resharing")?;
+    let period = state.affairs.period.as_ref().context("a heritage has a key period")?;
     let keyring = remains::keyring(&folder.secrets_dir(), card.id, &state.affairs.roster)?;
     let secret = keyring.one_time_secret(&OneTimeKey(card.member.one_time_key))?;
-    for (dealer, dealing) in &heritage.dealings {
-        let checked = resharing.check(*dealer, dealing, card.id, &secret);
-        checked
-            .with_context(|| format!("the dealing of survivor {dealer} is bad: tell all sites"))?;
-    }
+    period.check(card.id, &secret).map_err(|error| match error.culprit() {
+        Some(dealer) => anyhow!(error)
+            .context(format!("the dealing of survivor {dealer} is bad: tell all sites")),
+        None => error.into(),
+    })?;
     files::write_json(
         &folder.predecessors_file(),
         &Predecessors::of(&cluster, &estate[1], &earlier_sites, now_s()),
@@ -229,7 +226,8 @@ pub fn join(dir: &Path, genesis_file: &Path, estate_file: &Path) -> Result<()> {
         "site {} has joined. The parent zone must already have this record:",
         card.id
     ));
-    say(heritage.key().ds_text(&cluster.origin));
+    let keys = state.affairs.zone_keys().context("a heritage has a key")?;
+    say(keys.active().context("no key is active")?.public.ds_text(&cluster.origin));
     say(genesis::fingerprint(&cluster.genesis));
     Ok(())
 }

@@ -18,18 +18,18 @@ use rand::{rand_core::UnwrapErr, rngs::SysRng};
 use rayon::prelude::*;
 use septet_ledger::{
     MAX_CLOCK_SKEW_MS, Site,
+    keys::{CLUSTER_KEY, KeyNumber, Shares},
     operators::Action,
     rescue::{Estate, Resigning},
 };
-use septet_threshold::{Share, frost};
+use septet_threshold::{Share, any::ByCurve, frost};
 use septet_warden::files;
-use septet_zone::ZoneKey;
+use septet_zone::{PublicKey, ZoneKey};
 use std::{
     collections::BTreeMap,
     fs,
     net::SocketAddr,
     path::{Path, PathBuf},
-    sync::Arc,
     time::Instant,
 };
 
@@ -43,6 +43,13 @@ pub fn propose(survivor: &Survivor, signers: Vec<Site>, terms: &Terms) -> Result
 }
 
 fn addresses(estate: &Estate, signers: &[Site]) -> Result<BTreeMap<Site, SocketAddr>> {
+    let mut keys = estate.state().affairs.keys.iter().flat_map(|keys| &keys.signing);
+    ensure!(
+        keys.all(|key| matches!(key.public, PublicKey::Ed25519(_))),
+        "a key of algorithm 13 signs this zone, and fewer than {} sites cannot use it. Found a new \
+         cluster before the signatures expire: see docs/runbooks/refound.md",
+        estate.cluster().quorum()
+    );
     let cards = signers.iter().filter_map(|site| estate.state().affairs.roster.card(*site));
     let found: BTreeMap<_, _> = cards.map(|card| (card.id, card.link_address(0))).collect();
     let needed = estate.cluster().faults() + 1;
@@ -64,7 +71,7 @@ pub fn run(survivor: &Survivor, file: &Path) -> Result<()> {
     let me = survivor.config.id;
     let signers = addresses(&estate, signers)?;
     let port = signers.get(&me).context("this site is not among its signers")?.port();
-    let (share, folder) = (survivor.share(&estate)?, survivor.path("signatures"));
+    let (shares, folder) = (survivor.shares(&estate)?, survivor.path("signatures"));
     files::create_private_dir(&folder)?;
     let _lock = files::Lock::take(&folder, "a renewal is already running here")?;
     let renewal =
@@ -76,15 +83,14 @@ pub fn run(survivor: &Survivor, file: &Path) -> Result<()> {
     // Rule: a site is bound to its estate only once all signers are known to hold it. Otherwise
     // survivors could be bound to different ones, so that no f + 1 could ever sign.
     survivor.take_step(&renewal)?;
-    let mut signer =
-        Signer { mesh, share, key: estate.key(), folder, batches: 0, made: 0, kept: 0 };
+    let mut signer = Signer { mesh, shares, folder, batches: 0, made: 0, kept: 0 };
     let (started, mut progress) = (Instant::now(), Progress::new());
     let mut resigning = Resigning::new(&estate, *step, *signed_at_s);
-    while resigning.advance(|messages| signer.batch(messages))? {
+    while resigning.advance(|key, messages| signer.batch(key, messages))? {
         progress.show("signing", Some(resigning.fraction()));
     }
     let unsealed = resigning.finish();
-    let signature = signer.batch(&[unsealed.message(&survivor.cluster)])?[0];
+    let signature = signer.batch(CLUSTER_KEY, &[unsealed.message(&survivor.cluster)])?[0];
     let (version, _) = unsealed.seal(signature);
     let elapsed = started.elapsed();
     survivor.set_version(&version)?;
@@ -104,8 +110,7 @@ pub fn run(survivor: &Survivor, file: &Path) -> Result<()> {
 
 struct Signer {
     mesh: Mesh,
-    share: Arc<Share>,
-    key: ZoneKey,
+    shares: Shares,
     /// Has a file for each batch. Those of another renewal fail their check, and are replaced.
     folder: PathBuf,
     batches: u64,
@@ -115,31 +120,34 @@ struct Signer {
 
 impl Signer {
     /// FROST's signatures are random and the seal covers them, so all signers must keep the same.
-    fn batch(&mut self, messages: &[Vec<u8>]) -> Result<Vec<Signature>> {
+    fn batch(&mut self, key: KeyNumber, messages: &[Vec<u8>]) -> Result<Vec<Signature>> {
+        let Some(ByCurve::Ed25519(share)) = self.shares.of(key).map(|share| &**share) else {
+            bail!("this site has no Ed25519 share of key {key}")
+        };
         self.batches += 1;
         let file = self.folder.join(self.batches.to_string());
-        let stored = self.stored(&file, messages);
+        let stored = Self::stored(share, &file, messages);
         let digest = stored.as_ref().map(|it| *blake3::hash(it.as_flattened()).as_bytes());
         let is_shared = self.mesh.exchange(digest)?.iter().all(|(_, theirs)| *theirs == digest);
         if let Some(signatures) = stored.filter(|_| is_shared) {
             self.kept += signatures.len();
             return Ok(signatures);
         }
-        let signatures = self.sign(messages)?;
+        let signatures = self.sign(share, messages)?;
         files::write(&file, signatures.as_flattened())?;
         self.made += signatures.len();
         Ok(signatures)
     }
 
-    fn stored(&self, file: &Path, messages: &[Vec<u8>]) -> Option<Vec<Signature>> {
+    fn stored(share: &Share, file: &Path, messages: &[Vec<u8>]) -> Option<Vec<Signature>> {
         let signatures = fs::read(file).ok()?.as_chunks().0.to_vec();
-        let verifies = |(message, signature): (&Vec<u8>, _)| self.key.verify(message, signature);
+        let key = ZoneKey(share.sharing().public_key());
+        let verifies = |(message, signature): (&Vec<u8>, _)| key.verify(message, signature);
         let is_whole = signatures.len() == messages.len();
         (is_whole && messages.par_iter().zip(&signatures).all(verifies)).then_some(signatures)
     }
 
-    fn sign(&self, messages: &[Vec<u8>]) -> Result<Vec<Signature>> {
-        let share = &*self.share;
+    fn sign(&self, share: &Share, messages: &[Vec<u8>]) -> Result<Vec<Signature>> {
         let drawn = messages.par_iter().map(|_| frost::commit(share, &mut UnwrapErr(SysRng)));
         let (nonces, commitments): (Vec<_>, Vec<_>) = drawn.collect::<Result<_, _>>()?;
         let commitments = self.round(commitments)?;

@@ -9,11 +9,11 @@ use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{
     Cluster, SiteCard, Version,
+    keys::Shares,
     operators::{Action, Mandate, Proposal},
     rescue::Estate,
 };
 use septet_replica::remains;
-use septet_threshold::Share;
 use septet_warden::{Config, Folder, files};
 use septet_zone::Seal;
 use serde::{Deserialize, Serialize};
@@ -326,11 +326,11 @@ impl Survivor {
         })
     }
 
-    pub fn share(&self, estate: &Estate) -> Result<Arc<Share>> {
+    pub fn shares(&self, estate: &Estate) -> Result<Shares> {
         // Decrypting a share stores its summands.
         let _owner = files::AsOwner::of(self.folder.path())?;
         let (site, roster) = (self.config.id, &estate.state().affairs.roster);
-        remains::keyring(&self.folder.secrets_dir(), site, roster)?.share(site, estate.period())
+        remains::keyring(&self.folder.secrets_dir(), site, roster)?.shares(site, estate.period())
     }
 
     fn used(&self) -> Result<Used> {

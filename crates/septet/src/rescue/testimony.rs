@@ -191,7 +191,7 @@ pub fn settle(survivor: &Survivor, paths: &[PathBuf], drop_own: bool) -> Result<
     if has_gap {
         note("warning: a final block is in no testimony, so saved updates may be lost");
     }
-    survivor.share(&estate).map(drop).context("this site can neither sign nor deal")
+    survivor.shares(&estate).map(drop).context("this site can neither sign nor deal")
 }
 
 #[cfg(test)]

@@ -65,7 +65,10 @@ fn an_older_soa_is_shown_only_in_a_marked_denial() {
 fn an_older_soa_is_left_out_unless_its_signature_is_valid() {
     for (inception, expiration) in [(1_000, 1_499), (1_501, 2_000)] {
         let mut soa = soa_of(3);
-        soa.signature.validity = Validity { inception, expiration };
+        soa.signature = septet_zone::leaf::Signatures::by_cluster_key(
+            Validity { inception, expiration },
+            &[0; 64],
+        );
         let view = in_doubt(Denials::WithOlderSoa(soa));
         assert_eq!((serial_in(&at_once(&view, &denied())), view.omits_soa()), (None, true));
     }

@@ -12,9 +12,9 @@ use super::reply::{Reply, Section, Shows};
 use super::wire::{is_within, name_at};
 use crate::draft::SERIAL_FROM_END_BYTES;
 use crate::key::ZoneKey;
-use crate::leaf::{Leaf, Node, Rrset, RrsetView, Signature, label_count};
+use crate::leaf::{Leaf, Node, Rrset, RrsetView, Signatures, label_count};
 use crate::seal::{SEAL_TTL_S, Seal};
-use crate::{Name, SignedSerial, nsec3};
+use crate::{KeyId, Name, SignedSerial, nsec3};
 
 /// How many hosts of one RRset are looked up for their addresses. It bounds the work of a query.
 const MAX_HOSTS: usize = 32;
@@ -29,7 +29,7 @@ const NSEC3_BYTES: usize = RECORD_BYTES + 33 + 26 + 37;
 pub struct Answerer {
     pub(super) origin: Name,
     pub(super) apex: Apex,
-    key_tag: u16,
+    cluster_key: KeyId,
     serial: u32,
     is_exact: bool,
     whole: bool,
@@ -46,12 +46,12 @@ impl Answerer {
             rtype: Rtype::TXT,
             ttl: SEAL_TTL_S,
             rdatas: vec![seal.txt_rdata().into()],
-            signature: Some(Signature { validity: seal.claim.validity, bytes: seal.signature }),
+            signature: Some(Signatures::by_cluster_key(seal.claim.validity, &seal.signature)),
         });
         Answerer {
             apex: Apex::new(origin.as_slice()),
             origin,
-            key_tag: key.tag(),
+            cluster_key: key.public().id(),
             serial: seal.claim.serial,
             is_exact: seal.claim.is_exact(),
             whole: seal.claim.whole,
@@ -126,14 +126,14 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
     fn authoritative(&mut self, entry: Entry<'a>) -> Option<()> {
         self.reply.set_authoritative(OptRcode::NOERROR);
         let (name, qtype) = (entry.leaf.name(), self.reply.query.qtype());
-        let leaf =
-            if entry.leaf.is_seal() { Leaf::new(&self.zone.seal_records) } else { entry.leaf };
+        let is_seal = entry.leaf.is_seal() && entry.leaf.rrsets().next().is_none();
+        let leaf = if is_seal { Leaf::new(&self.zone.seal_records) } else { entry.leaf };
         let rrset = match qtype {
             // One RRset will do, and makes a poor amplifier (RFC 8482 §4.1 and §7).
             Rtype::ANY | Rtype::RRSIG => leaf.rrsets().next(),
             _ => leaf.rrset(qtype),
         };
-        if rrset.is_some_and(|rrset| rrset.rtype == Rtype::SOA || entry.leaf.is_seal()) {
+        if rrset.is_some_and(|rrset| rrset.rtype == Rtype::SOA || is_seal) {
             self.reply.show(Shows::Version);
         }
         match rrset {
@@ -270,7 +270,7 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
         wire.put_at(wire.length() - SERIAL_FROM_END_BYTES, &other.serial.to_be_bytes());
         self.reply.count(Section::Authority);
         if self.dnssec {
-            self.put_signature(Section::Authority, origin, soa, ttl, other.signature);
+            self.put_signature(Section::Authority, origin, soa, ttl, &other.signature);
         }
         Some(())
     }
@@ -291,7 +291,7 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
 
     fn put_rrsig(&mut self, section: Section, name: &'a [u8], rrset: &RrsetView, ttl: u32) {
         if let Some(signature) = rrset.signature() {
-            self.put_signature(section, name, rrset, ttl, signature);
+            self.put_signature(section, name, rrset, ttl, &signature);
         }
     }
 
@@ -302,13 +302,15 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
         name: &'a [u8],
         rrset: &RrsetView,
         ttl: u32,
-        Signature { validity, bytes }: Signature,
+        signatures: &Signatures<impl AsRef<[u8]>>,
     ) {
+        let (validity, labels) = (signatures.validity(), label_count(name));
         self.has_expired |= validity.has_expired_by(self.now_s);
-        let labels = label_count(name);
-        let header = validity.rrsig_header(rrset.rtype, labels, rrset.ttl, self.zone.key_tag);
-        self.reply.wire.put_name(name);
-        self.put_rrsig_fields(section, ttl, &header, &bytes);
+        for (key, bytes) in signatures.each(self.zone.cluster_key) {
+            let header = validity.rrsig_header(rrset.rtype, labels, rrset.ttl, key);
+            self.reply.wire.put_name(name);
+            self.put_rrsig_fields(section, ttl, &header, bytes);
+        }
     }
 
     #[inline]
@@ -347,15 +349,17 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
         });
         self.reply.count(Section::Authority);
 
-        let Some(Signature { validity, bytes }) = entry.leaf.nsec3_signature() else { return };
+        let Some(signatures) = entry.leaf.nsec3_signature() else { return };
+        let (validity, labels) = (signatures.validity(), label_count(origin) + 1);
         self.has_expired |= validity.has_expired_by(self.now_s);
-        let wire = &mut self.reply.wire;
-        if !wire.put_pointer(owner_offset) {
-            wire.put(&label);
-            wire.put_name(origin);
+        for (key, bytes) in signatures.each(self.zone.cluster_key) {
+            let wire = &mut self.reply.wire;
+            if !wire.put_pointer(owner_offset) {
+                wire.put(&label);
+                wire.put_name(origin);
+            }
+            let header = validity.rrsig_header(Rtype::NSEC3, labels, ttl, key);
+            self.put_rrsig_fields(Section::Authority, ttl, &header, bytes);
         }
-        let labels = label_count(origin) + 1;
-        let header = validity.rrsig_header(Rtype::NSEC3, labels, ttl, self.zone.key_tag);
-        self.put_rrsig_fields(Section::Authority, ttl, &header, &bytes);
     }
 }

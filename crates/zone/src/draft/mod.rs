@@ -9,6 +9,7 @@
 //! are carried over later, from the signed version before, by [`Unsigned::signed`].
 
 mod content;
+mod keys;
 mod unsigned;
 
 use std::collections::BTreeSet;
@@ -23,12 +24,11 @@ pub(crate) use self::content::{
 use self::content::{records_of, unsigned_node};
 use self::unsigned::Signing;
 pub use self::unsigned::{Unsigned, differences, touched};
-use crate::key::DNSKEY_TTL_S;
-use crate::leaf::{Rrset, Signer, edit};
+use crate::leaf::{Signer, edit};
 use crate::seal::SEAL_LABEL;
 use crate::trie::{Changes, Key, Overlay, Trie};
 use crate::undelegated::{self, Undelegated};
-use crate::{Leaf, Name, Node, Owner, Record, Validity, ZoneKey, nsec3};
+use crate::{KeyId, Leaf, Name, Node, Owner, Record, Validity, ZoneKey, nsec3};
 
 /// All that a registrar controls at one zone cut.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,6 +62,8 @@ pub enum Place {
 pub struct Draft {
     origin: Name,
     apex: Key,
+    /// See [`Self::sign_with`].
+    signing_keys: Vec<KeyId>,
     /// The content as of the last `finish`.
     finished: Overlay,
     /// The leaves that now differ from `finished`, with their links not yet mended.
@@ -81,6 +83,7 @@ impl Draft {
         Draft {
             origin,
             apex,
+signing_keys: Vec::new(),
             finished,
             edited: Changes::new(),
             renewed: BTreeSet::new(),
@@ -208,22 +211,6 @@ impl Draft {
         self.edit(self.apex, Some(apex.to_vec()));
     }
 
-    /// Makes `key` the apex's only DNSKEY.
-    pub fn publish_key(&mut self, key: &ZoneKey) {
-        let mut apex = self.apex_node();
-        let (dnskey, ds) = (key.dnskey_rdata().to_vec(), key.ds_rdata(&self.origin));
-        // CDS and CDNSKEY tell the parent which DS to publish (RFC 7344).
-        for (rtype, rdata) in
-            [(Rtype::DNSKEY, dnskey.clone()), (Rtype::CDS, ds), (Rtype::CDNSKEY, dnskey)]
-        {
-            let rdatas = vec![Bytes::from(rdata)];
-            apex.rrsets.retain(|rrset| rrset.rtype != rtype);
-            apex.rrsets.push(Rrset { rtype, ttl: DNSKEY_TTL_S, rdatas, signature: None });
-        }
-        apex.rrsets.sort_by_key(|rrset| rrset.rtype);
-        self.edit(self.apex, Some(apex.to_vec()));
-    }
-
     /// Has all signatures made anew in the leaves from `from` up to, but without, `until`. Returns
     /// where to go on if `max_leaves` ended it early. This is also how a zone is first signed.
     ///
@@ -289,7 +276,7 @@ impl Draft {
             let still_signed = old.filter(|_| !renewed.contains(&key));
             unsigned.push(key, new, still_signed.map(Leaf::new), &signing);
         }
-        unsigned
+        unsigned.by(&self.signing_keys)
     }
 
     /// Takes `signed`, the zone as of `height`, as the new base, and frees the edits up to there.

@@ -6,17 +6,19 @@ use bytes::Bytes;
 use domain::base::iana::Rtype;
 
 use super::content::changed_facts;
-use crate::leaf::{Signature, Signer, edit};
+use crate::leaf::{Signatures, Signer, edit};
 use crate::trie::{Changes, Key, PREFETCH_KEYS, Trie};
-use crate::{Fact, Leaf, Validity};
+use crate::{Fact, KeyId, Leaf, Validity, key::name_key};
 
 /// The leaves that a version changes, and the messages whose signatures they wait for.
 #[derive(Clone, Debug)]
 pub struct Unsigned {
     validity: Validity,
+    /// Empty if the cluster key signs, and is not named.
+    keys: Vec<KeyId>,
     leaves: Vec<Waiting>,
     messages: Vec<Vec<u8>>,
-    /// The type of each message's RRset.
+    /// The type of each message's RRset, for one key.
     covered: Vec<Rtype>,
     touched: Vec<Fact>,
 }
@@ -37,7 +39,7 @@ pub(super) struct Signing {
 }
 
 impl Unsigned {
-    /// The bytes to sign: by leaf, and within a leaf by type, with the NSEC3 record last.
+    /// The bytes to sign: by key, then by leaf, and within a leaf by type, with the NSEC3 record last.
     pub fn messages(&self) -> &[Vec<u8>] {
         &self.messages
     }
@@ -58,9 +60,9 @@ impl Unsigned {
             let old = previous.get(&waiting.key).map(Leaf::new);
             let signature =
                 |rtype| match waiting.messages.clone().find(|at| self.covered[*at] == rtype) {
-                    Some(at) => Some(Signature { validity: self.validity, bytes: signatures[at] }),
-                    None if rtype == Rtype::NSEC3 => old?.nsec3_signature(),
-                    None => old?.rrset(rtype)?.signature(),
+                    Some(at) => Some(self.of_rrset(at, signatures)),
+                    None if rtype == Rtype::NSEC3 => old?.nsec3_signature().map(Signatures::owned),
+                    None => old?.rrset(rtype)?.signature().map(Signatures::owned),
                 };
             Some(edit::with_signatures(value, signature))
         };
@@ -71,9 +73,27 @@ impl Unsigned {
         leaves.map(|waiting| (waiting.key, sign(waiting))).collect()
     }
 
+    fn of_rrset(&self, at: usize, signatures: &[[u8; 64]]) -> Signatures {
+        let by_each = signatures[at..].iter().step_by(self.covered.len());
+        match self.keys.is_empty() {
+            true => Signatures::by_cluster_key(self.validity, &signatures[at]),
+            false => Signatures::by_keys(self.validity, self.keys.iter().copied().zip(by_each)),
+        }
+    }
+
+    /// Turns the cluster key's messages into those of `keys`, if there are any.
+    pub(super) fn by(mut self, keys: &[KeyId]) -> Unsigned {
+        let count = self.messages.len();
+        (1..keys.len()).for_each(|_| self.messages.extend_from_within(..count));
+        for (index, message) in self.messages.iter_mut().enumerate().take(count * keys.len()) {
+            name_key(message, keys[index / count]);
+        }
+        Unsigned { keys: keys.to_vec(), ..self }
+    }
+
     pub(super) fn new(validity: Validity) -> Unsigned {
-        let (leaves, messages, covered, touched) = Default::default();
-        Unsigned { validity, leaves, messages, covered, touched }
+        let (keys, leaves, messages, covered, touched) = Default::default();
+        Unsigned { validity, keys, leaves, messages, covered, touched }
     }
 
     pub(super) fn touch(&mut self, facts: impl Iterator<Item = Fact>) {

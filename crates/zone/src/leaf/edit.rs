@@ -4,7 +4,7 @@ use bytes::{BufMut, Bytes};
 use domain::base::Rtype;
 
 use super::node::{put_rdata, put_signature};
-use super::{Leaf, Signature};
+use super::{Leaf, Signatures};
 use crate::trie::Key;
 
 /// After the flags and the owner.
@@ -25,7 +25,7 @@ pub(crate) fn set_next(value: &mut [u8], next: &Key) {
 /// A copy of a leaf in which each RRset, and the NSEC3 record, has what `signature` gives for it.
 pub(crate) fn with_signatures(
     value: &[u8],
-    signature: impl Fn(Rtype) -> Option<Signature>,
+    signature: impl Fn(Rtype) -> Option<Signatures>,
 ) -> Bytes {
     let leaf = Leaf::new(value);
     let count = leaf.rrsets().count();

@@ -8,7 +8,7 @@
 //! leaf      = flags:1 owner:4 children:4 name link signature count:2 rrset* glue*
 //! name      = length:1 bytes
 //! link      = length:2 next_hash:20 type_bitmap        the end of the NSEC3 rdata
-//! signature = 0x00 | 0x01 inception:4 expiration:4 bytes:64
+//! signature = see `Signatures`
 //! rrset     = type:2 ttl:4 signature length:4 rdata*
 //! glue      = name type:2 ttl:4 rdata
 //! rdata     = length:2 bytes
@@ -19,6 +19,7 @@
 
 pub(crate) mod edit;
 mod node;
+mod signatures;
 mod view;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -26,10 +27,10 @@ use bytes::Bytes;
 use domain::base::Rtype;
 
 pub use self::node::{Node, Rrset, Signer};
+pub use self::signatures::{MAX_SIGNING_KEYS, Signatures};
 pub(crate) use self::view::alleged_soa;
 pub use self::view::{Glue, Leaf, RrsetView};
 use crate::Name;
-use crate::key::Validity;
 
 const FLAG_DELEGATION: u8 = 1;
 const FLAG_SEAL: u8 = 2;
@@ -67,15 +68,6 @@ pub struct Record {
     pub ttl: u32,
     /// Uncompressed and canonical (RFC 4034 §6.2), and at most 65,535 bytes.
     pub rdata: Bytes,
-}
-
-/// The parts of an RRSIG that do not follow from its RRset and the zone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Signature {
-    /// When it holds.
-    pub validity: Validity,
-    /// The Ed25519 signature.
-    pub bytes: [u8; 64],
 }
 
 /// The Labels field of an RRSIG for this owner, given in wire form (RFC 4034 §3.1.3).

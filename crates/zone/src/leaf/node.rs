@@ -5,11 +5,11 @@ use domain::base::Rtype;
 use domain::base::iana::Class;
 
 use super::{
-    FLAG_DELEGATION, FLAG_LARGE, FLAG_SEAL, Leaf, Owner, Record, RrsetView, Signature, label_count,
+    FLAG_DELEGATION, FLAG_LARGE, FLAG_SEAL, Leaf, Owner, Record, RrsetView, Signatures, label_count,
 };
 use crate::key::{Validity, ZoneKey};
 use crate::trie::Key;
-use crate::{Name, nsec3, proof};
+use crate::{KeyId, Name, nsec3, proof};
 
 /// The content of a leaf. A node with no RRsets is an empty non-terminal, unless it is the seal's.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,7 +21,7 @@ pub struct Node {
     /// How many leaves have a name one label below this one. It tells when an empty non-terminal
     /// must go.
     pub children: u32,
-    /// This is `_seal.<origin>`: its bitmap has TXT, but that record is kept outside the trie.
+    /// This is `_seal.<origin>`: its bitmap has TXT, but until a rollover that record is kept outside the trie.
     pub is_seal: bool,
     /// In order of type. A delegation has only NS and DS here.
     pub rrsets: Vec<Rrset>,
@@ -30,7 +30,7 @@ pub struct Node {
     /// The next hash of the NSEC3 chain.
     pub next: Key,
     /// The signature of the NSEC3 record.
-    pub nsec3_signature: Option<Signature>,
+    pub nsec3_signature: Option<Signatures>,
 }
 
 /// The records of one name and type.
@@ -43,7 +43,7 @@ pub struct Rrset {
     /// Sorted, with no duplicates, and each as [`Record::rdata`].
     pub rdatas: Vec<Bytes>,
     /// None for the NS of a delegation, and until it is signed.
-    pub signature: Option<Signature>,
+    pub signature: Option<Signatures>,
 }
 
 impl Node {
@@ -71,7 +71,7 @@ impl Node {
             rtype: rrset.rtype,
             ttl: rrset.ttl,
             rdatas: rrset.rdatas().map(|rdata| value.slice_ref(rdata)).collect(),
-            signature: rrset.signature(),
+            signature: rrset.signature().map(Signatures::owned),
         });
         let glue = leaf.glue().map(|glue| Record {
             name: name(glue.name),
@@ -87,7 +87,7 @@ impl Node {
             rrsets: rrsets.collect(),
             glue: glue.collect(),
             next: leaf.next(),
-            nsec3_signature: leaf.nsec3_signature(),
+            nsec3_signature: leaf.nsec3_signature().map(Signatures::owned),
         }
     }
 
@@ -179,23 +179,28 @@ impl Node {
 
     fn link(&self) -> Vec<u8> {
         let types = self.rrsets.iter().map(|rrset| rrset.rtype);
-        let types = types.chain(self.is_seal.then_some(Rtype::TXT));
+        let types = types.chain((self.is_seal && self.rrsets.is_empty()).then_some(Rtype::TXT));
         let rrsig = types.clone().any(|rtype| self.signs(rtype)).then_some(Rtype::RRSIG);
         [&self.next[..], nsec3::bitmap(types.chain(rrsig)).as_slice()].concat()
     }
 }
 
-/// What all RRSIGs of a zone have in common: the signer's name and the key's tag.
+/// What all RRSIGs of a zone have in common: the signer's name and the key.
 #[derive(Clone, Debug)]
 pub struct Signer {
     origin: Name,
-    tag: u16,
+    key: KeyId,
 }
 
 impl Signer {
     /// The signer of the zone at `origin`.
     pub fn new(origin: Name, key: &ZoneKey) -> Signer {
-        Signer { origin, tag: key.tag() }
+        Self::with(origin, key.public().id())
+    }
+
+    /// The same for any key of the zone.
+    pub fn with(origin: Name, key: KeyId) -> Signer {
+        Signer { origin, key }
     }
 
     /// The bytes that the signature of `rrset` at `name` covers (RFC 4034 §3.1.8.1).
@@ -233,7 +238,7 @@ impl Signer {
         rdatas: impl IntoIterator<Item = &'a [u8]>,
         validity: Validity,
     ) -> Vec<u8> {
-        let mut out = validity.rrsig_prefix(rtype, label_count(name), ttl, self.tag, &self.origin);
+        let mut out = validity.rrsig_prefix(rtype, label_count(name), ttl, self.key, &self.origin);
         for rdata in rdatas {
             out.put_slice(name);
             out.put_u16(rtype.to_int());
@@ -244,13 +249,17 @@ impl Signer {
         out
     }
 
-    /// The rdata of the RRSIG of `rrset` at `name`, if it has a signature.
-    pub fn rrsig(&self, name: &Name, rrset: &Rrset) -> Option<Bytes> {
-        let (Signature { validity, bytes }, labels) =
-            (rrset.signature?, label_count(name.as_slice()));
-        let mut out = validity.rrsig_prefix(rrset.rtype, labels, rrset.ttl, self.tag, &self.origin);
-        out.put_slice(&bytes);
-        Some(out.into())
+    /// The rdata of each RRSIG of `rrset` at `name`. Its key must be the cluster key.
+    pub fn rrsigs(&self, name: &Name, rrset: &Rrset) -> impl Iterator<Item = Bytes> {
+        let (labels, Rrset { rtype, ttl, .. }) = (label_count(name.as_slice()), rrset);
+        rrset.signature.iter().flat_map(move |signatures| {
+            let validity = signatures.validity();
+            signatures.each(self.key).map(move |(key, bytes)| {
+                let mut out = validity.rrsig_prefix(*rtype, labels, *ttl, key, &self.origin);
+                out.put_slice(bytes);
+                out.into()
+            })
+        })
     }
 }
 
@@ -264,11 +273,6 @@ pub(super) fn put_rdata(out: &mut Vec<u8>, rdata: &[u8]) {
     out.put_slice(rdata);
 }
 
-pub(super) fn put_signature(out: &mut Vec<u8>, signature: &Option<Signature>) {
-    out.put_u8(signature.is_some().into());
-    if let Some(Signature { validity, bytes }) = signature {
-        out.put_u32(validity.inception);
-        out.put_u32(validity.expiration);
-        out.put_slice(bytes);
-    }
+pub(super) fn put_signature(out: &mut Vec<u8>, signature: &Option<Signatures>) {
+    out.put_slice(signature.as_ref().map_or(&[0], Signatures::encoded));
 }

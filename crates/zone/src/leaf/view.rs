@@ -2,8 +2,7 @@
 
 use domain::base::Rtype;
 
-use super::{FLAG_DELEGATION, FLAG_LARGE, FLAG_SEAL, Owner, Signature};
-use crate::key::Validity;
+use super::{FLAG_DELEGATION, FLAG_LARGE, FLAG_SEAL, Owner, Signatures};
 use crate::trie::Key;
 
 /// A view of an encoded leaf. Nothing here allocates.
@@ -14,7 +13,7 @@ pub struct Leaf<'a> {
     children: u32,
     name: &'a [u8],
     link: &'a [u8],
-    link_signature: Option<&'a StoredSignature>,
+    link_signature: Option<Signatures<&'a [u8]>>,
     rrset_count: u16,
     body: Cursor<'a>,
 }
@@ -26,7 +25,7 @@ pub struct RrsetView<'a> {
     pub rtype: Rtype,
     /// In seconds.
     pub ttl: u32,
-    signature: Option<&'a StoredSignature>,
+    signature: Option<Signatures<&'a [u8]>>,
     rdatas: Cursor<'a>,
 }
 
@@ -42,8 +41,6 @@ pub struct Glue<'a> {
     /// The address.
     pub rdata: &'a [u8],
 }
-
-type StoredSignature = [u8; 72];
 
 impl<'a> Leaf<'a> {
     /// Views a value of the zone's trie.
@@ -82,7 +79,7 @@ impl<'a> Leaf<'a> {
         self.flags & FLAG_DELEGATION != 0
     }
 
-    /// Whether this is `_seal.<origin>`, whose TXT record is kept outside the trie.
+    /// Whether this is `_seal.<origin>`, whose TXT record is kept outside the trie until a rollover.
     pub fn is_seal(&self) -> bool {
         self.flags & FLAG_SEAL != 0
     }
@@ -120,8 +117,8 @@ impl<'a> Leaf<'a> {
     }
 
     /// The signature of the NSEC3 record.
-    pub fn nsec3_signature(&self) -> Option<Signature> {
-        self.link_signature.map(signature)
+    pub fn nsec3_signature(&self) -> Option<Signatures<&'a [u8]>> {
+        self.link_signature
     }
 
     /// The RRsets at the name itself, in order of type.
@@ -172,8 +169,8 @@ impl<'a> RrsetView<'a> {
     }
 
     /// None for the NS of a delegation, and in a zone that is not signed yet.
-    pub fn signature(&self) -> Option<Signature> {
-        self.signature.map(signature)
+    pub fn signature(&self) -> Option<Signatures<&'a [u8]>> {
+        self.signature
     }
 
     /// All but its signature, for comparing.
@@ -187,31 +184,24 @@ impl<'a> RrsetView<'a> {
 }
 
 /// The encoded rdatas and the signature of the SOA in `value`. Unlike [`Leaf`], it takes any bytes.
-pub(crate) fn alleged_soa(mut value: &[u8]) -> Option<(&[u8], Signature)> {
-    /// Reads a count of `width` bytes, and so many units of `size` bytes.
-    fn counted<'a>(rest: &mut &'a [u8], width: usize, size: usize) -> Option<&'a [u8]> {
+pub(crate) fn alleged_soa(mut value: &[u8]) -> Option<(&[u8], Signatures)> {
+    /// Reads a count of `width` bytes, and so many bytes.
+    fn counted<'a>(rest: &mut &'a [u8], width: usize) -> Option<&'a [u8]> {
         let count = rest.split_off(..width)?.iter().fold(0, |n, byte| n << 8 | usize::from(*byte));
-        rest.split_off(..count * size)
+        rest.split_off(..count)
     }
-    let (rest, signature_bytes) = (&mut value, size_of::<StoredSignature>());
+    let rest = &mut value;
     let _flags_owner_and_children = rest.split_off(..9)?;
-    let _name_and_link = (counted(rest, 1, 1)?, counted(rest, 2, 1)?);
-    let _link_signature = counted(rest, 1, signature_bytes)?;
+    let _name_and_link = (counted(rest, 1)?, counted(rest, 2)?);
+    let _link_signature = Signatures::split_off(rest)?;
     for _ in 0..Cursor(rest.split_off(..2)?).u16() {
         let rtype = Cursor(rest.split_off(..6)?).u16();
-        let (stored, rdatas) = (counted(rest, 1, signature_bytes)?, counted(rest, 4, 1)?);
+        let (stored, rdatas) = (Signatures::split_off(rest)?, counted(rest, 4)?);
         if rtype == Rtype::SOA.to_int() {
-            return Some((rdatas, signature(stored.try_into().ok()?)));
+            return Some((rdatas, stored?.owned()));
         }
     }
     None
-}
-
-#[inline]
-fn signature(stored: &StoredSignature) -> Signature {
-    let mut cursor = Cursor(stored);
-    let validity = Validity { inception: cursor.u32(), expiration: cursor.u32() };
-    Signature { validity, bytes: *cursor.array() }
 }
 
 /// What is left to read. Each method reads one production of the grammar in the parent module.
@@ -258,8 +248,8 @@ impl<'a> Cursor<'a> {
     }
 
     #[inline]
-    fn signature(&mut self) -> Option<&'a StoredSignature> {
-        (self.u8() != 0).then(|| self.array())
+    fn signature(&mut self) -> Option<Signatures<&'a [u8]>> {
+        Signatures::split_off(&mut self.0).expect("our own encoder made this leaf")
     }
 
     #[inline]

@@ -131,7 +131,7 @@ fn renewal_keeps_to_its_range_and_touches_nothing() {
         let node = Node::decode(value);
         let signatures = node.rrsets.iter().filter_map(|rrset| rrset.signature);
         let mut signatures = signatures.chain(node.nsec3_signature);
-        assert!(signatures.all(|each| (each.validity == later) == keys[1..4].contains(key)));
+        assert!(signatures.all(|each| (each.validity() == later) == keys[1..4].contains(key)));
     }
     assert_eq!(draft.serial(), 1);
     draft.renew(&keys[0], None, 1);
@@ -146,7 +146,8 @@ fn assert_wholly_signed(zone: &Trie) {
         let nsec3 = (&node.nsec3_name(&origin()), &node.nsec3(900));
         for (name, rrset) in node.rrsets.iter().map(|rrset| (&node.name, rrset)).chain([nsec3]) {
             let is_valid = rrset.signature.map(|signature| {
-                key.verify(&signer.message(name, rrset, signature.validity), &signature.bytes)
+                let message = signer.message(name, rrset, signature.validity());
+                signature.each(key.public().id()).all(|(_, bytes)| key.verify(&message, bytes))
             });
             assert_eq!(is_valid, node.signs(rrset.rtype).then_some(true), "{name} {}", rrset.rtype);
         }

@@ -1,19 +1,19 @@
 //! The encoding of a leaf, which the root hash and every stored zone depend on.
 
 use domain::base::Rtype;
-use septet_zone::leaf::{Rrset, Signature};
+use septet_zone::leaf::{Rrset, Signatures};
 use septet_zone::{Node, Owner, Record, Validity, nsec3};
 
 use crate::zones::name;
 
-fn rrset(rtype: Rtype, rdata: &[u8], signature: Option<Signature>) -> Rrset {
+fn rrset(rtype: Rtype, rdata: &[u8], signature: Option<Signatures>) -> Rrset {
     Rrset { rtype, ttl: 60, rdatas: vec![rdata.to_vec().into()], signature }
 }
 
 #[test]
 fn the_encoding_is_pinned() {
     let validity = Validity { inception: 1, expiration: 2 };
-    let signature = Some(Signature { validity, bytes: [0x55; 64] });
+    let signature = Some(Signatures::by_cluster_key(validity, &[0x55; 64]));
     let rdata = vec![192, 0, 2, 1].into();
     let node = Node {
         owner: Owner(3),

@@ -1,0 +1,17 @@
+//! The keys that sign the zone.
+//!
+//! The *cluster key* is made at the founding and signs every seal. It is also zone key 0, until a
+//! rollover replaces it. Each *later* zone key is shared beside it, in the same resharings.
+
+mod later;
+mod rollover;
+mod shares;
+
+pub use later::{LaterKey, OpenKey, Trailing};
+pub use rollover::{Algorithm, Key, KeyObjection, Stage, ZoneKeys};
+pub use shares::Shares;
+
+/// Counts a cluster's zone keys. None is used twice.
+pub type KeyNumber = u32;
+/// The number of the cluster key.
+pub const CLUSTER_KEY: KeyNumber = 0;
