@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{
     Roster, RosterProof, Site,
     history::{Event, History},
+    keys::{KeysProof, ZoneKeys},
     operators::{Action, Decision, Mandate, Preview, SealedDecision},
 };
 use septet_zone::{Name, ZoneKey};
@@ -95,6 +96,13 @@ pub fn rosters(sites: &Cluster, cluster: &septet_ledger::Cluster) -> Vec<Option<
     let replies = http::get_all(sites, "/roster", MAX_ROSTER_BYTES).into_iter();
     let proofs = replies.map(|reply| borsh::from_slice::<RosterProof>(&reply?).ok());
     proofs.map(|proof| proof.filter(|proof| proof.verify(cluster).is_some())).collect()
+}
+
+/// The zone's keys in the newest version that any of the `sites` shows, and `cluster` has sealed.
+pub fn zone_keys(sites: &Cluster, cluster: &septet_ledger::Cluster) -> Option<ZoneKeys> {
+    let replies = http::get_all(sites, "/zone-keys", MAX_ROSTER_BYTES).into_iter();
+    let shown = replies.filter_map(|it| borsh::from_slice::<KeysProof>(&it?).ok()?.verify(cluster));
+    Some(shown.max_by_key(|(height, _)| *height)?.1)
 }
 
 /// The newest roster that any site shows under a seal of the key in the cluster file.

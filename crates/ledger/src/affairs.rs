@@ -4,7 +4,8 @@
 //! Key generation is the first resharing. Every later one is opened by a ticket.
 
 use crate::{
-    Charter, Cluster, Member, Notice, OpenResharing, OrderedDelays, Roster, Schedule, Site, Statement,
+    Charter, Cluster, Member, Notice, OpenResharing, OrderedDelays, Roster, Schedule, Site,
+    Statement,
     keys::{LaterKey, Trailing, ZoneKeys},
 };
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -21,7 +21,7 @@ pub(crate) const ROSTER: Key = key(0x10);
 const PERIOD: Key = key(0x20);
 const OPEN: Key = key(0x30);
 const CHARTER: Key = key(0x40);
-const ZONE_KEYS: Key = key(0x42);
+pub(crate) const ZONE_KEYS: Key = key(0x42);
 const SCHEDULE: Key = key(0x48);
 pub(crate) const DELAYS: Key = key(0x4a);
 /// An entry for each site key that has been in force, and whose replacement has been ordered.

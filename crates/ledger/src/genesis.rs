@@ -2,6 +2,7 @@
 
 use crate::{
     Delays, Level, Member, SerialPeriod, Site,
+    keys::Algorithm,
     operators::{self, OPERATORS, Operator},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -39,6 +40,10 @@ pub struct Genesis {
     #[serde(default, rename = "serial_period_ms", skip_serializing_if = "SerialPeriod::is_off")]
     #[borsh(serialize_with = "SerialPeriod::write_last")]
     pub serial_period: SerialPeriod,
+    /// That of its first zone key, unless the cluster key is to be that key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "Algorithm::write_last")]
+    pub algorithm: Option<Algorithm>,
 }
 
 /// All that one site makes public about itself.
@@ -130,10 +135,10 @@ impl Genesis {
         self.check_operators()?;
         self.check_administrators()?;
         self.settings.check(self.sites.len())?;
-        let may_tick = self.first_level() >= Level::V7 && self.heritage.is_none();
+        let is_new = self.first_level() >= Level::V7 && self.heritage.is_none();
         ensure(
-            may_tick || self.serial_period.is_off(),
-            "only a new cluster of format 7 or later can begin with a serial period",
+            is_new || (self.serial_period.is_off() && self.algorithm.is_none()),
+            "only a new cluster of format 7 or later can begin with a serial period or algorithm 13",
         )?;
         self.serial_period.check(&self.settings).map_err(|why| InvalidGenesis(why.to_string()))
     }

@@ -50,7 +50,13 @@ pub struct Status {
     pub height: u64,
     /// Zero until the key is made.
     pub key_period: u64,
-    /// The zone's DNSKEY record, once the key is made.
+    /// The keys that sign the zone, as of the last block that it has executed.
+    pub keys: Option<crate::keys::KeysReport>,
+    /// How much of the zone a new key has signed, from 0 to 1, until that is all of it.
+    pub rollover: Option<f64>,
+    /// The steady time of that block.
+    pub steady_ms: u64,
+    /// The cluster key as a DNSKEY record, once it is made.
     pub dnskey: Option<String>,
     /// How far the first signing or a transfer has come, from 0 to 1.
     pub progress: Option<f64>,

@@ -7,7 +7,7 @@ use crate::{
     Affairs, Block, Candidacy, Cluster, Executed, Finalized, Genesis, Ledger, Level, Member,
     Notice, Period, PeriodKeys, Registrar, SerialPeriod, Settings, Site, SiteCard, State,
     Statement, Step, Version,
-    keys::{CLUSTER_KEY, KeyNumber, Shares},
+    keys::{Algorithm, CLUSTER_KEY, KeyNumber, Shares},
     operators::{Action, Mandate, Operator, Proposal},
     rescue::{Estate, Resigning},
 };
@@ -166,6 +166,7 @@ impl Log {
             operators: operators(),
             heritage: None,
             serial_period: SerialPeriod::OFF,
+            algorithm: None,
             settings: Settings { signature_lifetime_s: Self::LIFETIME_S, ..Settings::default() },
         };
         amend(&mut genesis);
@@ -205,6 +206,11 @@ impl Log {
         log.make_key();
         log.sign_zone();
         log
+    }
+
+    /// As [`Self::serving`], founded with a zone key of `algorithm`.
+    pub fn signing_with(algorithm: Algorithm, seed: u64, delegations: usize) -> Self {
+        Self::serving_with(seed, delegations, |it| Genesis { algorithm: Some(algorithm), ..it })
     }
 
     /// Takes the first signing of the zone to its end.

@@ -67,8 +67,12 @@ pub fn run(options: Options) -> Result<()> {
             approved.display()
         )
     })?;
+    let keys = septet_client::operators::zone_keys(&cluster, &founded);
+    let key = keys.and_then(|keys| keys.active().copied());
+    let key =
+        key.context("no site shows which key signs the zone: do they all run this release?")?;
     note("the parent zone needs this record:");
-    say(cluster.zone_key()?.public().ds_text(&cluster.origin));
+    say(key.public.ds_text(&cluster.origin));
     Ok(())
 }
 

@@ -9,7 +9,8 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use septet_ledger::{
-    Delays, Genesis, Registrar, SerialPeriod, Settings, SiteCard, operators::Operator,
+    Delays, Genesis, Registrar, SerialPeriod, Settings, SiteCard, keys::Algorithm,
+    operators::Operator,
 };
 use septet_warden::files;
 use septet_zone::Name;
@@ -67,6 +68,10 @@ pub struct Timing {
     /// With `off` each change of the zone raises it, as RFC 2136 asks [default: off]
     #[arg(long, value_name = "TIME|off", value_parser = parse_serial_period)]
     pub(crate) serial_period: Option<SerialPeriod>,
+    /// The zone key's DNSSEC algorithm: 13 for ECDSA on P-256, or 15 for Ed25519. Three sites can
+    /// renew signatures in a rescue only with 15 [default: 15]
+    #[arg(long, value_name = "13|15")]
+    pub(crate) algorithm: Option<Algorithm>,
 }
 
 /// Reads the value of `--serial-period`.
@@ -143,6 +148,7 @@ pub(crate) fn assemble(
         registrars,
         operators,
         heritage: None,
+        algorithm: timing.algorithm.filter(|algorithm| *algorithm != Algorithm::Ed25519),
         serial_period: timing.serial_period.unwrap_or_default(),
         settings: timing.applied_to(Settings::default()),
     };

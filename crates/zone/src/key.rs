@@ -5,7 +5,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use borsh::{BorshDeserialize, BorshSerialize};
 use domain::base::iana::Rtype;
 
-use crate::{DNSKEY_TTL_S, KeyId, Name, PublicKey};
+use crate::{KeyId, Name, PublicKey};
 
 /// Ed25519's DNSSEC algorithm number.
 pub const ALGORITHM: u8 = 15;
@@ -34,8 +34,7 @@ impl ZoneKey {
 
     /// The DNSKEY as a line of a zone file, without the line's end.
     pub fn dnskey_text(&self, origin: &Name) -> String {
-        let (origin, key) = (origin.fmt_with_dot(), BASE64.encode(self.0));
-        format!("{origin} {DNSKEY_TTL_S} IN DNSKEY 257 3 {ALGORITHM} {key}")
+        self.public().dnskey_text(origin)
     }
 
     /// Reads the key from such a line. The owner, TTL and class are not looked at.

@@ -1,6 +1,7 @@
 //! A key that signs the zone, of either algorithm, and the records that publish it.
 
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED, UnparsedPublicKey};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
 use domain::base::iana::SecurityAlgorithm;
 use domain::rdata::Dnskey;
@@ -51,6 +52,13 @@ impl PublicKey {
     pub fn dnskey_rdata(&self) -> Vec<u8> {
         let (algorithm, bytes) = self.parts();
         [&FLAGS.to_be_bytes(), &[PROTOCOL, algorithm], bytes].concat()
+    }
+
+    /// Its DNSKEY as a line of a zone file, without the line's end.
+    pub fn dnskey_text(&self, origin: &Name) -> String {
+        let ((algorithm, bytes), origin) = (self.parts(), origin.fmt_with_dot());
+        let key = BASE64_STANDARD.encode(bytes);
+        format!("{origin} {DNSKEY_TTL_S} IN DNSKEY {FLAGS} {PROTOCOL} {algorithm} {key}")
     }
 
     /// The key that has this DNSKEY, if any.

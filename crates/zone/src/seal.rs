@@ -8,6 +8,7 @@
 //! ```
 //!
 //! If changes are [`Pending`], two strings such as `"pending=3" "since=809"` follow.
+//! Once another key has signed the zone, the two records are served only in class CH.
 
 use std::str::FromStr;
 
@@ -24,6 +25,8 @@ pub const SEAL_LABEL: &[u8] = b"\x05_seal";
 pub(crate) const SEAL_TTL_S: u32 = 0;
 /// In an encoded claim this stands in the place of `whole`, and says that [`Pending`] ends it.
 const WHOLE_AND_PENDING: u8 = 2;
+/// Added to that byte.
+const HAS_LATER_KEYS: u8 = 4;
 
 /// A version's root, from those of the zone's trie and of the books.
 pub fn root(zone: &Hash, books: &Hash) -> Hash {
@@ -50,13 +53,27 @@ pub struct Claim {
     pub validity: Validity,
     /// None in an exact version, and so always while the cluster has no serial period.
     pub pending: Option<Pending>,
+    /// Another key than the cluster key has signed in this zone. The seal is then of format 2, so a
+    /// program that would misread the leaves takes none of them.
+    pub has_later_keys: bool,
 }
 
 /// Rule: an exact version's claim has the encoding of format 6, which disks and old clients hold.
 impl BorshSerialize for Claim {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { height, serial, time_ms, roster, root, whole, validity, pending } = self;
+        let Self {
+            height,
+            serial,
+            time_ms,
+            roster,
+            root,
+            whole,
+            validity,
+            pending,
+            has_later_keys,
+        } = self;
         let form = if pending.is_some() { WHOLE_AND_PENDING } else { u8::from(*whole) };
+        let form = form | (HAS_LATER_KEYS * u8::from(*has_later_keys));
         (height, serial, time_ms, roster, root, form, validity).serialize(writer)?;
         pending.iter().try_for_each(|pending| pending.serialize(writer))
     }
@@ -64,14 +81,25 @@ impl BorshSerialize for Claim {
 
 impl BorshDeserialize for Claim {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (height, serial, time_ms, roster, root, form, validity) =
+        let (height, serial, time_ms, roster, root, form, validity): (_, _, _, _, _, u8, _) =
             BorshDeserialize::deserialize_reader(reader)?;
+        let (has_later_keys, form) = (form & HAS_LATER_KEYS != 0, form & !HAS_LATER_KEYS);
         let pending = match form {
             0 | 1 => None,
             WHOLE_AND_PENDING => Some(Pending::deserialize_reader(reader)?),
             _ => return Err(io::ErrorKind::InvalidData.into()),
         };
-        Ok(Self { height, serial, time_ms, roster, root, whole: form != 0, validity, pending })
+        Ok(Self {
+            height,
+            serial,
+            time_ms,
+            roster,
+            root,
+            whole: form != 0,
+            validity,
+            pending,
+            has_later_keys,
+        })
     }
 }
 
@@ -113,7 +141,7 @@ impl Claim {
 
     fn txt_rdata(&self) -> Vec<u8> {
         let mut strings = vec![
-            "septet=1".to_string(),
+            format!("septet={}", 1 + u8::from(self.has_later_keys)),
             format!("height={}", self.height),
             format!("serial={}", self.serial),
             format!("time_ms={}", self.time_ms),
@@ -159,8 +187,8 @@ impl Seal {
     pub fn parse(txt_rdata: &[u8], rrsig_rdata: &[u8]) -> Option<Seal> {
         let time_at = |at: usize| Some(u32::from_be_bytes(*rrsig_rdata.get(at..)?.first_chunk()?));
         let mut fields = Fields(txt_rdata);
-        fields.text("septet=")?;
         let claim = Claim {
+            has_later_keys: fields.text("septet=")? == "2",
             height: fields.value("height=")?,
             serial: fields.value("serial=")?,
             time_ms: fields.value("time_ms=")?,

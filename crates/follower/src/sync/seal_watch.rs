@@ -9,7 +9,9 @@ use crate::runtime::Runtime;
 use bytes::Buf;
 use commonware_macros::select;
 use commonware_runtime::{Sink, Stream};
-use domain::base::{Message, MessageBuilder, Name as DomainName, Rtype, UnknownRecordData};
+use domain::base::{
+    Message, MessageBuilder, Name as DomainName, Rtype, UnknownRecordData, iana::Class,
+};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use septet_ledger::{Site, SiteCard, Version, rescue::Predecessors};
 use septet_protocol::{
@@ -195,10 +197,24 @@ async fn ask_transfer_port(
     }
 }
 
+/// After a rollover the seal is only in class CH, which commit 9c93cd50 does not serve.
 async fn ask_dns_port(ctx: &impl Runtime, origin: &Name, address: SocketAddr) -> Option<Seal> {
+    match ask_in_class(ctx, origin, address, Class::IN).await? {
+        None => ask_in_class(ctx, origin, address, Class::CH).await?,
+        seal => seal,
+    }
+}
+
+/// The inner `None` is for a signed record that is no seal.
+async fn ask_in_class(
+    ctx: &impl Runtime,
+    origin: &Name,
+    address: SocketAddr,
+    class: Class,
+) -> Option<Option<Seal>> {
     let name = DomainName::from_octets([SEAL_LABEL, origin.as_slice()].concat()).ok()?;
     let mut query = MessageBuilder::new_stream_vec().question();
-    query.push((name, Rtype::TXT)).ok()?;
+    query.push((name, Rtype::TXT, class)).ok()?;
     let mut query = query.additional();
     let ask_for_signatures = query.opt(|opt| {
         opt.set_dnssec_ok(true);
@@ -212,5 +228,5 @@ async fn ask_dns_port(ctx: &impl Runtime, origin: &Name, address: SocketAddr) ->
     let reply = Message::from_octets(reply.as_ref()).ok()?;
     let mut records = reply.answer().ok()?.limit_to::<UnknownRecordData<_>>();
     let (txt, rrsig) = (records.next()?.ok()?, records.next()?.ok()?);
-    Seal::parse(txt.data().data(), rrsig.data().data())
+    Some(Seal::parse(txt.data().data(), rrsig.data().data()))
 }

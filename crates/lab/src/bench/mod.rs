@@ -114,6 +114,7 @@ fn start_cluster(options: &Options, restart: bool, runtime: &Runtime) -> Result<
         }])
         .args(options.refresh.iter().flat_map(|period| ["--refresh", period]))
         .args(options.serial_period.iter().flat_map(|period| ["--serial-period", period]))
+        .args(options.algorithm.iter().flat_map(|number| ["--algorithm", number]))
         .args(options.hostile.iter().map(|role| format!("--hostile={role}")))
         .args(["--attack-from", "cue"])
         .args(&options.up_args)
@@ -144,7 +145,7 @@ fn load(
     run: &Run,
     mut each_second: impl FnMut(&Cluster, u32),
 ) -> Result<Usage> {
-    let checker = Checker::new(&run.model, &cluster.description().dnskey)?;
+    let checker = Checker::new(&run.model, &cluster.first_dnskey()?)?;
     let delays = options.delays.as_ref().map(|_| cluster.genesis().settings.delays);
     let one_way = |site| delays.map_or(Duration::ZERO, |it| it.one_way(CLIENTS_SITE, site));
     let (file, processes) = (cluster.file_from_afar(one_way)?, options.registrar_processes);
@@ -224,7 +225,7 @@ fn missing_updates(cluster: &Cluster, run: &Run) -> Result<usize> {
     thread::scope(|scope| {
         let mut threads = Vec::new();
         for replica in (0..run.replicas.len()).filter(|&replica| run.replicas[replica].is_owing()) {
-            let checker = Checker::new(&run.model, &cluster.description().dnskey)?;
+            let checker = Checker::new(&run.model, &cluster.first_dnskey()?)?;
             threads.push(scope.spawn(move || audit::missing_updates(run, checker, replica)));
         }
         Ok(threads.into_iter().flat_map(join).collect::<BTreeSet<_>>().len())

@@ -53,6 +53,9 @@ pub struct Options {
     /// As for `septet up`
     #[arg(long, value_name = "TIME|off")]
     pub serial_period: Option<String>,
+    /// As for `septet up`
+    #[arg(long, value_name = "13|15")]
+    pub algorithm: Option<String>,
     /// Replicas to kill before the load starts, from the last site down. They stay dead
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub dead: u8,

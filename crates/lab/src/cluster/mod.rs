@@ -299,6 +299,16 @@ impl Cluster {
         self.up = Some(self.launch.run(adjust).unwrap_or_else(|error| panic!("{error:#}")));
     }
 
+    /// The DNSKEY record of the zone key with which it was founded. That must not have been rolled.
+    pub fn first_dnskey(&self) -> Result<String> {
+        let founded = septet_ledger::Cluster::new(self.genesis())?;
+        if founded.genesis.algorithm.is_none() {
+            return Ok(self.description().dnskey.clone());
+        }
+        let keys = septet_client::operators::zone_keys(self.description(), &founded);
+        Ok(keys.context("no site shows its keys")?.signing[0].public.dnskey_text(&founded.origin))
+    }
+
     /// What the cluster was founded on.
     pub fn genesis(&self) -> Genesis {
         let text = fs::read(self.dir().join("genesis.json")).expect("`up` has written a genesis");

@@ -1,8 +1,9 @@
-//! Just enough of a validator for a zone with one Ed25519 key and NSEC3 without salt or opt-out.
+//! Just enough of a validator for a zone with keys of algorithm 13 or 15, and NSEC3 without salt or opt-out.
 //! It is written from the RFCs, and shares no code with the signer or the server.
 
 use crate::dns::{self, Record, Reply};
 use anyhow::{Context, Result, ensure};
+use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED, UnparsedPublicKey};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use domain::{base::iana::Rtype, utils::base32};
 use ed25519_dalek::{Signature, VerifyingKey};
@@ -26,7 +27,10 @@ pub(super) enum Denial {
 
 pub(crate) struct Validator {
     dnskey: Record,
-    key: VerifyingKey,
+    /// The data of every DNSKEY that it trusts.
+    keys: Vec<Vec<u8>>,
+    /// An RRset may have a second signature, also by a key that is not published.
+    is_rolling: bool,
     /// Signed data, each followed by its signature.
     verified: HashSet<Vec<u8>>,
 }
@@ -34,20 +38,32 @@ pub(crate) struct Validator {
 impl Validator {
     pub fn new(origin: &str, dnskey: &str) -> Result<Self> {
         let words: Vec<_> = dnskey.split_whitespace().collect();
-        let [_, ttl, "IN", "DNSKEY", "257", "3", "15", key] = words[..] else {
-            anyhow::bail!("this is not the DNSKEY record of an Ed25519 key: {dnskey}");
+        let [_, ttl, "IN", "DNSKEY", "257", "3", algorithm @ ("13" | "15"), key] = words[..] else {
+            anyhow::bail!("this is not the DNSKEY record of a zone key: {dnskey}");
         };
-        let key = VerifyingKey::try_from(&BASE64_STANDARD.decode(key)?[..])?;
-        let rdata = [&[1, 1, 3, 15], &key.as_bytes()[..]].concat();
+        let rdata = [&[1, 1, 3, algorithm.parse()?], &BASE64_STANDARD.decode(key)?[..]].concat();
         let dnskey = Record { name: origin.into(), rtype: Rtype::DNSKEY, ttl: ttl.parse()?, rdata };
-        Ok(Self { dnskey, key, verified: HashSet::new() })
+        Ok(Self {
+            keys: vec![dnskey.rdata.clone()],
+            dnskey,
+            is_rolling: false,
+            verified: HashSet::new(),
+        })
+    }
+
+    /// Also trusts the DNSKEY with this data, in a zone whose key is or has been rolled.
+    pub fn roll_to(&mut self, rdata: &[u8]) {
+        self.is_rolling = true;
+        if self.keys.iter().all(|key| key != rdata) {
+            self.keys.push(rdata.into());
+        }
     }
 
     pub fn dnskey(&self) -> &Record {
         &self.dnskey
     }
 
-    /// Every RRset but NS and glue has one good signature, and there are no other signatures.
+    /// Every RRset but NS and glue has one good signature, and outside a rollover there is no other.
     pub fn check_signatures(&mut self, reply: &Reply) -> Result<()> {
         self.check_signatures_at(reply, SystemTime::UNIX_EPOCH.elapsed()?.as_secs() as u32)
     }
@@ -65,26 +81,44 @@ impl Validator {
                     (r.rtype, &r.name) == (Rtype::RRSIG, name)
                         && r.rdata.starts_with(&rtype.to_int().to_be_bytes())
                 };
-                let rrsig = section.iter().find(covers).context("there is none");
-                rrsig
-                    .and_then(|rrsig| self.verify(rrsig, rrset, now))
+                let rrsigs = Vec::from_iter(
+                    section.iter().filter(covers).take(1 + usize::from(self.is_rolling)),
+                );
+                self.verify_each(&rrsigs, rrset, now)
                     .with_context(|| format!("the RRSIG of {name} {rtype}"))?;
-                signed += 1;
+                signed += rrsigs.len();
             }
         }
         ensure!(reply.records(Rtype::RRSIG).count() == signed, "an RRSIG covers nothing");
         Ok(())
     }
 
+    fn verify_each(&mut self, rrsigs: &[&Record], rrset: Vec<&Record>, now: u32) -> Result<()> {
+        ensure!(!rrsigs.is_empty(), "there is none");
+        let by_known = Vec::from_iter(rrsigs.iter().filter_map(|it| Some((*it, self.key_of(it)?))));
+        ensure!(!by_known.is_empty(), "it names another key");
+        by_known.iter().try_for_each(|(rrsig, key)| self.verify(rrsig, key, rrset.clone(), now))
+    }
+
+    fn key_of(&self, rrsig: &Record) -> Option<Vec<u8>> {
+        let fields = rrsig.rdata.first_chunk::<18>()?;
+        self.keys.iter().find(|key| fields[2] == key[3] && fields[16..] == tag(key)).cloned()
+    }
+
     /// RFC 4035, section 5.3.
-    fn verify(&mut self, rrsig: &Record, mut rrset: Vec<&Record>, now: u32) -> Result<()> {
+    fn verify(
+        &mut self,
+        rrsig: &Record,
+        key: &[u8],
+        mut rrset: Vec<&Record>,
+        now: u32,
+    ) -> Result<()> {
         let (head, signature) = rrsig.rdata.split_last_chunk::<64>().context("it is too short")?;
         let (fields, signer) = head.split_first_chunk::<18>().context("it is too short")?;
         let number = |at: usize| u32::from_be_bytes([0, 1, 2, 3].map(|i| fields[at + i]));
         let (original_ttl, expiration, inception) = (number(4), number(8), number(12));
         let in_order = |a: u32, b: u32| b.wrapping_sub(a) < 1 << 31;
         let labels = rrsig.name.split('.').filter(|label| !label.is_empty()).count();
-        ensure!(fields[2] == 15 && fields[16..] == self.tag(), "it names another key");
         ensure!(signer == wire(&self.dnskey.name), "it names another signer");
         ensure!(usize::from(fields[3]) == labels, "it counts {} labels", fields[3]);
         ensure!(in_order(inception, now) && in_order(now, expiration), "it is not valid now");
@@ -101,21 +135,13 @@ impl Validator {
         }
         let memo = [&signed, &signature[..]].concat();
         if !self.verified.contains(&memo) {
-            let outcome = self.key.verify_strict(&signed, &Signature::from_bytes(signature));
-            ensure!(outcome.is_ok(), "it does not verify");
+            ensure!(verifies(key, &signed, signature), "it does not verify");
             if self.verified.len() == REMEMBERED {
                 self.verified.clear();
             }
             self.verified.insert(memo);
         }
         Ok(())
-    }
-
-    /// RFC 4034, appendix B.
-    fn tag(&self) -> [u8; 2] {
-        let words = self.dnskey.rdata.as_chunks().0.iter();
-        let sum: u32 = words.map(|&word| u32::from(u16::from_be_bytes(word))).sum();
-        ((sum + (sum >> 16)) as u16).to_be_bytes()
     }
 
     /// RFC 5155, sections 8.4, 8.6 and 8.9. The signatures must have been checked.
@@ -145,6 +171,23 @@ impl Validator {
         ensure!(reply.records(Rtype::NSEC3).count() <= needed, "an NSEC3 proves nothing");
         Ok(())
     }
+}
+
+/// RFC 4034, appendix B.
+fn tag(dnskey: &[u8]) -> [u8; 2] {
+    let words = dnskey.as_chunks().0.iter();
+    let sum: u32 = words.map(|&word| u32::from(u16::from_be_bytes(word))).sum();
+    ((sum + (sum >> 16)) as u16).to_be_bytes()
+}
+
+fn verifies(dnskey: &[u8], signed: &[u8], signature: &[u8; 64]) -> bool {
+    let key = &dnskey[4..];
+    if dnskey[3] == 13 {
+        let key = UnparsedPublicKey::new(&ECDSA_P256_SHA256_FIXED, [&[4], key].concat());
+        return key.verify(signed, signature).is_ok();
+    }
+    let signature = Signature::from_bytes(signature);
+    VerifyingKey::try_from(key).is_ok_and(|key| key.verify_strict(signed, &signature).is_ok())
 }
 
 /// The type bitmap of an unsigned delegation.

@@ -64,6 +64,9 @@ pub struct Options {
     /// Give every site a mirror, and harm those too
     #[arg(long, conflicts_with_all = ["aim", "case", "hostile", "timed", "plain"])]
     mirrors: bool,
+    /// With --seed: have the operators roll the zone key during its faults
+    #[arg(long, conflicts_with_all = ["seeds", "aim", "case", "hostile", "timed", "plain"])]
+    roll_key: bool,
     /// Plant a bug, which should break a promise
     #[arg(long, value_name = "BUG")]
     plant: Option<Bug>,
@@ -125,7 +128,7 @@ pub fn run(options: Options) -> Result<bool> {
     #[rustfmt::skip]
     let Options {
         seed, seeds, aim, case, round, every, skip, only, log, first, hostile, plant, delay_ms,
-        delays, measure, trial, searching, plain, mirrors, serial_period,
+        delays, measure, trial, searching, plain, roll_key, mirrors, serial_period,
     } = options;
     let random = || if mirrors { Plot::Mirrored(Plot::Random.into(), None) } else { Plot::Random };
     let play_at = |delays, seed, plot, bug, log| {
@@ -160,6 +163,7 @@ pub fn run(options: Options) -> Result<bool> {
     if let Some(seed) = seed {
         let plot = match (measure, hostile.is_empty()) {
             (true, _) => Plot::Measure(trial, Plan(hostile)),
+            (false, true) if roll_key => Plot::Rollover,
             (false, true) if plain => Plot::Plain,
             (false, true) => random(),
             (false, false) => Plot::Siege(Plan(hostile), Vec::new()),

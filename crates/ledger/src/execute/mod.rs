@@ -426,6 +426,7 @@ impl Ledger {
             roster: self.affairs.roster.digest(),
             root: [0; 32],
             whole: renewal.whole,
+            has_later_keys: self.zone.has_later_keys(),
             validity,
             pending: ticker.pending(),
         };

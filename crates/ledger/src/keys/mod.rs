@@ -3,11 +3,14 @@
 //! The *cluster key* is made at the founding and signs every seal. It is also zone key 0, until a
 //! rollover replaces it. Each *later* zone key is shared beside it, in the same resharings.
 
+mod foreign;
 mod later;
+mod report;
 mod rollover;
 mod shares;
 
 pub use later::{LaterKey, OpenKey, Trailing};
+pub use report::{KeyReport, KeyState, KeysProof, KeysReport};
 pub use rollover::{Algorithm, Key, KeyObjection, Stage, ZoneKeys};
 pub use shares::Shares;
 

@@ -3,9 +3,12 @@
 //! Rule: every RRset is signed by every key of this cluster that a resolver may have in its cache.
 //! Rule: the steps follow the walk's cursor and the steady time, and never a signature or the date.
 
-use super::{CLUSTER_KEY, KeyNumber};
+use super::{
+    CLUSTER_KEY, KeyNumber,
+    foreign::{MAX_BYTES, MAX_KEYS},
+};
 use crate::{Settings, update::limits::MAX_TTL_S};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use septet_zone::{DNSKEY_TTL_S, Draft, PublicKey, ZoneKey, trie};
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +84,17 @@ pub enum KeyObjection {
     Retired,
     #[error("no other key is active yet: `septet status` says what comes next")]
     NoOtherKey,
+    #[error("a key must have flags 256 or 257, protocol 3, and a known algorithm's length")]
+    BadKey,
+    #[error("there can be at most {MAX_KEYS} foreign keys, of {MAX_BYTES} bytes in all")]
+    TooManyKeys,
+    #[error("that is this cluster's own key")]
+    OwnKey,
+    #[error(
+        "a key is of another algorithm than this cluster's, so strict validators would reject the \
+         zone: roll one side to the other's algorithm first, or add --other-algorithm"
+    )]
+    OtherAlgorithm,
 }
 
 impl ZoneKeys {
@@ -88,6 +102,11 @@ impl ZoneKeys {
     pub fn only(cluster_key: &ZoneKey) -> Self {
         let key = Key { number: CLUSTER_KEY, public: cluster_key.public(), stage: Stage::Active };
         Self { signing: vec![key], wanted: None, made: 0, foreign: Vec::new() }
+    }
+
+    /// Those of a cluster whose first resharing also makes its first zone key.
+    pub(crate) fn to_be_made(algorithm: Algorithm) -> Self {
+        Self { signing: Vec::new(), wanted: Some(algorithm), made: 0, foreign: Vec::new() }
     }
 
     /// The newest key whose DS the parent may have.
@@ -219,6 +238,28 @@ impl Stage {
 
     fn is_due(self, now_ms: u64) -> bool {
         self != Self::Active && self.until_ms().is_none_or(|until_ms| until_ms <= now_ms)
+    }
+}
+
+impl Algorithm {
+    /// Writes nothing for none, so that a genesis file without one keeps its digest.
+    pub(crate) fn write_last(
+        algorithm: &Option<Self>,
+        writer: &mut impl io::Write,
+    ) -> io::Result<()> {
+        algorithm.iter().try_for_each(|algorithm| BorshSerialize::serialize(algorithm, writer))
+    }
+}
+
+impl std::str::FromStr for Algorithm {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match &*text.to_ascii_uppercase() {
+            "ECDSAP256SHA256" => Ok(Self::P256),
+            "ED25519" => Ok(Self::Ed25519),
+            number => number.parse::<u8>().unwrap_or(0).try_into(),
+        }
     }
 }
 

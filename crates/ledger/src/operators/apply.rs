@@ -4,6 +4,7 @@ use super::{Action, Decision, Mandate, Objection, membership, records};
 use crate::{
     Account, Affairs, Cluster, Level, Progress, Registrar, Usage, books,
     history::{self, Author, Change},
+    keys::{KeyObjection, ZoneKeys},
     outcomes,
     ticker::Ticker,
     undelegated::{self, Entry},
@@ -96,6 +97,14 @@ impl Office<'_> {
                 ticker.set_period(*period);
                 ticker.write(self.books);
             }
+            Action::RollKey { algorithm } => self.change_keys(|keys| keys.roll(*algorithm))?,
+            Action::RetireKey { tag, ds_ttl_s } => {
+                let now_ms = self.progress.clock.steady_ms;
+                self.change_keys(|keys| keys.retire(*tag, *ds_ttl_s, now_ms))?;
+            }
+            Action::SetForeignKeys { keys: foreign, other_algorithm } => {
+                self.change_keys(|keys| keys.set_foreign(foreign, *other_algorithm))?;
+            }
             Action::Freeze => self.books.put(books::FROZEN, Some(Bytes::from_static(&[1]))),
             Action::Thaw => self.books.put(books::FROZEN, None),
             Action::TakeDateBack { not_before_s, .. } => {
@@ -119,6 +128,16 @@ impl Office<'_> {
                 Err(Objection::NotForTheLog)?
             }
         }
+        Ok(())
+    }
+
+    fn change_keys(
+        &mut self,
+        change: impl FnOnce(&mut ZoneKeys) -> Result<(), KeyObjection>,
+    ) -> Decision {
+        let mut keys = self.affairs.zone_keys().ok_or(Objection::Invalid)?;
+        change(&mut keys).map_err(Objection::Keys)?;
+        self.affairs.keys = Some(keys.into());
         Ok(())
     }
 

@@ -16,6 +16,7 @@ pub use preview::{Preview, Prior};
 
 use crate::{
     Clock, Cluster, Delays, Level, Quota, Registrar, Roster, SerialPeriod, Site, SiteCard, books,
+    keys::{Algorithm, KeyObjection},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
@@ -120,6 +121,13 @@ pub enum Action {
     SetDelays(Box<Delays>),
     /// Has the serial rise at most once in this period, or with 0 at each change of the zone.
     SetSerialPeriod { period_ms: SerialPeriod },
+    /// Begins a rollover to a new zone key, by default of the present key's algorithm.
+    RollKey { algorithm: Option<Algorithm> },
+    /// The operators vouch that the parent no longer has the DS of the key with this tag, and that
+    /// no cache keeps it for longer than `ds_ttl_s`.
+    RetireKey { tag: u16, ds_ttl_s: u32 },
+    /// Publishes another signer's keys, in place of any earlier ones. Each is the data of a DNSKEY.
+    SetForeignKeys { keys: Vec<String>, other_algorithm: bool },
 }
 
 /// All that an approval covers.
@@ -237,6 +245,8 @@ pub enum Objection {
     ServerWithoutAddress,
     #[error("what it replaces has changed since it was proposed: propose it again")]
     Changed,
+    #[error(transparent)]
+    Keys(KeyObjection),
 }
 
 impl Action {
@@ -268,6 +278,9 @@ impl Action {
             | Self::RaiseLevel { .. } => Level::V6,
             Self::Disown { .. }
             | Self::IfUnchanged { .. }
+            | Self::RollKey { .. }
+            | Self::RetireKey { .. }
+            | Self::SetForeignKeys { .. }
             | Self::SetDelays(_)
             | Self::SetSerialPeriod { .. } => Level::V7,
         }
@@ -287,6 +300,9 @@ impl Action {
     /// Rule: whatever changes who holds the zone key, or whose approvals count, also needs f + 1
     /// sites' administrators. A limit on the rate would not do: f hostile sites need one share.
     pub fn needs_administrators(&self) -> bool {
+        if let Self::SetForeignKeys { keys, .. } = self.plain() {
+            return !keys.is_empty();
+        }
         matches!(
             self.plain(),
             Self::ReplaceSite(_)

@@ -111,6 +111,9 @@ impl Action {
                     | Self::CancelReplacement { .. }
                     | Self::SetDelays(_)
                     | Self::SetSerialPeriod { .. }
+                    | Self::RollKey { .. }
+                    | Self::RetireKey { .. }
+                    | Self::SetForeignKeys { .. }
             )
     }
 

@@ -145,6 +145,7 @@ impl Estate {
             operators,
             heritage: Some(heritage),
             serial_period: crate::SerialPeriod::OFF,
+            algorithm: None,
             ..cluster.genesis.clone()
         }
     }
@@ -221,7 +222,8 @@ impl Genesis {
 
     /// The zone's keys before the first block, unless the cluster key is to be the only one.
     pub fn first_keys(&self) -> Option<ZoneKeys> {
-        Some(self.heritage.as_ref()?.keys.first()?.keys.clone())
+        let inherited = || Some(self.heritage.as_ref()?.keys.first()?.keys.clone());
+        self.algorithm.map(ZoneKeys::to_be_made).or_else(inherited)
     }
 
     /// What the survivors deal for.

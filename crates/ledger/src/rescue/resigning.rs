@@ -8,7 +8,12 @@
 //! It keeps the pending changes too. If it ticked, a late testimony could give a second zone that serial.
 
 use super::Estate;
-use crate::{Progress, State, Unsealed, books, clock::validity_at, keys::{KeyNumber, ZoneKeys}, ticker::Ticker};
+use crate::{
+    Progress, State, Unsealed, books,
+    clock::validity_at,
+    keys::{KeyNumber, ZoneKeys},
+    ticker::Ticker,
+};
 use septet_zone::{
     Claim, Draft, Unsigned, Validity, seal,
     trie::{Changes, Key, Trie},
@@ -84,6 +89,8 @@ impl Resigning {
             roster: old.affairs.roster.digest(),
             root: seal::root(&self.zone.root(), &books.root()),
             whole: true,
+            has_later_keys: Draft::new(self.estate.cluster.origin.clone(), self.zone.clone())
+                .has_later_keys(),
             validity: self.validity,
             pending: Ticker::of(old).pending(),
         };

@@ -5,6 +5,7 @@ mod delays;
 mod encodings;
 mod execution;
 mod genesis;
+mod keys;
 mod levels;
 mod operators;
 mod pauses;

@@ -43,6 +43,9 @@ impl Replica {
         let uniform = |ms: &u16| Delays::uniform(Duration::from_millis((*ms).into()) / 2);
         Status {
             settings: Some(*settings),
+            keys: affairs.zone_keys().map(|keys| keys.report(&self.node.cluster.origin)),
+            rollover: affairs.keys.as_ref().and_then(|keys| keys.signed_fraction()),
+            steady_ms: progress.clock.steady_ms,
             bound_ms: Some(bound_ms(settings.delays)),
             measured_bound_ms: round_trips_ms.values().max().map(uniform).map(bound_ms),
             round_trips_ms,

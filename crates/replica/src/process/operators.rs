@@ -13,6 +13,7 @@ use commonware_utils::sync::Mutex;
 use septet_ledger::{
     RosterProof,
     history::History,
+    keys::KeysProof,
     operators::{Action, Mandate, Preview, SealedDecision},
 };
 use septet_protocol::encode;
@@ -42,6 +43,7 @@ pub fn routes(replica: Arc<Replica>, export_to: Vec<IpAddr>) -> Router {
         .route("/mandate", post(mandate).layer(DefaultBodyLimit::max(Mandate::MAX_BYTES)))
         .route("/preview", post(preview).layer(DefaultBodyLimit::max(Mandate::MAX_BYTES)))
         .route("/roster", get(roster))
+        .route("/zone-keys", get(keys))
         .route("/history/{name}", get(history))
         .with_state(Arc::new(Desk { replica, export_to, next_stranger }))
 }
@@ -95,6 +97,10 @@ async fn preview(
 
 async fn roster(State(desk): State<Arc<Desk>>) -> Result<Bytes, Failure> {
     Ok(encode(&RosterProof::of(&*desk.replica.stored().ok_or(NOT_READY)?)))
+}
+
+async fn keys(State(desk): State<Arc<Desk>>) -> Result<Bytes, Failure> {
+    Ok(encode(&KeysProof::of(&*desk.replica.stored().ok_or(NOT_READY)?)))
 }
 
 impl Desk {

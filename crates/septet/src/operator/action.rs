@@ -83,6 +83,28 @@ pub enum Wish {
         /// The round trip in milliseconds between each two sites, as in deploy/world.csv
         file: String,
     },
+    /// Begin a rollover to a new zone key. `septet status` then says what comes next
+    RollKey {
+        /// 13 for ECDSA on P-256, or 15 for Ed25519 [default: that of the present key]
+        #[arg(long, value_name = "13|15")]
+        algorithm: Option<septet_ledger::keys::Algorithm>,
+    },
+    /// Retire a key whose DS the parent no longer has. For the new key, that cancels a rollover
+    RetireKey {
+        /// The key's tag, as `septet status` shows it
+        tag: u16,
+        /// The TTL that the DS records had at the parent, such as 1d or 86400
+        #[arg(long, value_name = "TIME", value_parser = parse_ttl)]
+        ds_ttl: u32,
+    },
+    /// Publish another signer's keys, for a move. Without a file, remove them
+    SetForeignKeys {
+        /// Its DNSKEY records, as `dig` prints them
+        file: Option<PathBuf>,
+        /// Allow another algorithm than this cluster's, although strict validators then reject the zone
+        #[arg(long, requires = "file")]
+        other_algorithm: bool,
+    },
     /// Raise the serial at most once in a period, so that denials seldom wait for it
     SetSerialPeriod {
         /// Such as 3s. With `off` each change of the zone raises the serial
@@ -192,6 +214,12 @@ impl Wish {
                 Action::SetDelays(table.into())
             }
             Self::SetSerialPeriod { period } => Action::SetSerialPeriod { period_ms: period },
+            Self::RollKey { algorithm } => Action::RollKey { algorithm },
+            Self::RetireKey { tag, ds_ttl } => Action::RetireKey { tag, ds_ttl_s: ds_ttl },
+            Self::SetForeignKeys { file, other_algorithm } => {
+                let keys = file.map(|file| super::foreign_keys::read(&file, origin)).transpose()?;
+                Action::SetForeignKeys { keys: keys.unwrap_or_default(), other_algorithm }
+            }
             Self::Freeze => Action::Freeze,
             Self::Thaw => Action::Thaw,
             Self::TakeDateBack => Action::TakeDateBack {
@@ -207,6 +235,13 @@ impl Wish {
             }
         })
     }
+}
+
+/// No later order can shorten the wait, so a slip must not make it long.
+fn parse_ttl(text: &str) -> Result<u32> {
+    let seconds = text.parse().or_else(|_| humantime::parse_duration(text).map(|it| it.as_secs()));
+    let seconds = seconds.ok().filter(|seconds| *seconds <= 30 * 86_400);
+    Ok(seconds.context("it must be a time of at most 30 days, such as 1d or 86400")? as u32)
 }
 
 /// The reading that f + 1 sites have reached. A higher one would keep an order from aging.

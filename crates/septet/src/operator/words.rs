@@ -101,6 +101,24 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
                 (2 * table.longest()).as_millis()
             );
         }
+        Action::RollKey { algorithm } => format!(
+            "begin a rollover to a new zone key of {}: guards and clients must be of release 0.1 or later",
+            algorithm
+                .map_or("the present algorithm".into(), |it| format!("algorithm {}", u8::from(it)))
+        ),
+        Action::RetireKey { tag, ds_ttl_s } => format!(
+            "retire zone key {tag}. You vouch that every server of the parent has the other key's DS, \
+             and that the TTL of the DS records was at most {ds_ttl_s} s. Otherwise the whole zone becomes bogus"
+        ),
+        Action::SetForeignKeys { keys, .. } if keys.is_empty() => {
+            "stop publishing other signers' keys: what they have signed then no longer validates"
+                .into()
+        }
+        Action::SetForeignKeys { keys, other_algorithm } => format!(
+            "publish these keys of another signer{}, whose holder can then sign any record of the zone: {}",
+            if *other_algorithm { ", of whatever algorithm" } else { "" },
+            keys.join("; ")
+        ),
         Action::SetSerialPeriod { period_ms: period } if period.is_off() => {
             "turn the serial period off, so that each change of the zone raises the serial".into()
         }

@@ -3,6 +3,7 @@
 mod dates;
 mod disks;
 pub mod distances;
+mod keys;
 pub mod outage;
 pub mod releases;
 mod screen;

@@ -55,6 +55,9 @@ impl Display for Summary {
             renewal.unwrap_or_default()
         )?;
         writeln!(f, "level {}, release {}", or_dash(self.level), self.releases)?;
+        if !self.keys.keys.is_empty() {
+            writeln!(f, "{}", super::keys::line(&self.keys))?;
+        }
 
         let mut rows = vec![HEADING.map(String::from)];
         rows.extend(self.replicas.iter().map(cells));

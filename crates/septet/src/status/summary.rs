@@ -11,7 +11,9 @@ use super::{
 };
 use crate::text::{list, printable};
 use septet_client::{Cluster, ReplicaEntry, Rollback};
-use septet_ledger::{CannotVote, Level, Phase, Problem, ProblemKind, Site, Status};
+use septet_ledger::{
+    CannotVote, Level, Phase, Problem, ProblemKind, Site, Status, keys::KeysReport,
+};
 use septet_zone::ZoneKey;
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt, net::SocketAddr};
@@ -41,6 +43,8 @@ pub struct Summary {
     pub serial: Option<u32>,
     pub key_period: Option<u64>,
     pub level: Option<Level>,
+    #[serde(flatten)]
+    pub keys: KeysReport,
     #[serde(skip)]
     pub releases: Releases,
     pub earliest_expiry_s: Option<u64>,
@@ -144,6 +148,16 @@ impl Witnesses<'_> {
         }
     }
 
+    /// The latest that f + 1 sites report alike.
+    fn keys(&self) -> Option<KeysReport> {
+        let all = self.reports.iter().filter_map(|(_, report)| report.keys.as_ref());
+        let height_of = |keys: &KeysReport| {
+            self.reached(|it| (it.keys.as_ref() == Some(keys)).then_some(it.height))
+        };
+        let backed = all.filter_map(|keys| Some((height_of(keys)?, keys)));
+        Some(backed.max_by_key(|(height, _)| *height)?.1.clone())
+    }
+
     fn stands_still(&self) -> bool {
         let is_stalled =
             |report: &Status| report.problems.iter().any(|it| it.kind == ProblemKind::Stalled);
@@ -214,6 +228,7 @@ impl Summary {
             serial: witnesses.serial(),
             key_period: witnesses.reached(|report| Some(report.key_period)),
             level: witnesses.reached(|report| Some(report.level)),
+            keys: witnesses.keys().unwrap_or_default(),
             releases: Releases::new(&witnesses.reports),
             earliest_expiry_s: witnesses.reached_or_lowest(|report| report.earliest_expiry_s),
             renewal_percent: witnesses
@@ -236,7 +251,11 @@ impl Summary {
         };
         let alarm = summary.rollback.iter().map(|it| (Health::Critical, it.to_string()));
         let alarm = alarm.chain(doubts.into_iter().flatten());
-        let findings: Vec<_> = alarm.chain(remarks).chain(summary.findings(&witnesses)).collect();
+        let steady_ms = witnesses.reached(|report| Some(report.steady_ms)).unwrap_or(0);
+        let percent = witnesses.reached(|it| Some((100.0 * it.rollover?) as u8)).unwrap_or(0);
+        let of_keys = super::keys::findings(&summary.keys, steady_ms, percent);
+        let findings: Vec<_> =
+            alarm.chain(remarks).chain(summary.findings(&witnesses)).chain(of_keys).collect();
         summary.health = findings.iter().map(|(health, _)| *health).max().unwrap_or(Health::Ok);
         summary.advice = findings.into_iter().map(|(_, advice)| advice).collect();
         summary

@@ -145,6 +145,9 @@ fn resume(dir: &Dir, options: &Options, memory: Memory) -> Result<(Genesis, Memo
     ensure!(
         options.origin.as_ref().is_none_or(|given| given.fmt_with_dot().to_string() == *origin)
             && options.sites.is_none_or(|given| usize::from(given) == sites)
+            && options.timing.algorithm.is_none_or(
+                |it| it == genesis.algorithm.unwrap_or(septet_ledger::keys::Algorithm::Ed25519)
+            )
             && options.timing.serial_period.is_none_or(|it| it == genesis.serial_period)
             && options.timing.applied_to(genesis.settings) == genesis.settings,
         "{name} holds a cluster with another origin, number of sites or timing (see its \

@@ -13,7 +13,7 @@ use super::wire::{is_within, name_at};
 use crate::draft::SERIAL_FROM_END_BYTES;
 use crate::key::ZoneKey;
 use crate::leaf::{Leaf, Node, Rrset, RrsetView, Signatures, label_count};
-use crate::seal::{SEAL_TTL_S, Seal};
+use crate::seal::{SEAL_LABEL, SEAL_TTL_S, Seal};
 use crate::{KeyId, Name, SignedSerial, nsec3};
 
 /// How many hosts of one RRset are looked up for their addresses. It bounds the work of a query.
@@ -69,7 +69,13 @@ impl Answerer {
     pub fn answer<'a>(&'a self, leaves: &'a impl Leaves, reply: &mut Reply<'a>) {
         let query = reply.query;
         let lookup = Lookup { leaves, origin: self.origin.as_slice(), apex: &self.apex };
-        if !matches!(query.qclass(), Class::IN | Class::ANY) || !lookup.contains(query.name()) {
+        if query.qclass() == Class::CH
+            && query.name().strip_prefix(SEAL_LABEL) == Some(lookup.origin)
+        {
+            reply.wire.class = Class::CH;
+        } else if !matches!(query.qclass(), Class::IN | Class::ANY)
+            || !lookup.contains(query.name())
+        {
             reply.set_extended_error(ExtendedErrorCode::NOT_AUTHORITATIVE.to_int(), "");
             return reply.fail(OptRcode::REFUSED);
         }
@@ -126,7 +132,8 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
     fn authoritative(&mut self, entry: Entry<'a>) -> Option<()> {
         self.reply.set_authoritative(OptRcode::NOERROR);
         let (name, qtype) = (entry.leaf.name(), self.reply.query.qtype());
-        let is_seal = entry.leaf.is_seal() && entry.leaf.rrsets().next().is_none();
+        let is_seal = entry.leaf.is_seal()
+            && (self.reply.wire.class == Class::CH || entry.leaf.rrsets().next().is_none());
         let leaf = if is_seal { Leaf::new(&self.zone.seal_records) } else { entry.leaf };
         let rrset = match qtype {
             // One RRset will do, and makes a poor amplifier (RFC 8482 §4.1 and §7).

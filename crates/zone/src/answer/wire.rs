@@ -15,6 +15,8 @@ pub(super) struct Wire<'a> {
     length: usize,
     names: [Written<'a>; REMEMBERED_NAMES],
     name_count: usize,
+    /// That of the records which are written.
+    pub class: Class,
 }
 
 /// A name in the message. Its first `spelled_bytes` stand at `offset`, and a pointer has the rest.
@@ -34,7 +36,7 @@ pub(super) struct Mark {
 
 impl<'a> Wire<'a> {
     pub fn new(buffer: &'a mut [u8]) -> Self {
-        Wire { buffer, length: 0, names: Default::default(), name_count: 0 }
+        Wire { buffer, length: 0, names: Default::default(), name_count: 0, class: Class::IN }
     }
 
     pub fn length(&self) -> usize {
@@ -72,7 +74,7 @@ impl<'a> Wire<'a> {
     pub fn put_fields(&mut self, rtype: Rtype, ttl: u32, rdata: impl FnOnce(&mut Self)) {
         let mut fields = [0; 10];
         fields[..2].copy_from_slice(&rtype.to_int().to_be_bytes());
-        fields[2..4].copy_from_slice(&Class::IN.to_int().to_be_bytes());
+        fields[2..4].copy_from_slice(&self.class.to_int().to_be_bytes());
         fields[4..8].copy_from_slice(&ttl.to_be_bytes());
         self.put(&fields);
         let start = self.length;

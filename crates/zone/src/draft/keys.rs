@@ -7,7 +7,10 @@ use super::Draft;
 use crate::leaf::{MAX_SIGNING_KEYS, Rrset};
 use crate::public_key::DNSKEY_TTL_S;
 use crate::seal::SEAL_LABEL;
-use crate::{KeyId, PublicKey, ZoneKey, nsec3};
+use crate::{KeyId, Leaf, PublicKey, ZoneKey, nsec3, trie::Key};
+
+/// Begins the record that takes the place of the seal.
+pub(crate) const CLUSTER_KEY_PREFIX: &str = "cluster-key=";
 
 impl Draft {
     /// Makes `key` the apex's only DNSKEY.
@@ -38,14 +41,23 @@ impl Draft {
     /// Makes `_seal IN TXT` an ordinary record that names the cluster key, or with none the seal
     /// itself. Under a key that is not published, a seal there would be bogus.
     pub fn name_cluster_key(&mut self, key: Option<&ZoneKey>) {
-        let place = nsec3::hash(&[SEAL_LABEL, self.origin.as_slice()].concat());
+        let place = self.seal_key();
         let mut node = self.node(&place).expect("a zone has a leaf for its seal");
         node.rrsets = Vec::from_iter(key.map(|key| {
-            let text = format!("cluster-key={}", hex::encode(key.0));
+            let text = format!("{CLUSTER_KEY_PREFIX}{}", hex::encode(key.0));
             let rdatas = vec![[&[text.len() as u8], text.as_bytes()].concat().into()];
             Rrset { rtype: Rtype::TXT, ttl: DNSKEY_TTL_S, rdatas, signature: None }
         }));
         self.edit(place, Some(node.to_vec()));
+    }
+
+    /// Whether [`Self::name_cluster_key`] was last given a key.
+    pub fn has_later_keys(&self) -> bool {
+        self.value(&self.seal_key()).is_some_and(|it| Leaf::new(it).rrsets().next().is_some())
+    }
+
+    fn seal_key(&self) -> Key {
+        nsec3::hash(&[SEAL_LABEL, self.origin.as_slice()].concat())
     }
 
     /// Has these keys sign from now on. With none, the cluster key signs.

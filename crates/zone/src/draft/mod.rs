@@ -22,6 +22,7 @@ pub(crate) use self::content::{
     SERIAL_FROM_END_BYTES, change_serial, is_address, lower_case, node_with, records_in, soa_serial,
 };
 use self::content::{records_of, unsigned_node};
+pub(crate) use self::keys::CLUSTER_KEY_PREFIX;
 use self::unsigned::Signing;
 pub use self::unsigned::{Unsigned, differences, touched};
 use crate::leaf::{Signer, edit};
@@ -83,7 +84,7 @@ impl Draft {
         Draft {
             origin,
             apex,
-signing_keys: Vec::new(),
+            signing_keys: Vec::new(),
             finished,
             edited: Changes::new(),
             renewed: BTreeSet::new(),

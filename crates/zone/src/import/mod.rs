@@ -148,6 +148,26 @@ fn build(
     Ok((zone, gap.or(unloadable)))
 }
 
+/// The DNSKEY records of `origin` in a zone file, with their lines. A malformed one has no data.
+pub fn apex_dnskeys(
+    origin: &Name,
+    file_name: &str,
+    input: impl BufRead,
+) -> Result<Vec<(u64, Record)>, ImportError> {
+    // Key files have no TTL.
+    let input = io::Read::chain(&b"$TTL 0\n"[..], input);
+    let in_file =
+        |Fault { line, reason }| ImportError { file: file_name.into(), line: line - 1, reason };
+    let contents = reader::read(origin, input, Mnemonics::Read).map_err(in_file)?;
+    let record = |rdata: Vec<u8>| Record {
+        name: origin.clone(),
+        rtype: Rtype::DNSKEY,
+        ttl: 0,
+        rdata: rdata.into(),
+    };
+    Ok(contents.signatures.dnskeys.into_iter().map(|(line, it)| (line - 1, record(it))).collect())
+}
+
 /// One record of an order for the zone `origin`, as execution reads it at every level. Every name
 /// in `data` is absolute, with or without its final dot, as in `nsupdate`.
 pub fn record(

@@ -135,7 +135,7 @@ impl Reader<'_> {
         let (contents, line) = (&mut self.contents, entry.line);
         if is_leftover(owner, rtype) {
             *contents.dropped.entry(rtype).or_default() += 1;
-            contents.signatures.take(owner, self.apex, rtype, tokens.clone());
+            contents.signatures.take(line, owner, self.apex, rtype, tokens.clone());
             if !self.is_export {
                 contents.chain.take(
                     &[owner, self.apex.as_slice()].concat(),

@@ -11,6 +11,7 @@ fn sealed() -> (ZoneKey, Seal) {
     let secret = SigningKey::from_bytes(&[7; 32]);
     let key = ZoneKey(secret.verifying_key().to_bytes());
     let claim = Claim {
+        has_later_keys: false,
         height: u64::MAX,
         serial: 44,
         time_ms: 1000,
@@ -29,7 +30,10 @@ fn the_key_of_rfc_8080_has_the_tag_and_ds_given_there() {
     let key = ZoneKey::from_dnskey_text(text).unwrap();
     let digest = "3AA5AB37EFCE57F737FC1627013FEE07BDF241BD10F3B1964AB55C78E79A304B";
     assert_eq!(key.dnskey_text(&origin()), text);
-    assert_eq!(key.public().ds_text(&origin()), format!("example.com. 3600 IN DS 3613 15 2 {digest}"));
+    assert_eq!(
+        key.public().ds_text(&origin()),
+        format!("example.com. 3600 IN DS 3613 15 2 {digest}")
+    );
     assert!(key.dnskey_text(&Name::root()).starts_with(". 3600 "));
     for (right, wrong) in [(" 15 ", " 13 "), ("257", "256"), ("l02W", ""), ("DNSKEY", "KEY")] {
         assert!(ZoneKey::from_dnskey_text(&text.replace(right, wrong)).is_err(), "{wrong}");

@@ -145,6 +145,7 @@ impl Options {
             delay_ms: self.delay_ms,
             delays: None,
             serial_period: None,
+            algorithm: None,
             refresh: Some(format!("{}s", self.seconds / 2)),
             dead: 0,
             kill_at: Vec::new(),

@@ -15,7 +15,7 @@ use domain::base::iana::Rtype;
 use septet_ledger::Cluster;
 use septet_protocol::wire::BatchId;
 use septet_server::{Response, Served, View, Wait};
-use septet_zone::{Claim, ZoneKey, answer::Transport, seal, trie::Hash};
+use septet_zone::{Claim, Leaf, ZoneKey, answer::Transport, seal, trie::Hash};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
@@ -90,6 +90,12 @@ impl Genuine {
         let revision = claim.revision();
         let first = self.zones.entry((revision.serial, revision.pending)).or_insert(zone.root());
         ensure!(*first == zone.root(), "there are two zones with the revision {revision}");
+
+        if let Some((_, validator)) = self.key.as_mut().filter(|_| claim.has_later_keys) {
+            let apex = self.cluster.apex(zone).map(Leaf::new).context("there is no apex")?;
+            let dnskeys = apex.rrset(Rtype::DNSKEY).context("there is no DNSKEY")?;
+            dnskeys.rdatas().for_each(|rdata| validator.roll_to(rdata));
+        }
 
         // All signatures that a version adds have the validity of its seal.
         let (validity, now_s) = (claim.validity, world.time.date().as_secs() as u32);

@@ -148,7 +148,7 @@ pub fn renew(world: &World, base: &Version) -> Result<Arc<Version>> {
         batches[0].signatures().map(<[_]>::to_vec).context("five shares do not sign")
     };
     let mut resigning = Resigning::new(&estate, 1, world.time.date().as_secs() + 60);
-    while resigning.advance(&mut sign)? {}
+    while resigning.advance(|_, batch| sign(batch))? {}
     let unsealed = resigning.finish();
     let signature = sign(&[unsealed.message(&world.setup.cluster)])?[0];
     Ok(unsealed.seal(signature).0.into())

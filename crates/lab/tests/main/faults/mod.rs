@@ -111,7 +111,7 @@ fn lose_state(cluster: &Cluster, site: Site) {
 /// Each of `sites` serves the key that `cluster.json` got when it was made.
 fn assert_key_is_kept(cluster: &Cluster, sites: &[Site]) {
     let (description, origin) = (cluster.description(), cluster.description().origin.to_string());
-    let expected = description.zone_key().unwrap().dnskey_rdata();
+    let expected = description.zone_key().unwrap().public().dnskey_rdata();
     for &site in sites {
         let reply = cluster.query(site, &origin, Rtype::DNSKEY);
         let keys: Vec<_> = reply.records(Rtype::DNSKEY).map(|key| &key.rdata[..]).collect();

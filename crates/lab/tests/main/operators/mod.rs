@@ -4,6 +4,7 @@ mod actions;
 mod dates;
 mod estates;
 mod folders;
+mod keys;
 mod proposals;
 mod replace;
 mod rescue;

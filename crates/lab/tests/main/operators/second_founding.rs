@@ -9,7 +9,7 @@ use septet_lab::{
 const REFOUND: &str = include_str!("../../../../../docs/runbooks/refound.md");
 
 /// A re-founded cluster, whose folders are `{name}-1` to `{name}-4`.
-struct Founding {
+pub(super) struct Founding {
     name: &'static str,
     shell: Shell,
     _ports: Ports,
@@ -17,7 +17,7 @@ struct Founding {
 
 impl Founding {
     /// Step 1.
-    fn new(shell: &Shell, name: &'static str) -> Self {
+    pub(super) fn new(shell: &Shell, name: &'static str) -> Self {
         let ports = Ports::reserve().unwrap();
         for site in 1..=4 {
             let new = shell.at(site).with("NEW", format!("{name}-{site}"));
@@ -34,7 +34,7 @@ impl Founding {
     }
 
     /// Step 2.
-    fn approve(&self, proposer: &Shell, propose: &str) {
+    pub(super) fn approve(&self, proposer: &Shell, propose: &str) {
         let _absent = fs::remove_file(self.shell.folder.join("founding.json"));
         proposer.succeed(propose);
         let approve = step(REFOUND, "operator approve");
@@ -43,7 +43,7 @@ impl Founding {
     }
 
     /// Steps 4 to 6, and one update, which delegates its name. Gives its wardens, and then its serial.
-    fn serve(&self, dealer: Site, key: &Path) -> (Vec<Running>, u32) {
+    pub(super) fn serve(&self, dealer: Site, key: &Path) -> (Vec<Running>, u32) {
         let Self { name, shell, .. } = self;
         let own = |start| step(REFOUND, start).replace("new-", &format!("{name}-"));
         shell.succeed(&own("rescue found"));

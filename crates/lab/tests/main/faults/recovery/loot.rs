@@ -126,7 +126,13 @@ pub fn sharings(steps: &[Step]) -> Vec<Period> {
         let dealt = open.dealings.iter().map(|(site, (dealing, _))| (*site, (**dealing).clone()));
         let dealings: Vec<_> = dealt.take(open.next.len() / 3 + 1).collect();
         let sharing = open.resharing.combine(&dealings).ok()?;
-        Some(Period { number: 0, sharing, resharing: open.resharing, dealings })
+        Some(Period {
+            number: 0,
+            sharing,
+            resharing: open.resharing,
+            dealings,
+            later: Default::default(),
+        })
     });
     let all = unfinished.chain(entries(steps).map(|(_, period)| period));
     let by_resharing = all.map(|period| (period.resharing.number, period));

@@ -1,0 +1,289 @@
+//! Rollovers and foreign keys, block by block.
+
+use domain::base::iana::Rtype;
+use septet_ledger::{
+    Level, Statement, Version,
+    keys::{Algorithm, KeyObjection, KeyState, KeyState::*, KeysProof},
+    operators::{Action, Objection, Preview},
+    testing::Log,
+};
+use septet_zone::{Node, PublicKey, SignedSerial, leaf::Signer, nsec3};
+
+const DAY_MS: u64 = 86_400_000;
+
+fn newest(log: &Log) -> &Version {
+    &log.versions.last().unwrap().0
+}
+
+fn states(log: &Log) -> Vec<KeyState> {
+    let report = log.affairs().zone_keys().unwrap().report(&log.cluster.origin);
+    report.keys.iter().map(|key| key.state).collect()
+}
+
+fn key(log: &Log, index: usize) -> PublicKey {
+    log.affairs().zone_keys().unwrap().signing[index].public
+}
+
+fn at_apex(log: &Log, version: &Version, rtype: Rtype) -> Vec<PublicKey> {
+    let apex = Node::decode(log.cluster.apex(&version.state().zone).unwrap());
+    let rdatas = apex.rrset(rtype).into_iter().flat_map(|rrset| &rrset.rdatas);
+    rdatas.filter_map(|rdata| PublicKey::from_dnskey_rdata(rdata)).collect()
+}
+
+fn has_signed_all(log: &Log, version: &Version, key: PublicKey) -> bool {
+    let (origin, zone) = (&log.cluster.origin, &version.state().zone);
+    let soa = Node::decode(log.cluster.apex(zone).unwrap()).rrset(Rtype::SOA).unwrap().clone();
+    let signer = Signer::with(origin.clone(), key.id());
+    zone.iter().map(|(_, value)| Node::decode(value)).all(|node| {
+        let link =
+            (&node.nsec3_name(origin), &node.nsec3(nsec3::negative_ttl(soa.ttl, &soa.rdatas[0])));
+        let rrsets = node.rrsets.iter().filter(|rrset| node.signs(rrset.rtype));
+        rrsets.map(|rrset| (&node.name, rrset)).chain([link]).all(|(name, rrset)| {
+            let signatures = rrset.signature.unwrap();
+            let message = signer.message(name, rrset, signatures.validity());
+            let mut each = signatures.each(version.key().public().id());
+            each.any(|(id, bytes)| id == key.id() && key.verify(&message, bytes))
+        })
+    })
+}
+
+#[track_caller]
+fn assert_every_published_key_always_signed_all(log: &Log) {
+    for (version, _) in log.versions.iter().filter(|it| it.0.seal().claim.whole) {
+        let published = at_apex(log, version, Rtype::DNSKEY);
+        let is_signed = published.iter().all(|key| has_signed_all(log, version, *key));
+        assert!(is_signed && !published.is_empty(), "at height {}", version.height());
+    }
+}
+
+fn order(log: &mut Log, action: Action) -> Result<(), KeyObjection> {
+    let Preview { decision, .. } = Preview::of(&log.cluster, log.state(), action.clone());
+    let (before, mandate) = (log.affairs().zone_keys(), log.mandate(action));
+    log.append(|block| block.mandates.push(mandate));
+    decision.map_err(|objection| {
+        let Objection::Keys(objection) = objection else { panic!("{objection}") };
+        assert!(log.affairs().zone_keys() == before || states(log).contains(&Signing));
+        objection
+    })
+}
+
+fn retire(log: &mut Log, key: PublicKey) -> Result<(), KeyObjection> {
+    order(log, Action::RetireKey { tag: key.id().tag, ds_ttl_s: 600 })
+}
+
+/// Up to the block that has made the new key.
+fn begin(log: &mut Log, algorithm: Option<Algorithm>) -> [PublicKey; 2] {
+    order(log, Action::RollKey { algorithm }).unwrap();
+    reshare(log);
+    [key(log, 0), key(log, 1)]
+}
+
+fn reshare(log: &mut Log) {
+    log.idle(5_000);
+    if log.affairs().open.is_some() {
+        log.finish_resharing();
+    }
+}
+
+fn walk(log: &mut Log) {
+    while states(log).contains(&Signing) {
+        log.idle(0);
+    }
+}
+
+fn roll(log: &mut Log, algorithm: Option<Algorithm>) -> PublicKey {
+    let [old, new] = begin(log, algorithm);
+    walk(log);
+    log.idle(8 * DAY_MS);
+    retire(log, old).unwrap();
+    (0..2).for_each(|_| drop(log.idle(DAY_MS)));
+    reshare(log);
+    assert_eq!((states(log), key(log, 0)), (vec![Active], new));
+    new
+}
+
+#[test]
+fn each_step_of_a_rollover_waits_for_the_caches() {
+    let mut log = Log::serving(1, 40);
+    let lifetime_ms = 1000 * u64::from(Log::LIFETIME_S);
+    let [old, new] = begin(&mut log, Some(Algorithm::P256));
+    let shown = |log: &Log| {
+        let [dnskeys, offered] =
+            [Rtype::DNSKEY, Rtype::CDNSKEY].map(|it| at_apex(log, newest(log), it));
+        (states(log), [old, new].map(|key| dnskeys.contains(&key)), offered)
+    };
+    let wait = |log: &mut Log, length_ms: u64| {
+        let before = shown(log);
+        log.idle(length_ms - 1_000);
+        assert_eq!(shown(log), before, "a step comes early");
+        log.idle(1_000);
+    };
+    assert_eq!(shown(&log), (vec![Active, Signing], [true, false], vec![old]));
+    assert_eq!(order(&mut log, Action::RollKey { algorithm: None }), Err(KeyObjection::UnderWay));
+    walk(&mut log);
+    assert_eq!(shown(&log), (vec![Active, Published], [true, true], vec![old]));
+    assert_eq!(retire(&mut log, old), Err(KeyObjection::NoOtherKey));
+    wait(&mut log, lifetime_ms.min(7 * DAY_MS + 3_600_000));
+    assert_eq!(shown(&log), (vec![Active, Active], [true, true], vec![new]));
+    retire(&mut log, old).unwrap();
+    assert_eq!(retire(&mut log, new), Err(KeyObjection::NoOtherKey));
+    assert_eq!(retire(&mut log, old), Err(KeyObjection::Retired));
+    wait(&mut log, 600_000);
+    assert_eq!(shown(&log), (vec![Withdrawn, Active], [false, true], vec![new]));
+    assert!(has_signed_all(&log, newest(&log), old));
+    wait(&mut log, lifetime_ms.min(7_200_000));
+    assert_eq!(shown(&log), (vec![Active], [false, true], vec![new]));
+    assert_eq!(retire(&mut log, old), Err(KeyObjection::NoSuchKey));
+    assert_every_published_key_always_signed_all(&log);
+    assert!(newest(&log).seal().verify(&log.cluster.origin, &newest(&log).key()));
+}
+
+#[test]
+fn rollovers_follow_each_other_and_a_retired_key_is_shared_no_more() {
+    let mut log = Log::serving(2, 3);
+    let wishes = [None, Some(Algorithm::P256), None, Some(Algorithm::Ed25519)];
+    for (number, (wish, algorithm)) in (1..).zip(wishes.into_iter().zip([15, 13, 13, 15])) {
+        assert_eq!(roll(&mut log, wish).id().algorithm, algorithm);
+        assert_eq!(Vec::from_iter(log.period().later.iter().map(|key| key.number)), [number]);
+    }
+    assert_every_published_key_always_signed_all(&log);
+}
+
+#[test]
+fn retiring_the_new_key_cancels_a_rollover_at_any_step() {
+    for steps in 0..3 {
+        let mut log = Log::serving(3, 30);
+        let [old, new] = begin(&mut log, Some(Algorithm::P256));
+        (steps > 0).then(|| walk(&mut log));
+        (steps > 1).then(|| log.idle(8 * DAY_MS));
+        retire(&mut log, new).unwrap();
+        assert_eq!(at_apex(&log, newest(&log), Rtype::CDNSKEY), [old]);
+        assert_eq!(at_apex(&log, newest(&log), Rtype::DNSKEY).contains(&new), steps > 0);
+        (0..2).for_each(|_| drop(log.idle(DAY_MS)));
+        reshare(&mut log);
+        assert_eq!(at_apex(&log, newest(&log), Rtype::DNSKEY), [old]);
+        assert!(log.period().later.is_empty());
+        assert_every_published_key_always_signed_all(&log);
+    }
+}
+
+#[test]
+fn a_dealer_is_admitted_with_all_its_keys_or_none() {
+    let mut log = Log::serving(4, 0);
+    order(&mut log, Action::RollKey { algorithm: Some(Algorithm::P256) }).unwrap();
+    log.idle(5_000);
+    let parts = [1, 2, 3].map(|site| match log.dealing(site).statement {
+        Statement::Dealings { resharing, dealing, later } => (resharing, dealing, later),
+        _ => panic!("it deals for one key"),
+    });
+    let [(resharing, first, of_first), (_, second, _), (_, third, of_third)] = parts;
+    log.post([
+        log.notice(1, Statement::Dealing { resharing, dealing: first }),
+        log.notice(2, Statement::Dealings { resharing, dealing: second, later: of_first }),
+        log.notice(3, Statement::Dealings { resharing, dealing: third.clone(), later: of_third }),
+    ]);
+    let open = log.affairs().open.clone().unwrap();
+    assert_eq!((open.dealt.len(), Vec::from_iter(open.dealings.keys())), (3, vec![&3]));
+    assert_ne!(open.digest_of(3), Some(third.digest()), "an acknowledgment covers one key");
+}
+
+#[test]
+fn a_founding_in_the_midst_of_a_rollover_goes_on_with_it() {
+    let mut log = Log::signing_with(Algorithm::P256, 5, 30);
+    let keys = begin(&mut log, Some(Algorithm::Ed25519));
+    assert_eq!(keys.map(|key| key.id().algorithm), [13, 15]);
+    let mut heir = log.successor();
+    let file = serde_json::to_string(&heir.cluster.genesis).unwrap();
+    assert_eq!(heir.cluster.genesis, serde_json::from_str(&file).unwrap());
+    heir.sign_zone();
+    walk(&mut heir);
+    assert_eq!((states(&heir), [key(&heir, 0), key(&heir, 1)]), (vec![Active, Published], keys));
+    [&log, &heir].into_iter().for_each(assert_every_published_key_always_signed_all);
+}
+
+#[test]
+fn a_rescue_renews_the_signatures_of_the_keys_that_sign() {
+    let mut log = Log::serving(6, 3);
+    roll(&mut log, None);
+    let keys = begin(&mut log, None);
+    let renewed = log.renewal();
+    assert!(keys.iter().all(|key| has_signed_all(&log, &renewed, *key)));
+    assert!(renewed.seal().claim.has_later_keys);
+}
+
+#[test]
+fn an_older_soa_fits_only_if_every_published_key_has_signed_it() {
+    let mut log = Log::serving(7, 30);
+    let soa = |log: &Log| SignedSerial::of(log.cluster.apex(&log.state().zone).unwrap()).unwrap();
+    let fits = |log: &Log, soa: SignedSerial| {
+        let stored: SignedSerial = borsh::from_slice(&borsh::to_vec(&soa).unwrap()).unwrap();
+        stored.fits(log.cluster.apex(&log.state().zone).unwrap(), &newest(log).key())
+    };
+    let by_one = soa(&log);
+    begin(&mut log, Some(Algorithm::P256));
+    log.idle(0);
+    let by_both = soa(&log);
+    assert_eq!([by_one, by_both].map(|soa| fits(&log, soa)), [true, true]);
+    walk(&mut log);
+    assert_eq!([by_one, by_both].map(|soa| fits(&log, soa)), [false, true]);
+}
+
+#[test]
+fn no_site_can_pass_the_cluster_key_off_as_the_zone_key() {
+    let log = Log::signing_with(Algorithm::P256, 8, 0);
+    let (_, keys) = KeysProof::of(newest(&log)).verify(&log.cluster).unwrap();
+    assert_eq!(keys.active().unwrap().public, at_apex(&log, newest(&log), Rtype::DNSKEY)[0]);
+    let without_entry = borsh::to_vec(&(newest(&log).summary(), None::<u8>)).unwrap();
+    assert!(borsh::from_slice::<KeysProof>(&without_entry).unwrap().verify(&log.cluster).is_none());
+}
+
+fn foreign(keys: &[String], other_algorithm: bool) -> Action {
+    Action::SetForeignKeys { keys: keys.to_vec(), other_algorithm }
+}
+
+#[test]
+fn foreign_keys_are_checked_and_take_the_place_of_the_cds() {
+    let mut log = Log::serving(9, 3);
+    let own = key(&log, 0);
+    let data = |key: PublicKey| {
+        key.dnskey_text(&"quill.".parse().unwrap()).split_once("DNSKEY ").unwrap().1.to_owned()
+    };
+    let many = [1, 2, 3, 4, 5].map(|byte| data(PublicKey::Ed25519([byte; 32])));
+    let p256 = [data(PublicKey::P256([1; 64]))];
+    for (keys, objection) in [
+        (&["385 3 15".to_owned() + &many[0][8..]][..], KeyObjection::BadKey),
+        (&["257 3 15 AAAA".into()], KeyObjection::BadKey),
+        (&[data(own)], KeyObjection::OwnKey),
+        (&many, KeyObjection::TooManyKeys),
+        (&p256, KeyObjection::OtherAlgorithm),
+    ] {
+        assert_eq!(order(&mut log, foreign(keys, false)), Err(objection));
+    }
+    order(&mut log, foreign(&p256, true)).unwrap();
+    order(&mut log, foreign(&[many[0].clone(), data(own)], false)).unwrap();
+    let counts =
+        |log: &Log| [Rtype::DNSKEY, Rtype::CDNSKEY].map(|it| at_apex(log, newest(log), it).len());
+    assert_eq!(counts(&log), [2, 0]);
+    assert!(has_signed_all(&log, newest(&log), own) && !newest(&log).seal().claim.has_later_keys);
+    let refusal = order(&mut log, Action::RollKey { algorithm: None });
+    assert_eq!(refusal, Err(KeyObjection::BesideForeignKeys));
+    order(&mut log, foreign(&[], false)).unwrap();
+    assert_eq!(counts(&log), [1, 1]);
+
+    let mut by_operators = log.mandate(foreign(&many[..1], false));
+    let operators = log.affairs().roster.operators.clone();
+    by_operators.approvals.retain(|it| operators.iter().any(|one| one.public_key == it.public_key));
+    log.append(|block| block.mandates.push(by_operators));
+    log.idle(5_000);
+    assert_eq!(counts(&log), [1, 1], "two operators' keys can sign any record");
+}
+
+#[test]
+fn no_key_is_rolled_at_level_6() {
+    let mut log = Log::serving_at(Level::V6, 10, 0);
+    let mandate = log.mandate(Action::RollKey { algorithm: None });
+    log.append(|block| block.mandates.push(mandate));
+    assert!(log.affairs().keys.is_none());
+    order(&mut log, Action::RaiseLevel { level: Level::V7, without: vec![] }).unwrap();
+    assert_eq!(roll(&mut log, Some(Algorithm::P256)).id().algorithm, 13);
+}
