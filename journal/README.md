@@ -32,6 +32,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [signature-scheme](signature-scheme.md): deterministic two-round Schnorr against FROST, ROAST and RSA.
 - [signing-cost](signing-cost.md): a site's nonces and their points in lanes, how they are checked, and the test of constant time.
 - [threshold-p256](threshold-p256.md): ECDSA from the same seeds, its bounded search, and what each of its rules prevents.
+- [zone-keys](zone-keys.md): rolling the key that signs the zone, while the one that signs the seals stays.
 - [simd](simd.md): eight curve operations at once, and what guards against a mistake in them.
 - [period-keys](period-keys.md): what added up across key periods, and the keys that end with one.
 - [tickets](tickets.md): why a ticket carries a seal.

@@ -1,0 +1,41 @@
+# Zone keys, rollovers and moves
+
+## The problem
+
+One key signed the zone and the seals, and could never change. Its algorithm was one that almost no registry uses. A cut-over from another signer failed
+every lookup at resolvers with warm caches, and so did going back.
+
+## The cluster key stays
+
+Seals, the charter, tickets, receipts and guards all trust the first key. Rolling it would have touched each of them, and would have cured nothing: whoever has it
+can seal a resharing to itself. So it stays, as the *cluster key*, and *zone keys* sign the records. Zone key 0 is the cluster key.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where the later keys' sharings go | At the end of the key period's own entry, in no bytes if there are none. One entry cannot be half written, and format 6 keeps its bytes | Sibling entries, which every reader would have to join |
+| How summands are stored | All keys' in the period's one file. They have one length on either curve, so the file needs no new format | A file for each key, with a rule for a crash between two |
+| How old programs are kept from misreading a leaf with two signatures | The seal gets format 2, which they refuse. That covers guards, exports and receipts at once | A new EDNS option for proofs. It gives a clearer error, but exports would need a second mechanism |
+| What `_seal IN TXT` is afterwards | An ordinary signed record. The seal moves to class CH | A second signature on each seal, by the zone key. Three survivors could then seal nothing with P-256 |
+| When the new key is made | A resharing opens as soon as the period's keys are not the wanted ones. The same rule erases a retired key | At the next recovery, which never comes with `--refresh off` |
+| The wait after `retire-key` | The whole TTL of the DS | Capping it at this zone's signature lifetime, as the other waits are. The parent's signatures have a lifetime of their own |
+| Who may publish a foreign key | Two operators and three administrators. Two operators can remove it | |
+
+A block is signed by the keys from before it, as its key period is. So a new key's walk must not begin in the block that makes the key: those first leaves would lack its signature.
+
+An older SOA for denials in an outage now fits only if every published key has signed it. A rescue renews with any Ed25519 key, and a founding deals every key, also in the midst of a rollover.
+
+## What was tested
+
+- The ledger, block by block: each wait to the second, four rollovers in a row, cancelling at each step, and a founding in the midst of one. In every version, each published key has signed every RRset.
+- The simulator: a seed's faults and hostile sites while the key is made, the zone is walked and the key is published (`sim --seed N --roll-key`). Its waits are too long for it to play the later steps.
+- Real processes, with four sites: the runbook, with a recovery and a kill of all sites. Unbound, with its cache and `harden-algo-downgrade`, asks the sites and a guard. The checkers of BIND, ldns and Knot read an export at each step.
+
+## What is missing
+
+- No test follows the runbook for a move, with another signer and a parent zone. The promise check knows only the cluster key.
+- An update's price still assumes one Ed25519 signature for each RRset. So a full block costs up to about twice its price with P-256, and hostile leaders can cause that much more work.
+- `propose` does not warn if a site's memory limit is too low for the second signatures.
+- If a re-founded cluster rolls its key and is then lost, the survivors of the first cluster can deal only the old keys. The DS must then be changed back.
+- A name of the registry's own with over 50 types may have no proof that fits in a message during a rollover.
