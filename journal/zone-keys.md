@@ -30,7 +30,7 @@ An older SOA for denials in an outage now fits only if every published key has s
 
 - The ledger, block by block: each wait to the second, four rollovers in a row, cancelling at each step, and a founding in the midst of one. In every version, each published key has signed every RRset.
 - The simulator: a seed's faults and hostile sites while the key is made, the zone is walked and the key is published (`sim --seed N --roll-key`). Its waits are too long for it to play the later steps.
-- Real processes, with four sites: the runbook, with a recovery and a kill of all sites. Unbound, with its cache and `harden-algo-downgrade`, asks the sites and a guard. The checkers of BIND, ldns and Knot read an export at each step.
+- Real processes, with four sites: the runbook, with a recovery and a kill of all sites. Unbound, with its cache and `harden-algo-downgrade`, asks the sites and a guard. The checkers of BIND, ldns and Knot read an export at each step. Knot's is left out while two keys are published, since it rejects any such zone.
 
 ## What is missing
 

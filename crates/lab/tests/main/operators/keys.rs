@@ -31,9 +31,12 @@ fn p256_key(cluster: &Cluster) -> String {
 }
 
 #[track_caller]
-fn assert_export_verifies(shell: &Shell) {
+fn assert_export_verifies(shell: &Shell, has_two_dnskeys: bool) {
     shell.succeed("export --cluster cluster.json > signed.zone");
-    assert_eq!(complaints_about_zone("quill.", &shell.folder.join("signed.zone")), [""; 0]);
+    let mut complaints = complaints_about_zone("quill.", &shell.folder.join("signed.zone"));
+    // Knot 3.2 rejects any zone with two combined keys, also one that BIND has signed.
+    complaints.retain(|it| !(has_two_dnskeys && it.starts_with("kzonecheck")));
+    assert_eq!(complaints, [""; 0]);
 }
 
 #[test]
@@ -59,7 +62,7 @@ fn a_rollover_to_algorithm_13_is_secure_at_every_step_and_through_recoveries() {
             has_come.then_some(())
         });
         assert!(reached.is_some(), "{:?}", keys(&shell));
-        assert_export_verifies(&shell);
+        assert_export_verifies(&shell, matches!(states, ["active", _]));
     };
     cluster.save("r1", &add("first"));
     let under_old_key = resolvers(&cluster.description().dnskey);

@@ -21,7 +21,16 @@ fn now_s() -> u64 {
 /// The height in the seal and the serial that a server shows.
 pub(super) fn standing(server: SocketAddr) -> Option<(u64, u32)> {
     let ask = |name, rtype| dns::ask(server, name, rtype, Duration::from_secs(1)).ok();
-    Some((height(&ask("_seal.quill.", Rtype::TXT)?)?, ask("quill.", Rtype::SOA)?.serial()?))
+    let in_class_chaos = || {
+        let query = b"\0\0\0\0\0\x01\0\0\0\0\0\0\x05_seal\x05quill\0\0\x10\0\x03";
+        height(
+            &dns::Reply::parse(&dns::over_tcp(server, query, Duration::from_secs(1)).ok()?).ok()?,
+        )
+    };
+    Some((
+        height(&ask("_seal.quill.", Rtype::TXT)?).or_else(in_class_chaos)?,
+        ask("quill.", Rtype::SOA)?.serial()?,
+    ))
 }
 
 fn height(seal: &dns::Reply) -> Option<u64> {
