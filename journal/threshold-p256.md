@@ -45,6 +45,7 @@ Each rule was taken out of the code in turn.
 | The second calculation (11) | An answer with one flipped bit is sent, and gives the key |
 | The low s (12), or the probes | A high s comes out, or the bound on multiplications is passed |
 
+A model that had not written it read the code. It found that both calculations of Rule 11 took the site's number from one place, which is mended.
 No outside cryptographer has reviewed any of it.
 
 ## Costs

@@ -37,5 +37,5 @@ An older SOA for denials in an outage now fits only if every published key has s
 - No test follows the runbook for a move, with another signer and a parent zone. The promise check knows only the cluster key.
 - An update's price still assumes one Ed25519 signature for each RRset. So a full block costs up to about twice its price with P-256, and hostile leaders can cause that much more work.
 - `propose` does not warn if a site's memory limit is too low for the second signatures.
-- If a re-founded cluster rolls its key and is then lost, the survivors of the first cluster can deal only the old keys. The DS must then be changed back.
+- If a re-founded cluster rolls its key and is then lost, the survivors of the first cluster can deal only the old keys. The DS must then be changed back, and the commands say so.
 - A name of the registry's own with over 50 types may have no proof that fits in a message during a rollover.

@@ -133,6 +133,8 @@ impl<C: Curve> Share<C> {
 
 /// What a site's nonces are derived from.
 pub(crate) struct Seeds {
+    /// Whose they are.
+    pub site: u8,
     /// One for each coalition that this site is outside of.
     seeds: Zeroizing<Vec<[u8; 32]>>,
     /// At most 9 * 8 * 7 in size.
@@ -145,7 +147,7 @@ impl Seeds {
             i16::try_from(poly::vanishing(coalition, site)).expect("a group has at most ten sites")
         };
         let weights = sharing.group().held_by(site).map(weight).collect();
-        Self { seeds: derive_seeds(sharing, site, summands), weights }
+        Self { site, seeds: derive_seeds(sharing, site, summands), weights }
     }
 
     /// This site's value on the polynomial of degree f that `input` names, and no f sites know.

@@ -48,7 +48,8 @@ pub(super) fn row(
     simd: Option<Simd>,
 ) -> Row {
     let group = share.sharing().group();
-    let (site, scale) = (Scalar::from(u64::from(share.site())), poly::nonce_scale::<P256>(group));
+    let (site, scale) =
+        (Scalar::from(u64::from(share.seeds[copy].site)), poly::nonce_scale::<P256>(group));
     let value = |input: [u8; 32]| share.seeds[copy].value::<P256>(&input, simd);
     let answer = |(input, challenge): ([u8; 32], &Challenge)| {
         let mut masks = challenge.mask_inputs(&input).map(value);

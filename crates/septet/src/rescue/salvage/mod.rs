@@ -106,6 +106,14 @@ pub fn gather(survivor: &Survivor, estate: &Estate, sources: &Sources) -> Result
         salvaged.state().height(),
         salvaged.revision()
     ));
+    let active = |state: &State| Some(state.affairs.zone_keys()?.active()?.public);
+    if let Some(key) = active(estate.state()).filter(|key| active(sealed) != Some(*key)) {
+        note(format_args!(
+            "warning: the earlier founding has rolled its key, and these survivors have no share of \
+             the new one. The zone will be bogus unless the parent has this record again: {}",
+            key.ds_text(&survivor.cluster.origin)
+        ));
+    }
     if survivor.has_settled_more_than_it_dealt(estate)? {
         note(
             "warning: this site has since settled updates that the earlier founding lacks. They \
