@@ -23,9 +23,7 @@ pub(super) fn standing(server: SocketAddr) -> Option<(u64, u32)> {
     let ask = |name, rtype| dns::ask(server, name, rtype, Duration::from_secs(1)).ok();
     let in_class_chaos = || {
         let query = b"\0\0\0\0\0\x01\0\0\0\0\0\0\x05_seal\x05quill\0\0\x10\0\x03";
-        height(
-            &dns::Reply::parse(&dns::over_tcp(server, query, Duration::from_secs(1)).ok()?).ok()?,
-        )
+        height_in(&dns::over_tcp(server, query, Duration::from_secs(1)).ok()?)
     };
     Some((
         height(&ask("_seal.quill.", Rtype::TXT)?).or_else(in_class_chaos)?,
@@ -34,7 +32,11 @@ pub(super) fn standing(server: SocketAddr) -> Option<(u64, u32)> {
 }
 
 fn height(seal: &dns::Reply) -> Option<u64> {
-    let text = String::from_utf8_lossy(&seal.records(Rtype::TXT).next()?.rdata).into_owned();
+    height_in(&seal.records(Rtype::TXT).next()?.rdata)
+}
+
+fn height_in(bytes: &[u8]) -> Option<u64> {
+    let text = String::from_utf8_lossy(bytes);
     let digits = text.split_once("height=")?.1.split(|c: char| !c.is_ascii_digit()).next()?;
     digits.parse().ok()
 }
