@@ -117,17 +117,19 @@ fn sites_that_were_restored_from_an_old_snapshot_are_not_told_to_confirm_the_dat
     assert!(restored.contains("rolled back") && !restored.contains("--confirm-date"), "{restored}");
 }
 
-/// The latest view with which a record of site 1's vote journal begins.
+/// The latest view in site 1's vote journal.
 fn last_journaled_view(machine: &Machine) -> u64 {
     let mut last = 0;
     for path in machine.shell("realpath c/site-1/data/1/votes-*/*").lines() {
         let file = std::fs::read(path).unwrap();
         let mut rest = file.get(4096..).unwrap_or_default();
-        // Its length, a checksum, the oldest view, the number of sections, and the first one's view.
-        while let Some(head) = rest.get(..36) {
-            last = last.max(u64::from_le_bytes(head[28..].try_into().unwrap()));
-            let length = u32::from_be_bytes(head[..4].try_into().unwrap());
-            rest = rest.get(16 + length as usize..).unwrap_or_default();
+        // A record has its length, a checksum, the oldest view, and the sections by view.
+        while let Some(length) = rest.first_chunk() {
+            let end = 16 + u32::from_be_bytes(*length) as usize;
+            let sections = rest.get(24..end).and_then(|bytes| borsh::from_slice(bytes).ok());
+            let sections: Vec<(u64, Vec<u8>)> = sections.unwrap_or_default();
+            last = sections.iter().map(|(view, _)| *view).fold(last, u64::max);
+            rest = rest.get(end..).unwrap_or_default();
         }
     }
     assert!(last > 0, "no vote was found");
