@@ -22,6 +22,8 @@ use std::{collections::BTreeSet, sync::Arc};
 /// With segments, an image is due when the journal has one part in so many of the zone's size, and a
 /// quarter of the last image's.
 const SEGMENTED_JOURNAL_RATIO: u64 = 128;
+/// A replica that has mapped a segment would not notice otherwise that its file is gone.
+const GLANCE_INTERVAL_MS: u64 = 2_000;
 
 impl<E: Runtime> Store<E> {
     pub(super) fn max_journal_bytes(&self, version: &Version) -> u64 {
@@ -58,7 +60,15 @@ impl<E: Runtime> Store<E> {
             |it: &Arc<Version>| it.seal().claim.whole && node.is_in(&it.state().affairs.roster);
         let Some(version) = stored.get().filter(is_in_force) else { return };
         let Some(segments) = self.segments_for(&version).cloned() else { return };
-        if occasion == Occasion::Grown && !self.has_grown(&version) {
+        if node.uptime_ms() >= self.next_glance_ms {
+            self.next_glance_ms = node.uptime_ms() + GLANCE_INTERVAL_MS;
+            let (used, present) = (version.state().zone.segments(), segments.files.glance());
+            if present.is_some_and(|names| used.iter().any(|it| !names.contains(&it.name()))) {
+                node.problems.raise(ProblemKind::DamagedFile, "a segment has been deleted");
+                self.is_damaged = true;
+            }
+        }
+        if occasion == Occasion::Grown && !self.is_damaged && !self.has_grown(&version) {
             return;
         }
         let pace = Pace::restful();

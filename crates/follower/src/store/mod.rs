@@ -123,6 +123,8 @@ pub struct Store<E: Runtime> {
     imaging: Option<(Handle<anyhow::Result<Next>>, Pace)>,
     /// What follows that, if the zone is kept in segments.
     next: Next,
+    /// The uptime at which it next looks whether those are all there.
+    next_glance_ms: u64,
     /// Only a real process has a warden that reads them.
     pub seals: Option<Seals>,
 }
@@ -227,6 +229,7 @@ impl<E: Runtime> Store<E> {
             segments: loader.segments.cloned(),
             imaging: None,
             next: Next::Segments(Occasion::Loaded),
+            next_glance_ms: 0,
             seals: None,
         };
         Ok((store, found))

@@ -1,14 +1,18 @@
 //! What the store needs of the disk that holds the segments, which is the system's or the simulator's.
 
 use bytes::Bytes;
-use std::io;
+use std::{collections::BTreeSet, io};
 
 /// One incarnation's links to the site's segments.
 pub trait SegmentFiles: Send + Sync + 'static {
     /// A segment's bytes, which never change afterwards. If only one of the incarnation's sources
     /// has the segment, the incarnation first gets a link of its own.
     fn open(&self, name: u64) -> io::Result<Bytes>;
-    /// Whether the other methods can work. If not, segments are only read, and images are whole.
+    /// The names that are on the disk, if that can be told at once and without a flush.
+    fn glance(&self) -> Option<BTreeSet<u64>> {
+        None
+    }
+    /// Whether the following methods can work. If not, segments are only read, and images are whole.
     fn can_write(&self) -> bool;
     /// Whether a new segment of this size would be mapped, and not copied.
     fn can_map(&self, _bytes: usize) -> bool {

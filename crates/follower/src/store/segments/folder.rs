@@ -13,6 +13,7 @@ use septet_ledger::handover::{
 };
 use septet_server::shared_file;
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::{self, ErrorKind, Read, Write},
     os::unix::{fs::FileExt, net::UnixStream},
@@ -91,6 +92,23 @@ impl SegmentFiles for SegmentFolder {
         }
         let mut copy = vec![0; length];
         file.read_exact_at(&mut copy, 0).map(|()| copy.into())
+    }
+
+    fn glance(&self) -> Option<BTreeSet<u64>> {
+        let entries = |dir: &Path| match fs::read_dir(dir) {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
+            {
+                Some(Vec::new())
+            }
+            entries => entries.and_then(Iterator::collect).ok(),
+        };
+        let name = |file: fs::DirEntry| u64::from_str_radix(file.file_name().to_str()?, 16).ok();
+        let mut names = BTreeSet::new();
+        for links in entries(&self.path)? {
+            names.extend(entries(&links.path())?.into_iter().filter_map(name));
+        }
+        Some(names)
     }
 
     fn can_write(&self) -> bool {

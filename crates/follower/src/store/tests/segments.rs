@@ -126,11 +126,12 @@ fn a_damaged_truncated_or_missing_segment_costs_only_its_own_entries() {
     let (log, dir) = (large_log(Level::NEWEST), tempfile::tempdir().unwrap());
     let files = predecessor(dir.path(), &log);
     let sound = files.0.lock().files.clone();
-    let harms: [fn(&mut Disk); 4] = [
-        |disk| *disk.files.get_mut(&1).unwrap().last_mut().unwrap() ^= 1,
-        |disk| _ = disk.files.get_mut(&1).unwrap().pop(),
-        |disk| _ = disk.files.insert(1, disk.files[&2].clone()),
-        |disk| _ = disk.files.remove(&1),
+    let [.., other, name] = files.list().unwrap()[..] else { panic!("there are too few") };
+    let harms: [&dyn Fn(&mut Disk); 4] = [
+        &|disk| *disk.files.get_mut(&name).unwrap().last_mut().unwrap() ^= 1,
+        &|disk| _ = disk.files.get_mut(&name).unwrap().pop(),
+        &|disk| _ = disk.files.insert(name, disk.files[&other].clone()),
+        &|disk| _ = disk.files.remove(&name),
     ];
     for harm in harms {
         files.0.lock().files = sound.clone();

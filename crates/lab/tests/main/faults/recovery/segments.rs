@@ -3,7 +3,7 @@
 use super::*;
 use std::{
     collections::BTreeSet,
-    os::unix::fs::{FileExt, PermissionsExt},
+    os::unix::fs::{FileExt, MetadataExt, PermissionsExt},
 };
 
 fn segments(cluster: &Cluster, incarnation: u64) -> Vec<(PathBuf, u64)> {
@@ -62,14 +62,25 @@ fn a_successor_shares_the_segments_and_damaged_ones_are_fetched_again() {
     assert!(status.transferred_bytes < status.state_bytes / 2, "{status:?}");
     wait_until("they are written anew", || !files[1].0.exists() && is_segmented(&cluster, 2));
 
+    fs::remove_dir_all(cluster.site_dir(1).join("data/segments")).unwrap();
+    wait_until("it writes them from memory", || {
+        let inode = |(path, _): (PathBuf, _)| Some(path.metadata().ok()?.ino().to_string());
+        let on_disk = BTreeSet::from_iter(segments(&cluster, 2).into_iter().filter_map(inode));
+        on_disk.len() == before.len() && mapped(&cluster) == on_disk
+    });
+    let transfers = cluster.log(1).matches("complete=true").count();
+    let (genuine, data) =
+        (septet_ledger::Cluster::new(cluster.genesis()).unwrap(), cluster.site_dir(1).join("data"));
+    let read = || septet_replica::process::newest_version(&genuine, vec![data.join("2")]).unwrap();
+    wait_until("an image lists them", || read().is_some());
+
     // A stand-in and a rescue read them without a warden.
     cluster.stop(1);
-    let genuine = septet_ledger::Cluster::new(cluster.genesis()).unwrap();
-    let data = cluster.site_dir(1).join("data");
-    let read = septet_replica::process::newest_version(&genuine, vec![data.join("2")]).unwrap();
     let remains = septet_replica::remains::Remains::read(&genuine, &data).unwrap();
-    assert_eq!(read.unwrap().seal(), remains.version.unwrap().seal());
+    assert_eq!(read().unwrap().seal(), remains.version.unwrap().seal());
     cluster.start(1);
+    wait_until_serving(&cluster, 1);
+    assert_eq!(cluster.log(1).matches("complete=true").count(), transfers);
     load.audit(&cluster);
 }
 
