@@ -100,9 +100,21 @@ pub fn export_with_owners(
     out: impl Write,
     owners: Option<impl Write>,
 ) -> Result<Exported, ExportError> {
+    export_with_progress(cluster, out, owners, |_| {})
+}
+
+/// As [`export_with_owners`], and tells `progress` which fraction of the zone it has fetched. It
+/// drops `progress` before it writes anything.
+pub fn export_with_progress(
+    cluster: &Cluster,
+    out: impl Write,
+    owners: Option<impl Write>,
+    progress: impl FnMut(f64) + Send + 'static,
+) -> Result<Exported, ExportError> {
     let key = cluster.zone_key()?;
     let saved_height = saved_height(cluster, key);
-    let (origin, (download, revisions)) = (&cluster.origin, Default::default());
+    let (origin, download, revisions) =
+        (&cluster.origin, Download::with_progress(progress), HashSet::new());
     let fetcher = Fetcher {
         origin,
         key,

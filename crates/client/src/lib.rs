@@ -52,7 +52,9 @@ mod window;
 
 pub use client::Client;
 pub use cluster::{Cluster, MirrorEntry, RegistrarEntry, ReplicaEntry};
-pub use export::{ExportError, Exported, REGISTRY_AS_OWNER, export, export_with_owners};
+pub use export::{
+    ExportError, Exported, REGISTRY_AS_OWNER, export, export_with_owners, export_with_progress,
+};
 pub use http::{seals, status, status_of};
 pub use key::RegistrarKey;
 pub use pipeline::{Finished, Pipeline};

@@ -1,6 +1,9 @@
 //! `septet export`: the signed zone, checked against its seal.
 
-use crate::process::{log_to_stderr, note};
+use crate::{
+    process::{log_to_stderr, note},
+    progress::Progress,
+};
 use anyhow::{Context, Result};
 use septet_client::Cluster;
 use std::{
@@ -26,7 +29,9 @@ pub fn run(options: Options) -> Result<()> {
     let cluster = Cluster::load(&options.cluster)?;
     let mut out = BufWriter::with_capacity(1 << 20, io::stdout());
     let mut owners = options.owners.as_ref().map(|_| Vec::new());
-    let exported = septet_client::export_with_owners(&cluster, &mut out, owners.as_mut())?;
+    let mut progress = Progress::new();
+    let show = move |done| progress.show("fetching the zone", Some(done));
+    let exported = septet_client::export_with_progress(&cluster, &mut out, owners.as_mut(), show)?;
     if !exported.seal.claim.is_exact() {
         note(
             "warning: the cluster has stopped between two ticks of its serial, so this zone has \

@@ -88,9 +88,15 @@ pub struct Download {
     /// How many parts the summary is to have, as a power of two.
     depth: usize,
     received_bytes: u64,
+    progress: Option<Box<dyn FnMut(f64) + Send>>,
 }
 
 impl Download {
+    /// One that tells `progress`, at each sound chunk, which fraction of all keys lies before it.
+    pub fn with_progress(progress: impl FnMut(f64) + Send + 'static) -> Self {
+        Self { progress: Some(Box::new(progress)), ..Self::default() }
+    }
+
     /// The size of all chunks that have been found sound.
     pub fn received_bytes(&self) -> u64 {
         self.received_bytes
@@ -136,6 +142,9 @@ impl Download {
     /// every two to four, and so a change costs the next source about as many entries.
     fn keep(&mut self, part: Subtree) {
         let prefix = part.prefix();
+        if let Some(progress) = &mut self.progress {
+            progress(f64::from(prefix.first()[0]) / 256.0);
+        }
         self.held = self.held.graft(part);
         let entries = self.held.span(prefix).size().entries;
         if entries > 1 {
