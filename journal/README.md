@@ -58,6 +58,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [execution-cost](execution-cost.md): from a notarized block to a sealed version in half the time.
 - [zone-structure](zone-structure.md): the shape of the trie.
 - [store](store.md): a journal and an image, against two databases.
+- [segments](segments.md): a warm recovery that does not copy the zone, and bug 435.
 - [inheritance](inheritance.md): why a new incarnation reads the old folder, and when a file may be deleted.
 - [failing-disks](failing-disks.md): answering on a full disk, following volumes that go and come, noticing one that has gone back, and stalls that outlasted their cause.
 - [few-sources](few-sources.md): fetching a version that only one peer holds.
