@@ -100,6 +100,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [update-speed](update-speed.md), [query-speed](query-speed.md), [recovery-speed](recovery-speed.md).
 - [long-links](long-links.md): a window of requests, so that a transfer fills a link between continents.
 - [query-crew](query-crew.md): fewer, fuller query threads, and what the kernel keeps.
+- [mirrors](mirrors.md): why a mirror asks and holds no lease, and what crosses its link.
+- [mirror-primaries](mirror-primaries.md): an undo log for IXFR, which survives a replacement.
 - [larkspur](larkspur.md): the full load, for twenty minutes.
 
 **Checks**

@@ -17,6 +17,9 @@ pub struct MirrorCard {
 }
 
 impl MirrorCard {
+    /// With more, a site's status would be longer than clients accept.
+    pub const MAX_PER_SITE: u16 = 256;
+
     /// Fails unless `name` can stand as it is in TOML, in a log and in NSID.
     pub fn check_name(name: &str) -> Result<(), String> {
         let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b".-".contains(&it));
@@ -39,4 +42,27 @@ pub struct MirrorStatus {
     pub silent_ms: Option<u64>,
     /// The serial that the replica served then.
     pub serial: Option<u32>,
+}
+
+/// The last transfer to one stock secondary. A status is public, so it has no address.
+#[derive(
+    Clone,
+    Debug,
+    Default,
+    PartialEq,
+    Serialize,
+    Deserialize,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+)]
+#[serde(default)]
+pub struct SecondaryStatus {
+    /// The mirror that is its primary, unless the reporter itself is.
+    pub mirror: Option<String>,
+    /// The place of its entry in that primary's `allow`, from 1.
+    pub entry: u32,
+    /// The serial that it was sent.
+    pub serial: u32,
+    /// The time since then.
+    pub age_s: u64,
 }

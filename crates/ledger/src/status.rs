@@ -114,6 +114,9 @@ pub struct Status {
     /// The mirrors that it admits.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub mirrors: Vec<crate::MirrorStatus>,
+    /// The stock secondaries that it or its mirrors have served.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub secondaries: Vec<crate::SecondaryStatus>,
     /// For the plots of the status page.
     pub traffic: Traffic,
 }

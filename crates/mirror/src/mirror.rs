@@ -13,13 +13,13 @@ use septet_follower::{
     Node,
     runtime::{Runtime, Watched},
 };
-use septet_ledger::{Phase, RosterProof, Status};
+use septet_ledger::{CannotVote, Phase, RosterProof, Status};
 use septet_protocol::{
     Identity, encode,
-    mirror::{Session, ToMirror, Voices, best_view},
-    status_of_view,
+    mirror::{Session, ToMirror, ToReplica, Voices, best_view},
+    secondaries, status_of_view,
 };
-use septet_server::{Exposed, View};
+use septet_server::{Exposed, Journal, View};
 use septet_zone::trie::Trie;
 use std::{
     convert::Infallible,
@@ -45,6 +45,8 @@ pub struct Mirror {
     pub node: Node,
     /// What queries see.
     pub exposed: Exposed,
+    /// Given before it runs, if it is to be the primary of stock secondaries.
+    pub journal: Option<Arc<Journal>>,
     handshake: Handshake,
     replica: SocketAddr,
     state: Watched<State>,
@@ -64,6 +66,8 @@ struct Linked {
     /// The last that it has shown.
     roster: Arc<RosterProof>,
     session: Session,
+    /// Its view has changed since the journal last saw its versions.
+    has_new_versions: bool,
 }
 
 impl State {
@@ -83,7 +87,7 @@ impl Mirror {
         let (state, exposed) =
             (Watched::new(State { voices, sessions, leaves }), Exposed::on_demand());
         exposed.publish(View { cut_off: true, ..View::default() });
-        Self { node, exposed, handshake: Handshake::new(key), replica, state }
+        Self { node, exposed, journal: None, handshake: Handshake::new(key), replica, state }
     }
 
     /// Shows it a roster, which counts if it is sealed and the latest so far. False if it is not sealed.
@@ -96,13 +100,14 @@ impl Mirror {
         self.state.with(|state| state.voices.roster().cloned())
     }
 
-    /// Writes what its successor can start from.
+    /// Writes what its successor can start from: its leaves, and then its journal.
     pub fn bequeath(&self, mut out: impl Write) -> io::Result<()> {
         self.state.with(|state| state.newest_leaves()).write_to(&mut out)?;
-        out.flush()
+        out.flush()?;
+        self.journal.as_ref().map_or(Ok(()), |journal| journal.hand_over(out))
     }
 
-    /// Reads that, before it runs. It keeps only the parts whose hashes its replica's seal confirms.
+    /// Reads those leaves, before it runs. It keeps only the parts whose hashes its replica's seal confirms.
     pub fn inherit(&self, input: impl Read) -> io::Result<()> {
         Trie::read_from(input).map(|leaves| self.state.with(|state| state.leaves = leaves))
     }
@@ -117,9 +122,11 @@ impl Mirror {
             id: *site,
             state: if has_lease && version.is_some() { Phase::Serving } else { Phase::CutOff },
             has_lease,
+            cannot_vote: Some(CannotVote::NotInRoster),
             serial: version.map(|it| it.serial()),
             height: version.map_or(0, |it| it.height()),
             release: Some(env!("CARGO_PKG_VERSION").into()),
+            secondaries: secondaries(self.node.meter.now()),
             protocols: cluster.protocols,
             signature_lifetime_s: cluster.genesis.settings.signature_lifetime_s,
             ..Status::default()
@@ -214,7 +221,12 @@ impl Mirror {
             offer.complete(&cluster.origin, key, zone).context("its parts do not add up")?;
         tracing::info!(height = first.height(), "a mirror has fetched its replica's version");
         Ok((
-            Linked { identity, roster: roster.into(), session: Session::new(first) },
+            Linked {
+                identity,
+                roster: roster.into(),
+                session: Session::new(first),
+                has_new_versions: false,
+            },
             sender,
             receiver,
         ))
@@ -228,17 +240,21 @@ impl Mirror {
         mut sender: Sender<impl Sink>,
     ) -> Result<Infallible> {
         let demand = self.exposed.demand().expect("it was made so");
-        let mut heartbeat = pin!(ctx.sleep(HEARTBEAT));
+        let (mut heartbeat, mut report) = (pin!(ctx.sleep(HEARTBEAT)), None);
         loop {
             let now = self.node.meter.now();
             let ask =
                 self.state.with(|state| Some(state.sessions[port].as_mut()?.session.ask(now)));
-            link::send(&mut sender, Vec::from_iter(ask.as_ref().map(encode))).await?;
+            let messages = report.take().map(ToReplica::Secondaries).into_iter().chain(ask);
+            link::send(&mut sender, messages.map(|it| encode(&it)).collect()).await?;
             let is_answered = |it: &Linked| it.session.unanswered_since().is_none();
             self.state.until(|state| state.sessions[port].as_ref().is_some_and(is_answered)).await;
             select! {
+                () = &mut heartbeat => {
+                    heartbeat.set(ctx.sleep(HEARTBEAT));
+                    report = Some(secondaries(now)).filter(|it| !it.is_empty());
+                },
                 () = demand.reaches(now) => {},
-                () = &mut heartbeat => heartbeat.set(ctx.sleep(HEARTBEAT)),
             }
         }
     }
@@ -256,11 +272,18 @@ impl Mirror {
 
     fn take(&self, state: &mut State, port: usize, message: ToMirror) -> Result<()> {
         let linked = state.sessions[port].as_mut().context("it has no session")?;
+        linked.has_new_versions |= matches!(message, ToMirror::Outlook(_));
         if let ToMirror::Roster(roster) = message {
             linked.roster = roster.into();
             ensure!(state.voices.see(linked.roster.clone()), "it shows a false roster");
         } else if linked.session.receive(message)? {
             state.voices.hear(linked.identity);
+            if let Some(journal) = &self.journal
+                && state.voices.heeds(linked.identity)
+                && std::mem::take(&mut linked.has_new_versions)
+            {
+                linked.session.up_to_exposed().for_each(|version| journal.record(version));
+            }
             self.publish(state);
         }
         Ok(())

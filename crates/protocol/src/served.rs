@@ -1,7 +1,7 @@
 //! A version as the server takes it.
 
-use septet_ledger::{Cluster, Pauses, Signed, Status, Version};
-use septet_server::{Served, View};
+use septet_ledger::{Cluster, Pauses, SecondaryStatus, Signed, Status, Version};
+use septet_server::{LastTransfer, Served, View};
 use septet_zone::{Seal, Snapshot, proof::ProvenLeaf};
 use std::sync::Arc;
 
@@ -38,4 +38,13 @@ pub fn status_of_view(view: &View, rest: Status) -> Status {
         denials_lack_soa: view.omits_soa(),
         ..rest
     }
+}
+
+/// The secondaries that this process has served, as of the uptime `now`.
+pub fn secondaries(now: std::time::Duration) -> Vec<SecondaryStatus> {
+    let of = |LastTransfer { entry, serial, at }| {
+        let age_s = now.saturating_sub(at).as_secs();
+        SecondaryStatus { mirror: None, entry: entry as u32, serial, age_s }
+    };
+    septet_server::last_transfers().into_iter().map(of).collect()
 }

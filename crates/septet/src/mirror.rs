@@ -10,7 +10,7 @@ use septet_follower::Node;
 use septet_ledger::{Cluster, MirrorCard, Site};
 use septet_mirror::Mirror;
 use septet_replica::process::{MirrorSetup, run_mirror};
-use septet_server::Sockets;
+use septet_server::{Journal, Sockets};
 use septet_warden::{Log, MirrorConfig, MirrorFolder, MirrorHandout, files};
 use std::{
     fs::File,
@@ -24,6 +24,9 @@ use tracing::{Level, warn};
 
 /// The first of the two ports on which a site takes its mirrors' calls, unless it is told another.
 const DEFAULT_FEED_PORT: u16 = 5330;
+
+/// Over an hour at 300 updates a second.
+const DEFAULT_IXFR_MB: u32 = 1_500;
 
 /// What to do with a mirror.
 #[derive(Debug, clap::Subcommand)]
@@ -120,8 +123,19 @@ pub(crate) fn new_config(
     replica: SocketAddr,
     http_listen: SocketAddr,
 ) -> MirrorConfig {
-    let (format, dns_listen, workers, memory_mb, dns) = Default::default();
-    MirrorConfig { format, name, site, replica, dns_listen, http_listen, workers, memory_mb, dns }
+    let (format, dns_listen, workers, memory_mb, ixfr_mb, dns) = Default::default();
+    MirrorConfig {
+        format,
+        name,
+        site,
+        replica,
+        dns_listen,
+        http_listen,
+        workers,
+        memory_mb,
+        ixfr_mb,
+        dns,
+    }
 }
 
 fn run_warden(RunOptions { dir, refresh, quiet }: RunOptions) -> Result<()> {
@@ -153,7 +167,11 @@ fn serve() -> Result<()> {
     }
     let (cluster, uptime) = (Arc::new(Cluster::new(genesis)?), Arc::new(septet_server::uptime));
     let node = Node::new(cluster, config.site, uptime, Arc::new(SystemTime::now))?;
-    let mirror = Mirror::new(node, &SigningKey::from_bytes(&key), config.replica);
+    let mut mirror = Mirror::new(node, &SigningKey::from_bytes(&key), config.replica);
+    let has_secondaries = config.dns.secondaries != Default::default();
+    let ixfr_mb =
+        config.ixfr_mb.or(has_secondaries.then_some(DEFAULT_IXFR_MB)).filter(|it| *it > 0);
+    mirror.journal = ixfr_mb.map(|mb| Journal::new(mb as usize * 1_000_000).into());
     if let Ok(roster) = borsh::from_slice(&roster) {
         mirror.see(roster);
     }

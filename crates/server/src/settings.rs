@@ -24,6 +24,12 @@ pub struct Settings {
     pub linger_us: Option<u16>,
     /// Guards, registrars and other hosts that go ahead of strangers, such as `192.0.2.7/32`.
     pub priority_clients: Vec<IpNet>,
+    /// Only the `priority_clients` are served. All that others send is dropped unparsed.
+    ///
+    /// That keeps strangers' messages from the process that holds a share of the key. It is off because
+    /// the site then answers the public only through mirrors. Set it once those run (journal/mirrors.md).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub hidden: bool,
     /// Against being used as an amplifier.
     pub rate_limit: RateLimit,
     /// AXFR, IXFR and NOTIFY.

@@ -40,6 +40,9 @@ pub struct MirrorConfig {
     pub workers: Option<NonZeroUsize>,
     /// The most memory that one process may take, in megabytes. Unless set, three quarters of the machine's.
     pub memory_mb: Option<NonZeroU32>,
+    /// The memory for the past from which secondaries get an IXFR, in megabytes. Unless set, 1,500 if
+    /// any secondary is configured.
+    pub ixfr_mb: Option<u32>,
     /// NSID, cookies, the rate limit and secondaries.
     #[serde(default, skip_serializing_if = "Settings::is_default")]
     pub dns: Settings,
@@ -163,6 +166,8 @@ impl Mirrors {
     pub(crate) fn check(&self) -> Result<()> {
         let has_two_ports = (1..u16::MAX).contains(&self.listen.port());
         ensure!(has_two_ports, "in [mirrors]: listen needs a port from 1 to 65534");
+        let most = MirrorCard::MAX_PER_SITE;
+        ensure!(self.admit.len() <= most.into(), "in [mirrors]: a site admits at most {most}");
         for (at, card) in self.admit.iter().enumerate() {
             MirrorCard::check_name(&card.name).map_err(anyhow::Error::msg)?;
             let is_new =

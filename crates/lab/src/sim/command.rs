@@ -61,8 +61,8 @@ pub struct Options {
     /// With --seed: leave out the hostile neighbour and the signed acknowledgments that it may draw
     #[arg(long, conflicts_with_all = ["seeds", "aim", "case", "hostile", "timed"])]
     plain: bool,
-    /// Give every site a mirror, and harm those too
-    #[arg(long, conflicts_with_all = ["aim", "case", "hostile", "timed", "plain"])]
+    /// Give every site a mirror, and one a hostile mirror too. The seed's faults also strike those
+    #[arg(long, conflicts_with_all = ["aim", "case"])]
     mirrors: bool,
     /// With --seed: have the operators roll the zone key during its faults
     #[arg(long, conflicts_with_all = ["seeds", "aim", "case", "hostile", "timed", "plain"])]
@@ -130,7 +130,7 @@ pub fn run(options: Options) -> Result<bool> {
         seed, seeds, aim, case, round, every, skip, only, log, first, hostile, plant, delay_ms,
         delays, measure, trial, searching, plain, roll_key, mirrors, serial_period,
     } = options;
-    let random = || if mirrors { Plot::Mirrored(Plot::Random.into(), None) } else { Plot::Random };
+    let with_mirrors = |plot: Plot| if mirrors { Plot::Mirrored(plot.into(), None) } else { plot };
     let play_at = |delays, seed, plot, bug, log| {
         let play = || play_at(delays, seed, plot, bug, log);
         super::ticks::with_period(serial_period.unwrap_or_default(), play)
@@ -165,14 +165,14 @@ pub fn run(options: Options) -> Result<bool> {
             (true, _) => Plot::Measure(trial, Plan(hostile)),
             (false, true) if roll_key => Plot::Rollover,
             (false, true) if plain => Plot::Plain,
-            (false, true) => random(),
+            (false, true) => Plot::Random,
             (false, false) => Plot::Siege(Plan(hostile), Vec::new()),
         };
-        let outcome = play_at(delays, seed, plot, plant, Some(log));
+        let outcome = play_at(delays, seed, with_mirrors(plot), plant, Some(log));
         figures = measure.then(|| outcome.figures.clone());
         add(format!("seed {seed}"), outcome);
     } else if let Some(seeds) = seeds {
-        let run = |seed| play_at(delays, seed, random(), plant, None);
+        let run = |seed| play_at(delays, seed, with_mirrors(Plot::Random), plant, None);
         in_parallel(seeds, run, |outcome| add(format!("seed {}", outcome.seed), outcome));
     } else if let Some(case) = case {
         add(

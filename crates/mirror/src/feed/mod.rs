@@ -10,29 +10,29 @@
 
 mod line;
 mod press;
+mod subscription;
 
 use crate::{
     fetch,
     link::{self, Handshake, Receiver, Sender},
 };
 use anyhow::{Context as _, Result, bail};
-use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Listener, Sink, Stream};
 use commonware_utils::sync::Mutex;
 use ed25519_dalek::SigningKey;
 use futures::{FutureExt as _, StreamExt as _, future::join};
-use line::{Budget, FromMirror, PART_REQUEST_BYTES, REQUEST_BYTES};
+use line::{Budget, FromMirror, PART_REQUEST_BYTES};
 use press::Press;
 use septet_follower::{
-    Milestone, Node,
+    Follower, Milestone, Node,
     runtime::{Runtime, Watched, within},
     sync::Places,
 };
-use septet_ledger::{MirrorCard, MirrorStatus, RosterProof};
+use septet_ledger::{MirrorCard, MirrorStatus, RosterProof, SecondaryStatus, Status};
 use septet_protocol::{
     encode,
-    mirror::{Header, News, Stamp, Subscriber, ToMirror, ToReplica},
+    mirror::{Header, Stamp, ToMirror, ToReplica},
 };
 use septet_server::{Exposed, Served};
 use std::{
@@ -42,6 +42,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
+use subscription::Subscription;
 
 /// One for a mirror, one for its successor, and one that has died unnoticed.
 const LINKS_PER_MIRROR: usize = 3;
@@ -49,6 +50,8 @@ const LINKS_PER_MIRROR: usize = 3;
 /// and as long as the zone takes at [`MIN_BYTES_PER_S`]. Its next link goes on from what it has got.
 const CATCHING_UP: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_S: u64 = 10 << 20;
+/// Of all its mirrors, in its status.
+const MAX_SECONDARIES: usize = 64;
 /// While it has no version, or after a failure to accept.
 const TRY_AGAIN: Duration = Duration::from_millis(20);
 
@@ -73,16 +76,16 @@ struct Admitted {
     budget: Budget,
     /// When it last asked, and the serial that was exposed then.
     last_ask: Mutex<Option<(Duration, Option<u32>)>>,
+    secondaries: Mutex<Vec<SecondaryStatus>>,
 }
 
 impl Feed {
-    /// For the replica with this `identity`, whose newest version is `sealed`. It calls
+    /// For the replica with this `identity` and `follower`. It calls
     /// `lower_priority` on each thread that only sends a mirror its first version.
     pub fn new(
-        node: Arc<Node>,
+        follower: &Follower,
         identity: &SigningKey,
         exposed: Exposed,
-        sealed: Milestone,
         admitted: &[MirrorCard],
         lower_priority: fn(),
     ) -> Self {
@@ -91,13 +94,16 @@ impl Feed {
             places: Places::new(LINKS_PER_MIRROR).into(),
             budget: Budget::new(),
             last_ask: Mutex::default(),
+            secondaries: Mutex::default(),
         };
         let mirrors = admitted.iter().map(admit).map(Arc::new).collect();
         let places = |host| {
             Places::new(LINKS_PER_MIRROR * admitted.iter().filter(|it| it.host == host).count())
         };
         let handshakes = Mutex::new(admitted.iter().map(|it| (it.host, places(it.host))).collect());
-        let (handshake, (press, views)) = (Handshake::new(identity), Default::default());
+        let (handshake, views) = (Handshake::new(identity), Watched::default());
+        let (node, sealed) = (follower.node.clone(), follower.chain.sealed.clone());
+        let press = Press::new(node.cluster.clone(), follower.history.clone());
         Self { node, exposed, sealed, handshake, mirrors, handshakes, lower_priority, press, views }
     }
 
@@ -106,8 +112,8 @@ impl Feed {
         self.mirrors.iter().any(|it| it.card.host == host)
     }
 
-    /// What it knows of each mirror that it admits.
-    pub fn status(&self) -> Vec<MirrorStatus> {
+    /// Adds what it knows of its mirrors and their secondaries to `status`.
+    pub fn report(&self, status: &mut Status) {
         let of = |mirror: &Arc<Admitted>| {
             let (last_ask, now) = (*mirror.last_ask.lock(), self.node.meter.now());
             MirrorStatus {
@@ -116,7 +122,9 @@ impl Feed {
                 serial: last_ask.and_then(|(_, serial)| serial),
             }
         };
-        self.mirrors.iter().map(of).collect()
+        status.mirrors = self.mirrors.iter().map(of).collect();
+        let secondaries = self.mirrors.iter().flat_map(|it| it.secondaries.lock().clone());
+        status.secondaries.extend(secondaries.take(MAX_SECONDARIES));
     }
 
     /// Listens at `address` from when the replica has a version. Ends only if it cannot bind that.
@@ -192,8 +200,7 @@ impl Feed {
         });
         let (ask, place, sender, receiver) = opening.await??;
 
-        let (limit, subscriber) = (catching_up(&first), Subscriber::new(first));
-        let link = Link { feed: self, mirror, limit, state: Watched::new((subscriber, false)) };
+        let link = Subscription::new(self, mirror, first);
         select! {
             failure = link.keep_listening(ctx, ask, receiver) => failure,
             failure = link.keep_telling(ctx, sender) => failure,
@@ -221,94 +228,8 @@ async fn send_first(
         message = match link::receive(receiver).await? {
             ToReplica::Part(at, digests) => fetch::part(version.snapshot.trie(), at, &digests),
             ToReplica::Ask(stamp) => return Ok(stamp),
+            ToReplica::Secondaries(_) => bail!("it sends a message out of turn"),
         };
-    }
-}
-
-/// A link whose mirror has its first version.
-struct Link<'a> {
-    feed: &'a Feed,
-    mirror: &'a Admitted,
-    /// For catching up.
-    limit: Duration,
-    /// With whether an ask is unanswered.
-    state: Watched<(Subscriber, bool)>,
-}
-
-impl Link<'_> {
-    async fn keep_listening(
-        &self,
-        ctx: &impl Runtime,
-        mut ask: Stamp,
-        mut receiver: Receiver<impl Stream>,
-    ) -> Result<Infallible> {
-        loop {
-            let arrived = self.feed.node.meter.now();
-            self.state.update(|(subscriber, is_asked)| {
-                subscriber.hear(ask, arrived);
-                *is_asked = true;
-            });
-            let serial = self.feed.exposed.current().map(|it| it.serial());
-            *self.mirror.last_ask.lock() = Some((arrived, serial));
-            self.mirror.budget.spend(ctx, REQUEST_BYTES).await;
-            let ToReplica::Ask(next) = link::receive(&mut receiver).await? else {
-                bail!("it wants a part after its first ask")
-            };
-            ask = next;
-        }
-    }
-
-    /// Nothing is queued for a slow mirror. When it has taken one view, it gets the newest.
-    async fn keep_telling(
-        &self,
-        ctx: &impl Runtime,
-        mut sender: Sender<impl Sink>,
-    ) -> Result<Infallible> {
-        let (Feed { exposed, sealed, press, views, .. }, mut told_roster) = (self.feed, None);
-        loop {
-            let seen = views.get();
-            let news = self.state.with(|(subscriber, is_asked)| {
-                *is_asked = false;
-                subscriber.news(&press.bulletin(exposed.view()))
-            });
-            if let Some(news) = news {
-                let roster = sealed.get().and_then(|version| {
-                    let roster = &version.state().affairs.roster;
-                    let is_new = told_roster
-                        .replace(roster.clone())
-                        .is_none_or(|told| !Arc::ptr_eq(&told, roster));
-                    is_new.then(|| encode(&ToMirror::Roster(RosterProof::of(&version).into())))
-                });
-                let telling = self.tell(ctx, &mut sender, Vec::from_iter(roster), news);
-                within(ctx, self.limit, telling).await?;
-            }
-            select! {
-                () = self.state.until(|(_, is_asked)| *is_asked) => {},
-                () = views.until(|count| *count != seen) => {},
-            }
-        }
-    }
-
-    /// Sends `messages` and then the `news`: in one write, unless the mirror is far behind.
-    async fn tell(
-        &self,
-        ctx: &impl Runtime,
-        sender: &mut Sender<impl Sink>,
-        mut messages: Vec<Bytes>,
-        news: News,
-    ) -> Result<()> {
-        let budget = &self.mirror.budget;
-        for delta in &news.deltas {
-            if let Some(few) = self.feed.press.messages(delta) {
-                messages.extend(few);
-                continue;
-            }
-            for message in std::mem::take(&mut messages).into_iter().chain(delta.messages()) {
-                budget.send(ctx, sender, vec![message]).await?;
-            }
-        }
-        messages.extend(news.view);
-        budget.send(ctx, sender, messages).await
     }
 }
 

@@ -6,7 +6,6 @@ use commonware_runtime::{
     Clock, Network, Runner, SinkOf, Spawner, StreamOf, Supervisor,
     deterministic::{self, Context},
 };
-use septet_follower::Follower;
 use septet_ledger::testing::{Keys, Log};
 use septet_protocol::served;
 use septet_server::{Unsealed, View};
@@ -46,8 +45,7 @@ fn with_site(delegations: usize, test: impl AsyncFnOnce(Site)) {
             MirrorCard { name: format!("m{number}"), host: host.into(), key }
         };
         let admitted = [card(1, [127, 0, 0, 1]), card(2, [192, 0, 2, 2])];
-        let (node, sealed) = (follower.node.clone(), follower.chain.sealed.clone());
-        let feed = Arc::new(Feed::new(node, &identity, <_>::default(), sealed, &admitted, || {}));
+        let feed = Arc::new(Feed::new(&follower, &identity, <_>::default(), &admitted, || {}));
         let (exposed, lease_until) = (served(&log.cluster, &version), Duration::MAX);
         let view = View { exposed, lease_until, wait_limit: SECOND / 2, ..View::default() };
         feed.exposed.publish(view.clone());
@@ -90,7 +88,9 @@ fn only_an_admitted_key_at_its_own_address_gets_the_zone() {
         for (number, is_admitted) in [(1, true), (2, false), (3, false)] {
             assert_eq!(site.mirror(number).await.status().has_lease, is_admitted);
         }
-        let are_heard = site.feed.status().into_iter().map(|it| it.silent_ms.is_some());
+        let mut status = Status::default();
+        site.feed.report(&mut status);
+        let are_heard = status.mirrors.iter().map(|it| it.silent_ms.is_some());
         assert!(are_heard.eq([true, false]));
     });
 }

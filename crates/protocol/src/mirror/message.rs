@@ -2,7 +2,7 @@
 
 use super::versions::{VersionId, Versions};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_ledger::RosterProof;
+use septet_ledger::{RosterProof, SecondaryStatus};
 use septet_server::{Denials, Fences, Outage, Served, Unsealed, View};
 use septet_zone::{
     Name, Seal, Snapshot, ZoneKey,
@@ -33,6 +33,8 @@ pub enum ToReplica {
     Part(Prefix, Vec<u64>),
     /// Say what a query that arrives now may be shown.
     Ask(Stamp),
+    /// For the site's status.
+    Secondaries(Vec<SecondaryStatus>),
 }
 
 /// From a replica.
@@ -125,6 +127,8 @@ pub struct Outlook {
     outage: Option<(VersionId, Fences, bool, Denials)>,
     fallback: Option<VersionId>,
     last_exact: Option<VersionId>,
+    /// Sealed versions just below the exposed one. No query sees them, but secondaries may have them.
+    recent: Vec<VersionId>,
     fences: Fences,
     fenced: u64,
     newest_seal_s: Option<u32>,
@@ -140,7 +144,7 @@ impl Outlook {
     /// That of `view`, and the versions that it names.
     ///
     /// Rule: no pattern here has `..`, so that a new field of a view cannot be forgotten.
-    pub(super) fn of(view: &View) -> (Self, Versions) {
+    pub(super) fn of(view: &View, recent: &[Arc<Served>]) -> (Self, Versions) {
         #[rustfmt::skip]
         let View {
             last_exact,
@@ -157,6 +161,7 @@ impl Outlook {
             }),
             fallback: fallback.map(|it| named.add(&it, true)),
             last_exact: last_exact.map(|it| named.add(&it, true)),
+            recent: recent.iter().map(|it| named.add(it, true)).collect(),
             wait_limit_us: wait_limit.as_micros() as u64,
             connecting_us: connecting.as_micros() as u64,
             fences, fenced, newest_seal_s, is_catching_up, cut_off, awaits_grants, awaits_pledges,
@@ -171,9 +176,9 @@ impl Outlook {
         let Self {
             last_exact,
             exposed, unsealed, outage, fallback, fences, fenced, newest_seal_s, is_catching_up,
-            cut_off, awaits_grants, awaits_pledges, wait_limit_us, connecting_us,
+            cut_off, awaits_grants, awaits_pledges, wait_limit_us, connecting_us, recent,
         } = self;
-        let mut named = Vec::new();
+        let mut named = recent;
         let mut find = |id: VersionId, needs_seal: bool| {
             named.push(id);
             held.0.get(&id).filter(|_| id.is_sealed || !needs_seal).cloned()

@@ -65,6 +65,13 @@ impl Session {
         self.held.0.iter().rfind(|(id, _)| id.is_sealed).map(|(_, it)| it.snapshot.trie())
     }
 
+    /// The sealed versions that it holds, from the oldest to the exposed one.
+    pub fn up_to_exposed(&self) -> impl Iterator<Item = &Arc<Served>> {
+        let exposed = self.view().and_then(|it| it.exposed.as_ref()).map(|it| it.height());
+        let sealed = self.held.0.iter().filter(|(id, _)| id.is_sealed).map(|(_, it)| it);
+        sealed.take_while(move |it| Some(it.height()) <= exposed)
+    }
+
     /// Takes the next message. True if the [view](Self::view) has changed.
     pub fn receive(&mut self, message: ToMirror) -> Result<bool, Breach> {
         match message {

@@ -26,9 +26,9 @@ pub struct Bulletin {
 }
 
 impl Bulletin {
-    /// Prepares `view`.
-    pub fn of(view: Arc<View>) -> Self {
-        let (outlook, named) = Outlook::of(&view);
+    /// Prepares `view`. Mirrors also get the `recent` sealed versions, for their secondaries.
+    pub fn of(view: Arc<View>, recent: &[Arc<Served>]) -> Self {
+        let (outlook, named) = Outlook::of(&view, recent);
         Self { view, named, outlook: encode(&ToMirror::Outlook(outlook.into())) }
     }
 }

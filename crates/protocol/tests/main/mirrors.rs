@@ -51,7 +51,7 @@ impl Link {
     }
 
     fn tell(&mut self, view: &View) -> Result<View, Breach> {
-        if let Some(news) = self.0.news(&Bulletin::of(view.clone().into())) {
+        if let Some(news) = self.0.news(&Bulletin::of(view.clone().into(), &[])) {
             for message in news.deltas.iter().flat_map(|it| it.messages()).chain(news.view) {
                 self.1.receive(borsh::from_slice(&message).unwrap())?;
             }

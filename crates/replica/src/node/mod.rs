@@ -270,9 +270,8 @@ impl Replica {
 
     /// What serves the `admitted` mirrors, once it is [run](Feed::run).
     pub fn feed(&self, admitted: &[MirrorCard], lower_priority: fn()) -> Feed {
-        let (node, exposed) = (self.node.clone(), self.exposed.clone());
-        let (identity, sealed) = (self.keyring.identity(), self.chain.sealed.clone());
-        Feed::new(node, identity, exposed, sealed, admitted, lower_priority)
+        let identity = self.keyring.identity();
+        Feed::new(&self.follower, identity, self.exposed.clone(), admitted, lower_priority)
     }
 
     /// How its server is to run: under its voting key, and behind its conduct's edge.

@@ -86,7 +86,8 @@ impl Port {
         let recovery = recovery.lock().clone();
         let mut status = Status { born_s: *born_s, recovery, ..self.replica.status() };
         status.problems.extend_from_slice(&problems.lock());
-        status.mirrors = feed.as_ref().map(|feed| feed.status()).unwrap_or_default();
+        status.secondaries = septet_protocol::secondaries(self.replica.node.meter.now());
+        feed.iter().for_each(|feed| feed.report(&mut status));
         status.traffic.queries = septet_server::counts().by_code.iter().map(|(.., n)| n).sum();
         status
     }

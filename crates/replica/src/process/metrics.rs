@@ -120,6 +120,11 @@ impl Own {
         for (name, help, value) in gauges {
             value.map_or(Ok(()), |value| page.one(name, help, &ConstGauge::new(value)))?;
         }
+        let mirrors = status.mirrors.iter().map(|it| {
+            let silent_s = it.silent_ms.map_or(f64::INFINITY, |ms| ms as f64 / 1000.0);
+            (vec![("mirror", it.name.clone())], ConstGauge::new(silent_s))
+        });
+        page.family("mirror_silent_seconds", "Since a mirror last asked this replica.", mirrors)?;
         let help = "How much of an urgent renewal is done. It is 1 while there is none.";
         page.one("renewal_done_ratio", help, &ConstGauge::new(status.renewal.unwrap_or(1.0)))?;
         if let Some(skew_ms) = status.skew_ms {

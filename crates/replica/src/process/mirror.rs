@@ -10,12 +10,14 @@ use septet_ledger::{
 };
 use septet_mirror::Mirror;
 use septet_protocol::encode;
-use septet_server::{Entrance, Grace, Hatch, NoUpdates, Options, Server, Settings, Sockets};
+use septet_server::{
+    Entrance, Grace, Hatch, NoUpdates, Options, Serials, Server, Settings, Sockets,
+};
 use std::{
     fs::File,
     io::{BufReader, BufWriter},
     net::Ipv4Addr,
-    sync::Arc,
+    sync::{Arc, Weak},
     thread,
     time::Duration,
 };
@@ -44,17 +46,16 @@ pub fn run_mirror(setup: MirrorSetup) -> Result<()> {
     let MirrorSetup { mirror, dns, settings, http, inheritance, mut bequest } = setup;
     start_bulk_threads(true)?;
     let (mirror, no_ports) = (Arc::new(mirror), PeerPorts::bind(Ipv4Addr::LOCALHOST.into(), &[])?);
-    let linking = mirror.clone();
+    let (linking, inheriting) = (mirror.clone(), Arc::new(()));
+    let mut told = Told { inheriting: Arc::downgrade(&inheriting), ..Told::default() };
     diskless::run_on_thread("link", no_ports, async move |ctx| {
-        if let Some(Err(error)) = inheritance.map(|pipe| linking.inherit(BufReader::new(pipe))) {
-            tracing::warn!(
-                "it fetches the whole zone, since its predecessor's is of no use: {error}"
-            );
-        }
+        inheritance
+            .into_iter()
+            .for_each(|pipe| inherit(&linking, BufReader::new(pipe), inheriting.clone()));
+        drop(inheriting);
         linking.run(ctx).await;
     })?;
     let (mut orders, mut doors, mut server) = (warden::orders(), Some((dns, http, settings)), None);
-    let mut told = Told::default();
     client_threads().context("cannot start the threads for clients")?.block_on(async {
         loop {
             let order = select! {
@@ -86,6 +87,19 @@ pub fn run_mirror(setup: MirrorSetup) -> Result<()> {
     })
 }
 
+/// Takes the leaves from `pipe`. The journal behind them is read while the mirror runs, up to where its own begins.
+fn inherit(mirror: &Mirror, mut pipe: BufReader<File>, inheriting: Arc<()>) {
+    if let Err(error) = mirror.inherit(&mut pipe) {
+        tracing::warn!("it fetches the whole zone, since its predecessor's is of no use: {error}");
+    } else if let Some(journal) = mirror.journal.clone() {
+        thread::spawn(move || {
+            let (outcome, (bytes, span)) = (journal.take_over(pipe), journal.extent());
+            tracing::info!(bytes, ?span, ?outcome, "it has taken over the journal for IXFR");
+            drop(inheriting);
+        });
+    }
+}
+
 fn serve(
     mirror: &Arc<Mirror>,
     (dns, hatch, settings): (Sockets, Hatch, Settings),
@@ -94,13 +108,16 @@ fn serve(
     let port = Entrance::of_hatch(hatch)?;
     tokio::spawn(http::serve_status(port, settings.listed(), cluster, move || own.status()));
     let updates = Arc::new(NoUpdates("this is a mirror: send updates to the sites' replicas"));
-    let options = Options { settings, ..Options::default() };
+    let serials = Serials::of(mirror.journal.clone()).into();
+    let options = Options { settings, serials, ..Options::default() };
     Ok(septet_server::serve_with(options, dns, mirror.exposed.clone(), updates)?)
 }
 
 /// What the warden knows.
 #[derive(Default)]
 struct Told {
+    /// Lasts until all has been read from the predecessor.
+    inheriting: Weak<()>,
     has_caught_up: bool,
     roster_height: u64,
 }
@@ -108,7 +125,8 @@ struct Told {
 impl Told {
     fn update(&mut self, mirror: &Mirror) {
         let status = mirror.status();
-        if !self.has_caught_up && (status.state == Phase::Serving || status.is_in_outage) {
+        let can_serve = status.state == Phase::Serving || status.is_in_outage;
+        if can_serve && self.inheriting.strong_count() == 0 && !self.has_caught_up {
             self.has_caught_up = true;
             warden::report(Report::Loaded);
         }

@@ -4,6 +4,7 @@ mod dates;
 mod disks;
 pub mod distances;
 mod keys;
+mod mirrors;
 pub mod outage;
 pub mod releases;
 mod screen;

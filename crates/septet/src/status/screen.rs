@@ -75,7 +75,9 @@ impl Display for Summary {
             let line = |p: &Problem| format!("Site {}, {}: {}", row.id, p.kind, p.text);
             row.problems.iter().map(line)
         });
+        let mirrors = self.replicas.iter().flat_map(|it| it.downstream.lines(it.id, it.serial));
         let sections = [
+            ("Mirrors and secondaries", &mirrors.collect()),
             ("Recoveries", &recoveries),
             ("Problems", &problems.collect()),
             ("What to do next", &self.advice),

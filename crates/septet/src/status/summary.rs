@@ -6,6 +6,7 @@
 use super::{
     dates::{self, Dates},
     distances::Distances,
+    mirrors::Downstream,
     outage::Answers,
     releases::{Release, Releases},
 };
@@ -83,6 +84,8 @@ pub struct Row {
     pub problems: Vec<Problem>,
     #[serde(flatten)]
     pub release: Option<Release>,
+    #[serde(flatten)]
+    pub downstream: Downstream,
     pub incarnation: Option<u64>,
     pub age_s: Option<u64>,
     /// How far its wall clock is ahead of this machine's.
@@ -306,7 +309,7 @@ impl Summary {
         ];
         let of_sites = self.replicas.iter().flat_map(|row| {
             let own = [row.finding(witnesses.threshold, self), row.suspicion(witnesses.threshold)];
-            own.into_iter().chain(row.problem_findings())
+            own.into_iter().chain(row.problem_findings()).chain([row.downstream.finding(row.id)])
         });
         let findings = witnesses.dates.findings().into_iter().chain(of_zone);
         let findings = findings
@@ -396,6 +399,7 @@ impl Row {
                 .map(|problem| Problem { kind: problem.kind, text: brief(&problem.text) })
                 .collect(),
             release: own.map(Release::of),
+            downstream: own.map(Downstream::of).unwrap_or_default(),
             incarnation: own.map(|own| own.incarnation),
             age_s: own.and_then(|own| Some(now_s.saturating_sub(own.born_s?))),
             height: own.map(|own| own.height),

@@ -25,7 +25,7 @@ use dir::{Dir, Memory};
 use ports::{HOST, Ports};
 use probe::Probe;
 use septet_client::{Cluster, RegistrarEntry, ReplicaEntry};
-use septet_ledger::{Genesis, Site};
+use septet_ledger::{Genesis, MirrorCard, Site};
 use septet_warden::{Config, files, retry_while_replica_dies};
 use septet_zone::Name;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -78,7 +78,7 @@ pub struct Options {
     #[arg(long, value_name = "N")]
     workers: Option<NonZeroUsize>,
     /// Mirrors for each site, which serve DNS from PORT + 100 on [default: as last time, or 0]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(..=1_000))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(..=i64::from(MirrorCard::MAX_PER_SITE)))]
     mirrors: Option<u16>,
     /// Leave a replica that dies down, until `septet site start`
     #[arg(long)]

@@ -18,7 +18,7 @@ use self::limit::{Fate, Limiter};
 use crate::counts;
 use crate::respond::Out;
 use crate::secondaries::{Decision, Primary, Serials, Transfer};
-use crate::settings::{Settings, invalid};
+use crate::settings::{Networks, Settings, invalid};
 use crate::{Response, View, Wait};
 
 const MAX_NSID_BYTES: usize = 64;
@@ -35,6 +35,8 @@ pub struct Incoming<'a> {
 
 pub struct Front {
     nsid: Vec<u8>,
+    /// The only clients of a hidden server.
+    audience: Option<Networks>,
     cookies: Cookies,
     limiter: Limiter,
     pub primary: Arc<Primary>,
@@ -53,7 +55,17 @@ impl Front {
         }
         let limiter = Limiter::new(settings.rate_limit.clone());
         let primary = Arc::new(Primary::new(&settings.secondaries, serials)?);
-        Ok(Front { nsid, cookies: Cookies(secret), limiter, primary })
+        if settings.hidden && settings.priority_clients.is_empty() {
+            return Err(invalid("hidden needs the registrars and guards in priority_clients"));
+        }
+        let audience = settings.hidden.then(|| settings.listed());
+        Ok(Front { nsid, audience, cookies: Cookies(secret), limiter, primary })
+    }
+
+    /// Whether the server is [hidden](Settings::hidden) from `client`.
+    #[inline]
+    pub fn is_hidden_from(&self, client: IpAddr) -> bool {
+        self.audience.as_ref().is_some_and(|it| !it.contains(client))
     }
 
     /// As [`View::respond`]. Over TCP there may be a transfer, which is then the whole reply.
@@ -127,6 +139,9 @@ impl Front {
         buffer: &mut [u8],
         decide: impl FnOnce(&mut Out) -> Response,
     ) -> Response {
+        if self.is_hidden_from(client) {
+            return Response::Silence;
+        }
         let Some(query) = &Query::parse(message) else { return Response::Silence };
         let mut options = Options { bytes: [0; OPTIONS_BYTES], length: 0 };
         let is_proven = query.cookie().is_some_and(|sent| {

@@ -38,7 +38,11 @@ impl History {
         if versions.len() == MAX_VERSIONS {
             versions.pop_front();
         }
-        let first = self.serials.find(exposed.serial()).unwrap_or_else(|| exposed.clone());
+        // After a rollback, a serial may have stood for another zone.
+        let has_its_zone =
+            |it: &Arc<Served>| it.snapshot.trie().root() == exposed.snapshot.trie().root();
+        let first = self.serials.find(exposed.serial()).filter(has_its_zone);
+        let first = first.unwrap_or_else(|| exposed.clone());
         versions.push_back(first.clone());
         first
     }

@@ -4,8 +4,10 @@
 //! without waiting for a lease: a secondary is outside the promises (`docs/secondaries.md`).
 
 mod history;
+mod journal;
 mod messages;
 pub mod notify;
+mod roll;
 mod serials;
 mod transfer;
 
@@ -26,8 +28,10 @@ use septet_zone::answer::{Query, Transport};
 use tokio::sync::Semaphore;
 
 use self::history::History;
+pub use self::journal::Journal;
 use self::messages::Messages;
 use self::notify::Target;
+pub use self::roll::{LastTransfer, last_transfers};
 pub use self::serials::Serials;
 pub use self::transfer::Transfer;
 use crate::front::Incoming;
@@ -131,9 +135,7 @@ impl Primary {
         request: &Message<Vec<u8>>,
         key: Option<&Key>,
     ) -> Result<Grant, Refusal> {
-        if !self.allows(incoming.client, key) {
-            return Err(PROHIBITED);
-        }
+        let entry = 1 + self.entry_for(incoming.client, key).ok_or(PROHIBITED)?;
         // A site that is cut off must not tell a secondary that its copy is still good.
         let served = view.exposed.as_ref().filter(|it| it.snapshot.seal().claim.whole);
         let served = served.filter(|_| !view.cut_off).ok_or(NOT_READY)?;
@@ -152,7 +154,7 @@ impl Primary {
                 if is_udp || theirs >= Serial(served.snapshot.seal().claim.serial) {
                     return soa();
                 }
-                self.history.find(theirs.into_int())
+                Some(theirs.into_int())
             }
             _ => return Err(OTHER_TYPE),
         };
@@ -160,14 +162,22 @@ impl Primary {
         let (min_height, history) =
             (view.newest().unwrap_or(served).height(), self.history.clone());
         let is_incremental = query.qtype() == Rtype::IXFR;
-        Ok(Grant::Transfer(transfer::Plan { from, min_height, is_incremental, history, _place }))
+        Ok(Grant::Transfer(transfer::Plan {
+            from,
+            entry,
+            min_height,
+            is_incremental,
+            history,
+            _place,
+        }))
     }
 
-    fn allows(&self, client: IpAddr, key: Option<&Key>) -> bool {
+    /// The place of the first entry of `allow` that lets it in.
+    fn entry_for(&self, client: IpAddr, key: Option<&Key>) -> Option<usize> {
         let is_key = |wanted: &Arc<Key>| key.is_some_and(|key| key.name() == wanted.name());
         self.allow
             .iter()
-            .any(|(from, key)| from.contains(&client) && key.as_ref().is_none_or(is_key))
+            .position(|(from, key)| from.contains(&client) && key.as_ref().is_none_or(is_key))
     }
 }
 

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use super::journal::Journal;
 use crate::Served;
 use crate::settings::Secondaries;
 
@@ -17,6 +18,8 @@ const KEPT_MS: u64 = 30_000;
 pub struct Serials {
     max_leaves: usize,
     recent: Mutex<Recent>,
+    /// At a mirror, in place of `recent`.
+    journal: Option<Arc<Journal>>,
 }
 
 #[derive(Default)]
@@ -33,6 +36,11 @@ impl Serials {
     pub fn new(settings: &Secondaries) -> Serials {
         let max_leaves = if settings.notify.is_empty() { 0 } else { settings.ixfr_leaves };
         Serials { max_leaves, ..Serials::default() }
+    }
+
+    /// Those of a mirror's `journal`.
+    pub fn of(journal: Option<Arc<Journal>>) -> Serials {
+        Serials { journal, ..Serials::default() }
     }
 
     /// Whether it keeps any.
@@ -66,6 +74,9 @@ impl Serials {
     }
 
     pub(crate) fn find(&self, serial: u32) -> Option<Arc<Served>> {
+        if let Some(journal) = &self.journal {
+            return journal.find(serial);
+        }
         let recent = self.recent();
         recent.firsts.iter().map(|(first, _)| first).rfind(|it| it.serial() == serial).cloned()
     }

@@ -12,6 +12,7 @@ use septet_zone::{Record, Records};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::messages::Messages;
+use super::roll::{self, LastTransfer};
 use super::{History, NOT_READY, Refusal};
 use crate::counts::{self, Event};
 use crate::{Exposed, Served};
@@ -25,8 +26,10 @@ const QUEUED_MESSAGES: usize = 8;
 const IXFR_PATIENCE: Duration = Duration::from_secs(4);
 
 pub struct Plan {
-    /// The version that the secondary has. Without one it gets the whole zone.
-    pub from: Option<Arc<Served>>,
+    /// The serial that the secondary has. Unless its version is found, it gets the whole zone.
+    pub from: Option<u32>,
+    /// See [`LastTransfer::entry`].
+    pub entry: usize,
     /// The least height of the version that it is to get.
     pub min_height: u64,
     pub is_incremental: bool,
@@ -74,7 +77,13 @@ impl Transfer {
             };
             let (client, serial) = (self.client, to.serial());
             tokio::task::spawn_blocking(move || match self.run(&to, &sender) {
-                Some(event) => counts::event(event),
+                Some(event) => {
+                    counts::event(event);
+                    roll::note(
+                        client,
+                        LastTransfer { entry: self.plan.entry, serial, at: crate::uptime() },
+                    );
+                }
                 None => tracing::warn!(%client, serial, "a secondary's transfer was not completed"),
             });
         });
@@ -84,7 +93,7 @@ impl Transfer {
     fn run(&mut self, to: &Served, sender: &mpsc::Sender<Vec<u8>>) -> Option<Event> {
         let new = Records::new(&to.snapshot)?;
         let soa = |version: &Records| [version.soa().clone()].into_iter();
-        let Some(from) = &self.plan.from else {
+        let Some(from) = self.plan.from.and_then(|it| self.plan.history.find(it)) else {
             let records = soa(&new).chain(new.all_but_soa()).chain(soa(&new));
             send(&mut self.messages, records, sender)?;
             tracing::info!(client = %self.client, serial = to.serial(), "AXFR sent");

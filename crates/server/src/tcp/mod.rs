@@ -54,6 +54,9 @@ impl Service {
 pub async fn run(mut listener: Listener, service: Service) {
     let (mut phase, service) = (service.phase.clone(), Arc::new(service));
     let admit = |listener: &mut Listener, stream: TcpStream, client: IpAddr| {
+        if service.front.is_hidden_from(client) {
+            return;
+        }
         let (client, service) = (client.to_canonical(), service.clone());
         listener.spawn(client, service.listed.contains(client), |slot| async move {
             let _clients_business = opening::serve(stream, client, &service, &slot).await;

@@ -125,3 +125,18 @@ fn loopback_is_not_limited_and_queries_are_counted() {
     let is_noerror = |it: &(_, _, u64)| (it.0, it.1) == (Transport::Udp, OptRcode::NOERROR);
     assert!(counts().by_code.iter().any(|it| is_noerror(it) && it.2 >= 40));
 }
+
+#[test]
+fn a_hidden_server_serves_only_its_listed_clients() {
+    let priority_clients = vec!["127.0.0.2/32".parse().unwrap()];
+    let fixture = Fixture::set(Settings { hidden: true, priority_clients, ..Settings::default() });
+    fixture.exposed.publish(snapshot(1));
+    let clients = ["127.0.0.1:0", "127.0.0.2:0"].map(|it| std::net::UdpSocket::bind(it).unwrap());
+    clients.iter().for_each(|it| _ = it.send_to(&soa_query(1), fixture.address).unwrap());
+    let [stranger, listed] = clients;
+    listed.set_read_timeout(Some(PATIENCE)).and_then(|()| listed.recv(&mut [0; 512])).unwrap();
+    stranger.set_nonblocking(true).unwrap();
+    assert!(stranger.recv(&mut [0; 512]).is_err());
+    Tcp::to(fixture.address).expect_closed();
+    assert!(Settings { hidden: true, ..Settings::default() }.check().is_err());
+}

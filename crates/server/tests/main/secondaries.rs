@@ -1,13 +1,14 @@
 //! Who gets a transfer, and of which version. The lab has Knot and NSD judge TSIG and NOTIFY.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use domain::base::iana::{Rcode, Rtype};
 use domain::base::{Message, MessageBuilder, ParsedName};
 use domain::rdata::{AllRecordData, tsig::Time48};
 use domain::tsig::{Algorithm, ClientTransaction, Key};
 use septet_server::settings::{Allow, Notify, Secondaries, Secret, TsigKey};
-use septet_server::{Options, Serials, Served, Settings, View};
+use septet_server::{Journal, Options, Serials, Served, Settings, View};
 use septet_zone::testing::LocalSigner;
 use septet_zone::{Name, Pending, Snapshot, Validity};
 
@@ -182,4 +183,62 @@ fn a_signed_query_whose_id_a_forwarder_changed_is_answered_under_the_new_id() {
     let reply = Tcp::to(fixture.address).ask(&query.finish());
     assert_eq!(id_and_rcode(&reply), (7, Rcode::NOERROR));
     signed.answer(&mut Message::from_octets(reply).unwrap(), Time48::now()).unwrap();
+}
+
+fn journal_of(versions: &[View], max_bytes: usize) -> Arc<Journal> {
+    let journal = Arc::new(Journal::new(max_bytes));
+    versions.iter().for_each(|it| journal.record(it.exposed.as_ref().unwrap()));
+    journal
+}
+
+/// All records of a server that has this `journal` and `view`, and what it makes of the `copy` of a serial.
+/// None if it sends the whole zone instead.
+fn patched(
+    journal: Option<Arc<Journal>>,
+    view: &View,
+    copy: Option<(u32, &BTreeSet<String>)>,
+) -> Option<BTreeSet<String>> {
+    let options = Options { serials: Serials::of(journal).into(), ..Options::default() };
+    let fixture = Fixture::with(options, bind_in_order());
+    fixture.exposed.publish(view.clone());
+    let tcp = Tcp::to(fixture.address);
+    let Some((serial, copy)) = copy else { return Some(whole(&tcp, &axfr())) };
+    let first = Some(records(&tcp.ask(&ixfr(serial)))).filter(|it| it[1].contains(" IN SOA "))?;
+    let [deleted, added] = &runs(&tcp, first, 4)[..] else { panic!("it has one step") };
+    assert!(deleted.is_subset(copy));
+    Some(&(copy - deleted) | added)
+}
+
+#[test]
+fn a_journal_gives_an_ixfr_from_what_another_primary_sent_also_after_it_was_handed_over() {
+    let versions = [(1, 1), (2, 2), (2, 3), (3, 4), (3, 5), (4, 6)].map(|it| version(it.0, it.1));
+    let copy = |at: usize| patched(None, &versions[at], None).unwrap();
+    let (old, new) = (journal_of(&versions[..5], 1 << 20), journal_of(&versions[4..], 1 << 20));
+    let (reader, writer) = std::io::pipe().unwrap();
+    std::thread::spawn(move || old.hand_over(writer));
+    new.take_over(reader).unwrap();
+    for (serial, at) in [(1, 0), (2, 1), (3, 3)] {
+        assert!(
+            patched(Some(new.clone()), &versions[5], Some((serial, &copy(at)))) == Some(copy(5))
+        );
+    }
+}
+
+#[test]
+fn a_journal_that_is_full_or_was_handed_a_forgery_gives_the_whole_zone() {
+    let versions = [1, 2, 3].map(|it| version(it, it.into()));
+    let copy = patched(None, &versions[0], None).unwrap();
+    let is_incremental = |journal| patched(Some(journal), &versions[2], Some((1, &copy))).is_some();
+    let full = journal_of(&versions, 1 << 20);
+    assert!(!is_incremental(journal_of(&versions, full.extent().0 - 1)));
+
+    let mut bytes = vec![0; full.extent().0];
+    full.hand_over(&mut bytes[..]).unwrap_err();
+    for flipped in [0, 1] {
+        let address = bytes.windows(4).position(|it| it[..3] == [192, 0, 2]).unwrap();
+        bytes[address + 3] ^= flipped;
+        let new = journal_of(&versions[2..], 1 << 20);
+        new.take_over(&bytes[..]).unwrap();
+        assert_eq!(is_incremental(new), flipped == 0);
+    }
 }

@@ -26,7 +26,7 @@ fn knot_nsd_a_guard_and_unbound_agree_with_the_sites_after_each_round_of_awkward
     let builder = Cluster::builder().sites(4).args(["--refresh", "off"]);
     let cluster = builder.zone_text(ORIGIN, ZONE).start();
     let primary = cluster.dns_address(1);
-    let secondaries = [Secondary::knot(ORIGIN, primary), Secondary::nsd(ORIGIN, primary)];
+    let secondaries = [Secondary::knot(ORIGIN, &[primary]), Secondary::nsd(ORIGIN, &[primary])];
     configure(&cluster, &secondaries);
     let guard = Guard::start(&cluster, &["--mode", "fresh"]).unwrap();
     let [knot, nsd] = secondaries.each_ref().map(Secondary::address);

@@ -6,6 +6,7 @@ mod differential;
 mod history;
 mod import;
 mod knot;
+mod mirror_primaries;
 mod random;
 mod registrars;
 mod renewal;

@@ -24,7 +24,7 @@ fn knot_and_nsd_follow_a_site_under_load_and_their_zones_verify() {
     let primary = cluster.dns_address(1);
     assert!(complaints(&cluster, &transfer(primary, &[])).is_empty(), "loopback is let in");
 
-    let secondaries = [Secondary::knot(ORIGIN, primary), Secondary::nsd(ORIGIN, primary)];
+    let secondaries = [Secondary::knot(ORIGIN, &[primary]), Secondary::nsd(ORIGIN, &[primary])];
     configure(&cluster, &secondaries);
     let whole_transfers = || cluster.log(1).matches("AXFR sent").count();
     let is_done = AtomicBool::new(false);
@@ -63,7 +63,7 @@ fn a_primary_that_was_replaced_or_killed_goes_on_by_ixfr() {
     let builder = Cluster::builder().sites(4).args(["--refresh", "off"]).no_restart();
     let cluster = builder.zone_text(ORIGIN, ZONE).start();
     let primary = cluster.dns_address(1);
-    let secondaries = [Secondary::knot(ORIGIN, primary), Secondary::nsd(ORIGIN, primary)];
+    let secondaries = [Secondary::knot(ORIGIN, &[primary]), Secondary::nsd(ORIGIN, &[primary])];
     configure(&cluster, &secondaries);
     let change = |label: &str| {
         cluster.save("r1", &format!("update add {label}.quill. 60 NS ns.example.\n"));
@@ -97,7 +97,7 @@ fn nsd_follows_the_longest_delegation_that_is_accepted() {
     let builder = Cluster::builder().sites(4).args(["--refresh", "off"]);
     let cluster = builder.zone_text(ORIGIN, ZONE).start();
     let primary = cluster.dns_address(1);
-    let secondaries = [Secondary::nsd(ORIGIN, primary)];
+    let secondaries = [Secondary::nsd(ORIGIN, &[primary])];
     configure(&cluster, &secondaries);
     // Only an incremental transfer crashes it, so it has the zone before each change.
     let await_nsd = || {
@@ -123,22 +123,26 @@ pub fn dig_key() -> String {
 
 /// Restarts site 1 as the primary of these alone.
 pub fn configure(cluster: &Cluster, secondaries: &[Secondary]) {
-    let (key, secret, file) =
-        (Secondary::KEY, Secondary::SECRET, cluster.site_dir(1).join("site.toml"));
+    let file = cluster.site_dir(1).join("site.toml");
+    let settings = fs::read_to_string(&file).unwrap() + &settings_for(secondaries);
+    cluster.stop(1);
+    fs::write(file, settings).unwrap();
+    cluster.start(1);
+}
+
+/// What makes a site or a mirror the primary of these alone.
+pub fn settings_for(secondaries: &[Secondary]) -> String {
+    let (key, secret) = (Secondary::KEY, Secondary::SECRET);
     let notify = |it: &Secondary| format!("{{ to = '{}', key = '{key}' }}", it.address());
     let notify = secondaries.iter().map(notify).collect::<Vec<_>>().join(", ");
-    let settings = format!(
-        "{}
+    format!(
+        "
 [dns.secondaries]
 keys = [{{ name = '{key}', algorithm = 'hmac-sha256', secret = '{secret}' }}]
 allow = [{{ from = '127.0.0.1/32', key = '{key}' }}]
 notify = [{notify}]
-",
-        fs::read_to_string(&file).unwrap()
-    );
-    cluster.stop(1);
-    fs::write(file, settings).unwrap();
-    cluster.start(1);
+"
+    )
 }
 
 /// Adds, changes and deletes delegations, with glue and empty non-terminals.

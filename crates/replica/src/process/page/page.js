@@ -68,6 +68,9 @@ function clean(said) {
     cannotVote: text(said.cannot_vote),
     problems: (Array.isArray(said.problems) ? said.problems : []).slice(0, 4)
       .map((problem) => `${text(problem?.kind)}: ${text(problem?.text)}`),
+    mirrors: (Array.isArray(said.mirrors) ? said.mirrors : [])
+      .map((mirror) => ({ isHeard: number(mirror?.silent_ms) < 2000, serial: number(mirror?.serial) })),
+    secondaries: (Array.isArray(said.secondaries) ? said.secondaries : []).map((it) => ({ serial: number(it?.serial) })),
     roundTrips: ids.map((id) => number(said.round_trips_ms?.[id])),
     bound: number(said.bound_ms),
     measuredBound: number(said.measured_bound_ms),
@@ -126,6 +129,10 @@ function card({ id, own, state, caughtBy, unheardBy, leads }, queries) {
     "Age": span(Date.now() / 1000 - own?.born),
     "Queries/s": figure(queries),
   };
+  const heard = own?.mirrors.filter((mirror) => mirror.isHeard);
+  const lag = (all) => `lag ${Math.max(0, ...all.map(({ serial }) => (own.serial - serial) | 0))}`;
+  if (own?.mirrors.length) facts["Mirrors"] = `${heard.length}/${own.mirrors.length}, ${lag(heard)}`;
+  if (own?.secondaries.length) facts["Secondaries"] = `${own.secondaries.length}, ${lag(own.secondaries)}`;
   const few = (sites) => (sites.length > 3 ? `${sites.length} sites` : sites.join(", "));
   const notes = [
     caughtBy.length && `Caught lying by ${few(caughtBy)}`,

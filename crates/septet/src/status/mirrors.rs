@@ -1,0 +1,98 @@
+//! The mirrors and the secondaries of one site. It is believed about them, since they are its own.
+
+use super::{screen::span, summary::Health};
+use crate::text::printable;
+use septet_ledger::{MirrorCard, MirrorStatus, SecondaryStatus, Site, Status};
+use serde::Serialize;
+
+/// A mirror asks ten times a second or more. One that has not for this long is taken to be down.
+const SILENT_MS: u64 = 2_000;
+/// More are only counted.
+const MAX_NAMES: usize = 8;
+
+/// See the [module](self).
+#[derive(Default, Serialize)]
+pub struct Downstream {
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    mirrors: Vec<MirrorStatus>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    secondaries: Vec<SecondaryStatus>,
+}
+
+impl Downstream {
+    pub fn of(report: &Status) -> Self {
+        let is_named = |it: &&MirrorStatus| MirrorCard::check_name(&it.name).is_ok();
+        let mirrors = report.mirrors.iter().filter(is_named).cloned().collect();
+        Self { mirrors, secondaries: report.secondaries.clone() }
+    }
+
+    fn silent(&self) -> impl Iterator<Item = &MirrorStatus> {
+        self.mirrors.iter().filter(|it| !is_heard(it))
+    }
+
+    /// For the screen. The site serves `serial`.
+    pub fn lines(&self, site: Site, serial: Option<u32>) -> Vec<String> {
+        let lag =
+            |theirs: u32| serial.map_or(0, |own| own.wrapping_sub(theirs).cast_signed().max(0));
+        let heard = || self.mirrors.iter().filter(|it| is_heard(it));
+        let worst = heard().filter_map(|it| it.serial.map(lag)).max();
+        let worst = worst.map(|it| format!(", at most {it} serials behind")).unwrap_or_default();
+        let (linked, all) = (heard().count(), self.mirrors.len());
+        let mirrors =
+            (all > 0).then(|| format!("Site {site}: {linked} of {all} mirrors linked{worst}."));
+        let secondaries = self.secondaries.iter().take(4 * MAX_NAMES).map(|it| {
+            let primary = it.mirror.as_ref().map(|name| format!(" of {:.64}", printable(name)));
+            let (primary, behind, ago) = (primary.unwrap_or_default(), lag(it.serial), span(it.age_s));
+            format!("Site {site}: secondary {}{primary} is {behind} serials behind, and last transferred {ago} ago.", it.entry)
+        });
+        mirrors.into_iter().chain(secondaries).collect()
+    }
+
+    pub fn finding(&self, site: Site) -> Option<(Health, String)> {
+        let names = Vec::from_iter(self.silent().take(MAX_NAMES).map(|it| it.name.as_str()));
+        let more = self.silent().nth(MAX_NAMES).map_or("", |_| " and more");
+        let advice = format!(
+            "Site {site} does not hear its mirrors {}{more}: read mirror.log there, and see docs/mirrors.md.",
+            names.join(", ")
+        );
+        (!names.is_empty()).then_some((Health::Warning, advice))
+    }
+}
+
+fn is_heard(mirror: &MirrorStatus) -> bool {
+    mirror.silent_ms.is_some_and(|ms| ms < SILENT_MS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silent_mirrors_are_named_and_the_others_lag_is_shown() {
+        let mirror = |(name, silent_ms, serial): (&str, _, _)| MirrorStatus {
+            name: name.into(),
+            silent_ms,
+            serial,
+        };
+        let mirrors = [
+            ("a", Some(5), Some(u32::MAX)),
+            ("b", Some(9_000), Some(u32::MAX - 9)),
+            ("c", None, None),
+            ("\x1b[2J", None, None),
+        ];
+        let secondaries =
+            vec![SecondaryStatus { mirror: Some("a".into()), entry: 2, serial: 0, age_s: 3 }];
+        let site = Downstream::of(&Status {
+            mirrors: mirrors.map(mirror).into(),
+            secondaries,
+            ..Status::default()
+        });
+        let expected = [
+            "Site 4: 1 of 3 mirrors linked, at most 2 serials behind.",
+            "Site 4: secondary 2 of a is 1 serials behind, and last transferred 3s ago.",
+        ];
+        assert_eq!(site.lines(4, Some(1)), expected);
+        assert!(site.finding(4).unwrap().1.starts_with("Site 4 does not hear its mirrors b, c:"));
+        assert!(Downstream::default().finding(4).is_none());
+    }
+}

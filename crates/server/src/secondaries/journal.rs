@@ -1,0 +1,186 @@
+//! A long past for IXFR, as an undo log: for each serial, its seal and the leaves that the next changed.
+//!
+//! A kept version also holds the neighbours of each changed leaf, and so costs many times as much.
+//! Here a version is rebuilt only when a secondary asks from it. See `journal/mirror-primaries.md`.
+//!
+//! Rule: a rebuilt version counts only if it verifies against its seal. So the log can be taken over from
+//! a predecessor that is not trusted.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use septet_zone::trie::{Changes, Hash};
+use septet_zone::{Seal, Snapshot, seal};
+
+use crate::Served;
+
+/// What an entry takes besides its leaves.
+const ENTRY_BYTES: usize = 320;
+/// A successor is sent the new entries, and the last one again, this often.
+const HANDING_PERIOD: Duration = Duration::from_millis(100);
+/// It gives up on a predecessor that is behind, and has only repeated itself so often.
+const MAX_REPEATS: usize = 20;
+
+/// The log of one process.
+pub struct Journal {
+    max_bytes: usize,
+    log: Mutex<Log>,
+}
+
+#[derive(Default)]
+struct Log {
+    /// The first version that it has seen of the newest serial.
+    head: Option<Arc<Served>>,
+    /// The height and serial of the first that this process has recorded itself.
+    first: Option<(u64, u32)>,
+    /// By height. The last is that of the head, and has nothing to undo.
+    entries: BTreeMap<u64, Arc<Entry>>,
+    bytes: usize,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Entry {
+    seal: Seal,
+    books_root: Hash,
+    /// Encoded [`Changes`], which lead here from the version of the next entry.
+    undo: Box<[u8]>,
+}
+
+impl Entry {
+    fn new(version: &Served, next: &Served) -> Entry {
+        let changed = version.snapshot.trie().diff(next.snapshot.trie());
+        let undo = Changes::from_iter(
+            changed.map(|(key, [old, _])| (*key, old.map(Bytes::copy_from_slice))),
+        );
+        let undo = borsh::to_vec(&undo).expect("a vector takes any input").as_slice().into();
+        Entry { seal: version.snapshot.seal().clone(), books_root: version.books_root, undo }
+    }
+
+    fn bytes(&self) -> usize {
+        ENTRY_BYTES + self.undo.len()
+    }
+
+    /// Its version, if `undo` leads there from `later`.
+    fn rebuild(&self, later: &Served, undo: &Changes) -> Option<Arc<Served>> {
+        let (Entry { seal, books_root, .. }, later) = (self, &later.snapshot);
+        let (zone, origin, key) = (later.trie().apply(undo), later.origin(), later.key());
+        (seal.claim.root == seal::root(&zone.root(), books_root) && seal.verify(origin, key)).then(
+            || {
+                let snapshot = Snapshot::new(origin.clone(), *key, zone, seal.clone());
+                Arc::new(Served {
+                    snapshot,
+                    books_root: *books_root,
+                    roster: Vec::new(),
+                    pauses: None,
+                })
+            },
+        )
+    }
+}
+
+impl Log {
+    fn insert(&mut self, entry: Entry, max_bytes: usize) {
+        self.bytes += entry.bytes();
+        let replaced = self.entries.insert(entry.seal.claim.height, entry.into());
+        self.bytes -= replaced.map_or(0, |it| it.bytes());
+        while self.bytes > max_bytes {
+            self.bytes -= self.entries.pop_first().map_or(self.bytes, |(_, it)| it.bytes());
+        }
+    }
+}
+
+impl Journal {
+    /// One that forgets its oldest serials beyond `max_bytes`.
+    pub fn new(max_bytes: usize) -> Journal {
+        Journal { max_bytes, log: Mutex::default() }
+    }
+
+    /// Takes a sealed version that has been exposed. One that it has seen, or passed, changes nothing.
+    pub fn record(&self, version: &Arc<Served>) {
+        let (mut log, claim) = (self.log(), version.snapshot.seal().claim);
+        match log.head.clone() {
+            _ if !claim.is_exact() => return,
+            Some(head) if claim.serial == head.serial() => return,
+            Some(head) if claim.height > head.height() => {
+                log.insert(Entry::new(&head, version), self.max_bytes);
+            }
+            Some(_) if log.entries.contains_key(&claim.height) => return,
+            Some(head) if claim.time_ms <= head.snapshot.seal().claim.time_ms => return,
+            // It has none yet, or the cluster has been rolled back.
+            _ => *log = Log { first: Some((claim.height, claim.serial)), ..Log::default() },
+        }
+        log.insert(Entry::new(version, version), self.max_bytes);
+        log.head = Some(version.clone());
+    }
+
+    /// The first version that it knows with `serial`. That takes as long as applying all changes since.
+    pub(crate) fn find(&self, serial: u32) -> Option<Arc<Served>> {
+        let is_since =
+            |it: &&Arc<Entry>| it.seal.claim.serial.wrapping_sub(serial).cast_signed() >= 0;
+        let (head, since) = {
+            let log = self.log();
+            (
+                log.head.clone()?,
+                Vec::from_iter(log.entries.values().rev().take_while(is_since).cloned()),
+            )
+        };
+        let (wanted, mut undo) =
+            (since.last().filter(|it| it.seal.claim.serial == serial)?, Changes::new());
+        for entry in &since {
+            undo.extend(borsh::from_slice::<Changes>(&entry.undo).ok()?);
+        }
+        wanted.rebuild(&head, &undo)
+    }
+
+    /// The memory that it takes, and the time from its oldest serial to its newest.
+    pub fn extent(&self) -> (usize, Duration) {
+        let log = self.log();
+        let ends = [log.entries.first_key_value(), log.entries.last_key_value()];
+        let [from_ms, to_ms] = ends.map(|end| end.map_or(0, |(_, it)| it.seal.claim.time_ms));
+        (log.bytes, Duration::from_millis(to_ms.saturating_sub(from_ms)))
+    }
+
+    /// Writes all entries, and then the new ones as they come, until the reader has had enough.
+    pub fn hand_over(&self, mut out: impl Write) -> io::Result<()> {
+        let mut from = 0;
+        while self.log().head.is_some() {
+            let entries =
+                Vec::from_iter(self.log().entries.range(from..).map(|(_, it)| it.clone()));
+            for entry in entries {
+                entry.serialize(&mut out)?;
+                from = entry.seal.claim.height;
+            }
+            out.flush()?;
+            thread::sleep(HANDING_PERIOD);
+        }
+        Ok(())
+    }
+
+    /// Reads what a predecessor [hands over](Self::hand_over), up to where its own entries begin.
+    pub fn take_over(&self, mut input: impl Read) -> io::Result<()> {
+        let (mut last_height, mut repeats) = (0, 0);
+        while repeats < MAX_REPEATS {
+            let entry = Entry::deserialize_reader(&mut input.by_ref().take(self.max_bytes as u64))?;
+            let (mut log, claim) = (self.log(), entry.seal.claim);
+            if log.first.is_none_or(|(height, _)| claim.height < height) {
+                log.insert(entry, self.max_bytes);
+            }
+            let Some((height, serial)) = log.first else { continue };
+            if claim.height >= height || claim.serial == serial {
+                break;
+            }
+            repeats +=
+                usize::from(std::mem::replace(&mut last_height, claim.height) == claim.height);
+        }
+        Ok(())
+    }
+
+    fn log(&self) -> MutexGuard<'_, Log> {
+        self.log.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

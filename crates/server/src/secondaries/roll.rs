@@ -1,0 +1,38 @@
+//! What this process has last sent to each secondary, for its status.
+
+use std::net::IpAddr;
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+/// Beyond these, the one that has been quiet for the longest is forgotten.
+const MAX_SECONDARIES: usize = 64;
+
+/// The latest comes last.
+static ROLL: Mutex<Vec<(IpAddr, LastTransfer)>> = Mutex::new(Vec::new());
+
+/// The last whole AXFR or IXFR to one address. A status is public, so this leaves the address out.
+#[derive(Clone, Copy, Debug)]
+pub struct LastTransfer {
+    /// The place in `allow` of the entry that let it in, from 1.
+    pub entry: usize,
+    /// The serial that it was sent.
+    pub serial: u32,
+    /// The [uptime](crate::uptime) at which that ended.
+    pub at: Duration,
+}
+
+pub(super) fn note(client: IpAddr, transfer: LastTransfer) {
+    let mut roll = ROLL.lock().unwrap_or_else(PoisonError::into_inner);
+    roll.retain(|(address, last)| (*address, last.entry) != (client, transfer.entry));
+    if roll.len() == MAX_SECONDARIES {
+        roll.remove(0);
+    }
+    roll.push((client, transfer));
+}
+
+/// One for each secondary that this process has served, in the order of `allow`.
+pub fn last_transfers() -> Vec<LastTransfer> {
+    let mut roll = ROLL.lock().unwrap_or_else(PoisonError::into_inner).clone();
+    roll.sort_by_key(|(address, last)| (last.entry, *address));
+    roll.into_iter().map(|(_, last)| last).collect()
+}
