@@ -71,6 +71,12 @@ struct Linked {
 }
 
 impl State {
+    /// That of `port`, unless it has an ask open.
+    fn idle_session(&mut self, port: usize) -> Option<&mut Session> {
+        Some(&mut self.sessions[port].as_mut()?.session)
+            .filter(|it| it.unanswered_since().is_none())
+    }
+
     /// Those from which a new link starts.
     fn newest_leaves(&self) -> Trie {
         let in_use = self.sessions.iter().flatten().find_map(|it| it.session.sealed_leaves());
@@ -240,22 +246,23 @@ impl Mirror {
         mut sender: Sender<impl Sink>,
     ) -> Result<Infallible> {
         let demand = self.exposed.demand().expect("it was made so");
-        let (mut heartbeat, mut report) = (pin!(ctx.sleep(HEARTBEAT)), None);
+        let (mut heartbeat, mut asked_at) = (pin!(ctx.sleep(HEARTBEAT)), Duration::ZERO);
         loop {
+            let is_wanted = async {
+                self.state.wait(|state| state.idle_session(port).map(drop)).await;
+                demand.reaches(asked_at).await;
+            };
+            // It also keeps the link alive while one reply brings many seconds of changes.
+            let report = select! {
+                () = &mut heartbeat => Some(secondaries(self.node.meter.now())),
+                () = is_wanted => None,
+            };
+            report.iter().for_each(|_| heartbeat.set(ctx.sleep(HEARTBEAT)));
             let now = self.node.meter.now();
-            let ask =
-                self.state.with(|state| Some(state.sessions[port].as_mut()?.session.ask(now)));
-            let messages = report.take().map(ToReplica::Secondaries).into_iter().chain(ask);
+            let ask = self.state.with(|state| Some(state.idle_session(port)?.ask(now)));
+            ask.iter().for_each(|_| asked_at = now);
+            let messages = ask.into_iter().chain(report.map(ToReplica::Secondaries));
             link::send(&mut sender, messages.map(|it| encode(&it)).collect()).await?;
-            let is_answered = |it: &Linked| it.session.unanswered_since().is_none();
-            self.state.until(|state| state.sessions[port].as_ref().is_some_and(is_answered)).await;
-            select! {
-                () = &mut heartbeat => {
-                    heartbeat.set(ctx.sleep(HEARTBEAT));
-                    report = Some(secondaries(now)).filter(|it| !it.is_empty());
-                },
-                () = demand.reaches(now) => {},
-            }
         }
     }
 

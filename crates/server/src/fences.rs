@@ -64,6 +64,11 @@ impl Fences {
         Fences { keeps_serial: keeps_serial && !self.everything, ..self }
     }
 
+    /// What it is [around](Self::around). None if that is everything.
+    pub fn sets(&self) -> Option<&[FactSet]> {
+        (!self.everything).then_some(&self.sets)
+    }
+
     /// Whether the serial is fenced.
     #[inline]
     pub fn contains_serial(&self) -> bool {
@@ -82,20 +87,23 @@ impl Fences {
     }
 }
 
-/// For mirrors.
-impl BorshSerialize for Fences {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let sets = Vec::from_iter(self.sets.iter().map(|set| &*set.0));
-        (!self.everything).then_some((sets, self.keeps_serial)).serialize(writer)
+impl FactSet {
+    /// Whether `other` is a clone of this one.
+    pub fn is(&self, other: &FactSet) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
     }
 }
 
-impl BorshDeserialize for Fences {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Fences> {
-        let known = Option::<(Vec<Vec<Fact>>, bool)>::deserialize_reader(reader)?;
-        let Some((sets, keeps_serial)) = known else { return Ok(Fences::everything()) };
-        let sets = Vec::from_iter(sets.into_iter().map(FactSet::from_iter));
-        Ok(Fences::around(&sets).keeping_serial(keeps_serial))
+/// For mirrors.
+impl BorshSerialize for FactSet {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0[..].serialize(writer)
+    }
+}
+
+impl BorshDeserialize for FactSet {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<FactSet> {
+        Vec::<Fact>::deserialize_reader(reader).map(FactSet::from_iter)
     }
 }
 

@@ -1,9 +1,12 @@
 //! What a mirror and its replica send each other, in Borsh.
 
-use super::versions::{VersionId, Versions};
+use super::{
+    fences::{FencePlan, SentSet, Sets},
+    versions::{VersionId, Versions},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{RosterProof, SecondaryStatus};
-use septet_server::{Denials, Fences, Outage, Served, Unsealed, View};
+use septet_server::{Denials, Outage, Served, Unsealed, View};
 use septet_zone::{
     Name, Seal, Snapshot, ZoneKey,
     proof::ProvenLeaf,
@@ -54,6 +57,8 @@ pub enum ToMirror {
     Changes(Changes),
     /// It is complete.
     Version(Box<Header>),
+    /// The sets of facts that the next outlooks name.
+    Sets(Vec<SentSet>),
     /// The replica's view has changed. It counts from the next cover on.
     Outlook(Box<Outlook>),
     /// The reply to all asks so far. It comes again whenever it or the view has changed.
@@ -123,13 +128,13 @@ pub struct Cover {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Outlook {
     exposed: Option<VersionId>,
-    unsealed: Option<(VersionId, Fences)>,
-    outage: Option<(VersionId, Fences, bool, Denials)>,
+    unsealed: Option<(VersionId, FencePlan)>,
+    outage: Option<(VersionId, FencePlan, bool, Denials)>,
     fallback: Option<VersionId>,
     last_exact: Option<VersionId>,
     /// Sealed versions just below the exposed one. No query sees them, but secondaries may have them.
     recent: Vec<VersionId>,
-    fences: Fences,
+    fences: FencePlan,
     fenced: u64,
     newest_seal_s: Option<u32>,
     is_catching_up: bool,
@@ -141,69 +146,67 @@ pub struct Outlook {
 }
 
 impl Outlook {
-    /// That of `view`, and the versions that it names.
+    /// That of `view`, and the versions and sets that it names.
     ///
     /// Rule: no pattern here has `..`, so that a new field of a view cannot be forgotten.
-    pub(super) fn of(view: &View, recent: &[Arc<Served>]) -> (Self, Versions) {
-        #[rustfmt::skip]
+    #[rustfmt::skip]
+    pub(super) fn of(view: &View, recent: &[Arc<Served>]) -> (Self, Versions, Sets) {
         let View {
-            last_exact,
-            exposed, unsealed, outage, fallback, fences, fenced, newest_seal_s, is_catching_up,
-            cut_off, awaits_grants, awaits_pledges, wait_limit, connecting, lease_until: _,
+            exposed, last_exact, unsealed, outage, fallback, fences, fenced, newest_seal_s,
+            is_catching_up, cut_off, awaits_grants, awaits_pledges, wait_limit, connecting,
+            lease_until: _,
         } = view.clone();
-        let mut named = Versions::default();
-        #[rustfmt::skip]
+        let (mut named, mut sets) = (Versions::default(), Sets::default());
         let outlook = Self {
             exposed: exposed.map(|it| named.add(&it, true)),
-            unsealed: unsealed.map(|Unsealed { served, fences }| (named.add(&served, false), fences)),
+            fences: sets.plan(&fences),
+            unsealed: unsealed.map(|Unsealed { served, fences }| {
+                (named.add(&served, false), sets.plan(&fences))
+            }),
             outage: outage.map(|Outage { version, doubts, is_serial_sure, denials, until: _ }| {
-                (named.add(&version, true), doubts, is_serial_sure, denials)
+                (named.add(&version, true), sets.plan(&doubts), is_serial_sure, denials)
             }),
             fallback: fallback.map(|it| named.add(&it, true)),
             last_exact: last_exact.map(|it| named.add(&it, true)),
             recent: recent.iter().map(|it| named.add(it, true)).collect(),
             wait_limit_us: wait_limit.as_micros() as u64,
             connecting_us: connecting.as_micros() as u64,
-            fences, fenced, newest_seal_s, is_catching_up, cut_off, awaits_grants, awaits_pledges,
+            fenced, newest_seal_s, is_catching_up, cut_off, awaits_grants, awaits_pledges,
         };
-        (outlook, named)
+        (outlook, named, sets)
     }
 
     /// A view that covers no query yet, and the versions that it names. None unless all are `held`,
     /// each with a seal if its place needs one.
-    pub(super) fn resolve(self, held: &Versions) -> Option<(View, Vec<VersionId>)> {
-        #[rustfmt::skip]
+    #[rustfmt::skip]
+    pub(super) fn resolve(self, held: &Versions, sets: &Sets) -> Option<(View, Vec<VersionId>)> {
         let Self {
-            last_exact,
-            exposed, unsealed, outage, fallback, fences, fenced, newest_seal_s, is_catching_up,
-            cut_off, awaits_grants, awaits_pledges, wait_limit_us, connecting_us, recent,
+            exposed, last_exact, unsealed, outage, fallback, fences, fenced, newest_seal_s,
+            is_catching_up, cut_off, awaits_grants, awaits_pledges, wait_limit_us, connecting_us,
+            recent: mut named,
         } = self;
-        let mut named = recent;
         let mut find = |id: VersionId, needs_seal: bool| {
             named.push(id);
             held.0.get(&id).filter(|_| id.is_sealed || !needs_seal).cloned()
         };
-        #[rustfmt::skip]
         let mut view = View {
+            fences: sets.build(fences)?,
             wait_limit: Duration::from_micros(wait_limit_us),
             connecting: Duration::from_micros(connecting_us),
-            fences, fenced, newest_seal_s, is_catching_up, cut_off, awaits_grants, awaits_pledges,
+            fenced, newest_seal_s, is_catching_up, cut_off, awaits_grants, awaits_pledges,
             ..View::default()
         };
-        for (place, id) in [
-            (&mut view.exposed, exposed),
-            (&mut view.fallback, fallback),
-            (&mut view.last_exact, last_exact),
-        ] {
+        let places = [&mut view.exposed, &mut view.fallback, &mut view.last_exact];
+        for (place, id) in places.into_iter().zip([exposed, fallback, last_exact]) {
             if let Some(id) = id {
                 *place = Some(find(id, true)?);
             }
         }
         if let Some((id, fences)) = unsealed {
-            view.unsealed = Some(Unsealed { served: find(id, false)?, fences });
+            view.unsealed = Some(Unsealed { served: find(id, false)?, fences: sets.build(fences)? });
         }
         if let Some((id, doubts, is_serial_sure, denials)) = outage {
-            let (version, until) = (find(id, true)?, Duration::ZERO);
+            let (version, doubts, until) = (find(id, true)?, sets.build(doubts)?, Duration::ZERO);
             view.outage = Some(Outage { until, version, doubts, is_serial_sure, denials });
         }
         Some((view, named))

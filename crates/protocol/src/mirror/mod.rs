@@ -14,6 +14,7 @@
 //!
 //! A link must be authenticated, keep its order, and have keys of its own. `journal/mirrors.md` has the reasons.
 
+mod fences;
 mod message;
 mod session;
 mod subscriber;

@@ -1,6 +1,7 @@
 //! The mirror's end of a link: rebuilds the replica's view, on the mirror's own clock.
 
 use super::{
+    fences::Sets,
     message::{Cover, Stamp, ToMirror, ToReplica},
     versions::Versions,
 };
@@ -27,6 +28,7 @@ pub struct Session {
     origin: Name,
     key: ZoneKey,
     held: Versions,
+    sets: Sets,
     /// The leaves of the version that is being sent.
     draft: Option<Trie>,
     /// That of an outlook whose cover is still to come.
@@ -40,8 +42,18 @@ impl Session {
     /// One that starts from `first`, whose seal has been verified.
     pub fn new(first: Arc<Served>) -> Self {
         let (origin, key) = (first.snapshot.origin().clone(), *first.snapshot.key());
-        let (draft, next, view, asked, cover) = Default::default();
-        Self { origin, key, held: Versions::starting_from(first), draft, next, view, asked, cover }
+        let (sets, draft, next, view, asked, cover) = Default::default();
+        Self {
+            origin,
+            key,
+            held: Versions::starting_from(first),
+            sets,
+            draft,
+            next,
+            view,
+            asked,
+            cover,
+        }
     }
 
     /// An ask for the queries that arrived before `now`.
@@ -88,8 +100,12 @@ impl Session {
                     header.complete(&self.origin, self.key, zone.ok_or(Breach::OutOfTurn)?);
                 self.held.add(&version.ok_or(Breach::FalseVersion)?, is_sealed);
             }
+            ToMirror::Sets(sent) => {
+                self.sets = self.sets.followed_by(sent).ok_or(Breach::OutOfTurn)?
+            }
             ToMirror::Outlook(outlook) => {
-                let (view, named) = outlook.resolve(&self.held).ok_or(Breach::UnknownVersion)?;
+                let (view, named) =
+                    outlook.resolve(&self.held, &self.sets).ok_or(Breach::UnknownVersion)?;
                 self.held.trim(&named);
                 self.next = Some(view);
             }

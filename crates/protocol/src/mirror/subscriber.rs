@@ -1,6 +1,7 @@
 //! The replica's end of a link: what one mirror has asked, and what it has been sent.
 
 use super::{
+    fences::Sets,
     message::{Cover, Header, Outlook, Stamp, ToMirror},
     versions::{VersionId, Versions},
 };
@@ -21,6 +22,7 @@ pub struct Bulletin {
     /// That view.
     pub view: Arc<View>,
     named: Versions,
+    sets: Sets,
     /// An encoded [`ToMirror::Outlook`].
     outlook: Bytes,
 }
@@ -28,8 +30,8 @@ pub struct Bulletin {
 impl Bulletin {
     /// Prepares `view`. Mirrors also get the `recent` sealed versions, for their secondaries.
     pub fn of(view: Arc<View>, recent: &[Arc<Served>]) -> Self {
-        let (outlook, named) = Outlook::of(&view, recent);
-        Self { view, named, outlook: encode(&ToMirror::Outlook(outlook.into())) }
+        let (outlook, named, sets) = Outlook::of(&view, recent);
+        Self { view, named, sets, outlook: encode(&ToMirror::Outlook(outlook.into())) }
     }
 }
 
@@ -68,7 +70,7 @@ impl Delta {
 pub struct News {
     /// The versions that it lacks.
     pub deltas: Vec<Delta>,
-    /// Encoded messages: the outlook if that has changed, and the cover.
+    /// Encoded messages: the sets and the outlook if they have changed, and the cover.
     pub view: Vec<Bytes>,
 }
 
@@ -77,6 +79,7 @@ pub struct Subscriber {
     /// With their arrivals, the oldest first.
     asks: VecDeque<(Duration, Stamp)>,
     held: Versions,
+    sets: Sets,
     outlook: Bytes,
     cover: Cover,
 }
@@ -84,8 +87,8 @@ pub struct Subscriber {
 impl Subscriber {
     /// One that has fetched the sealed version `first`.
     pub fn new(first: Arc<Served>) -> Self {
-        let (asks, outlook, cover) = Default::default();
-        Self { asks, held: Versions::starting_from(first), outlook, cover }
+        let (asks, sets, outlook, cover) = Default::default();
+        Self { asks, held: Versions::starting_from(first), sets, outlook, cover }
     }
 
     /// Notes an ask that had `arrived` by then.
@@ -100,20 +103,23 @@ impl Subscriber {
     ///
     /// Rule: the view was loaded after the last ask was [heard](Self::hear), as for a query. An
     /// earlier one may lack a fence that the replica has since told its peers of.
-    pub fn news(&mut self, Bulletin { view, named, outlook }: &Bulletin) -> Option<News> {
+    pub fn news(&mut self, Bulletin { view, named, sets, outlook }: &Bulletin) -> Option<News> {
         let cover = Cover {
             asked: self.last_ask_by(Duration::MAX),
             leased: self.last_ask_by(view.lease_until),
             pledged: view.outage.as_ref().map(|it| self.last_ask_by(it.until)).unwrap_or_default(),
         };
         let before = std::mem::replace(&mut self.outlook, outlook.clone());
-        let has_changed = before.as_ptr() != outlook.as_ptr() && before != outlook;
+        let new_sets = sets.since(&self.sets).inspect(|_| self.sets = sets.clone());
+        let has_changed = new_sets.is_some() || before != outlook;
         if std::mem::replace(&mut self.cover, cover) == cover && !has_changed {
             return None;
         }
         let deltas = if has_changed { self.deltas_to(named) } else { Vec::new() };
         let outlook = has_changed.then(|| outlook.clone());
-        let view = outlook.into_iter().chain([encode(&ToMirror::Cover(cover))]).collect();
+        let new_sets = new_sets.map(|it| encode(&ToMirror::Sets(it)));
+        let view =
+            new_sets.into_iter().chain(outlook).chain([encode(&ToMirror::Cover(cover))]).collect();
         Some(News { deltas, view })
     }
 

@@ -206,3 +206,25 @@ fn a_roster_from_before_a_rollback_does_not_outrank_later_ones() {
     assert!(old.height() > later.height());
     assert!(voices.see(old) && voices.see(later) && voices.heeds(new));
 }
+
+#[test]
+fn a_set_of_facts_is_sent_once_and_fenced_for_as_long_as_the_replica_does() {
+    let [version] = versions();
+    let facts = [1, 2, 3].map(|byte| Fact::Records([byte; _]));
+    let many = |fact| (0..=255).map(|byte| Fact::Nsec3([byte; _])).chain([fact]).collect();
+    let (sets, mut link) = (facts.map(many), Link::new(&version));
+    let with = |fences| View { fences, ..leased(&version, 9_000) };
+    let mut fenced = |fences: Fences| {
+        let view = link.ask(10).tell(&with(fences)).unwrap();
+        (facts.map(|it| view.fences.contains(&it)), view.fences.contains_serial())
+    };
+    assert_eq!(fenced(Fences::everything()), ([true; 3], true));
+    assert_eq!(fenced(Fences::around(&sets[..2])), ([true, true, false], true));
+    assert_eq!(fenced(Fences::around(&sets[1..])), ([false, true, true], true));
+    assert_eq!(
+        fenced(Fences::around(&sets[1..]).keeping_serial(true)),
+        ([false, true, true], false)
+    );
+    let news = link.0.news(&Bulletin::of(with(Fences::around(&sets[2..])).into(), &[])).unwrap();
+    assert!(news.view.concat().len() < 256);
+}
