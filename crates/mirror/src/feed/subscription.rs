@@ -15,6 +15,9 @@ use septet_protocol::{
 use septet_server::Served;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
+/// Of one mirror, in its site's status.
+const MAX_SECONDARIES: usize = 16;
+
 pub(super) struct Subscription<'a> {
     feed: &'a Feed,
     mirror: &'a Admitted,
@@ -59,6 +62,7 @@ impl<'a> Subscription<'a> {
             match link::receive(receiver).await? {
                 ToReplica::Ask(stamp) => return Ok(stamp),
                 ToReplica::Secondaries(mut all) => {
+                    all.truncate(MAX_SECONDARIES);
                     all.iter_mut().for_each(|it| it.mirror = Some(card.name.clone()));
                     *secondaries.lock() = all;
                 }

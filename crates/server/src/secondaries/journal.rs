@@ -23,6 +23,8 @@ use crate::Served;
 const ENTRY_BYTES: usize = 320;
 /// A successor is sent the new entries, and the last one again, this often.
 const HANDING_PERIOD: Duration = Duration::from_millis(100);
+/// A larger entry, as after a very long pause, ends the handing over.
+const MAX_HANDED_ENTRY_BYTES: u64 = 256 << 20;
 /// It gives up on a predecessor that is behind, and has only repeated itself so often.
 const MAX_REPEATS: usize = 20;
 
@@ -111,8 +113,13 @@ impl Journal {
             }
             Some(_) if log.entries.contains_key(&claim.height) => return,
             Some(head) if claim.time_ms <= head.snapshot.seal().claim.time_ms => return,
-            // It has none yet, or the cluster has been rolled back.
-            _ => *log = Log { first: Some((claim.height, claim.serial)), ..Log::default() },
+            None => {
+                let ahead = log.entries.split_off(&claim.height);
+                log.bytes -= ahead.values().map(|it| it.bytes()).sum::<usize>();
+                log.first = Some((claim.height, claim.serial));
+            }
+            // The cluster has been rolled back.
+            Some(_) => *log = Log { first: Some((claim.height, claim.serial)), ..Log::default() },
         }
         log.insert(Entry::new(version, version), self.max_bytes);
         log.head = Some(version.clone());
@@ -162,11 +169,18 @@ impl Journal {
     }
 
     /// Reads what a predecessor [hands over](Self::hand_over), up to where its own entries begin.
-    pub fn take_over(&self, mut input: impl Read) -> io::Result<()> {
-        let (mut last_height, mut repeats) = (0, 0);
+    /// The entries must come in order, and their size and number are bounded.
+    pub fn take_over(&self, input: impl Read) -> io::Result<()> {
+        let (mut input, mut last_height, mut repeats) =
+            (input.take(2 * self.max_bytes as u64), 0, 0);
         while repeats < MAX_REPEATS {
-            let entry = Entry::deserialize_reader(&mut input.by_ref().take(self.max_bytes as u64))?;
+            let entry =
+                Entry::deserialize_reader(&mut input.by_ref().take(MAX_HANDED_ENTRY_BYTES))?;
             let (mut log, claim) = (self.log(), entry.seal.claim);
+            let before = std::mem::replace(&mut last_height, claim.height);
+            if claim.height < before {
+                return Err(io::Error::other("the entries are out of order"));
+            }
             if log.first.is_none_or(|(height, _)| claim.height < height) {
                 log.insert(entry, self.max_bytes);
             }
@@ -174,8 +188,7 @@ impl Journal {
             if claim.height >= height || claim.serial == serial {
                 break;
             }
-            repeats +=
-                usize::from(std::mem::replace(&mut last_height, claim.height) == claim.height);
+            repeats += usize::from(claim.height == before);
         }
         Ok(())
     }

@@ -158,7 +158,7 @@ impl Primary {
             }
             _ => return Err(OTHER_TYPE),
         };
-        let _place = self.running.clone().try_acquire_owned().map_err(|_| BUSY)?;
+        let place = self.running.clone().try_acquire_owned().map_err(|_| BUSY)?;
         let (min_height, history) =
             (view.newest().unwrap_or(served).height(), self.history.clone());
         let is_incremental = query.qtype() == Rtype::IXFR;
@@ -168,7 +168,8 @@ impl Primary {
             min_height,
             is_incremental,
             history,
-            _place,
+            places: self.running.clone(),
+            place: (!is_incremental).then_some(place),
         }))
     }
 

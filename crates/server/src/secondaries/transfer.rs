@@ -6,10 +6,10 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use septet_zone::{Record, Records};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::messages::Messages;
 use super::roll::{self, LastTransfer};
@@ -24,6 +24,10 @@ const QUEUED_MESSAGES: usize = 8;
 /// After this an IXFR makes do with the last tick. Knot hangs up after 5 s, and a secondary that is
 /// notified always asks just after a tick, so with a long serial period it would never get anything.
 const IXFR_PATIENCE: Duration = Duration::from_secs(4);
+/// An IXFR begins this long after the next full second, which allows for a secondary's slow clock.
+/// NSD 4.6 can take one of two transfers in one second for failed, and then fetches the whole zone. The
+/// date keeps them apart also if they come from two primaries (`journal/mirror-primaries.md`).
+const IXFR_OFFSET: Duration = Duration::from_millis(50);
 
 pub struct Plan {
     /// The serial that the secondary has. Unless its version is found, it gets the whole zone.
@@ -34,13 +38,20 @@ pub struct Plan {
     pub min_height: u64,
     pub is_incremental: bool,
     pub history: Arc<History>,
-    pub _place: OwnedSemaphorePermit,
+    /// The places for transfers that run at once, and its own. An IXFR takes that when its second begins.
+    pub places: Arc<Semaphore>,
+    pub place: Option<OwnedSemaphorePermit>,
 }
 
 impl Plan {
     /// None if the site is cut off first.
-    async fn wait_for_version(&self, exposed: &Exposed) -> Option<Arc<Served>> {
+    async fn wait_for_version(&mut self, exposed: &Exposed) -> Option<Arc<Served>> {
         let (mut views, began) = (exposed.subscribe(), Instant::now());
+        if self.place.is_none() {
+            let passed = Duration::new(0, UNIX_EPOCH.elapsed().unwrap_or_default().subsec_nanos());
+            tokio::time::sleep(Duration::from_secs(1) - passed + IXFR_OFFSET).await;
+            self.place = self.places.clone().acquire_owned().await.ok();
+        }
         loop {
             let view = exposed.view();
             let is_late = self.is_incremental && began.elapsed() >= IXFR_PATIENCE;

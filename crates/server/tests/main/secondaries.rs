@@ -213,10 +213,12 @@ fn patched(
 fn a_journal_gives_an_ixfr_from_what_another_primary_sent_also_after_it_was_handed_over() {
     let versions = [(1, 1), (2, 2), (2, 3), (3, 4), (3, 5), (4, 6)].map(|it| version(it.0, it.1));
     let copy = |at: usize| patched(None, &versions[at], None).unwrap();
-    let (old, new) = (journal_of(&versions[..5], 1 << 20), journal_of(&versions[4..], 1 << 20));
-    let (reader, writer) = std::io::pipe().unwrap();
-    std::thread::spawn(move || old.hand_over(writer));
-    new.take_over(reader).unwrap();
+    let (old, new) = (journal_of(&versions[..5], 1 << 20), journal_of(&[], 1 << 20));
+    // The entries come before the successor has a version of its own.
+    let mut bytes = vec![0; old.extent().0];
+    old.hand_over(&mut bytes[..]).unwrap_err();
+    new.take_over(&bytes[..]).unwrap_err();
+    versions[4..].iter().for_each(|it| new.record(it.exposed.as_ref().unwrap()));
     for (serial, at) in [(1, 0), (2, 1), (3, 3)] {
         assert!(
             patched(Some(new.clone()), &versions[5], Some((serial, &copy(at)))) == Some(copy(5))
@@ -240,5 +242,19 @@ fn a_journal_that_is_full_or_was_handed_a_forgery_gives_the_whole_zone() {
         let new = journal_of(&versions[2..], 1 << 20);
         new.take_over(&bytes[..]).unwrap();
         assert_eq!(is_incremental(new), flipped == 0);
+    }
+}
+
+#[test]
+fn no_ixfr_comes_in_the_second_of_the_transfer_before_it_even_from_another_primary() {
+    let primaries = [(); 2].map(|()| serving(Secondaries::default()));
+    let connections = primaries.each_ref().map(|it| Tcp::to(it.address));
+    connections.iter().for_each(|tcp| drop(whole(tcp, &axfr())));
+    primaries.iter().for_each(|it| it.exposed.publish(version(2, 2)));
+    let second = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    for tcp in connections {
+        let before = second();
+        runs(&tcp, records(&tcp.ask(&ixfr(1))), 4);
+        assert!(second() > before);
     }
 }
