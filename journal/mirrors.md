@@ -13,10 +13,11 @@ mirror that holds a lease and is slow on purpose. Times are virtual, in ms, at 3
 
 | Update, p50 and p99 | 25 ms between sites | The world map |
 |---|---|---|
-| No mirror | 148, 179 | 609, 782 |
-| Seven mirrors that ask, and a hostile one (`--mirrors`) | SIM25 | SIMMAP |
-| One hostile holder of a lease (`--hostile 3=slow-fence`) | 151, 315 | 618, 978 |
+| No mirror | 140, 172 | 575, 686 |
+| Seven mirrors that ask, and a hostile one (`--mirrors`) | 141, 171 | 575, 684 |
+| One hostile holder of a lease (`--hostile 3=slow-fence`) | 144, 309 | 585, 869 |
 
+The simulator charges no CPU time, so the second row shows only that nothing waits for a mirror.
 With leases the slowest of all mirrors sets the pace of every update, and each crash costs one lease, 160 ms or 438 ms. Among 700 machines one is always
 slow. A lease would spare each query the round trip to the replica, which within a rack is about as long as the query threads already linger.
 
@@ -32,7 +33,8 @@ The nonce of an ask is the mirror's uptime. The replica notes when each ask arri
 The mirror puts that time into `lease_until`. The server's decision on a query is then the replica's, unchanged, and the replica never holds an ask back.
 It keeps earlier asks too: on a slow network every lease has run out when it comes, and the newest ask would never be covered.
 
-Views are pushed. Otherwise a fenced query would have to poll, at 4,000 asks a second.
+Views are pushed. Otherwise a fenced query would have to poll, at 4,000 asks a second. Each version's set of fenced facts crosses once. At first every view carried all of
+them, which by estimate is two or three times the bytes of the changes at 10,000 updates a second.
 
 ## No disk
 
@@ -59,7 +61,21 @@ default, since a site without mirrors would answer nobody.
 
 ## Speed
 
-SPEED
+The machine was overloaded throughout, with a load of 75 to 130 on 32 cores. So only ratios within a run mean something, and no latency does.
+These are thousands of answers per CPU-second, in three runs each, from `peers/compare --size 20000 --workers 2`, with no updates:
+
+| Queries a second | Replica | Mirror | Knot | NSD | A bare echo |
+|--:|---|---|---|---|---|
+| 30,000 | 62, 64, 65 | 58, 73, 65 | 57, 61, 59 | 55, 73, 72 | 78, 91, 130 |
+| 100,000 | 109, 101, 105 | 120, 114, 99 | 102, 84, 81 | 90, 69, 82 | 122, 129, 123 |
+| 120,000, later | 74, 81, 71 | 89, 90, 86 | 66, 83, 72 | 60, 70, 48 | 124, 133, 97 |
+
+A mirror is as cheap as a replica, which meets the aim of 90%. It is far from twice Knot, and here so is the echo.
+
+With 100 mirrors at one site and 300 updates a second (`experiments/mirrors/run many`), the replica took 1.13 cores against 0.78 with none. Its thread for mirrors took 0.46,
+and 0.41 while ten started empty and one was frozen. Those mirrors had no queries. With queries that thread can fill one core, and then more queries share each ask.
+
+Not measured: what a mirror adds to a query's p99, what 100 add to an update's, and mirrors on separate machines.
 
 ## Checks
 
@@ -68,6 +84,5 @@ Four slips are caught: an earlier ask, no lease, no fences and no doubts. `proto
 
 ## Left to do
 
-- Each view carries all its fences again. At 10,000 updates a second that is, by estimate, two or three times the bytes of the changes.
 - A stand-in and a site that has withdrawn have no identity, and so serve no mirror.
 - A mirror could take its first zone from a neighbour.
