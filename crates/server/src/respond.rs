@@ -287,6 +287,8 @@ pub(crate) struct Out<'a> {
     pub buffer: &'a mut [u8],
     /// Encoded EDNS options for any reply.
     pub options: &'a [u8],
+    /// See [`Reply::set_first_key`].
+    pub first_key: Option<Key>,
     /// The code of a failure that the header has no room for.
     extended_rcode: Option<OptRcode>,
     /// See [`View::newest_seal_s`].
@@ -310,6 +312,7 @@ impl<'a> Out<'a> {
             transport,
             buffer,
             options: &[],
+            first_key: None,
             extended_rcode: None,
             newest_seal_s: None,
             is_tried: false,
@@ -393,6 +396,7 @@ impl<'a> Out<'a> {
     fn reply<'r>(&'r mut self, mark: Mark<'r>) -> Reply<'r> {
         let mut reply = Reply::new(self.query, self.transport, self.buffer);
         reply.set_options(self.options);
+        reply.set_first_key(self.first_key);
         reply.set_newest_seal_time(self.newest_seal_s);
         if !matches!(mark, Mark::None | Mark::Unsent) {
             let text = match mark {

@@ -142,7 +142,7 @@ impl DeferredQueries<IpAddr> {
         loop {
             let mut query = self.due.pop_front()?;
             let (message, client) = (&*query.message, query.to);
-            let incoming = Incoming { message, client, transport: Transport::Tcp };
+            let incoming = Incoming::new(message, client, Transport::Tcp);
             let length = match front.respond(view, incoming, &mut query.wait, now, buffer).0 {
                 Response::Reply(length) => Some(length),
                 Response::Wait if self.closing => front.fall_back(view, incoming, now, buffer),

@@ -137,7 +137,7 @@ impl Inbox {
         Ok(())
     }
 
-    pub fn datagrams(&self) -> impl ExactSizeIterator<Item = (&Peer, &[u8])> + Clone {
+    pub fn datagrams(&self) -> impl ExactSizeIterator<Item = (&Peer, &[u8])> {
         (0..self.count).map(|i| (&self.peers[i], &self.slots[i * SLOT_BYTES..][..self.lengths[i]]))
     }
 }

@@ -27,7 +27,7 @@ impl Socketless {
         client: IpAddr,
         transport: Transport,
     ) -> Vec<Vec<u8>> {
-        let (incoming, now) = (Incoming { message, client, transport }, Duration::from_secs(1));
+        let (incoming, now) = (Incoming::new(message, client, transport), Duration::from_secs(1));
         let bytes = if transport == Transport::Udp { UDP_REPLY_BYTES } else { TCP_REPLY_BYTES };
         let mut buffer = vec![0; bytes];
         let length = match self.0.respond(view, incoming, &mut Wait::new(now), now, &mut buffer) {

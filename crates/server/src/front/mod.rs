@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use domain::base::iana::{OptRcode, OptionCode, Rtype};
 use domain::base::{Header, HeaderSection};
 use septet_zone::answer::{Kind, Query, Transport};
+use septet_zone::trie::Key;
 
 use self::cookie::{CLIENT_BYTES, Cookie, Cookies};
 use self::limit::{Fate, Limiter};
@@ -31,6 +32,15 @@ pub struct Incoming<'a> {
     pub message: &'a [u8],
     pub client: IpAddr,
     pub transport: Transport,
+    /// Its [first key](septet_zone::Snapshot::first_key), if that is known already.
+    pub first_key: Option<Key>,
+}
+
+impl<'a> Incoming<'a> {
+    #[inline]
+    pub fn new(message: &'a [u8], client: IpAddr, transport: Transport) -> Self {
+        Incoming { message, client, transport, first_key: None }
+    }
 }
 
 pub struct Front {
@@ -134,7 +144,7 @@ impl Front {
     #[inline]
     fn around(
         &self,
-        Incoming { message, client, transport }: Incoming,
+        Incoming { message, client, transport, first_key }: Incoming,
         now: Duration,
         buffer: &mut [u8],
         decide: impl FnOnce(&mut Out) -> Response,
@@ -154,6 +164,7 @@ impl Front {
             options.push(OptionCode::NSID, &self.nsid);
         }
         let mut out = Out::new(query, transport, buffer);
+        out.first_key = first_key;
         out.options = &options.bytes[..options.length];
 
         let response = match query.cookie().filter(|_| query.is_empty()) {

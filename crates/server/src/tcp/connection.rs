@@ -309,7 +309,7 @@ impl<'a> Connection<'a> {
         }
         let mut wait =
             if self.had_message { Wait::new(now) } else { Wait::after_connecting(now, view) };
-        let incoming = Incoming { message, client: self.client, transport: Transport::Tcp };
+        let incoming = Incoming::new(message, self.client, Transport::Tcp);
         let (response, transfer) =
             self.service.front.respond(view, incoming, &mut wait, now, &mut self.reply);
         self.service.traffic.count(matches!(response, Response::Update));

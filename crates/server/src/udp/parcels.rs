@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use septet_zone::trie::Key;
 use tokio::sync::watch;
 
 use crate::bell::Bell;
@@ -20,17 +21,24 @@ use crate::{Exposed, Wait, uptime};
 const MAX_QUERIES_PER_THREAD: usize = 80_000;
 
 /// A query, who sent it, and how far it has come.
-pub type Datagram<'a> = (&'a Peer, &'a [u8], Wait);
+#[derive(Clone, Copy)]
+pub struct Datagram<'a> {
+    pub peer: &'a Peer,
+    pub message: &'a [u8],
+    pub first_key: Option<Key>,
+    pub wait: Wait,
+}
 
-/// Its messages lie end to end, and it has the sender and the length of each.
+/// Its messages lie end to end, and it has the sender, the length and the first key of each.
 pub type Parcel = Waiting<Senders>;
-type Senders = Box<[(Peer, usize)]>;
+type Senders = Box<[(Peer, usize, Option<Key>)]>;
 
 impl Parcel {
     pub fn datagrams(&self) -> impl Iterator<Item = Datagram<'_>> {
         let mut rest = &self.message[..];
-        self.to.iter().map(move |(peer, length)| {
-            (peer, rest.split_off(..*length).expect("it was packed so"), self.wait)
+        self.to.iter().map(move |(peer, length, first_key)| {
+            let message = rest.split_off(..*length).expect("it was packed so");
+            Datagram { peer, message, first_key: *first_key, wait: self.wait }
         })
     }
 }
@@ -82,13 +90,13 @@ impl Room {
         if self.queries.load(SeqCst) >= self.max_queries {
             return Err(Full::OfWork);
         }
-        let mut messages = Vec::with_capacity(alike.iter().map(|it| it.1.len()).sum());
-        alike.iter().for_each(|it| messages.extend_from_slice(it.1));
-        let senders = alike.iter().map(|(peer, message, _)| (**peer, message.len())).collect();
+        let mut messages = Vec::with_capacity(alike.iter().map(|it| it.message.len()).sum());
+        alike.iter().for_each(|it| messages.extend_from_slice(it.message));
+        let senders = alike.iter().map(|it| (*it.peer, it.message.len(), it.first_key)).collect();
         let mut state = self.state();
         // Under the lock, so that it is no older than the one with which the room was last reviewed.
         let view = self.exposed.load();
-        let parcel = self.seats.take((messages.into(), alike.len()), alike[0].2, &view, senders);
+        let parcel = self.seats.take((messages.into(), alike.len()), alike[0].wait, &view, senders);
         state.parcels.admit(parcel.ok_or(Full::OfBytes)?, &view, now);
         self.queries.fetch_add(alike.len(), SeqCst);
         Ok(())

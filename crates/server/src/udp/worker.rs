@@ -100,8 +100,12 @@ impl Worker {
 
     /// All of the inbox had `arrived` by then.
     fn answer_new(&self, inbox: &Inbox, arrived: Duration, buffers: &mut Buffers) {
-        let batch = inbox.datagrams().map(|(peer, message)| (peer, message, Wait::new(arrived)));
-        self.answer(batch, arrived, true, buffers);
+        let view = self.service.exposed.load();
+        let batch = Vec::from_iter(inbox.datagrams().map(|(peer, message)| {
+            let first_key = view.newest().and_then(|it| it.snapshot.first_key(message));
+            Datagram { peer, message, first_key, wait: Wait::new(arrived) }
+        }));
+        self.answer(&batch, arrived, true, buffers);
     }
 
     /// Tries as many queries again as there is `credit` for.
@@ -116,29 +120,23 @@ impl Worker {
         }
         let datagrams = Vec::from_iter(parcels.iter().flat_map(Parcel::datagrams));
         for batch in datagrams.chunks(BATCH) {
-            self.answer(batch.iter().copied(), uptime(), may_wait, buffers);
+            self.answer(batch, uptime(), may_wait, buffers);
         }
         // Those that now have their lease may be back in the room, to wait for a version.
         if let Left::Due(_) = left { left } else { Left::Due(Duration::ZERO) }
     }
 
-    fn answer<'m>(
-        &self,
-        batch: impl ExactSizeIterator<Item = Datagram<'m>> + Clone,
-        now: Duration,
-        may_wait: bool,
-        buffers: &mut Buffers,
-    ) {
+    fn answer(&self, batch: &[Datagram], now: Duration, may_wait: bool, buffers: &mut Buffers) {
         let (view, mut waiting) = (self.service.exposed.load(), Vec::new());
         if let Some(newest) = view.newest().filter(|_| batch.len() > 1) {
-            newest.snapshot.prefetch(batch.clone().map(|(_, message, _)| message));
+            newest.snapshot.prefetch(batch.iter().filter_map(|it| it.first_key));
         }
-        let replies = batch.zip(&mut *buffers).filter_map(|(datagram, buffer)| {
+        let replies = batch.iter().zip(&mut *buffers).filter_map(|(&datagram, buffer)| {
             let length = self.take(datagram, (&view, now), &mut waiting, buffer)?;
-            Some((datagram.0, &buffer[..length]))
+            Some((datagram.peer, &buffer[..length]))
         });
         sys::send(&self.socket, replies);
-        for alike in waiting.chunk_by(|one, other| one.2 == other.2) {
+        for alike in waiting.chunk_by(|one, other| one.wait == other.wait) {
             match if may_wait { self.room.admit(alike, now) } else { Err(Full::OfBytes) } {
                 Ok(()) => {}
                 Err(Full::OfWork) => alike.iter().for_each(|_| counts::event(Event::Shed)),
@@ -151,7 +149,7 @@ impl Worker {
     #[inline]
     fn take<'m>(
         &self,
-        (peer, message, mut wait): Datagram<'m>,
+        Datagram { peer, message, first_key, mut wait }: Datagram<'m>,
         (view, now): (&Arc<View>, Duration),
         waiting: &mut Vec<Datagram<'m>>,
         out: &mut [u8],
@@ -163,12 +161,12 @@ impl Worker {
             sys::send(&self.socket, (!reply.is_empty()).then_some((peer, reply.as_slice())));
             return None;
         }
-        let incoming = Incoming { message, client: peer.ip(), transport: Transport::Udp };
+        let incoming = Incoming { first_key, ..Incoming::new(message, peer.ip(), Transport::Udp) };
         match front.respond(view, incoming, &mut wait, now, out).0 {
             Response::Reply(length) => return Some(length),
             Response::Wait => {
                 waiting.reserve(BATCH - waiting.len());
-                waiting.push((peer, message, wait));
+                waiting.push(Datagram { peer, message, first_key, wait });
             }
             // One that finds no room gets silence: `nsupdate` then sends again, but not after an error.
             Response::Update => {
@@ -181,11 +179,12 @@ impl Worker {
 
     #[cold]
     fn fall_back(&self, batch: &[Datagram], view: &View, now: Duration, buffers: &mut Buffers) {
-        let replies = batch.iter().zip(buffers).filter_map(|(&(peer, message, _), buffer)| {
-            let incoming = Incoming { message, client: peer.ip(), transport: Transport::Udp };
-            let length = self.service.front.fall_back(view, incoming, now, buffer)?;
-            Some((peer, &buffer[..length]))
-        });
+        let replies =
+            batch.iter().zip(buffers).filter_map(|(&Datagram { peer, message, .. }, buffer)| {
+                let incoming = Incoming::new(message, peer.ip(), Transport::Udp);
+                let length = self.service.front.fall_back(view, incoming, now, buffer)?;
+                Some((peer, &buffer[..length]))
+            });
         sys::send(&self.socket, replies);
     }
 }

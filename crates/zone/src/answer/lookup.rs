@@ -98,14 +98,16 @@ impl<'a, L: Leaves> Lookup<'a, L> {
         is_within(name, self.origin)
     }
 
-    /// Walks to a name that the zone [contains](Self::contains).
+    /// Walks to a name that the zone [contains](Self::contains). `first_key` may be the hash of its
+    /// ancestor just below the origin.
     #[inline]
-    pub fn find(&self, name: &[u8]) -> Option<Found<'a>> {
+    pub fn find(&self, name: &[u8], first_key: Option<Key>) -> Option<Found<'a>> {
         let mut above = None;
         let mut reached_bytes = self.leaves.walk_start(name, self.origin.len());
         while reached_bytes < name.len() {
             let next_closer = one_label_longer(name, reached_bytes);
-            let hash = nsec3::hash(next_closer);
+            let known = first_key.filter(|_| reached_bytes == self.origin.len());
+            let hash = known.unwrap_or_else(|| nsec3::hash(next_closer));
             let entry = self.entry(&hash)?;
             if *entry.hash != hash {
                 let encloser = above.or_else(|| self.apex())?;

@@ -5,7 +5,7 @@ use domain::base::iana::{Opcode, OptRcode, OptionCode, Rtype};
 use super::query::Query;
 use super::wire::{Mark, Wire};
 use super::{FLAG_AA, FLAG_CD, FLAG_QR, FLAG_RD, FLAG_TC, HEADER_BYTES, OPCODE_MASK, ZONEVERSION};
-use crate::{SignedSerial, proof};
+use crate::{SignedSerial, proof, trie::Key};
 
 /// The largest reply over UDP. It is not fragmented on any IPv6 path (RFC 9715).
 pub const UDP_REPLY_BYTES: usize = 1232;
@@ -68,6 +68,7 @@ pub struct Reply<'a> {
     /// Encoded, and the same whatever the answer.
     options: &'a [u8],
     shows: Shows,
+    pub(super) first_key: Option<Key>,
     pub(super) skips_denial: bool,
     pub(super) withholds_serial: bool,
     /// What a denial then shows instead.
@@ -118,6 +119,7 @@ impl<'a> Reply<'a> {
             evidence: None,
             options: &[],
             shows: Shows::Leaves,
+            first_key: None,
             skips_denial: false,
             withholds_serial: false,
             other_soa: None,
@@ -172,6 +174,12 @@ impl<'a> Reply<'a> {
     /// The most that the client takes.
     pub fn limit_bytes(&self) -> usize {
         self.limit_bytes
+    }
+
+    /// Spares the answer a hash, if the caller has the query's [first key](crate::Snapshot::first_key).
+    #[inline]
+    pub fn set_first_key(&mut self, key: Option<Key>) {
+        self.first_key = key;
     }
 
     /// For a caller that would hold a denial back. One that is sure to fit is then not written: the reply

@@ -117,7 +117,7 @@ struct Sections<'a, 'r, L> {
 impl<'a, L: Leaves> Sections<'a, '_, L> {
     fn fill(&mut self) -> Option<()> {
         let query = self.reply.query;
-        match self.lookup.find(query.name())? {
+        match self.lookup.find(query.name(), self.reply.first_key)? {
             Found::Name(entry) => self.authoritative(entry),
             // The DS belongs to the parent's side of the cut (RFC 4035 §3.1.4.1).
             Found::Cut(cut) if query.qtype() == Rtype::DS && cut.leaf.name() == query.name() => {
@@ -215,7 +215,7 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
                 && !except_cut.is_some_and(|cut| is_within(host, cut))
                 && !hosts().take(i).any(|earlier| earlier == host);
             if wanted && self.reply.fits() && self.lookup.leaves.has_room_for_host(i) {
-                let found = self.lookup.find(host)?;
+                let found = self.lookup.find(host, None)?;
                 self.put_address(&found, host, Rtype::A);
                 self.put_address(&found, host, Rtype::AAAA);
             }

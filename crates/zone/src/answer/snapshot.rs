@@ -53,17 +53,20 @@ impl Snapshot {
         &self.answerer
     }
 
-    /// Makes the answers to a batch of messages faster, if they are given next. It fetches the
-    /// first leaf of each, which in a zone of delegations is the only one that is not at hand.
-    pub fn prefetch<'m>(&self, messages: impl Iterator<Item = &'m [u8]>) {
-        let origin_bytes = self.origin().as_slice().len();
-        let first_key = |message| {
-            let query = Query::parse_question(message)?;
-            let name = Some(query.name()).filter(|name| name.len() > origin_bytes)?;
-            Some(nsec3::hash(one_label_longer(name, origin_bytes)))
-        };
+    /// The key of the first leaf that the answer to `message` reads. In a zone of delegations that is the
+    /// only one which is not at hand. It is the same in every version.
+    #[inline]
+    pub fn first_key(&self, message: &[u8]) -> Option<Key> {
+        let (query, origin_bytes) =
+            (Query::parse_question(message)?, self.origin().as_slice().len());
+        let name = Some(query.name()).filter(|name| name.len() > origin_bytes)?;
+        Some(nsec3::hash(one_label_longer(name, origin_bytes)))
+    }
+
+    /// Makes the answers with these [first keys](Self::first_key) faster, if they are given next.
+    pub fn prefetch(&self, first_keys: impl Iterator<Item = Key>) {
         let (mut keys, mut count) = ([Key::default(); PREFETCH_KEYS], 0);
-        for (place, key) in keys.iter_mut().zip(messages.filter_map(first_key)) {
+        for (place, key) in keys.iter_mut().zip(first_keys) {
             (*place, count) = (key, count + 1);
         }
         self.trie.prefetch(&keys[..count]);
