@@ -60,6 +60,11 @@ impl Peer {
         }
     }
 
+    /// The sender's port, which both families have in the same place.
+    pub fn port(&self) -> u16 {
+        u16::from_be(self.address.sin6_port)
+    }
+
     /// Turns the destination of a query into the source of its reply (RFC 2181 §4.1). The routing
     /// table chooses the interface, which need not be the one that the query came by.
     fn turn_around(&mut self) {
@@ -86,17 +91,21 @@ pub struct Inbox {
     count: usize,
 }
 
-impl Inbox {
-    pub fn new() -> Inbox {
+impl Default for Inbox {
+    fn default() -> Inbox {
         // SAFETY: a `Peer` is made of integers.
         let peers = unsafe { mem::zeroed() };
         Inbox { slots: vec![0; BATCH * SLOT_BYTES], peers, lengths: [0; BATCH], count: 0 }
     }
+}
 
+impl Inbox {
+    /// Makes room for the next batch.
     pub fn clear(&mut self) {
         self.count = 0;
     }
 
+    /// Whether it has a whole batch.
     pub fn is_full(&self) -> bool {
         self.count == BATCH
     }
@@ -137,6 +146,7 @@ impl Inbox {
         Ok(())
     }
 
+    /// Each with its sender.
     pub fn datagrams(&self) -> impl ExactSizeIterator<Item = (&Peer, &[u8])> {
         (0..self.count).map(|i| (&self.peers[i], &self.slots[i * SLOT_BYTES..][..self.lengths[i]]))
     }
@@ -145,7 +155,7 @@ impl Inbox {
 /// Sends up to [`BATCH`] datagrams without waiting. One that the kernel refuses is dropped, as the
 /// network might have done: a stranger chose its address.
 #[inline]
-pub fn send<'a>(socket: &UdpSocket, datagrams: impl IntoIterator<Item = (&'a Peer, &'a [u8])>) {
+pub fn send<'a>(socket: &impl AsRawFd, datagrams: impl IntoIterator<Item = (&'a Peer, &'a [u8])>) {
     let (mut headers, mut vectors) = empty_batch();
     let mut count = 0;
     for ((header, vector), (peer, bytes)) in headers.iter_mut().zip(&mut vectors).zip(datagrams) {

@@ -12,13 +12,16 @@ use domain::base::{
     iana::{ExtendedErrorCode, Opcode, OptRcode, Rcode},
 };
 use futures::{StreamExt, future::OptionFuture, stream};
-use septet_server::{BEHIND_UNKNOWN, Capacity, Entrance, Limits, Listener, Place, Sequencer, Slot};
-use septet_zone::answer::{Query, TCP_REPLY_BYTES, Transport};
-use std::{io, net, sync::Arc, time::Duration};
+use septet_server::{
+    BATCH, BEHIND_UNKNOWN, Capacity, Entrance, Inbox, Limits, Listener, Peer, Place, Sequencer,
+    Slot, send,
+};
+use septet_zone::answer::{Query, Transport};
+use std::{io, net, os::fd::AsFd, sync::Arc, time::Duration};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    io::{AsyncReadExt, AsyncWriteExt, BufReader, Interest},
     net::{TcpStream, UdpSocket},
-    sync::Semaphore,
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     time::{Instant, sleep, sleep_until, timeout},
 };
 
@@ -67,28 +70,51 @@ pub(super) fn serve(
 
 async fn receive(worker: Arc<Worker>, socket: Arc<UdpSocket>) {
     let places = [UDP_PLACES, UDP_PLACES_FOR_UPDATES].map(|it| Arc::new(Semaphore::new(it)));
-    let mut buffer = vec![0; TCP_REPLY_BYTES];
+    // Bounded by the places.
+    let (replies, unsent) = mpsc::unbounded_channel();
+    tokio::spawn(send_in_batches(socket.clone(), unsent));
+    let mut inbox = Inbox::default();
     loop {
-        let Ok((length, from)) = socket.recv_from(&mut buffer).await else {
+        inbox.clear();
+        let read = || {
+            inbox.receive(socket.as_fd())?;
+            inbox.datagrams().next().map(drop).ok_or(io::ErrorKind::WouldBlock.into())
+        };
+        if socket.async_io(Interest::READABLE, read).await.is_err() {
             sleep(PAUSE).await;
-            continue;
-        };
-        let places =
-            &places[usize::from(Header::for_message_slice(&buffer).opcode() == Opcode::UPDATE)];
-        let Ok(place) = places.clone().try_acquire_many_owned(1 + length as u32 / 1024) else {
-            if let Some(query) = Query::parse(&buffer[..length]) {
-                let _ = socket.try_send_to(&failure(&query, OptRcode::SERVFAIL, None), from);
-            }
-            continue;
-        };
-        let (worker, socket, message) = (worker.clone(), socket.clone(), buffer[..length].to_vec());
-        tokio::spawn(async move {
-            let sender = Sender { address: from, transport: Transport::Udp };
-            if let Some(reply) = worker.respond(&message, sender, &Room::new()).await {
-                let _ = socket.send_to(&reply, from).await;
-            }
-            drop(place);
-        });
+        }
+        for (&peer, message) in inbox.datagrams() {
+            let header = message.get(..size_of::<Header>()).map(Header::for_message_slice);
+            let places =
+                &places[usize::from(header.is_some_and(|it| it.opcode() == Opcode::UPDATE))];
+            let Ok(place) = places.clone().try_acquire_many_owned(1 + message.len() as u32 / 1024)
+            else {
+                let refusal =
+                    Query::parse(message).map(|it| failure(&it, OptRcode::SERVFAIL, None));
+                send(&socket, refusal.as_deref().map(|it| (&peer, it)));
+                continue;
+            };
+            let (worker, replies, message) = (worker.clone(), replies.clone(), message.to_vec());
+            tokio::spawn(async move {
+                let sender =
+                    Sender { address: (peer.ip(), peer.port()).into(), transport: Transport::Udp };
+                if let Some(reply) = worker.respond(&message, sender, &Room::new()).await {
+                    let _ = replies.send((peer, reply, place));
+                }
+            });
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
+async fn send_in_batches(
+    socket: Arc<UdpSocket>,
+    mut unsent: mpsc::UnboundedReceiver<(Peer, Vec<u8>, OwnedSemaphorePermit)>,
+) {
+    let mut batch = Vec::new();
+    while unsent.recv_many(&mut batch, BATCH).await > 0 {
+        send(&socket, batch.iter().map(|(peer, reply, _)| (peer, &reply[..])));
+        batch.clear();
     }
 }
 

@@ -191,9 +191,11 @@ impl Line {
         state.owed.insert(state.next_id, Owed { sent, is_timed, heard, ear: ear.clone() });
         state.next_id = state.next_id.wrapping_add(1);
         state.silent_since = state.silent_since.or(is_timed.then_some(sent));
+        if state.unsent.is_empty() {
+            self.has_unsent.notify_one();
+        }
         state.unsent.put_u16(message.len() as u16);
         state.unsent.put_slice(&message);
-        self.has_unsent.notify_one();
         true
     }
 

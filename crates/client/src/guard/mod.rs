@@ -185,9 +185,10 @@ impl Guard {
             };
             runtime.spawn(serving);
             let mut stopped = stop.subscribe();
-            thread::Builder::new()
-                .name(format!("guard-{}", workers.len()))
-                .spawn(move || drop(runtime.block_on(stopped.changed())))?;
+            thread::Builder::new().name(format!("guard-{}", workers.len())).spawn(move || {
+                septet_zone::trie::remember_hashes();
+                drop(runtime.block_on(stopped.changed()));
+            })?;
             workers.push(worker);
         }
         let (relaying, mut ended) = (core.clone(), stop.subscribe());

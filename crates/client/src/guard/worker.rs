@@ -241,7 +241,8 @@ impl Worker {
     fn admit_sites(&self, inquiry: &mut QuorumRead, roster: &Vouched) -> Duration {
         let now = Instant::now();
         let rank = |line: &Line| Some((line.rank(&self.core, roster, now)?, line.site));
-        let mut ranks: Vec<(Rank, Site)> = self.lines.iter().filter_map(rank).collect();
+        let mut ranks = Vec::<(Rank, Site)>::with_capacity(self.lines.len());
+        ranks.extend(self.lines.iter().filter_map(rank));
         ranks.sort_unstable();
         ranks.iter().for_each(|(rank, site)| inquiry.admit(*site, rank.stint));
         let first = ranks.iter().take(inquiry.needed()).filter(|(rank, _)| !rank.is_silent);
@@ -290,6 +291,7 @@ impl Worker {
         let (mut hedge_at, mut laggards) = (began + hedge_gap, None::<Vec<Site>>);
         let (mut deadline, mut is_hedged) = (began + DEADLINE, false);
         let last_deadline = began + (WAITS * core.query_wait).min(LAST_DEADLINE);
+        let mut alarm = std::pin::pin!(sleep_until(hedge_at.min(deadline)));
         loop {
             let roster = core.trust.newest()?;
             if let Some(finding) = inquiry.fresh(&roster) {
@@ -324,13 +326,16 @@ impl Worker {
             {
                 return Some(finding);
             }
+            if alarm.deadline() != hedge_at.min(deadline) {
+                alarm.as_mut().reset(hedge_at.min(deadline));
+            }
             tokio::select! {
                 biased;
                 Some(heard) = replies.recv() => {
                     inquiry.hear(heard.site, heard.voting_key, core.hear(&heard, query));
                     laggards.iter_mut().for_each(|sites| sites.retain(|&site| site != heard.site));
                 }
-                () = sleep_until(hedge_at.min(deadline)) => {
+                () = &mut alarm => {
                     laggards.get_or_insert_with(|| inquiry.awaited().collect());
                     inquiry.hedge();
                     (is_hedged, hedge_gap) = (true, (2 * hedge_gap).min(MAX_HEDGE_GAP));

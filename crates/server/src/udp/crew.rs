@@ -116,7 +116,7 @@ mod tests {
             socket.peek(&mut [0]).unwrap();
         }
         let crew = Crew::new(sockets.into()).unwrap();
-        let (mut round, mut inbox) = (Round::new(&crew, 0), Inbox::new());
+        let (mut round, mut inbox) = (Round::new(&crew, 0), Inbox::default());
         let mut gather = || {
             round.gather(&mut inbox, Duration::ZERO).unwrap();
             inbox.datagrams().any(|(_, message)| message == b"q")

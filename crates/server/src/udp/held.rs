@@ -44,7 +44,7 @@ impl Held {
             return answer(inbox, arrived);
         }
         if inbox.datagrams().len() > 0 {
-            let empty = self.spare.pop().unwrap_or_else(Inbox::new);
+            let empty = self.spare.pop().unwrap_or_default();
             self.batches.push_back((mem::replace(inbox, empty), arrived));
         }
         self.reduce_to(if has_more { MAX_BATCHES } else { 0 }, answer);

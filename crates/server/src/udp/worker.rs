@@ -62,7 +62,7 @@ impl Worker {
 
     fn serve(&self, number: usize, deadline: &OnceLock<Duration>, buffers: &mut Buffers) {
         let (crew, mut inbox, mut round) =
-            (&self.crew, Inbox::new(), Round::new(&self.crew, number));
+            (&self.crew, Inbox::default(), Round::new(&self.crew, number));
         let mut pace = Pace::new(if number == LEAD { self.service.linger } else { Duration::ZERO });
         let (mut patience, mut left, mut credit) = (Duration::ZERO, Left::Nothing, 0);
         let mut held = Held::new(self.service.exposed.clone());

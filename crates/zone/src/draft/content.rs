@@ -7,7 +7,7 @@ use std::mem;
 use bytes::Bytes;
 use domain::base::iana::Rtype;
 
-use crate::leaf::Rrset;
+use crate::leaf::{Rrset, edit};
 use crate::trie::Key;
 use crate::{Fact, Leaf, Name, Node, Owner, Record};
 
@@ -97,6 +97,18 @@ pub(super) fn changed_facts(
 /// The count of children is in no answer. If it counted, each new name would touch the apex, which
 /// nearly every negative answer reads.
 pub(crate) fn records_in(value: &[u8]) -> Bytes {
+    // A proof has only a part of a large leaf, and that part's flags must be worked out anew.
+    if !Leaf::is_large(value) {
+        let mut bytes = Vec::from(edit::with_signatures(value, |_| None));
+        edit::set_children(&mut bytes, 0);
+        edit::set_next(&mut bytes, &Key::default());
+        let soa = Leaf::new(&bytes).rrset(Rtype::SOA).and_then(|soa| soa.rdatas().next());
+        if let Some(end) = soa.map(|rdata| rdata.as_ptr_range().end.addr() - bytes.as_ptr().addr())
+        {
+            bytes[end - SERIAL_FROM_END_BYTES..][..4].fill(0);
+        }
+        return bytes.into();
+    }
     let mut node = unsigned_node(value);
     (node.children, node.next) = (0, Key::default());
     change_serial(&mut node, |_| 0);
@@ -116,5 +128,21 @@ pub(crate) fn change_serial(node: &mut Node, change: impl Fn(u32) -> u32) {
         let serial = change(soa_serial(rdata)).to_be_bytes();
         changed[rdata.len() - SERIAL_FROM_END_BYTES..][..4].copy_from_slice(&serial);
         *rdata = changed.into();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_records_in_a_leaf_are_the_same_whether_it_is_edited_or_decoded() {
+        let text = "$TTL 60\n@ SOA a.x. b.x. 77 1 2 3 4\n@ NS a.x.\n@ TXT t\na.b TXT t\nd NS ns.d\nns.d A 192.0.2.1\n";
+        let signer = crate::testing::LocalSigner::new(Default::default());
+        for (_, value) in signer.sign_zone(&"quill.".parse().unwrap(), text).iter() {
+            let mut node = Node { children: 0, next: Key::default(), ..unsigned_node(value) };
+            change_serial(&mut node, |_| 0);
+            assert_eq!(records_in(value), node.encode());
+        }
     }
 }

@@ -1,12 +1,12 @@
 //! Checking a proof, with nothing but the zone's name and public key.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 
 use super::{Proof, ProofError, ProvenLeaf, Reading, VotingKey, abridged, roster_digest};
 use crate::answer::{Answerer, Leaves, Query, Reply, Shows, above_deepest_leaf};
 use crate::trie::{Hash, Key};
-use crate::{Leaf, Name, Seal, ZoneKey, seal};
+use crate::{Leaf, Name, Seal, ZoneKey, nsec3, seal};
 
 /// A few seconds of versions, which is more than sites that answer unmarked differ by.
 const REMEMBERED_SEALS: usize = 256;
@@ -14,6 +14,7 @@ const REMEMBERED_SEALS: usize = 256;
 /// Checks the proofs of one zone. Share it: it verifies the signature of a recent seal only once.
 pub struct Verifier {
     origin: Name,
+    apex: Key,
     key: ZoneKey,
     /// By height. The lowest is forgotten first, so replaying old seals displaces nothing.
     seals: RwLock<BTreeMap<u64, Arc<Sealed>>>,
@@ -23,12 +24,50 @@ pub struct Verifier {
 struct Sealed {
     seal: Seal,
     answerer: Answerer,
+    /// What most proofs of its version repeat, once it has been found genuine.
+    roster: OnceLock<Vec<VotingKey>>,
+    roots: OnceLock<[Hash; 2]>,
+    apex: OnceLock<ProvenLeaf>,
+}
+
+impl Sealed {
+    /// Whether it covers this leaf, beside books with that root.
+    fn covers(&self, leaf: &ProvenLeaf, books_root: Hash, apex: &Key) -> bool {
+        let ProvenLeaf { key, value, path } = leaf;
+        let has_sound_path = || {
+            let zone_root = match abridged::leaf_hash(key, value) {
+                Some(hash) => path.root_above(key, hash),
+                None => path.root(key, value),
+            };
+            let is_sealed = || seal::root(&zone_root, &books_root) == self.seal.claim.root;
+            check_once(&self.roots, &[zone_root, books_root], is_sealed)
+        };
+        let is_sound = if key == apex {
+            check_once(&self.apex, leaf, has_sound_path)
+        } else {
+            has_sound_path()
+        };
+        is_sound && self.roots.get().is_some_and(|[_, books]| *books == books_root)
+    }
+}
+
+/// Spares `check` for the first `value` that has passed it.
+fn check_once<T: Clone + PartialEq>(
+    passed: &OnceLock<T>,
+    value: &T,
+    check: impl FnOnce() -> bool,
+) -> bool {
+    let passes = passed.get() == Some(value) || check();
+    if passes {
+        passed.get_or_init(|| value.clone());
+    }
+    passes
 }
 
 impl Verifier {
     /// For the zone at `origin`, which is in lower case.
     pub fn new(origin: Name, key: ZoneKey) -> Verifier {
-        Verifier { origin, key, seals: RwLock::default() }
+        Verifier { apex: nsec3::hash(origin.as_slice()), origin, key, seals: RwLock::default() }
     }
 
     fn check(&self, seal: Seal) -> Result<Arc<Sealed>, ProofError> {
@@ -41,7 +80,8 @@ impl Verifier {
             return Err(ProofError::BadSeal);
         }
         let answerer = Answerer::new(self.origin.clone(), &self.key, &seal);
-        let sealed = Arc::new(Sealed { seal, answerer });
+        let (roster, roots, apex) = Default::default();
+        let sealed = Arc::new(Sealed { seal, answerer, roster, roots, apex });
         let mut seals = self.seals.write().unwrap_or_else(PoisonError::into_inner);
         seals.insert(height, sealed.clone());
         if seals.len() > REMEMBERED_SEALS {
@@ -57,22 +97,14 @@ impl Proof {
     pub fn verify(self, verifier: &Verifier, query: &Query) -> Result<Proven, ProofError> {
         let Proof { seal, books_root, roster, mut leaves } = self;
         let sealed = verifier.check(seal)?;
-        let claim = &sealed.seal.claim;
-        if !roster.is_empty() && roster_digest(&roster) != claim.roster {
+        let is_its_roster = || roster_digest(&roster) == sealed.seal.claim.roster;
+        if !roster.is_empty() && !check_once(&sealed.roster, &roster, is_its_roster) {
             return Err(ProofError::BadRoster);
         }
         if !leaves.is_sorted_by(|a, b| a.key < b.key) {
             return Err(ProofError::Malformed);
         }
-        let mut roots = leaves.iter().map(|ProvenLeaf { key, value, path }| {
-            match abridged::leaf_hash(key, value) {
-                Some(hash) => path.root_above(key, hash),
-                None => path.root(key, value),
-            }
-        });
-        if let Some(root) = roots.next()
-            && (seal::root(&root, &books_root) != claim.root || roots.any(|other| other != root))
-        {
+        if !leaves.iter().all(|leaf| sealed.covers(leaf, books_root, &verifier.apex)) {
             return Err(ProofError::BadPath);
         }
         for leaf in &mut leaves {

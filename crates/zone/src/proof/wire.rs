@@ -20,6 +20,8 @@ pub const OUTAGE_WITHOUT_SERIAL: &str = "outage without serial";
 const MAX_LEAVES: usize = 512;
 /// Sites are numbered by a byte.
 const MAX_SITES: usize = 255;
+/// The length of an encoded [`Ask`].
+const ASK_BYTES: u16 = 9;
 
 /// What a query asks for in place of its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -48,22 +50,22 @@ impl Ask {
     /// question, the DO bit, and the wish for ZONEVERSION.
     pub fn query(&self, id: u16, query: &Query) -> Vec<u8> {
         let dnssec_ok = query.edns().is_some_and(|edns| edns.dnssec_ok);
-        let ask = borsh::to_vec(self).expect("a vector takes any input");
         let version: &[u16] = if query.wants_version() { &[ZONEVERSION, 0] } else { &[] };
-        let words = |words: &[u16]| words.iter().flat_map(|word| word.to_be_bytes()).collect();
-        let options_bytes = (2 * version.len() + 4 + ask.len()) as u16;
+        let options_bytes = 2 * version.len() as u16 + 4 + ASK_BYTES;
         let flags = u16::from(dnssec_ok) << 15;
-        let parts: [Vec<u8>; 8] = [
-            words(&[id, 0, 1, 0, 0, 1]),
-            query.name().to_vec(),
-            words(&[query.qtype().to_int(), query.qclass().to_int()]),
-            vec![0],
-            words(&[Rtype::OPT.to_int(), UDP_REPLY_BYTES as u16, 0, flags, options_bytes]),
-            words(version),
-            words(&[OPTION_CODE, ask.len() as u16]),
-            ask,
-        ];
-        parts.concat()
+        let put = |out: &mut Vec<u8>, words: &[u16]| {
+            words.iter().for_each(|it| out.extend(it.to_be_bytes()))
+        };
+        let mut out = Vec::with_capacity(query.name().len() + 64);
+        put(&mut out, &[id, 0, 1, 0, 0, 1]);
+        out.extend(query.name());
+        put(&mut out, &[query.qtype().to_int(), query.qclass().to_int()]);
+        out.push(0);
+        put(&mut out, &[Rtype::OPT.to_int(), UDP_REPLY_BYTES as u16, 0, flags, options_bytes]);
+        put(&mut out, version);
+        put(&mut out, &[OPTION_CODE, ASK_BYTES]);
+        self.serialize(&mut out).expect("a vector takes any input");
+        out
     }
 }
 

@@ -7,7 +7,7 @@ use septet_simd::hash::{Message, keyed, keyed_each};
 
 use super::bucket::Entry;
 use super::prefix::bit;
-use super::{Hash, KEY_BITS, Key, Prefix};
+use super::{Hash, KEY_BITS, Key, Prefix, memo};
 
 /// The hash of no entries.
 pub const EMPTY_HASH: Hash = [0; 32];
@@ -67,9 +67,10 @@ impl Path {
 
 /// The root above `hash`, which is that of the first bits of `key`, one for each of the `siblings`.
 pub(super) fn climb(hash: Hash, key: &Key, siblings: &[Hash]) -> Hash {
-    siblings.iter().enumerate().rev().fold(hash, |hash, (depth, sibling)| match bit(key, depth) {
-        0 => inner(&hash, sibling),
-        _ => inner(sibling, &hash),
+    let parent = |[left, right]: [Hash; 2]| inner(&left, &right);
+    siblings.iter().enumerate().rev().fold(hash, |hash, (depth, &sibling)| {
+        let children = if bit(key, depth) == 0 { [hash, sibling] } else { [sibling, hash] };
+        if depth < memo::DEPTH { memo::recall(children, parent) } else { parent(children) }
     })
 }
 
@@ -82,5 +83,10 @@ pub(crate) fn read_at_most<const LIMIT: usize, T: BorshDeserialize>(
         let message = format!("a list of {count} items, where the limit is {LIMIT}");
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
-    (0..count).map(|_| T::deserialize_reader(reader)).collect()
+    // Room for any usual list, and no more than that on a stranger's word.
+    let mut items = Vec::with_capacity(count.min(64) as usize);
+    for _ in 0..count {
+        items.push(T::deserialize_reader(reader)?);
+    }
+    Ok(items)
 }

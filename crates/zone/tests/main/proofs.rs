@@ -23,6 +23,7 @@ fn digest(zone: &Snapshot, query: &[u8]) -> Hash {
 }
 
 fn verifier(zone: &Snapshot) -> Verifier {
+    septet_zone::trie::remember_hashes();
     Verifier::new(zone.origin().clone(), *zone.key())
 }
 
