@@ -7,14 +7,28 @@
 //!
 //! A version that changes only the serial, for a renewal or a tick, is always fenced that late. No
 //! registrar waits for it, and all denials would.
+//!
+//! With a serial period, a central site also puts off the fence of a tick that has updates, by its
+//! [`head_start`]. The release waits for the remote sites anyway.
 
 use super::fenced::Touched;
+use septet_ledger::{Delays, Site};
 use std::{collections::VecDeque, time::Duration};
 
 const MAX_TIMED: usize = 256;
 
+/// By how much sooner a message from `site` reaches all others than one from the remotest site does.
+pub fn head_start(delays: &Delays, site: Site, others: impl Iterator<Item = Site>) -> Duration {
+    let reach = others.map(|other| delays.one_way(site, other)).max();
+    reach.map_or(Duration::ZERO, |reach| delays.longest().saturating_sub(reach))
+}
+
 pub struct FenceQueue<T> {
     pub patience: Duration,
+    /// For how long after its execution a version with a new serial may stay unfenced.
+    pub tick_delay: Duration,
+    /// When that ends, for the first that is still unfenced.
+    pub tick_due_at: Option<Duration>,
     /// When unexposed versions were executed.
     timed: VecDeque<(u64, Duration)>,
     /// Bounded by the versions that the pipeline has in signing.
@@ -25,7 +39,8 @@ pub struct FenceQueue<T> {
 
 impl<T> FenceQueue<T> {
     pub fn new(patience: Duration) -> Self {
-        Self { patience, timed: VecDeque::new(), unfenced: VecDeque::new(), serial: None }
+        let (tick_delay, tick_due_at, timed, unfenced, serial) = Default::default();
+        Self { patience, tick_delay, tick_due_at, timed, unfenced, serial }
     }
 
     pub fn push(&mut self, height: u64, fence: T, touched: Touched, now: Duration) {
@@ -43,12 +58,13 @@ impl<T> FenceQueue<T> {
         let mut due = Vec::new();
         while let Some((height, _, touched)) = self.unfenced.front() {
             let serial = touched.as_ref().map(|it| it.1);
-            let may_wait = is_backed_up
-                || (*height > urgent && self.serial.is_some_and(|it| serial != Some(it)));
+            let is_tick = self.serial.zip(serial).is_some_and(|(old, new)| old != new);
+            let is_early = is_tick && now < *self.tick_due_at.get_or_insert(now + self.tick_delay);
+            let may_wait = is_backed_up || is_early || (is_tick && *height > urgent);
             if may_wait && *height > needed {
                 break;
             }
-            self.serial = serial;
+            (self.serial, self.tick_due_at) = (serial, None);
             due.extend(self.unfenced.pop_front().map(|(_, fence, touched)| (fence, touched)));
         }
         due
@@ -86,5 +102,19 @@ mod tests {
         assert!(due_with(3, 0, 8, 2).is_empty() && due_with(4, 0, 8, 2).is_empty());
         assert_eq!(due_with(5, 0, 9, 3), [3, 4]);
         assert_eq!(due_with(6, 1, 10, 3), [5, 6]);
+    }
+
+    #[test]
+    fn a_central_site_puts_a_tick_off_by_its_head_start() {
+        let delays = Delays::from_fn(4, |from, to| if from.min(to) == 1 { 100 } else { 300 });
+        assert_eq!(head_start(&delays, 4, 1..=3), Duration::ZERO);
+        let mut queue = FenceQueue::new(Duration::from_secs(2));
+        queue.tick_delay = head_start(&delays, 1, 2..=4);
+        for (height, serial) in [(1, 7), (2, 7), (3, 8), (4, 8)] {
+            let facts = vec![septet_zone::Fact::Records([0; 20])];
+            queue.push(height, (), Some((facts, serial)), Duration::ZERO);
+        }
+        let fenced = [0, 99, 100].map(|ms| queue.take_due(0, 0, Duration::from_millis(ms)).len());
+        assert_eq!(fenced, [2, 0, 2]);
     }
 }

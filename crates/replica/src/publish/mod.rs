@@ -30,7 +30,7 @@ use crate::{
 };
 use commonware_macros::select;
 use contention::Contention;
-use fence_queue::FenceQueue;
+use fence_queue::{FenceQueue, head_start};
 use fenced::{FencedVersions, Touched};
 use mailbox::Mailbox;
 use seal_age::SealAge;
@@ -248,7 +248,9 @@ impl Publisher {
                 self.freshness.0.update(|news| news.surrendered = true);
             }
 
-            let expiries = [leases.next_expiry(now), Some(view.lease_until).filter(|at| *at > now)];
+            let own = [Some(view.lease_until), unexposed.queue.tick_due_at];
+            let expiries =
+                [leases.next_expiry(now), own.into_iter().flatten().filter(|at| *at > now).min()];
             let wake_at = expiries.into_iter().flatten().fold(renew_at, Duration::min);
             select! {
                 _ = self.freshness.0.until(|news| news.unread) => {},
@@ -303,6 +305,12 @@ impl Publisher {
             self.chain.stored.get().filter(|version| version.height() > unexposed.stored_height);
         if let Some(version) = stored {
             unexposed.stored_height = version.height();
+            unexposed.queue.tick_delay = match version.state().serial_period().is_off() {
+                true => Duration::ZERO,
+                false => {
+                    head_start(&self.node.settings().delays, self.node.site, self.node.peers())
+                }
+            };
             unexposed.contention.fit(version.state().zone.len());
             unexposed.stored.truncate(MAX_UNEXPOSED - 1);
             unexposed.stored.push_back((version.clone(), served(&self.node.cluster, &version)));

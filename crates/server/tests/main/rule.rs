@@ -170,6 +170,21 @@ fn what_only_tcp_can_carry_does_not_wait_over_udp_too() {
 }
 
 #[test]
+fn a_denial_waits_over_udp_only_if_it_will_fit() {
+    let (behind, level) = (between(1, 2), between(2, 2));
+    for limit in 512..=1232_u16 {
+        let mut denied = query(1, "nothing.quill.", Rtype::A);
+        let end = denied.len();
+        denied[end - 8..end - 6].copy_from_slice(&limit.to_be_bytes());
+        denied[end - 4] = 0x80;
+        let is_truncated = at_once(&level, &denied).unwrap()[2] & 2 != 0;
+        let wait = &mut Wait::new(ARRIVED);
+        let response = behind.respond(&denied, Transport::Udp, wait, ARRIVED, &mut [0; 1232]);
+        assert_eq!(response != Response::Wait, is_truncated, "{limit} bytes");
+    }
+}
+
+#[test]
 fn a_minimum_height_is_waited_for() {
     let (query, mut wait) = (asking(Wants::Digest, 3, &still(1)), Wait::new(ARRIVED));
     assert!(step(&between(1, 1), &query, &mut wait, ARRIVED).is_none());

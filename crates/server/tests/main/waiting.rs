@@ -137,6 +137,18 @@ fn the_default_room_holds_a_lease_time_of_a_busy_replica() {
 }
 
 #[test]
+fn more_udp_queries_than_could_be_answered_in_time_are_dropped_and_not_refused() {
+    let (_server, [udp, _]) = serving(between(1, 2), patient());
+    let (denied, before) = (query(1, "nothing.quill.", Rtype::A), septet_server::counts().shed);
+    for _ in 0..2_000 {
+        (0..59).for_each(|_| udp.send(&denied));
+        leave_waiting(&*udp, &denied);
+    }
+    assert_eq!(id_and_rcode(&udp.ask(&still(2))), (2, Rcode::NOERROR));
+    assert!((39_900..=40_000).contains(&(septet_server::counts().shed - before)));
+}
+
+#[test]
 fn large_replies_to_waiting_queries_are_made_as_the_client_reads_them() {
     let (server, [_, tcp]) = serving(without_lease(), patient());
     (0..3000).for_each(|id| leave_waiting(&*tcp, &query(id, "large.quill.", Rtype::TXT)));
