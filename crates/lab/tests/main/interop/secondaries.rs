@@ -91,6 +91,30 @@ fn a_primary_that_was_replaced_or_killed_goes_on_by_ixfr() {
     }
 }
 
+#[test]
+fn with_a_serial_period_transfers_and_exports_have_all_saved_updates_and_an_exact_seal() {
+    let builder = Cluster::builder().sites(4).args(["--refresh", "off", "--serial-period", "2s"]);
+    let cluster = builder.zone_text(ORIGIN, ZONE).start();
+    let primary = cluster.dns_address(1);
+    let secondaries = [Secondary::knot(ORIGIN, &[primary]), Secondary::nsd(ORIGIN, &[primary])];
+    configure(&cluster, &secondaries);
+    for (label, is_export) in [("exported", true), ("transferred", false)] {
+        // The first may tick at once.
+        for number in 1..=2 {
+            cluster.save("r1", &format!("update add {label}{number}.quill. 60 NS ns.example.\n"));
+        }
+        cluster.query(1, &format!("{label}2.quill."), Rtype::NS);
+        let zone = if is_export { export(&cluster) } else { transfer(primary, &[&dig_key()]) };
+        let zone = format!("{zone:?}");
+        assert!(zone.contains(&format!("{label}2")) && !zone.contains("pending="), "{zone}");
+    }
+    for secondary in &secondaries {
+        wait_until("it has caught up", || serial(secondary.address()) == serial(primary));
+        let copy = transfer(secondary.address(), &[]);
+        assert_eq!(complaints(&cluster, &copy), Vec::<String>::new());
+    }
+}
+
 /// NSD 4.6.1 crashes on a delegation of 254 octets that has an address at the cut, and stays stale.
 #[test]
 fn nsd_follows_the_longest_delegation_that_is_accepted() {

@@ -286,3 +286,20 @@ fn a_new_table_of_delays_reaches_the_status_a_successor_and_the_cluster_file() {
     let written = septet_client::Cluster::load(shell.folder.join("new.json")).unwrap();
     assert!(written.query_wait_ms > cluster.description().query_wait_ms);
 }
+
+#[test]
+fn a_serial_period_is_ordered_and_a_cluster_that_stops_between_two_ticks_can_be_exported() {
+    let cluster = cluster();
+    let shell = Shell::of(&cluster);
+    for bad in ["3", "0s", "2h", "soon"] {
+        shell.fail(&format!("operator propose set-serial-period {bad}"), "must be `off`, or");
+    }
+    order(&shell, "set-serial-period 1h");
+    ["first", "second"].iter().for_each(|label| cluster.save("r1", &add(label)));
+    assert!(cluster.sites().all(|site| cluster.serial(site) == cluster.serial(1)));
+    [3, 4].into_iter().for_each(|site| cluster.stop(site));
+    let export =
+        cluster.septet().args(["export", "--cluster"]).arg(cluster.file()).output().unwrap();
+    let [zone, notes] = [export.stdout, export.stderr].map(|it| String::from_utf8(it).unwrap());
+    assert!(zone.contains("second.quill.") && notes.contains("between two ticks"), "{notes}");
+}
