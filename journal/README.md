@@ -82,6 +82,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [long-stops](long-stops.md): renewing an expired zone, and what is answered meanwhile.
 - [witness](witness.md): how a site finds out by itself that its disk was restored.
 - [rollback](rollback.md): how a client finds out that the whole cluster was restored.
+- [ticking-serial](ticking-serial.md): a serial that rises once in a period, and what then names a zone.
+- [guard-speed](guard-speed.md): a first profile of the guard.
 - [guard-modes](guard-modes.md): `fresh` against `nearest`.
 - [acknowledgments](acknowledgments.md): signed verdicts, and whose signature counts.
 - [forged-datagrams](forged-datagrams.md): whose update is checked next.
@@ -380,4 +382,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bugs 420 to 422, and 427](bug-420-replayed-and-unheard-seals.md): old seals passed for a successor's, and sites that knew better went unheard.
 - [Bug 434](bug-434-denials-on-a-full-disk.md): a site with a full disk refused denials for 3 s.
 - [Bug 392](bug-392-backlog.md): work for a block that does not grow with the backlog, and one task for a connection.
+- [Bug 393](bug-393-denials-wait.md): denials waited for idle seals and for renewal.
+- [Bug 394](bug-394-cost-of-waiting.md): a waiting denial was answered three times.
 - [Bug 410](bug-410-fast-uptime-withholds-its-vote.md): a site with a fast uptime withheld its vote after a stall.

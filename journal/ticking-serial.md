@@ -1,0 +1,50 @@
+# A serial that ticks
+
+With 300 updates a second, 47% of denials wait at 25 ms between sites, and 89% on `deploy/world.csv`. Two hostile sites can match any honest answer, so every
+honest site must stop showing a serial before another shows the next. That pause cannot be shorter than about one delay. It can only be rarer.
+[docs/serial.md](../docs/serial.md) says what users see. It is off by default, since RFC 2136 §3.6 wants a new serial for each change that is shown.
+
+| Denials that wait | Off | 1 s | 3 s |
+|---|--:|--:|--:|
+| Simulator, 25 ms | 43% | 3.0% | 0.5% |
+| Simulator, the map | 91% | 16.7% | 6.5% |
+| The same, with central sites fencing later | | | 5.7% |
+| Real processes, 25 ms | 47% | | 1.3% |
+| Real processes, the map | 89% | | 6.3% |
+| The same, with central sites fencing later | | | 5.0% |
+
+The simulator's zone has 400 names, so on the map about one point is denials whose own NSEC3 records change. It asks every 50 ms, which is coarse at 25 ms.
+The real runs were on a very busy machine.
+
+**A wrong guess.** A model had said 4.8% for the map, and the first version missed the aim of 6%. Central sites waited longest: they execute a block first, and its
+release waits for the remote sites. Now a site puts a tick's fence off by the longest delay less its own longest, which is up to 71 ms. The simulated p99 of updates went from 684 to 686 ms.
+With the remote sites down it would cost a tick's updates that whole time, so it is not done when every version has a new serial.
+
+## What names a zone
+
+Much code took two versions with one serial for the same zone: pledges, stale seals, rescues, the guard and `State::follow`.
+
+- **A counter of all changes, in every seal** would break old guards and exports for good, even after the period is turned off.
+- **The serial, and the count of changes since it rose** was chosen. The count is left out when it is zero, so an exact version has the seal of format 6.
+
+That pair cannot show a follower that two steps were merged, since `5+1` to `6` looks like one step whatever lay between. So the books also count all changes that did not tick,
+and a step may add one to that or to the serial. A plain count of all changes fails where the period is first turned on.
+
+The seal also has the tick's height. Between ticks a denial's digest covers the serial, so a guard needs no three sites at one version. It then cannot raise its floor to
+the proof's height, which only liars may have reached, and the heights that sites claim may be too low. The tick's height is both safe and high enough.
+
+## Where the first rules gave way
+
+- **A rescue's renewal does not tick.** A late testimony can move the estate from `5+1` to `5+3`. Both would become serial 6, and a survivor with the first could not
+  tell that it is stale. Adding the count fails too, since `5+3` would pass the later `6`. So a renewal keeps the revision, and only a founding raises the serial.
+- **An IXFR waits only 4 s.** A notified secondary asks just after a tick, and Knot's default timeout is 5 s. With a longer period it would never get a transfer. This was reasoned, and has no test.
+- **A stopped cluster exports its newest version**, with a warning. It would never tick.
+
+## Review and tests
+
+A review by a model that had not written the code found five faults with the period on. A version loaded after a leap could become an IXFR's base. Renewals were still ranked by serial. In an outage
+the seal and ZONEVERSION were shown while a saved update was in doubt. `ixfr_leaves` counted only the tick's own step, and a rescue's warning compared serials.
+
+Fourteen clauses were then taken out, and a test failed for each. The simulator's own tests catch the fence of the serial, the SOA prerequisite, ZONEVERSION, the comparison of revisions and the outage.
+Merged steps, the tick of an empty block, the founding, transfers, exports and the guard's digest are caught by tests outside it. The guard's floor at the tick's height has only been reviewed.
+42 seeds passed with a period of 1 s, and the promise check passed with 3 s, a guard and six kinds of fault.
