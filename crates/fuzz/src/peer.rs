@@ -28,6 +28,7 @@ pub fn message(input: &[u8]) -> bool {
         4 => decode(bytes).is_some_and(|message| match message {
             BlockMessage::Block(block) => block.is_within_limits(),
             BlockMessage::Ancestors(blocks) => blocks.iter().all(|block| block.is_within_limits()),
+            BlockMessage::Outline(outline) => outline.rest.is_within_limits(),
             BlockMessage::Want(..) => false,
         }),
         5 => decode::<SigningMessage>(bytes).is_some(),

@@ -96,8 +96,10 @@ impl Block {
     pub const MAX_MANDATES: usize = 4;
     /// The most bytes that a leader gives to notices.
     pub const MAX_NOTICE_BYTES: usize = 512 << 10;
-    /// The longest encoding of a block, at any distance.
-    pub const MAX_BYTES: usize = Capacity::MOST.bytes;
+    /// The longest encoding of a block. Its updates have two bytes at most for each microsecond of cost.
+    pub const MAX_BYTES: usize = 4 << 20;
+    /// The part of that which may be other than updates.
+    pub const MAX_OTHER_BYTES: usize = 2 << 20;
 
     /// What votes name.
     pub fn digest(&self) -> Hash {
@@ -114,18 +116,24 @@ impl Block {
         if self.sign_more { Self::BATCH_COST_US } else { 0 }
     }
 
-    /// Whether it is small enough to be held before it is judged, at some distance.
-    pub fn is_within_limits(&self) -> bool {
-        self.fits(Capacity::MOST)
+    /// The length of its updates together.
+    pub fn update_bytes(&self) -> usize {
+        self.updates.iter().map(Bytes::len).sum()
     }
 
-    /// The same in a cluster of this capacity.
-    pub fn fits(&self, capacity: Capacity) -> bool {
-        self.updates.len() <= capacity.updates
+    /// Whether it is small enough to be held before it is judged. That does not depend on the
+    /// cluster's [`Capacity`], which a replica that is behind may not know.
+    pub fn is_within_limits(&self) -> bool {
+        const SIGNATURE_BYTES: usize = 64;
+        let update_bytes = self.update_bytes();
+        let max_updates =
+            (update_bytes / SIGNATURE_BYTES).clamp(Capacity::LEAST.updates, Capacity::MOST.updates);
+        let max_bytes = Self::MAX_BYTES.min(Self::MAX_OTHER_BYTES + update_bytes);
+        self.updates.len() <= max_updates
             && self.mandates.len() <= Self::MAX_MANDATES
             && self.mandates.iter().all(Mandate::is_within_limits)
             && self.notices.len() <= Self::MAX_NOTICES
-            && borsh::object_length(self).is_ok_and(|bytes| bytes <= capacity.bytes)
+            && borsh::object_length(self).is_ok_and(|bytes| bytes <= max_bytes)
     }
 }
 

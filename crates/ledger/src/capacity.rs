@@ -4,6 +4,7 @@
 //! of updates. But all that an honest leader may propose, a hostile one may too: docs/latency.md has
 //! the bound that follows. Voters apply these limits, and execution knows none of them.
 
+use crate::{Affairs, Cluster};
 use std::time::Duration;
 
 /// The limits on one block. Costs are those of [`Request::cost_us`](crate::update::Request::cost_us).
@@ -17,8 +18,6 @@ pub struct Capacity {
     pub signer_cost_us: u32,
     /// The most updates.
     pub updates: usize,
-    /// The longest encoding.
-    pub bytes: usize,
 }
 
 impl Capacity {
@@ -45,9 +44,15 @@ impl Capacity {
             cost_us,
             signer_cost_us: at_least(160_000, work_us / 2),
             updates: 4096 * cost_us as usize / 500_000,
-            // No update costs less than a microsecond for two bytes.
-            bytes: (2 << 20) + 2 * (cost_us as usize - 500_000),
         }
+    }
+}
+
+impl Affairs {
+    /// By the table of delays in force. For the few blocks that are under way when it changes, voters
+    /// may differ, which can cost those views.
+    pub fn capacity(&self, cluster: &Cluster) -> Capacity {
+        Capacity::at(self.settings(cluster).delays.longest())
     }
 }
 

@@ -1,6 +1,6 @@
 //! The facts about a cluster that never change.
 
-use crate::{Capacity, Genesis, InvalidGenesis, Level, Period, Protocols};
+use crate::{Genesis, InvalidGenesis, Level, Period, Protocols};
 use septet_threshold::Group;
 use septet_zone::{Name, ZoneKey, trie::Hash};
 use std::sync::{Arc, OnceLock};
@@ -51,11 +51,6 @@ impl Cluster {
 
     pub(crate) fn may_have(&self, key: &ZoneKey) -> bool {
         self.pinned.get().is_none_or(|pinned| pinned == key)
-    }
-
-    /// How much one of its blocks may hold.
-    pub fn capacity(&self) -> Capacity {
-        Capacity::at(self.genesis.settings.delays.longest())
     }
 
     /// The number of sites that may be hostile: f.

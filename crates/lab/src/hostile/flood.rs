@@ -71,8 +71,7 @@ impl Flood {
         // Nobody reads the next epoch's messages yet, so they pile up and are never found out.
         for lane in [Lane::Votes, Lane::Certificates, Lane::Repairs] {
             let is_excess = tick.is_multiple_of(TICKS_BETWEEN_EXCESSES);
-            let bytes =
-                if is_excess { scene.cluster().capacity().bytes } else { lane.max_bytes() - 16 };
+            let bytes = if is_excess { Block::MAX_OTHER_BYTES } else { lane.max_bytes() - 16 };
             messages.push((lane, 4, in_epoch(head.epoch + 1, &vec![0; bytes])));
         }
         // They would crowd the honest packets out of the queues of the batches to come.

@@ -19,7 +19,7 @@ pub struct ForgeUpdates {
 
 impl Behaviour for ForgeUpdates {
     fn propose(&self, scene: &Scene, block: &mut Block) {
-        let room = scene.cluster().capacity().updates - block.updates.len();
+        let room = scene.capacity().updates - block.updates.len();
         match self.turns.fetch_add(1, Relaxed) % 3 {
             0 => drop(block.updates.splice(..0, forgeries(scene, room.min(1)))),
             1 => drop(scene.add_legally(block, forgeries(scene, room).into_iter())),

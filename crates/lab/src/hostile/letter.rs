@@ -40,8 +40,12 @@ impl Letter {
         match self.read(Lane::Blocks) {
             Some(BlockMessage::Block(block)) => vec![block],
             Some(BlockMessage::Ancestors(blocks)) => blocks,
-            Some(BlockMessage::Want(..)) | None => Vec::new(),
+            Some(BlockMessage::Want(..) | BlockMessage::Outline(_)) | None => Vec::new(),
         }
+    }
+
+    pub fn is_outline(&self) -> bool {
+        matches!(self.read(Lane::Blocks), Some(BlockMessage::Outline(_)))
     }
 
     pub fn vote(&self) -> Option<Vote> {

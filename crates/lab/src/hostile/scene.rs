@@ -3,7 +3,7 @@
 use super::{Plan, StolenKey, letter::encode, lock};
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use septet_ledger::{Block, BlockLimits, Notice, Site, Statement};
+use septet_ledger::{Block, BlockLimits, Capacity, Notice, Site, Statement};
 use septet_protocol::{Peer, wire::Lane};
 use septet_replica::Inside;
 use std::{
@@ -58,9 +58,14 @@ impl Scene {
         self.registrar.as_deref()
     }
 
+    /// How much voters let a block hold.
+    pub fn capacity(&self) -> Capacity {
+        self.head().1.capacity(self.cluster())
+    }
+
     /// Adds `updates` to `block` for as long as voters would accept it. Gives how many it added.
     pub fn add_legally(&self, block: &mut Block, updates: impl Iterator<Item = Bytes>) -> usize {
-        let mut limits = BlockLimits::at(block.time_ms).within(self.cluster().capacity());
+        let mut limits = BlockLimits::at(block.time_ms).within(self.capacity());
         let before = block.updates.len();
         let mut fits = |update: &Bytes| limits.add_bytes(update, &self.cluster().origin).is_ok();
         block.updates.retain(&mut fits);

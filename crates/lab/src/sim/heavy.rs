@@ -1,15 +1,27 @@
 //! Blocks that take long to send, or much work to sign.
 
 use super::{
-    Outcome, Plot, Promise, Violation, clients, faults::take_over, tap::Loss, unfinalized::vote_in,
+    Outcome, Plot, Promise, Violation, clients,
+    faults::take_over,
+    tap::Loss,
+    unfinalized::vote_in,
+    workload::{INTRUDER, stolen_key},
     world::World,
 };
-use crate::hostile::Attack;
+use crate::hostile::{
+    Attack,
+    moves::{MAX_PADDING_BYTES, padded_update},
+};
 use commonware_consensus::simplex::types::Vote;
 use commonware_utils::sync::Mutex;
-use septet_ledger::{Block, Site, update::Request};
+use futures::FutureExt as _;
+use septet_ledger::{Block, Delays, Site, update::Request};
 use septet_protocol::wire::{BlockMessage, Lane};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 const HOSTILE: Site = 6;
 const SENDING: Duration = Duration::from_secs(3);
@@ -36,11 +48,59 @@ pub(super) fn thin_links(world: &World, sending: Duration, length: Duration) {
     let (time, first_sent) = (world.time.clone(), Mutex::new(BTreeMap::new()));
     // Voters ask for it again and again, and so get it when that time is up.
     let is_on_its_way: Loss = Arc::new(move |lane, _, bytes: &[u8]| {
-        let Ok(BlockMessage::Block(block)) = borsh::from_slice(bytes) else { return false };
+        let block = match borsh::from_slice(bytes) {
+            Ok(BlockMessage::Block(block)) => block,
+            other => return lane == Lane::Blocks && matches!(other, Ok(BlockMessage::Outline(_))),
+        };
         let sent_at = || *first_sent.lock().entry(block.view).or_insert(time.now());
         lane == Lane::Blocks && !block.updates.is_empty() && time.now() < sent_at() + sending
     });
     impair(world, length, |_| is_on_its_way.clone());
+}
+
+/// Between far sites, no large block arrives. Its outline does, and every site has its updates.
+pub fn by_outlines_alone(seed: u64) -> Outcome {
+    let (delays, plot) = (
+        Delays::uniform(Duration::from_millis(100)),
+        Plot::Story(|world| Box::pin(tell_outlines(world))),
+    );
+    super::play_at(Some(delays), seed, plot, None, None)
+}
+
+async fn tell_outlines(world: &World) -> Result<(), Violation> {
+    const LENGTH: Duration = Duration::from_secs(2);
+    const UPDATES: u32 = 40;
+    clients::wait_until_all_is_well(world).await?;
+    // For each block that was lost, the sites that have voted to finalize it.
+    let lost = Arc::new(Mutex::new(BTreeMap::<_, BTreeSet<Site>>::new()));
+    impair(world, LENGTH, |site| {
+        let lost = lost.clone();
+        Arc::new(move |lane, _, bytes: &[u8]| {
+            if let Some(Vote::Finalize(vote)) = vote_in(lane, bytes) {
+                lost.lock().entry(vote.proposal.payload.0).and_modify(|it| it.extend([site]));
+            } else if let Ok(BlockMessage::Block(block)) = borsh::from_slice(bytes)
+                && (lane == Lane::Blocks && block.update_bytes() > 20_000)
+            {
+                lost.lock().entry(block.digest()).or_default();
+                return true;
+            }
+            false
+        })
+    });
+    let (origin, key) = (&world.setup.cluster.origin, stolen_key(INTRUDER));
+    for number in 0..UPDATES {
+        let update =
+            padded_update(origin, &key, number.into(), MAX_PADDING_BYTES, world.time.date());
+        for process in world.sites().filter_map(|site| world.warden(site).answering()) {
+            process.replica.submit(update.clone()).now_or_never();
+        }
+        world.time.sleep(LENGTH / UPDATES).await;
+    }
+    if lost.lock().values().filter(|voters| voters.len() == world.sites().count()).count() < 5 {
+        let problem = "the voters wait for blocks whose updates they have".into();
+        return Err(Violation { promise: Promise::Live, problem });
+    }
+    mend(world).await
 }
 
 /// The signers get nothing done, and a hostile leader fills each of its blocks with costly updates.
@@ -77,6 +137,10 @@ async fn tell_stalled_signers(world: &World) -> Result<(), Violation> {
         let problem = format!("voters have accepted {cost_us} µs of one leader's unsealed work");
         return Err(Violation { promise: Promise::Live, problem });
     }
+    mend(world).await
+}
+
+async fn mend(world: &World) -> Result<(), Violation> {
     world.sites().for_each(|site| world.warden(site).processes().for_each(|it| it.tap.lose(None)));
     clients::wait_until_all_is_well(world).await
 }

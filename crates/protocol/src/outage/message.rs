@@ -8,8 +8,8 @@ use ed25519_dalek::{Signature, Signer as _, SigningKey, VerifyingKey};
 use septet_zone::trie::Hash;
 use std::{sync::Arc, time::Duration};
 
-/// That is 200,000 facts, far more than the pipeline has room for.
-const MAX_DOUBTS_BYTES: usize = 4 << 20;
+/// That is 400,000 facts, more than seven leaders may have unsealed at any distance.
+const MAX_DOUBTS_BYTES: usize = 8 << 20;
 
 /// Asks one incarnation for a pledge.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

@@ -63,6 +63,19 @@ pub enum BlockMessage {
     Want(Hash, u8),
     /// They go ahead of the block that was wanted, and in one message, as a lane drops a long burst.
     Ancestors(Vec<Arc<Block>>),
+    /// From a leader, ahead of a large block.
+    Outline(Arc<Outline>),
+}
+
+/// A block whose updates are only named, for a voter that has them already.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Outline {
+    /// That of the whole block.
+    pub digest: Hash,
+    /// The block without its updates.
+    pub rest: Block,
+    /// The digest of each update's bytes.
+    pub updates: Vec<Hash>,
 }
 
 /// What a replica passes on, so that the next leader has it.

@@ -4,7 +4,7 @@ use super::{
     Blocks, Consensus, Leaders, Notarized,
     backoff::Backoff,
     monitor::{LeaderMonitor, Turn},
-    throttle,
+    outline, throttle,
     timer::ViewTimer,
     votes::Votes,
 };
@@ -176,7 +176,7 @@ impl<E: Runtime> Inner<E> {
             });
             let unsealed = || self.ancestors(parent, sealed);
             let own_us = self.mempool.cost_us_of(block.leader, unsealed());
-            block.sign_more = own_us + Block::BATCH_COST_US <= self.node.cluster.capacity().cost_us
+            block.sign_more = own_us + Block::BATCH_COST_US <= self.mempool.capacity().cost_us
                 && unsealed().filter(|held| held.block.sign_more).count() < max_batches;
             let proposed = self.proposed(parent);
             let arrivals = self.mempool.fill(&mut block, &proposed, parent_time_ms, own_us);
@@ -212,6 +212,14 @@ impl<E: Runtime> Inner<E> {
         if !held.block.updates.is_empty() {
             self.timer.note_accepted_updates(held.block.view);
         }
+        // A large block is rehearsed beside the votes to notarize it, and so delays no round of signing.
+        // Not after a failed view, or a series of those would take up all places for speculations.
+        let parent = self.blocks.get(&held.block.parent);
+        if parent.is_some_and(|parent| parent.block.view + 1 == held.block.view)
+            && outline::is_large_and_far(held, &self.node.timing)
+        {
+            self.notarized.set(Some(held.clone()));
+        }
         let retry_ms = self.node.timing.retry.as_millis() as u64;
         self.mempool.note_proposal(held, now_ms(&self.ctx) + retry_ms);
     }
@@ -245,7 +253,7 @@ impl<E: Runtime> Inner<E> {
     async fn verify(&self, view: View, digest: Hash) -> bool {
         self.timer.permit(view.round.view().get()).await;
         // The leader's own copy is usually just behind its vote.
-        let held = self.blocks.obtain(&self.ctx, digest, self.node.timing.retry / 2).await;
+        let held = self.obtain(view.round, digest, self.node.timing.retry / 2).await;
         let (block, parent) = (&held.block, view.parent.1.0);
         let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
         let in_place = (block.epoch, block.view) == turn(view.round)
@@ -285,13 +293,30 @@ impl<E: Runtime> Inner<E> {
         true
     }
 
+    /// The block of `round`, as it arrives or from its [outline]. Peers are asked for it after `grace`.
+    async fn obtain(&self, round: Round, digest: Hash, grace: Duration) -> Arc<Held> {
+        let from_outline = async {
+            let leader = self.leaders.of(round.view().get()).site;
+            let outline = self.blocks.outline(leader, digest).await;
+            let find = |updates: &[Fingerprint]| self.mempool.bytes_of(updates);
+            match outline::fill(&self.ctx, &outline, find).await {
+                Some(held) => held,
+                None => std::future::pending().await,
+            }
+        };
+        select! {
+            held = self.blocks.obtain(&self.ctx, digest, grace) => held,
+            held = from_outline => held,
+        }
+    }
+
     fn review(&self, held: &Held) -> crate::mempool::Proposal {
         let (proposed, grace) = (self.proposed(held.block.parent), self.node.timing.retry);
         let review = self.mempool.review(held, &proposed, (now_ms(&self.ctx), grace));
         // A leader with much unsealed may have run out of room.
         let unsealed = self.ancestors(held.digest, self.chain.sealed.height());
         let own_us = self.mempool.cost_us_of(held.block.leader, unsealed);
-        let had_room = own_us + Block::MAX_SIGNER_COST_US <= self.node.cluster.capacity().cost_us;
+        let had_room = own_us + Block::MAX_SIGNER_COST_US <= self.mempool.capacity().cost_us;
         crate::mempool::Proposal { censors: review.censors && had_room, ..review }
     }
 
@@ -308,7 +333,7 @@ impl<E: Runtime> Inner<E> {
         if sealed.is_none_or(|version| version.state().progress.digest != digest) {
             // What a vote to finalize decides is what a child of the block would go on from.
             self.wait_to_vote(round, round.view().get()).await;
-            let held = self.blocks.obtain(&self.ctx, digest, Duration::ZERO).await;
+            let held = self.obtain(round, digest, Duration::ZERO).await;
             self.blocks.certify(&held);
             if !held.block.updates.is_empty() {
                 self.timer.note_updates(round.view().get());

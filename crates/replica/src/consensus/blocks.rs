@@ -4,6 +4,7 @@
 //! A block is on disk before this replica votes to finalize it, so at least f + 1 honest disks
 //! hold every finalized block. Nobody waits for a disk after that.
 
+use super::outline;
 use crate::{
     mempool::Held,
     net::{inbox::Inbox, lane::Ration, links::Outbox},
@@ -16,8 +17,11 @@ use septet_follower::{
     runtime::{Runtime, Watched, Writer},
     store::Journal,
 };
-use septet_ledger::{Block, Finalized, Progress, Site};
-use septet_protocol::{Identity, Peer, encode, wire::BlockMessage as Message};
+use septet_ledger::{Block, Capacity, Finalized, Progress, Site};
+use septet_protocol::{
+    Identity, Peer, encode,
+    wire::{BlockMessage as Message, Outline},
+};
 use septet_zone::trie::Hash;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -60,6 +64,8 @@ struct Shelf {
     /// The epoch, view and block of the earlier runs' last vote to finalize, until this run casts a later one.
     last_vote: Option<((u64, u64), Hash)>,
     offered: BTreeMap<Site, VecDeque<Arc<Held>>>,
+    /// The latest from each site.
+    outlines: BTreeMap<Site, Arc<Outline>>,
     /// For each epoch, the latest view known to be finalized, and its block.
     finalized: BTreeMap<u64, (u64, Hash)>,
 }
@@ -90,14 +96,14 @@ impl Shelf {
         offered.split_off(fitting.count())
     }
 
-    /// A kept block and then its ancestors, as far as they have `max_bytes` together.
-    fn lineage(&self, digest: &Hash, max_bytes: usize) -> impl Iterator<Item = Arc<Held>> {
+    /// A kept block and then its ancestors, as far as they are no larger together than one may be.
+    fn lineage(&self, digest: &Hash) -> impl Iterator<Item = Arc<Held>> {
         let mut bytes = 0;
         std::iter::successors(self.kept(digest), |held| self.kept(&held.block.parent))
             .take(1 + MAX_ANCESTORS)
             .take_while(move |held| {
                 bytes += held.bytes;
-                bytes <= max_bytes
+                bytes <= Block::MAX_BYTES
             })
     }
 }
@@ -134,6 +140,14 @@ impl Blocks {
     /// Waits for a block, and after `grace` asks f + 1 peers at a time for it.
     pub async fn obtain(&self, clock: &impl Clock, digest: Hash, grace: Duration) -> Arc<Held> {
         self.obtain_with(clock, digest, 0, grace).await
+    }
+
+    /// Waits until `leader` has sent what it says is the outline of that block.
+    pub async fn outline(&self, leader: Site, digest: Hash) -> Arc<Outline> {
+        let find = |shelf: &mut Shelf| {
+            shelf.outlines.get(&leader).filter(|it| it.digest == digest).cloned()
+        };
+        self.shelf.wait(find).await
     }
 
     async fn obtain_with(
@@ -231,6 +245,9 @@ impl Blocks {
 
     pub fn broadcast(&self, digest: &Hash) {
         if let Some(held) = self.get(digest) {
+            if let Some(outline) = outline::of(&held, &self.node.timing) {
+                self.outbox.broadcast(&Message::Outline(outline.into()));
+            }
             self.outbox.broadcast(&Message::Block(held.block.clone()));
         }
     }
@@ -270,28 +287,41 @@ impl Blocks {
                 let affordable = |held: &Arc<Held>| {
                     ration.take(peer.site, held.bytes.max(MIN_WANTED_BYTES), now)
                 };
-                let max_bytes = self.node.cluster.capacity().bytes;
                 let wanted: Vec<_> = self.shelf.with(|shelf| {
-                    let lineage =
-                        shelf.lineage(&digest, max_bytes).take(1 + usize::from(ancestors));
+                    let lineage = shelf.lineage(&digest).take(1 + usize::from(ancestors));
                     lineage.take_while(affordable).collect()
                 });
                 self.hand_out(peer, wanted);
             }
             Message::Block(block) => self.take(peer.site, vec![block]),
             Message::Ancestors(blocks) => self.take(peer.site, blocks),
+            Message::Outline(outline) => self.take_outline(peer.site, outline),
         });
         take.await
     }
 
     fn take(&self, site: Site, blocks: Vec<Arc<Block>>) {
-        let capacity = self.node.cluster.capacity();
-        if blocks.len() > MAX_ANCESTORS || !blocks.iter().all(|it| it.fits(capacity)) {
+        if blocks.len() > MAX_ANCESTORS || !blocks.iter().all(|block| block.is_within_limits()) {
             return self.peers.blame(site, "an oversized block");
         }
-        let held: Vec<_> = blocks.into_iter().map(Held::new).collect();
+        let held: Vec<_> =
+            blocks.into_iter().filter(|it| !self.is_kept(it)).map(Held::new).collect();
         // Those that give way are freed outside the lock, which the thread that votes takes too.
         let _displaced = self.shelf.update(|shelf| shelf.offer(site, held));
+    }
+
+    /// A far site is sent most blocks several times, since its votes come late.
+    fn is_kept(&self, block: &Block) -> bool {
+        let is_of_view = |it: &Block| (it.epoch, it.view) == (block.epoch, block.view);
+        self.shelf.with(|shelf| shelf.kept.values().any(|(held, _)| is_of_view(&held.block)))
+            && self.get(&block.digest()).is_some()
+    }
+
+    fn take_outline(&self, site: Site, outline: Arc<Outline>) {
+        if outline.updates.len() > Capacity::MOST.updates || !outline.rest.is_within_limits() {
+            return self.peers.blame(site, "an oversized block");
+        }
+        let _displaced = self.shelf.update(|shelf| shelf.outlines.insert(site, outline));
     }
 
     fn hand_out(&self, peer: Peer, lineage: Vec<Arc<Held>>) {

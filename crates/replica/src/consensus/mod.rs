@@ -15,6 +15,7 @@ mod laggards;
 mod leaders;
 mod monitor;
 mod observer;
+mod outline;
 mod returns;
 mod simplex;
 mod slowness;

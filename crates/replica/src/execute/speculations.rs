@@ -1,4 +1,4 @@
-//! Blocks that have been executed speculatively, because they are notarized and not yet final.
+//! Blocks that have been executed speculatively, because they are likely to become final.
 //!
 //! They form a tree that grows from the ledger's last block. A hostile leader can have its block
 //! notarized and not finalized, so that it becomes final only together with a later one. That later

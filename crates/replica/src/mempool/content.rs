@@ -11,7 +11,7 @@ use super::{
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use rand::{Rng, RngExt};
-use septet_ledger::{Block, BlockLimits, Flaw, Site, State, update::Request};
+use septet_ledger::{Block, BlockLimits, Capacity, Flaw, Site, State, update::Request};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -74,8 +74,13 @@ impl Mempool {
         arrivals
     }
 
+    /// How much a block may hold.
+    pub fn capacity(&self) -> Capacity {
+        self.chain.head.with(|head| head.affairs.capacity(&self.node.cluster))
+    }
+
     fn limits_at(&self, time_ms: u64) -> BlockLimits {
-        BlockLimits::at(time_ms).within(self.node.cluster.capacity())
+        BlockLimits::at(time_ms).within(self.capacity())
     }
 
     /// Whether a voter may accept the updates of a block. The error is for the log file.
@@ -105,6 +110,13 @@ impl Mempool {
         }
     }
 
+    /// Those of these updates that are here.
+    pub fn bytes_of(&self, updates: &[Fingerprint]) -> Vec<Option<Bytes>> {
+        self.try_check_waiting();
+        let (_, known) = self.find_all(updates);
+        known.into_iter().map(|update| Some(update?.request().bytes().clone())).collect()
+    }
+
     /// What a block that has won votes costs a replica at most.
     pub fn cost_us(&self, held: &Held) -> u32 {
         let parse = |bytes: &Bytes| Request::parse(bytes.clone(), &self.node.cluster.origin);
@@ -115,7 +127,7 @@ impl Mempool {
     /// The cost of the blocks of `leader` among the `unsealed`.
     pub fn cost_us_of(&self, leader: Site, unsealed: impl Iterator<Item = Arc<Held>>) -> u32 {
         let own = unsealed.filter(|held| held.block.leader == leader);
-        let most_us = self.node.cluster.capacity().cost_us;
+        let most_us = self.capacity().cost_us;
         own.fold(0, |sum_us, held| most_us.min(sum_us + self.cost_us(&held)))
     }
 
@@ -126,8 +138,7 @@ impl Mempool {
     pub fn has_room_for(&self, held: &Held, unsealed: impl Iterator<Item = Arc<Held>>) -> bool {
         let cost_us = self.cost_us(held);
         cost_us == 0
-            || cost_us + self.cost_us_of(held.block.leader, unsealed)
-                <= self.node.cluster.capacity().cost_us
+            || cost_us + self.cost_us_of(held.block.leader, unsealed) <= self.capacity().cost_us
     }
 
     /// The updates of a block that may win votes need not be passed on before `until_ms`.

@@ -1,7 +1,7 @@
 //! A block as the stages pass it on.
 
-use super::{Fingerprint, fingerprint, notice_fingerprint};
-use septet_ledger::Block;
+use super::{Fingerprint, notice_fingerprint};
+use septet_ledger::{Block, update::acknowledgment};
 use septet_zone::trie::Hash;
 use std::{
     sync::{Arc, OnceLock},
@@ -26,7 +26,7 @@ pub struct Held {
 
 impl Held {
     pub fn new(block: Arc<Block>) -> Arc<Self> {
-        let fingerprints = block.updates.iter().map(|update| fingerprint(update)).collect();
+        let fingerprints = acknowledgment::digests(block.updates.iter());
         let notices = block.notices.iter().map(notice_fingerprint).collect();
         let (digest, (kept_at, finalized_at, cost_us)) = (block.digest(), Default::default());
         let bytes = borsh::object_length(&block).unwrap_or(Block::MAX_BYTES);

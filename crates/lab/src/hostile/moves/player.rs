@@ -150,9 +150,9 @@ impl Behaviour for Player {
         for step in self.moves.iter().filter(|step| self.applies(step, &at)) {
             change(block, step, &at);
         }
-        // Its own links would refuse to send more.
+        // Voters would not look at a larger one.
         let bytes = borsh::object_length(&*block).unwrap_or_default();
-        let excess = bytes.saturating_sub(scene.cluster().capacity().bytes).div_ceil(16);
+        let excess = bytes.saturating_sub(Block::MAX_OTHER_BYTES).div_ceil(16);
         block.hellos.truncate(block.hellos.len().saturating_sub(excess));
     }
 
