@@ -21,6 +21,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [vote-journal](vote-journal.md): one file for all views, where Simplex wants one for each.
 - [long-outages](long-outages.md): five ways in which catching up stalled, and why no simulation had shown them.
 - [link-budgets](link-budgets.md): how much is read from a peer, so that a flood costs little.
+- [block-size](block-size.md): new prices, and blocks that grow with the delay (bugs 390 and 391).
+- [block-outlines](block-outlines.md): large blocks over real TCP between continents, and the digests that go ahead of them.
 - [fairness](fairness.md): sharing by cost, the limits on a block, quotas, and shedding load.
 - [rush](rush.md): who waits when a crowd of refused attempts needs more cores than there are.
 - [update-tail](update-tail.md): what made the slowest updates slow, and the least time between blocks.
