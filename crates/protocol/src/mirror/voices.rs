@@ -6,7 +6,7 @@ use septet_ledger::{Cluster, RosterProof, Site};
 use septet_server::View;
 use std::{sync::Arc, time::Duration};
 
-/// An incarnation that leaves an ask open for this long gives way to one that replies.
+/// An incarnation that leaves an ask open for this long gives way to one that vouches.
 const SLOW: Duration = Duration::from_millis(100);
 
 /// The incarnations that speak for one site, by the latest sealed roster that a mirror has seen.
@@ -71,24 +71,15 @@ impl Voices {
 pub fn best_view<'a>(sessions: impl Iterator<Item = &'a Session>, now: Duration) -> View {
     let silence = |it: &Session| it.unanswered_since().map(|since| now.saturating_sub(since));
     let rank = |(session, view): &(&Session, &View)| {
-        let newest = view.unsealed.as_ref().map(|it| &it.served).or(view.exposed.as_ref());
-        let covered = view.outage.iter().fold(view.lease_until, |until, it| until.max(it.until));
-        let vouches = covered + 3 * SLOW >= now;
-        let height = newest.filter(|_| vouches && !view.cut_off).map(|it| it.height());
-        (
-            silence(session) < Some(SLOW),
-            height,
-            vouches,
-            !view.cut_off,
-            covered,
-            view.awaits_pledges,
-        )
+        let pledged = view.outage.as_ref().map(|it| it.until).unwrap_or_default();
+        let covered = if view.cut_off { pledged } else { pledged.max(view.lease_until) };
+        let serves = covered + 3 * SLOW >= now && silence(session) < Some(SLOW);
+        let height = view.newest().filter(|_| serves && !view.cut_off).map(|it| it.height());
+        (serves, !view.cut_off, height, covered, view.lease_until, view.awaits_pledges)
     };
-    let best = sessions.filter_map(|it| Some((it, it.view()?))).max_by_key(rank);
-    match best {
-        Some((session, view)) if silence(session) < Some(view.wait_limit) => {
-            session.with_hope(view.clone())
-        }
-        _ => View { cut_off: true, ..View::default() },
+    let views = sessions.filter_map(|it| Some((it, it.view()?)));
+    match views.filter(|(it, view)| silence(it) < Some(view.wait_limit)).max_by_key(rank) {
+        Some((session, view)) => session.with_hope(view.clone()),
+        None => View { cut_off: true, ..View::default() },
     }
 }

@@ -228,3 +228,17 @@ fn a_set_of_facts_is_sent_once_and_fenced_for_as_long_as_the_replica_does() {
     let news = link.0.news(&Bulletin::of(with(Fences::around(&sets[2..])).into(), &[])).unwrap();
     assert!(news.view.concat().len() < 256);
 }
+
+#[test]
+fn queries_wait_for_a_slow_incarnation_though_the_other_refuses_at_once() {
+    let [version] = versions();
+    let [mut slow, mut replaced] = [Link::new(&version), Link::new(&version)];
+    slow.ask(1_000).tell(&leased(&version, 9_000)).unwrap();
+    slow.ask(1_010);
+    replaced
+        .ask(1_000)
+        .ask(1_150)
+        .tell(&View { cut_off: true, ..leased(&version, 2_100) })
+        .unwrap();
+    assert!(waits(&best_view([&slow.1, &replaced.1].into_iter(), 1_151 * MS), 1_140));
+}
