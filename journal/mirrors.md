@@ -82,6 +82,9 @@ Not measured: what a mirror adds to a query's p99, what 100 add to an update's, 
 `septet-lab sim --mirrors` sends each query to a site and to its mirror, and judges both alike. A mirror must also not refuse for long what its site serves.
 Four slips are caught: an earlier ask, no lease, no fences and no doubts. `protocol/tests/main/mirrors.rs` steps both ends in memory for the other Rules.
 
+With replicas and mirrors replaced every 8 s and no updates, four mirrors lost and refused none of 10,712 queries. With updates on three starved cores, they refused 13 of 20,000, and replicas none in a quieter run.
+Reading the code gave one cause: an incarnation that was slow to reply gave way to one that was cut off. With that mended they refused 2, in each of two runs whose p99 was near the limit on waiting. Those were not traced.
+
 ## Left to do
 
 - A stand-in and a site that has withdrawn have no identity, and so serve no mirror.
