@@ -32,6 +32,9 @@ pub struct Header {
     pub origin: String,
     /// The zone's key, as `cluster.json` gives it.
     pub dnskey: String,
+    /// Other keys than that may sign the zone.
+    #[serde(default)]
+    pub other_keys: bool,
     /// Starts each name that this recording made, so that recordings can share a zone.
     pub tag: String,
     /// Who was asked.

@@ -43,6 +43,9 @@ pub struct Options {
     /// As for `septet-lab up`
     #[arg(long, value_name = "ID=BEHAVIOUR")]
     hostile: Vec<String>,
+    /// Order a rollover to a key of this algorithm, just before the first fault
+    #[arg(long, value_name = "13|15", requires = "other_keys")]
+    roll_key: Option<u8>,
     #[command(flatten)]
     load: record::Load,
     #[command(flatten)]
@@ -135,14 +138,19 @@ pub fn run(options: &Options) -> Result<Report> {
         hostile: hostile.clone(),
         schedule: options.schedule.clone(),
     };
-    let injected = record_during(&recording, || match (&mut machines, &options.disasters) {
-        (Some(machines), Some(kinds)) => {
-            disasters::inject(machines, kinds, injecting.seed, &injecting.faults)
+    let injected = record_during(&recording, || {
+        if let Some(algorithm) = options.roll_key {
+            order(&injecting, &format!("roll-key --algorithm {algorithm}"))?;
         }
-        _ => match &mut stage {
-            Some(stage) => stage.play(&injecting.faults),
-            None => faults::command(&injecting),
-        },
+        match (&mut machines, &options.disasters) {
+            (Some(machines), Some(kinds)) => {
+                disasters::inject(machines, kinds, injecting.seed, &injecting.faults)
+            }
+            _ => match &mut stage {
+                Some(stage) => stage.play(&injecting.faults),
+                None => faults::command(&injecting),
+            },
+        }
     })?;
     drop((services, machines, stage));
 
@@ -154,6 +162,19 @@ pub fn run(options: &Options) -> Result<Report> {
         report.violate(judge::Check::Evidence, || format!("the schedule broke off {error:#}"));
     }
     Ok(report)
+}
+
+/// As two operators do.
+fn order(cluster: &faults::Options, action: &str) -> Result<()> {
+    let approve = |number| format!("approve order.json --yes --key operators/o{number}.secret");
+    let propose = format!("propose --out order.json {action}");
+    for step in [propose, approve(1), approve(2), "submit order.json".into()] {
+        let mut command = Command::new(fs::canonicalize(&cluster.septet)?);
+        let output =
+            command.current_dir(&cluster.dir).arg("operator").args(step.split(' ')).output()?;
+        ensure!(output.status.success(), "{step}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+    Ok(())
 }
 
 /// The work stays on this thread, since a process that it starts may end with the thread.

@@ -1,14 +1,16 @@
-//! Ed25519 keys, RRSIG (RFC 4034, 4035, 8080) and NSEC3 (RFC 5155).
+//! Keys, RRSIG (RFC 4034, 4035, 6605, 8080) and NSEC3 (RFC 5155).
 
 use std::collections::HashSet;
 
 use anyhow::{Context, Result, ensure};
+use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED, UnparsedPublicKey};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use ed25519_dalek::{Signature, VerifyingKey};
 use sha1::{Digest, Sha1};
 
 use super::{NSEC3, Name, RRSIG, Reader, Record, put_record};
 
+const ECDSA_P256: u8 = 13;
 pub const ED25519: u8 = 15;
 
 /// The owner and the data of a KEY or DNSKEY record in text form.
@@ -31,21 +33,36 @@ pub fn key_tag(data: &[u8]) -> u16 {
     (sum + (sum >> 16)) as u16
 }
 
+fn verifies(dnskey: &[u8], message: &[u8], signature: &[u8]) -> bool {
+    match dnskey {
+        [_, _, 3, ED25519, key @ ..] => VerifyingKey::try_from(key)
+            .and_then(|key| key.verify_strict(message, &Signature::from_slice(signature)?))
+            .is_ok(),
+        [_, _, 3, ECDSA_P256, key @ ..] => {
+            let point = UnparsedPublicKey::new(&ECDSA_P256_SHA256_FIXED, [&[4], key].concat());
+            point.verify(message, signature).is_ok()
+        }
+        _ => false,
+    }
+}
+
+/// The data of each record of a DNSKEY set.
+pub type KeySet = Vec<Vec<u8>>;
+
+/// Stands for resolvers that have each cached one of the `key_sets`. All must accept an answer.
 pub struct Validator {
     origin: Name,
-    pub dnskey: Vec<u8>,
-    key: VerifyingKey,
+    pub key_sets: Vec<KeySet>,
     verified: HashSet<Vec<u8>>,
 }
 
 impl Validator {
-    pub fn new(dnskey_text: &str) -> Result<Self> {
-        let (origin, dnskey) = parse_key(dnskey_text)?;
-        let key = VerifyingKey::try_from(&dnskey[4..])?;
-        Ok(Self { origin, dnskey, key, verified: HashSet::new() })
+    pub fn new(origin: Name, key_sets: Vec<KeySet>) -> Self {
+        Self { origin, key_sets, verified: HashSet::new() }
     }
 
-    /// Checks every signature in a section, and that every RRset not of type `unsigned` has one.
+    /// Checks every signature in a section, and that every RRset not of type `unsigned` has one for
+    /// each set of keys.
     pub fn section(&mut self, records: &[Record], unsigned: Option<u16>, now_s: u32) -> Result<()> {
         let mut signed = Vec::new();
         for rrsig in records.iter().filter(|record| record.rtype == RRSIG) {
@@ -53,19 +70,26 @@ impl Validator {
         }
         for Record { owner, rtype, .. } in records {
             let exempt = *rtype == RRSIG || Some(*rtype) == unsigned;
-            ensure!(exempt || signed.contains(&(owner, *rtype)), "type {rtype} is not signed");
+            let has_signed = |key: &Vec<u8>| signed.contains(&(owner, (*rtype, key_tag(key))));
+            let suits_all = self.key_sets.iter().all(|keys| keys.iter().any(has_signed));
+            ensure!(exempt || suits_all, "type {rtype} is not signed");
         }
         Ok(())
     }
 
-    /// RFC 4035, 5.3. Returns the type covered.
-    fn signature(&mut self, rrsig: &Record, records: &[Record], now_s: u32) -> Result<u16> {
+    /// RFC 4035, 5.3. Returns the type covered, and the key's tag.
+    fn signature(&mut self, rrsig: &Record, records: &[Record], now_s: u32) -> Result<(u16, u16)> {
         let mut reader = Reader::new(&rrsig.data);
         let (rtype, algorithm_and_labels, ttl) = (reader.u16()?, reader.take(2)?, reader.u32()?);
         let (expiry, inception, tag) = (reader.u32()?, reader.u32()?, reader.u16()?);
-        ensure!(reader.name()? == self.origin && tag == key_tag(&self.dnskey), "another signer");
+        ensure!(reader.name()? == self.origin, "another signer");
+        let key =
+            self.key_sets.iter().flatten().find(|it| key_tag(it) == tag).context("another key")?;
         let labels = rrsig.owner.labels().count() as u8;
-        ensure!(algorithm_and_labels == [ED25519, labels], "wrong algorithm or count of labels");
+        ensure!(
+            algorithm_and_labels == [key.get(3).copied().unwrap_or(0), labels],
+            "wrong algorithm or count of labels"
+        );
         ensure!((inception..=expiry).contains(&now_s), "a signature is outside its time");
 
         let covered = |record: &&Record| record.owner == rrsig.owner && record.rtype == rtype;
@@ -77,13 +101,14 @@ impl Validator {
             put_record(&mut signed, &record.owner, (rtype, 1), ttl, &record.data);
         }
         let both = [reader.rest(), &signed].concat();
-        let signature = Signature::from_slice(reader.rest())?;
         if !self.verified.contains(&both) {
-            let verdict = self.key.verify_strict(&signed, &signature);
-            ensure!(verdict.is_ok(), "the signature over type {rtype} is false");
+            ensure!(
+                verifies(key, &signed, reader.rest()),
+                "the signature over type {rtype} is false"
+            );
             self.verified.insert(both);
         }
-        Ok(rtype)
+        Ok((rtype, tag))
     }
 }
 

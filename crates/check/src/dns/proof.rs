@@ -41,8 +41,8 @@ pub fn parse(body: &[u8], origin: &Name, dnskey: &[u8]) -> Result<Proof> {
     let (roster, root) = (reader.take(32)?, reader.take(32)?);
     let ([kind], inception, expiry) = (array(reader)?, number(reader)?, number(reader)?);
     let between_ticks = match kind {
-        1 => None,
-        2 => Some((number(reader)?, u64::from_le_bytes(array(reader)?))),
+        1 | 5 => None,
+        2 | 6 => Some((number(reader)?, u64::from_le_bytes(array(reader)?))),
         _ => bail!("the version is not whole"),
     };
     let (signature, books_root) = (reader.take(64)?, reader.take(32)?);
@@ -52,8 +52,9 @@ pub fn parse(body: &[u8], origin: &Name, dnskey: &[u8]) -> Result<Proof> {
     let both = [&zone_hash, books_root].concat();
     ensure!(blake3::derive_key("septet version root 1", &both) == root, "the path leads elsewhere");
 
+    let form = if kind < 5 { 1 } else { 2 };
     let mut text = format!(
-        "septet=1 height={height} serial={serial} time_ms={time_ms} roster={} root={} whole=true",
+        "septet={form} height={height} serial={serial} time_ms={time_ms} roster={} root={} whole=true",
         hex::encode(roster),
         hex::encode(root)
     );

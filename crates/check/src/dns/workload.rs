@@ -14,6 +14,7 @@ use super::{A, AAAA, ANY, DNSKEY, DS, NS, Name, OPT, SIG, SOA, TXT, ZONE_VERSION
 use crate::history::{Change, Form, Header, Prerequisite, Question};
 
 const IN: u16 = 1;
+const CH: u16 = 3;
 const NONE: u16 = 254;
 const TTL_S: u32 = 300;
 const UDP_BYTES: u16 = 1232;
@@ -23,11 +24,13 @@ const SIGNED_FOR_S: u32 = 240;
 pub struct Names {
     pub origin: Name,
     tag: String,
+    seal_class: u16,
 }
 
 impl Names {
     pub fn of(header: &Header) -> Self {
-        Self { origin: Name::from_text(&header.origin), tag: header.tag.clone() }
+        let seal_class = if header.other_keys { CH } else { IN };
+        Self { origin: Name::from_text(&header.origin), tag: header.tag.clone(), seal_class }
     }
 
     pub fn hot(&self, number: u16) -> Name {
@@ -57,6 +60,9 @@ impl Names {
     pub fn query(&self, id: u16, question: Question, zone_version: bool) -> Vec<u8> {
         let (name, rtype) = self.question(question);
         let mut out = start([id, 0, 1, 0, 0, (question != Question::Plain).into()], &name, rtype);
+        if question == Question::Seal {
+            out.splice(out.len() - 2.., self.seal_class.to_be_bytes());
+        }
         let option = |code: u16, data: &[u8]| {
             [[code, data.len() as u16].map(u16::to_be_bytes).as_flattened(), data].concat()
         };

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::windows::Windows;
 use super::{Check, Report, seconds};
-use crate::dns::dnssec::{Nsec3, Validator, hash};
+use crate::dns::dnssec::{KeySet, Nsec3, Validator, hash, parse_key};
 use crate::dns::workload::{Names, address_of, ds_of, server_of};
 use crate::dns::{AAAA, DNSKEY, DS, Message, NOERROR, NS, NXDOMAIN, Name, Reader, Record};
 use crate::dns::{SERVFAIL, SOA, TXT, proof};
@@ -123,10 +123,19 @@ pub fn validate<'a>(
 ) -> Result<Vec<Answer<'a>>> {
     let (header, terms) = (&history.header, windows.terms);
     let ticks = terms.settings.serial_period_ms.is_some();
-    let mut resolver =
-        Resolver { names: Names::of(header), dnssec: Validator::new(&header.dnskey)?, ticks };
     let mut rounds: Vec<_> = history.rounds.iter().collect();
     rounds.sort_by_key(|round| round.sent_us);
+    let (origin, cluster_key) = parse_key(&header.dnskey)?;
+    let seals = Validator::new(origin.clone(), vec![vec![cluster_key.clone()]]);
+    let mut key_sets = seals.key_sets.clone();
+    if header.other_keys {
+        key_sets = key_sets_in(&rounds, &origin, &terms.hostile);
+        let has_other = key_sets.iter().flatten().any(|key| *key != cluster_key);
+        report.expect(Check::Evidence, has_other, || "no other key was published".into());
+        report.note(format!("sets of keys: {}", key_sets.len()));
+    }
+    let (names, dnssec) = (Names::of(header), Validator::new(origin, key_sets));
+    let mut resolver = Resolver { names, dnssec, seals, cluster_key, ticks };
     let (mut answers, mut discarded) = (Vec::new(), 0);
     for (round, reply) in rounds.into_iter().flat_map(|it| it.replies.iter().map(move |r| (it, r)))
     {
@@ -166,9 +175,28 @@ pub fn validate<'a>(
     Ok(answers)
 }
 
+/// Each DNSKEY set that an honest server gave, the earliest first.
+fn key_sets_in(rounds: &[&Round], origin: &Name, hostile: &[u8]) -> Vec<KeySet> {
+    let is_honest = |it: &(Server, Micros)| it.0.site().is_none_or(|it| !hostile.contains(&it));
+    let replies =
+        rounds.iter().filter(|it| it.question == Question::Key).flat_map(|it| &it.replies);
+    let honest = replies.filter(|it| it.from.iter().any(is_honest));
+    let mut sets = Vec::new();
+    for message in honest.filter_map(|it| Message::parse(&it.message).ok()) {
+        let keys: KeySet = data_of(&message, origin, DNSKEY).into_iter().map(Vec::from).collect();
+        if !keys.is_empty() && !sets.contains(&keys) {
+            sets.push(keys);
+        }
+    }
+    sets
+}
+
 struct Resolver {
     names: Names,
     dnssec: Validator,
+    /// It knows only the cluster key.
+    seals: Validator,
+    cluster_key: Vec<u8>,
     /// The serial rises only once a period.
     ticks: bool,
 }
@@ -188,7 +216,9 @@ impl Resolver {
         ensure!(matches!(message.rcode, NOERROR | NXDOMAIN), "response code {}", message.rcode);
         ensure!(message.question == Some(self.names.question(round.question)), "another question");
         if round.question != Question::Plain {
-            self.dnssec.section(&message.answer, None, now_s)?;
+            let is_seal = round.question == Question::Seal;
+            let validator = if is_seal { &mut self.seals } else { &mut self.dnssec };
+            validator.section(&message.answer, None, now_s)?;
             self.dnssec.section(&message.authority, Some(NS), now_s)?;
         }
 
@@ -203,7 +233,11 @@ impl Resolver {
                 Fact::Plain
             }
             Question::Soa => signed_serial.map(|_| Fact::Soa).context("no SOA")?,
-            Question::Key => Fact::Key(data_of(&message, origin, DNSKEY) == [&self.dnssec.dnskey]),
+            Question::Key => {
+                let (keys, known) = (data_of(&message, origin, DNSKEY), &self.dnssec.key_sets);
+                let has_first = known.iter().take(1).flatten().all(|it| keys.contains(&&it[..]));
+                Fact::Key(has_first && known.iter().any(|it| *it == keys))
+            }
             Question::Seal => {
                 let seal = data_of(&message, &origin.child("_seal"), TXT);
                 let [seal] = seal[..] else { bail!("not one seal") };
@@ -214,8 +248,8 @@ impl Resolver {
             }
             Question::Proof => {
                 let body = message.options(proof::OPTION).next().context("no proof")?;
-                let proof = proof::parse(body, origin, &self.dnssec.dnskey)?;
-                self.dnssec.section(&proof.seal, None, now_s)?;
+                let proof = proof::parse(body, origin, &self.cluster_key)?;
+                self.seals.section(&proof.seal, None, now_s)?;
                 (signed_serial, pending) = (Some(proof.serial), Some(proof.pending));
                 let seal = select(proof.seal.iter(), &origin.child("_seal"), TXT);
                 let height = field(seal.first().context("no seal")?, "height=")?.parse()?;

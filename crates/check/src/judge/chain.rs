@@ -115,7 +115,7 @@ mod tests {
     #[test]
     fn only_a_change_of_the_true_neighbour_is_an_excuse() {
         let (origin, dnskey, tag) = ("quill.".into(), String::new(), "t".into());
-        let header = Header { unix_us: 0, origin, dnskey, tag, servers: vec![] };
+        let header = Header { unix_us: 0, origin, dnskey, other_keys: false, tag, servers: vec![] };
         let updates = [(0, 0), (1, 9 * SECOND)].map(|(id, sent_us)| {
             let (change, attempts) = (Change::Nothing, vec![]);
             Update { id, registrar: 0, change, tcp: false, sent_us, attempts }

@@ -134,7 +134,7 @@ mod tests {
     #[test]
     fn a_marked_proof_may_have_another_zone_only_if_it_may_be_a_renewal() {
         let (origin, dnskey, tag, servers) = Default::default();
-        let header = Header { unix_us: 0, origin, dnskey, tag, servers };
+        let header = Header { unix_us: 0, origin, dnskey, other_keys: false, tag, servers };
         let (updates, rounds, lags, replies, own_us) = Default::default();
         let history = History { header, updates, rounds, lags, load_ended_us: 0 };
         let question = Question::Proof;

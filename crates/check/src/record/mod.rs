@@ -56,6 +56,9 @@ pub struct Load {
     /// Further updates a second, pipelined over TCP. Each 500 take one more registrar's key
     #[arg(long, default_value_t = 0)]
     pub bulk: u32,
+    /// Another key than the cluster's signs the zone, or will: with algorithm 13, or in a rollover
+    #[arg(long)]
+    pub other_keys: bool,
 }
 
 impl Load {
@@ -187,6 +190,7 @@ fn prepare(options: &Options, lines: mpsc::SyncSender<Line>) -> Result<Clients> 
         unix_us,
         origin: cluster.origin,
         dnskey: cluster.dnskey,
+        other_keys: options.load.other_keys,
         tag: format!("check{:08x}", (unix_us / 1000) as u32),
         servers: servers.iter().map(|(server, _)| *server).collect(),
     };

@@ -10,7 +10,7 @@ use std::process::Command;
 use std::sync::Mutex;
 
 use septet_check::faults;
-use septet_check::history::History;
+use septet_check::history::{History, Question, Round};
 use septet_check::judge::{Check, Report, Terms, judge};
 
 /// Runs the whole check, and says whether it passed. One at a time, as each wants the cores.
@@ -61,6 +61,23 @@ fn a_scene_finds_the_updates_that_are_lost_when_all_sites_are_restored_without_w
     let faults = faults::read(&dir.path().join("faults.jsonl")).unwrap();
     assert!(faults.iter().any(|it| it.what == "restore"));
     assert!(faults.iter().all(|it| it.to_unix_ms < ended_ms));
+}
+
+#[test]
+fn every_cached_set_of_keys_accepts_the_answers_of_a_rollover_and_a_false_ecdsa_signature_is_found()
+{
+    let dir = tempfile::tempdir().unwrap();
+    let passed =
+        run(dir.path(), "--seed 1 --other-keys --roll-key 13 --kinds kill -- --refresh off");
+    assert!(passed, "the history and the sites' logs are in {}", dir.keep().display());
+
+    let mut history = History::read(&dir.path().join("history.jsonl")).unwrap();
+    let is_last_soa = |it: &&mut Round| it.question == Question::Soa && it.audit;
+    let message = &mut history.rounds.iter_mut().find(is_last_soa).unwrap().replies[0].message;
+    // An RRSIG begins with the type, the algorithm and the count of labels.
+    let rrsig_at = message.windows(4).position(|it| it == [0, 6, 13, 1]).unwrap();
+    message[rrsig_at + 50] ^= 1;
+    assert!(judge(&history, &[], &Terms::default()).unwrap().violations(Check::Valid) > 0);
 }
 
 #[test]
