@@ -235,9 +235,13 @@ impl Header {
 }
 
 impl Question {
-    /// Whether this server is asked it.
-    pub fn is_for(self, server: Server) -> bool {
-        self != Self::Proof || matches!(server, Server::Replica(_))
+    /// Whether this server is asked it. With other keys the seal is in class CH, which guards refuse.
+    pub fn is_for(self, server: Server, other_keys: bool) -> bool {
+        match self {
+            Self::Proof => matches!(server, Server::Replica(_)),
+            Self::Seal => !other_keys || server.site().is_some(),
+            _ => true,
+        }
     }
 }
 

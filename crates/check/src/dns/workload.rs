@@ -24,13 +24,16 @@ const SIGNED_FOR_S: u32 = 240;
 pub struct Names {
     pub origin: Name,
     tag: String,
-    seal_class: u16,
+    pub other_keys: bool,
 }
 
 impl Names {
     pub fn of(header: &Header) -> Self {
-        let seal_class = if header.other_keys { CH } else { IN };
-        Self { origin: Name::from_text(&header.origin), tag: header.tag.clone(), seal_class }
+        Self {
+            origin: Name::from_text(&header.origin),
+            tag: header.tag.clone(),
+            other_keys: header.other_keys,
+        }
     }
 
     pub fn hot(&self, number: u16) -> Name {
@@ -60,8 +63,8 @@ impl Names {
     pub fn query(&self, id: u16, question: Question, zone_version: bool) -> Vec<u8> {
         let (name, rtype) = self.question(question);
         let mut out = start([id, 0, 1, 0, 0, (question != Question::Plain).into()], &name, rtype);
-        if question == Question::Seal {
-            out.splice(out.len() - 2.., self.seal_class.to_be_bytes());
+        if question == Question::Seal && self.other_keys {
+            out.splice(out.len() - 2.., CH.to_be_bytes());
         }
         let option = |code: u16, data: &[u8]| {
             [[code, data.len() as u16].map(u16::to_be_bytes).as_flattened(), data].concat()

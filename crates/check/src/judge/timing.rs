@@ -39,7 +39,7 @@ pub fn check(
     for &server in &history.header.servers {
         let given = answers.iter().filter(|answer| answer.server == server);
         let received = given.map(|it| (std::ptr::from_ref(it.round), it.received_us)).collect();
-        let service = Service { server, received, windows };
+        let service = Service { server, other_keys: history.header.other_keys, received, windows };
         service.check_gaps(&still, true, &mut counts, report);
         service.check_gaps(&changing, false, &mut counts, report);
         service.check_outages(&rounds, &chain, report);
@@ -134,6 +134,7 @@ struct Counts {
 
 struct Service<'a> {
     server: Server,
+    other_keys: bool,
     received: HashMap<*const Round, Micros>,
     windows: &'a Windows<'a>,
 }
@@ -189,7 +190,7 @@ impl Service<'_> {
         let Self { server, windows, .. } = *self;
         let one_wait = Micros::from(windows.terms.settings.query_wait_ms) * 1000 + ROUND_TRIP;
         let mut unanswered_since = None;
-        for &round in rounds.iter().filter(|round| round.question.is_for(server)) {
+        for &round in rounds.iter().filter(|round| round.question.is_for(server, self.other_keys)) {
             let received_us = self.received.get(&std::ptr::from_ref(round)).copied();
             let received_us = received_us.or_else(|| self.excused_refusal_us(round, still));
             let (from_us, to_us) = match received_us {

@@ -76,7 +76,10 @@ async fn round(clients: &Clients, question: Question, manner: Manner) -> usize {
     let query = &clients.names.query(id, question, zone_version);
     let limit = if audit { AUDIT_ANSWER_LIMIT } else { ANSWER_LIMIT };
     let sent_us = clients.now_us();
-    let asked = clients.servers.iter().filter(|(server, _)| question.is_for(*server));
+    let asked = clients
+        .servers
+        .iter()
+        .filter(|(server, _)| question.is_for(*server, clients.names.other_keys));
     let asked = asked.filter(|(server, _)| only.is_none_or(|only| only == *server));
     let exchanges = asked.map(|&(server, address)| async move {
         let exchange = timeout(limit, net::exchange(address, query, tcp)).await.ok()?.ok()?;
