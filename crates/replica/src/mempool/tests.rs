@@ -290,6 +290,22 @@ fn an_overload_makes_blocks_small_and_then_the_queue_short_until_it_is_over() {
 }
 
 #[test]
+fn a_flood_is_cut_at_once_and_the_backlog_of_a_stall_is_not() {
+    let at = |ms| Signers {
+        sealed_height: 0,
+        usual_time: USUAL_TIME,
+        now: START + Duration::from_millis(ms),
+    };
+    let mut window = window::Window::default();
+    assert_eq!(
+        [1_000_000, 5_000_000].map(|us| window.overload(us, at(0))),
+        [None, Some(2_000_000)]
+    );
+    window.note_finished(1_700_000, at(0));
+    assert_eq!(window.overload(5_000_000, at(3_000)), None);
+}
+
+#[test]
 fn a_voter_refuses_a_block_beyond_any_limit() {
     let log = Log::serving(1, 1);
     let of = |owners: u32, each: u16, padding_bytes| {

@@ -41,6 +41,11 @@ const TIGHT_FOR: Duration = Duration::from_secs(5);
 const OVERLOAD_AFTER: Duration = Duration::from_secs(1);
 /// What may wait in an overload, at least: about 2,400 ordinary updates.
 const MIN_QUEUE_US: u64 = 400_000;
+/// Until then, about 12,000 ordinary updates may wait, or so many times the most that was lately proven.
+/// A second of a flood would otherwise leave a small machine with more than its senders wait for.
+const MIN_BURST_US: u64 = 2_000_000;
+const BURST_PER_PROVEN: u64 = 4;
+const PEAK_KEPT_FOR: Duration = Duration::from_secs(10);
 /// What large blocks add to the signers' usual time, with room to catch up.
 const LARGE_BLOCKS: Duration = Duration::from_millis(250);
 
@@ -76,6 +81,9 @@ pub struct Window {
     shrunk: Option<(Duration, u64)>,
     /// When recent versions were published, and the cost of what each saved.
     finished: VecDeque<(Duration, u64)>,
+    /// The most that was proven in the period of [`PEAK_KEPT_FOR`] before, and in this one.
+    peaks_us: [u64; 2],
+    period_began: Duration,
     tight_until: Duration,
     much_waits_since: Option<Duration>,
 }
@@ -98,6 +106,10 @@ impl Window {
     pub fn note_finished(&mut self, cost_us: u64, signers: Signers) {
         self.finished.retain(|(at, _)| *at + signers.proving_time() > signers.now);
         self.finished.extend((cost_us > 0).then_some((signers.now, cost_us)));
+        if self.period_began + PEAK_KEPT_FOR <= signers.now {
+            (self.period_began, self.peaks_us) = (signers.now, [self.peaks_us[1], 0]);
+        }
+        self.peaks_us[1] = self.peaks_us[1].max(self.proven_us(signers));
     }
 
     fn proven_us(&self, signers: Signers) -> u64 {
@@ -106,15 +118,18 @@ impl Window {
         recent.map(|(_, cost_us)| cost_us).sum()
     }
 
-    /// How much may wait, if `demand_us` shows an overload. An outage is none.
+    /// How much may wait, if `demand_us` shows an overload or a flood. An outage is no overload.
     pub fn overload(&mut self, demand_us: u64, signers: Signers) -> Option<u64> {
         let (now, queue_us) = (signers.now, MIN_QUEUE_US.max(2 * self.proven_us(signers)));
         let is_moving = self.finished.back().is_some_and(|(at, _)| *at + OVERLOAD_AFTER > now);
         let much_waits = now < self.tight_until && is_moving && 3 * demand_us > queue_us;
         self.much_waits_since = much_waits.then(|| self.much_waits_since.unwrap_or(now));
-        let is_overload = self.much_waits_since? + OVERLOAD_AFTER <= now;
-        self.tight_until = now + TIGHT_FOR;
-        is_overload.then_some(queue_us)
+        if much_waits {
+            self.tight_until = now + TIGHT_FOR;
+        }
+        let is_overload = self.much_waits_since.is_some_and(|since| since + OVERLOAD_AFTER <= now);
+        let burst_us = MIN_BURST_US.max(BURST_PER_PROVEN * self.peaks_us[0].max(self.peaks_us[1]));
+        is_overload.then_some(queue_us).or((demand_us > burst_us).then_some(burst_us))
     }
 
     /// Holds `updates`, each a registrar and a cost, against the window, which shrinks first if the
