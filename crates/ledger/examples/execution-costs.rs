@@ -4,11 +4,14 @@
 //! signatures, and then runs blocks of several sizes through it. The zone and the mix of updates
 //! are like those of `septet-lab larkspur`. It prints the CPU time of each stage in microseconds,
 //! from the fastest of several rounds. See `journal/execution-cost.md`.
+//!
+//! With `DELEGATIONS MINUTES` it runs 10,000 updates a second of the log's time for so long instead,
+//! and prints the memory that they leave in use. See `journal/memory-for-updates.md`.
 
 use domain::base::Rtype;
 use nix::time::{ClockId, clock_gettime};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use septet_client::{RegistrarKey, Update, script};
+use septet_client::{DEFAULT_LIFETIME, RegistrarKey, Update, script};
 use septet_ledger::{
     Block, Executed, Finalized, Ledger, Registrar, Settings, State, Version, history,
     testing::{Keys, Log},
@@ -92,6 +95,7 @@ struct Registrars {
     /// The indexes of the delegations that no update has touched or deleted yet.
     unchanged: Vec<u32>,
     next_index: u32,
+    lifetime: Duration,
 }
 
 impl Registrars {
@@ -124,7 +128,7 @@ impl Registrars {
         }
         let key = &self.keys[registrar_of(index) as usize];
         let now = UNIX_EPOCH + Duration::from_millis(time_ms);
-        let bytes = update.sign(key, now, LIFETIME).bytes().clone();
+        let bytes = update.sign(key, now, self.lifetime).bytes().clone();
         Request::parse(bytes, &self.origin).unwrap().assume_signed_by(key.public_key())
     }
 
@@ -152,7 +156,7 @@ struct Bench {
 }
 
 impl Bench {
-    fn new(delegations: u32) -> Self {
+    fn new(delegations: u32, lifetime: Duration) -> Self {
         let origin: Name = "quill.".parse().unwrap();
         let owner = |name: &Name| {
             let index = std::str::from_utf8(&name.first().as_slice()["domain".len()..]).unwrap();
@@ -175,8 +179,15 @@ impl Bench {
         log.idle(2_000);
         let (dice, unchanged) = (SmallRng::seed_from_u64(1), (0..delegations).collect());
         Self {
-            registrars: Registrars { origin, keys, dice, unchanged, next_index: delegations }
-                .spawn(),
+            registrars: Registrars {
+                origin,
+                keys,
+                dice,
+                unchanged,
+                next_index: delegations,
+                lifetime,
+            }
+            .spawn(),
             ledger: Ledger::new(log.cluster.clone(), log.state()),
             signing: VecDeque::new(),
             signed: log.state().clone(),
@@ -259,9 +270,29 @@ impl Bench {
     }
 }
 
+fn print_memory(delegations: u32, minutes: u32) {
+    let mut bench = Bench::new(delegations, DEFAULT_LIFETIME);
+    while !bench.ledger.progress().renewal.whole {
+        bench.block(0, 10);
+    }
+    for minute in 1..=minutes {
+        let work = |bench: &mut Bench| (0..600).map(|_| bench.block(1_000, 100)).count() * 1_000;
+        bench.measure(&format!("an update in minute {minute}"), 1, work);
+        let usage = (1..=REGISTRARS).map(|owner| bench.signed.usage(Owner(owner)));
+        let (outcomes, leaves) =
+            (usage.map(|it| it.outcomes).sum::<u32>(), bench.signed.zone.len());
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let resident = status.lines().find(|line| line.starts_with("VmRSS")).unwrap();
+        println!("{outcomes} outcomes, {leaves} leaves, {resident}");
+    }
+}
+
 fn main() {
     let delegations = std::env::args().nth(1).map_or(250_000, |text| text.parse().unwrap());
-    let mut bench = Bench::new(delegations);
+    if let Some(minutes) = std::env::args().nth(2) {
+        return print_memory(delegations, minutes.parse().unwrap());
+    }
+    let mut bench = Bench::new(delegations, LIFETIME);
     println!("{:32}{}{:>9}", "", STAGES.map(|stage| format!("{stage:>9}")).concat(), "all");
     bench.measure("a leaf of the first signing", 1, |bench| {
         while !bench.ledger.progress().renewal.whole {

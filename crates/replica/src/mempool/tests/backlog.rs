@@ -108,3 +108,19 @@ fn a_version_also_settles_what_came_while_the_backlog_was_judged() {
         assert_eq!((pool.settle(log.state(), judged).len(), pool.pending.len()), (601, 1));
     });
 }
+
+/// The senders of an overload go on for as long as their timeouts, and keep the queue at its limit.
+#[test]
+#[should_panic(expected = "it waits behind")]
+fn known_bug_392_a_registrar_with_nothing_waiting_is_in_the_next_block_of_an_overload() {
+    let mut queue = fairness::FairQueue::default();
+    queue.set_overload(Some(2_000_000));
+    for (arrival, owner) in (0..20_000).zip((1..=400).cycle()) {
+        if queue.admits(owner, Source::Client) {
+            queue.push(owner, arrival, 170, START);
+        }
+    }
+    queue.push(401, 20_000, 170, START);
+    let ahead = queue.due(2 * START).iter().position(|due| due.owner == 401).unwrap() as u32;
+    assert!(170 * ahead < 500_000, "it waits behind {ahead} updates");
+}
