@@ -24,8 +24,9 @@ pub const RECENT: Duration = Duration::from_secs(30);
 /// While the roster stays the same, one seal is checked in this time.
 const RENEWAL_MS: u64 = 1_000;
 
-/// So many good signatures are remembered. Each stands for all outcomes of one version at one site.
-const MAX_VERIFIED: usize = 32;
+/// So many good signatures are remembered. Each stands for up to 512 outcomes of one version at one
+/// site, so the largest block brings about 85.
+const MAX_VERIFIED: usize = 256;
 
 /// A roster whose seal has been verified.
 pub(crate) struct Vouched {

@@ -109,7 +109,7 @@ pub struct Clerk<To> {
     loans: Option<Loans>,
     /// Unused in that case.
     sequencer: Sequencer,
-    /// Its one sender is *proven* if it has lately had the verdict on a genuine update that nobody had
+    /// Its one sender is *proven* if it has lately sent a genuine update that nobody had
     /// brought before. This is then the number of copies that it may yet send.
     proven: Option<u8>,
 }
@@ -230,7 +230,10 @@ impl<To: Send + 'static> Clerk<To> {
             }
             let (verdict, submission) = self.submit(&waiting.message);
             let is_taken = submission == Submission::Taken;
-            self.slot.iter().filter(|_| is_taken).for_each(|it| it.update_taken());
+            if let Some(slot) = self.slot.as_ref().filter(|_| is_taken) {
+                slot.update_taken();
+                self.proven.get_or_insert(COPIES_WHILE_PROVEN);
+            }
             let waiting = waiting.into_stub();
             verdicts.push(verdict.map(move |verdict| (waiting, verdict, is_taken, place)));
             rest = self.give_way(submission == Submission::Forged).await;
