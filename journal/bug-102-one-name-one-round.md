@@ -3,7 +3,7 @@
 **This is open. It is the price of [bug 31](bug-31-own-order.md)'s fix, and no cure was tried.**
 
 **How it shows.** A registrar sends twenty attempts on one name at once, through one `Client`, or on one connection to a guard or a site. At 25 ms between sites the last has its verdict after 3 s, and 2 s are promised for every attempt in a race.
-At a site the rest of that connection waits too. No other sender does, and no verdict is wrong.
+The rest of that connection [no longer waits](bug-396-behind-an-expired-update.md). No other sender does, and no verdict is wrong.
 A racer that keeps sending faster than one attempt a round falls ever further behind: [bug 122](bug-122-held-behind-a-resend.md) did that to all racers, and took 16 s.
 
 The same holds for updates of any names of one sender, once they may not all fit the quota. Of 4,400 that were sent together to a site against a quota of 1 MiB, the last had its verdict after 16 s on a busy machine.

@@ -6,7 +6,8 @@
 //! from the fastest of several rounds. See `journal/execution-cost.md`.
 //!
 //! With `DELEGATIONS MINUTES` it runs 10,000 updates a second of the log's time for so long instead,
-//! and prints the memory that they leave in use. See `journal/memory-for-updates.md`.
+//! and prints the memory that they leave in use. A minute uses up 120,000 delegations. See
+//! `journal/memory-for-updates.md`.
 
 use domain::base::Rtype;
 use nix::time::{ClockId, clock_gettime};
