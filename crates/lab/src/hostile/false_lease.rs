@@ -22,6 +22,7 @@ impl Behaviour for FalseLease {
             released: Heights::MAX,
             conditional: None,
             disk_is_slow: false,
+            votes_late: false,
             ask,
             grant,
             tags: tags.clone(),

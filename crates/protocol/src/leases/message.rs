@@ -24,6 +24,8 @@ pub struct Message {
     pub grant: Option<Grant>,
     /// The sender's disk is slow. That bears on no lease, only on the timeouts of views.
     pub disk_is_slow: bool,
+    /// Its last vote took longer than the slack. That too bears only on the timeouts.
+    pub votes_late: bool,
     /// The grant's MACs, one under each voting key that the sender has.
     pub tags: Vec<Tag>,
 }

@@ -98,6 +98,7 @@ struct PeerState {
     conditional: Option<ConditionalRelease>,
     heard_at: Duration,
     disk_is_slow: bool,
+    votes_late: bool,
     given: Given,
     lateness: Lateness,
     received: Received,
@@ -295,7 +296,7 @@ impl Leases {
         (peer.site, peer.heard_at) = (from.site, now);
         peer.released = peer.released.higher(message.released);
         peer.report = (message.run, message.fenced);
-        peer.disk_is_slow = message.disk_is_slow;
+        (peer.disk_is_slow, peer.votes_late) = (message.disk_is_slow, message.votes_late);
         peer.given.hear(&message, now);
         if message.conditional.is_some() {
             peer.conditional = message.conditional;
@@ -478,6 +479,12 @@ impl Leases {
                 .max(now.saturating_sub(peer.heard_at));
             (peer.site, peer.disk_is_slow || lag > allowance)
         })
+    }
+
+    /// The other sites in force that say that their votes are late.
+    pub fn late_voters(&self) -> Vec<Site> {
+        let in_force = self.fence.roster.iter().filter_map(|identity| self.peers.get(identity));
+        in_force.filter(|peer| peer.votes_late).map(|peer| peer.site).collect()
     }
 
     /// What a quorum has released.

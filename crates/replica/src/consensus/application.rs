@@ -210,7 +210,6 @@ impl<E: Runtime> Inner<E> {
     fn accept(&self, held: &Arc<Held>) {
         self.blocks.keep(held);
         if !held.block.updates.is_empty() {
-            self.timer.note_accepted_updates(held.block.view);
         }
         // A large block is rehearsed beside the votes to notarize it, and so delays no round of signing.
         // Not after a failed view, or a series of those would take up all places for speculations.
@@ -220,6 +219,7 @@ impl<E: Runtime> Inner<E> {
         {
             self.notarized.set(Some(held.clone()));
         }
+        self.timer.note_accepted(held.block.view, !held.block.updates.is_empty());
         let retry_ms = self.node.timing.retry.as_millis() as u64;
         self.mempool.note_proposal(held, now_ms(&self.ctx) + retry_ms);
     }

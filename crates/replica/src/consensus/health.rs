@@ -1,6 +1,6 @@
 //! What the leases show of the peers, as far as it bears on the timeouts of views.
 
-use super::{returns::Returns, slowness::Slowness};
+use super::{late_votes::LateVotes, returns::Returns, slowness::Slowness};
 use commonware_utils::sync::Mutex;
 use septet_ledger::Site;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use std::time::Duration;
 pub struct PeerHealth {
     pub(super) returns: Mutex<Returns>,
     pub(super) slowness: Mutex<Slowness>,
+    pub(super) late_votes: Mutex<LateVotes>,
 }
 
 impl PeerHealth {
@@ -29,6 +30,15 @@ impl PeerHealth {
         let mut slowness = self.slowness.lock();
         let heard = Vec::from_iter(peers.chain([(me, slowness.own_disk_is_slow)]));
         slowness.note(&heard, quorum, now);
+    }
+
+    /// Notes which peers say that their votes are late, or say nothing.
+    pub fn note_late_voters(&self, peers: Vec<Site>) {
+        self.late_votes.lock().peers = peers;
+    }
+
+    pub fn votes_late(&self, faults: usize) -> bool {
+        self.late_votes.lock().is_own_late(faults)
     }
 
     pub fn own_disk_is_slow(&self) -> bool {

@@ -12,6 +12,7 @@ mod backoff;
 mod blocks;
 mod health;
 mod laggards;
+mod late_votes;
 mod leaders;
 mod monitor;
 mod observer;

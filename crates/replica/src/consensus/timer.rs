@@ -5,8 +5,8 @@
 //!
 //! 1. A view gets the time that an honest leader can need, by the table of delays.
 //! 2. A leader waits for updates no longer than the pace of blocks, unless the cluster is idle.
-//! 3. A leader that has fallen silent or [behind](super::laggards) is not waited for. No third site
-//!    can make it either.
+//! 3. A leader that has fallen silent or [behind](super::laggards), or says that it
+//!    [votes late](super::late_votes), is not waited for. No third site can bring that about.
 //! 4. When f + 1 leaders overrun their time, one of them is honest, and the [`Backoff`] adds more.
 //! 5. No view is given up while [no quorum agrees on the date](crate::dates::quorum).
 //! 6. After many views without a finalization, the [`Throttle`] makes some of them last long.
@@ -25,7 +25,7 @@ use commonware_consensus::types::Participant;
 use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
 use septet_follower::{Chain, Node, runtime::Watched};
-use septet_protocol::{Identity, Peer, timing::MAX_EXTRA_SILENCE};
+use septet_protocol::{Peer, timing::MAX_EXTRA_SILENCE};
 use std::{
     cmp::Ordering,
     sync::{Arc, OnceLock},
@@ -161,6 +161,9 @@ impl ViewTimer {
     /// `voter` has voted in `view`, for its block or to give it up.
     pub fn note_vote(&self, voter: Participant, view: u64, nullifies: bool) {
         let now = self.node.meter.now();
+        if !nullifies && self.leaders.site_at(voter) == Some(self.node.site) {
+            self.health.late_votes.lock().note_voted(view, self.node.timing.slack, now);
+        }
         // A late block is refused late. A site that only lacks time waits about as long as this one.
         let is_early = |timed: &Timed| now < timed.votes_due + timed.extra / 2;
         self.change(view, |timed| timed.is_refused |= nullifies && is_early(timed));
@@ -173,9 +176,10 @@ impl ViewTimer {
         }
     }
 
-    /// This replica has proposed or accepted a block with updates in `view`.
-    pub fn note_accepted_updates(&self, view: u64) {
-        self.change(view, |timed| timed.has_updates = true);
+    /// This replica has proposed or accepted a block in `view`.
+    pub fn note_accepted(&self, view: u64, has_updates: bool) {
+        self.change(view, |timed| timed.has_updates |= has_updates);
+        self.health.late_votes.lock().note_accepted(view, self.node.meter.now());
     }
 
     /// This replica has no memory for the updates of `view`.
@@ -262,7 +266,7 @@ impl ViewTimer {
                     break tracing::debug!(site, "a view is given up for lack of memory");
                 } else if awaits_peer && timer.budgets.silence(&leader) > longest_silence {
                     break tracing::debug!(site, "a silent leader's turn is cut short");
-                } else if awaits_peer && timer.is_behind(&leader, longest_silence) {
+                } else if awaits_peer && timer.is_behind(&timed.leader, longest_silence) {
                     break tracing::debug!(site, "a lagging leader's turn is cut short");
                 }
                 let may_change = awaits_peer || !extra.is_zero();
@@ -284,10 +288,9 @@ impl ViewTimer {
         if given_up > cluster.faults() {
             return Duration::ZERO;
         }
-        let is_away = |Peer { site, identity }: &Peer| {
+        let is_away = |peer @ Peer { site, identity }: &Peer| {
             let allowance = timing.longest_silence(*me, *site);
-            site != me
-                && (budgets.silence(identity) > allowance || self.is_behind(identity, allowance))
+            site != me && (budgets.silence(identity) > allowance || self.is_behind(peer, allowance))
         };
         // A lost packet can make the leader seem away too.
         let others = self.leaders.members().iter().filter(|it| it.0.site != timed.leader.site);
@@ -303,11 +306,12 @@ impl ViewTimer {
     }
 
     /// Older views prove nothing: a broken link may have lost their certificates, and stalled ordering.
-    fn is_behind(&self, leader: &Identity, allowance: Duration) -> bool {
-        let Node { timing, meter, .. } = &*self.node;
+    fn is_behind(&self, leader: &Peer, allowance: Duration) -> bool {
+        let Node { timing, meter, cluster, .. } = &*self.node;
         let latest = meter.now().saturating_sub(allowance);
         let earliest = latest.saturating_sub(timing.longest_view(timing.idle));
-        self.laggards.lock().is_behind(leader, earliest..latest)
+        let votes_late = self.health.late_votes.lock().excuses(leader.site, cluster.faults());
+        votes_late || self.laggards.lock().is_behind(&leader.identity, earliest..latest)
     }
 
     fn is_paused(&self, timed: &Timed) -> bool {
@@ -321,7 +325,7 @@ impl ViewTimer {
     /// What the back-off adds now.
     fn extra(&self) -> Duration {
         let mut backoff = self.backoff.lock();
-        let PeerHealth { returns, slowness } = &*self.health;
+        let PeerHealth { returns, slowness, .. } = &*self.health;
         let Node { timing, meter, .. } = &*self.node;
         // A lost packet looks like a short slowness, and what is kept for those stays.
         let is_long = backoff.extra() > 2 * timing.overrun_once_on_time();

@@ -278,10 +278,11 @@ impl Publisher {
             _ => Urgency::Now,
         };
         let disk_is_slow = self.health.own_disk_is_slow();
+        let votes_late = self.health.votes_late(self.node.cluster.faults());
         let complete = |(to, message): (Option<_>, Message)| {
             *told = Told { fenced: message.fenced, released: message.released };
             let tags = to.zip(message.grant).map(|(to, it)| self.keyring.tag_grant(&to, &it));
-            (to, Message { disk_is_slow, tags: tags.unwrap_or_default(), ..message })
+            (to, Message { disk_is_slow, votes_late, tags: tags.unwrap_or_default(), ..message })
         };
         outbox.post(urgency, messages.into_iter().map(complete));
     }
@@ -372,6 +373,7 @@ impl Publisher {
         let before = self.findings.silent.update(|old| std::mem::replace(old, silent.clone()));
         let behind = self.node.peers().filter(|site| leases.trails(*site, RETAINED_BLOCKS));
         self.health.note_absent(&silent, behind.collect(), self.node.meter.now());
+        self.health.note_late_voters([leases.late_voters(), silent.clone()].concat());
         if before != silent {
             tracing::info!(?silent, "the sites in reach have changed");
         }
