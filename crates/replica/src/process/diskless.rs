@@ -44,7 +44,7 @@ pub fn run_on_thread(
 ) -> anyhow::Result<()> {
     let reactor = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let reactor = reactor.context("cannot start a reactor")?;
-    let ctx = OnPeerPorts { inner: Diskless { inner: UnwrapErr(SysRng) }, ports, folder: None };
+    let ctx = OnPeerPorts::new(Diskless { inner: UnwrapErr(SysRng) }, ports, None);
     let run = move || reactor.block_on(work(Clocked::steady(ctx, Arc::new(septet_server::uptime))));
     std::thread::Builder::new()
         .name(name.into())

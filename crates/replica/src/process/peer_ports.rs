@@ -20,7 +20,7 @@ use commonware_runtime::{
     BlobVersion, Clock, Error, IoBufs, Metrics, Resolver, Spawner, Storage, Supervisor,
 };
 use commonware_utils::{NZU32, sync::Mutex};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use rand_core::CryptoRng;
 use septet_follower::runtime::DEAD_CONNECTION;
@@ -268,9 +268,51 @@ impl runtime::Stream for Stream {
 
 /// A runtime that listens on `ports`, and whose files in `folder` are [`Flushing`]. All else is passed through.
 pub struct OnPeerPorts<E> {
-    pub inner: E,
-    pub ports: PeerPorts,
-    pub folder: Option<Arc<Path>>,
+    inner: E,
+    ports: PeerPorts,
+    folder: Option<Arc<Path>>,
+    /// The next task gets a [thread](super::threads) of its own.
+    is_dedicated: bool,
+}
+
+impl<E> OnPeerPorts<E> {
+    pub fn new(inner: E, ports: PeerPorts, folder: Option<Arc<Path>>) -> Self {
+        Self { inner, ports, folder, is_dedicated: false }
+    }
+}
+
+impl<E: Spawner> Spawner for OnPeerPorts<E> {
+    fn shared(self, blocking: bool) -> Self {
+        Self { inner: self.inner.shared(blocking), is_dedicated: false, ..self }
+    }
+
+    fn dedicated(self) -> Self {
+        Self { inner: self.inner.dedicated(), is_dedicated: true, ..self }
+    }
+
+    fn spawn<F, Fut, T>(self, work: F) -> runtime::Handle<T>
+    where
+        F: FnOnce(Self) -> Fut + Send + 'static,
+        Fut: Future<Output = T> + Send + 'static,
+        T: Send + 'static,
+    {
+        let Self { inner, ports, folder, is_dedicated } = self;
+        let task = move |inner: E| {
+            let label = is_dedicated.then(|| inner.name().label);
+            let work = work(Self::new(inner, ports, folder));
+            // Only the future runs on the new thread.
+            async move { label.as_deref().map(super::threads::enter) }.then(|_| work)
+        };
+        septet_follower::runtime::spawn_boxed(inner, Box::new(|inner| Box::pin(task(inner))))
+    }
+
+    async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
+        self.inner.stop(value, timeout).await
+    }
+
+    fn stopped(&self) -> runtime::signal::Signal {
+        self.inner.stopped()
+    }
 }
 
 impl<E: Send + Sync + 'static> runtime::Network for OnPeerPorts<E> {
@@ -335,8 +377,7 @@ impl<E: Storage> Storage for OnPeerPorts<E> {
     }
 }
 
-septet_follower::pass_through!([E: Supervisor] Supervisor(ports, folder) for OnPeerPorts<E>);
-septet_follower::pass_through!([E: Spawner] Spawner(ports, folder) for OnPeerPorts<E>);
+septet_follower::pass_through!([E: Supervisor] Supervisor(ports, folder, is_dedicated) for OnPeerPorts<E>);
 septet_follower::pass_through!([E: Clock] RateClock for OnPeerPorts<E>);
 septet_follower::pass_through!([E: Metrics] Metrics for OnPeerPorts<E>);
 septet_follower::pass_through!([E: CryptoRng] CryptoRng for OnPeerPorts<E>);
@@ -371,7 +412,7 @@ mod tests {
         drop(runtime::Listener::accept(&mut listener).await.unwrap());
 
         let peer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let runtime = OnPeerPorts { inner: (), ports, folder: None };
+        let runtime = OnPeerPorts::new((), ports, None);
         let halves = runtime::Network::dial(&runtime, peer.local_addr().unwrap()).await.unwrap();
         let (dialled, _) = peer.accept().await.unwrap();
         drop(halves);
