@@ -13,6 +13,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [slow-leaders](slow-leaders.md): who loses its turns, and what each attack costs.
 - [burnt-turns](burnt-turns.md): why two hostile leaders cost more than two timeouts, and dead ones less.
 - [leader-order](leader-order.md): an order of leaders that suits the table of delays, and a remote site that seldom leads.
+- [ordinary-faults](ordinary-faults.md): two faulty sites on the map, leaders that vote late, and what still fails when cores are short.
 - [set-delays](set-delays.md): leases and pledges while sites differ on the table of delays.
 - [slow-links-after-a-pause](slow-links-after-a-pause.md): the lab's proxy, and candidates that dial too often.
 - [view-timer](view-timer.md): four rules for timeouts, and benching that ends no epoch, against none.

@@ -26,3 +26,8 @@ The order alone just misses the aim. A second resting site gains nothing if it i
 In the simulator, at 100 updates a second for 20 s, the median fell from 611 to 579 ms, the p99 from 790 to 693, and the slowest from 799 to 751.
 
 **The cost.** Washington is the substitute, and leads twice a lap. If it is one of two faulty sites, they have three turns in seven until they are benched.
+
+## Beside two hostile sites
+
+Two of the searching attacker's plans were replayed for gangs that are neighbours as leaders. The slowest update took 2,468 ms among four gangs in the old order, and 2,180 ms among six in the new one.
+No new search was run, and an epoch's first lap still has the old order, so the known worst case of 2.65 s stands.

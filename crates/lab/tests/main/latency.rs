@@ -292,6 +292,15 @@ fn on_the_map_two_leaders_with_slow_disks_are_not_waited_for() {
     assert!(figures.saved_max_ms <= 1_900, "{figures:?}");
 }
 
+/// They are neighbours too, and propose just too late. That cost 1.8 s in each lap.
+#[test]
+fn on_the_map_two_leaders_whose_flushes_take_100_ms_are_not_waited_for() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let slow_disk = ["1@0", "2@0"].map(|strike| strike.parse().unwrap()).into();
+    let figures = measure(map, "", Trial { slow_disk, flush_ms: Some(100), ..Trial::default() });
+    assert!(figures.saved_max_ms <= 1_500, "{figures:?}");
+}
+
 /// Without the deferred fences, 40% of those referrals waited. A denial shows the serial, and so waits
 /// for each version, but only for the one delay in two that any version is fenced.
 #[test]
