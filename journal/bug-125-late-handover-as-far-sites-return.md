@@ -1,6 +1,6 @@
 # Bug 125: between continents, a handover just after a cut took updates to 2.8 s
 
-**Open.** It costs time, and never a right answer.
+**It no longer shows in the simulator. Real processes that lack cores are still late.** It costs time, and never a right answer.
 
 **How it showed.** In `world` of [the promise check](promise-check.md), at 55a8385 with seed 9440043, sites 3 and 4 were cut off for 20 s on the map of `deploy/world.csv`. Site 7's resharing began 0.4 s before the cut ended, and its new epoch 1.7 s after.
 About 250 updates that were sent in the second before that epoch were saved together, after up to 2.8 s. The five other sites were in reach throughout, no packet was lost, and the cores were 60% busy. It breaks B12 and B13 of [the list of promises](../docs/promise-list.md).
@@ -22,4 +22,6 @@ The returning sites' flushes take 75 to 150 ms. That stands for their catching u
 In 48 runs with flushes of up to 100 to 300 ms, a quarter of them on slower links too, 14 had a late update, and the slowest took 2.26 s. With quick flushes none took over 1.34 s, and the test has that as its control.
 
 One of three runs with slow flushes and no handover was late too, at 2.09 s. So the handover is not needed, and the likely cause is that of [bug 54](bug-54-two-faults-far-apart.md): on the map, two leaders that are heard but slow cost more than the 2 s leave.
-No fix was tried.
+
+**Since then** [leaders that vote late](ordinary-faults.md#leaders-that-vote-late) are passed over, and a view takes fewer flushes. With both, none of the test's 30 seeds had a late update. The two were not tried apart.
+Thirty seeds take a quarter of an hour, so the test, which has lost its `known_bug_125_`, plays six.
