@@ -209,8 +209,6 @@ impl<E: Runtime> Inner<E> {
 
     fn accept(&self, held: &Arc<Held>) {
         self.blocks.keep(held);
-        if !held.block.updates.is_empty() {
-        }
         // A large block is rehearsed beside the votes to notarize it, and so delays no round of signing.
         // Not after a failed view, or a series of those would take up all places for speculations.
         let parent = self.blocks.get(&held.block.parent);
