@@ -299,7 +299,7 @@ fn a_flood_is_cut_at_once_and_the_backlog_of_a_stall_is_not() {
     let mut window = window::Window::default();
     assert_eq!(
         [1_000_000, 5_000_000].map(|us| window.overload(us, at(0))),
-        [None, Some(2_000_000)]
+        [None, Some(3_400_000)]
     );
     window.note_finished(1_700_000, at(0));
     assert_eq!(window.overload(5_000_000, at(3_000)), None);

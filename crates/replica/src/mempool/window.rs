@@ -41,9 +41,9 @@ const TIGHT_FOR: Duration = Duration::from_secs(5);
 const OVERLOAD_AFTER: Duration = Duration::from_secs(1);
 /// What may wait in an overload, at least: about 2,400 ordinary updates.
 const MIN_QUEUE_US: u64 = 400_000;
-/// Until then, about 12,000 ordinary updates may wait, or so many times the most that was lately proven.
+/// Until then, about 20,000 ordinary updates may wait, or so many times the most that was lately proven.
 /// A second of a flood would otherwise leave a small machine with more than its senders wait for.
-const MIN_BURST_US: u64 = 2_000_000;
+const MIN_BURST_US: u64 = 3_400_000;
 const BURST_PER_PROVEN: u64 = 4;
 const PEAK_KEPT_FOR: Duration = Duration::from_secs(10);
 /// What large blocks add to the signers' usual time, with room to catch up.
