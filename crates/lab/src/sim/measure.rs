@@ -359,7 +359,12 @@ pub(super) async fn time_load(world: &World, trial: &Trial, plan: &Plan) -> Resu
             }
         });
         if trial.set_delays {
+            // Links that are slower than the table are faulty, until the order is decided.
+            let slow_until =
+                |end| each_link(world, |a, b| world.network.link(a, b, |it| it.slow_until = end));
+            slow_until(world.time.now() + 3 * PATIENCE);
             retimed::order(world, delay.as_millis() as u64).await?;
+            slow_until(world.time.now());
         }
         world.time.sleep(Duration::from_secs(5)).await;
     }
