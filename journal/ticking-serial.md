@@ -48,3 +48,4 @@ the seal and ZONEVERSION were shown while a saved update was in doubt. `ixfr_lea
 Fourteen clauses were then taken out, and a test failed for each. The simulator's own tests catch the fence of the serial, the SOA prerequisite, ZONEVERSION, the comparison of revisions and the outage.
 Merged steps, the tick of an empty block, the founding, transfers, exports and the guard's digest are caught by tests outside it. The guard's floor at the tick's height has only been reviewed.
 42 seeds passed with a period of 1 s, and the promise check passed with 3 s, a guard and six kinds of fault.
+Its rescue scene passed too, from the estate `4+21`. That zone had had only four serials, so some survivors' denials lacked an SOA until the renewal: a period lengthens that known limit.
