@@ -281,6 +281,9 @@ pub fn beside_lesser_faults(absent: u64, bug: Option<Bug>) -> Outcome {
         world.warden(5).machine.condition.lock().flush = USUAL_FLUSH.end..2 * USUAL_FLUSH.end;
         world.warden(6).machine.condition.lock().skew_ms = HARMLESS_SKEW_MS + 1;
         expect_soas(world, &[7], &[7]).await?;
+        // Unless the first version that is held up has a new serial, leases go on covering denials.
+        let sent = world.progress.sent[0].get();
+        world.wait_for("an update", || world.progress.sent[0].get() > sent).await?;
         stop_signing(world, &[1, 2, 3], 0);
         let (mut blow, end) =
             (Blow { world, dice: dice(world.seed, b'h', 3) }, world.time.now() + 2 * SETTLING);
