@@ -58,6 +58,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 **The zone**
 
 - [block-cost](block-cost.md): fewer flushes, packets and wake-ups for each block.
+- [client-threads](client-threads.md): one napping thread for all connections, and a table for each registrar's key.
+- [memory-for-updates](memory-for-updates.md): outcomes over ten minutes at 10,000 a second, and their default quota.
 - [execution-cost](execution-cost.md): from a notarized block to a sealed version in half the time.
 - [zone-structure](zone-structure.md): the shape of the trie.
 - [store](store.md): a journal and an image, against two databases.
@@ -385,6 +387,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bugs 420 to 422, and 427](bug-420-replayed-and-unheard-seals.md): old seals passed for a successor's, and sites that knew better went unheard.
 - [Bug 434](bug-434-denials-on-a-full-disk.md): a site with a full disk refused denials for 3 s.
 - [Bug 392](bug-392-backlog.md): work for a block that does not grow with the backlog, and one task for a connection.
+- [Bug 392](bug-392-overload.md): a congestion window in the client, and a flood that is cut at once.
+- [Bug 396](bug-396-behind-an-expired-update.md): an update without a verdict held up its whole connection.
 - [Bug 393](bug-393-denials-wait.md): denials waited for idle seals and for renewal.
 - [Bug 394](bug-394-cost-of-waiting.md): a waiting denial was answered three times.
 - [Bug 410](bug-410-fast-uptime-withholds-its-vote.md): a site with a fast uptime withheld its vote after a stall.
