@@ -113,17 +113,17 @@ async fn founding(world: &World, told: Told) -> Result<()> {
     if told == Told::ByNewSites {
         addresses[..3].copy_from_slice(&SURVIVORS);
     }
-    let (cards, new_sites) = steps::found(world, &base, addresses).await?;
+    let (heir, new_sites) = steps::found(world, &base, addresses).await?;
     // Only site 1 knows where they are.
     survivors
         .iter()
         .take(1)
-        .for_each(|dealer| dealer.standby.follower.transfers.also_ask(cards.clone()));
+        .for_each(|dealer| dealer.standby.follower.transfers.also_ask(heir.genesis.sites.clone()));
     let serves = || new_sites.iter().any(|it| it.replica.status().state == Phase::Serving);
     until(world, "the successor", serves).await?;
     match told {
         Told::Throughout | Told::Never => {}
-        Told::ByCalls => steps::call_predecessors(world, &base, &new_sites),
+        Told::ByCalls => steps::call_predecessors(world, &base, &heir, &new_sites),
         Told::ByRelay => cut(world, &[3], &[4], Duration::ZERO),
         Told::ByNewSites => cut(world, &SURVIVORS, &LOST, Duration::ZERO),
     }

@@ -17,7 +17,7 @@ use commonware_runtime::{Handle, Spawner, Supervisor};
 use domain::base::iana::Rcode;
 use septet_follower::{Node, Standby, store::store_unsealed};
 use septet_ledger::{
-    Cluster, Site, SiteCard, Version,
+    Cluster, Site, Version,
     rescue::{Estate, Predecessors, Resigning},
 };
 use septet_protocol::outage::Holding;
@@ -160,7 +160,7 @@ pub async fn found(
     world: &World,
     base: &Version,
     addresses: [Site; 7],
-) -> Result<(Vec<SiteCard>, Vec<Process>)> {
+) -> Result<(Arc<Cluster>, Vec<Process>)> {
     let (estate, mut keys) = (estate(world, base), key_maker(&mut dice(world.seed, b'F', 0)));
     let machines = addresses.map(|address| {
         let dice = dice(world.seed, b'F', address.into());
@@ -172,7 +172,7 @@ pub async fn found(
         card.host = Network::host_of(machine.site);
         card.site_key = workload::key_of(1_000 + u16::from(card.id)).verifying_key().to_bytes();
     }
-    let mut genesis = estate.draft(2, cards.clone(), workload::operators());
+    let mut genesis = estate.draft(2, cards, workload::operators());
     let resharing = genesis.first_resharing().context("a draft has a heritage")?;
     let mut heritage = genesis.heritage.clone().context("a draft has a heritage")?;
     for site in 1..=3 {
@@ -191,17 +191,12 @@ pub async fn found(
         processes.push(Process::start(host, &setup, founder, false, false, &Default::default())?);
     }
     processes.iter().for_each(|process| process.replica.alone());
-    Ok((cards, processes))
+    Ok((setup.cluster, processes))
 }
 
-pub fn call_predecessors(world: &World, base: &Version, new_sites: &[Process]) {
+pub fn call_predecessors(world: &World, base: &Version, heir: &Cluster, new_sites: &[Process]) {
     for process in new_sites {
-        let old = Predecessors::of(
-            &world.setup.cluster,
-            &base.state().books,
-            &[],
-            world.time.date().as_secs(),
-        );
+        let old = Predecessors::of(heir, &base.state().books, &[], world.time.date().as_secs());
         process.spawn("predecessors", |replica, host| async move {
             replica.tell_predecessors(host, old).await
         });
