@@ -168,6 +168,9 @@ fn actions() -> Vec<Action> {
         Action::Reinstate { registrar: "r1".into() },
         Action::ChangeKey(registrar("r1")),
         Action::SetDelays(septet_ledger::Delays::from_fn(7, |a, b| 9 * u16::from(a * b)).into()),
+        Action::RollKey { algorithm: Some(septet_ledger::keys::Algorithm::P256) },
+        Action::RetireKey { tag: 1, ds_ttl_s: 60 },
+        Action::SetForeignKeys { keys: Vec::new(), other_algorithm: false },
         Action::Disown { name: "d2.quill.".into() },
         Action::IfUnchanged {
             prior: septet_ledger::operators::Prior::Owner(None),

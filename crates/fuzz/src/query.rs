@@ -58,7 +58,7 @@ static WORLD: LazyLock<World> = LazyLock::new(|| {
         served: view.exposed.clone().unwrap(),
         views: [view.clone(), View { lease_until: Default::default(), ..view }],
         verifier: Verifier::new(origin(), signer.key()),
-        runtime: Builder::new_current_thread().build().unwrap(),
+        runtime: Builder::new_multi_thread().worker_threads(1).enable_time().build().unwrap(),
     }
 });
 

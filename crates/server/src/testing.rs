@@ -34,7 +34,7 @@ impl Socketless {
             (_, Some(transfer)) => {
                 let exposed = crate::Exposed::default();
                 exposed.publish(view.clone());
-                let mut messages = transfer.start(exposed);
+                let mut messages = transfer.without_delay().start(exposed);
                 return std::iter::from_fn(|| messages.blocking_recv()).collect();
             }
             (Response::Reply(length), _) => Some(length),

@@ -72,6 +72,14 @@ pub struct Transfer {
 }
 
 impl Transfer {
+    /// An IXFR that does not wait for its second, if there is a place for it.
+    #[cfg(feature = "testing")]
+    pub fn without_delay(mut self) -> Self {
+        let Plan { place, places, .. } = &mut self.plan;
+        *place = place.take().or_else(|| places.clone().try_acquire_owned().ok());
+        self
+    }
+
     /// Dropping the receiver ends the transfer.
     pub fn start(mut self, exposed: Exposed) -> mpsc::Receiver<Vec<u8>> {
         let (sender, receiver) = mpsc::channel(QUEUED_MESSAGES);
