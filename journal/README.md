@@ -28,6 +28,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [rush](rush.md): who waits when a crowd of refused attempts needs more cores than there are.
 - [update-tail](update-tail.md): what made the slowest updates slow, and the least time between blocks.
 - [limits-under-load](limits-under-load.md): a window that follows the machine, overload, races for names, and a cheaper load generator.
+- [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes of the first bugs cost in time and CPU.
 - [update-batches](update-batches.md): checking, acknowledging and passing on updates by the batch, and blocks that follow the load.
 
 **The key**
