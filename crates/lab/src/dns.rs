@@ -150,6 +150,11 @@ impl<'a> Summary<'a> {
             question,
         })
     }
+
+    /// Whether it has the ID and the question of `query`.
+    pub fn answers(&self, query: &[u8]) -> bool {
+        u16_at(query, 0) == Some(self.id) && query[HEADER_BYTES..].starts_with(self.question)
+    }
 }
 
 fn u16_at(bytes: &[u8], at: usize) -> Option<u16> {
@@ -214,15 +219,14 @@ pub fn ask(server: SocketAddr, name: &str, rtype: Rtype, timeout: Duration) -> R
             bytes = over_tcp(server, &query, timeout)?;
         }
         let summary = Summary::of(&bytes).context("the reply is malformed")?;
-        let echoed = summary.id == id && query[HEADER_BYTES..].starts_with(summary.question);
-        ensure!(echoed, "the reply is to another question");
+        ensure!(summary.answers(&query), "the reply is to another question");
         Reply::parse(&bytes)
     };
     exchange().with_context(|| format!("asking {server} for {name} {rtype}"))
 }
 
-/// Sends any message in one datagram, and returns the reply.
-pub fn over_udp(server: SocketAddr, query: &[u8], timeout: Duration) -> Result<Vec<u8>> {
+/// A socket that talks only to `server`.
+pub fn connect_udp(server: SocketAddr, timeout: Duration) -> Result<UdpSocket> {
     let any: IpAddr = match server {
         SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
         SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
@@ -230,6 +234,12 @@ pub fn over_udp(server: SocketAddr, query: &[u8], timeout: Duration) -> Result<V
     let socket = UdpSocket::bind((any, 0))?;
     socket.connect(server)?;
     socket.set_read_timeout(Some(timeout))?;
+    Ok(socket)
+}
+
+/// Sends any message in one datagram, and returns the reply.
+pub fn over_udp(server: SocketAddr, query: &[u8], timeout: Duration) -> Result<Vec<u8>> {
+    let socket = connect_udp(server, timeout)?;
     socket.send(query)?;
     let mut reply = vec![0; UDP_BYTES.into()];
     let length = socket.recv(&mut reply)?;

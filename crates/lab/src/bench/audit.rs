@@ -1,12 +1,15 @@
 //! The checks in full: of a sample during the run, and of every saved update after it.
 
-use super::{Run, resolvers::Answer};
+use super::{
+    Run,
+    resolvers::Answer,
+    survey::{self, Unseen},
+};
 use crate::{
     cluster, dns,
     dns::Reply,
-    model::{Change, Checker, Exchange, Question, Subject, Verdict},
+    model::{Change, Checker, Verdict},
 };
-use domain::base::iana::{Rcode, Rtype};
 use std::{
     sync::{atomic::Ordering::Relaxed, mpsc::Receiver},
     time::{Duration, Instant},
@@ -27,14 +30,20 @@ pub(super) fn judge_samples(run: &Run, mut checker: Checker, samples: Receiver<A
     }
 }
 
-/// Returns the places in the plan of the saved updates that a replica does not show.
-pub(super) fn missing_updates(run: &Run, mut checker: Checker, replica: usize) -> Vec<usize> {
+/// Waits for a replica to show the saved updates that it did not at first. Returns the places in the
+/// plan of those that it never shows, or has shown wrongly.
+pub(super) fn missing_updates(
+    run: &Run,
+    mut checker: Checker,
+    replica: usize,
+    unseen: &[Unseen],
+) -> Vec<usize> {
     let (mut missing, mut silent) = (Vec::new(), false);
     let mut deadline = Instant::now() + CATCH_UP;
-    let changes = run.model.changes().iter().enumerate();
-    for (place, change) in changes.filter(|(_, change)| change.saved_ns().is_some()) {
-        let mut last = None;
-        if !silent {
+    for &Unseen { place, ref verdict, .. } in unseen.iter().filter(|it| it.replica == replica) {
+        let change = &run.model.changes()[place];
+        let mut last = verdict.clone().filter(|it| matches!(it, Verdict::Wrong(_)));
+        if !silent && last.is_none() {
             cluster::poll(deadline.saturating_duration_since(Instant::now()), || {
                 last = look(run, &mut checker, replica, change);
                 matches!(last, Some(Verdict::Right | Verdict::Wrong(_))).then_some(())
@@ -60,10 +69,9 @@ pub(super) fn missing_updates(run: &Run, mut checker: Checker, replica: usize) -
 }
 
 fn look(run: &Run, checker: &mut Checker, replica: usize, change: &Change) -> Option<Verdict> {
-    let question = Question::new(Subject::Name(change.index), Rtype::NS);
     let (address, sent_ns) = (run.replicas[replica].address, run.now_ns());
+    let question = survey::question(change);
     let name = question.name(run.model.zone());
-    let reply = dns::ask(address, &name, question.rtype, Duration::from_secs(2)).ok();
-    let reply = reply.filter(|reply| ![Rcode::SERVFAIL, Rcode::REFUSED].contains(&reply.rcode))?;
-    Some(checker.judge(&Exchange { question, sent_ns, received_ns: run.now_ns() }, &reply))
+    let reply = dns::ask(address, &name, question.rtype, survey::PATIENCE).ok()?;
+    survey::judge(run, checker, change, sent_ns, &reply)
 }

@@ -16,6 +16,7 @@ mod resolvers;
 pub mod rivals;
 mod run;
 mod schedule;
+mod survey;
 mod tally;
 mod usage;
 
@@ -222,11 +223,15 @@ fn conduct(options: &Options, cluster: &Cluster, run: &Run, second: u32) {
 
 /// Counts the saved updates that some live replica does not show.
 fn missing_updates(cluster: &Cluster, run: &Run) -> Result<usize> {
+    let owing = Vec::from_iter((0..run.replicas.len()).filter(|&at| run.replicas[at].is_owing()));
+    let dnskey = cluster.first_dnskey()?;
+    let unseen = &survey::unseen(run, &dnskey, &owing)?;
     thread::scope(|scope| {
         let mut threads = Vec::new();
-        for replica in (0..run.replicas.len()).filter(|&replica| run.replicas[replica].is_owing()) {
-            let checker = Checker::new(&run.model, &cluster.first_dnskey()?)?;
-            threads.push(scope.spawn(move || audit::missing_updates(run, checker, replica)));
+        for replica in owing {
+            let checker = Checker::new(&run.model, &dnskey)?;
+            threads
+                .push(scope.spawn(move || audit::missing_updates(run, checker, replica, unseen)));
         }
         Ok(threads.into_iter().flat_map(join).collect::<BTreeSet<_>>().len())
     })

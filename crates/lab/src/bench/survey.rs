@@ -1,0 +1,108 @@
+//! The first look for every saved update at every replica, after the load.
+//!
+//! It uses all cores, and has many queries out at once. Honest replicas send the same bytes, so a reply
+//! that equals one which was found right need not be checked again.
+
+use super::Run;
+use crate::{
+    dns::{self, Reply, Summary},
+    model::{Change, Checker, Exchange, Question, Subject, Verdict},
+};
+use anyhow::Result;
+use domain::base::iana::{Rcode, Rtype};
+use std::{net::UdpSocket, thread, time::Duration};
+
+/// The queries that one thread has out at one replica. Their replies fit a socket's default buffer.
+const WINDOW: usize = 64;
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+
+/// An update that one replica has not shown at first sight.
+pub(super) struct Unseen {
+    pub replica: usize,
+    /// In the plan.
+    pub place: usize,
+    /// None if there was no answer.
+    pub verdict: Option<Verdict>,
+}
+
+/// Asks these `replicas` for each saved update. Gives what they do not show, in the order of the plan.
+pub(super) fn unseen(run: &Run, dnskey: &str, replicas: &[usize]) -> Result<Vec<Unseen>> {
+    let changes = run.model.changes().iter().enumerate();
+    let saved = Vec::from_iter(changes.filter(|(_, change)| change.saved_ns().is_some()));
+    let share = saved.len().div_ceil(thread::available_parallelism()?.get()).max(WINDOW);
+    let parts: Result<Vec<_>> = thread::scope(|scope| {
+        let spawn = |part| scope.spawn(move || survey(run, dnskey, replicas, part));
+        Vec::from_iter(saved.chunks(share).map(spawn)).into_iter().map(super::join).collect()
+    });
+    Ok(parts?.into_iter().flatten().collect())
+}
+
+fn survey(
+    run: &Run,
+    dnskey: &str,
+    replicas: &[usize],
+    saved: &[(usize, &Change)],
+) -> Result<Vec<Unseen>> {
+    let (mut checker, mut unseen) = (Checker::new(&run.model, dnskey)?, Vec::new());
+    let connect = |&at: &usize| dns::connect_udp(run.replicas[at].address, PATIENCE).map(Some);
+    let mut sockets = replicas.iter().map(connect).collect::<Result<Vec<_>>>()?;
+    for window in saved.chunks(WINDOW) {
+        let queries = Vec::from_iter(window.iter().map(|&(place, change)| {
+            let (mut query, name) = (Vec::new(), question(change).name(run.model.zone()));
+            dns::push_query(&mut query, place as u16, &name, question(change).rtype, true);
+            query
+        }));
+        let (sent_ns, mut right) = (run.now_ns(), vec![None; window.len()]);
+        for socket in sockets.iter().flatten() {
+            let _counts_as_lost = queries.iter().try_for_each(|query| socket.send(query).map(drop));
+        }
+        for (&replica, socket) in replicas.iter().zip(&mut sockets) {
+            let replies = receive(socket.as_ref(), &queries);
+            // A silent replica would cost each window the whole wait.
+            socket.take_if(|_| replies.iter().all(Option::is_none));
+            for ((&(place, change), reply), right) in window.iter().zip(replies).zip(&mut right) {
+                if reply.is_some() && reply == *right {
+                    continue;
+                }
+                let parsed = reply.as_deref().and_then(|bytes| Reply::parse(bytes).ok());
+                match parsed.and_then(|it| judge(run, &mut checker, change, sent_ns, &it)) {
+                    Some(Verdict::Right) => *right = reply,
+                    verdict => unseen.push(Unseen { replica, place, verdict }),
+                }
+            }
+        }
+    }
+    Ok(unseen)
+}
+
+/// The reply to each query, if a whole one comes in time.
+fn receive(socket: Option<&UdpSocket>, queries: &[Vec<u8>]) -> Vec<Option<Vec<u8>>> {
+    let (mut replies, mut buffer) = (vec![None; queries.len()], [0; dns::UDP_BYTES as usize]);
+    for _ in queries {
+        let Some(length) = socket.and_then(|it| it.recv(&mut buffer).ok()) else { break };
+        let summary = Summary::of(&buffer[..length]).filter(|it| !it.truncated);
+        if let Some(at) = summary.and_then(|it| queries.iter().position(|query| it.answers(query)))
+        {
+            replies[at] = Some(buffer[..length].to_vec());
+        }
+    }
+    replies
+}
+
+/// The question whose answer shows all of a change.
+pub(super) fn question(change: &Change) -> Question {
+    Question::new(Subject::Name(change.index), Rtype::NS)
+}
+
+/// Judges the reply to that question in full. Gives nothing if the replica has declined to answer.
+pub(super) fn judge(
+    run: &Run,
+    checker: &mut Checker,
+    change: &Change,
+    sent_ns: u64,
+    reply: &Reply,
+) -> Option<Verdict> {
+    let exchange = Exchange { question: question(change), sent_ns, received_ns: run.now_ns() };
+    (![Rcode::SERVFAIL, Rcode::REFUSED].contains(&reply.rcode))
+        .then(|| checker.judge(&exchange, reply))
+}
