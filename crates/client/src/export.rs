@@ -54,6 +54,33 @@ pub struct Exported {
     pub is_fresh: bool,
 }
 
+/// A version that has been checked against its seal.
+pub struct Fetched {
+    /// The zone.
+    pub snapshot: Snapshot,
+    /// See [`Exported::is_fresh`].
+    pub is_fresh: bool,
+    /// With [`Wanted::owners`], the name of each owner.
+    pub registrars: BTreeMap<Owner, String>,
+    /// With [`Wanted::owners`], the names that have an owner and no delegation.
+    pub undelegated: Vec<Undelegated>,
+}
+
+impl Fetched {
+    /// Writes the owners file: lines of `name registrar`.
+    pub fn write_owners(&self, out: impl Write) -> io::Result<()> {
+        let name_of = |owner| self.registrars[&owner].as_str();
+        septet_zone::export_owners(&self.snapshot, &self.undelegated, name_of, out)
+    }
+}
+
+/// What [`fetch`] is to bring. By default that is a zone which its serial names.
+#[derive(Clone, Copy, Default)]
+pub struct Wanted {
+    /// Also who owns each name.
+    pub owners: bool,
+}
+
 /// Why the zone was not exported.
 #[derive(Debug, thiserror::Error)]
 pub enum ExportError {
@@ -100,17 +127,19 @@ pub fn export_with_owners(
     out: impl Write,
     owners: Option<impl Write>,
 ) -> Result<Exported, ExportError> {
-    export_with_progress(cluster, out, owners, |_| {})
+    let zone = fetch(cluster, Wanted { owners: owners.is_some() }, |_| {})?;
+    septet_zone::export(&zone.snapshot, out).map_err(ExportError::Write)?;
+    owners.map_or(Ok(()), |out| zone.write_owners(out)).map_err(ExportError::Write)?;
+    Ok(Exported { seal: zone.snapshot.seal().clone(), is_fresh: zone.is_fresh })
 }
 
-/// As [`export_with_owners`], and tells `progress` which fraction of the zone it has fetched. It
-/// drops `progress` before it writes anything.
-pub fn export_with_progress(
+/// Fetches the newest version that can be had, and tells `progress` which fraction of it has come.
+/// Blocks.
+pub fn fetch(
     cluster: &Cluster,
-    out: impl Write,
-    owners: Option<impl Write>,
+    wanted: Wanted,
     progress: impl FnMut(f64) + Send + 'static,
-) -> Result<Exported, ExportError> {
+) -> Result<Fetched, ExportError> {
     let key = cluster.zone_key()?;
     let saved_height = saved_height(cluster, key);
     let (origin, download, revisions) =
@@ -118,21 +147,15 @@ pub fn export_with_progress(
     let fetcher = Fetcher {
         origin,
         key,
-        wants_owners: owners.is_some(),
+        wants_owners: wanted.owners,
         has_undelegated: true,
         wants_exact: true,
         download,
         revisions,
     };
-    let (snapshot, names, undelegated) = fetcher.newest(cluster, saved_height.unwrap_or(0))?;
-    septet_zone::export(&snapshot, out).map_err(ExportError::Write)?;
-    if let Some(out) = owners {
-        let name_of = |owner: Owner| names[&owner.0].as_str();
-        septet_zone::export_owners(&snapshot, &undelegated, name_of, out)
-            .map_err(ExportError::Write)?;
-    }
-    let seal = snapshot.seal().clone();
-    Ok(Exported { is_fresh: saved_height.is_some_and(|it| it <= seal.claim.height), seal })
+    let zone = fetcher.newest(cluster, saved_height.unwrap_or(0))?;
+    let is_fresh = saved_height.is_some_and(|it| it <= zone.snapshot.seal().claim.height);
+    Ok(Fetched { is_fresh, ..zone })
 }
 
 /// A height that covers all saved updates. Stored heights do not show it, since an update is
@@ -161,10 +184,6 @@ fn saved_height(cluster: &Cluster, zone_key: ZoneKey) -> Option<u64> {
         fences.iter().filter_map(vouched_for).min()
     })
 }
-
-/// A version, and if they are wanted the names of its owners, by their numbers, and the names that
-/// have an owner and no delegation.
-type Fetched = (Snapshot, BTreeMap<u32, String>, Vec<Undelegated>);
 
 struct Fetcher<'a> {
     origin: &'a Name,
@@ -263,14 +282,14 @@ impl Fetcher<'_> {
         let is_sealed = |zone: &Hash| seal::root(zone, &books) == seal.claim.root;
         let zone = self.download.read_from(&mut body, is_sealed)?;
 
-        let mut names = BTreeMap::from([(Owner::REGISTRY.0, REGISTRY_AS_OWNER.to_owned())]);
+        let mut names = BTreeMap::from([(Owner::REGISTRY, REGISTRY_AS_OWNER.to_owned())]);
         let mut undelegated = Vec::new();
         if self.wants_owners {
             let mut body = body.take(MAX_ACCOUNTS_BYTES);
             for _ in 0..u32::deserialize_reader(&mut body)? {
                 let entry = ProvenLeaf::deserialize_reader(&mut body)?;
                 let account = Account::proven_by(&entry, &books).ok_or(Failure::NoOwners)?;
-                names.insert(account.owner.0, account.registrar.name);
+                names.insert(account.owner, account.registrar.name);
             }
             body.set_limit(MAX_UNDELEGATED_BYTES);
             let proof = Excerpt::deserialize_reader(&mut body);
@@ -280,11 +299,12 @@ impl Fetcher<'_> {
             let owners = zone.iter().map(|(_, leaf)| Leaf::new(leaf).owner());
             if owners
                 .chain(undelegated.iter().map(|it| it.owner))
-                .any(|it| !names.contains_key(&it.0))
+                .any(|it| !names.contains_key(&it))
             {
                 return Err(Failure::NoOwners);
             }
         }
-        Ok((Snapshot::new(self.origin.clone(), self.key, zone, seal), names, undelegated))
+        let snapshot = Snapshot::new(self.origin.clone(), self.key, zone, seal);
+        Ok(Fetched { snapshot, is_fresh: false, registrars: names, undelegated })
     }
 }

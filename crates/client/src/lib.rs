@@ -53,7 +53,7 @@ mod window;
 pub use client::Client;
 pub use cluster::{Cluster, MirrorEntry, RegistrarEntry, ReplicaEntry};
 pub use export::{
-    ExportError, Exported, REGISTRY_AS_OWNER, export, export_with_owners, export_with_progress,
+    ExportError, Exported, Fetched, REGISTRY_AS_OWNER, Wanted, export, export_with_owners, fetch,
 };
 pub use http::{seals, status, status_of};
 pub use key::RegistrarKey;

@@ -200,6 +200,18 @@ impl Log {
         Self::serving_with(seed, delegations, |genesis| Genesis { serial_period, ..genesis })
     }
 
+    /// As [`Self::serving_at`], with no delegations and this first serial.
+    pub fn serving_from(level: Level, serial: u32) -> Self {
+        let Self { cluster, keys, .. } = Self::new(1, 0);
+        let text = format!("@ 60 SOA a. b. {serial} 1 1 1 1\n@ NS a.\n");
+        let zone = import::import(&cluster.origin, "", text.as_bytes(), |_| Owner(1)).unwrap().trie;
+        let genesis = Genesis { format: level.0, zone_digest: zone.root(), ..cluster.genesis.clone() };
+        let mut log = Self::of_genesis(genesis, keys, zone);
+        log.make_key();
+        log.sign_zone();
+        log
+    }
+
     fn serving_with(seed: u64, delegations: usize, amend: impl Fn(Genesis) -> Genesis) -> Self {
         let Self { cluster, keys, genesis: state, .. } = Self::new(seed, delegations);
         let mut log = Self::of_genesis(amend(cluster.genesis.clone()), keys, state.zone);

@@ -7,7 +7,7 @@
 //! Rule: the serial *ticks*, by one, when the zone has changed since the last tick and the period has
 //! passed in steady time. An empty block ticks too.
 
-use crate::{Settings, State, books};
+use crate::{Level, Settings, State, books};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use septet_zone::{Draft, Pending, Revision, trie::Overlay};
 use serde::{Deserialize, Serialize};
@@ -119,6 +119,12 @@ impl Ticker {
             self.ticked_height = 0;
         }
         self.period = period;
+    }
+
+    /// What a tick adds to the `serial` of a version at `level`. From level 7 on it skips zero, which
+    /// some secondaries take for no serial at all (RFC 2136 §7.11).
+    pub fn step(serial: u32, level: Level) -> u32 {
+        1 + u32::from(serial == u32::MAX && level >= Level::V7)
     }
 
     fn has_period_passed(&self, steady_ms: u64) -> bool {

@@ -226,7 +226,7 @@ impl State {
     ///
     /// Rule: a step shows every leaf that changed on the way, since a follower fences no others.
     /// Several made into one would hide a change that was undone. Each version that changes the zone
-    /// adds one to the serial, or else to a count in the books.
+    /// ticks the serial, or else adds one to a count in the books.
     pub fn follow(&self, cluster: &Cluster, step: &Step) -> Result<Version, Unsound> {
         let books = self.books.apply(&step.books);
         let key = match self.affairs.zone_key(cluster) {
@@ -239,7 +239,9 @@ impl State {
         let affairs = Affairs::read(&books, Some((&self.affairs, &step.books)));
         let recent_soas = self.recent_soas.after(&step.zone);
         let state = State { recent_soas, ..State::read(zone, books, affairs) };
-        let ticks = step.seal.claim.serial.wrapping_sub(self.revision(&cluster.origin).serial);
+        let serial = self.revision(&cluster.origin).serial;
+        let rise = step.seal.claim.serial.wrapping_sub(serial);
+        let ticks = rise.div_ceil(Ticker::step(serial, self.progress.level));
         let unticked = Ticker::of(&state).unticked.wrapping_sub(Ticker::of(self).unticked);
         if unticked.saturating_add(ticks.into()) > 1 {
             return Err(Unsound::Leap);

@@ -5,7 +5,7 @@ use crate::{
     progress::Progress,
 };
 use anyhow::{Context, Result};
-use septet_client::Cluster;
+use septet_client::{Cluster, Wanted};
 use std::{
     fs,
     io::{self, BufWriter, Write},
@@ -31,8 +31,10 @@ pub fn run(options: Options) -> Result<()> {
     let mut owners = options.owners.as_ref().map(|_| Vec::new());
     let mut progress = Progress::new();
     let show = move |done| progress.show("fetching the zone", Some(done));
-    let exported = septet_client::export_with_progress(&cluster, &mut out, owners.as_mut(), show)?;
-    if !exported.seal.claim.is_exact() {
+    let exported = septet_client::fetch(&cluster, Wanted { owners: owners.is_some() }, show)?;
+    septet_zone::export(&exported.snapshot, &mut out).context("cannot write the zone")?;
+    owners.iter_mut().try_for_each(|out| exported.write_owners(out))?;
+    if !exported.snapshot.seal().claim.is_exact() {
         note(
             "warning: the cluster has stopped between two ticks of its serial, so this zone has \
              changes that other copies with the same serial lack",

@@ -50,7 +50,7 @@ pub struct Options {
     /// A registrar's K*.private file, to sign the updates of any client on loopback
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
-    /// Sign only those updates that bear this TSIG key, from any address
+    /// Sign only those updates that bear this TSIG key, from any address, and allow AXFR with it
     #[arg(long, value_name = "FILE", requires = "key")]
     tsig_key: Option<PathBuf>,
     /// Serve /metrics here, with each site's lies

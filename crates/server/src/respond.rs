@@ -20,7 +20,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use domain::base::Header;
-use domain::base::iana::{ExtendedErrorCode, OptRcode};
+use domain::base::iana::{ExtendedErrorCode, OptRcode, Rcode};
 use septet_zone::answer::{Kind, Leaves, Query, Reply, Shows, TCP_REPLY_BYTES, Transport};
 use septet_zone::proof::{Attestation, Body, OUTAGE_WITHOUT_SERIAL, Reading, Wants};
 use septet_zone::trie::Key;
@@ -335,7 +335,10 @@ impl<'a> Out<'a> {
     /// Writes a reply that was made elsewhere, if the client takes that much.
     pub fn copy(&mut self, reply: &[u8]) -> usize {
         if reply.len() > self.reply(Mark::None).limit_bytes() {
-            return self.truncated();
+            // It keeps its code: NOERROR to an update would mean "saved".
+            let length = self.truncated();
+            self.buffer[3] |= reply[3] & 0xf;
+            return length;
         }
         self.buffer[..reply.len()].copy_from_slice(reply);
         reply.len()
@@ -477,7 +480,9 @@ pub fn to_update(message: &[u8], verdict: &Verdict) -> Vec<u8> {
     let query = Query::parse(message).expect("it was parsed when it came");
     let mut buffer = [0; VERDICT_BYTES];
     let mut reply = Reply::new(&query, Transport::Udp, &mut buffer);
-    reply.fail(verdict.rcode.into());
+    let is_refusal = ![Rcode::NOERROR, Rcode::SERVFAIL].contains(&verdict.rcode);
+    let is_bad_version = is_refusal && query.has_later_edns();
+    reply.fail(if is_bad_version { OptRcode::BADVERS } else { verdict.rcode.into() });
     if let Some((code, text)) = &verdict.reason {
         reply.set_extended_error(*code, text);
     }

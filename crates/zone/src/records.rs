@@ -34,6 +34,18 @@ impl<'a> Records<'a> {
         &self.soa
     }
 
+    /// The SOA's signatures.
+    pub fn soa_signatures(&self) -> impl Iterator<Item = Record> + use<> {
+        let covers_soa = |it: &Record| it.rdata.starts_with(&Rtype::SOA.to_int().to_be_bytes());
+        let apex = self.at(&nsec3::hash(self.snapshot.origin().as_slice()));
+        apex.into_iter().filter(move |it| it.rtype == Rtype::RRSIG && covers_soa(it))
+    }
+
+    /// The records of an AXFR, which begins and ends with the SOA.
+    pub fn transfer(&self) -> impl Iterator<Item = Record> {
+        [self.soa.clone()].into_iter().chain(self.all_but_soa()).chain([self.soa.clone()])
+    }
+
     /// Every record but the SOA.
     pub fn all_but_soa(&self) -> impl Iterator<Item = Record> {
         let records = self.snapshot.trie().iter().flat_map(|(_, value)| self.of_leaf(value));

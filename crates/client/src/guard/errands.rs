@@ -8,9 +8,10 @@
 //! that is open, and no later update has named one of its names. It is signed again only if the same
 //! port has shown that it is done with the first. Otherwise neither is safe, and it gets SERVFAIL.
 
-use super::{Sender, gateway::Verdict, signed::Signed, tsig::Authentic};
+use super::{Sender, gateway::Verdict, signed::Signed};
 use crate::{RegistrarKey, SignedUpdate};
 use domain::base::{Message, iana::Rcode};
+use septet_server::tsig::Authentic;
 use septet_zone::{Name, answer::Transport};
 use std::{
     collections::HashMap,

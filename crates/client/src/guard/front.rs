@@ -9,7 +9,7 @@ use super::{
 };
 use domain::base::{
     Header,
-    iana::{ExtendedErrorCode, Opcode, OptRcode, Rcode},
+    iana::{Opcode, OptRcode, Rcode},
 };
 use futures::{StreamExt, future::OptionFuture, stream};
 use septet_server::{
@@ -98,7 +98,7 @@ async fn receive(worker: Arc<Worker>, socket: Arc<UdpSocket>) {
             tokio::spawn(async move {
                 let sender =
                     Sender { address: (peer.ip(), peer.port()).into(), transport: Transport::Udp };
-                if let Some(reply) = worker.respond(&message, sender, &Room::new()).await {
+                if let Some(reply) = worker.respond(&message, sender, &Room::new(), None).await {
                     let _ = replies.send((peer, reply, place));
                 }
             });
@@ -159,7 +159,16 @@ async fn converse(
     let respond = |(message, place): (Vec<u8>, _)| {
         let in_order = sequencer.enter(&message, worker.claim(&message));
         let is_late_copy = !in_order.is_last();
-        async move { (respond_in_turn(worker, &message, from, (in_order, is_late_copy)).await, place) }
+        async move {
+            let replies = match worker.transfer(&message) {
+                Some(mut it) => stream::poll_fn(move |task| it.poll_recv(task)).left_stream(),
+                None => {
+                    let reply = respond_in_turn(worker, &message, from, (in_order, is_late_copy));
+                    stream::iter(reply.await).right_stream()
+                }
+            };
+            (replies, place)
+        }
     };
     let mut replies = messages.map(respond).buffer_unordered(MAX_PIPELINED).boxed();
     loop {
@@ -170,11 +179,12 @@ async fn converse(
         tokio::select! {
             biased;
             next = replies.next() => match next {
-                Some((Some(reply), _place)) => {
-                    let frame = [&(reply.len() as u16).to_be_bytes(), &reply[..]].concat();
-                    timeout(TCP_IDLE, writer.write_all(&frame)).await??;
+                Some((mut messages, _place)) => {
+                    while let Some(reply) = messages.next().await {
+                        let frame = [&(reply.len() as u16).to_be_bytes(), &reply[..]].concat();
+                        timeout(TCP_IDLE, writer.write_all(&frame)).await??;
+                    }
                 }
-                Some((None, _)) => {}
                 None => break,
             },
             Some(()) = OptionFuture::from(spent_at.map(sleep_until)) => {}
@@ -192,19 +202,16 @@ async fn respond_in_turn(
     from: Sender,
     (place, is_late_copy): (Place, bool),
 ) -> Option<Vec<u8>> {
-    let fail = |text| {
-        let reason = (ExtendedErrorCode::OTHER, text);
-        Some(failure(&Query::parse(message)?, OptRcode::SERVFAIL, Some(reason)))
-    };
-    // It may be meant to take effect again, after an update that the gateway has not yet seen.
-    if is_late_copy {
-        return fail(AMBIGUOUS);
-    }
-    if !place.turn().await {
-        return fail(BEHIND_UNKNOWN);
-    }
     let room = Room::new();
-    let reply = worker.respond(message, from, &room).await?;
+    // It may be meant to take effect again, after an update that the gateway has not yet seen.
+    let obstacle = match is_late_copy {
+        true => Some(AMBIGUOUS),
+        false => (!place.turn().await).then_some(BEHIND_UNKNOWN),
+    };
+    let reply = worker.respond(message, from, &room, obstacle).await?;
+    if obstacle.is_some() {
+        return Some(reply);
+    }
     let has_outcome = reply.get(3).is_some_and(|flags| flags & 0xf != Rcode::SERVFAIL.to_int());
     place.leave_with(has_outcome, room.into_inner());
     Some(reply)

@@ -9,13 +9,12 @@ use super::{
     errands::{Errand, Errands},
     relay::Relay,
     signed::Signed,
-    tsig::Authentic,
 };
 use crate::{Client, Cluster, Outcome, RegistrarKey, SignedUpdate};
 use bytes::Bytes;
 use domain::base::iana::Rcode;
 use septet_ledger::update::{Refusal, growth_claim};
-use septet_server::Claim;
+use septet_server::{Claim, tsig::Authentic};
 use septet_zone::Name;
 use std::{
     sync::{Mutex, MutexGuard, OnceLock, PoisonError},
@@ -86,7 +85,6 @@ impl Gateway {
             Err(Refusal::Unsigned) => {
                 self.sign_and_submit(message, tsig, from, deadline, room).await
             }
-            Err(Refusal::Tsig) => refused("this guard has no TSIG key: see --tsig-key"),
             Err(refusal) => (refusal.rcode(), Some(refusal.to_string())),
         }
     }
@@ -144,12 +142,11 @@ impl Lane {
         match outcome {
             Outcome::Saved { .. } => (Rcode::NOERROR, None),
             Outcome::Refused { rcode, reason, .. } => (rcode, reason),
-            Outcome::Unknown { until, .. } => {
+            Outcome::Unknown { until, reason } => {
                 let until = humantime::format_rfc3339_seconds(until);
-                (
-                    Rcode::SERVFAIL,
-                    Some(format!("outcome unknown: the log takes it in until {until}")),
-                )
+                let reason = reason.map_or(String::new(), |reason| format!(" ({reason})"));
+                let text = format!("outcome unknown: the log takes it in until {until}{reason}");
+                (Rcode::SERVFAIL, Some(text))
             }
         }
     }

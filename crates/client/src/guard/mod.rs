@@ -16,6 +16,7 @@ mod relay;
 mod signed;
 mod signers;
 mod sites;
+mod transfer;
 mod tsig;
 mod worker;
 
@@ -90,7 +91,8 @@ struct Core {
     verifier: Verifier,
     sites: Sites,
     gateway: Gateway,
-    tsig_key: Option<TsigKey>,
+    tsig_key: TsigKey,
+    transfers: transfer::Transfers,
     rollbacks: RollbackDetector,
     passed_soa: PassedSoa,
 }
@@ -168,7 +170,8 @@ impl Guard {
             verifier: Verifier::new(trust.origin.clone(), trust.key),
             sites: Sites::new(&cluster),
             gateway: Gateway::new(&cluster, key, tsig_key.is_some(), signed),
-            tsig_key,
+            tsig_key: tsig_key.unwrap_or_default(),
+            transfers: transfer::Transfers::new(&cluster),
             trust,
             rollbacks,
             passed_soa,

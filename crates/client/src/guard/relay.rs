@@ -43,6 +43,12 @@ const SOURCE_KIB: usize = 256;
 const QUEUE_KIB: usize = 2_048;
 /// The sites take a signature whose inception is up to 10 s ahead of their clocks.
 const CLOCK_SLACK: Duration = Duration::from_secs(5);
+/// An update that is dated further ahead does not become valid while its sender waits. The sites get
+/// only the usual time of an update, in case it is the guard's clock that is wrong.
+const FAR_AHEAD: Duration = Duration::from_secs(20);
+const FAR_AHEAD_PATIENCE: Duration = Duration::from_secs(2);
+const NOT_VALID_YET: &str =
+    "outcome unknown: the SIG(0) is not valid yet, and may take effect once it is: check the clocks";
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Source {
@@ -123,7 +129,7 @@ impl Relay {
     ) -> Verdict {
         let request = Request::parse(update.bytes().clone(), &self.cluster.origin);
         let request = request.expect("a signed update has been parsed");
-        let is_ahead = is_dated_ahead(&request);
+        let is_ahead = lead(&request) > CLOCK_SLACK;
         let source = match self.signers.author(&request).filter(|_| !is_ahead) {
             Some(key) => Source::Registrar(key),
             None => Source::Address(septet_server::source_of(from.address.ip()), from.transport),
@@ -139,12 +145,18 @@ impl Relay {
         if source.transport().is_none() {
             self.befriend(source);
         }
+        let is_far_ahead = lead(&request) > FAR_AHEAD;
+        let deadline = if is_far_ahead { Instant::now() + FAR_AHEAD_PATIENCE } else { deadline };
         let verdict = match self.lane_of(source) {
             Some(lane) => lane.submit(update, deadline, room).await,
             None => self.submit_in_turn(update, source, queue, deadline, room).await,
         };
         self.note(source, verdict.0);
-        verdict
+        match verdict {
+            // Also if it has waited behind others of its kind, and no site has seen it.
+            (Rcode::SERVFAIL, _) if is_far_ahead => (Rcode::SERVFAIL, Some(NOT_VALID_YET.into())),
+            verdict => verdict,
+        }
     }
 
     async fn submit_in_turn(
@@ -245,9 +257,10 @@ impl Drop for Place<'_> {
     }
 }
 
-fn is_dated_ahead(request: &Request) -> bool {
-    let now = UNIX_EPOCH.elapsed().unwrap_or_default() + CLOCK_SLACK;
-    u64::from(request.validity().inception) > now.as_secs()
+/// How long it is until `request` is valid.
+fn lead(request: &Request) -> Duration {
+    let inception = Duration::from_secs(request.validity().inception.into());
+    inception.saturating_sub(UNIX_EPOCH.elapsed().unwrap_or_default())
 }
 
 pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -9,7 +9,7 @@ use super::{
 use crate::trust::Vouched;
 use domain::base::iana::{Class, ExtendedErrorCode, OptRcode, Rtype};
 use septet_ledger::Site;
-use septet_server::{TRANSFER_PROHIBITED, uptime};
+use septet_server::{TRANSFER_PROHIBITED, tsig, uptime};
 use septet_zone::{
     Claim,
     answer::{Kind, Query, Reply, Shows, TCP_REPLY_BYTES, Transport, UDP_REPLY_BYTES},
@@ -105,20 +105,46 @@ impl Worker {
         self.core.gateway.claim(message)
     }
 
-    /// None if the right reply is silence.
-    pub async fn respond(&self, message: &[u8], from: Sender, room: &Room) -> Option<Vec<u8>> {
+    /// The replies to a message that came by TCP, if it asks for the zone and may have it.
+    pub fn transfer(&self, message: &[u8]) -> Option<mpsc::Receiver<Vec<u8>>> {
+        let (core, query) = (&*self.core, Query::parse(message)?);
+        (self.asks_for_zone(&query) && core.rollbacks.rollback().is_none()).then_some(())?;
+        let signed = tsig::check(&core.tsig_key.0, message, &query).ok()??;
+        Some(core.transfers.start(message, signed, core.rollbacks.exposed_floor.height()))
+    }
+
+    fn asks_for_zone(&self, query: &Query) -> bool {
+        matches!(query.qtype(), Rtype::AXFR | Rtype::IXFR)
+            && (query.kind(), query.qclass()) == (Kind::Question, Class::IN)
+            && query.name() == self.core.trust.origin.as_slice()
+    }
+
+    /// None if the right reply is silence. With an `obstacle`, the reply is SERVFAIL with that text.
+    pub async fn respond(
+        &self,
+        message: &[u8],
+        from: Sender,
+        room: &Room,
+        obstacle: Option<&str>,
+    ) -> Option<Vec<u8>> {
         let transport = from.transport;
         let query = &Query::parse(message)?;
-        let signed = match self.core.tsig_key.as_ref().map(|key| key.check(message)) {
-            Some(Err(refusal)) => return Some(refusal),
-            Some(Ok(signed)) => signed,
-            None => None,
+        let signed = match tsig::check(&self.core.tsig_key.0, message, query) {
+            Ok(signed) => signed.map(Box::new),
+            Err(rejected) => return Some(rejected.reply),
         };
         let reply = match query.kind() {
+            _ if let Some(text) = obstacle => {
+                failure(query, OptRcode::SERVFAIL, Some((ExtendedErrorCode::OTHER, text)))
+            }
             _ if self.core.rollbacks.rollback().is_some() => {
                 self.answers[Answered::Failed as usize].fetch_add(1, Ordering::Relaxed);
                 let reason = (ExtendedErrorCode::OTHER, "the cluster was rolled back");
                 failure(query, OptRcode::SERVFAIL, Some(reason))
+            }
+            _ if signed.is_some() && self.asks_for_zone(query) => {
+                let reason = (ExtendedErrorCode::NOT_SUPPORTED, "a transfer needs TCP");
+                failure(query, OptRcode::NOTIMP, Some(reason))
             }
             // Passed on, it would be taken for the guard's own wish for a transfer.
             Kind::Question if matches!(query.qtype(), Rtype::AXFR | Rtype::IXFR) => {
@@ -131,6 +157,7 @@ impl Worker {
             }
             Kind::Question => self.answer(query, transport).await,
             Kind::Error(rcode) => failure(query, rcode, None),
+            Kind::Update if query.has_later_edns() => failure(query, OptRcode::BADVERS, None),
             Kind::Update => {
                 let (rcode, reason) =
                     Box::pin(self.core.gateway.pass_on(message, signed.as_deref(), from, room))
@@ -140,7 +167,7 @@ impl Worker {
             }
         };
         match signed {
-            Some(signed) => signed.sign(&reply, query, transport),
+            Some(signed) => Some(signed.signer.sign_reply(reply, query, transport)),
             None => Some(reply),
         }
     }

@@ -106,6 +106,17 @@ fn stock_nsupdate_goes_through_unsigned_with_tsig_and_with_sig0() {
     }
     let theft = nsupdate(&open, None, "update delete sig0.quill. NS");
     assert!(theft.text.contains("REFUSED"), "{}", theft.text);
+
+    // The address and the key that take updates also give the zone.
+    for (key, is_given) in [(Some(&right), true), (Some(&wrong), false), (None, false)] {
+        let mut dig = Command::new("dig");
+        dig.args(key.iter().flat_map(|key| ["-k".as_ref(), key.as_os_str()]));
+        let port = strict.address().port().to_string();
+        dig.args(["@127.0.0.1", "-p", &port, "+time=60", "quill.", "AXFR"]);
+        let text = outside::run(&mut dig, "").text;
+        let is_whole = text.contains("XFR size") && !text.contains("WARNING");
+        assert_eq!([text.contains("\nsig0.quill."), is_whole], [is_given; 2], "{text}");
+    }
 }
 
 #[test]

@@ -407,6 +407,7 @@ impl Ledger {
             self.books.put(key, value);
         }
         self.books.put(books::PROGRESS, Some(books::encode(&self.progress)));
+        let last_level = self.written.0.level;
         self.written = (self.progress, self.affairs.clone());
 
         let Progress { height, time_ms, clock, renewal, .. } = self.progress;
@@ -415,7 +416,7 @@ impl Ledger {
         if !was_whole {
             ticker.start_over();
         } else if ticker.count(self.zone.is_changed(), height, clock.steady_ms) {
-            self.zone.advance_serial(1);
+            self.zone.advance_serial(Ticker::step(self.zone.serial(), last_level));
         }
         ticker.write(&mut self.books);
         let zone = self.zone.finish(height, &key, validity, false);

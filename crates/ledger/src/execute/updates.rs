@@ -169,6 +169,8 @@ impl Run<'_> {
 
     fn apply(&mut self, update: &Verified, Sender { account, budget, .. }: &mut Sender) -> Outcome {
         let (time_ms, author) = (self.progress.time_ms, Author::Registrar(account.owner));
+        let has_later_edns = update.request().edns_version() != 0;
+        Refusal::EdnsVersion.unless(!has_later_edns || self.progress.level < crate::Level::V7)?;
         Refusal::Frozen.unless(!self.is_frozen)?;
         budget.spend(&mut self.pool, self.progress.clock.steady_ms, |allowance| {
             update.apply_within(

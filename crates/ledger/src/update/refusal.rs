@@ -25,6 +25,8 @@ pub enum Refusal {
     WrongZone = 3,
     #[error("a record's name is outside the zone")]
     OutsideZone = 4,
+    #[error("only EDNS version 0 is supported")]
+    EdnsVersion = 5,
 
     // Its signature.
     #[error("the update is not signed: sign it with SIG(0), as nsupdate -k does")]
@@ -110,7 +112,8 @@ impl Refusal {
     /// The response code (RFC 2136 section 2.2). Never SERVFAIL, which would mean "unknown".
     pub fn rcode(self) -> Rcode {
         match self {
-            Self::Malformed => Rcode::FORMERR,
+            // A signed verdict has four bits for its code. The server makes BADVERS of the second.
+            Self::Malformed | Self::EdnsVersion => Rcode::FORMERR,
             Self::OutsideZone => Rcode::NOTZONE,
             Self::WrongZone
             | Self::WrongAlgorithm

@@ -55,6 +55,7 @@ struct Parsed {
     account_key: Key,
     cost_us: u32,
     labels: usize,
+    edns_version: u8,
 }
 
 impl Request {
@@ -71,7 +72,7 @@ impl Request {
         for _ in 0..records {
             Fields::after_name(&mut reader)?;
         }
-        let sig_start = find_sig(&mut reader, counts.adcount())?;
+        let (sig_start, edns_version) = find_sig(&mut reader, counts.adcount())?;
 
         let (body, record) = bytes.split_at(sig_start.unwrap_or(bytes.len()));
         Refusal::WrongZone.unless(zclass == Class::IN && zone_name(body)? == *origin)?;
@@ -82,7 +83,7 @@ impl Request {
         static ID: Purpose = Purpose::new("septet 1 update");
         let id = UpdateId(ID.hash(&sig0::covered(body, record)));
         let (body_bytes, account_key) = (body.len(), crate::account_key(&sig0.signer));
-        Ok(Self(Arc::new(Parsed { body_bytes, bytes, sig0, id, account_key, cost_us, labels })))
+        Ok(Self(Arc::new(Parsed { body_bytes, bytes, sig0, id, account_key, cost_us, labels, edns_version })))
     }
 
     /// The place in the books of its signer's account.
@@ -114,6 +115,11 @@ impl Request {
     /// The name of the key that it claims to be signed with, in lower case.
     pub fn signer(&self) -> &Name {
         &self.0.sig0.signer
+    }
+
+    /// Zero if it has no OPT record.
+    pub(crate) fn edns_version(&self) -> u8 {
+        self.0.edns_version
     }
 
     /// When its signature is valid.
@@ -284,22 +290,24 @@ fn zone_name(body: &[u8]) -> Result<Name, Refusal> {
     wire::name(&mut reader)
 }
 
-/// Reads the additional section to the message's end, and says where its SIG starts. Records
-/// other than OPT, TSIG and SIG are ignored, as RFC 2136 section 2.6 allows.
-fn find_sig(reader: &mut Reader, count: u16) -> Result<Option<usize>, Refusal> {
-    let (mut sig_start, mut has_opt) = (None, false);
+/// Reads the additional section to the message's end, and gives the start of its SIG and the EDNS
+/// version. Records other than OPT, TSIG and SIG are ignored, as RFC 2136 section 2.6 allows.
+fn find_sig(reader: &mut Reader, count: u16) -> Result<(Option<usize>, u8), Refusal> {
+    let (mut sig_start, mut edns_version) = (None, None);
     for _ in 0..count {
         // The signature comes last (RFC 2931 section 3.1).
         Refusal::Malformed.unless(sig_start.is_none())?;
         let start = reader.pos();
-        match Fields::after_name(reader)?.rtype {
+        let fields = Fields::after_name(reader)?;
+        match fields.rtype {
             Rtype::TSIG => return Err(Refusal::Tsig),
             Rtype::SIG => sig_start = Some(start),
-            Rtype::OPT if has_opt => return Err(Refusal::Malformed), // RFC 6891 section 6.1.1
-            Rtype::OPT => has_opt = true,
+            // RFC 6891 section 6.1.1
+            Rtype::OPT if edns_version.is_some() => return Err(Refusal::Malformed),
+            Rtype::OPT => edns_version = Some(fields.ttl.to_be_bytes()[1]),
             _ => {}
         }
     }
     Refusal::Malformed.unless(reader.remaining() == 0)?;
-    Ok(sig_start)
+    Ok((sig_start, edns_version.unwrap_or(0)))
 }

@@ -97,3 +97,17 @@ fn a_transfer_port_tells_another_release_from_another_cluster() {
     later.protocols.oldest = later.protocols.newest;
     assert_eq!(own.welcome(&later.greeting()), refusal(later.protocols));
 }
+
+#[test]
+fn from_level_7_an_update_with_a_later_edns_version_is_refused() {
+    use crate::execution::{message, outcome, run, signed, validity};
+    let refused = Err(septet_ledger::update::Refusal::EdnsVersion);
+    for (level, expected) in [(Level::V6, Ok(())), (Level::V7, refused)] {
+        let (mut log, mut message) = (Log::serving_at(level, 1, 0), message("a", true, 1));
+        message[11] = 1;
+        message.extend(b"\0\0\x29\x04\xd0\0\x01\0\0\0\0");
+        let update = signed(message, validity(&log, -10, 60));
+        run(&mut log, &[&update]);
+        assert_eq!(outcome(&log, &update), Some(expected));
+    }
+}

@@ -115,3 +115,18 @@ fn an_soa_that_is_signed_again_and_again_displaces_no_older_serial() {
     }
     assert_eq!(Vec::from_iter(log.state().recent_soas.newest_first().map(|it| it.serial)), [2, 1]);
 }
+
+#[test]
+fn from_level_7_the_serial_skips_zero_and_that_is_one_step_for_a_follower() {
+    for (level, expected) in [(Level::V6, ["0", "1"]), (Level::V7, ["1", "2"])] {
+        let mut log = Log::serving_from(level, u32::MAX);
+        let before = log.state().clone();
+        assert_eq!(["a", "b"].map(|label| after_adding(&mut log, label)), expected);
+        let [(_, first), (_, second)] = log.versions.last_chunk().unwrap();
+        assert!(before.follow(&log.cluster, first).is_ok());
+        let mut merged = Step { seal: second.seal.clone(), ..first.clone() };
+        merged.zone.extend(second.zone.clone());
+        merged.books.extend(second.books.clone());
+        assert_eq!(before.follow(&log.cluster, &merged).err(), Some(Unsound::Leap));
+    }
+}

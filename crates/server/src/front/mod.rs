@@ -91,7 +91,7 @@ impl Front {
         let mut transfer = None;
         let response = self.around(incoming, now, buffer, |out| {
             let is_transfer = matches!(out.query.qtype(), Rtype::AXFR | Rtype::IXFR);
-            if !((is_transfer || out.query.has_tsig()) && out.query.kind() == Kind::Question) {
+            if !(out.query.has_tsig() || (is_transfer && out.query.kind() == Kind::Question)) {
                 return view.decide(out, wait, now);
             }
             match self.primary.decide(view, incoming, out) {
@@ -167,7 +167,7 @@ impl Front {
         out.first_key = first_key;
         out.options = &options.bytes[..options.length];
 
-        let response = match query.cookie().filter(|_| query.is_empty()) {
+        let response = match query.cookie().filter(|_| query.is_empty() && !query.has_tsig()) {
             // It asks only for a cookie, or whether its own is good (RFC 7873 §5.4).
             Some(sent) if is_proven || sent.len() == CLIENT_BYTES => {
                 Response::Reply(out.fail(OptRcode::NOERROR, None))

@@ -1,43 +1,73 @@
 //! The messages of a reply to a secondary, each signed if the request was (RFC 8945 §5.3.1).
 
 use std::iter::Peekable;
-use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use domain::base::iana::{Class, ExtendedErrorCode, OptionCode, Rcode};
+use domain::base::iana::{Class, ExtendedErrorCode, OptionCode, Rcode, Rtype};
 use domain::base::message_builder::{AnswerBuilder, OptBuilder};
 use domain::base::name::ToLabelIter;
 use domain::base::record::ComposeRecord;
 use domain::base::wire::Composer;
 use domain::base::{Message, MessageBuilder};
 use domain::dep::octseq::OctetsBuilder;
-use domain::rdata::tsig::Time48;
-use domain::tsig::{Key, ServerSequence};
-use septet_zone::Record;
-use septet_zone::answer::{TCP_REPLY_BYTES, UDP_REPLY_BYTES};
+use septet_zone::answer::{Query, TCP_REPLY_BYTES, UDP_REPLY_BYTES};
+use septet_zone::{Record, Records, Snapshot};
+use tokio::sync::mpsc;
 
+use crate::tsig::Signer;
+
+/// A secondary that reads slowly cannot hold a version for longer.
+const TIME_LIMIT: Duration = Duration::from_secs(3600);
+/// RFC 9660 §2: the option's code, and its length.
+const ZONEVERSION: [u8; 4] = [0, 19, 0, 6];
 /// A message ends before the record that would take it past this, unless that is its first.
 const MESSAGE_BYTES: usize = 16 << 10;
 /// To the name in the question, which every message repeats.
 const ORIGIN_POINTER: [u8; 2] = [0xc0, 12];
 
+/// Writes the replies to one request.
 pub struct Messages {
     request: Message<Vec<u8>>,
     /// Encoded EDNS options.
     options: Vec<u8>,
-    tsig: Option<ServerSequence<Arc<Key>>>,
+    tsig: Option<Signer>,
 }
 
 impl Messages {
-    pub fn new(
-        request: Message<Vec<u8>>,
-        options: &[u8],
-        tsig: Option<ServerSequence<Arc<Key>>>,
-    ) -> Messages {
+    /// `request` is a well-formed query. Each reply gets the encoded EDNS `options`.
+    pub fn new(request: &[u8], options: &[u8], tsig: Option<Signer>) -> Messages {
+        let request = Message::from_octets(request.to_vec()).expect("it has a header");
         Messages { request, options: options.to_vec(), tsig }
     }
 
+    /// Sends all of `records`, and blocks meanwhile. None if the transfer was not completed.
+    pub fn send(
+        &mut self,
+        records: impl Iterator<Item = Record>,
+        sender: &mpsc::Sender<Vec<u8>>,
+    ) -> Option<()> {
+        let (mut records, started) = (records.peekable(), Instant::now());
+        while records.peek().is_some() {
+            let message = self.next(&mut records).filter(|_| started.elapsed() < TIME_LIMIT)?;
+            sender.blocking_send(message).ok()?;
+        }
+        Some(())
+    }
+
+    /// The reply that has only the SOA.
+    pub(super) fn soa(mut self, snapshot: &Snapshot, query: &Query) -> Option<Vec<u8>> {
+        let (records, claim) = (Records::new(snapshot)?, snapshot.seal().claim);
+        if query.wants_version() && claim.is_exact() {
+            let labels = snapshot.origin().label_count() as u8 - 1;
+            self.options.extend([&ZONEVERSION[..], &[labels, 0], &claim.serial.to_be_bytes()].concat());
+        }
+        let is_signed = query.qtype() == Rtype::SOA && query.edns().is_some_and(|it| it.dnssec_ok);
+        let signatures = is_signed.then(|| records.soa_signatures()).into_iter().flatten();
+        self.next(&mut [records.soa().clone()].into_iter().chain(signatures).peekable())
+    }
+
     /// A message with the next of `records`. None if one is too large for any message.
-    pub fn next(
+    fn next(
         &mut self,
         records: &mut Peekable<impl Iterator<Item = Record>>,
     ) -> Option<Vec<u8>> {
@@ -53,6 +83,7 @@ impl Messages {
         self.finish(message, None)
     }
 
+    /// A message with no records, and this Extended DNS Error.
     pub fn refusal(
         &mut self,
         rcode: Rcode,
@@ -84,10 +115,11 @@ impl Messages {
             };
             message.opt(fill).ok()?;
         }
+        let mut message = message.finish();
         if let Some(tsig) = &mut self.tsig {
-            tsig.answer(&mut message, Time48::now()).ok()?;
+            tsig.sign(&mut message);
         }
-        Some(message.finish()).filter(|message| message.len() <= TCP_REPLY_BYTES)
+        Some(message).filter(|message| message.len() <= TCP_REPLY_BYTES)
     }
 }
 

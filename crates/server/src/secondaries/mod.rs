@@ -11,25 +11,21 @@ mod roll;
 mod serials;
 mod transfer;
 
-use std::collections::HashMap;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
-use domain::base::iana::{Class, ExtendedErrorCode, Rcode, Rtype};
-use domain::base::{Message, MessageBuilder, Serial};
+use domain::base::iana::{Class, ExtendedErrorCode, OptRcode, Rcode, Rtype};
+use domain::base::{Message, Serial};
 use domain::rdata::Soa;
-use domain::rdata::tsig::Time48;
-use domain::tsig::{Algorithm, Key, KeyName, ServerSequence};
 use ipnet::IpNet;
-use septet_zone::Records;
-use septet_zone::answer::{Query, Transport};
+use septet_zone::Snapshot;
+use septet_zone::answer::{Kind, Query, Transport};
 use tokio::sync::Semaphore;
 
 use self::history::History;
 pub use self::journal::Journal;
-use self::messages::Messages;
+pub use self::messages::Messages;
 use self::notify::Target;
 pub use self::roll::{LastTransfer, last_transfers};
 pub use self::serials::Serials;
@@ -37,6 +33,7 @@ pub use self::transfer::Transfer;
 use crate::front::Incoming;
 use crate::respond::Out;
 use crate::settings::{Secondaries, TsigKey, invalid};
+use crate::tsig::{self, Key, Signer};
 use crate::{Response, View};
 
 pub enum Decision {
@@ -64,8 +61,10 @@ const NEEDS_TCP: Refusal =
 const NO_SERIAL: Refusal =
     Refusal(Rcode::FORMERR, ExtendedErrorCode::OTHER, "IXFR needs the secondary's SOA");
 
+const UPDATE_WITH_TSIG: &str = "TSIG is not accepted: sign with the registrar's SIG(0) key";
+
 pub struct Primary {
-    keys: HashMap<(KeyName, Algorithm), Arc<Key>>,
+    keys: Vec<Arc<Key>>,
     allow: Vec<(IpNet, Option<Arc<Key>>)>,
     pub targets: Vec<Target>,
     pub history: Arc<History>,
@@ -88,53 +87,59 @@ impl Primary {
         Ok(Primary {
             allow: allow.collect::<io::Result<_>>()?,
             targets: targets.collect::<io::Result<_>>()?,
-            keys: keys.into_iter().map(|k| ((k.name().clone(), k.algorithm()), k)).collect(),
+            keys,
             history: History::new(settings.ixfr_leaves, serials).into(),
             running: Arc::new(Semaphore::new(settings.max_transfers.into())),
         })
     }
 
-    /// For a well-formed query that is signed, or asks for a transfer.
+    /// For any message with a TSIG, and for a well-formed query that asks for a transfer.
     #[cold]
     pub fn decide(&self, view: &View, incoming: Incoming, out: &mut Out) -> Decision {
-        let Ok(mut request) = Message::from_octets(incoming.message.to_vec()) else {
-            return Decision::Respond(Response::Silence);
-        };
-        // The check puts back the ID that was signed. A forwarder that changed it waits for its
-        // own (RFC 8945 §5.5).
-        let id = request.header().id();
-        let checked = ServerSequence::request(&self.keys, &mut request, Time48::now());
-        request.header_mut().set_id(id);
-        let reply = match checked {
-            Err(error) => {
-                let reply = error.build_message(&request, MessageBuilder::new_vec());
-                reply.ok().map(|reply| reply.finish())
+        let query = out.query;
+        let signer = match tsig::check(&self.keys, incoming.message, query) {
+            Ok(authentic) => authentic.map(|it| it.signer),
+            // No key would help, and the refusal says what does.
+            Err(it) if it.is_key_unknown && query.kind() == Kind::Update => {
+                return Decision::Respond(Response::Update);
             }
-            Ok(tsig) => {
-                let key = tsig.as_ref().map(ServerSequence::key);
-                let grant = self.grant(view, incoming, out.query, &request, key);
-                let mut messages = Messages::new(request, out.options, tsig);
-                match grant {
+            Err(it) => return Decision::Respond(Response::Reply(out.copy(&it.reply))),
+        };
+        let mut failure = |rcode, reason| {
+            let length = out.fail(rcode, reason);
+            Some(out.buffer[..length].to_vec())
+        };
+        let reply = match query.kind() {
+            Kind::Update => {
+                failure(OptRcode::REFUSED, Some((ExtendedErrorCode::PROHIBITED, UPDATE_WITH_TSIG)))
+            }
+            Kind::Error(rcode) => failure(rcode, None),
+            Kind::Question => {
+                let messages = |signer| Messages::new(incoming.message, out.options, signer);
+                match self.grant(view, incoming, query, signer.as_ref()) {
                     Ok(Grant::Transfer(plan)) => {
-                        let client = incoming.client;
+                        let (messages, client) = (messages(signer), incoming.client);
                         return Decision::Transfer(Box::new(Transfer { plan, messages, client }));
                     }
-                    Ok(Grant::Soa(soa)) => messages.next(&mut [soa].into_iter().peekable()),
-                    Err(Refusal(rcode, code, text)) => messages.refusal(rcode, code, text),
+                    Ok(Grant::Soa(snapshot)) => messages(None).soa(snapshot, query),
+                    Err(Refusal(rcode, code, text)) => messages(None).refusal(rcode, code, text),
                 }
             }
         };
+        let reply = reply.map(|reply| match signer {
+            Some(signer) => signer.sign_reply(reply, query, incoming.transport),
+            None => reply,
+        });
         Decision::Respond(reply.map_or(Response::Silence, |it| Response::Reply(out.copy(&it))))
     }
 
-    fn grant(
+    fn grant<'a>(
         &self,
-        view: &View,
+        view: &'a View,
         incoming: Incoming,
         query: &Query,
-        request: &Message<Vec<u8>>,
-        key: Option<&Key>,
-    ) -> Result<Grant, Refusal> {
+        key: Option<&Signer>,
+    ) -> Result<Grant<'a>, Refusal> {
         let entry = 1 + self.entry_for(incoming.client, key).ok_or(PROHIBITED)?;
         // A site that is cut off must not tell a secondary that its copy is still good.
         let served = view.exposed.as_ref().filter(|it| it.snapshot.seal().claim.whole);
@@ -142,14 +147,14 @@ impl Primary {
         if query.name() != served.snapshot.origin().as_slice() || query.qclass() != Class::IN {
             return Err(OTHER_ZONE);
         }
-        let soa = || Ok(Grant::Soa(Records::new(&served.snapshot).ok_or(NOT_READY)?.soa().clone()));
+        let soa = || Ok(Grant::Soa(&served.snapshot));
         let is_udp = incoming.transport == Transport::Udp;
         let from = match query.qtype() {
             Rtype::SOA => return soa(),
             Rtype::AXFR if is_udp => return Err(NEEDS_TCP),
             Rtype::AXFR => None,
             Rtype::IXFR => {
-                let theirs = serial_of(request).ok_or(NO_SERIAL)?;
+                let theirs = serial_of(incoming.message).ok_or(NO_SERIAL)?;
                 // The SOA alone says "nothing new", or over UDP "use TCP" (RFC 1995 §2).
                 if is_udp || theirs >= Serial(served.snapshot.seal().claim.serial) {
                     return soa();
@@ -174,29 +179,26 @@ impl Primary {
     }
 
     /// The place of the first entry of `allow` that lets it in.
-    fn entry_for(&self, client: IpAddr, key: Option<&Key>) -> Option<usize> {
-        let is_key = |wanted: &Arc<Key>| key.is_some_and(|key| key.name() == wanted.name());
+    fn entry_for(&self, client: IpAddr, key: Option<&Signer>) -> Option<usize> {
+        let is_key = |wanted: &Arc<Key>| key.is_some_and(|key| key.uses(wanted));
         self.allow
             .iter()
             .position(|(from, key)| from.contains(&client) && key.as_ref().is_none_or(is_key))
     }
 }
 
-enum Grant {
-    Soa(septet_zone::Record),
+enum Grant<'a> {
+    Soa(&'a Snapshot),
     Transfer(transfer::Plan),
 }
 
 /// The serial that the sender of an IXFR has (RFC 1995 §3).
-fn serial_of(request: &Message<Vec<u8>>) -> Option<Serial> {
+fn serial_of(request: &[u8]) -> Option<Serial> {
+    let request = Message::from_slice(request).ok()?;
     Some(request.authority().ok()?.limit_to::<Soa<_>>().next()?.ok()?.data().serial())
 }
 
 fn load_key(TsigKey { name, algorithm, secret }: &TsigKey) -> io::Result<Arc<Key>> {
-    let bad = |problem| invalid(format!("the key {name} {problem}"));
-    let algorithm = algorithm.parse().map_err(|_| bad("needs an algorithm such as hmac-sha256"))?;
-    let secret = BASE64_STANDARD.decode(&secret.0).ok().filter(|secret| secret.len() >= 16);
-    let secret = secret.ok_or_else(|| bad("needs a secret of at least 16 bytes, in base 64"))?;
-    let name = name.parse().map_err(|_| bad("needs a domain name as its name"))?;
-    Key::new(algorithm, &secret, name, None, None).map(Arc::new).map_err(invalid)
+    let key = Key::new(name, algorithm, &secret.0, 16);
+    key.map(Arc::new).map_err(|problem| invalid(format!("the key {name} {problem}")))
 }

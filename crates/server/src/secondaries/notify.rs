@@ -8,8 +8,6 @@ use std::time::Duration;
 
 use domain::base::iana::{Opcode, Rcode, Rtype};
 use domain::base::{Message, MessageBuilder};
-use domain::rdata::tsig::Time48;
-use domain::tsig::{ClientTransaction, Key};
 use futures::future::{join, join_all};
 use septet_zone::Name;
 use septet_zone::answer::UDP_REPLY_BYTES;
@@ -19,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Primary;
 use crate::Exposed;
+use crate::tsig::{Key, Signer};
 
 /// The serial may change a hundred times a second. A secondary hears of it once in this time.
 const NOTIFY_PAUSE: Duration = Duration::from_secs(1);
@@ -64,6 +63,10 @@ impl Target {
             }
             let result = self.notify(&origin).await;
             attempts_left = if result.is_ok() { 0 } else { attempts_left - 1 };
+            let result = result.and_then(|rcode| match rcode {
+                Rcode::NOERROR => Ok(()),
+                _ => Err(io::Error::other(format!("it replied {rcode}"))),
+            });
             if let (Err(error), false) = (&result, was_failing) {
                 tracing::warn!(to = %self.to, %error, "NOTIFY failed; check that secondary");
             }
@@ -71,8 +74,9 @@ impl Target {
         }
     }
 
-    /// The reply only ends the retries, so its signature is not checked.
-    async fn notify(&self, origin: &Name) -> io::Result<()> {
+    /// Any reply ends the retries (RFC 1996 §3.6 and §3.12). It does no more, so its signature is
+    /// not checked.
+    async fn notify(&self, origin: &Name) -> io::Result<Rcode> {
         let any: IpAddr = match self.to {
             SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
             SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
@@ -84,10 +88,9 @@ impl Target {
         let mut buffer = [0; UDP_REPLY_BYTES];
         let length = timeout(REPLY_LIMIT, socket.recv(&mut buffer)).await??;
         let header = Message::from_slice(&buffer[..length]).map_err(io::Error::other)?.header();
-        match header.rcode() {
-            _ if header.id() != id => Err(io::Error::other("its reply is to another message")),
-            Rcode::NOERROR => Ok(()),
-            rcode => Err(io::Error::other(format!("it replied {rcode}"))),
+        match header.id() == id {
+            true => Ok(header.rcode()),
+            false => Err(io::Error::other("its reply is to another message")),
         }
     }
 
@@ -98,11 +101,10 @@ impl Target {
         header.set_opcode(Opcode::NOTIFY);
         header.set_aa(true);
         message.push((origin, Rtype::SOA)).map_err(io::Error::other)?;
-        let mut message = message.additional();
+        let mut message = message.finish();
         if let Some(key) = self.key.clone() {
-            ClientTransaction::request(key, &mut message, Time48::now())
-                .map_err(io::Error::other)?;
+            Signer::new(key).sign(&mut message);
         }
-        Ok(message.finish())
+        Ok(message)
     }
 }

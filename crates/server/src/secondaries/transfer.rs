@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use septet_zone::{Record, Records};
+use septet_zone::Records;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::messages::Messages;
@@ -17,8 +17,6 @@ use super::{History, NOT_READY, Refusal};
 use crate::counts::{self, Event};
 use crate::{Exposed, Served};
 
-/// A secondary that reads slowly cannot hold a version for longer.
-const TIME_LIMIT: Duration = Duration::from_secs(3600);
 /// How far the thread runs ahead of the connection.
 const QUEUED_MESSAGES: usize = 8;
 /// After this an IXFR makes do with the last tick. Knot hangs up after 5 s, and a secondary that is
@@ -113,8 +111,7 @@ impl Transfer {
         let new = Records::new(&to.snapshot)?;
         let soa = |version: &Records| [version.soa().clone()].into_iter();
         let Some(from) = self.plan.from.and_then(|it| self.plan.history.find(it)) else {
-            let records = soa(&new).chain(new.all_but_soa()).chain(soa(&new));
-            send(&mut self.messages, records, sender)?;
+            self.messages.send(new.transfer(), sender)?;
             tracing::info!(client = %self.client, serial = to.serial(), "AXFR sent");
             return Some(Event::Axfr);
         };
@@ -122,20 +119,7 @@ impl Transfer {
         let old = Records::new(&from.snapshot)?;
         let deleted = soa(&old).chain(old.missing_from(&new));
         let added = soa(&new).chain(new.missing_from(&old));
-        send(&mut self.messages, soa(&new).chain(deleted).chain(added).chain(soa(&new)), sender)?;
+        self.messages.send(soa(&new).chain(deleted).chain(added).chain(soa(&new)), sender)?;
         Some(Event::Ixfr)
     }
-}
-
-fn send(
-    messages: &mut Messages,
-    records: impl Iterator<Item = Record>,
-    sender: &mpsc::Sender<Vec<u8>>,
-) -> Option<()> {
-    let (mut records, started) = (records.peekable(), Instant::now());
-    while records.peek().is_some() {
-        let message = messages.next(&mut records).filter(|_| started.elapsed() < TIME_LIMIT)?;
-        sender.blocking_send(message).ok()?;
-    }
-    Some(())
 }

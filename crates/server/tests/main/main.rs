@@ -11,6 +11,7 @@ mod secondaries;
 mod sockets;
 mod strangers;
 mod tcp;
+mod tsig;
 mod udp;
 mod views;
 mod waiting;

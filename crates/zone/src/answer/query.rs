@@ -116,7 +116,7 @@ impl<'a> Query<'a> {
         let opcode = self.opcode();
         if opcode == Opcode::UPDATE {
             Kind::Update
-        } else if self.edns.is_some_and(|edns| edns.version != 0) {
+        } else if self.has_later_edns() {
             Kind::Error(OptRcode::BADVERS)
         } else if opcode != Opcode::QUERY {
             Kind::Error(OptRcode::NOTIMP)
@@ -125,6 +125,12 @@ impl<'a> Query<'a> {
         } else {
             Kind::Question
         }
+    }
+
+    /// Whether its EDNS version is above 0, and so calls for BADVERS (RFC 6891 §6.1.3).
+    #[inline]
+    pub fn has_later_edns(&self) -> bool {
+        self.edns.is_some_and(|edns| edns.version != 0)
     }
 
     /// The name asked for, in wire form and lower case.
@@ -212,7 +218,8 @@ impl<'a> Query<'a> {
             }
         }
         for _ in 0..u32::from(answers) + u32::from(authorities) {
-            body.record().filter(|record| record.rtype != Rtype::OPT)?;
+            let record = body.record().filter(|record| record.rtype != Rtype::OPT)?;
+            self.has_tsig |= record.rtype == Rtype::TSIG;
         }
         for _ in 0..additionals {
             let record = body.record()?;

@@ -6,6 +6,7 @@ mod rollback;
 mod stage;
 mod strangers;
 mod ticks;
+mod tsig;
 mod updates;
 
 use crate::{

@@ -48,7 +48,7 @@ pub fn decide(stage: &Stage, judge: fn(&Bytes) -> Answer) -> impl Fn() -> usize 
 }
 
 /// An unsigned update that adds (with class IN) or deletes (with NONE) a name server.
-fn update(id: u16, owner: &str, class: Class) -> MessageWithoutTsig {
+pub fn update(id: u16, owner: &str, class: Class) -> MessageWithoutTsig {
     let mut message = MessageBuilder::new_vec().question();
     message.header_mut().set_id(id);
     message.header_mut().set_opcode(Opcode::UPDATE);
@@ -60,13 +60,13 @@ fn update(id: u16, owner: &str, class: Class) -> MessageWithoutTsig {
 
 type MessageWithoutTsig = domain::base::message_builder::AdditionalBuilder<Vec<u8>>;
 
-fn keyed_guard(stage: &Stage, key: &Path, tsig_key: Option<TsigKey>) -> Guard {
+pub fn keyed_guard(stage: &Stage, key: &Path, tsig_key: Option<TsigKey>) -> Guard {
     let key = Some(RegistrarKey::load(key).unwrap());
     Guard::start(Config { key, tsig_key, ..config(stage.ports().collect(), Mode::Fresh) }).unwrap()
 }
 
 /// The guard's file, and the client's key.
-fn tsig_key(folder: &Path) -> (std::path::PathBuf, Key) {
+pub fn tsig_key(folder: &Path) -> (std::path::PathBuf, Key) {
     let file = folder.join("tsig");
     let text = format!("key local {{ algorithm hmac-sha256; secret {}; }};", "A".repeat(44));
     std::fs::write(&file, text).unwrap();
