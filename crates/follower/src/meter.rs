@@ -5,10 +5,7 @@
 
 use crate::runtime::Uptime;
 use commonware_utils::sync::Mutex;
-use prometheus_client::metrics::{
-    counter::Counter,
-    histogram::{Histogram, exponential_buckets},
-};
+use prometheus_client::metrics::counter::Counter;
 use septet_ledger::Traffic;
 use std::{collections::BTreeMap, time::Duration};
 
@@ -57,9 +54,9 @@ pub struct Meter {
     journeys: Mutex<BTreeMap<u64, Journey>>,
     traffic: Mutex<Traffic>,
     /// The seconds that updates have spent in each [`Stage`].
-    pub stages: [Histogram; STAGES.len()],
+    stages: [Histogram; STAGES.len()],
     /// The seconds that they have spent in all.
-    pub total: Histogram,
+    total: Histogram,
     /// Blocks that it has executed.
     pub blocks: Counter,
     /// Updates in those blocks.
@@ -70,6 +67,31 @@ pub struct Meter {
     pub signatures: Counter,
     /// Bytes that it has read from its links.
     pub peer_bytes: Counter,
+}
+
+/// Times, as plain counters that a warden can add up: their sum in nanoseconds, and then the buckets,
+/// which double from a quarter of a millisecond to eight seconds. The last has no limit.
+#[derive(Default)]
+pub struct Histogram([Counter; Histogram::COUNTERS]);
+
+impl Histogram {
+    /// The sum, and the buckets.
+    pub const COUNTERS: usize = 18;
+
+    fn limits_s() -> impl Iterator<Item = f64> {
+        (0..Self::COUNTERS - 2).map(|k| 0.000_25 * f64::from(1 << k))
+    }
+
+    fn observe(&self, time: Duration) {
+        self.0[0].inc_by(time.as_nanos() as u64);
+        self.0[1 + Self::limits_s().take_while(|limit| *limit < time.as_secs_f64()).count()].inc();
+    }
+
+    /// The sum in seconds, and each bucket's limit and count. No `counters` make their sum overflow.
+    pub fn read(counters: &[u64]) -> (f64, Vec<(f64, u64)>) {
+        let counts = counters[1..].iter().map(|count| count % (1 << f64::MANTISSA_DIGITS));
+        (counters[0] as f64 / 1e9, Self::limits_s().chain([f64::MAX]).zip(counts).collect())
+    }
 }
 
 /// One version's way through the stages.
@@ -83,11 +105,9 @@ struct Journey {
 impl Meter {
     /// All counters begin at zero.
     pub fn new(clock: Uptime) -> Self {
-        // From a quarter of a millisecond to eight seconds.
-        let histogram = || Histogram::new(exponential_buckets(0.000_25, 2.0, 16));
         let [blocks, updates, versions, signatures, peer_bytes] = Default::default();
         let (journeys, traffic) = Default::default();
-        let (stages, total) = (STAGES.map(|_| histogram()), histogram());
+        let (stages, total) = Default::default();
         Self {
             clock,
             journeys,
@@ -105,6 +125,14 @@ impl Meter {
     /// The uptime.
     pub fn now(&self) -> Duration {
         (self.clock)()
+    }
+
+    /// The blocks, updates, versions and signatures, then the [`Histogram`] of the whole time, and then
+    /// that of each stage.
+    pub fn counters(&self) -> Vec<u64> {
+        let times = [&self.total].into_iter().chain(&self.stages).flat_map(|it| &it.0);
+        let work = [&self.blocks, &self.updates, &self.versions, &self.signatures];
+        work.into_iter().chain(times).map(Counter::get).collect()
     }
 
     /// All but the queries, which the server counts.
@@ -146,13 +174,13 @@ impl Meter {
             for arrival in arrivals {
                 let mut start = arrival;
                 for (stage, end) in ends.iter().enumerate() {
-                    let seconds = end.saturating_sub(start).as_secs_f64();
-                    self.stages[stage].observe(seconds);
-                    traffic.stage_seconds[stage] += seconds;
+                    let time = end.saturating_sub(start);
+                    self.stages[stage].observe(time);
+                    traffic.stage_seconds[stage] += time.as_secs_f64();
                     start = start.max(*end);
                 }
                 traffic.timed += 1;
-                self.total.observe((start - arrival).as_secs_f64());
+                self.total.observe(start - arrival);
             }
         }
     }

@@ -46,7 +46,7 @@ use septet_zone::answer::Transport;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-pub use crate::counts::{Counts, counts};
+pub use crate::counts::{Counts, SIZE_STEP_BYTES, Sizes, counts, totals};
 pub use crate::demand::Demand;
 pub use crate::exposed::Exposed;
 pub use crate::fences::{FactSet, Fences};

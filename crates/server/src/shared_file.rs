@@ -25,15 +25,23 @@ const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(1));
 
 /// Makes a channel to the child of `command`.
 pub fn channel_to(command: &mut Command) -> io::Result<UnixStream> {
+    named_channel_to(command, VARIABLE)
+}
+
+pub(crate) fn named_channel_to(command: &mut Command, variable: &str) -> io::Result<UnixStream> {
     let (own, childs) = UnixStream::pair()?;
-    command.env(VARIABLE, childs.as_raw_fd().to_string());
+    command.env(variable, childs.as_raw_fd().to_string());
     sys::bequeath(command, vec![childs.into()]);
     Ok(own)
 }
 
 /// Takes the channel that the parent made, if it made one. It works once.
 pub fn inherit_channel() -> Option<UnixStream> {
-    sys::adopt(std::env::var(VARIABLE).ok()?.parse().ok()?).ok().map(UnixStream::from)
+    inherit_named(VARIABLE)
+}
+
+pub(crate) fn inherit_named(variable: &str) -> Option<UnixStream> {
+    sys::adopt(std::env::var(variable).ok()?.parse().ok()?).ok().map(UnixStream::from)
 }
 
 /// Sends a `message` that is not empty, and perhaps a file with it.

@@ -17,7 +17,7 @@ use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use septet_ledger::{PausesProof, Phase, Problem, Status, Version};
 use septet_protocol::encode;
-use septet_server::{Capacity, Entrance, Hatch, Listener, Slot, settings::Networks};
+use septet_server::{Capacity, Entrance, Hatch, Listener, Slot, settings::Networks, totals};
 use septet_zone::trie::Summary;
 use std::{
     future::poll_fn,
@@ -133,7 +133,9 @@ pub async fn serve_status(
 ) -> io::Result<()> {
     let health = status.clone();
     let own = status.clone();
-    let metrics = async move || metrics_reply(super::metrics::render_status(cluster, own()));
+    let metrics = async move || {
+        metrics_reply(super::metrics::render_status(totals::read().await, cluster, own()))
+    };
     let routes = Router::new()
         .route("/metrics", get(metrics))
         .route("/status", get(async move || status_reply(status())))
@@ -228,7 +230,7 @@ async fn fence(State(port): State<Arc<Port>>) -> Json<Option<u64>> {
 }
 
 async fn metrics(State(port): State<Arc<Port>>) -> impl IntoResponse {
-    metrics_reply(super::metrics::render(port.replica.clone(), port.status()))
+    metrics_reply(super::metrics::render(totals::read().await, port.replica.clone(), port.status()))
 }
 
 fn metrics_reply(page: String) -> impl IntoResponse {

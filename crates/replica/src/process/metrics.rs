@@ -1,26 +1,28 @@
 //! `/metrics`, for Prometheus. docs/monitoring.md explains them.
 
+use super::{query_metrics::queries, scrape_page::Page};
 use crate::Replica;
 use prometheus_client::{
     collector::Collector,
-    encoding::{DescriptorEncoder, EncodeMetric, text},
+    encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet, text},
     metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
 };
-use septet_follower::meter::STAGES;
+use septet_follower::meter::{Histogram, STAGES};
 use septet_ledger::{CannotVote, Cluster, Phase, ProblemKind, Site, Status};
+use septet_server::totals::Totals;
 use std::{fmt, sync::Arc};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub fn render(replica: Arc<Replica>, status: Status) -> String {
+pub fn render(totals: Totals, replica: Arc<Replica>, status: Status) -> String {
     let cluster = replica.node.cluster.clone();
-    render_from(Scrape { own: Own { cluster, status }, replica })
+    render_from(Scrape { own: Own { cluster, status, totals }, replica })
 }
 
 /// All that a process can say while it only stands in.
-pub fn render_status(cluster: Arc<Cluster>, status: Status) -> String {
-    render_from(Own { cluster, status })
+pub fn render_status(totals: Totals, cluster: Arc<Cluster>, status: Status) -> String {
+    render_from(Own { cluster, status, totals })
 }
 
 fn render_from(collector: impl Collector) -> String {
@@ -46,6 +48,7 @@ impl fmt::Debug for Scrape {
 struct Own {
     cluster: Arc<Cluster>,
     status: Status,
+    totals: Totals,
 }
 
 impl fmt::Debug for Own {
@@ -61,7 +64,8 @@ impl Collector for Scrape {
         self.sites(&mut page)?;
         self.distances(&mut page)?;
         self.updates(&mut page)?;
-        queries(&mut page)
+        self.zone(&mut page)?;
+        queries(&mut page, &self.own.totals)
     }
 }
 
@@ -69,7 +73,7 @@ impl Collector for Own {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let mut page = Page(encoder);
         self.replica(&mut page)?;
-        queries(&mut page)
+        queries(&mut page, &self.totals)
     }
 }
 
@@ -187,63 +191,45 @@ impl Scrape {
         page.family("update_bound_seconds", help, bounds.into_iter().filter_map(bound))
     }
 
+    fn zone(&self, page: &mut Page) -> fmt::Result {
+        let Some(version) = self.replica.stored() else { return Ok(()) };
+        let size_bytes = ConstGauge::new(version.state().zone.size_bytes());
+        page.one("zone_size_bytes", "The signed zone, as it is stored.", &size_bytes)
+    }
+
     fn updates(&self, page: &mut Page) -> fmt::Result {
-        let meter = &self.replica.node.meter;
-        page.one("update_seconds", "From an update's arrival here to its outcome.", &meter.total)?;
-        let stages = STAGES.iter().zip(meter.stages.clone());
+        let (counters, times) = self.own.totals.others.split_first_chunk().expect("there are 256");
+        let [blocks, updates, versions, signatures] = counters.map(ConstCounter::<u64>::new);
+        let (total, stages) = times.split_at(Histogram::COUNTERS);
+        page.one("update_seconds", "From an update's arrival here to its outcome.", &Buckets(total))?;
+        let stages = STAGES.iter().zip(stages.chunks(Histogram::COUNTERS).map(Buckets));
         let stages = stages.map(|(stage, times)| (vec![("stage", stage.to_string())], times));
         page.family("update_stage_seconds", "The same time, by stage.", stages)?;
         let pending = ConstGauge::new(self.replica.mempool.pending() as u64);
         page.one("updates_pending", "Updates whose outcome is not yet exposed.", &pending)?;
-        page.one("blocks", "Blocks executed.", &meter.blocks)?;
-        page.one("updates", "Updates in those blocks, saved or refused.", &meter.updates)?;
-        page.one("versions", "Versions sealed or fetched.", &meter.versions)?;
-        page.one("signatures", "RRSIGs made, without the seals.", &meter.signatures)
+        page.one("blocks", "Blocks executed.", &blocks)?;
+        page.one("updates", "Updates in those blocks, saved or refused.", &updates)?;
+        page.one("versions", "Versions sealed or fetched.", &versions)?;
+        page.one("signatures", "RRSIGs made, without the seals.", &signatures)
     }
-}
-
-fn queries(page: &mut Page) -> fmt::Result {
-    let counts = septet_server::counts();
-    let row = |transport, label, count: u64| {
-        let transport = format!("{transport:?}").to_lowercase();
-        (vec![("transport", transport), label], ConstCounter::new(count))
-    };
-    let by_type = counts.by_type.iter().map(|&(transport, rtype, count)| {
-        row(transport, ("type", rtype.map_or("other".into(), |t| t.to_string())), count)
-    });
-    page.family("queries", "Queries, by type.", by_type)?;
-    let by_code = counts.by_code.iter().map(|&(t, code, n)| row(t, ("code", code.to_string()), n));
-    page.family("replies", "The same queries, by the code of their reply.", by_code)?;
-    let of = |name, (value, n): (&str, u64)| (vec![(name, value.into())], ConstCounter::new(n));
-    let limited = [("dropped", counts.dropped), ("slipped", counts.slipped)];
-    page.family("rate_limited", "Replies over the rate limit.", limited.map(|l| of("action", l)))?;
-    let shed = [of("transport", ("udp", counts.shed))];
-    page.family("queries_shed", "Dropped, since too many others were waiting.", shed)?;
-    let transfers = [("AXFR", counts.axfr), ("IXFR", counts.ixfr)];
-    page.family("zone_transfers", "Transfers to secondaries.", transfers.map(|t| of("type", t)))
 }
 
 fn gauge(is_so: bool) -> ConstGauge<u64> {
     ConstGauge::new(is_so.into())
 }
 
-struct Page<'a>(DescriptorEncoder<'a>);
+/// The counters of a [`Histogram`].
+struct Buckets<'a>(&'a [u64]);
 
-impl Page<'_> {
-    fn one(&mut self, name: &str, help: &str, metric: &impl EncodeMetric) -> fmt::Result {
-        metric.encode(self.0.encode_descriptor(name, help, None, metric.metric_type())?)
+impl EncodeMetric for Buckets<'_> {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        let (sum_s, buckets) = Histogram::read(self.0);
+        let count = buckets.iter().map(|(_, count)| count).sum();
+        encoder.encode_histogram::<NoLabelSet>(sum_s, count, &buckets, None)
     }
 
-    fn family<M: EncodeMetric>(
-        &mut self,
-        name: &str,
-        help: &str,
-        rows: impl IntoIterator<Item = (Vec<(&'static str, String)>, M)>,
-    ) -> fmt::Result {
-        let mut rows = rows.into_iter().peekable();
-        let kind = rows.peek().map_or(MetricType::Counter, |(_, metric)| metric.metric_type());
-        let mut family = self.0.encode_descriptor(name, help, None, kind)?;
-        rows.try_for_each(|(labels, metric)| metric.encode(family.encode_family(&labels)?))
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
     }
 }
 
@@ -251,11 +237,11 @@ impl Page<'_> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_process_that_stands_in_has_metrics_that_say_so() {
+    #[tokio::test]
+    async fn a_process_that_stands_in_has_metrics_that_say_so() {
         let cannot_vote = Some(CannotVote::FoldersAway);
         let status = Status { state: Phase::CutOff, cannot_vote, ..Status::default() };
-        let page = render_status(Replica::for_test(0).node.cluster.clone(), status);
+        let page = render_status(septet_server::totals::read().await, Replica::for_test(0).node.cluster.clone(), status);
         assert!(page.contains("\nseptet_can_vote 0\n"), "{page}");
     }
 }

@@ -45,6 +45,7 @@ pub struct MirrorSetup {
 pub fn run_mirror(setup: MirrorSetup) -> Result<()> {
     let MirrorSetup { mirror, dns, settings, http, inheritance, mut bequest } = setup;
     start_bulk_threads(true)?;
+    septet_server::totals::start()?;
     let (mirror, no_ports) = (Arc::new(mirror), PeerPorts::bind(Ipv4Addr::LOCALHOST.into(), &[])?);
     let (linking, inheriting) = (mirror.clone(), Arc::new(()));
     let mut told = Told { inheriting: Arc::downgrade(&inheriting), ..Told::default() };
@@ -79,6 +80,7 @@ pub fn run_mirror(setup: MirrorSetup) -> Result<()> {
                     if let Some(server) = server {
                         server.stop(Grace { updates: grace, queries: grace }).await;
                     }
+                    septet_server::totals::finish();
                     std::process::exit(0);
                 }
                 _ => {}

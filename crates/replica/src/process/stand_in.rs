@@ -196,6 +196,7 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                     if let Some(server) = server {
                         server.stop(Grace { updates: UPDATE_GRACE, queries: UPDATE_GRACE }).await;
                     }
+                    septet_server::totals::finish();
                     std::process::exit(0);
                 }
                 Order::Ticket(_) | Order::Alone | Order::ConfirmDisk | Order::PledgeForGood => {}

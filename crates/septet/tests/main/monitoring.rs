@@ -75,6 +75,20 @@ fn metrics_status_and_logs_follow_an_update_and_a_recovery() {
     machine.succeed("site start 4 --dir c");
     assert!(recovery.wait().success());
     wait_for("an OK", || (status().code == Some(0)).then_some(()));
+    let after = get(http, "/metrics");
+    for series in metrics.lines().filter(|line| line.starts_with("septet_")) {
+        let (name, count) = series.split_at(series.rfind(' ').unwrap() + 1);
+        let may_fall = name.contains("site=") || !["_total", "_count", "_bucket"].iter().any(|it| name.contains(it));
+        assert!(may_fall || self::total(&after, name) >= count.parse().unwrap(), "{series}");
+    }
+    for name in [
+        r#"septet_queries_total{transport="tcp",type="MX"}"#,
+        r#"septet_response_rcodes_total{rcode="NXDOMAIN"}"#,
+        r#"septet_query_sizes_total{transport="tcp",family="ipv4",bytes="48-63"}"#,
+        "septet_update_seconds_count",
+    ] {
+        assert_eq!(self::total(&after, name), 1.0, "{name} in {after}");
+    }
     assert_eq!(machine.run("status --cluster absent.json", "").code, Some(3));
 
     let pid = machine.pid_in("c/site-1/replica.pid").unwrap();

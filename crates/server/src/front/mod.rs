@@ -97,7 +97,8 @@ impl Front {
             match self.primary.decide(view, incoming, out) {
                 Decision::Respond(response) => response,
                 Decision::Transfer(granted) => {
-                    counts::query(incoming.transport, out.query.qtype(), OptRcode::NOERROR);
+                    let Incoming { message, client, transport, .. } = incoming;
+                    counts::query(transport, client, message.len(), out.query.qtype(), OptRcode::NOERROR);
                     transfer = Some(granted);
                     Response::Silence
                 }
@@ -176,15 +177,18 @@ impl Front {
             None => decide(&mut out),
         };
         let Response::Reply(length) = response else { return response };
-        counts::query(transport, query.qtype(), out.rcode());
-        if is_proven || transport == Transport::Tcp {
-            return response;
-        }
-        match self.limiter.judge(client, &out.buffer[..length], now) {
-            Fate::Send => response,
-            Fate::Slip => Response::Reply(out.truncated()),
-            Fate::Drop => Response::Silence,
-        }
+        counts::query(transport, client, message.len(), query.qtype(), out.rcode());
+        let fate = match is_proven || transport == Transport::Tcp {
+            true => Fate::Send,
+            false => self.limiter.judge(client, &out.buffer[..length], now),
+        };
+        let (length, rcode) = match fate {
+            Fate::Send => (length, out.rcode()),
+            Fate::Slip => (out.truncated(), OptRcode::NOERROR),
+            Fate::Drop => return Response::Silence,
+        };
+        counts::response(transport, client, length, rcode);
+        Response::Reply(length)
     }
 }
 

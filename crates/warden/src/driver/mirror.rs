@@ -139,6 +139,7 @@ impl Warden {
         self.next_start = Instant::now() + START_INTERVAL;
         let mut command = Binary::Own.command();
         command.args(["mirror", "serve"]);
+        septet_server::totals::keep_for(&mut command)?;
         let (udp, porter) = self.sockets.pass_to(&mut command, number, true)?;
         let inheritance = self.serving.as_mut().and_then(|predecessor| {
             predecessor.order(&Order::Recovery(Some("a successor has started".into())));
