@@ -7,8 +7,8 @@ use crate::{
 use anyhow::{Context, Result};
 use septet_client::{Cluster, Wanted};
 use std::{
-    fs,
-    io::{self, BufWriter, Write},
+    fs::File,
+    io::{self, BufWriter, IsTerminal},
     path::PathBuf,
 };
 
@@ -21,19 +21,29 @@ pub struct Options {
     /// Also write who holds each delegation, as `genesis --owners` reads it. A backup needs both
     #[arg(long, value_name = "FILE")]
     owners: Option<PathBuf>,
+    // Lets others check a published copy, and `diff` compare two. It is off because it takes about
+    // twice as long, and a check of all signatures faults the unsigned record. See journal/zonemd.md.
+    /// Sort the records in canonical order, and add their digest as a ZONEMD record (RFC 8976)
+    #[arg(long)]
+    zonemd: bool,
 }
 
 /// Runs the command.
 pub fn run(options: Options) -> Result<()> {
     log_to_stderr();
     let cluster = Cluster::load(&options.cluster)?;
-    let mut out = BufWriter::with_capacity(1 << 20, io::stdout());
-    let mut owners = options.owners.as_ref().map(|_| Vec::new());
     let mut progress = Progress::new();
     let show = move |done| progress.show("fetching the zone", Some(done));
-    let exported = septet_client::fetch(&cluster, Wanted { owners: owners.is_some() }, show)?;
-    septet_zone::export(&exported.snapshot, &mut out).context("cannot write the zone")?;
-    owners.iter_mut().try_for_each(|out| exported.write_owners(out))?;
+    let exported = septet_client::fetch(&cluster, Wanted { owners: options.owners.is_some() }, show)?;
+
+    let out = BufWriter::with_capacity(1 << 20, io::stdout());
+    let mut progress = (!io::stdout().is_terminal()).then(Progress::new);
+    let show = move |done| progress.iter_mut().for_each(|it| it.show("writing the zone", Some(done)));
+    let written = match options.zonemd {
+        true => septet_zone::export_with_zonemd(&exported.snapshot, out, show),
+        false => septet_zone::export_with_progress(&exported.snapshot, out, show),
+    };
+    written.context("cannot write the zone")?;
     if !exported.snapshot.seal().claim.is_exact() {
         note(
             "warning: the cluster has stopped between two ticks of its serial, so this zone has \
@@ -46,8 +56,8 @@ pub fn run(options: Options) -> Result<()> {
         );
     }
     // Only now, so that an export that fails leaves the file of the last backup alone.
-    if let Some((path, owners)) = options.owners.zip(owners) {
-        fs::write(&path, owners).with_context(|| format!("cannot write {}", path.display()))?;
-    }
-    out.flush().context("cannot write the zone")
+    options.owners.map_or(Ok(()), |path| {
+        let written = File::create(&path).and_then(|it| exported.write_owners(BufWriter::new(it)));
+        written.with_context(|| format!("cannot write {}", path.display()))
+    })
 }

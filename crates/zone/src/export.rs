@@ -24,40 +24,76 @@ const PIECE_LEAVES: usize = 256;
 const BATCH_PIECES: usize = 64;
 
 /// Writes the signed zone, with its NSEC3 chain and its seal. `out` needs no buffer.
-pub fn export(snapshot: &Snapshot, mut out: impl Write) -> io::Result<()> {
-    let apex_key = nsec3::hash(snapshot.origin().as_slice());
-    let (Some(apex), Some(records)) = (snapshot.trie().get(&apex_key), Records::new(snapshot))
-    else {
-        return Err(io::Error::new(
-            io::ErrorKind::InvalidData,
-            "the zone has no SOA at its origin",
-        ));
-    };
-    let text = |values: &[&[u8]]| {
-        let (mut text, mut sum) = (String::new(), Sum::default());
-        for record in values.iter().flat_map(|value| records.of_leaf(value)) {
-            let start = text.len();
-            line(&mut text, &record).map_err(io::Error::other)?;
-            sum += Sum::of_line(&text.as_bytes()[start..]);
-        }
-        io::Result::Ok((text, sum))
-    };
-    // The first line is the SOA, where scripts look for the serial. By itself it is no zone.
-    let (apex_text, mut total) = text(&[apex])?;
-    out.write_all(apex_text.replacen('\n', &format!("\n{OPENING}\n"), 1).as_bytes())?;
+pub fn export(snapshot: &Snapshot, out: impl Write) -> io::Result<()> {
+    export_with_progress(snapshot, out, |_| {})
+}
 
-    let others = snapshot.trie().iter().filter(|(key, _)| **key != apex_key);
-    let mut values = others.map(|(_, value)| value).peekable();
-    while values.peek().is_some() {
-        let batch: Vec<&[u8]> = values.by_ref().take(BATCH_PIECES * PIECE_LEAVES).collect();
-        for piece in batch.par_chunks(PIECE_LEAVES).map(text).collect::<Vec<_>>() {
-            let (text, sum) = piece?;
-            out.write_all(text.as_bytes())?;
-            total += sum;
-        }
-    }
+/// The same, and tells `progress` which fraction it has written.
+pub fn export_with_progress(
+    snapshot: &Snapshot,
+    out: impl Write,
+    mut progress: impl FnMut(f64),
+) -> io::Result<()> {
+    let (records, trie) = (records_of(snapshot)?, snapshot.trie());
+    let apex_key = nsec3::hash(snapshot.origin().as_slice());
+    let apex = records.of_leaf(trie.get(&apex_key).expect("it has the SOA"));
+    let others = trie.iter().filter(|(key, _)| **key != apex_key).map(|(_, value)| value);
+    let progress = |done| progress(done as f64 / trie.len() as f64);
+    write_file(apex, others, |value| records.of_leaf(value), out, progress)
+}
+
+pub(crate) fn records_of(snapshot: &Snapshot) -> io::Result<Records<'_>> {
+    let no_soa = || io::Error::new(io::ErrorKind::InvalidData, "the zone has no SOA at its origin");
+    Records::new(snapshot).ok_or_else(no_soa)
+}
+
+/// Writes the `apex`, which begins with the SOA, and the `records` of each of the `others`. Tells
+/// `progress` how many of those are done.
+pub(crate) fn write_file<T: Sync>(
+    apex: Vec<Record>,
+    others: impl Iterator<Item = T>,
+    records: impl Fn(&T) -> Vec<Record> + Sync,
+    mut out: impl Write,
+    mut progress: impl FnMut(usize),
+) -> io::Result<()> {
+    // The first line is the SOA, where scripts look for the serial. By itself it is no zone.
+    let ((apex_text, mut total), mut done) = (lines(apex.into_iter())?, 0);
+    out.write_all(apex_text.replacen('\n', &format!("\n{OPENING}\n"), 1).as_bytes())?;
+    let make = |piece: &[T]| (lines(piece.iter().flat_map(&records)), piece.len());
+    in_pieces(others, make, |(lines, count)| {
+        let (text, sum) = lines?;
+        total += sum;
+        done += count;
+        progress(done);
+        out.write_all(text.as_bytes())
+    })?;
     writeln!(out, "{}", total.closing_line())?;
     out.flush()
+}
+
+/// Has all cores `make` something of each piece of `items`, and gives the results to `take` in order.
+pub(crate) fn in_pieces<T: Sync, U: Send>(
+    items: impl Iterator<Item = T>,
+    make: impl Fn(&[T]) -> U + Sync,
+    mut take: impl FnMut(U) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut items = items.peekable();
+    while items.peek().is_some() {
+        let batch = Vec::from_iter(items.by_ref().take(BATCH_PIECES * PIECE_LEAVES));
+        let pieces: Vec<U> = batch.par_chunks(PIECE_LEAVES).map(&make).collect();
+        pieces.into_iter().try_for_each(&mut take)?;
+    }
+    Ok(())
+}
+
+fn lines(records: impl Iterator<Item = Record>) -> io::Result<(String, Sum)> {
+    let (mut text, mut sum) = (String::new(), Sum::default());
+    for record in records {
+        let start = text.len();
+        line(&mut text, &record).map_err(io::Error::other)?;
+        sum += Sum::of_line(&text.as_bytes()[start..]);
+    }
+    Ok((text, sum))
 }
 
 /// Writes a line of `name registrar` for each delegation and each of the `undelegated` names, with

@@ -28,10 +28,11 @@ mod signed_serial;
 pub mod testing;
 pub mod trie;
 pub mod undelegated;
+mod zonemd;
 
 pub use answer::Snapshot;
 pub use draft::{Delegation, Draft, Place, Unsigned, differences, touched};
-pub use export::{export, export_owners, rdata_text};
+pub use export::{export, export_owners, export_with_progress, rdata_text};
 pub use fact::Fact;
 pub use import::{ImportError, Imported, import};
 pub use key::{Validity, ZoneKey};
@@ -42,6 +43,7 @@ pub use revision::{Pending, Revision};
 pub use seal::{Claim, Seal};
 pub use signed_serial::SignedSerial;
 pub use trie::Trie;
+pub use zonemd::export_with_zonemd;
 
 /// An absolute domain name, in lower case inside the zone.
 pub type Name = domain::base::Name<bytes::Bytes>;

@@ -68,8 +68,30 @@ impl<'a> Records<'a> {
 
     /// The SOA comes first, and the NSEC3 record last.
     pub(crate) fn of_leaf(&self, value: &[u8]) -> Vec<Record> {
-        let (origin, seal) = (self.snapshot.origin(), self.snapshot.seal());
-        let (mut node, mut out) = (Node::decode(value), Vec::new());
+        let mut node = Node::decode(value);
+        let mut out = self.of_node(&mut node);
+        self.push_link(&mut out, &node);
+        out
+    }
+
+    /// Those of a leaf, but for its [link](Self::link).
+    pub(crate) fn at_name(&self, value: &[u8]) -> Vec<Record> {
+        self.of_node(&mut Node::decode(value))
+    }
+
+    /// A leaf's NSEC3 record, and its signatures.
+    pub(crate) fn link(&self, value: &[u8]) -> Vec<Record> {
+        let mut out = Vec::new();
+        self.push_link(&mut out, &Node::decode(value));
+        out
+    }
+
+    fn push_link(&self, out: &mut Vec<Record>, node: &Node) {
+        self.push_rrset(out, &node.nsec3_name(self.snapshot.origin()), &node.nsec3(self.nsec3_ttl));
+    }
+
+    fn of_node(&self, node: &mut Node) -> Vec<Record> {
+        let (origin, seal, mut out) = (self.snapshot.origin(), self.snapshot.seal(), Vec::new());
         node.rrsets.sort_by_key(|rrset| rrset.rtype != Rtype::SOA);
         for rrset in &node.rrsets {
             self.push_rrset(&mut out, &node.name, rrset);
@@ -80,7 +102,6 @@ impl<'a> Records<'a> {
             out.push(record(&node.name, SEAL_TTL_S, Rtype::RRSIG, rrsig.into()));
         }
         out.extend_from_slice(&node.glue);
-        self.push_rrset(&mut out, &node.nsec3_name(origin), &node.nsec3(self.nsec3_ttl));
         out
     }
 
