@@ -1,31 +1,29 @@
-//! Groups a file's records into leaves, checks that they fit together, and links the chain.
+//! Groups a file's records into leaves, and checks that they fit together.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
 use domain::base::iana::Rtype;
 use rayon::prelude::*;
 
-use super::table::{Row, Run, Table, labels, push_reversed};
+use super::links::Unlinked;
+use super::table::{Row, Run, Table, Tables, labels, push_reversed};
 use super::{Fault, Imported, Lines, Reason};
 use crate::draft::{is_address, node_with, soa_serial};
 use crate::proof::{check_large_delegation, check_size};
 use crate::seal::SEAL_LABEL;
-use crate::trie::{Key, Trie};
 use crate::{Name, Owner, Record, loadable, nsec3};
 
 /// For all records of one leaf, uncompressed. An update may read and rewrite twice as much.
 const MAX_RECORDS_BYTES: usize = 120_000;
 /// Type, class, TTL and length.
 const RECORD_HEADER_BYTES: usize = 10;
-/// Leaves go into the trie a batch at a time, so that the zone is not in memory twice.
-const BATCH_LEAVES: usize = 1 << 16;
 /// Fewer are not worth waking another thread for.
 const TASK_LEAVES: usize = 256;
 
-/// A leaf to be. Encoding it must wait until its successor in the chain is known.
+/// A leaf to be.
 struct Plan<'a> {
-    key: Key,
     path: &'a [u8],
     /// The name's records, and for a delegation all those below it.
     runs: &'a [Run],
@@ -35,11 +33,12 @@ struct Plan<'a> {
 
 struct Builder<'a> {
     origin: &'a Name,
-    table: &'a Table,
     owner_of: &'a (dyn Fn(&Name) -> Owner + Sync),
     /// The apex's NSEC3PARAM.
     parameters: Record,
     remarks: Mutex<Remarks>,
+    leaves: Unlinked,
+    delegations: AtomicU64,
 }
 
 /// What the threads have met that does not stop them.
@@ -53,7 +52,7 @@ pub(super) struct Remarks {
 
 pub(super) fn build(
     origin: &Name,
-    mut table: Table,
+    Tables { apex: mut table, below, .. }: Tables,
     owner_of: &(dyn Fn(&Name) -> Owner + Sync),
 ) -> Result<(Imported, Remarks), Fault> {
     let runs = table.sorted_runs();
@@ -65,12 +64,16 @@ pub(super) fn build(
         ttl: nsec3::negative_ttl(soa.ttl, soa.rdata),
         rdata: Bytes::from_static(&nsec3::PARAM_RDATA),
     };
-    let builder =
-        Builder { origin, table: &table, owner_of, parameters, remarks: Mutex::default() };
-    let plans = builder.plan_zone(&runs);
-    let delegations = plans.iter().filter(|plan| plan.is_cut).count() as u64;
-    let trie = builder.encode_all(&plans)?;
+    let (leaves, (remarks, delegations)) = (Unlinked::new(), Default::default());
+    let builder = Builder { origin, owner_of, parameters, remarks, leaves, delegations };
+    let (tops, faults): (Vec<u32>, Vec<_>) =
+        below.into_par_iter().map(|(_, table)| builder.add_table(table)).unzip();
+    let apex = Plan { path: &[], runs: &runs, children: 1 + tops.iter().sum::<u32>(), is_cut: false };
+    let seal = Plan { path: SEAL_LABEL, runs: &[], children: 0, is_cut: false };
+    let faults = faults.into_iter().flatten().chain(builder.add_all(&table, &[apex, seal]));
+    faults.min_by_key(|fault| fault.line).map_or(Ok(()), Err)?;
     let remarks = std::mem::take(&mut *builder.remarks());
+    let (trie, delegations) = (builder.leaves.into_trie(), builder.delegations.into_inner());
     Ok((
         Imported {
             trie,
@@ -99,66 +102,49 @@ fn check_apex<'a>(table: &'a Table, runs: &'a [Run]) -> Result<Row<'a>, Fault> {
     Ok(Row { ttl: soas().map(|row| row.ttl).fold(soa.ttl, u32::min), ..soa })
 }
 
-impl<'a> Builder<'a> {
-    /// All leaves, in the order of the chain.
-    fn plan_zone(&self, runs: &'a [Run]) -> Vec<Plan<'a>> {
-        let mut plans = Vec::with_capacity(runs.len() + 1);
-        self.plan(&[], runs, &mut plans);
-        plans[0].children += 1;
-        plans.push(Plan { key: [0; 20], path: SEAL_LABEL, runs: &[], children: 0, is_cut: false });
-        let all = plans.par_iter_mut().with_min_len(TASK_LEAVES);
-        all.for_each(|plan| plan.key = nsec3::hash(&self.wire_name(plan.path)));
-        plans.par_sort_unstable_by_key(|plan| plan.key);
-        plans
+/// Plans the leaf at `path` and all below it, whose records are `runs`.
+fn plan<'a>(table: &'a Table, path: &'a [u8], runs: &'a [Run], plans: &mut Vec<Plan<'a>>) {
+    let own_count = runs.iter().take_while(|run| table.path(run) == path).count();
+    let (own, below) = runs.split_at(own_count);
+    let mut rows = own.iter().flat_map(|run| table.rows(run));
+    let is_cut = !path.is_empty() && rows.any(|row| row.rtype == Rtype::NS);
+    let (runs, below) = if is_cut { (runs, &[][..]) } else { (own, below) };
+    let index = plans.len();
+    plans.push(Plan { path, runs, children: 0, is_cut });
+
+    let child_path = |run: &Run| {
+        let full = table.path(run);
+        &full[..path.len() + labels(&full[path.len()..]).next().map_or(0, <[u8]>::len)]
+    };
+    for child in below.chunk_by(|a, b| child_path(a) == child_path(b)) {
+        plans[index].children += 1;
+        plan(table, child_path(&child[0]), child, plans);
+    }
+}
+
+impl Builder<'_> {
+    /// Gives the number of its names just below the apex, and its first fault.
+    fn add_table(&self, mut table: Table) -> (u32, Option<Fault>) {
+        let (runs, mut plans) = (table.sorted_runs(), Vec::new());
+        plan(&table, &[], &runs, &mut plans);
+        self.delegations.fetch_add(plans.iter().filter(|it| it.is_cut).count() as u64, Relaxed);
+        (plans[0].children, self.add_all(&table, &plans[1..]))
     }
 
-    /// Plans the leaf at `path` and all below it, whose records are `runs`.
-    fn plan(&self, path: &'a [u8], runs: &'a [Run], plans: &mut Vec<Plan<'a>>) {
-        let own_count = runs.iter().take_while(|run| self.table.path(run) == path).count();
-        let (own, below) = runs.split_at(own_count);
-        let mut rows = own.iter().flat_map(|run| self.table.rows(run));
-        let is_cut = !path.is_empty() && rows.any(|row| row.rtype == Rtype::NS);
-        let (runs, below) = if is_cut { (runs, &[][..]) } else { (own, below) };
-        let index = plans.len();
-        plans.push(Plan { key: [0; 20], path, runs, children: 0, is_cut });
-
-        let child_path = |run: &Run| {
-            let full = self.table.path(run);
-            &full[..path.len() + labels(&full[path.len()..]).next().map_or(0, <[u8]>::len)]
-        };
-        for child in below.chunk_by(|a, b| child_path(a) == child_path(b)) {
-            plans[index].children += 1;
-            self.plan(child_path(&child[0]), child, plans);
-        }
+    /// Of several faults, gives the first in the file, whichever thread met which.
+    fn add_all(&self, table: &Table, plans: &[Plan]) -> Option<Fault> {
+        let plans = plans.par_iter().with_min_len(TASK_LEAVES);
+        plans.filter_map(|plan| self.add(table, plan).err()).min_by_key(|fault| fault.line)
     }
 
-    /// Of several faults, returns the first in the file, whichever thread met which.
-    fn encode_all(&self, plans: &[Plan]) -> Result<Trie, Fault> {
-        let encode = |i: usize| self.encode(&plans[i], plans[(i + 1) % plans.len()].key);
-        let encoded = (0..plans.len()).step_by(BATCH_LEAVES).flat_map(|start| {
-            let batch = start..plans.len().min(start + BATCH_LEAVES);
-            batch.into_par_iter().with_min_len(TASK_LEAVES).map(encode).collect::<Vec<_>>()
-        });
-        let mut first_fault: Option<Fault> = None;
-        let leaves = plans.iter().zip(encoded).filter_map(|(plan, leaf)| match leaf {
-            Ok(value) => Some((plan.key, value)),
-            Err(fault) => {
-                fault.keep_if_first(&mut first_fault);
-                None
-            }
-        });
-        let trie = Trie::from_sorted(leaves);
-        first_fault.map_or(Ok(trie), Err)
-    }
-
-    fn encode(&self, plan: &Plan, next: Key) -> Result<Bytes, Fault> {
+    fn add(&self, table: &Table, plan: &Plan) -> Result<(), Fault> {
         let name = self.name(plan.path);
         let mut records = Vec::new();
         let mut lines = Vec::new();
         for run in plan.runs {
-            let path = self.table.path(run);
+            let path = table.path(run);
             let run_name = if path == plan.path { name.clone() } else { self.name(path) };
-            for Row { line, rtype, ttl, rdata } in self.table.rows(run) {
+            for Row { line, rtype, ttl, rdata } in table.rows(run) {
                 check_place(rtype, plan.is_cut.then_some(&name), path == plan.path)
                     .map_err(|reason| reason.at(line))?;
                 let rdata = Bytes::copy_from_slice(rdata);
@@ -176,7 +162,7 @@ impl<'a> Builder<'a> {
         }
         let owner = if plan.is_cut { (self.owner_of)(&name) } else { Owner::REGISTRY };
         let mut node = node_with(name, owner, records);
-        (node.children, node.next) = (plan.children, next);
+        node.children = plan.children;
         node.is_seal = plan.path == SEAL_LABEL;
 
         let provable = match check_size(plan.is_cut, node.parts()) {
@@ -190,7 +176,8 @@ impl<'a> Builder<'a> {
             let what = "the data of this name, glue included,";
             return Err(Reason::Oversized { what, max_bytes: MAX_RECORDS_BYTES }.at(first_line));
         }
-        Ok(node.encode())
+        self.leaves.push(&node.key(), &node.encode());
+        Ok(())
     }
 
     /// Notes what [`node_with`] will change in these records, which stand on these lines.

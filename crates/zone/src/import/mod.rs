@@ -1,14 +1,15 @@
 //! Imports an ordinary zone file, signed or not, as a trie of unsigned leaves.
 //!
 //! The text is read once, as a stream: `entry` finds the tokens, `scan` and `rdata` read them,
-//! `reader` judges each record and packs it into a `table`, and `leaves` groups the records by
-//! name and links the NSEC3 chain. The trie depends on the set of records alone, not on their
+//! `reader` judges each record and packs it into a `table`, `leaves` groups the records by
+//! name, and `links` makes the NSEC3 chain. The trie depends on the set of records alone, not on their
 //! order or spelling, so sites that import the same zone agree on its root. `chain` judges
 //! whether a signed file is whole, and `notes` says what was not taken as it stood.
 
 mod chain;
 mod entry;
 mod leaves;
+mod links;
 mod mnemonics;
 mod notes;
 mod rdata;
@@ -205,7 +206,8 @@ fn read_record(
         return Err(Reason::syntax("a record's data must be on one line"));
     }
     let line = format!("$ORIGIN .\n{} {ttl} IN {rtype} {data}\n", name.fmt_with_dot());
-    let mut table = reader::read(origin, line.as_bytes(), mnemonics).map_err(|it| it.reason)?.table;
+    let mut contents = reader::read(origin, line.as_bytes(), mnemonics).map_err(|it| it.reason)?;
+    let table = contents.table.of_last_owner();
     let run = table.sorted_runs().pop().ok_or(Reason::Type(rtype))?;
     let row = table.rows(&run).next().ok_or(Reason::Type(rtype))?;
     Ok(Record { name: lower_case(name), rtype, ttl: row.ttl, rdata: row.rdata.to_vec().into() })

@@ -13,7 +13,7 @@ use super::chain::Chain;
 use super::entry::{Entries, Entry};
 use super::scan::{FileName, Tokens};
 use super::signatures::Signatures;
-use super::table::{Row, Table, labels};
+use super::table::{Row, Tables, labels};
 use super::{Fault, Reason, rdata};
 use crate::frame::Frame;
 use crate::seal::SEAL_LABEL;
@@ -25,7 +25,7 @@ const SIGNING_STATE: Rtype = Rtype::from_int(65534);
 /// What a file holds.
 #[derive(Default)]
 pub(super) struct Contents {
-    pub table: Table,
+    pub table: Tables,
     pub frame: Frame,
     /// Not kept up for a file whose frame will tell whether it is whole.
     pub chain: Chain,

@@ -1,8 +1,9 @@
-//! All records of a zone file, packed into one buffer and sorted by name.
+//! All records of a zone file, packed into tables and sorted by name.
 //!
 //! Records may come in any order, so no leaf is known before the file ends. Packed, they take
-//! less memory than the text did.
+//! less memory than the text did. There are many tables, so that each can be freed once its leaves are made.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use domain::base::iana::Rtype;
@@ -35,17 +36,49 @@ pub(super) struct Row<'a> {
 /// the path, the path, the rows.
 pub(super) struct Run(Range<usize>);
 
+/// A name just below the apex is in one table with all names below it.
+#[derive(Default)]
+pub(super) struct Tables {
+    pub apex: Table,
+    pub below: HashMap<u8, Table>,
+    /// That of the record that was pushed last.
+    pub last_owner: Vec<u8>,
+}
+
+impl Tables {
+    /// `owner` is the labels below the apex, in wire form.
+    pub fn push(&mut self, owner: &[u8], row: Row) {
+        owner.clone_into(&mut self.last_owner);
+        self.of_last_owner().push(owner, row);
+    }
+
+    pub fn of_last_owner(&mut self) -> &mut Table {
+        match labels(&self.last_owner).last() {
+            Some(top) => self.below.entry(crc32fast::hash(top) as u8).or_default(),
+            None => &mut self.apex,
+        }
+    }
+}
+
+/// Makes room for `more`, with less to spare than doubling would leave.
+pub(super) fn reserve<T>(items: &mut Vec<T>, more: usize) {
+    if items.len() + more > items.capacity() {
+        items.reserve_exact(more + items.len() / 4);
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Table {
     bytes: Vec<u8>,
     runs: Vec<Run>,
     /// That of the record that was pushed last.
-    pub last_owner: Vec<u8>,
+    last_owner: Vec<u8>,
 }
 
 impl Table {
-    /// `owner` is the labels below the apex, in wire form.
-    pub fn push(&mut self, owner: &[u8], row: Row) {
+    fn push(&mut self, owner: &[u8], row: Row) {
+        reserve(&mut self.bytes, owner.len() + size_of::<Row>() + row.rdata.len());
+        reserve(&mut self.runs, 1);
         let start = match self.runs.pop_if(|_| owner == self.last_owner) {
             Some(run) => run.0.start,
             None => self.start_run(owner),
