@@ -205,7 +205,8 @@ impl Log {
         let Self { cluster, keys, .. } = Self::new(1, 0);
         let text = format!("@ 60 SOA a. b. {serial} 1 1 1 1\n@ NS a.\n");
         let zone = import::import(&cluster.origin, "", text.as_bytes(), |_| Owner(1)).unwrap().trie;
-        let genesis = Genesis { format: level.0, zone_digest: zone.root(), ..cluster.genesis.clone() };
+        let genesis =
+            Genesis { format: level.0, zone_digest: zone.root(), ..cluster.genesis.clone() };
         let mut log = Self::of_genesis(genesis, keys, zone);
         log.make_key();
         log.sign_zone();

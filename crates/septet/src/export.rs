@@ -34,11 +34,13 @@ pub fn run(options: Options) -> Result<()> {
     let cluster = Cluster::load(&options.cluster)?;
     let mut progress = Progress::new();
     let show = move |done| progress.show("fetching the zone", Some(done));
-    let exported = septet_client::fetch(&cluster, Wanted { owners: options.owners.is_some() }, show)?;
+    let exported =
+        septet_client::fetch(&cluster, Wanted { owners: options.owners.is_some() }, show)?;
 
     let out = BufWriter::with_capacity(1 << 20, io::stdout());
     let mut progress = (!io::stdout().is_terminal()).then(Progress::new);
-    let show = move |done| progress.iter_mut().for_each(|it| it.show("writing the zone", Some(done)));
+    let show =
+        move |done| progress.iter_mut().for_each(|it| it.show("writing the zone", Some(done)));
     let written = match options.zonemd {
         true => septet_zone::export_with_zonemd(&exported.snapshot, out, show),
         false => septet_zone::export_with_progress(&exported.snapshot, out, show),

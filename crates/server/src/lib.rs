@@ -57,7 +57,9 @@ pub use crate::listener::{Capacity, Listener, Slot, source_of};
 pub use crate::quota_order::Claim;
 pub use crate::respond::{OUTAGE, Response, Wait};
 use crate::room::Seats;
-pub use crate::secondaries::{Journal, LastTransfer, Messages, Serials, TRANSFER_PROHIBITED, last_transfers};
+pub use crate::secondaries::{
+    Journal, LastTransfer, Messages, Serials, TRANSFER_PROHIBITED, last_transfers,
+};
 pub use crate::sequencer::{Dated, Place, Sequencer, Stakes};
 pub use crate::settings::Settings;
 pub use crate::sockets::{Sockets, listen_even_if_absent, make_room_for_files};

@@ -220,7 +220,8 @@ impl Fields {
 
     fn append(&self, mac: &[u8], message: &mut Vec<u8>) {
         let id = &message[..2];
-        let rdata = [&self.names.algorithm, &self.timers()[..], &sized(mac), id, &self.end()].concat();
+        let rdata =
+            [&self.names.algorithm, &self.timers()[..], &sized(mac), id, &self.end()].concat();
         message.put_slice(&self.names.key);
         message.put_u16(Rtype::TSIG.to_int());
         message.put_slice(&CLASS_AND_TTL);

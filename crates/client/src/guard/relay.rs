@@ -47,8 +47,7 @@ const CLOCK_SLACK: Duration = Duration::from_secs(5);
 /// only the usual time of an update, in case it is the guard's clock that is wrong.
 const FAR_AHEAD: Duration = Duration::from_secs(20);
 const FAR_AHEAD_PATIENCE: Duration = Duration::from_secs(2);
-const NOT_VALID_YET: &str =
-    "outcome unknown: the SIG(0) is not valid yet, and may take effect once it is: check the clocks";
+const NOT_VALID_YET: &str = "outcome unknown: the SIG(0) is not valid yet, and may take effect once it is: check the clocks";
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Source {

@@ -26,7 +26,12 @@ impl Transfers {
     }
 
     /// The replies to `request`, of a version at `min_height` or above. Dropping them ends it.
-    pub fn start(&self, request: &[u8], tsig: Authentic, min_height: u64) -> mpsc::Receiver<Vec<u8>> {
+    pub fn start(
+        &self,
+        request: &[u8],
+        tsig: Authentic,
+        min_height: u64,
+    ) -> mpsc::Receiver<Vec<u8>> {
         let (sender, replies) = mpsc::channel(QUEUED_MESSAGES);
         let mut messages = Messages::new(request, &[], Some(tsig.signer));
         let (cluster, turn) = (self.cluster.clone(), self.turn.clone());

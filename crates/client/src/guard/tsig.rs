@@ -16,7 +16,8 @@ impl TsigKey {
     /// Reads `key` statements, as `tsig-keygen` writes them and `nsupdate -k` reads them.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let (path, mut text) = (path.as_ref(), Zeroizing::new(Vec::new()));
-        let read = File::open(path).and_then(|it| DecodeReaderBytes::new(it).read_to_end(&mut text));
+        let read =
+            File::open(path).and_then(|it| DecodeReaderBytes::new(it).read_to_end(&mut text));
         read.map_err(|error| FileError::new(path, error))?;
         Self::parse(&String::from_utf8_lossy(&text)).map_err(|why| FileError::new(path, why))
     }

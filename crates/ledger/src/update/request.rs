@@ -83,7 +83,16 @@ impl Request {
         static ID: Purpose = Purpose::new("septet 1 update");
         let id = UpdateId(ID.hash(&sig0::covered(body, record)));
         let (body_bytes, account_key) = (body.len(), crate::account_key(&sig0.signer));
-        Ok(Self(Arc::new(Parsed { body_bytes, bytes, sig0, id, account_key, cost_us, labels, edns_version })))
+        Ok(Self(Arc::new(Parsed {
+            body_bytes,
+            bytes,
+            sig0,
+            id,
+            account_key,
+            cost_us,
+            labels,
+            edns_version,
+        })))
     }
 
     /// The place in the books of its signer's account.

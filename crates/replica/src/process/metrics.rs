@@ -201,7 +201,11 @@ impl Scrape {
         let (counters, times) = self.own.totals.others.split_first_chunk().expect("there are 256");
         let [blocks, updates, versions, signatures] = counters.map(ConstCounter::<u64>::new);
         let (total, stages) = times.split_at(Histogram::COUNTERS);
-        page.one("update_seconds", "From an update's arrival here to its outcome.", &Buckets(total))?;
+        page.one(
+            "update_seconds",
+            "From an update's arrival here to its outcome.",
+            &Buckets(total),
+        )?;
         let stages = STAGES.iter().zip(stages.chunks(Histogram::COUNTERS).map(Buckets));
         let stages = stages.map(|(stage, times)| (vec![("stage", stage.to_string())], times));
         page.family("update_stage_seconds", "The same time, by stage.", stages)?;
@@ -241,7 +245,11 @@ mod tests {
     async fn a_process_that_stands_in_has_metrics_that_say_so() {
         let cannot_vote = Some(CannotVote::FoldersAway);
         let status = Status { state: Phase::CutOff, cannot_vote, ..Status::default() };
-        let page = render_status(septet_server::totals::read().await, Replica::for_test(0).node.cluster.clone(), status);
+        let page = render_status(
+            septet_server::totals::read().await,
+            Replica::for_test(0).node.cluster.clone(),
+            status,
+        );
         assert!(page.contains("\nseptet_can_vote 0\n"), "{page}");
     }
 }

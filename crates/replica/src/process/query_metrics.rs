@@ -53,7 +53,8 @@ fn traffic(
         let transport = format!("{:?}", it.transport).to_lowercase();
         vec![("transport", transport), ("family", FAMILIES[usize::from(it.is_ipv6)].into())]
     };
-    let volumes = sizes.iter().map(|it| (labels(it), ConstCounter::new(counts(it).iter().sum::<u64>())));
+    let volumes =
+        sizes.iter().map(|it| (labels(it), ConstCounter::new(counts(it).iter().sum::<u64>())));
     page.family(volume, &format!("{what}, by transport and address family."), volumes)?;
     let mut rows = Vec::new();
     for it in sizes {

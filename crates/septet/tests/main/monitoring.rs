@@ -78,7 +78,8 @@ fn metrics_status_and_logs_follow_an_update_and_a_recovery() {
     let after = get(http, "/metrics");
     for series in metrics.lines().filter(|line| line.starts_with("septet_")) {
         let (name, count) = series.split_at(series.rfind(' ').unwrap() + 1);
-        let may_fall = name.contains("site=") || !["_total", "_count", "_bucket"].iter().any(|it| name.contains(it));
+        let may_fall = name.contains("site=")
+            || !["_total", "_count", "_bucket"].iter().any(|it| name.contains(it));
         assert!(may_fall || self::total(&after, name) >= count.parse().unwrap(), "{series}");
     }
     for name in [

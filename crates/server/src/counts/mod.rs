@@ -115,7 +115,8 @@ fn sums() -> Vec<u64> {
 
 impl Counts {
     fn new(sums: &[u64]) -> Counts {
-        let table = |start: usize, part: usize, length: usize| &sums[start + part * length..][..length];
+        let table =
+            |start: usize, part: usize, length: usize| &sums[start + part * length..][..length];
         let used = |table: &[u64]| Vec::from_iter((0..).zip(table.to_vec()).filter(|it| it.1 > 0));
         let (mut by_type, mut by_code, mut sizes) = (Vec::new(), Vec::new(), Vec::new());
         for transport in TRANSPORTS {
@@ -130,7 +131,8 @@ impl Counts {
                 transport,
                 is_ipv6,
                 queries: table(BY_QUERY_SIZE, route(transport, is_ipv6), QUERY_SIZES).into(),
-                responses: table(BY_RESPONSE_SIZE, route(transport, is_ipv6), RESPONSE_SIZES).into(),
+                responses:
+                    table(BY_RESPONSE_SIZE, route(transport, is_ipv6), RESPONSE_SIZES).into(),
             }));
         }
         let sent = used(table(BY_SENT_CODE, 0, CODES)).into_iter();

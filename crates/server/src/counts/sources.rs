@@ -44,7 +44,8 @@ pub(super) fn clear() {
 /// For IPv4, and for IPv6. While few registers are in use, their number tells more than their values.
 pub(super) fn estimate(registers: &[u8; REGISTERS]) -> [u64; 2] {
     std::array::from_fn(|family| {
-        let (registers, count) = (&registers[family * PER_FAMILY..][..PER_FAMILY], PER_FAMILY as f64);
+        let (registers, count) =
+            (&registers[family * PER_FAMILY..][..PER_FAMILY], PER_FAMILY as f64);
         let sum: f64 = registers.iter().map(|rank| 0.5_f64.powi((*rank).into())).sum();
         let by_values = 0.7213 / (1.0 + 1.079 / count) * count * count / sum;
         let unused = registers.iter().filter(|rank| **rank == 0).count() as f64;
@@ -68,7 +69,10 @@ mod tests {
                 }
             }
             let found = estimate(&registers);
-            assert!(found.iter().all(|it| it.abs_diff(count.into()) <= (count / 20).into()), "{found:?}");
+            assert!(
+                found.iter().all(|it| it.abs_diff(count.into()) <= (count / 20).into()),
+                "{found:?}"
+            );
         }
     }
 }

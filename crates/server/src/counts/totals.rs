@@ -160,7 +160,8 @@ pub fn start() -> io::Result<()> {
 /// Has the warden also keep by how much some other counters rise from now on, 256 at most.
 pub fn count_also(read: impl Fn() -> Vec<u64> + Send + Sync + 'static) {
     let before = read();
-    let since = move || read().iter().zip(&before).map(|(now, was)| now.wrapping_sub(*was)).collect();
+    let since =
+        move || read().iter().zip(&before).map(|(now, was)| now.wrapping_sub(*was)).collect();
     READ_OTHERS.get_or_init(|| Box::new(since));
 }
 
@@ -201,7 +202,10 @@ mod tests {
         let hostile = Tally::deserialize_reader(&mut io::repeat(0xff)).unwrap();
         let mut totals = Tally { day: today() - 1, ..hostile.clone() };
         totals.add(&hostile);
-        assert_eq!((totals.counters[0], sources::estimate(&totals.sources)), (u64::MAX - 1, [0, 0]));
+        assert_eq!(
+            (totals.counters[0], sources::estimate(&totals.sources)),
+            (u64::MAX - 1, [0, 0])
+        );
         assert_eq!(sources::estimate(&hostile.sources), [u64::MAX; 2]);
     }
 }

@@ -98,7 +98,13 @@ impl Front {
                 Decision::Respond(response) => response,
                 Decision::Transfer(granted) => {
                     let Incoming { message, client, transport, .. } = incoming;
-                    counts::query(transport, client, message.len(), out.query.qtype(), OptRcode::NOERROR);
+                    counts::query(
+                        transport,
+                        client,
+                        message.len(),
+                        out.query.qtype(),
+                        OptRcode::NOERROR,
+                    );
                     transfer = Some(granted);
                     Response::Silence
                 }

@@ -59,7 +59,8 @@ impl Messages {
         let (records, claim) = (Records::new(snapshot)?, snapshot.seal().claim);
         if query.wants_version() && claim.is_exact() {
             let labels = snapshot.origin().label_count() as u8 - 1;
-            self.options.extend([&ZONEVERSION[..], &[labels, 0], &claim.serial.to_be_bytes()].concat());
+            self.options
+                .extend([&ZONEVERSION[..], &[labels, 0], &claim.serial.to_be_bytes()].concat());
         }
         let is_signed = query.qtype() == Rtype::SOA && query.edns().is_some_and(|it| it.dnssec_ok);
         let signatures = is_signed.then(|| records.soa_signatures()).into_iter().flatten();
@@ -67,10 +68,7 @@ impl Messages {
     }
 
     /// A message with the next of `records`. None if one is too large for any message.
-    fn next(
-        &mut self,
-        records: &mut Peekable<impl Iterator<Item = Record>>,
-    ) -> Option<Vec<u8>> {
+    fn next(&mut self, records: &mut Peekable<impl Iterator<Item = Record>>) -> Option<Vec<u8>> {
         let origin_bytes = self.request.first_question()?.qname().compose_len().into();
         let mut message = self.start(Rcode::NOERROR)?;
         message.header_mut().set_aa(true);

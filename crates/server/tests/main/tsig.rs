@@ -15,7 +15,10 @@ const COVERED_START: &[u8] = b"\x01k\0\0\xff\0\0\0\0";
 fn serving(secondaries: Secondaries) -> Fixture {
     let secret = Secret("AAAAAAAAAAAAAAAAAAAAAA==".into());
     let keys = vec![TsigKey { name: "K.".into(), algorithm: "HMAC-SHA256".into(), secret }];
-    Fixture::set(Settings { secondaries: Secondaries { keys, ..secondaries }, ..Settings::default() })
+    Fixture::set(Settings {
+        secondaries: Secondaries { keys, ..secondaries },
+        ..Settings::default()
+    })
 }
 
 fn sized(bytes: &[u8]) -> Vec<u8> {
@@ -88,7 +91,8 @@ fn each_fault_of_a_tsig_gets_its_own_error_which_is_signed_if_the_mac_was_good()
 fn every_reply_to_a_good_tsig_is_signed() {
     let (fixture, mut later_edns) = (serving(Secondaries::default()), with_edns(soa_query(1)));
     later_edns[soa_query(1).len() + 6] = 1;
-    for (query, rcode) in [(message(1, 2, 6), 4), (update(1), 5), (later_edns, 0), (vec![0; 12], 1)] {
+    for (query, rcode) in [(message(1, 2, 6), 4), (update(1), 5), (later_edns, 0), (vec![0; 12], 1)]
+    {
         let (reply, error, is_signed) = exchange(&fixture, query, SOUND);
         assert_eq!((reply[3] & 0xf, reply[7], error, is_signed), (rcode, 0, Some(0), true));
     }

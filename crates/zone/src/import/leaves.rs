@@ -68,7 +68,8 @@ pub(super) fn build(
     let builder = Builder { origin, owner_of, parameters, remarks, leaves, delegations };
     let (tops, faults): (Vec<u32>, Vec<_>) =
         below.into_par_iter().map(|(_, table)| builder.add_table(table)).unzip();
-    let apex = Plan { path: &[], runs: &runs, children: 1 + tops.iter().sum::<u32>(), is_cut: false };
+    let apex =
+        Plan { path: &[], runs: &runs, children: 1 + tops.iter().sum::<u32>(), is_cut: false };
     let seal = Plan { path: SEAL_LABEL, runs: &[], children: 0, is_cut: false };
     let faults = faults.into_iter().flatten().chain(builder.add_all(&table, &[apex, seal]));
     faults.min_by_key(|fault| fault.line).map_or(Ok(()), Err)?;

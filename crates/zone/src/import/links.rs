@@ -30,7 +30,8 @@ impl Unlinked {
     }
 
     pub fn into_trie(self) -> Trie {
-        let buckets = self.0.into_iter().map(|it| it.into_inner().expect("no thread panics with it"));
+        let buckets =
+            self.0.into_iter().map(|it| it.into_inner().expect("no thread panics with it"));
         let mut leaves = buckets.flat_map(sorted).peekable();
         let first = leaves.peek().map(|(key, _)| *key).unwrap_or_default();
         Trie::from_sorted(std::iter::from_fn(|| {

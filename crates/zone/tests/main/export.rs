@@ -68,6 +68,35 @@ fn any_origin_verifies() {
 }
 
 #[test]
+fn with_a_zonemd_it_is_in_canonical_order_and_ldns_accepts_its_digest() {
+    let same_start =
+        "abcdefghij NS a.\nabcdefgh NS a.\nx.abcdefghi NS a.\nab\\000 TXT a\nab TXT b\n";
+    let many = String::from_iter(
+        (0..600).map(|k| format!("{k:x} NS b.{k:x}\nb.{k:x} A 192.0.2.1\naa.{k:x} AAAA ::1\n")),
+    );
+    let text = format!("{APEX}{same_start}{many}");
+    for (origin, text) in [(origin(), VARIED), (origin(), &text), (name("."), &text)] {
+        let (zone, mut out) = (signer().sign_zone(&origin, text), Vec::new());
+        let seal = signer().seal(&origin, &zone, 1);
+        let snapshot = Snapshot::new(origin.clone(), signer().key(), zone, seal);
+        septet_zone::export_with_zonemd(&snapshot, &mut out, |_| {}).unwrap();
+        let root = |text: &[u8]| {
+            septet_zone::import(&origin, "", text, |_| Default::default()).unwrap().trie.root()
+        };
+        assert_eq!(root(&out), root(text.as_bytes()));
+
+        let out = String::from_utf8(out).unwrap();
+        let owners = out.lines().filter_map(|line| Some(name(line.split_once('\t')?.0)));
+        assert!(owners.is_sorted());
+        let verdict = run("ldns-verify-zone -ZZZ", &out);
+        assert!(verdict.status.success(), "{verdict:?}");
+        // No signature covers a delegation's NS records.
+        let forged = out.replace("NS\tns1.", "NS\tns9.").replace("NS\tb.", "NS\tc.");
+        assert!(!run("ldns-verify-zone -ZZZ", &forged).status.success());
+    }
+}
+
+#[test]
 fn an_export_verifies_after_thousands_of_edits() {
     let mut zone = signer().sign_zone(&origin(), VARIED);
     let mut draft = Draft::new(origin(), zone.clone());

@@ -84,7 +84,10 @@ async fn an_update_with_a_later_edns_version_is_not_passed_on() {
 async fn the_sender_of_an_update_without_an_outcome_is_told_why() {
     let stage = Stage::new(&ALL);
     let _updates = decide(&stage, |_| (Rcode::SERVFAIL, 0, "what the sites say"));
-    let (guard, key) = (start_guard(stage.ports().collect(), Mode::Fresh, in_memory(&stage)), RegistrarKey::generate(name("r1.")));
+    let (guard, key) = (
+        start_guard(stage.ports().collect(), Mode::Fresh, in_memory(&stage)),
+        RegistrarKey::generate(name("r1.")),
+    );
     let reason = async |signed_at| {
         let update = Update::new(&origin()).sign(&key, signed_at, DEFAULT_LIFETIME);
         String::from_utf8_lossy(exchange(&guard, update.bytes()).await.as_slice()).into_owned()
