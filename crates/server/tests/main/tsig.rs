@@ -15,10 +15,10 @@ const COVERED_START: &[u8] = b"\x01k\0\0\xff\0\0\0\0";
 fn serving(secondaries: Secondaries) -> Fixture {
     let secret = Secret("AAAAAAAAAAAAAAAAAAAAAA==".into());
     let keys = vec![TsigKey { name: "K.".into(), algorithm: "HMAC-SHA256".into(), secret }];
-    Fixture::set(Settings {
-        secondaries: Secondaries { keys, ..secondaries },
-        ..Settings::default()
-    })
+    let secondaries = Secondaries { keys, ..secondaries };
+    let fixture = Fixture::set(Settings { secondaries, ..Settings::default() });
+    fixture.exposed.publish(snapshot(1));
+    fixture
 }
 
 fn sized(bytes: &[u8]) -> Vec<u8> {
@@ -114,6 +114,7 @@ fn a_notify_that_is_answered_with_an_error_is_not_repeated() {
     let secondary = UdpSocket::bind("127.0.0.1:0").unwrap();
     let notify = vec![Notify { to: secondary.local_addr().unwrap(), from: None, key: None }];
     let (_fixture, mut buffer) = (serving(Secondaries { notify, ..Default::default() }), [0; 512]);
+    secondary.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
     let (length, site) = secondary.recv_from(&mut buffer).unwrap();
     (buffer[2], buffer[3]) = (buffer[2] | 0x80, 4);
     secondary.send_to(&buffer[..length], site).unwrap();
