@@ -70,7 +70,7 @@ fn any_origin_verifies() {
 #[test]
 fn with_a_zonemd_it_is_in_canonical_order_and_ldns_accepts_its_digest() {
     let same_start =
-        "abcdefghij NS a.\nabcdefgh NS a.\nx.abcdefghi NS a.\nab\\000 TXT a\nab TXT b\n";
+        "abcdefghij NS a.\nabcdefgh NS a.\nx.abcdefghi NS a.\nzz\\000 TXT a\nzz TXT b\n";
     let many = String::from_iter(
         (0..600).map(|k| format!("{k:x} NS b.{k:x}\nb.{k:x} A 192.0.2.1\naa.{k:x} AAAA ::1\n")),
     );

@@ -170,6 +170,7 @@ fn refusals_keep_their_numbers_and_codes() {
     assert_eq!(
         table.join(" "),
         "1=Malformed:FORMERR 2=TooLarge:REFUSED 3=WrongZone:NOTAUTH 4=OutsideZone:NOTZONE \
+         5=EdnsVersion:FORMERR \
          10=Unsigned:REFUSED 11=Tsig:REFUSED 12=WrongAlgorithm:NOTAUTH 13=UnknownKey:NOTAUTH \
          14=BadSignature:NOTAUTH 17=BeforeKey:NOTAUTH \
          20=NameNotInUse:NXDOMAIN 21=NameInUse:YXDOMAIN 22=RrsetMissing:NXRRSET \
