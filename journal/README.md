@@ -130,6 +130,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [narrowed-promises](narrowed-promises.md): which promises the documents had narrowed, and which of those are restored.
 - [promise-check-earlier](promise-check-earlier.md): an early check of the promises.
 - [pipelined-scripts](pipelined-scripts.md): sending a long script many updates at a time, and why that takes an option.
+- [lasting-counters](lasting-counters.md): RSSAC002, and totals that outlast a recovery.
 - [models](models.md): searching every state of the warden and of the key, and the faults that it found.
 - [review-keys](review-keys.md) and [review-freshness](review-freshness.md): each Rule, where it is kept, and its test.
 - [review-changes](review-changes.md): the later changes, and each test that changed with them.
@@ -393,3 +394,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 393](bug-393-denials-wait.md): denials waited for idle seals and for renewal.
 - [Bug 394](bug-394-cost-of-waiting.md): a waiting denial was answered three times.
 - [Bug 410](bug-410-fast-uptime-withholds-its-vote.md): a site with a fast uptime withheld its vote after a stall.
+- [Bugs 381, 384, 385 and 388](bug-381-tsig.md): what stock clients were told, and AXFR at a guard.

@@ -35,8 +35,6 @@ const EXPIRY_MARGIN: Duration = Duration::from_secs(20);
 /// with the key that the roster now wants, or it may have a newer seal to show.
 const SIGN_AGAIN: Duration = Duration::from_millis(750);
 
-const EXPIRED: &str = "expired by this machine's date, and not sent: check the clocks";
-
 /// Connections to all replicas of a cluster. Clones share them, and may have thousands of
 /// updates in flight. Each replica has its own queue, so one that stalls holds up no other.
 ///
@@ -115,9 +113,6 @@ impl Client {
         let unknown = |reason: &str| {
             (Outcome::Unknown { until: update.expiry(), reason: Some(reason.into()) }, None)
         };
-        if update.expiry() <= SystemTime::now() {
-            return unknown(EXPIRED);
-        }
         let place =
             self.sequencer.as_ref().map(|it| it.enter(update.bytes(), update.claim(&trust.origin)));
         if let Some(place) = &place

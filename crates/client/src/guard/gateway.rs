@@ -143,6 +143,8 @@ impl Lane {
             Outcome::Saved { .. } => (Rcode::NOERROR, None),
             Outcome::Refused { rcode, reason, .. } => (rcode, reason),
             Outcome::Unknown { until, reason } => {
+                let has_expired = until <= std::time::SystemTime::now();
+                let reason = reason.or(has_expired.then(|| "expired: check the clocks".into()));
                 let until = humantime::format_rfc3339_seconds(until);
                 let reason = reason.map_or(String::new(), |reason| format!(" ({reason})"));
                 let text = format!("outcome unknown: the log takes it in until {until}{reason}");
