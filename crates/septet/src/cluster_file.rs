@@ -5,14 +5,14 @@
 //! Until the parent has it, a cluster that can take no order can simply be founded again.
 
 use crate::{
-    genesis, import,
+    genesis, import, operator,
     process::{note, say},
     progress::Progress,
     roster::{self, entry},
 };
 use anyhow::{Context, Result, ensure};
 use septet_client::Cluster;
-use septet_ledger::{Genesis, Roster, operators::Mandate};
+use septet_ledger::{Genesis, Roster};
 use septet_protocol::Timing;
 use septet_warden::files;
 use std::{
@@ -32,7 +32,8 @@ pub struct Options {
     /// Where to write it. If an earlier one is there, the sites are looked for where that says
     #[arg(long, value_name = "FILE", default_value = "cluster.json")]
     out: PathBuf,
-    /// Print the DS record too. FILE is any proposal that operators and administrators have approved
+    /// Print the DS record too. FILE has the lines of `septet operator endorse`, or is any proposal
+    /// that operators and administrators have approved
     #[arg(long, value_name = "FILE")]
     ds: Option<PathBuf>,
     /// How long to wait for the sites to make the key
@@ -59,7 +60,7 @@ pub fn run(options: Options) -> Result<()> {
         note("if the parent zone has no DS record yet, see --ds");
         return Ok(());
     };
-    let mandate: Mandate = files::read_json(approved)?;
+    let mandate = operator::read_approvals(&founded, approved)?;
     mandate.check_operators_and_administrators(&founded, &roster).with_context(|| {
         format!(
             "the DS record is withheld, since {} does not show that this cluster can take orders. \

@@ -1,13 +1,14 @@
 //! `septet genesis`: cards, a zone and registrars' public keys make a cluster's founding document.
 
 use crate::{
+    founding_bundle::FoundingFiles,
     import::{self, Flaws},
     owners::{Owners, Strangers},
     paths,
     process::say,
     registrar,
 };
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use septet_ledger::{
     Delays, Genesis, Registrar, SerialPeriod, Settings, SiteCard, keys::Algorithm,
     operators::Operator,
@@ -47,6 +48,9 @@ pub struct Options {
     /// Where to write it
     #[arg(long, value_name = "FILE", default_value = "genesis.json")]
     out: PathBuf,
+    /// Also pack it with the zone and the owners into one tar file, for `septet site join --bundle`
+    #[arg(long, value_name = "FILE")]
+    bundle: Option<PathBuf>,
 }
 
 /// The options that become a cluster's [`Settings`].
@@ -109,6 +113,9 @@ impl Timing {
 pub fn run(options: Options) -> Result<()> {
     let Options { origin, out, .. } = &options;
     paths::ensure_free(out)?;
+    if let Some(bundle) = &options.bundle {
+        ensure!(!bundle.exists(), "{} exists: choose another --bundle", bundle.display());
+    }
     let (cards, operators) =
         (paths::read_all(&options.cards)?, paths::read_all(&options.operators)?);
     let registrars = options.registrars.iter().map(|path| registrar::load_public(path));
@@ -126,6 +133,11 @@ pub fn run(options: Options) -> Result<()> {
         genesis.registrars.len(),
         genesis.registrars[0].name
     ));
+    if let Some(bundle) = &options.bundle {
+        FoundingFiles { genesis: options.out, zone: options.zone, owners: options.owners }
+            .pack(bundle)?;
+        say(format_args!("wrote {}, for the sites", bundle.display()));
+    }
     say(fingerprint(&genesis));
     say("next, at each site: septet site join");
     Ok(())

@@ -6,6 +6,7 @@
 
 pub mod cluster_file;
 pub mod export;
+mod founding_bundle;
 pub mod genesis;
 pub mod guard;
 pub mod help;

@@ -9,6 +9,7 @@ use septet::{
 use septet_follower::Honest;
 use std::{
     io::{self, Write},
+    path::PathBuf,
     process::ExitCode,
     sync::Arc,
 };
@@ -55,6 +56,9 @@ enum Command {
     WaitForClock(wait_for_clock::Options),
     /// Print a script that makes a shell complete these commands
     Completions { shell: clap_complete::Shell },
+    /// Write a manual page for each command into a folder
+    #[command(hide = true)]
+    Manuals { dir: PathBuf },
     /// Run a replica. Only its warden does this
     #[command(hide = true)]
     Replica(replica::Options),
@@ -93,6 +97,10 @@ fn run(command: Command) -> Result<ExitCode> {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "septet", &mut script);
             io::stdout().write_all(&script)?;
+        }
+        Command::Manuals { dir } => {
+            std::fs::create_dir_all(&dir)?;
+            clap_mangen::generate_to(help::with_examples(Command::command()), dir)?;
         }
         Command::Replica(options) => replica::run(options, Arc::new(Honest))?,
     }

@@ -158,6 +158,13 @@ pub struct Approval {
     pub signature: [u8; 64],
 }
 
+impl Approval {
+    /// Whether its key has signed `proposal`.
+    pub fn is_for(&self, proposal: &Proposal) -> bool {
+        crate::verifies(&self.public_key, &proposal.id(), &self.signature)
+    }
+}
+
 /// A proposal, with its approvals so far.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]

@@ -3,6 +3,7 @@
 
 use anyhow::{Context, Result, ensure};
 use ed25519_dalek::SigningKey;
+use hex::FromHex;
 use rand::Rng;
 use septet_ledger::operators::Operator;
 use septet_warden::files;
@@ -48,6 +49,15 @@ pub(crate) fn create(name: &str, role: Role, dir: &Path) -> Result<Operator> {
     let operator = Operator { name: name.into(), public_key };
     files::write_json(&public_file, &operator)?;
     Ok(operator)
+}
+
+/// Reads a public key in hex, or else the public file of that name.
+pub(crate) fn public_key(given: &Path) -> Result<[u8; 32]> {
+    let digits = given.to_str().filter(|text| text.bytes().all(|c| c.is_ascii_hexdigit()));
+    match digits.filter(|_| !given.exists()) {
+        Some(digits) => FromHex::from_hex(digits).context("a public key has 64 hex digits"),
+        None => Ok(files::read_json::<Operator>(given)?.public_key),
+    }
 }
 
 pub(super) fn load(path: &Path) -> Result<SigningKey> {

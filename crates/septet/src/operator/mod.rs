@@ -1,13 +1,15 @@
 //! `septet operator`: one proposes, others approve on their own machines, and anyone submits.
 
 mod action;
+mod endorse;
 mod foreign_keys;
 mod key;
 mod propose;
 mod raise_level;
 mod words;
 
-pub(crate) use key::{Role, create};
+pub(crate) use endorse::read_approvals;
+pub(crate) use key::{Role, create, public_key};
 
 use crate::{
     genesis, paths,
@@ -46,6 +48,14 @@ pub enum Command {
         /// Where to put the files
         #[arg(long, default_value = ".")]
         dir: PathBuf,
+    },
+    /// Read a new cluster's genesis, and print a line which shows that you hold your key in it
+    Endorse {
+        /// The genesis file
+        genesis: PathBuf,
+        /// Your .secret file
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
     },
     /// Write a proposal. This takes no key
     Propose {
@@ -109,10 +119,12 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Keygen { name, administrator, dir } => {
             let role = if administrator { Role::Administrator } else { Role::Operator };
             paths::create_dir(&dir)?;
-            create(&name, role, &dir)?;
+            let made = create(&name, role, &dir)?;
             say(format_args!("keep secret:   {}.secret", dir.join(&name).display()));
             say(format_args!("hand on:       {}", role.public_file(&name, &dir).display()));
+            say(format_args!("public key:    {}", hex::encode(made.public_key)));
         }
+        Command::Endorse { genesis, key } => endorse::run(&genesis::load_cluster(&genesis)?, &key)?,
         Command::Propose { genesis, inquiry, terms, wish } => {
             let cluster = genesis::load_cluster(&genesis)?;
             terms.propose(&cluster, inquiry.action(&cluster, &genesis, wish)?)?;
@@ -182,15 +194,20 @@ fn approve(cluster: &Cluster, file: &Path, key_file: &Path, yes: bool) -> Result
     Ok(())
 }
 
-/// Who has `key`, as far as `roster` knows. An approver may be offline, and know only the founders.
-fn signer(roster: &Roster, action: &Action, key: &[u8; 32]) -> String {
+/// Who has `key`, if `roster` names it.
+fn holder(roster: &Roster, key: &[u8; 32]) -> Option<String> {
     let operator = roster.operators.iter().find(|operator| operator.public_key == *key);
-    match (operator, roster.sites.iter().find(|card| card.administrator == *key)) {
-        (Some(operator), _) => format!("operator {}", printable(&operator.name)),
-        (None, Some(card)) => format!("the administrator of site {}", card.id),
-        (None, None) if action.new_keys(roster).contains(key) => "the holder of a new key".into(),
-        (None, None) => "someone whose key counts only if an order has brought it in".into(),
-    }
+    let card = roster.sites.iter().find(|card| card.administrator == *key);
+    let operator = operator.map(|operator| format!("operator {}", printable(&operator.name)));
+    operator.or(card.map(|card| format!("the administrator of site {}", card.id)))
+}
+
+/// An approver may be offline, and know only the founders.
+fn signer(roster: &Roster, action: &Action, key: &[u8; 32]) -> String {
+    holder(roster, key).unwrap_or_else(|| match action.new_keys(roster).contains(key) {
+        true => "the holder of a new key".into(),
+        false => "someone whose key counts only if an order has brought it in".into(),
+    })
 }
 
 fn submit(cluster: &Cluster, sites: &Path, file: &Path, timeout: Duration) -> Result<ExitCode> {

@@ -1,13 +1,13 @@
 //! `septet site init`: a site makes its own keys. Only its card ever leaves it.
 
-use crate::process::say;
+use crate::{operator, process::say};
 use anyhow::{Context, Result, ensure};
-use septet_ledger::{Site, SiteCard, operators::Operator};
+use septet_ledger::{Site, SiteCard};
 use septet_warden::{Config, Folder, SiteKey, files};
 use std::{
     fs,
     net::{IpAddr, SocketAddr},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 pub(super) const FIRST_INCARNATION: u64 = 1;
@@ -24,8 +24,8 @@ pub struct Options {
     /// The address at which the other sites and registrars reach it
     #[arg(long, value_name = "ADDRESS")]
     host: IpAddr,
-    /// The public file from `septet operator keygen --administrator`, made on another machine
-    #[arg(long, value_name = "FILE")]
+    /// The public key that `septet operator keygen --administrator` printed on another machine, or its file
+    #[arg(long, value_name = "KEY|FILE")]
     administrator: PathBuf,
     /// The address to listen on, if that is not --host. More can be added in site.toml
     #[arg(long, value_name = "ADDRESS")]
@@ -61,10 +61,13 @@ pub(super) fn run(options: Options) -> Result<()> {
         token,
     } = options;
     ensure!(!host.is_unspecified(), "others cannot reach {host}: give that as --listen instead");
-    let administrator = files::read_json::<Operator>(&administrator)?.public_key;
+    let administrator = operator::public_key(&administrator)?;
     let folder = claim(dir)?;
     let listen = listen.unwrap_or(host);
     septet_warden::check_durable(&folder, listen)?;
+    if let Some(witness) = &witness {
+        hand_over(witness, &folder)?;
+    }
     let _owner = files::AsOwner::of(folder.path())?;
     files::create_private_dir(&folder.warden_dir())?;
     let site_key = match token {
@@ -107,6 +110,16 @@ pub(super) fn run(options: Options) -> Result<()> {
         folder.card_file().display()
     ));
     say(format_args!("card {}", card_digest(&card)));
+    Ok(())
+}
+
+/// Lets the site's user write into a witness's folder that root has only just made or mounted.
+fn hand_over(witness: &Path, folder: &Folder) -> Result<()> {
+    let Some((user, group)) = files::other_owner(folder.path())? else { return Ok(()) };
+    if claim(witness.into()).is_ok() {
+        nix::unistd::chown(witness, Some(user), Some(group))
+            .with_context(|| format!("cannot give {} to user {user}", witness.display()))?;
+    }
     Ok(())
 }
 

@@ -1,12 +1,20 @@
 //! `septet site join`: a site checks the genesis for itself, and imports the zone.
 
 use super::init::FIRST_INCARNATION;
-use crate::{genesis, import, process::say};
+use crate::{founding_bundle::FoundingFiles, genesis, import, process::say};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{Genesis, SiteCard};
 use septet_warden::{Config, Folder, files};
 use septet_zone::Trie;
-use std::{fs, io::ErrorKind, path::PathBuf};
+use std::{
+    fs,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+/// The folder that deploy/septet.service names.
+const SERVICE_DIR: &str = "/var/lib/septet";
 
 /// The public files from which a site starts.
 #[derive(Debug, clap::Args)]
@@ -14,27 +22,60 @@ pub struct Options {
     /// The site's folder, from `septet site init`
     #[arg(long)]
     dir: PathBuf,
-    /// The file that `septet genesis` wrote
-    #[arg(long, value_name = "FILE")]
-    genesis: PathBuf,
-    /// The zone file that it was given
-    #[arg(long, value_name = "FILE")]
-    zone: PathBuf,
-    /// The owners file that it was given, if any
-    #[arg(long, value_name = "FILE")]
-    owners: Option<PathBuf>,
+    /// The file that `septet genesis --bundle` wrote, in place of the next three
+    #[arg(long, value_name = "FILE", conflicts_with = "FoundingFiles")]
+    #[arg(required_unless_present = "genesis")]
+    bundle: Option<PathBuf>,
+    #[command(flatten)]
+    files: Option<FoundingFiles>,
+    /// Then check the site, and enable and start septet.service
+    #[arg(long)]
+    start: bool,
 }
 
 pub(super) fn run(options: Options) -> Result<()> {
-    let folder = Folder::open(&options.dir)?;
-    let _lock = folder.lock()?;
-    let (dir, genesis_file) = (options.dir.display(), options.genesis.display());
+    let (folder, dir) = (Folder::open(&options.dir)?, options.dir.display());
+    ensure!(
+        !options.start || fs::canonicalize(&options.dir).ok() == fs::canonicalize(SERVICE_DIR).ok(),
+        "septet.service runs the site in {SERVICE_DIR}, and not in {dir}: leave out --start"
+    );
+    let lock = folder.lock()?;
     ensure!(
         !files::exists(&folder.genesis_file())?,
         "{dir} has already joined a cluster: run it with `septet site run`"
     );
     ensure_never_ran(&folder)?;
-    let genesis = genesis::load(&options.genesis)?;
+    match options.bundle {
+        Some(bundle) => {
+            // A zone file can be too large for /tmp.
+            let beside = bundle.parent().unwrap_or(Path::new("."));
+            let scratch = tempfile::tempdir_in(beside).or_else(|_| tempfile::tempdir())?;
+            join(&folder, &FoundingFiles::unpack(&bundle, &scratch)?)?;
+        }
+        None => join(&folder, &options.files.context("give --bundle or --genesis")?)?,
+    }
+    drop(lock);
+    if !options.start {
+        say(format_args!(
+            "next, if every site shows that fingerprint: septet site run --dir {dir}"
+        ));
+        return Ok(());
+    }
+    start_service(&folder).context(
+        "the site has joined, but does not run. Once that is mended: systemctl enable --now septet",
+    )
+}
+
+fn start_service(folder: &Folder) -> Result<()> {
+    super::check(folder)?;
+    let status = Command::new("systemctl").args(["enable", "--now", "septet"]).status();
+    ensure!(status.context("cannot run systemctl")?.success(), "systemctl has failed");
+    say("septet.service is enabled, and runs");
+    Ok(())
+}
+
+fn join(folder: &Folder, given: &FoundingFiles) -> Result<()> {
+    let (genesis, genesis_file) = (genesis::load(&given.genesis)?, given.genesis.display());
     let card: SiteCard = files::read_json(&folder.card_file())?;
     ensure!(
         genesis.sites.contains(&card),
@@ -42,18 +83,17 @@ pub(super) fn run(options: Options) -> Result<()> {
         folder.card_file().display()
     );
 
-    let owners = genesis::owners_in(&genesis, options.owners.as_deref())?;
+    let owners = genesis::owners_in(&genesis, given.owners.as_deref())?;
     let origin = import::parse_name(&genesis.origin)?;
-    let zone = import::from_file(&options.zone, &origin, &owners, import::Flaws::Warn)?;
+    let zone = import::from_file(&given.zone, &origin, &owners, import::Flaws::Warn)?;
     ensure!(
         zone.trie.root() == genesis.zone_digest,
         "the zone or its owners differ from those that {genesis_file} names: \
          give the same --zone and --owners that `septet genesis` was given"
     );
-    install(&folder, &genesis, [&zone.trie, &Trie::default()])?;
+    install(folder, &genesis, [&zone.trie, &Trie::default()])?;
     say(format_args!("site {} has joined {}", card.id, genesis.origin));
     say(genesis::fingerprint(&genesis));
-    say(format_args!("next, if every site shows that fingerprint: septet site run --dir {dir}"));
     Ok(())
 }
 

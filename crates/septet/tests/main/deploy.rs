@@ -150,6 +150,38 @@ fn a_site_joins_only_a_genesis_with_its_own_card_and_the_same_zone() {
     assert_eq!(fs::read_dir(sites[2].path("site/data")).unwrap().count(), 0);
 }
 
+#[test]
+fn the_ds_record_takes_whole_endorsements_of_this_genesis_by_enough_of_its_keys() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let _up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
+    let endorse = |genesis: &str, name: &str| {
+        machine.succeed(&format!("operator endorse {genesis} --key c/{name}.secret"))
+    };
+    let lines = ["operators/o1", "operators/o2", "administrators/site-1", "administrators/site-4"]
+        .map(|name| endorse("c/genesis.json", name));
+    let publish = "cluster-file --genesis c/genesis.json --ds said";
+    machine
+        .write("said", &format!("\u{feff}Hello,\r\n> {}", lines.join("> ").replace('\n', "\r\n")));
+    assert!(machine.succeed(publish).contains(" DS "));
+
+    let mut other = machine.json("c/genesis.json");
+    other["zone_digest"] = "00".repeat(32).into();
+    machine.write("other.json", &other.to_string());
+    for (last, complaint) in [
+        (&lines[2][..], "is withheld"),
+        (&lines[3][..100], "line 4: the endorsement is not whole"),
+        (
+            &endorse("other.json", "administrators/site-4"),
+            "line 4: the endorsement is of another genesis",
+        ),
+    ] {
+        machine.write("said", &(lines[..3].concat() + last));
+        machine.fail(publish, complaint);
+    }
+    machine.succeed("operator keygen stranger");
+    machine.fail("operator endorse c/genesis.json --key stranger.secret", "does not name the key");
+}
+
 /// It would serve, and could never catch up or recover.
 #[test]
 fn a_machine_that_calls_from_another_address_than_its_cards_is_refused() {

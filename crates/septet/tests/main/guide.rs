@@ -15,9 +15,10 @@ use std::{
 
 /// The user id that services get. It is set inside the namespaces only.
 const SERVICE_UID: &str = "SERVICE_UID";
+/// The path of the Debian package, likewise.
+const PACKAGE: &str = "PACKAGE";
 /// What the guide says to send.
-const PUBLIC: &str = "card-*.json K*.key *.operator *.administrator genesis.json quill.zone owners.txt \
-     cluster.json held.json";
+const PUBLIC: &str = "card-*.json K*.key *.operator genesis.json founding.tar cluster.json";
 const NET_BIND_SERVICE_ONLY: &str = "CapEff:\t0000000000000400";
 
 struct Host {
@@ -30,18 +31,18 @@ struct Host {
 }
 
 impl Host {
-    fn boot(role: &'static str, name: &'static str, number: u8) -> Self {
-        let (home, deploy) = (Machine::new(), repository().join("deploy"));
+    fn boot(role: &'static str, name: &'static str, number: u8, package: &str) -> Self {
+        let home = Machine::new();
         let systemd = UnixDatagram::bind(home.path("notify")).unwrap();
         systemd.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
-        let (septet, deploy) = (env!("CARGO_BIN_EXE_septet"), deploy.display());
+        let septet = env!("CARGO_BIN_EXE_septet");
         let stand_ins = repository().join("crates/septet/tests/stand-ins");
         home.shell(&format!(
-            "chmod 755 . && chmod 777 notify && cp {septet} {deploy}/*.service . && cp -r {} bin
+            "chmod 755 . && chmod 777 notify && ln -s {package} . && cp -r {} bin
              (cat septet; echo a new release) > septet-new",
             stand_ins.display()
         ));
-        let empty = "mkdir -p etc/systemd/system && cp /etc/passwd /etc/ld.so.cache etc
+        let empty = "mkdir etc && cp /etc/passwd /etc/ld.so.cache etc
             mount --bind etc /etc && mount -t tmpfs none /var/lib && mount -t tmpfs none /usr/local
             mkdir /var/lib/septet-witness && mount -t tmpfs none /var/lib/septet-witness
             mkdir /usr/local/bin && ip link set lo up && touch booted && exec sleep infinity";
@@ -55,7 +56,7 @@ impl Host {
         ));
         host.run("ip address add $HOST/24 dev eth0; ip link set eth0 up");
         if !["site", "resolver"].contains(&role) {
-            host.run("install septet /usr/local/bin/");
+            host.run(&format!("ln -s {septet} /usr/local/bin/"));
         }
         host
     }
@@ -90,9 +91,11 @@ impl Host {
 fn run_again_in_namespaces() {
     let is_root = fs::metadata("/proc/self").unwrap().uid() == 0;
     let (uid, user) = if is_root { (953, "") } else { (0, "--map-root-user") };
+    let builder = Machine::new();
+    let package = build_package(&builder);
     let printed = shell(&format!(
-        "{SERVICE_UID}={uid} exec setpriv --pdeathsig KILL unshare {user} --net --pid --mount-proc \
-         --kill-child {} --exact {}",
+        "{SERVICE_UID}={uid} {PACKAGE}={package} exec setpriv --pdeathsig KILL \
+         unshare {user} --net --pid --mount-proc --kill-child {} --exact {}",
         env::current_exe().unwrap().display(),
         thread::current().name().unwrap()
     ));
@@ -103,25 +106,65 @@ fn run_again_in_namespaces() {
 fn follow_guide(hosts: &[Host]) {
     let (guide, post) = (fs::read_to_string(repository().join("docs/deploy.md")), Machine::new());
     let post_path = post.path("").display().to_string();
-    post.write("quill.zone", ZONE);
-    post.write("owners.txt", "pine.quill. acme\n");
+    let founder = &hosts.iter().find(|host| host.role == "founder").unwrap().home;
+    founder.write("quill.zone", ZONE);
+    founder.write("owners.txt", "pine.quill. acme\n");
+    // What people tell each other in words.
+    let (mut keys, mut endorsements) = (Vec::new(), String::new());
     for block in guide.unwrap().split("```sh ").skip(1) {
         let (role, script) = block.split("```").next().unwrap().split_once('\n').unwrap();
         assert!(hosts.iter().any(|host| host.role == role), "nobody is a {role}");
         for host in hosts.iter().filter(|host| host.role == role) {
-            host.home.shell(&format!("cp {post_path}* ."));
-            if role == "administrator" {
+            host.home.shell(&format!("cp -r {post_path}. ."));
+            host.home.write("endorsements.txt", &endorsements);
+            let printed = host.run(&match role {
                 // One machine stands in for those of all seven.
-                host.run(&format!("for N in 1 2 3 4 5 6 7; do {script} done"));
-            } else {
-                host.run(script);
+                "administrator" => format!("for N in 1 2 3 4 5 6 7; do {script} done"),
+                "site" => format!(
+                    "KEY={}; {script} cp /var/lib/septet/card.json card-$N.json",
+                    keys[usize::from(host.number) - 1]
+                ),
+                _ => script.into(),
+            });
+            let said = printed.lines().filter_map(|line| line.strip_prefix("public key:"));
+            keys.extend(said.map(|key| key.trim().to_owned()));
+            if script.contains("operator endorse") {
+                endorsements += &printed;
             }
-            if script.contains("systemctl") {
+            if script.contains("systemctl") || script.contains("--start") {
                 host.wait_until_notified();
             }
             host.home.shell(&format!("cp {PUBLIC} {post_path} || true"));
         }
     }
+}
+
+/// Packs the programs under test, and returns the package's path.
+fn build_package(builder: &Machine) -> String {
+    let programs = Path::new(env!("CARGO_BIN_EXE_septet")).parent().unwrap().display();
+    let script = repository().join("packaging/build-deb");
+    let command = format!("DPKG_DEB_COMPRESSOR_TYPE=none {} {programs} .", script.display());
+    builder.shell(&command).trim().into()
+}
+
+#[test]
+fn the_package_has_the_units_alerts_manuals_completions_and_licences() {
+    let machine = Machine::new();
+    machine.shell(&format!(
+        "dpkg-deb --raw-extract {} .; gunzip -r usr/share/man",
+        build_package(&machine)
+    ));
+    for (path, text) in [
+        ("DEBIAN/control", "libc6"),
+        ("usr/lib/systemd/system/septet-mirror.service", "ExecStart=septet mirror run"),
+        ("usr/share/septet/alerts.yml", "SeptetSiteNotRecovered"),
+        ("usr/share/man/man1/septet-site-join.1", "founding.tar"),
+        ("usr/share/bash-completion/completions/septet", "--bundle"),
+        ("usr/share/doc/septet/copyright", "curve25519-dalek"),
+    ] {
+        assert!(machine.read(path).contains(text), "{path}");
+    }
+    assert!(machine.shell("usr/bin/septet-lab --help").contains("bench"));
 }
 
 #[test]
@@ -134,7 +177,9 @@ fn seven_empty_machines_come_to_a_ds_record_and_are_upgraded() {
     let people = people.into_iter().chain([("administrator", "")]);
     let others = [("registrar", "acme"), ("founder", "ann"), ("resolver", "isp")];
     let roles = [("site", "nic"); 7].into_iter().chain(people).chain(others);
-    let hosts: Vec<_> = roles.zip(1..).map(|((role, name), n)| Host::boot(role, name, n)).collect();
+    let package = env::var(PACKAGE).unwrap();
+    let hosts: Vec<_> =
+        roles.zip(1..).map(|((role, name), n)| Host::boot(role, name, n, &package)).collect();
     follow_guide(&hosts);
 
     let [sites @ .., _, _, _, _, _, founder, resolver] = &hosts[..] else { unreachable!() };
@@ -154,9 +199,13 @@ fn seven_empty_machines_come_to_a_ds_record_and_are_upgraded() {
 #[test]
 fn systemd_accepts_the_units() {
     let machine = Machine::new();
-    for unit in ["septet.service", "septet-guard.service"] {
+    for unit in ["septet.service", "septet-guard.service", "septet-mirror.service"] {
         let text = fs::read_to_string(repository().join("deploy").join(unit)).unwrap();
-        machine.write(unit, &text.replace("/usr/local/bin/septet", env!("CARGO_BIN_EXE_septet")));
+        let here = |line: &str| match line.starts_with("Exec") {
+            true => line.replacen("septet", env!("CARGO_BIN_EXE_septet"), 1),
+            false => line.into(),
+        };
+        machine.write(unit, &String::from_iter(text.split_inclusive('\n').map(here)));
         let complaints = machine.shell(&format!("systemd-analyze verify ./{unit} 2>&1"));
         assert!(!complaints.contains(unit), "{complaints}");
     }
