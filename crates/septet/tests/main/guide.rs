@@ -42,10 +42,10 @@ impl Host {
              (cat septet; echo a new release) > septet-new",
             stand_ins.display()
         ));
-        let empty = "mkdir etc && cp /etc/passwd /etc/ld.so.cache etc
-            mount --bind etc /etc && mount -t tmpfs none /var/lib && mount -t tmpfs none /usr/local
-            mkdir /var/lib/septet-witness && mount -t tmpfs none /var/lib/septet-witness
-            mkdir /usr/local/bin && ip link set lo up && touch booted && exec sleep infinity";
+        let empty = "mkdir etc; cp /etc/passwd /etc/ld.so.cache etc
+            mount --bind etc /etc; mount -t tmpfs none /var/lib; mount -t tmpfs none /usr/local
+            mkdir /var/lib/septet-witness; mount -t tmpfs none /var/lib/septet-witness
+            mkdir /usr/local/bin; ip link set lo up; touch booted; exec sleep infinity";
         let mut unshare = Command::new("unshare");
         unshare.args(["--net", "--mount", "sh", "-ec", empty]).current_dir(home.path(""));
         let host = Self { role, name, number, namespaces: unshare.spawn().unwrap(), home, systemd };
