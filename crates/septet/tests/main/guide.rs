@@ -8,6 +8,7 @@ use crate::{
 use std::{
     env, fs,
     os::unix::{fs::MetadataExt, net::UnixDatagram},
+    path::Path,
     process::{Child, Command},
     thread,
     time::Duration,

@@ -26,11 +26,33 @@ impl Schedule {
         let since_slot_ms = (i128::from(now_ms) - slot_ms).rem_euclid(period_ms);
         Some(Duration::from_millis((period_ms - since_slot_ms) as u64))
     }
+
+    /// The time from the first seal to the first turn, if one was due in `pending` anyway.
+    ///
+    /// Rule: that turn is not put off. Sites that were started together would then take it together,
+    /// so each that cannot wait for its slot takes the same share of the time that is left.
+    pub fn first_turn(&self, pending: Duration) -> Duration {
+        match self.period {
+            Some(period) if pending < self.offset => {
+                pending.mul_f64(self.offset.div_duration_f64(period))
+            }
+            _ => self.offset,
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn after_a_long_first_signing_no_two_turns_begin_together_and_none_is_put_off() {
+        let first_turn_s = |site| {
+            let schedule = Schedule::new(Some(Duration::from_secs(700)), site, 7);
+            schedule.first_turn(Duration::from_secs(210)).as_secs_f64().round() as u64
+        };
+        assert_eq!([1, 2, 3, 4, 5, 6, 7].map(first_turn_s), [100, 200, 90, 120, 150, 180, 210]);
+    }
 
     #[test]
     fn sites_take_turns_and_none_waits_longer_than_a_period() {
