@@ -40,7 +40,7 @@ impl Host {
         let stand_ins = repository().join("crates/septet/tests/stand-ins");
         home.shell(&format!(
             "chmod 755 . && chmod 777 notify && ln -s {package} . && cp -r {} bin
-             (cat septet; echo a new release) > septet-new",
+             (cat {septet}; echo a new release) > septet-new",
             stand_ins.display()
         ));
         let empty = "mkdir etc; cp /etc/passwd /etc/ld.so.cache etc
