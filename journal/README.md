@@ -8,6 +8,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [clocks](clocks.md): why no timer runs on the wall clock.
 - [wrong-dates](wrong-dates.md): the log's date and its steady time, confirmations, and replay floors.
 - [upgrades](upgrades.md): the level, protocols in the handshakes, and the step from commit 9c93cd50.
+- [shorter-deployment](shorter-deployment.md): a package, a bundle and endorsements, for half the steps.
 - [ordering-engine](ordering-engine.md): Simplex, without marshal, and with a clock that slows down.
 - [overlapping-rounds](overlapping-rounds.md): each delay and flush of an update, and the one that could go.
 - [slow-leaders](slow-leaders.md): who loses its turns, and what each attack costs.
@@ -388,6 +389,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 373](bug-373-three-restored-sites.md): three restored sites and two that had been down lost saved updates.
 - [Bugs 420 to 422, and 427](bug-420-replayed-and-unheard-seals.md): old seals passed for a successor's, and sites that knew better went unheard.
 - [Bug 434](bug-434-denials-on-a-full-disk.md): a site with a full disk refused denials for 3 s.
+- [Bug 490](bug-490-replica-outlives-its-warden.md): a replica that was paused as it started outlived its warden.
 - [Bug 392](bug-392-backlog.md): work for a block that does not grow with the backlog, and one task for a connection.
 - [Bug 392](bug-392-overload.md): a congestion window in the client, and a flood that is cut at once.
 - [Bug 396](bug-396-behind-an-expired-update.md): an update without a verdict held up its whole connection.

@@ -65,7 +65,9 @@ pub use crate::settings::Settings;
 pub use crate::sockets::{Sockets, listen_even_if_absent, make_room_for_files};
 pub use crate::stop::{Grace, Server};
 use crate::stop::{Phase, UntilClosing};
-pub use crate::sys::{BATCH, Inbox, Peer, adopt, bequeath, is_clock_synchronized, send};
+pub use crate::sys::{
+    BATCH, Inbox, Peer, adopt, bequeath, is_clock_synchronized, kill_with_parent, send,
+};
 pub use crate::verdict::{
     BEHIND_UNKNOWN, BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Prospect, Updates,
     Verdict,

@@ -222,6 +222,14 @@ pub fn bequeath(command: &mut Command, descriptors: Vec<OwnedFd>) {
     unsafe { command.pre_exec(keep_open) };
 }
 
+/// Has the kernel kill the children of `command` when the thread that spawned them ends, from their
+/// first instruction on.
+pub fn kill_with_parent(command: &mut Command) {
+    let fasten = || Ok(nix::sys::prctl::set_pdeathsig(nix::sys::signal::SIGKILL)?);
+    // SAFETY: between fork and exec the closure makes one system call, and allocates nothing.
+    unsafe { command.pre_exec(fasten) };
+}
+
 /// Takes a descriptor that the parent process left open. Each can be taken once.
 pub fn adopt(fd: RawFd) -> io::Result<OwnedFd> {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());

@@ -207,6 +207,22 @@ fn a_foreign_ticket_under_the_number_of_an_earlier_wardens_candidate_raises_the_
     assert!(log().contains("did not sign the ticket of incarnation 2"));
 }
 
+/// The loader holds the replica up before its first instruction, at a library that is a pipe.
+#[test]
+fn a_replica_that_has_not_begun_to_run_dies_with_its_warden() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let mut up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
+    up.stop(Signal::SIGTERM);
+    let preload = format!("env LD_PRELOAD={}", machine.path("library").display());
+    let warden = machine.spawn_under(&preload, "site run --dir c/site-1 --refresh off");
+    let first = wait_for("its replica", || process_of(warden.pid(), 1));
+    machine.shell("mkfifo library");
+    signal(first, Signal::SIGKILL);
+    let next = wait_for("a restart", || process_of(warden.pid(), 1).filter(|it| *it != first));
+    signal(warden.pid(), Signal::SIGKILL);
+    crate::harness::wait_until_dead(&[next]);
+}
+
 /// A file that is mounted over `/proc/vmstat` stands for the kernel's count of such kills.
 #[test]
 fn a_replica_that_is_killed_for_lack_of_memory_does_not_make_its_site_skip_its_turn() {

@@ -102,7 +102,8 @@ impl Binary {
             }
         };
         let mut command = tether::command(Path::new(&path));
-        command.arg0(name);
+        // It may be paused before it has fastened its tether, and would then keep the site's ports.
+        septet_server::kill_with_parent(command.arg0(name));
         command
     }
 }
