@@ -145,6 +145,22 @@ tests:
             exp_annotations:
               summary: "Site 4 was caught lying: keep its log, and recover it cold."
 
+  - name: the brake raises an alarm at once, and one site cannot
+    interval: 1m
+    input_series:
+      - { series: 'septet_braked_keys{instance="a"}', values: 0x9 2x9 }
+      - { series: 'septet_braked_keys{instance="b"}', values: 0x9 2x9 }
+      - { series: 'septet_braked_keys{instance="d"}', values: 9x9 0x9 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: SeptetDeletionBrake
+      - eval_time: 11m
+        alertname: SeptetDeletionBrake
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "The brake has refused a key's deletions: run septet status, and see docs/registry.md."
+
   - name: one site can neither raise an alarm about the zone nor silence it
     interval: 1m
     input_series:

@@ -12,6 +12,7 @@ use septet_ledger::{
 use septet_zone::{
     Leaf, Name, Owner, Revision, Seal, Snapshot, ZoneKey,
     key::DnskeyError,
+    marks::Marked,
     proof::ProvenLeaf,
     seal,
     trie::{Download, DownloadError, Excerpt, Hash, Summary},
@@ -39,11 +40,10 @@ const FENCE_TRIES: u32 = 3;
 const FENCE_PAUSE: Duration = Duration::from_millis(200);
 /// Room for some 50,000 registrars.
 const MAX_ACCOUNTS_BYTES: u64 = 64 << 20;
-/// Room for some four million names without a delegation.
-const MAX_UNDELEGATED_BYTES: u64 = 256 << 20;
+/// Room for some six million held names, or five times as many that are locked or reserved.
+const MAX_UNDELEGATED_BYTES: u64 = 2 << 30;
 
-/// Stands for the registry in an owners file.
-pub const REGISTRY_AS_OWNER: &str = "@";
+pub use septet_ledger::update::REGISTRY_AS_OWNER;
 
 /// What was exported.
 #[derive(Clone, Debug)]
@@ -64,13 +64,15 @@ pub struct Fetched {
     pub registrars: BTreeMap<Owner, String>,
     /// With [`Wanted::owners`], the names that have an owner and no delegation.
     pub undelegated: Vec<Undelegated>,
+    /// The same for the names that are held, locked or reserved.
+    pub marked: Vec<Marked>,
 }
 
 impl Fetched {
     /// Writes the owners file: lines of `name registrar`.
     pub fn write_owners(&self, out: impl Write) -> io::Result<()> {
         let name_of = |owner| self.registrars[&owner].as_str();
-        septet_zone::export_owners(&self.snapshot, &self.undelegated, name_of, out)
+        septet_zone::export_owners(&self.snapshot, &self.undelegated, &self.marked, name_of, out)
     }
 }
 
@@ -283,7 +285,7 @@ impl Fetcher<'_> {
         let zone = self.download.read_from(&mut body, is_sealed)?;
 
         let mut names = BTreeMap::from([(Owner::REGISTRY, REGISTRY_AS_OWNER.to_owned())]);
-        let mut undelegated = Vec::new();
+        let (mut undelegated, mut marked) = (Vec::new(), Vec::new());
         if self.wants_owners {
             let mut body = body.take(MAX_ACCOUNTS_BYTES);
             for _ in 0..u32::deserialize_reader(&mut body)? {
@@ -294,7 +296,9 @@ impl Fetcher<'_> {
             body.set_limit(MAX_UNDELEGATED_BYTES);
             let proof = Excerpt::deserialize_reader(&mut body);
             if proof.is_ok() || self.has_undelegated {
-                undelegated = undelegated::proven_by(&proof?, &books).ok_or(Failure::NoOwners)?;
+                let proof = proof?;
+                undelegated = undelegated::proven_by(&proof, &books).ok_or(Failure::NoOwners)?;
+                marked = undelegated::marked_by(&proof, &books).ok_or(Failure::NoOwners)?;
             }
             let owners = zone.iter().map(|(_, leaf)| Leaf::new(leaf).owner());
             if owners
@@ -305,6 +309,6 @@ impl Fetcher<'_> {
             }
         }
         let snapshot = Snapshot::new(self.origin.clone(), self.key, zone, seal);
-        Ok(Fetched { snapshot, is_fresh: false, registrars: names, undelegated })
+        Ok(Fetched { snapshot, is_fresh: false, registrars: names, undelegated, marked })
     }
 }

@@ -3,7 +3,7 @@
 use crate::{Cluster, ReplicaEntry, http};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{
-    Roster, RosterProof, Site,
+    Roster, RosterProof, Site, Standing,
     history::{Event, History},
     keys::{KeysProof, ZoneKeys},
     operators::{Action, Decision, Mandate, Preview, SealedDecision},
@@ -131,4 +131,31 @@ pub fn history(cluster: &Cluster, name: &Name) -> Option<History> {
     }
     votes.retain(|_, votes| *votes >= cluster.threshold());
     Some(History { since_s, events: votes.into_keys().collect() })
+}
+
+/// The role and the brake of the key that signs as `signer`. `None` unless f + 1 sites tell the same
+/// role. Their counts may differ while the key is in use, and the median is given.
+pub fn standing(cluster: &Cluster, signer: &Name) -> Option<Standing> {
+    let path = format!("/standing/{}", hex::encode(signer.as_slice()));
+    let told = http::ask_all(cluster, &path, MAX_DECISION_BYTES);
+    vouched_standing(cluster, told.into_iter().flatten().collect())
+}
+
+/// The same for each key that the brake has refused in the last hour.
+pub fn braked(cluster: &Cluster) -> Vec<Standing> {
+    let mut told: BTreeMap<String, Vec<Standing>> = BTreeMap::new();
+    for list in http::ask_all::<Vec<Standing>>(cluster, "/braked", MAX_HISTORY_BYTES) {
+        let once_each = list.into_iter().flatten().map(|it| (it.registrar.clone(), it));
+        for (registrar, standing) in BTreeMap::from_iter(once_each) {
+            told.entry(registrar).or_default().push(standing);
+        }
+    }
+    told.into_values().filter_map(|told| vouched_standing(cluster, told)).collect()
+}
+
+fn vouched_standing(cluster: &Cluster, mut told: Vec<Standing>) -> Option<Standing> {
+    told.sort_by_key(|it| (it.registrar.clone(), it.role, it.deletions_left().unwrap_or(u64::MAX)));
+    let groups = told.chunk_by(|a, b| (&a.registrar, a.role) == (&b.registrar, b.role));
+    let alike = groups.max_by_key(|it| it.len()).filter(|it| it.len() >= cluster.threshold())?;
+    Some(alike[alike.len() / 2].clone())
 }

@@ -2,6 +2,7 @@
 //!
 //! As there, every name is absolute, with or without its final dot, and `send` or a blank line
 //! ends an update. Commands that choose a server or only print are accepted and do nothing.
+//! `hold`, `release` and `transfer` are short for the TXT records that `docs/registry.md` describes.
 //!
 //! Rule: nothing in a command is skipped. What would be is an error, since a deletion or a
 //! prerequisite that lacks its last words means more than it did.
@@ -124,6 +125,9 @@ impl State {
             "add" | "del" | "delete" => self.change(command, words)?,
             "prereq" => self.require(&words.expect("a condition")?.to_ascii_lowercase(), words)?,
             "nxdomain" | "yxdomain" | "nxrrset" | "yxrrset" => self.require(command, words)?,
+            "hold" => _ = self.update.hold(&Words(words.last("a name")?).name()?),
+            "release" => _ = self.update.release(&Words(words.last("a name")?).name()?),
+            "transfer" => _ = self.update.set_owner(&words.name()?, words.last("a registrar")?),
             "zone" => self.update.zone = Words(words.last("a name")?).name()?,
             "class" => only_class_in(words.last("a class")?)?,
             "ttl" => {

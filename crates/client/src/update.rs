@@ -4,10 +4,10 @@ use crate::RegistrarKey;
 use bytes::{BufMut, Bytes};
 use domain::base::iana::{Class, Opcode, Rtype};
 use septet_ledger::update::{
-    Refusal, Request, acknowledgment, growth_claim, limits::MAX_MESSAGE_BYTES,
+    Directive, Refusal, Request, acknowledgment, growth_claim, limits::MAX_MESSAGE_BYTES,
 };
 use septet_server::Claim;
-use septet_zone::{Name, Record, Validity, answer::UDP_REPLY_BYTES};
+use septet_zone::{Name, Record, Validity, answer::UDP_REPLY_BYTES, marks::Holder};
 use std::{
     collections::HashMap,
     sync::{
@@ -113,6 +113,40 @@ impl Update {
     /// Deletes all RRsets at `name`. Glue below it stays, unless that is deleted too.
     pub fn delete_name(&mut self, name: &Name) -> &mut Self {
         self.delete_rrset(name, Rtype::ANY)
+    }
+
+    /// Takes the delegation at `name` out of the DNS. It keeps its owner and its records.
+    pub fn hold(&mut self, name: &Name) -> &mut Self {
+        self.add(&directive(name, Directive::Hold(None)))
+    }
+
+    /// Lifts all holds of `name`. The update is refused if one of them outranks its sender.
+    pub fn release(&mut self, name: &Name) -> &mut Self {
+        self.delete(&directive(name, Directive::Hold(None)))
+    }
+
+    /// Sets or lifts the hold of one `holder`, and leaves any other.
+    pub fn set_hold(&mut self, name: &Name, holder: Holder, is_held: bool) -> &mut Self {
+        let record = directive(name, Directive::Hold(Some(holder)));
+        if is_held { self.add(&record) } else { self.delete(&record) }
+    }
+
+    /// Gives `name`, which this update may create, to a registrar. Only a back end can.
+    pub fn set_owner(&mut self, name: &Name, registrar: &str) -> &mut Self {
+        self.add(&directive(name, Directive::Owner(registrar.into())))
+    }
+
+    /// Requires that `name` is this registrar's. Otherwise NXRRSET.
+    pub fn require_owner(&mut self, name: &Name, registrar: &str) -> &mut Self {
+        self.require_record(&directive(name, Directive::Owner(registrar.into())))
+    }
+
+    /// Requires that `name` is on hold, or that it is not. Otherwise NXRRSET, or YXRRSET.
+    pub fn require_held(&mut self, name: &Name, is_held: bool) -> &mut Self {
+        match is_held {
+            true => self.require_record(&directive(name, Directive::Hold(None))),
+            false => self.require_no_rrset(name, Rtype::TXT),
+        }
     }
 
     /// Each signing makes a new update, which takes effect once. So to try again, submit the
@@ -238,6 +272,13 @@ fn append_sig0(message: Vec<u8>, key: &RegistrarKey, now: SystemTime, lifetime: 
     let inception = signature_time(now).wrapping_sub(BACKDATING.as_secs() as u32);
     let validity = Validity { inception, expiration: signature_time(now + lifetime) };
     septet_ledger::update::sign(message, key.name(), &key.secret, validity).into()
+}
+
+/// A text that is too long for its length byte is no directive, and the sites refuse it.
+fn directive(name: &Name, directive: Directive) -> Record {
+    let text = directive.to_string();
+    let rdata = [&[text.len() as u8], text.as_bytes()].concat().into();
+    Record { rdata, ..without_data(name, Rtype::TXT) }
 }
 
 fn without_data(name: &Name, rtype: Rtype) -> Record {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
-use septet_ledger::operators::{Action, Mandate};
+use septet_ledger::operators::{Action, Mandate, Verb};
 use septet_ledger::testing::{self, Log, site_key};
 use septet_ledger::{Affairs, Block, Finalized, Ledger, Notice, Registrar, State, Statement};
 use septet_zone::Validity;
@@ -100,6 +100,7 @@ impl Replicas {
         let State { zone, progress, affairs, .. } = &self.state;
         if progress.renewal.whole && zone.root() != first_root {
             audit::zone(zone, &affairs.zone_key(&HISTORY.log.cluster).unwrap());
+            audit::holds(&self.state);
         }
         versions > 0
     }
@@ -153,7 +154,24 @@ fn actions() -> Vec<Action> {
     let registrar =
         |name: &str| Registrar { name: name.into(), sig0_name: format!("{name}."), public_key };
     let card = HISTORY.log.cluster.genesis.sites[2].clone();
+    let for_names = |verb, labels: &[&str]| Action::ForNames {
+        verb,
+        names: labels.iter().map(|label| format!("{label}.quill.")).collect(),
+    };
     vec![
+        Action::SetRole { registrar: "r1".into(), role: septet_ledger::Role::Backend },
+        Action::SetBrake {
+            registrar: None,
+            deletions: septet_ledger::DeletionLimit::PerHour(1),
+            quota: None,
+        },
+        for_names(Verb::Lock, &["d1", "d2"]),
+        set("ns.d2.", "A", &["192.0.2.1"]),
+        for_names(Verb::Hold, &["d2", "d3"]),
+        set("d1.", "NS", &["ns.d2.quill."]),
+        for_names(Verb::Reserve, &["a.new", "d2"]),
+        for_names(Verb::Move { to: Some("r1".into()) }, &["a.new", "d2"]),
+        for_names(Verb::Release, &["d2"]),
         Action::AddRegistrar(registrar("r2")),
         Action::Move { delegation: "d1.quill.".into(), to: Some("r2".into()) },
         Action::Move { delegation: "d2.quill.".into(), to: None },
@@ -190,7 +208,12 @@ fn actions() -> Vec<Action> {
 
 pub fn mandate_seeds() -> Vec<Vec<u8>> {
     let texts: Vec<_> = actions().iter().map(|it| serde_json::to_vec(it).unwrap()).collect();
-    texts.windows(3).map(|run| run.join(SEPARATOR)).chain(texts.clone()).collect()
+    texts
+        .windows(3)
+        .chain(texts.chunks(8))
+        .map(|run| run.join(SEPARATOR))
+        .chain(texts.clone())
+        .collect()
 }
 
 pub fn block_seeds() -> Vec<Vec<u8>> {
@@ -217,5 +240,7 @@ pub fn block_seeds() -> Vec<Vec<u8>> {
         let block = Block { mandates, updates: vec![message.into()], ..Block::default() };
         seeds.push(seed(2, &[block.clone(), Block { time_ms: 400_000, ..block }]));
     }
+    let with = |message: Vec<u8>| Block { updates: vec![message.into()], ..Block::default() };
+    seeds.push(seed(1, &Vec::from_iter(update::messages().into_iter().map(with))));
     seeds
 }

@@ -90,6 +90,9 @@ pub fn messages() -> Vec<Vec<u8>> {
         "delete pen.co.quill.\ndelete a.b.c.quill.",
         "add b.www.quill. 60 NS ns.example.\nadd b.under.www.quill. 60 NS ns.example.",
         "delete b.www.quill.\ndelete b.under.www.quill. NS",
+        "prereq nxrrset d2.quill. TXT\nhold d2.quill.\nadd d1.quill. 60 NS ns.d2.quill.",
+        "prereq yxrrset d2.quill. TXT owner=r1\nrelease d2.quill.\ntransfer d2.quill. r1",
+        "add h.quill. 60 NS h.quill.\nadd h.quill. 60 A 192.0.2.3\nadd h.quill. 0 TXT hold=registrar",
         "delete d3.quill. NS\nadd www.quill. 60 NS ns.example.",
     ];
     let stranger = RegistrarKey::generate(name("r1."));

@@ -27,7 +27,11 @@ pub(crate) const DELAYS: Key = key(0x4a);
 /// An entry for each site key that has been in force, and whose replacement has been ordered.
 const OUTGOING_MACHINES: Key = key(0x4c);
 pub(crate) const REGISTRARS: Key = key(0x50);
+pub(crate) const ROLES: Key = key(0x54);
 pub(crate) const QUOTAS: Key = key(0x58);
+pub(crate) const BRAKE_LIMITS: Key = key(0x5a);
+pub(crate) const BRAKE_LOGS: Key = key(0x5c);
+pub(crate) const BRAKE_REFUSALS: Key = key(0x5e);
 pub(crate) const OUTCOMES: Key = key(0x60);
 pub(crate) const REPLAY_FLOORS: Key = key(0x68);
 pub(crate) const USAGE: Key = key(0x6c);
@@ -35,12 +39,17 @@ pub(crate) const USAGE: Key = key(0x6c);
 pub(crate) const POOL: Key = key(0x6d);
 /// Present while the search for outcomes to forget is part of the way through them.
 pub(crate) const FORGETTING: Key = key(0x6e);
+/// Present from level 7 on.
+pub(crate) const DELEGATIONS: Key = key(0x6f);
 pub(crate) const DECISIONS: Key = key(0x70);
 /// Present while updates are frozen.
 pub(crate) const FROZEN: Key = key(0x78);
 /// Present once the cluster has had a serial period.
 pub(crate) const TICKER: Key = key(0x7a);
 pub(crate) const UNDELEGATED: Key = key(0x7c);
+/// The records of held names. One proof covers these and the entries before them.
+pub(crate) const HELD: Key = key(0x7d);
+pub(crate) const HOST_USERS: Key = key(0x7e);
 pub(crate) const HISTORY: Key = key(0x80);
 pub(crate) const HISTORY_QUEUE: Key = key(0x88);
 pub(crate) const HISTORY_PAGES: Key = key(0x90);
@@ -147,6 +156,19 @@ pub(crate) fn outgoing_machine_key(site_key: &[u8; 32]) -> Key {
 pub(crate) fn owner_key(kind: Key, owner: Owner) -> Key {
     let mut key = kind;
     key[1..5].copy_from_slice(&owner.0.to_le_bytes());
+    key
+}
+
+/// The registrars that have an entry of one `kind`.
+pub(crate) fn owners_with(books: &Trie, kind: Key) -> impl Iterator<Item = Owner> {
+    let keys = books.iter_from(&kind).map(|(key, _)| key).take_while(move |key| key[0] == kind[0]);
+    keys.map(|key| Owner(u32::from_le_bytes([key[1], key[2], key[3], key[4]])))
+}
+
+/// The place of a name, in wire form and lower case, among the entries of one `kind`.
+pub(crate) fn name_key(kind: Key, name: &[u8]) -> Key {
+    let mut key = kind;
+    key[1..].copy_from_slice(&blake3::hash(name).as_bytes()[..19]);
     key
 }
 

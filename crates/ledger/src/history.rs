@@ -8,7 +8,9 @@
 use crate::{State, books};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
-    Name, Owner, nsec3,
+    Name, Owner,
+    marks::{Holder, Holds},
+    nsec3,
     trie::{Key, Overlay},
 };
 use serde::{Deserialize, Serialize};
@@ -34,6 +36,10 @@ pub(crate) enum Change {
     Changed,
     Deleted,
     MovedTo(Owner),
+    /// The holds that it then had.
+    Holds(Holds),
+    Locked(bool),
+    Reserved(bool),
 }
 
 impl Change {
@@ -181,6 +187,17 @@ impl History {
                 Change::Changed => "changed".into(),
                 Change::Deleted => "deleted".into(),
                 Change::MovedTo(owner) => format!("moved to {}", name_of(owner)),
+                Change::Holds(Holds::NONE) => "released".into(),
+                Change::Holds(holds) => {
+                    format!(
+                        "held ({})",
+                        Vec::from_iter(holds.iter().map(Holder::as_str)).join(", ")
+                    )
+                }
+                Change::Locked(true) => "locked".into(),
+                Change::Locked(false) => "unlocked".into(),
+                Change::Reserved(true) => "reserved".into(),
+                Change::Reserved(false) => "unreserved".into(),
             };
             Event { number, time_s, by, what }
         };

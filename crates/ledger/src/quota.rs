@@ -11,10 +11,8 @@
 use crate::{
     Account, State,
     books::{self, POOL, QUOTAS, USAGE},
-    update::{
-        Allowance,
-        limits::{REWRITE_BURST_BYTES, REWRITE_BYTES_PER_MS},
-    },
+    registry::brake::Tally,
+    update::limits::{REWRITE_BURST_BYTES, REWRITE_BYTES_PER_MS},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
@@ -111,6 +109,8 @@ pub struct Usage {
     /// The steady time by which its rate has covered what it has read and written of large
     /// delegations.
     rewrites_paid_ms: u64,
+    #[borsh(serialize_with = "Tally::write_last", deserialize_with = "Tally::read_last")]
+    pub(crate) deletions: Tally,
 }
 
 impl Usage {
@@ -200,24 +200,19 @@ impl Budget {
         owed_ms * REWRITE_BYTES_PER_MS >= REWRITE_BURST_BYTES
     }
 
-    /// Runs one update within what is left, and books what the update took.
-    pub fn spend<R>(
-        &mut self,
-        pool: &mut Pool,
-        steady_ms: u64,
-        update: impl FnOnce(&mut Allowance) -> R,
-    ) -> R {
-        let [growth_bytes, _] = self.left(pool);
-        let before = Allowance { growth_bytes, rewrite_bytes: REWRITE_BURST_BYTES as i64 };
-        let mut left = before;
-        let result = update(&mut left);
-        let rewritten_bytes = (before.rewrite_bytes - left.rewrite_bytes.max(0)) as u64;
-        self.change(pool, |usage| {
-            usage.growth_bytes += before.growth_bytes - left.growth_bytes;
-            usage.rewrites_paid_ms = usage.rewrites_paid_ms.max(steady_ms)
-                + rewritten_bytes.div_ceil(REWRITE_BYTES_PER_MS);
-        });
-        result
+    /// Takes from that bucket.
+    pub fn pay_for_rewriting(&mut self, steady_ms: u64, bytes: u64) {
+        let paid_ms = &mut self.usage.rewrites_paid_ms;
+        *paid_ms = steady_ms.max(*paid_ms) + bytes.div_ceil(REWRITE_BYTES_PER_MS);
+    }
+
+    pub fn deletions(&mut self) -> &mut Tally {
+        &mut self.usage.deletions
+    }
+
+    /// An update that adds nothing is never refused for the quota.
+    pub fn has_room_for(&self, pool: &Pool, growth_bytes: i64) -> bool {
+        growth_bytes <= self.left(pool)[0].max(0)
     }
 }
 

@@ -96,6 +96,8 @@ pub struct Status {
     pub signature_lifetime_s: u32,
     /// Whether operators have frozen updates.
     pub frozen: bool,
+    /// How many keys the deletion brake has [refused lately](crate::State::braked).
+    pub braked_keys: u32,
     /// The Unix time at which this incarnation made its keys.
     pub born_s: Option<u64>,
     /// How far its warden has come with its successor, if there is one.

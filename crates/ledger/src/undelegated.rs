@@ -1,16 +1,18 @@
-//! The books' entries for [names that have an owner and no delegation](septet_zone::undelegated).
-//! There are none below level 7.
+//! The books' entries for [names that have an owner and no delegation](septet_zone::undelegated), and
+//! for those that are [held, locked or reserved](septet_zone::marks). There are none below level 7.
 //!
-//! Rule: only its owner can delegate such a name, and nobody a name above it. So each name above
-//! one has an entry too, which only counts.
+//! Rule: only its owner can delegate a name without a delegation, and nobody a name above it or above
+//! a reserved one. So each name above those has an entry too, which only counts.
 
-use crate::books;
+use crate::{books, census};
 use borsh::{BorshDeserialize, BorshSerialize};
 use domain::base::iana::Rtype;
 use septet_zone::{
-    Delegation, Draft, Name, Owner, Place, Record,
+    Delegation, Draft, Leaf, Name, Owner, Place, Record,
+    leaf::Glue,
+    marks::{Holds, Marked, Marks},
     trie::{Excerpt, Hash, Key, Overlay, Prefix, Trie},
-    undelegated::{Undelegated, above_orphan_glue},
+    undelegated::{Attached, Undelegated, above_orphan_glue},
 };
 use std::collections::BTreeSet;
 
@@ -18,19 +20,18 @@ use std::collections::BTreeSet;
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Entry {
     name: Vec<u8>,
-    /// None if the name is only above others.
+    /// None if the name is delegated, or is nobody's.
     pub owner: Option<Owner>,
     /// The names at or below it that have records, but for those that had them before it got this
     /// entry by losing its own. Only a pass over the whole zone could find those.
     pub hosts: BTreeSet<Vec<u8>>,
-    /// How many names below it have an owner and no delegation.
+    /// How many names below it are reserved, or have an owner and no delegation.
     pub below: u32,
+    pub marks: Marks,
 }
 
 fn key(name: &[u8]) -> Key {
-    let mut key = books::UNDELEGATED;
-    key[1..].copy_from_slice(&blake3::hash(name).as_bytes()[..19]);
-    key
+    books::name_key(books::UNDELEGATED, name)
 }
 
 fn to_name(wire: &[u8]) -> Name {
@@ -45,8 +46,27 @@ impl Entry {
     fn change(books: &mut Overlay, name: &Name, change: impl FnOnce(&mut Self)) {
         let mut entry = Self { name: name.as_slice().into(), ..Self::read(books, name.as_slice()) };
         change(&mut entry);
-        let stays = entry.owner.is_some() || entry.below > 0;
+        let stays = entry.owner.is_some() || entry.below > 0 || entry.marks.any();
         books.put(key(name.as_slice()), stays.then(|| books::encode(&entry)));
+    }
+
+    /// As [`Self::change`], and keeps the counts in the entries above it.
+    fn change_and_count(
+        books: &mut Overlay,
+        name: &Name,
+        origin: &Name,
+        change: impl FnOnce(&mut Self),
+    ) {
+        let counts = |entry: &Self| i32::from(entry.owner.is_some() || entry.marks.is_reserved);
+        let mut rise = 0;
+        Self::change(books, name, |entry| {
+            rise -= counts(entry);
+            change(entry);
+            rise += counts(entry);
+        });
+        for above in upwards(name, origin).skip(1).filter(|_| rise != 0) {
+            Self::change(books, &above, |it| it.below = it.below.saturating_add_signed(rise));
+        }
     }
 
     /// Whether [`Self::hosts`] leaves nothing out. Only then can the name be delegated.
@@ -84,15 +104,65 @@ pub(crate) fn is_covered(books: &Overlay, name: &Name, origin: &Name) -> bool {
 
 /// Gives a name without a delegation an owner, or with none forgets it.
 pub(crate) fn set_owner(books: &mut Overlay, name: &Name, origin: &Name, owner: Option<Owner>) {
-    let had_owner = Entry::read(books, name.as_slice()).owner.is_some();
-    Entry::change(books, name, |entry| {
+    Entry::change_and_count(books, name, origin, |entry| {
         entry.owner = owner;
         entry.hosts.retain(|_| owner.is_some());
     });
-    for above in upwards(name, origin).skip(1).filter(|_| had_owner != owner.is_some()) {
-        Entry::change(books, &above, |it| {
-            it.below = if had_owner { it.below - 1 } else { it.below + 1 }
-        });
+}
+
+/// The holds among `marks` must be those that [`set_held`] has set.
+pub(crate) fn set_marks(books: &mut Overlay, name: &Name, origin: &Name, marks: Marks) {
+    Entry::change_and_count(books, name, origin, |entry| entry.marks = marks);
+}
+
+/// The [encoded](Delegation::encode) delegation of a held name.
+pub(crate) fn held<'a>(books: &'a Overlay, name: &[u8]) -> Option<&'a [u8]> {
+    books.get(&books::name_key(books::HELD, name))
+}
+
+/// Keeps the holds and the delegation of a name that is out of the DNS, or with none forgets them.
+pub(crate) fn set_held(books: &mut Overlay, name: &Name, held: Option<(Holds, Delegation)>) {
+    let (holds, delegation) = held.unzip();
+    Entry::change(books, name, |entry| entry.marks.holds = holds.unwrap_or_default());
+    books.put(books::name_key(books::HELD, name.as_slice()), delegation.map(|it| it.encode(name)));
+}
+
+/// The delegation of the held name that `host` is at or below.
+pub(crate) fn held_above<'a>(books: &'a Overlay, host: &[u8], origin: &Name) -> Option<&'a [u8]> {
+    for name in Vec::from_iter(upwards(&to_name(host), origin)).iter().rev() {
+        match Entry::read(books, name.as_slice()) {
+            entry if entry.marks.holds.any() => return held(books, name.as_slice()),
+            Entry { below: 0, .. } => break,
+            _ => {}
+        }
+    }
+    None
+}
+
+/// As [`Draft::set_delegation`], and keeps the census.
+///
+/// Rule: a held name's glue is served for as long as a delegation in the DNS uses it. So that does not
+/// depend on the order of updates, and no other address below a held name becomes a signed answer.
+pub(crate) fn set_delegation(
+    books: &mut Overlay,
+    zone: &mut Draft,
+    cut: &Name,
+    new: Option<Delegation>,
+) {
+    let hosts = census::count(books, zone, cut, new.as_ref());
+    zone.set_delegation(cut, new);
+    for host in hosts {
+        let Some(held) = held_above(books, &host, zone.origin()) else { continue };
+        let (name, is_served) = (to_name(&host), census::is_used(books, &host));
+        let glue = Leaf::new(held).glue().filter(|glue| is_served && glue.name == host);
+        let record = |Glue { rtype, ttl, rdata, .. }| Record {
+            name: name.clone(),
+            rtype,
+            ttl,
+            rdata: rdata.to_vec().into(),
+        };
+        zone.set_records(&name, glue.map(record).collect());
+        note_host(books, zone, &name);
     }
 }
 
@@ -121,12 +191,15 @@ pub(crate) fn rewrite(
     let mut hosts =
         Vec::from_iter(Entry::read(books, name.as_slice()).hosts.iter().map(|it| to_name(it)));
     hosts.push(name.clone());
+    if zone.leaf(name.as_slice()).is_some_and(|leaf| leaf.is_delegation()) {
+        set_delegation(books, zone, name, None);
+    }
     hosts.iter().for_each(|host| zone.set_records(host, Vec::new()));
     // Only the entries above it are then left for `note_host`, and mostly there are none.
     set_owner(books, name, zone.origin(), None);
     let mut glue = None;
     if records.iter().any(|record| record.rtype == Rtype::NS) {
-        zone.set_delegation(name, Some(Delegation { owner, records }));
+        set_delegation(books, zone, name, Some(Delegation { owner, records }));
     } else {
         records.sort();
         for at_host in records.chunk_by(|a, b| a.name == b.name) {
@@ -148,8 +221,19 @@ fn add(books: &mut Overlay, origin: &Name, names: impl IntoIterator<Item = Undel
 
 /// Moves the names that the import has attached to the zone into the books.
 pub(crate) fn take_from_import(books: &mut Overlay, zone: &mut Draft) {
-    let names = zone.take_undelegated();
-    add(books, zone.origin(), names);
+    for entry in zone.take_attached() {
+        match entry {
+            Attached::Undelegated(name) => add(books, zone.origin(), [name]),
+            Attached::Marked(leaf) => {
+                let Marked { name, marks, records } = Marked::decode(&leaf);
+                let owner = Entry::read(books, name.as_slice()).owner;
+                if let Some(owner) = owner.filter(|_| marks.holds.any()) {
+                    set_held(books, &name, Some((marks.holds, Delegation { owner, records })));
+                }
+                set_marks(books, &name, zone.origin(), marks);
+            }
+        }
+    }
 }
 
 /// Notes the names above orphan glue when a cluster reaches level 7. That glue has been the
@@ -159,20 +243,35 @@ pub(crate) fn adopt_orphan_glue(books: &mut Overlay, zone: &Draft) {
 }
 
 fn prefix() -> Prefix {
-    Prefix::new(&books::UNDELEGATED, 8)
+    Prefix::new(&books::UNDELEGATED, 7)
 }
 
-/// All such names in `books`, for [`proven_by`].
+/// All these entries of `books`, for [`proven_by`] and [`marked_by`].
 pub fn prove(books: &Trie) -> Excerpt {
     Excerpt::of(books, prefix())
 }
 
-/// All such names in the books that have this root, unless `proof` is false.
+/// All names with an owner and no delegation in the DNS, held ones too, in the books that have this root, unless `proof` is false.
 pub fn proven_by(proof: &Excerpt, books_root: &Hash) -> Option<Vec<Undelegated>> {
-    let read = |(_, value)| {
-        let Entry { name, owner, hosts, .. } = books::decode(value);
+    let read = |Entry { name, owner, hosts, .. }| {
         let hosts = hosts.iter().map(|host| to_name(host)).collect();
         Some(Undelegated { name: to_name(&name), owner: owner?, hosts })
     };
-    Some(proof.verify(books_root, prefix())?.iter().filter_map(read).collect())
+    Some(entries(&proof.verify(books_root, prefix())?).filter_map(read).collect())
+}
+
+/// The same for the names that are held, locked or reserved.
+pub fn marked_by(proof: &Excerpt, books_root: &Hash) -> Option<Vec<Marked>> {
+    let books = proof.verify(books_root, prefix())?;
+    let read = |Entry { name, marks, .. }| {
+        let held = books.get(&books::name_key(books::HELD, &name));
+        let records = held.map(|leaf| Delegation::decode(leaf).records).unwrap_or_default();
+        Marked { name: to_name(&name), marks, records }
+    };
+    Some(entries(&books).filter(|entry| entry.marks.any()).map(read).collect())
+}
+
+fn entries(excerpt: &Trie) -> impl Iterator<Item = Entry> {
+    let entries = excerpt.iter().take_while(|(key, _)| key[0] == books::UNDELEGATED[0]);
+    entries.map(|(_, value)| books::decode(value))
 }

@@ -1,8 +1,8 @@
 //! The replicated state, and the only ways to come by a sealed one.
 
 use crate::{
-    Account, Affairs, Charter, Clock, Cluster, Executed, Pauses, Progress, RecentSoas,
-    UnknownLevel, books, rescue, ticker::Ticker,
+    Account, Affairs, Charter, Clock, Cluster, DeletionLimit, Executed, Level, Pauses, Progress,
+    RecentSoas, UnknownLevel, books, rescue, ticker::Ticker,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
@@ -144,6 +144,9 @@ impl State {
         if !cluster.genesis.serial_period.is_off() {
             let ticker = Ticker::at_genesis(cluster.genesis.serial_period);
             entries.insert(books::TICKER, Some(books::encode(&ticker)));
+        }
+        if heritage.is_none() && progress.level >= Level::V7 {
+            entries.insert(DeletionLimit::key(None), Some(books::encode(&DeletionLimit::Standard)));
         }
         for (registrar, number) in cluster.genesis.registrars.iter().zip(1..) {
             let signer = books::parse_name(&registrar.sig0_name).expect("genesis is checked");

@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use indicatif::HumanCount;
 use septet_ledger::Level;
-use septet_zone::{Imported, Name, import::import_with_flaw};
+use septet_zone::{Imported, Name, import::import_with_flaw, marks::Marks};
 use std::{
     fs::File,
     io::{BufRead, BufReader, Read},
@@ -59,11 +59,14 @@ pub(crate) fn from_text(
     let started = Instant::now();
     let (mut zone, flaw) = import_with_flaw(origin, name, &mut text, |cut| owners.owner_of(cut))?;
     drop(text); // and with it the progress bar
-    let undelegated = match owners.level >= Level::V7 {
-        true => crate::undelegated::find(origin, &zone, owners),
-        false => Vec::new(),
-    };
+    let (mut undelegated, mut marked) = (Vec::new(), Vec::new());
+    if owners.level >= Level::V7 {
+        marked = crate::marked::apply_holds(origin, &mut zone, owners)?;
+        undelegated = crate::undelegated::find(origin, &zone, owners);
+        crate::marked::settle(origin, &zone, owners, &undelegated, &mut marked)?;
+    }
     zone.trie = septet_zone::undelegated::attach(&zone.trie, &undelegated);
+    zone.trie = septet_zone::marks::attach(&zone.trie, &marked);
     match (flaw.map(anyhow::Error::from).or_else(|| owners.check_whole(&zone).err()), flaws) {
         (Some(flaw), Flaws::Refuse) => return Err(flaw),
         (Some(flaw), Flaws::Warn) => note(format_args!("warning: {flaw:#}")),
@@ -83,6 +86,15 @@ pub(crate) fn from_text(
             undelegated.len(),
             first.name.fmt_with_dot(),
             registrar.map_or("the registry", String::as_str)
+        ));
+    }
+    if !marked.is_empty() {
+        let count = |is: fn(Marks) -> bool| marked.iter().filter(|it| is(it.marks)).count();
+        note(format_args!(
+            "names that are held: {}, locked: {}, reserved: {}",
+            count(|it| it.holds.any()),
+            count(|it| it.is_locked),
+            count(|it| it.is_reserved)
         ));
     }
     if let unused @ 1.. = owners.unused() {

@@ -12,6 +12,7 @@ pub mod guard;
 pub mod help;
 pub mod history;
 mod import;
+mod marked;
 pub mod mirror;
 pub mod operator;
 mod owners;

@@ -1,4 +1,5 @@
 //! The owners file: lines of `name registrar`, which say who holds each imported delegation.
+//! A line may go on with the name's [holds, lock and reservation](septet_zone::marks).
 
 use crate::import::decoded;
 use anyhow::{Context, Result, bail, ensure};
@@ -6,12 +7,13 @@ use septet_ledger::Level;
 use septet_zone::{
     Imported, Name, Owner,
     frame::{Frame, Incomplete},
+    marks::{self, Marked, Marks, NO_OWNER, RECORD_SEPARATOR},
     nsec3,
     trie::Key,
     undelegated::KEYWORD,
 };
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     fs::File,
     io::BufRead,
     path::Path,
@@ -25,6 +27,8 @@ pub(crate) struct Owners {
     registrars: Vec<String>,
     /// By name in lower case and wire form.
     listed: HashMap<Box<[u8]>, Listing>,
+    /// The same for names that are held, locked or reserved, each with the number of its line.
+    marked: BTreeMap<Box<[u8]>, (Marked, u64)>,
     source: Option<Source>,
     /// How many delegations were asked about and are not listed.
     unlisted: AtomicU64,
@@ -67,6 +71,7 @@ impl Owners {
         let mut owners = Self {
             registrars,
             listed: HashMap::new(),
+            marked: BTreeMap::new(),
             source: None,
             unlisted: AtomicU64::new(0),
             level: Level::NEWEST,
@@ -103,9 +108,24 @@ impl Owners {
                     frame.check()?;
                 }
                 let line = String::from_utf8_lossy(&bytes);
-                let Some((name, registrar, has_keyword)) = parse_line(&line, origin)? else {
+                let Some((marked, registrar, has_keyword)) = parse_line(&line, origin)? else {
                     return Ok(());
                 };
+                let name = marked.name.clone();
+                if marked.marks.any() {
+                    let earlier =
+                        self.marked.insert(name.as_slice().into(), (marked.clone(), line_number));
+                    ensure!(
+                        earlier.is_none_or(|it| it.0 == marked),
+                        "{name} is already listed with other marks"
+                    );
+                }
+                if registrar == NO_OWNER && marked.marks.any() {
+                    let is_only_reserved =
+                        marked.marks == Marks { is_reserved: true, ..Marks::default() };
+                    ensure!(is_only_reserved, "a name that is held or locked needs a registrar");
+                    return Ok(());
+                }
                 exported_up_to = exported_up_to.filter(|_| line.contains(". ")).and_then(|last| {
                     Some(nsec3::hash(name.as_slice())).filter(|hash| *hash > last)
                 });
@@ -133,6 +153,22 @@ impl Owners {
 
     pub fn registrars(&self) -> &[String] {
         &self.registrars
+    }
+
+    /// The names that are held, locked or reserved. A held one has only the records on its line.
+    pub fn marked(&self) -> impl Iterator<Item = &Marked> {
+        self.marked.values().map(|(marked, _)| marked)
+    }
+
+    /// `FILE:LINE` of one of those names.
+    pub fn line_of(&self, name: &Name) -> String {
+        let file_name = self.source.as_ref().map_or("", |source| &source.file_name);
+        format!("{file_name}:{}", self.marked[name.as_slice()].1)
+    }
+
+    /// Has [`Self::take_unused`] offer a name that is no longer delegated.
+    pub fn ask_again(&self, name: &Name) {
+        self.listed[name.as_slice()].asked_for.store(false, Ordering::Relaxed);
     }
 
     pub fn owner_of(&self, name: &Name) -> Owner {
@@ -182,7 +218,7 @@ impl Owners {
         let (Source { file_name, frame, .. }, unlisted) = (source, self.unlisted());
         frame.check().context(file_name.clone())?;
         ensure!(
-            !self.listed.is_empty() || unlisted == 0,
+            !self.listed.is_empty() || !self.marked.is_empty() || unlisted == 0,
             "{file_name}: the owners file is empty. Use a whole copy, or leave out --owners to give \
              every delegation to the first registrar"
         );
@@ -210,21 +246,30 @@ impl Owners {
 }
 
 /// A name is relative to the origin unless it ends with the origin or with a dot.
-fn parse_line(line: &str, origin: &Name) -> Result<Option<(Name, String, bool)>> {
+fn parse_line(line: &str, origin: &Name) -> Result<Option<(Marked, String, bool)>> {
     let line = line.split(['#', ';']).next().unwrap_or_default().to_ascii_lowercase();
-    let (text, registrar, has_keyword) = match line.split_whitespace().collect::<Vec<_>>()[..] {
-        [] => return Ok(None),
-        [name, registrar] => (name, registrar, false),
-        [name, registrar, KEYWORD] => (name, registrar, true),
+    let (words, records) = line.split_once(RECORD_SEPARATOR).unzip();
+    let words = Vec::from_iter(words.unwrap_or(&line).split_whitespace());
+    let (text, registrar, more) = match words[..] {
+        [] if records.is_none() => return Ok(None),
+        [name, registrar, ref more @ ..] => (name, registrar, more),
         _ => bail!("expected a name and a registrar"),
     };
+    let mut marks = Marks::default();
+    for word in more.iter().filter(|word| **word != KEYWORD) {
+        marks.take_word(word).map_err(anyhow::Error::msg)?;
+    }
     let parse = |text: &str| Name::from_str(text).with_context(|| format!("{text} is not a name"));
     let mut name = parse(text)?;
     if !name.ends_with(origin) {
         ensure!(!text.ends_with('.'), "{text} lies outside the zone {}", origin.fmt_with_dot());
         name = parse(&format!("{text}.{origin}"))?;
     }
-    Ok(Some((name, registrar.trim_end_matches('.').into(), has_keyword)))
+    ensure!(name != *origin || !marks.any(), "the apex cannot be held, locked or reserved");
+    ensure!(records.is_none() || marks.holds.any(), "only a held name has its records here");
+    let records = records.map_or(Ok(Vec::new()), |text| marks::parse_records(origin, &name, text));
+    let marked = Marked { records: records.map_err(anyhow::Error::msg)?, name, marks };
+    Ok(Some((marked, registrar.trim_end_matches('.').into(), more.contains(&KEYWORD))))
 }
 
 #[cfg(test)]
@@ -265,7 +310,7 @@ mod tests {
         let snapshot = Snapshot::new(origin.clone(), signer.key(), zone, seal);
         let (mut zone, mut framed) = (Vec::new(), Vec::new());
         septet_zone::export(&snapshot, &mut zone).unwrap();
-        septet_zone::export_owners(&snapshot, &[], |_| "r12", &mut framed).unwrap();
+        septet_zone::export_owners(&snapshot, &[], &[], |_| "r12", &mut framed).unwrap();
         let is_taken = |text: &str| {
             read(text, Strangers::Admit).is_ok_and(|owners| {
                 import::from_text(&zone[..], "zone", &origin, &owners, Flaws::Refuse).is_ok()

@@ -5,6 +5,7 @@
 //! generic one of RFC 3597, which every reader must accept. Two comment lines, the
 //! [`frame`](crate::frame), let the import tell whether a copy is whole.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display, Write as _};
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, Ipv6Addr};
@@ -16,6 +17,7 @@ use domain::base::iana::Rtype;
 use rayon::prelude::*;
 
 use crate::frame::{OPENING, Sum};
+use crate::marks::{Marked, NO_OWNER, RECORD_SEPARATOR};
 use crate::undelegated::{self, Undelegated};
 use crate::{Leaf, Owner, Record, Records, Snapshot, nsec3};
 
@@ -97,10 +99,11 @@ fn lines(records: impl Iterator<Item = Record>) -> io::Result<(String, Sum)> {
 }
 
 /// Writes a line of `name registrar` for each delegation and each of the `undelegated` names, with
-/// what `name_of` calls its owner.
+/// what `name_of` calls its owner, and with its [marks](crate::marks).
 pub fn export_owners<'a>(
     snapshot: &Snapshot,
     undelegated: &[Undelegated],
+    marked: &[Marked],
     name_of: impl Fn(Owner) -> &'a str,
     mut out: impl Write,
 ) -> io::Result<()> {
@@ -109,19 +112,41 @@ pub fn export_owners<'a>(
     writeln!(out, "{OPENING}")?;
     let cuts = leaves.filter(Leaf::is_delegation).map(|leaf| (leaf.name(), leaf.owner(), true));
     let others = undelegated.iter().map(|it| (it.name.as_slice(), it.owner, false));
-    for (mut name, owner, is_cut) in cuts.chain(others) {
+    let mut write = |name: &[u8], words: &[&str], marked: Option<&Marked>| {
         line.clear();
-        write_name(&mut line, &mut name).map_err(io::Error::other)?;
-        line.extend([" ", name_of(owner)]);
-        if !is_cut && owner != Owner::REGISTRY {
-            line.extend([" ", undelegated::KEYWORD]);
-        }
-        line.push('\n');
-        out.write_all(line.as_bytes())?;
+        owners_line(&mut line, name, words, marked).map_err(io::Error::other)?;
         total += Sum::of_line(line.as_bytes());
+        out.write_all(line.as_bytes())
+    };
+    let mut marked = BTreeMap::from_iter(marked.iter().map(|it| (it.name.as_slice(), it)));
+    for (name, owner, is_cut) in cuts.chain(others) {
+        let (words, marked) = ([name_of(owner), undelegated::KEYWORD], marked.remove(name));
+        let is_plain =
+            is_cut || owner == Owner::REGISTRY || marked.is_some_and(|it| it.marks.holds.any());
+        write(name, if is_plain { &words[..1] } else { &words }, marked)?;
     }
+    marked.into_iter().try_for_each(|(name, reserved)| write(name, &[NO_OWNER], Some(reserved)))?;
     writeln!(out, "{}", total.closing_line())?;
     out.flush()
+}
+
+fn owners_line(
+    out: &mut String,
+    mut name: &[u8],
+    words: &[&str],
+    marked: Option<&Marked>,
+) -> fmt::Result {
+    write_name(out, &mut name)?;
+    out.extend(words.iter().flat_map(|word| [" ", word]));
+    if let Some(Marked { marks, records, .. }) = marked {
+        write!(out, "{marks}")?;
+        for record in records {
+            write!(out, " {RECORD_SEPARATOR} ")?;
+            write_name(out, &mut record.name.as_slice())?;
+            write!(out, " {} {} {}", record.ttl, record.rtype, rdata_text(record))?;
+        }
+    }
+    out.write_char('\n')
 }
 
 /// The record's data as [`export`] writes it, with every name in full.

@@ -16,6 +16,7 @@ pub mod import;
 pub mod key;
 pub mod leaf;
 pub mod loadable;
+pub mod marks;
 pub mod names;
 pub mod nsec3;
 pub mod proof;

@@ -17,6 +17,8 @@ use crate::{Leaf, Name, Node, Owner, Record, Trie};
 
 /// The keys of the extra entries start so. No name has such a hash.
 const ENTRY_PREFIX: [u8; 12] = [0; 12];
+/// The entries from this one on are for holds, locks and reservations.
+const FIRST_OTHER_INDEX: u64 = 1 << 63;
 
 /// In an owners file, this word after a registrar says that the name is its own without a delegation.
 pub const KEYWORD: &str = "undelegated";
@@ -35,8 +37,6 @@ pub struct Undelegated {
 /// An imported `zone` with an extra entry for each of `names`.
 pub fn attach(zone: &Trie, names: &[Undelegated]) -> Trie {
     let entry = |(Undelegated { name, owner, hosts }, index): (&Undelegated, u64)| {
-        let mut key = Key::default();
-        key[ENTRY_PREFIX.len()..].copy_from_slice(&index.to_be_bytes());
         let stub = |host: &Name| Record {
             name: host.clone(),
             rtype: Rtype::A,
@@ -48,16 +48,40 @@ pub fn attach(zone: &Trie, names: &[Undelegated]) -> Trie {
             glue: hosts.iter().map(stub).collect(),
             ..Node::new(name.clone())
         };
-        (key, Some(node.encode()))
+        (entry_key(index), Some(node.encode()))
     };
     zone.apply(&names.iter().zip(0..).map(entry).collect::<Changes>())
 }
 
-/// The name in an entry that [`attach`] has made.
-pub(crate) fn attached(key: &Key, value: &[u8]) -> Option<Undelegated> {
-    let Node { name, owner, glue, .. } =
-        key.starts_with(&ENTRY_PREFIX).then(|| Node::decode(value))?;
-    Some(Undelegated { name, owner, hosts: glue.into_iter().map(|stub| stub.name).collect() })
+/// The same with further entries, which the ledger reads. Each must look like a leaf.
+pub(crate) fn attach_others(zone: &Trie, leaves: impl Iterator<Item = Bytes>) -> Trie {
+    let entry = |(leaf, index)| (entry_key(index), Some(leaf));
+    zone.apply(&leaves.zip(FIRST_OTHER_INDEX..).map(entry).collect::<Changes>())
+}
+
+fn entry_key(index: u64) -> Key {
+    let mut key = Key::default();
+    key[ENTRY_PREFIX.len()..].copy_from_slice(&index.to_be_bytes());
+    key
+}
+
+/// An extra entry of an import.
+pub enum Attached {
+    /// From [`attach`].
+    Undelegated(Undelegated),
+    /// From [`marks::attach`](crate::marks::attach), for [`Marked::decode`](crate::marks::Marked::decode).
+    Marked(Bytes),
+}
+
+pub(crate) fn attached(key: &Key, value: &[u8]) -> Option<Attached> {
+    key.starts_with(&ENTRY_PREFIX).then(|| {
+        if *key >= entry_key(FIRST_OTHER_INDEX) {
+            return Attached::Marked(Bytes::copy_from_slice(value));
+        }
+        let Node { name, owner, glue, .. } = Node::decode(value);
+        let hosts = glue.into_iter().map(|stub| stub.name).collect();
+        Attached::Undelegated(Undelegated { name, owner, hosts })
+    })
 }
 
 /// Each name at and below which there are only addresses, with the names that have them.

@@ -7,7 +7,7 @@ mod updates;
 
 use crate::{
     Affairs, Block, Cluster, Finalized, Level, Pauses, Period, Progress, Quota, Roster, State,
-    books, history,
+    books, census, history,
     keys::{KeyNumber, ZoneKeys},
     operators::{Mandate, Office},
     outcomes,
@@ -342,6 +342,7 @@ impl Ledger {
         }
         if next_level >= Level::V7 {
             Quota::write_default(&mut self.books);
+            census::take_once(&mut self.books, &self.zone);
         }
         self.progress.level = next_level;
         Some(Executed {

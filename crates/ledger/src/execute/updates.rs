@@ -2,25 +2,25 @@
 
 use super::Decided;
 use crate::{
-    Account, Outcome, Progress, books,
+    Account, Level, Outcome, Progress, Role, books,
     history::{self, Author},
     outcomes::{self, Floors},
     quota::{Budget, Pool},
-    update::{Refusal, Request, Verified},
+    update::{Authority, Directory, Plan, Refusal, Request, Verified, limits::REWRITE_BURST_BYTES},
 };
 use bytes::Bytes;
 use septet_zone::{
-    Draft, Name,
+    Draft, Name, Owner,
     trie::{Key, Overlay, PREFETCH_KEYS},
 };
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 /// What the books say of one registrar. It is read once for a block, in which only that registrar's
 /// own updates change any of it.
 struct Sender {
     account: Account,
     floors: Floors,
-    budget: Budget,
+    role: Role,
 }
 
 struct Run<'a> {
@@ -31,6 +31,9 @@ struct Run<'a> {
     last: &'a Progress,
     is_frozen: bool,
     pool: Pool,
+    /// Those of the senders, and of the owners whose names a back end has changed.
+    budgets: BTreeMap<Owner, Budget>,
+    directory: Directory,
     results: Results,
 }
 
@@ -67,34 +70,38 @@ pub(super) fn run(
     let mut parsed: Vec<Parsed> = updates.iter().enumerate().filter_map(parse).collect();
     let is_frozen = books.get(&books::FROZEN).is_some();
     let pool = Pool::of(|key| books.get(key));
-    let mut run = Run { zone, books, progress, last, is_frozen, pool, results: Results::default() };
+    let (budgets, directory, results) = Default::default();
+    let mut run = Run { zone, books, progress, last, is_frozen, pool, budgets, directory, results };
     let mut senders = Senders::new();
     for (request, _) in &parsed {
-        senders.entry(*request.account_key()).or_insert_with(|| Sender::read(run.books, request));
+        senders.entry(*request.account_key()).or_insert_with(|| run.read_sender(request));
     }
     run.check_together(&mut parsed, &senders);
     for group in parsed.chunks(PREFETCH_KEYS) {
         run.prefetch(group, origin);
         for update in group {
-            let sender = senders.get_mut(update.0.account_key()).and_then(Option::as_mut);
+            let sender = senders[update.0.account_key()].as_ref();
             sender.and_then(|sender| run.update(update, sender));
         }
     }
-    senders.into_values().flatten().for_each(|sender| sender.budget.write(run.books));
+    run.budgets.into_values().for_each(|budget| budget.write(run.books));
     run.pool.write(run.books);
     run.results
 }
 
-impl Sender {
-    fn read(books: &Overlay, request: &Request) -> Option<Self> {
-        let account: Account = books::decode(books.get(request.account_key())?);
-        let budget = Budget::of(|key| books.get(key), account.owner);
-        let floors = Floors::of(|key| books.get(key), account.owner);
-        Some(Self { account, floors, budget })
-    }
-}
-
 impl Run<'_> {
+    fn read_sender(&mut self, request: &Request) -> Option<Sender> {
+        let account: Account = books::decode(self.books.get(request.account_key())?);
+        self.read_budget(account.owner);
+        let floors = Floors::of(|key| self.books.get(key), account.owner);
+        let role = Role::of(|key| self.books.get(key), account.owner);
+        Some(Sender { account, floors, role })
+    }
+
+    fn read_budget(&mut self, owner: Owner) {
+        self.budgets.entry(owner).or_insert_with(|| Budget::of(|key| self.books.get(key), owner));
+    }
+
     /// Checks the signatures that [`Self::update`] would check one by one, and drops the forgeries.
     fn check_together(&self, parsed: &mut Vec<Parsed>, senders: &Senders) {
         let to_check = |(at, (request, checked)): (usize, &Parsed)| {
@@ -116,12 +123,12 @@ impl Run<'_> {
     }
 
     /// Whether `request` may get an outcome, if it is genuine.
-    fn may_decide(&self, request: &Request, Sender { account, floors, budget }: &Sender) -> bool {
+    fn may_decide(&self, request: &Request, Sender { account, floors, .. }: &Sender) -> bool {
         !(request.is_too_long_lived(self.progress.time_ms)
             || self.progress.doubts_validity_of(request)
             || account.postdates(request)
             || outcomes::is_replay(self.books, floors, request)
-            || budget.barred(&self.pool, account).is_some())
+            || self.budgets[&account.owner].barred(&self.pool, account).is_some())
     }
 
     /// Each update reads three places that are in no cache. Fetching those of several together
@@ -139,12 +146,11 @@ impl Run<'_> {
     /// forgery. It gets none only if no registrar signed it, if it has or had one, if the date is
     /// in doubt, or if its own registrar is [barred](crate::Barred) or must wait. Others' updates
     /// bear on that only through the pool behind the default quotas.
-    fn update(&mut self, (request, checked): &Parsed, sender: &mut Sender) -> Option<()> {
+    fn update(&mut self, (request, checked): &Parsed, sender: &Sender) -> Option<()> {
         let is_untimely = self.progress.doubts_validity_of(request);
         self.results.has_overdue |= is_untimely && !self.last.doubts_validity_of(request);
         self.may_decide(request, sender).then_some(())?;
-        let Sender { account, budget, .. } = sender;
-        let (key, owner) = (&account.registrar.public_key, account.owner);
+        let (key, owner) = (&sender.account.registrar.public_key, sender.account.owner);
         let update = match checked.clone().filter(|checked| checked.public_key() == key) {
             Some(checked) => checked,
             None => request.clone().verify(key).ok()?,
@@ -152,36 +158,65 @@ impl Run<'_> {
         let decided =
             Decided { id: request.id(), owner, cost_us: request.cost_us(), is_saved: false };
         // Only now, so that a forgery is not charged to the registrar that it names.
-        if budget.must_wait(self.progress.clock.steady_ms) {
+        if self.budgets[&owner].must_wait(self.progress.clock.steady_ms) {
             self.results.deferred.push(decided);
             return None;
         }
-        let outcome = self.apply(&update, sender);
-        if outcome == Err(Refusal::OverQuota) && sender.budget.is_held_by(&self.pool) {
+        let outcome = match self.plan(&update, sender) {
+            Ok(plan) => self.carry_out(plan, owner),
+            Err(refusal) => Some(Err(refusal)),
+        };
+        let Some(outcome) = outcome else {
             self.results.crowded_out.push(decided);
             return None;
-        }
+        };
         outcomes::remember(self.books, self.progress, (&sender.account, request), outcome);
-        sender.budget.change(&mut self.pool, |usage| usage.outcomes += 1);
+        budget(&mut self.budgets, owner).change(&mut self.pool, |usage| usage.outcomes += 1);
         self.results.decided.push(Decided { is_saved: outcome.is_ok(), ..decided });
         Some(())
     }
 
-    fn apply(&mut self, update: &Verified, Sender { account, budget, .. }: &mut Sender) -> Outcome {
-        let (time_ms, author) = (self.progress.time_ms, Author::Registrar(account.owner));
+    fn plan(&mut self, update: &Verified, sender: &Sender) -> Result<Plan, Refusal> {
         let has_later_edns = update.request().edns_version() != 0;
-        Refusal::EdnsVersion.unless(!has_later_edns || self.progress.level < crate::Level::V7)?;
+        Refusal::EdnsVersion.unless(!has_later_edns || self.progress.level < Level::V7)?;
         Refusal::Frozen.unless(!self.is_frozen)?;
-        budget.spend(&mut self.pool, self.progress.clock.steady_ms, |allowance| {
-            update.apply_within(
-                allowance,
-                account.owner,
-                self.zone,
-                self.books,
-                |books, name, change| {
-                    history::note(books, time_ms, author, name, change);
-                },
-            )
-        })
+        let (owner, role, level) = (sender.account.owner, sender.role, self.progress.level);
+        let authority = Authority { owner, role, level, directory: &self.directory };
+        let mut left_bytes = REWRITE_BURST_BYTES as i64;
+        let plan = update.plan(authority, (self.zone, self.books), &mut left_bytes);
+        let taken_bytes = REWRITE_BURST_BYTES - left_bytes.max(0) as u64;
+        budget(&mut self.budgets, owner)
+            .pay_for_rewriting(self.progress.clock.steady_ms, taken_bytes);
+        plan
     }
+
+    /// Applies the quotas, which are those of the names' owners, and then the brake, which is that of
+    /// the `sender`. Gives no outcome if the pool has no room.
+    fn carry_out(&mut self, plan: Plan, sender: Owner) -> Option<Outcome> {
+        for &(owner, bytes) in &plan.growth_bytes {
+            self.read_budget(owner);
+            let budget = &self.budgets[&owner];
+            if !budget.has_room_for(&self.pool, bytes) {
+                return (!budget.is_held_by(&self.pool)).then_some(Err(Refusal::OverQuota));
+            }
+        }
+        let Self { zone, books, progress, pool, budgets, .. } = self;
+        if progress.level >= Level::V7 && plan.net_deletions != 0 {
+            let tally = budget(budgets, sender).deletions();
+            if !tally.admit(books, sender, progress.clock.steady_ms, plan.net_deletions) {
+                return Some(Err(Refusal::Braked));
+            }
+        }
+        for &(owner, bytes) in &plan.growth_bytes {
+            budget(budgets, owner).change(pool, |usage| usage.growth_bytes += bytes);
+        }
+        plan.carry_out(zone, books, |books, name, change| {
+            history::note(books, progress.time_ms, Author::Registrar(sender), name, change);
+        });
+        Some(Ok(()))
+    }
+}
+
+fn budget(budgets: &mut BTreeMap<Owner, Budget>, owner: Owner) -> &mut Budget {
+    budgets.get_mut(&owner).expect("it has been read")
 }

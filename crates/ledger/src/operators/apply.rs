@@ -1,18 +1,16 @@
 //! Carries out the mandates of a finalized block.
 
-use super::{Action, Decision, Mandate, Objection, membership, records};
+use super::{Action, Decision, Mandate, Objection, membership};
 use crate::{
-    Account, Affairs, Cluster, Level, Progress, Registrar, Usage, books,
+    Account, Affairs, Cluster, DeletionLimit, Level, Progress, Registrar, books,
     history::{self, Author, Change},
     keys::{KeyObjection, ZoneKeys},
     outcomes,
     ticker::Ticker,
-    undelegated::{self, Entry},
-    update::{held_bytes, records_bytes},
 };
 use bytes::Bytes;
 use ed25519_dalek::VerifyingKey;
-use septet_zone::{Delegation, Draft, Name, Owner, Place, trie::Overlay};
+use septet_zone::{Draft, Name, Owner, trie::Overlay};
 
 /// All that a mandate may change.
 pub(crate) struct Office<'a> {
@@ -61,27 +59,30 @@ impl Office<'_> {
                 self.write(Account { suspended: false, ..self.account(registrar)? });
             }
             Action::Move { delegation, to } => {
-                let owner =
-                    to.as_ref().map_or(Ok(Owner::REGISTRY), |to| Ok(self.account(to)?.owner))?;
+                let owner = self.owner_named(to.as_deref())?;
                 let cut = books::parse_name(delegation).ok_or(Objection::Invalid)?;
-                self.move_name(&cut, owner)?;
-                self.note(mandate, &cut, Change::MovedTo(owner));
+                let change = self.move_name(&cut, owner)?;
+                self.note(Self::author(mandate), &cut, change);
             }
             Action::SetRecords { name, rtype, ttl, data } => {
                 let (name, change) = self.set_records(name, rtype, *ttl, data)?;
-                self.note(mandate, &name, change);
+                self.note(Self::author(mandate), &name, change);
             }
             Action::Disown { name } => {
                 let name = books::parse_name(name).ok_or(Objection::Invalid)?;
-                let entry = Entry::read(self.books, name.as_slice());
-                let records = entry.records(self.zone);
-                // Nobody can register a name such as `co`. This opens it for new names below it.
-                let is_above_others = records.iter().all(|record| record.name != name)
-                    && !(entry.lists_all(self.zone) && records.iter().all(records::is_address));
-                Objection::NotUndelegated
-                    .unless(entry.owner.is_some() && (records.is_empty() || is_above_others))?;
-                undelegated::set_owner(self.books, &name, self.zone.origin(), None);
-                self.note(mandate, &name, Change::Deleted);
+                let change = self.disown(&name)?;
+                self.note(Self::author(mandate), &name, change);
+            }
+            Action::ForNames { verb, names } => self.for_names(mandate, verb, names)?,
+            Action::SetRole { registrar, role } => {
+                let owner = self.account(registrar)?.owner;
+                role.write(self.books, owner);
+            }
+            Action::SetBrake { registrar, deletions, quota } => {
+                let account = registrar.as_ref().map(|name| self.account(name)).transpose()?;
+                let owner = account.map(|account| account.owner);
+                self.books.put(DeletionLimit::key(owner), Some(books::encode(deletions)));
+                quota.iter().for_each(|quota| quota.write(self.books, owner));
             }
             Action::SetQuota { registrar, quota } => {
                 let account = registrar.as_ref().map(|name| self.account(name)).transpose()?;
@@ -203,33 +204,25 @@ impl Office<'_> {
         Ok(())
     }
 
-    fn move_name(&mut self, name: &Name, owner: Owner) -> Decision {
-        let entry = Entry::read(self.books, name.as_slice());
-        let (from, records) = match (self.zone.find(name), entry.owner) {
-            (Place::Delegation { cut, delegation }, _) if cut == *name => {
-                self.zone.set_delegation(name, Some(Delegation { owner, ..delegation.clone() }));
-                (delegation.owner, delegation.records)
-            }
-            (_, Some(from)) => {
-                let records = entry.records(self.zone);
-                let is_delegable = entry.below == 0
-                    && entry.lists_all(self.zone)
-                    && records.iter().all(records::is_address);
-                Objection::NotDelegable.unless(is_delegable || owner == Owner::REGISTRY)?;
-                undelegated::set_owner(self.books, name, self.zone.origin(), Some(owner));
-                (from, records)
-            }
-            _ => return Err(Objection::NoSuchDelegation),
-        };
-        let bytes =
-            held_bytes(name.as_slice(), self.zone.origin().as_slice(), records_bytes(&records));
-        Usage::change(self.books, from, |usage| usage.growth_bytes -= bytes);
-        Usage::change(self.books, owner, |usage| usage.growth_bytes += bytes);
-        Ok(())
+    /// With no name, the registry.
+    pub(super) fn owner_named(&self, registrar: Option<&str>) -> Result<Owner, Objection> {
+        registrar.map_or(Ok(Owner::REGISTRY), |name| Ok(self.account(name)?.owner))
     }
 
-    fn note(&mut self, mandate: &Mandate, name: &Name, change: Change) {
-        let author = Author::Operators(*mandate.proposal.id().first_chunk().expect("32 bytes"));
+    /// Takes back what `change` has done to the zone and the books, if it objects.
+    pub(super) fn all_or_nothing(
+        &mut self,
+        change: impl FnOnce(&mut Self) -> Decision,
+    ) -> Decision {
+        let before = (self.zone.clone(), self.books.clone());
+        change(self).inspect_err(|_| (*self.zone, *self.books) = before)
+    }
+
+    pub(super) fn author(mandate: &Mandate) -> Author {
+        Author::Operators(*mandate.proposal.id().first_chunk().expect("32 bytes"))
+    }
+
+    pub(super) fn note(&mut self, author: Author, name: &Name, change: Change) {
         history::note(self.books, self.time_ms, author, name, change);
     }
 }

@@ -8,14 +8,18 @@
 
 mod apply;
 mod membership;
+mod names;
 mod preview;
 mod records;
+mod verb;
 
 pub(crate) use apply::{Office, is_key};
 pub use preview::{Preview, Prior};
+pub use verb::{NameObjection, Verb};
 
 use crate::{
-    Clock, Cluster, Delays, Level, Quota, Registrar, Roster, SerialPeriod, Site, SiteCard, books,
+    Clock, Cluster, Delays, DeletionLimit, Level, Quota, Registrar, Role, Roster, SerialPeriod,
+    Site, SiteCard, books,
     keys::{Algorithm, KeyObjection},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -128,6 +132,13 @@ pub enum Action {
     RetireKey { tag: u16, ds_ttl_s: u32 },
     /// Publishes another signer's keys, in place of any earlier ones. Each is the data of a DNSKEY.
     SetForeignKeys { keys: Vec<String>, other_algorithm: bool },
+    /// Does the same to each of up to [`Verb::MAX_NAMES`] names, or else to none.
+    ForNames { verb: Verb, names: Vec<String> },
+    /// Sets which delegations a registrar's key may change.
+    SetRole { registrar: String, role: Role },
+    /// Sets the brake of a registrar, or with none that of all which have none of their own. With a
+    /// `quota` it is also a `SetQuota`.
+    SetBrake { registrar: Option<String>, deletions: DeletionLimit, quota: Option<Quota> },
 }
 
 /// All that an approval covers.
@@ -217,7 +228,9 @@ pub enum Objection {
     NoSuchRegistrar,
     #[error("there is no delegation at that very name")]
     NoSuchDelegation,
-    #[error("the name lies in a registrar's delegation: move that to the registry first")]
+    #[error(
+        "the name lies in a registrar's delegation: move that to the registry first, or lock it"
+    )]
     NotTheRegistrys,
     #[error(
         "the apex needs its SOA and NS; a delegation needs NS, and has only DS and glue besides"
@@ -254,6 +267,10 @@ pub enum Objection {
     Changed,
     #[error(transparent)]
     Keys(KeyObjection),
+    #[error("name {} of the order: {why}", u32::from(*index) + 1)]
+    OfName { index: u16, why: NameObjection },
+    #[error("a name server of the zone would lie in a name that is on hold")]
+    ServerOnHold,
 }
 
 impl Action {
@@ -288,6 +305,9 @@ impl Action {
             | Self::RollKey { .. }
             | Self::RetireKey { .. }
             | Self::SetForeignKeys { .. }
+            | Self::ForNames { .. }
+            | Self::SetRole { .. }
+            | Self::SetBrake { .. }
             | Self::SetDelays(_)
             | Self::SetSerialPeriod { .. } => Level::V7,
         }
@@ -471,6 +491,18 @@ impl SealedDecision {
 impl Void {
     fn unless(self, holds: bool) -> Result<(), Self> {
         if holds { Ok(()) } else { Err(self) }
+    }
+}
+
+/// For the orders that have one name.
+impl From<NameObjection> for Objection {
+    fn from(why: NameObjection) -> Self {
+        match why {
+            NameObjection::NoSuchDelegation => Self::NoSuchDelegation,
+            NameObjection::NotDelegable => Self::NotDelegable,
+            NameObjection::NotUndelegated => Self::NotUndelegated,
+            _ => Self::OfName { index: 0, why },
+        }
     }
 }
 

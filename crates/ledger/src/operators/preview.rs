@@ -4,24 +4,27 @@
 //! It also gives what the order would replace. That goes into [`Action::IfUnchanged`], since up to a
 //! week may pass before the order is submitted.
 
-use super::{Action, Decision, Mandate, Objection, Office, Proposal, is_key, records::Rrset};
+use super::{Action, Decision, Mandate, Objection, Office, Proposal, Verb, is_key, records::Rrset};
 use crate::{
-    Cluster, Delays, Level, Progress, Quota, SerialPeriod, SiteCard, State, books, ticker::Ticker,
-    undelegated::Entry,
+    Cluster, Delays, DeletionLimit, Level, Progress, Quota, Role, SerialPeriod, SiteCard, State,
+    ticker::Ticker,
 };
 use borsh::{BorshDeserialize, BorshSerialize, de::EnumExt, io};
 use domain::base::iana::Rtype;
 use septet_zone::{
-    Draft, Name, Owner, Place, Record,
+    Draft, Name, Owner, Record,
     trie::{Hash, Overlay},
 };
 use serde::{Deserialize, Serialize};
-use std::net::IpAddr;
+use std::{cmp::Reverse, collections::BTreeMap, net::IpAddr};
 
 /// The first byte of an encoded [`Action::IfUnchanged`].
 const IF_UNCHANGED_TAG: u8 = 19;
 /// The serial is the first of the five numbers that end an SOA's data.
 const SERIAL_FROM_END_BYTES: usize = 20;
+
+/// So many owners are named in a [`Prior::Owners`].
+const NAMED_OWNERS: usize = 8;
 
 /// What an order replaces.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -53,6 +56,16 @@ pub enum Prior {
     Delays(Box<Delays>),
     /// The serial period in force.
     SerialPeriodMs(SerialPeriod),
+    /// The owner of each name in a list. Those who have the `most` of them are named, with how many.
+    Owners {
+        most: Vec<(Option<String>, u32)>,
+        #[serde(with = "hex")]
+        digest: Hash,
+    },
+    /// A registrar's role.
+    Role(Role),
+    /// The brake's limit in force, and the quota if that is replaced too.
+    Brake { deletions: DeletionLimit, quota: Option<Quota> },
 }
 
 /// What one site says that an order would do.
@@ -125,7 +138,11 @@ impl Action {
             Self::ChangeAdministrator { public_key, .. } => is_key(public_key),
             Self::ReplaceSite(card) => is_key(&card.site_key) && is_key(&card.administrator),
             Self::Move { delegation: name, .. } | Self::Disown { name } => {
-                books::parse_name(name).is_some_and(|it| it.ends_with(origin) && it != *origin)
+                Verb::name(name, origin).is_ok()
+            }
+            Self::ForNames { names, .. } => {
+                (1..=Verb::MAX_NAMES).contains(&names.len())
+                    && names.iter().all(|name| Verb::name(name, origin).is_ok())
             }
             Self::SetRecords { name, rtype, ttl, data } => {
                 Rrset::read(origin, name, rtype, *ttl, data).is_ok()
@@ -137,7 +154,7 @@ impl Action {
 
 impl Office<'_> {
     pub(super) fn prior(&self, action: &Action) -> Option<Prior> {
-        let roster = &self.affairs.roster;
+        let (roster, books) = (&self.affairs.roster, |key: &_| self.books.get(key));
         let machine = |&SiteCard { host, site_key, administrator, .. }: &SiteCard| Prior::Machine {
             host,
             site_key,
@@ -153,19 +170,21 @@ impl Office<'_> {
                 Prior::Records { ttl, count, digest: crate::digest("septet 1 rrset", &data) }
             }
             Action::Move { delegation: name, .. } | Action::Disown { name } => {
-                let name = books::parse_name(name)?;
-                let owner = match self.zone.find(&name) {
-                    Place::Delegation { delegation, .. } => delegation.owner,
-                    _ => Entry::read(self.books, name.as_slice()).owner?,
-                };
-                Prior::Owner(
-                    self.accounts().find(|it| it.owner == owner).map(|it| it.registrar.name),
-                )
+                Prior::Owner(self.name_of(self.owner_of(name)?))
+            }
+            Action::ForNames { verb: Verb::Move { .. } | Verb::Disown, names } => {
+                self.prior_owners(names.get(..Verb::MAX_NAMES).unwrap_or(names))
             }
             Action::SetQuota { registrar, .. } => {
-                let account = registrar.as_ref().map(|name| self.account(name)).transpose().ok()?;
-                let owner = account.map_or(Owner::REGISTRY, |account| account.owner);
-                Prior::Quota(Quota::of(|key| self.books.get(key), owner))
+                Prior::Quota(Quota::of(books, self.owner_named(registrar.as_deref()).ok()?))
+            }
+            Action::SetBrake { registrar, quota, .. } => {
+                let owner = self.owner_named(registrar.as_deref()).ok()?;
+                let deletions = DeletionLimit::of(books, Some(owner));
+                Prior::Brake { deletions, quota: quota.map(|_| Quota::of(books, owner)) }
+            }
+            Action::SetRole { registrar, .. } => {
+                Prior::Role(Role::of(books, self.account(registrar).ok()?.owner))
             }
             Action::ChangeKey(new) => {
                 Prior::Key(self.account(&new.name).ok()?.registrar.public_key)
@@ -186,6 +205,22 @@ impl Office<'_> {
             Action::CancelReplacement { .. } => machine(&roster.pending.as_ref()?.card),
             _ => return None,
         })
+    }
+
+    fn prior_owners(&self, names: &[String]) -> Prior {
+        let owners = Vec::from_iter(names.iter().map(|name| self.owner_of(name)));
+        let mut counts = BTreeMap::new();
+        owners.iter().flatten().for_each(|owner| *counts.entry(*owner).or_insert(0) += 1);
+        let mut counts = Vec::from_iter(counts);
+        counts.sort_by_key(|(_, count)| Reverse(*count));
+        let most =
+            counts.iter().take(NAMED_OWNERS).map(|&(owner, count)| (self.name_of(owner), count));
+        Prior::Owners { most: most.collect(), digest: crate::digest("septet 1 owners", &owners) }
+    }
+
+    /// None for the registry.
+    fn name_of(&self, owner: Owner) -> Option<String> {
+        self.accounts().find(|it| it.owner == owner).map(|it| it.registrar.name)
     }
 }
 

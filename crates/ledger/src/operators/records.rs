@@ -1,9 +1,10 @@
-//! Changes the registry's own records, and the delegations that it holds itself.
+//! Changes the registry's own records, its own delegations, and those that are locked.
 
 use super::{Decision, Objection, Office};
 use crate::{
     Level, books,
     history::Change,
+    registry::registration::Registration,
     undelegated::{self, Entry},
     update::records_bytes,
 };
@@ -73,6 +74,10 @@ impl Office<'_> {
             check_delegation(&leaf, &records, level)?;
         } else if leaf == *self.zone.origin() {
             check_apex(&old, &records)?;
+            let mut servers = new.records.iter().filter(|it| it.rtype == Rtype::NS);
+            let is_held =
+                |it: &Record| undelegated::held_above(self.books, &it.rdata, &leaf).is_some();
+            Objection::ServerOnHold.unless(!servers.any(is_held))?;
         } else {
             Objection::BadShape.unless(![Rtype::NS, Rtype::DS].contains(&new.rtype))?;
         }
@@ -84,8 +89,13 @@ impl Office<'_> {
             Objection::Invalid.unless(new.records.iter().all(is_loadable))?;
             Objection::TooManyRecords
                 .unless(data.is_empty() || loadable::check_counts(&records).is_ok())?;
-            self.unless_a_server_loses_its_address(|office| {
-                office.write_and_keep(&leaf, is_cut, records)
+            let marked = self.held_or_locked(&leaf);
+            let has_ns = records.iter().any(|record| record.rtype == Rtype::NS);
+            Objection::BadShape
+                .unless(has_ns || marked.as_ref().is_none_or(|it| !it.1.holds.any()))?;
+            self.unless_a_server_loses_its_address(|office| match marked {
+                Some((_, old)) => office.replace(&leaf, &old, Registration { records, ..old }),
+                None => office.write_and_keep(&leaf, is_cut, records),
             })?;
         }
         Ok((leaf, change))
@@ -94,6 +104,11 @@ impl Office<'_> {
     /// The leaf that `new` belongs in, whether that is a delegation, and the records that it has.
     pub(super) fn place_of(&self, new: &Rrset) -> Result<(Name, bool, Vec<Record>), Objection> {
         let (name, is_ns) = (new.name.clone(), new.rtype == Rtype::NS);
+        if let Some((cut, Registration { owner, records, .. })) = self.held_or_locked(&name) {
+            let is_locked = Entry::read(self.books, cut.as_slice()).marks.is_locked;
+            Objection::NotTheRegistrys.unless(is_locked || owner == Owner::REGISTRY)?;
+            return Ok((cut, true, records));
+        }
         let mut owners =
             new.name.iter_suffixes().filter_map(|it| Entry::read(self.books, it.as_slice()).owner);
         Objection::NotTheRegistrys.unless(owners.all(|owner| owner == Owner::REGISTRY))?;
@@ -114,11 +129,21 @@ impl Office<'_> {
         })
     }
 
+    /// The name at or above `name` that is held, or that is a registrar's and locked.
+    fn held_or_locked(&self, name: &Name) -> Option<(Name, Registration)> {
+        name.iter_suffixes().find_map(|top| {
+            let marks = Entry::read(self.books, top.as_slice()).marks;
+            (marks.holds.any() || marks.is_locked).then_some(())?;
+            let found = Registration::read(self.books, self.zone, &top)?;
+            (found.holds.any() || found.owner != Owner::REGISTRY).then_some((top, found))
+        })
+    }
+
     fn write_leaf(&mut self, leaf: &Name, is_cut: bool, records: Vec<Record>) {
         if is_cut {
             let delegation =
                 (!records.is_empty()).then_some(Delegation { owner: Owner::REGISTRY, records });
-            self.zone.set_delegation(leaf, delegation);
+            undelegated::set_delegation(self.books, self.zone, leaf, delegation);
         } else {
             self.zone.set_records(leaf, records);
         }
@@ -139,14 +164,12 @@ impl Office<'_> {
     }
 
     fn unless_a_server_loses_its_address(&mut self, write: impl FnOnce(&mut Self)) -> Decision {
-        let (zone, books) = (self.zone.clone(), self.books.clone());
-        write(self);
-        let [before, after] = [&zone, &*self.zone].map(loadable::servers_without_address);
-        if after.iter().all(|server| before.contains(server)) {
-            return Ok(());
-        }
-        (*self.zone, *self.books) = (zone, books);
-        Err(Objection::ServerWithoutAddress)
+        let before = loadable::servers_without_address(self.zone);
+        self.all_or_nothing(|office| {
+            write(office);
+            let after = loadable::servers_without_address(office.zone);
+            Objection::ServerWithoutAddress.unless(after.iter().all(|it| before.contains(it)))
+        })
     }
 }
 

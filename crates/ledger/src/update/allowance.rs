@@ -4,25 +4,12 @@
 
 use super::{limits::ORDINARY_DELEGATION_BYTES, view::below};
 use septet_zone::Record;
+use std::collections::BTreeSet;
 
 /// A leaf's link, signature and place in the trie.
 const LEAF_BYTES: usize = 200;
 /// Type, class, TTL and length.
 const RECORD_FIELD_BYTES: usize = 10;
-
-/// What is left to a registrar. An update takes from it.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Allowance {
-    /// Of its quota. An update that adds nothing is never refused for this.
-    pub growth_bytes: i64,
-    /// For what lies beyond [`ORDINARY_DELEGATION_BYTES`] in each delegation that is read or
-    /// written. A refused update takes from it too, and can leave it negative.
-    pub rewrite_bytes: i64,
-}
-
-impl Allowance {
-    pub const UNLIMITED: Self = Self { growth_bytes: i64::MAX / 2, rewrite_bytes: i64::MAX / 2 };
-}
 
 /// The size of a record in a message without compression.
 pub(super) fn record_bytes(name: &[u8], rdata: &[u8]) -> usize {
@@ -46,6 +33,12 @@ pub(crate) fn held_bytes(cut: &[u8], origin: &[u8], records_bytes: usize) -> i64
     }
     let leaves: usize = below(cut, origin).map(|name| LEAF_BYTES + name.len()).sum();
     (leaves + records_bytes) as i64
+}
+
+/// How many leaves the zone needs below `cut` to serve glue at these `hosts`, while it is on hold.
+pub(crate) fn glue_leaves<'a>(cut: &[u8], hosts: impl Iterator<Item = &'a [u8]>) -> usize {
+    let mut leaves = BTreeSet::new();
+    hosts.map(|host| below(host, cut).take_while(|name| leaves.insert(*name)).count()).sum()
 }
 
 /// A bound on what a message adds to [`held_bytes`]. Each of its `labels`, counted with compression

@@ -6,22 +6,16 @@
 
 use super::{
     Refusal,
+    directive::{Authority, Directive},
+    edit::Edit,
     records::{Record, Records},
     view::{Found, Standing, View, is_within, path},
     wire::Entry,
 };
+use crate::registry::Role;
 use domain::base::iana::{Class, Rtype};
 use septet_zone::Owner;
-use std::{collections::BTreeMap, rc::Rc};
-
-/// What an update does to one delegation. Empty records mean that it does not exist.
-pub(super) struct Edit<'a> {
-    pub cut: &'a [u8],
-    pub before: Rc<Records<'a>>,
-    pub after: Records<'a>,
-    /// The name is the sender's although it has no delegation. `before` is then its orphan glue.
-    pub is_undelegated: bool,
-}
+use std::collections::BTreeMap;
 
 /// Keyed by the cut.
 type Edits<'a> = BTreeMap<&'a [u8], Edit<'a>>;
@@ -29,32 +23,52 @@ type Edits<'a> = BTreeMap<&'a [u8], Edit<'a>>;
 /// Works out the net change to each delegation, if `sender` may touch all that it names.
 pub(super) fn edits<'a>(
     changes: impl Iterator<Item = Entry<'a>> + Clone,
-    sender: Owner,
+    sender: Authority,
     zone: &mut View<'a>,
 ) -> Result<Vec<Edit<'a>>, Refusal> {
     changes.clone().try_for_each(|change| prescan(&change, zone.origin()))?;
     let mut edits = Edits::new();
     let mut unclaimed = Records::default();
+    let mut directives = Vec::new();
     for change in changes {
+        let (Record { name, rtype, .. }, directive) =
+            (change.record, sender.directive(&change.record));
         let allowed = [Rtype::NS, Rtype::DS, Rtype::A, Rtype::AAAA, Rtype::ANY];
-        Refusal::ForbiddenType.unless(allowed.contains(&change.record.rtype))?;
-        let found = zone.find(change.record.name);
-        let records = match found.standing {
-            Standing::Delegated { cut, owner } | Standing::Undelegated { top: cut, owner }
-                if owner == sender =>
-            {
-                records_after(&mut edits, cut, found)
+        Refusal::DsOnly.unless(sender.role != Role::DsOnly || rtype == Rtype::DS)?;
+        Refusal::ForbiddenType.unless(allowed.contains(&rtype) || directive.is_some())?;
+        let found = zone.find(name);
+        Refusal::RegistryName.unless(!matches!(found.standing, Standing::Registry))?;
+        let records = match found.registered() {
+            Some((cut, owner)) => {
+                Refusal::NotOwner
+                    .unless(owner == sender.owner || sender.role != Role::Registrar)?;
+                Refusal::Locked.unless(!found.marks.is_locked)?;
+                records_after(&mut edits, cut, owner, found)
             }
-            Standing::Delegated { .. } | Standing::Undelegated { .. } => {
-                return Err(Refusal::NotOwner);
-            }
-            Standing::Registry => return Err(Refusal::RegistryName),
-            Standing::AboveOthers | Standing::Free => &mut unclaimed,
+            None => &mut unclaimed,
         };
-        perform(change, records);
+        match directive {
+            Some(directive) => directives.push((name, change.class, directive)),
+            None => perform(change, records),
+        }
     }
-    claim(&unclaimed, &mut edits, zone)?;
-    Ok(edits.into_values().filter(|edit| edit.after != *edit.before).collect())
+    claim(&unclaimed, sender.owner, &mut edits, zone)?;
+    // Only now is it known which delegations the update creates.
+    for (name, class, directive) in directives {
+        let (edit, rank) = (edits.get_mut(name).ok_or(Refusal::NoSuchDelegation)?, sender.holder());
+        match (class, directive) {
+            (Class::IN, Directive::Hold(holder)) => edit.hold(holder.unwrap_or(rank), rank)?,
+            (_, Directive::Hold(holder)) => edit.release(holder, rank)?,
+            (Class::IN, Directive::Owner(registrar)) => {
+                let owner = sender.directory.owner(zone.books, &registrar);
+                Refusal::NotBackend
+                    .unless(sender.role == Role::Backend || owner == Ok(sender.owner))?;
+                edit.owner = owner?;
+            }
+            (_, Directive::Owner(_)) => return Err(Refusal::ForbiddenType),
+        }
+    }
+    Ok(edits.into_values().filter(Edit::changes_anything).collect())
 }
 
 /// Section 3.4.1.
@@ -87,6 +101,7 @@ fn perform<'a>(Entry { class, record }: Entry<'a>, records: &mut Records<'a>) {
 /// goes to the highest NS at or above it.
 fn claim<'a>(
     unclaimed: &Records<'a>,
+    sender: Owner,
     edits: &mut Edits<'a>,
     zone: &mut View<'a>,
 ) -> Result<(), Refusal> {
@@ -95,8 +110,9 @@ fn claim<'a>(
             .find(|name| !unclaimed.rrset(name, Rtype::NS).is_empty())
             .ok_or(Refusal::WithoutNs)?;
         let found = zone.find(cut);
+        Refusal::Reserved.unless(!matches!(found.standing, Standing::Reserved))?;
         Refusal::AboveOtherNames.unless(matches!(found.standing, Standing::Free))?;
-        let records = records_after(edits, cut, found);
+        let records = records_after(edits, cut, sender, found);
         rrset.iter().for_each(|record| records.add(*record));
     }
     Ok(())
@@ -105,11 +121,18 @@ fn claim<'a>(
 fn records_after<'a, 'e>(
     edits: &'e mut Edits<'a>,
     cut: &'a [u8],
-    Found { standing, records: before }: Found<'a>,
+    owner: Owner,
+    Found { standing, records: before, marks }: Found<'a>,
 ) -> &'e mut Records<'a> {
-    let is_undelegated = matches!(standing, Standing::Undelegated { .. });
-    &mut edits
-        .entry(cut)
-        .or_insert_with(|| Edit { cut, after: Records::clone(&before), before, is_undelegated })
-        .after
+    let unchanged = || Edit {
+        cut,
+        after: Records::clone(&before),
+        before,
+        is_undelegated: matches!(standing, Standing::Undelegated { .. }),
+        owner_before: owner,
+        owner,
+        marks,
+        holds: marks.holds,
+    };
+    &mut edits.entry(cut).or_insert_with(unchanged).after
 }

@@ -3,7 +3,7 @@
 //!
 //! The unit is a microsecond of one core with AVX2, from the measurements in
 //! `journal/block-size.md`. An update of one delegation costs about 170. What only the state can tell
-//! is limited at execution, by an [`Allowance`](super::Allowance).
+//! is limited at execution, by [a token bucket](super::limits::REWRITE_BURST_BYTES).
 
 use super::{
     Refusal,
@@ -63,7 +63,9 @@ pub(super) fn cost_us(
             let pairs = owner.iter().rev().zip(previous.iter().rev());
             changed_names += owner.len() - pairs.take_while(|(a, b)| a == b).count();
             has_ds &= owner == previous;
-            ds_sets += usize::from(rtype == Rtype::DS && !std::mem::replace(&mut has_ds, true));
+            // A release has the DS records signed anew.
+            let signs_ds = matches!(rtype, Rtype::DS | Rtype::TXT);
+            ds_sets += usize::from(signs_ds && !std::mem::replace(&mut has_ds, true));
             std::mem::swap(&mut previous, &mut owner);
         }
     }

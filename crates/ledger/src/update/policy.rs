@@ -5,16 +5,17 @@
 
 use super::{
     Refusal,
-    changes::Edit,
+    edit::Edit,
     limits::{MAX_DS, MAX_GLUE, MAX_NAMES, MAX_NS, MAX_TTL_S},
     records::{Record, Records},
     view::{View, below, is_within},
 };
 use domain::base::iana::Rtype;
-use septet_zone::{key::ds_digest_bytes, names, proof};
+use septet_zone::{Owner, key::ds_digest_bytes, marks::Holder, names, proof};
 use std::collections::BTreeSet;
 
-pub(super) fn check(edits: &[Edit], zone: &View) -> Result<(), Refusal> {
+/// `rank` is that of the sender's holds.
+pub(super) fn check(edits: &[Edit], rank: Holder, zone: &View) -> Result<(), Refusal> {
     let origin = zone.origin();
     let mut names = BTreeSet::new();
     for edit in edits {
@@ -27,6 +28,7 @@ pub(super) fn check(edits: &[Edit], zone: &View) -> Result<(), Refusal> {
         Refusal::CoversNameServer.unless(!covers_one)?;
 
         check_shape(edit)?;
+        check_marks(edit, rank)?;
         check_counts(edit)?;
         for record in edit.after.iter() {
             check_record(record, &edit.before, origin)?;
@@ -35,7 +37,7 @@ pub(super) fn check(edits: &[Edit], zone: &View) -> Result<(), Refusal> {
     Ok(())
 }
 
-fn check_shape(Edit { cut, before, after, is_undelegated }: &Edit) -> Result<(), Refusal> {
+fn check_shape(Edit { cut, before, after, is_undelegated, .. }: &Edit) -> Result<(), Refusal> {
     let mut below_cut = after.iter().filter(|record| record.name != *cut);
     Refusal::Nested.unless(below_cut.all(|it| matches!(it.rtype, Rtype::A | Rtype::AAAA)))?;
     // Orphan glue is signed, so it may change and shrink, and gains no hosts.
@@ -44,6 +46,27 @@ fn check_shape(Edit { cut, before, after, is_undelegated }: &Edit) -> Result<(),
     };
     Refusal::WithoutNs
         .unless(after.iter().all(is_orphan_glue) || !after.rrset(cut, Rtype::NS).is_empty())
+}
+
+fn check_marks(edit: &Edit, rank: Holder) -> Result<(), Refusal> {
+    // Rule: whoever cannot release a name cannot delete it, since it could then create it anew. Nor can
+    // it add a host, which it could bring into the DNS by using it for another delegation.
+    if edit.marks.holds.outrank(rank) {
+        let is_host = |records: &Records, name| {
+            [Rtype::A, Rtype::AAAA].iter().any(|rtype| !records.rrset(name, *rtype).is_empty())
+        };
+        let mut hosts = edit.after.iter().filter(|it| is_host(&edit.after, it.name));
+        Refusal::HeldByOthers
+            .unless(!edit.deletes() && hosts.all(|it| is_host(&edit.before, it.name)))?;
+    }
+    // Rule: a name of the registry's never becomes free by losing its records.
+    Refusal::RegistryName.unless(!(edit.deletes() && edit.owner_before == Owner::REGISTRY))?;
+    if edit.is_undelegated && !edit.deletes() {
+        let [_, has_ns] = edit.has_ns();
+        Refusal::Reserved.unless(!(has_ns && edit.marks.is_reserved))?;
+        Refusal::NoSuchDelegation.unless(has_ns || !edit.holds.any())?;
+    }
+    Ok(())
 }
 
 fn check_counts(edit: &Edit) -> Result<(), Refusal> {

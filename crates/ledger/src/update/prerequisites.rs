@@ -1,10 +1,11 @@
 //! The prerequisite section (RFC 2136 section 3.2).
 //!
-//! Any name in the zone may be tested, whoever owns it: all of it is public. Glue counts as in
-//! use. An empty non-terminal does not (section 2.4.4).
+//! Any name in the zone may be tested, whoever owns it. Glue counts as in use, and so do the records
+//! of a held name. An empty non-terminal does not (section 2.4.4).
 
 use super::{
     Refusal,
+    directive::{Authority, Directive},
     records::{Record, Records},
     view::{View, is_within},
     wire::Entry,
@@ -14,6 +15,7 @@ use domain::base::iana::{Class, Rtype};
 /// Follows the pseudocode of section 3.2.5, so that the first failure is the one reported.
 pub(super) fn check<'a>(
     prerequisites: impl Iterator<Item = Entry<'a>>,
+    sender: Authority,
     zone: &mut View<'a>,
 ) -> Result<(), Refusal> {
     let mut required = Records::default();
@@ -21,13 +23,19 @@ pub(super) fn check<'a>(
         Refusal::Malformed.unless(record.ttl == 0)?;
         Refusal::OutsideZone.unless(is_within(record.name, zone.origin()))?;
         if class == Class::IN {
-            required.add(record);
+            match is_met(&record, sender, zone) {
+                Some(is_met) => Refusal::StatusDiffers.unless(is_met)?,
+                None => required.add(record),
+            }
             continue;
         }
         Refusal::Malformed.unless(record.rdata.is_empty())?;
-        let (records, is_seal) = (zone.find(record.name).records, zone.is_seal(record.name));
+        let (found, is_seal) = (zone.find(record.name), zone.is_seal(record.name));
+        let is_held =
+            found.marks.holds.any() && found.registered().is_some_and(|it| it.0 == record.name);
+        let records = found.records;
         let in_use = is_seal || records.has_name(record.name);
-        let exists = (is_seal && record.rtype == Rtype::TXT)
+        let exists = ((is_seal || is_held) && record.rtype == Rtype::TXT)
             || !records.rrset(record.name, record.rtype).is_empty();
         match (class, record.rtype) {
             (Class::ANY, Rtype::ANY) => Refusal::NameNotInUse.unless(in_use)?,
@@ -47,5 +55,17 @@ pub(super) fn check<'a>(
         // The serial rises once for a whole block or period. After its first change no serial
         // describes the zone, so of the updates that require one serial only one changes it.
         Refusal::SerialChanged.unless(rtype != Rtype::SOA || zone.is_exact())
+    })
+}
+
+/// If `record` is a directive at a registered name: whether the name has that hold or that owner.
+fn is_met<'a>(record: &Record<'a>, sender: Authority, zone: &mut View<'a>) -> Option<bool> {
+    let directive = sender.directive(record)?;
+    let found = zone.find(record.name);
+    let (_, owner) = found.registered().filter(|(cut, _)| *cut == record.name)?;
+    Some(match directive {
+        Directive::Hold(None) => found.marks.holds.any(),
+        Directive::Hold(Some(holder)) => found.marks.holds.has(holder),
+        Directive::Owner(name) => sender.directory.owner(zone.books, &name) == Ok(owner),
     })
 }

@@ -5,7 +5,7 @@
 use super::allowance::record_bytes;
 use bytes::Bytes;
 use domain::base::iana::Rtype;
-use septet_zone::{Delegation, Leaf, Name, Owner};
+use septet_zone::{Leaf, Name};
 use std::ops::Range;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -100,13 +100,13 @@ impl<'a> Records<'a> {
         self.0.drain(self.range(name, rtype));
     }
 
-    /// A copy that borrows nothing, unless there are no records.
-    pub fn to_delegation(&self, cut: &Name, owner: Owner) -> Option<Delegation> {
+    /// A copy that borrows nothing.
+    pub fn to_owned(&self, cut: &Name) -> Vec<septet_zone::Record> {
         let copy = |&Record { name, rtype, ttl, rdata }: &Record| {
             let name = if name == cut.as_slice() { cut.clone() } else { to_name(name) };
             septet_zone::Record { name, rtype, ttl, rdata: Bytes::copy_from_slice(rdata) }
         };
-        (!self.is_empty()).then(|| Delegation { owner, records: self.iter().map(copy).collect() })
+        self.iter().map(copy).collect()
     }
 
     fn search(&self, record: &Record) -> Result<usize, usize> {

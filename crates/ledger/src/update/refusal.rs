@@ -58,6 +58,8 @@ pub enum Refusal {
     RrsetDiffers = 24,
     #[error("a prerequisite failed: an earlier update has just changed the zone, and its serial")]
     SerialChanged = 25,
+    #[error("a prerequisite failed: the name lacks that hold, or has another owner")]
+    StatusDiffers = 26,
 
     // What a registrar may touch.
     #[error("a registrar can change only NS, DS, A and AAAA records")]
@@ -106,6 +108,30 @@ pub enum Refusal {
     OverQuota = 52,
     #[error("the update reads or changes too many large delegations: split it")]
     TooMuchRewriting = 53,
+    #[error(
+        "the deletion brake is on: this key would remove more delegations in an hour than its limit \
+         allows; wait, or ask the operators for set-quota --deletions-per-hour"
+    )]
+    Braked = 54,
+
+    // Roles, holds, locks and reservations.
+    #[error("the name is locked: only an order of the registry's operators can change it")]
+    Locked = 60,
+    #[error("the name is reserved, or lies below a name that is")]
+    Reserved = 61,
+    #[error(
+        "such a hold is a back end's or the operators': this key cannot set or release it, nor delete \
+         the held name or add hosts to it"
+    )]
+    HeldByOthers = 62,
+    #[error("this key is ds-only: it can change only DS records")]
+    DsOnly = 63,
+    #[error("only a back end can give a name to another registrar")]
+    NotBackend = 64,
+    #[error("there is no registrar of that name")]
+    NoSuchRegistrar = 65,
+    #[error("there is no delegation to hold, release or transfer at that very name")]
+    NoSuchDelegation = 66,
 }
 
 impl Refusal {
@@ -122,7 +148,9 @@ impl Refusal {
             | Self::BeforeKey => Rcode::NOTAUTH,
             Self::NameNotInUse => Rcode::NXDOMAIN,
             Self::NameInUse => Rcode::YXDOMAIN,
-            Self::RrsetMissing | Self::RrsetDiffers | Self::SerialChanged => Rcode::NXRRSET,
+            Self::RrsetMissing | Self::RrsetDiffers | Self::SerialChanged | Self::StatusDiffers => {
+                Rcode::NXRRSET
+            }
             Self::RrsetExists => Rcode::YXRRSET,
             _ => Rcode::REFUSED,
         }
@@ -135,6 +163,10 @@ impl Refusal {
             // From the range for private use (RFC 8914 section 5.2).
             Self::OverQuota => ExtendedErrorCode::from_int(49_160),
             Self::TooMuchRewriting => ExtendedErrorCode::from_int(49_161),
+            Self::Braked => ExtendedErrorCode::from_int(49_162),
+            Self::Locked => ExtendedErrorCode::from_int(49_163),
+            Self::Reserved => ExtendedErrorCode::from_int(49_164),
+            Self::HeldByOthers => ExtendedErrorCode::from_int(49_165),
             _ if [Rcode::REFUSED, Rcode::NOTAUTH].contains(&self.rcode()) => {
                 ExtendedErrorCode::PROHIBITED
             }

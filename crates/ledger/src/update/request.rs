@@ -1,18 +1,15 @@
 //! From a stranger's bytes to an update whose signature has been checked.
 
 use super::{
-    Allowance, Refusal, allowance,
-    changes::{self, Edit},
-    cost, held_bytes,
+    Refusal, allowance, cost,
+    directive::{Authority, Directory},
     limits::{MAX_MESSAGE_BYTES, MAX_RECORDS},
-    policy, prerequisites,
-    records::{Records, to_name},
+    plan::Plan,
     sig0::{self, Sig0},
-    view::{View, below},
+    view::below,
     wire::{self, Fields, HEADER_BYTES, Reader, Sections},
 };
-use crate::history::Change;
-use crate::{purpose::Purpose, undelegated};
+use crate::{Level, purpose::Purpose, registry::Role};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use domain::base::{
@@ -218,70 +215,25 @@ impl Verified {
         &self.public_key
     }
 
-    /// Applies the update on behalf of `owner`: all of it, or, if it is refused, none.
+    /// Applies the update to a zone that has no books, on behalf of the registrar `owner`: all of it, or,
+    /// if it is refused, none. A name that it holds is forgotten.
     pub fn apply(&self, owner: Owner, draft: &mut Draft) -> Result<(), Refusal> {
-        let books = &mut Overlay::new(Default::default());
-        self.apply_within(&mut { Allowance::UNLIMITED }, owner, draft, books, |_, _, _| {})
-    }
-
-    /// As [`Self::apply`], but takes from `allowance`, and tells `note` of each delegation that
-    /// changes.
-    pub(crate) fn apply_within(
-        &self,
-        allowance: &mut Allowance,
-        owner: Owner,
-        draft: &mut Draft,
-        books: &mut Overlay,
-        mut note: impl FnMut(&mut Overlay, &Name, Change),
-    ) -> Result<(), Refusal> {
-        let sections = self.request.sections()?;
-        let mut zone = View::new(draft, books, allowance.rewrite_bytes);
-        let edits = edits(&sections, owner, &mut zone);
-        allowance.rewrite_bytes = zone.rewrite_bytes;
-        Refusal::TooMuchRewriting.unless(allowance.rewrite_bytes >= 0)?;
-        let edits = edits?;
-
-        let growth = |Edit { cut, before, after, .. }: &Edit| {
-            let held = |records_bytes| held_bytes(cut, zone.origin(), records_bytes);
-            held(after.bytes()) - held(before.bytes())
-        };
-        let growth_bytes: i64 = edits.iter().map(growth).sum();
-        Refusal::OverQuota.unless(growth_bytes <= allowance.growth_bytes.max(0))?;
-        allowance.growth_bytes -= growth_bytes;
-
-        let unborrow = |Edit { cut, before, after, is_undelegated }| {
-            let has_ns = |records: &Records| !records.rrset(cut, Rtype::NS).is_empty();
-            let existed = !before.is_empty() && (has_ns(&before) || !has_ns(&after));
-            let (cut, change) = (to_name(cut), Change::between(existed, !after.is_empty()));
-            (after.to_delegation(&cut, owner), cut, change, is_undelegated)
-        };
-        for (after, cut, change, is_undelegated) in Vec::from_iter(edits.into_iter().map(unborrow))
-        {
-            note(books, &cut, change);
-            match after {
-                _ if !is_undelegated => draft.set_delegation(&cut, after),
-                Some(after) => undelegated::rewrite(books, draft, &cut, owner, after.records),
-                None => {
-                    undelegated::rewrite(books, draft, &cut, owner, Vec::new());
-                    undelegated::set_owner(books, &cut, draft.origin(), None);
-                }
-            }
-        }
+        let (books, directory) = (&mut Overlay::default(), &Directory::default());
+        let sender = Authority { owner, role: Role::Registrar, level: Level::NEWEST, directory };
+        let plan = self.plan(sender, (draft, books), &mut { i64::MAX })?;
+        plan.carry_out(draft, books, |_, _, _| {});
         Ok(())
     }
-}
 
-/// What an update would change, if its prerequisites and the zone's rules allow it.
-fn edits<'a>(
-    update: &'a Sections,
-    owner: Owner,
-    zone: &mut View<'a>,
-) -> Result<Vec<Edit<'a>>, Refusal> {
-    prerequisites::check(update.prerequisites(), zone)?;
-    let edits = changes::edits(update.changes(), owner, zone)?;
-    policy::check(&edits, zone)?;
-    edits.iter().for_each(|edit| zone.count_rewriting(edit, owner));
-    Ok(edits)
+    /// See [`Plan::of`].
+    pub(crate) fn plan(
+        &self,
+        sender: Authority,
+        state: (&Draft, &Overlay),
+        rewrite_bytes: &mut i64,
+    ) -> Result<Plan, Refusal> {
+        Plan::of(&self.request.sections()?, sender, state, rewrite_bytes)
+    }
 }
 
 fn read_header(reader: &mut Reader) -> Result<HeaderCounts, Refusal> {

@@ -4,21 +4,36 @@
 //! at most once for each label that the message spells out, however deep its names are and
 //! however often compression repeats them. All names here are in wire form and lower case.
 
-use super::{allowance::excess_bytes, changes::Edit, records::Records};
-use crate::undelegated::Entry;
-use domain::base::iana::Rtype;
-use septet_zone::{Draft, Leaf, Owner, seal::SEAL_LABEL, trie::Overlay};
-use std::{collections::BTreeMap, rc::Rc};
+use super::{
+    allowance::{excess_bytes, glue_leaves},
+    edit::Edit,
+    limits::HELD_GLUE_BYTES,
+    records::Records,
+};
+use crate::{
+    census,
+    undelegated::{self, Entry},
+};
+use septet_zone::{Draft, Leaf, Owner, marks::Marks, seal::SEAL_LABEL, trie::Overlay};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
+
+/// Searching so many bytes of a delegation counts as rewriting one.
+const SEARCHED_BYTES_PER_BYTE: usize = 16;
 
 /// Whose a name is.
 #[derive(Clone, Copy)]
 pub(super) enum Standing<'a> {
-    /// At or below a zone cut.
+    /// At or below a zone cut, which may be on hold.
     Delegated { cut: &'a [u8], owner: Owner },
     /// At or below a name that is a registrar's, and has no delegation.
     Undelegated { top: &'a [u8], owner: Owner },
     /// The apex, or at or below another name that is the registry's.
     Registry,
+    /// At or below a reserved name that is not in the zone.
+    Reserved,
     /// Nobody's, but with other names below it.
     AboveOthers,
     /// Nobody's.
@@ -32,14 +47,28 @@ pub(super) struct Found<'a> {
     /// Includes all records at the name. For a registrar's name, it is the whole delegation, or all
     /// of its orphan glue.
     pub records: Rc<Records<'a>>,
+    /// Those of that delegation.
+    pub marks: Marks,
+}
+
+impl<'a> Found<'a> {
+    /// The registered name that it is at or below, and its owner.
+    pub fn registered(&self) -> Option<(&'a [u8], Owner)> {
+        match self.standing {
+            Standing::Delegated { cut, owner } | Standing::Undelegated { top: cut, owner } => {
+                Some((cut, owner))
+            }
+            _ => None,
+        }
+    }
 }
 
 pub(super) struct View<'a> {
     draft: &'a Draft,
-    books: &'a Overlay,
+    pub books: &'a Overlay,
     seen: BTreeMap<&'a [u8], Found<'a>>,
-    /// See [`Allowance`](super::Allowance). Once it is negative the zone is read no more, and
-    /// looks empty: the caller must then refuse the update.
+    /// What the update may still read and write beyond the ordinary size of each delegation. Once it is
+    /// negative the zone is read no more, and looks empty: the caller must then refuse the update.
     pub rewrite_bytes: i64,
 }
 
@@ -54,7 +83,7 @@ impl<'a> View<'a> {
 
     /// The names of the zone's own name servers.
     pub fn name_servers(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        self.draft.apex().rrset(Rtype::NS).into_iter().flat_map(|rrset| rrset.rdatas())
+        census::servers(self.draft.apex())
     }
 
     /// Whether nothing has changed the zone since its serial rose, in this block or before it.
@@ -70,13 +99,13 @@ impl<'a> View<'a> {
 
     /// Looks up a lower-case name inside the zone.
     pub fn find(&mut self, name: &'a [u8]) -> Found<'a> {
-        let mut below_registry = false;
+        let mut closed = None;
         let mut found = None;
         for step in path(name, self.origin()) {
             let here = self.step(step);
             match here.standing {
                 Standing::Delegated { .. } | Standing::Undelegated { .. } => return here,
-                Standing::Registry => below_registry = true,
+                Standing::Registry | Standing::Reserved => closed = Some(here.standing),
                 Standing::AboveOthers | Standing::Free => {}
             }
             if matches!(found.insert(here).standing, Standing::Free) {
@@ -84,22 +113,43 @@ impl<'a> View<'a> {
             }
         }
         match found {
-            Some(found) if below_registry => Found { standing: Standing::Registry, ..found },
-            Some(found) => found,
+            Some(found) => Found { standing: closed.unwrap_or(found.standing), ..found },
             None => self.step(self.origin()),
         }
     }
 
-    /// Counts what an `edit` of `sender`'s rewrites, besides the delegation as it was read.
+    /// Counts what an `edit` rewrites, besides the delegation as it was read.
     ///
     /// A name that comes or goes also rewrites the leaf before it in the NSEC3 chain. That counts
-    /// only if it is the sender's, or one registrar could use up another's allowance.
-    pub fn count_rewriting(&mut self, Edit { cut, before, after, .. }: &Edit, sender: Owner) {
+    /// only if it has the same owner, or one registrar could use up another's allowance.
+    pub fn count_rewriting(&mut self, edit: &Edit) {
+        let Edit { cut, before, after, .. } = edit;
         self.rewrite_bytes -= (excess_bytes(after.bytes()) - excess_bytes(before.bytes())).max(0);
-        if before.is_empty() != after.is_empty() {
+        let sides = [(&**before, edit.marks.holds), (after, edit.holds)];
+        let held = sides.iter().filter(|(_, holds)| holds.any()).flat_map(|it| it.0.iter());
+        self.rewrite_bytes -= (glue_leaves(cut, held.map(|it| it.name)) * HELD_GLUE_BYTES) as i64;
+        if before.is_empty() != after.is_empty() || edit.marks.holds.any() != edit.holds.any() {
             let neighbours = below(cut, self.origin()).map(|name| self.draft.neighbour(name));
-            let own = neighbours.filter(|(owner, _)| *owner == sender);
+            let own = neighbours.filter(|(owner, _)| *owner == edit.owner);
             self.rewrite_bytes -= own.map(|(_, bytes)| excess_bytes(bytes)).sum::<i64>();
+        }
+    }
+
+    /// Counts the glue of held names that `edits` may bring into the zone, or take out of it.
+    pub fn count_held_glue(&mut self, edits: &[Edit]) {
+        let (origin, mut seen) = (self.origin(), BTreeSet::new());
+        for edit in edits {
+            for host in edit.changed_servers().filter(|it| census::is_sibling(it, edit.cut, origin))
+            {
+                if self.rewrite_bytes >= 0
+                    && seen.insert(host)
+                    && let Some(held) =
+                        undelegated::held_above(self.books, host, self.draft.origin())
+                {
+                    let bytes = below(host, origin).count() * HELD_GLUE_BYTES;
+                    self.rewrite_bytes -= (bytes + held.len() / SEARCHED_BYTES_PER_BYTE) as i64;
+                }
+            }
         }
     }
 
@@ -107,18 +157,23 @@ impl<'a> View<'a> {
     fn step(&mut self, name: &'a [u8]) -> Found<'a> {
         let read = || {
             let leaf = if self.rewrite_bytes < 0 { None } else { self.draft.leaf(name) };
-            let (standing, records) = match leaf {
+            let entry = if self.rewrite_bytes < 0 {
+                Entry::default()
+            } else {
+                Entry::read(self.books, name)
+            };
+            let held = entry.marks.holds.any().then(|| undelegated::held(self.books, name));
+            let (standing, records) = match held.flatten().map(Leaf::new).or(leaf) {
                 Some(leaf) if leaf.is_delegation() => {
                     (Standing::Delegated { cut: name, owner: leaf.owner() }, Records::of([leaf]))
                 }
-                _ if self.rewrite_bytes < 0 => (Standing::Free, Records::default()),
-                _ => outside_delegations(self.draft, name, leaf, &Entry::read(self.books, name)),
+                _ => outside_delegations(self.draft, name, leaf, &entry),
             };
             // The apex is the registry's, and its size is no registrar's doing.
             if name != self.draft.origin().as_slice() {
                 self.rewrite_bytes -= excess_bytes(records.bytes());
             }
-            Found { standing, records: Rc::new(records) }
+            Found { standing, records: Rc::new(records), marks: entry.marks }
         };
         self.seen.entry(name).or_insert_with(read).clone()
     }
@@ -140,6 +195,7 @@ fn outside_delegations<'a>(
         // Its registrar could delegate over another's name, so it is left to the operators.
         (Some(_), _) => Standing::Registry,
         (None, Some(leaf)) if !leaf.is_empty_non_terminal() => Standing::Registry,
+        (None, None) if entry.marks.is_reserved => Standing::Reserved,
         (None, None) if entry.below == 0 => Standing::Free,
         (None, _) => Standing::AboveOthers,
     };

@@ -1,5 +1,6 @@
 //! The ledger, through its public interface.
 
+mod brake;
 mod dates;
 mod delays;
 mod encodings;
@@ -12,6 +13,7 @@ mod pauses;
 mod previews;
 mod quotas;
 mod recorded_log;
+mod registry;
 mod renewal;
 mod replacement;
 mod rescue;

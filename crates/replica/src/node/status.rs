@@ -76,6 +76,7 @@ impl Replica {
             traffic: self.node.meter.traffic(),
             waiting: affairs.roster.waiting.keys().copied().collect(),
             replacing: affairs.roster.pending.as_ref().map(|pending| pending.card.id),
+            braked_keys: self.stored().map_or(0, |it| it.state().braked_owners().count() as u32),
             frozen: self.stored().is_some_and(|version| version.state().is_frozen()),
             key_period: affairs.period.map_or(0, |period| period.number),
             dnskey: key.map(|key| key.dnskey_text(&self.node.cluster.origin)),

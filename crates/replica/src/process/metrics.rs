@@ -113,6 +113,11 @@ impl Own {
                 "1 if it waits for its administrator to confirm the date.",
                 Some((status.cannot_vote == Some(CannotVote::DateUnconfirmed)).into()),
             ),
+            (
+                "braked_keys",
+                "Keys that the deletion brake has refused in the last hour.",
+                Some(status.braked_keys.into()),
+            ),
             ("frozen", "1 if operators have frozen updates.", Some(status.frozen.into())),
             ("signature_lifetime_seconds", "How long an RRSIG is valid.", Some(lifetime_s.into())),
             (

@@ -1,4 +1,5 @@
-//! The operators' part of the HTTP port: their mandates, the roster, and the history of a name.
+//! The operators' part of the HTTP port: their mandates, the roster, the history of a name, and
+//! the registrars' roles and brakes.
 
 use super::access::{NOT_FOR_STRANGERS, is_trusted};
 use crate::Replica;
@@ -11,12 +12,13 @@ use axum::{
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use septet_ledger::{
-    RosterProof,
+    RosterProof, Standing,
     history::History,
     keys::KeysProof,
     operators::{Action, Mandate, Preview, SealedDecision},
 };
 use septet_protocol::encode;
+use septet_zone::Name;
 use std::{
     net::{IpAddr, SocketAddr},
     sync::Arc,
@@ -45,6 +47,8 @@ pub fn routes(replica: Arc<Replica>, export_to: Vec<IpAddr>) -> Router {
         .route("/roster", get(roster))
         .route("/zone-keys", get(keys))
         .route("/history/{name}", get(history))
+        .route("/standing/{signer}", get(standing))
+        .route("/braked", get(braked))
         .with_state(Arc::new(Desk { replica, export_to, next_stranger }))
 }
 
@@ -104,23 +108,50 @@ async fn keys(State(desk): State<Arc<Desk>>) -> Result<Bytes, Failure> {
 }
 
 impl Desk {
+    /// Answers from the state, unless a stranger asks.
+    fn tell<T>(
+        &self,
+        from: SocketAddr,
+        read: impl FnOnce(&septet_ledger::State) -> Result<T, Failure>,
+    ) -> Result<Json<T>, Failure> {
+        if !is_trusted(&self.replica, &self.export_to, from) {
+            return Err(NOT_FOR_STRANGERS);
+        }
+        let exposed = self.replica.mempool.exposed().ok_or(NOT_READY)?;
+        read(&exposed).map(Json)
+    }
+
     fn has_time_for_stranger(&self) -> bool {
         let (now, mut next) = (Instant::now(), self.next_stranger.lock());
         (now >= *next).then(|| *next = now + STRANGERS_PAUSE).is_some()
     }
 }
 
-/// `name` is in wire form, as hex.
 async fn history(
     State(desk): State<Arc<Desk>>,
     ConnectInfo(from): ConnectInfo<SocketAddr>,
     Path(name): Path<String>,
 ) -> Result<Json<History>, Failure> {
-    if !is_trusted(&desk.replica, &desk.export_to, from) {
-        return Err(NOT_FOR_STRANGERS);
-    }
-    let name = hex::decode(name).ok().and_then(|w| septet_zone::Name::from_octets(w.into()).ok());
-    let name = name.ok_or((StatusCode::BAD_REQUEST, "that is no name\n"))?;
-    let exposed = desk.replica.mempool.exposed().ok_or(NOT_READY)?;
-    Ok(Json(History::of(&exposed, &name)))
+    desk.tell(from, |state| Ok(History::of(state, &name_in_path(&name)?)))
+}
+
+async fn standing(
+    State(desk): State<Arc<Desk>>,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    Path(signer): Path<String>,
+) -> Result<Json<Option<Standing>>, Failure> {
+    desk.tell(from, |state| Ok(state.standing(&name_in_path(&signer)?)))
+}
+
+async fn braked(
+    State(desk): State<Arc<Desk>>,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+) -> Result<Json<Vec<Standing>>, Failure> {
+    desk.tell(from, |state| Ok(state.braked()))
+}
+
+/// It is in wire form, as hex.
+fn name_in_path(text: &str) -> Result<Name, Failure> {
+    let name = hex::decode(text).ok().and_then(|wire| Name::from_octets(wire.into()).ok());
+    name.ok_or((StatusCode::BAD_REQUEST, "that is no name\n"))
 }

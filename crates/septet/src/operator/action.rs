@@ -1,12 +1,12 @@
 //! From a command line to an action.
 
-use super::raise_level;
+use super::{names::Names, raise_level};
 use crate::{genesis::read_delays, import, process::now_s, registrar};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use domain::base::iana::Rtype;
 use septet_ledger::{
-    Cluster, Level, Quota, SerialPeriod, Site,
-    operators::{Action, Operator, Prior},
+    Cluster, DeletionLimit, Level, Quota, Role, SerialPeriod, Site,
+    operators::{Action, Operator, Prior, Verb},
 };
 use septet_warden::files;
 use septet_zone::{Name, import::typed_record};
@@ -38,8 +38,8 @@ pub enum Wish {
         #[arg(value_parser = registrar::parse_name)]
         registrar: String,
     },
-    /// Set what a registrar may leave in the state. A limit that is left out stays as it is. With
-    /// neither, both get their defaults: 512 MiB and 4,000,000 outcomes
+    /// Set what a registrar may leave in the state, or delete in an hour. A limit that is left out stays
+    /// as it is. With no option, growth and outcomes get their defaults: 512 MiB and 4,000,000
     SetQuota {
         /// Without one, it is for every registrar that has no quota of its own
         #[arg(value_parser = registrar::parse_name)]
@@ -50,19 +50,53 @@ pub enum Wish {
         /// How many of its updates may have an outcome and a signature that has not expired
         #[arg(long, value_name = "N")]
         outcomes: Option<u32>,
+        /// How many more delegations its key may remove in an hour than it creates. `default` is 10,000,
+        /// or 0.1% of the zone if that is more
+        #[arg(long, value_name = "N|default|off", value_parser = parse_deletions)]
+        deletions_per_hour: Option<DeletionLimit>,
     },
-    /// Give a name to another owner
+    /// Set which delegations a registrar's key may change
+    SetRole {
+        #[arg(value_parser = registrar::parse_name)]
+        registrar: String,
+        /// Its own; all that are not locked, with their owners; or only the DS records of those
+        #[arg(value_name = "registrar|backend|ds-only")]
+        role: Role,
+    },
+    /// Take delegations out of the DNS. They keep their owners, their records, and the glue that others use
+    Hold(Names),
+    /// Put held delegations back into the DNS, whoever has held them
+    Release {
+        #[command(flatten)]
+        names: Names,
+        /// Lift only the operators' hold, so that a name stays out if its registrar or a back end holds it
+        #[arg(long)]
+        keep_other_holds: bool,
+    },
+    /// Let only the operators' orders change these names
+    Lock(Names),
+    /// End the locks of these names
+    Unlock(Names),
+    /// Let no update create these names
+    Reserve(Names),
+    /// End the reservations of these names
+    Unreserve(Names),
+    /// Give names to another owner
+    #[command(
+        override_usage = "septet operator propose move [OPTIONS] [NAME]... [--from <FILE>] <REGISTRAR|--to-registry|--to-nobody>"
+    )]
     Move {
-        #[arg(value_parser = import::parse_name)]
-        delegation: Name,
-        /// The registrar
-        #[arg(value_parser = registrar::parse_name, required_unless_present_any = ["to_registry", "to_nobody"])]
-        to: Option<String>,
+        /// The names, and then the registrar
+        #[arg(value_name = "NAME", required_unless_present = "from")]
+        words: Vec<String>,
+        /// A file with one name on each line. Comments begin with # or ;
+        #[arg(long, value_name = "FILE")]
+        from: Option<PathBuf>,
         /// Give it to the registry itself, so that no registrar can change it
-        #[arg(long, conflicts_with = "to")]
+        #[arg(long)]
         to_registry: bool,
         /// Let any registrar register it. It must have no records
-        #[arg(long, conflicts_with_all = ["to", "to_registry"])]
+        #[arg(long, conflicts_with = "to_registry")]
         to_nobody: bool,
     },
     /// Replace one of the registry's own RRsets. With no DATA, delete it
@@ -150,6 +184,31 @@ pub enum Wish {
 }
 
 impl Wish {
+    /// What it does to which names, if it is for a list. A move of one name is an order of its own, which
+    /// every level has.
+    pub(super) fn list(&self) -> Result<Option<(Verb, Names)>> {
+        Ok(Some(match self.clone() {
+            Self::Hold(names) => (Verb::Hold, names),
+            Self::Release { names, keep_other_holds: false } => (Verb::Release, names),
+            Self::Release { names, keep_other_holds: true } => (Verb::ReleaseOwn, names),
+            Self::Lock(names) => (Verb::Lock, names),
+            Self::Unlock(names) => (Verb::Unlock, names),
+            Self::Reserve(names) => (Verb::Reserve, names),
+            Self::Unreserve(names) => (Verb::Unreserve, names),
+            Self::Move { mut words, from, to_registry, to_nobody } => {
+                let to = take_registrar(&mut words, from.is_some(), to_registry || to_nobody)?;
+                if words.len() == 1 && from.is_none() {
+                    return Ok(None);
+                }
+                (
+                    if to_nobody { Verb::Disown } else { Verb::Move { to } },
+                    Names { names: words, from },
+                )
+            }
+            _ => return Ok(None),
+        }))
+    }
+
     /// The option that was left out, and whose present value the order is to keep.
     pub(super) fn kept_option(&self) -> Option<&'static str> {
         match self {
@@ -164,7 +223,10 @@ impl Wish {
     pub(super) fn keep(&mut self, prior: Option<&Prior>) {
         match (self, prior) {
             (Self::SetRecords { ttl, .. }, Some(Prior::Records { ttl: old, .. })) => *ttl = *old,
-            (Self::SetQuota { growth_mib, outcomes, .. }, Some(Prior::Quota(old))) => {
+            (
+                Self::SetQuota { growth_mib, outcomes, .. },
+                Some(Prior::Quota(old) | Prior::Brake { quota: Some(old), .. }),
+            ) => {
                 growth_mib.get_or_insert(old.growth_mib);
                 outcomes.get_or_insert(old.outcomes);
             }
@@ -185,15 +247,38 @@ impl Wish {
             Self::ChangeKey { key } => Action::ChangeKey(registrar::load_public(&key)?),
             Self::Suspend { registrar } => Action::Suspend { registrar },
             Self::Reinstate { registrar } => Action::Reinstate { registrar },
-            Self::SetQuota { registrar, growth_mib, outcomes } => {
-                let growth_mib = growth_mib.unwrap_or(Quota::DEFAULT.growth_mib);
-                let outcomes = outcomes.unwrap_or(Quota::DEFAULT.outcomes);
-                Action::SetQuota { registrar, quota: Quota { growth_mib, outcomes } }
+            Self::SetQuota { registrar, growth_mib, outcomes, deletions_per_hour } => {
+                let quota = Quota {
+                    growth_mib: growth_mib.unwrap_or(Quota::DEFAULT.growth_mib),
+                    outcomes: outcomes.unwrap_or(Quota::DEFAULT.outcomes),
+                };
+                match deletions_per_hour {
+                    None => Action::SetQuota { registrar, quota },
+                    Some(deletions) => Action::SetBrake {
+                        registrar,
+                        deletions,
+                        quota: growth_mib.or(outcomes).and(Some(quota)),
+                    },
+                }
             }
-            Self::Move { delegation, to_nobody: true, .. } => {
-                Action::Disown { name: text(&delegation) }
+            Self::SetRole { registrar, role } => Action::SetRole { registrar, role },
+            Self::Move { mut words, to_registry, to_nobody, .. } => {
+                let to = take_registrar(&mut words, false, to_registry || to_nobody)?;
+                let name = super::names::full_name(&words[0], origin)?;
+                if to_nobody {
+                    Action::Disown { name }
+                } else {
+                    Action::Move { delegation: name, to }
+                }
             }
-            Self::Move { delegation, to, .. } => Action::Move { delegation: text(&delegation), to },
+            Self::Hold(_)
+            | Self::Release { .. }
+            | Self::Lock(_)
+            | Self::Unlock(_)
+            | Self::Reserve(_)
+            | Self::Unreserve(_) => {
+                unreachable!("these are always for a list")
+            }
             Self::SetRecords { name, rtype, data, ttl } => {
                 let rtype: Rtype = rtype.parse().ok().context("that is no record type")?;
                 let ttl = ttl.unwrap_or(DEFAULT_TTL_S);
@@ -235,6 +320,30 @@ impl Wish {
             }
         })
     }
+}
+
+/// Takes the last of a move's `words`, unless an option has said where the names go.
+fn take_registrar(
+    words: &mut Vec<String>,
+    has_file: bool,
+    has_option: bool,
+) -> Result<Option<String>> {
+    let to = words.pop_if(|_| !has_option);
+    ensure!(
+        (has_option || to.is_some()) && (has_file || !words.is_empty()),
+        "give the names or --from FILE, and then a registrar, --to-registry or --to-nobody"
+    );
+    to.map(|to| registrar::parse_name(&to)).transpose()
+}
+
+fn parse_deletions(text: &str) -> Result<DeletionLimit> {
+    Ok(match text {
+        "off" => DeletionLimit::Off,
+        "default" => DeletionLimit::Standard,
+        _ => {
+            DeletionLimit::PerHour(text.parse().context("it must be a number, `default` or `off`")?)
+        }
+    })
 }
 
 /// No later order can shorten the wait, so a slip must not make it long.

@@ -4,8 +4,11 @@ mod action;
 mod endorse;
 mod foreign_keys;
 mod key;
+mod names;
+mod order;
 mod propose;
 mod raise_level;
+mod submit;
 mod words;
 
 pub(crate) use endorse::read_approvals;
@@ -14,25 +17,20 @@ pub(crate) use key::{Role, create, public_key};
 use crate::{
     genesis, paths,
     process::{now_s, say},
-    registrar, roster,
-    text::{date, list, printable},
-    update::{REFUSED, SAVED, UNKNOWN},
+    registrar,
+    text::printable,
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
+use order::Order;
 use septet_ledger::{
     Cluster, Roster,
     operators::{Action, Mandate, Proposal},
 };
-use septet_warden::files;
 use std::{
     io::{self, IsTerminal},
     path::{Path, PathBuf},
     process::ExitCode,
-    time::{Duration, Instant},
 };
-
-/// How long `submit` looks for an earlier decision on an order whose approvals no longer suffice.
-const EARLIER_DECISION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What an operator can do.
 #[derive(Debug, clap::Subcommand)]
@@ -96,7 +94,7 @@ pub enum Command {
         /// The cluster's genesis file
         #[arg(long, value_name = "FILE", default_value = "genesis.json")]
         genesis: PathBuf,
-        /// How long to wait for the outcome
+        /// How long to wait for the outcome, or with a long list of names for that of each part
         #[arg(long, value_name = "TIME", default_value = "20s")]
         timeout: humantime::Duration,
     },
@@ -127,13 +125,13 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Endorse { genesis, key } => endorse::run(&genesis::load_cluster(&genesis)?, &key)?,
         Command::Propose { genesis, inquiry, terms, wish } => {
             let cluster = genesis::load_cluster(&genesis)?;
-            terms.propose(&cluster, inquiry.action(&cluster, &genesis, wish)?)?;
+            terms.propose_all(&cluster, inquiry.actions(&cluster, &genesis, wish)?)?;
         }
         Command::Approve { file, key, genesis, yes } => {
             approve(&genesis::load_cluster(&genesis)?, &file, &key, yes)?;
         }
         Command::Submit { file, cluster, genesis, timeout } => {
-            return submit(&genesis::load_cluster(&genesis)?, &cluster, &file, *timeout);
+            return submit::run(&genesis::load_cluster(&genesis)?, &cluster, &file, *timeout);
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -142,13 +140,23 @@ pub fn run(command: Command) -> Result<ExitCode> {
 impl Terms {
     /// Writes a proposal of `action`.
     pub(crate) fn propose(&self, cluster: &Cluster, action: Action) -> Result<()> {
+        self.propose_all(cluster, vec![action])
+    }
+
+    /// The same for the parts of a list.
+    fn propose_all(&self, cluster: &Cluster, actions: Vec<Action>) -> Result<()> {
         let (out, lifetime_s) = (self.out.display(), self.valid_for.as_secs());
         paths::ensure_free(&self.out)?;
         ensure!(lifetime_s <= Mandate::MAX_LIFETIME_S, "--valid-for can be a week at most");
         ensure!(lifetime_s > 0, "--valid-for must be a second at least");
         let expires_s = (now_s() + lifetime_s).try_into()?;
-        let proposal = Proposal { action, cluster: cluster.id, expires_s, nonce: rand::random() };
-        show(cluster, &proposal);
+        let part = |action| Mandate {
+            proposal: Proposal { action, cluster: cluster.id, expires_s, nonce: rand::random() },
+            approvals: Vec::new(),
+        };
+        let order = Order { parts: actions.into_iter().map(part).collect() };
+        order.show(cluster);
+        let proposal = &order.first().proposal;
         let approvers = match proposal.action.needs_administrators() {
             true => {
                 format!("two operators and the administrators of {} sites", cluster.faults() + 1)
@@ -158,36 +166,30 @@ impl Terms {
         let has_new_keys =
             !proposal.action.new_keys(&Roster::at_genesis(&cluster.genesis)).is_empty();
         let approvers = approvers + if has_new_keys { ", and with each new key," } else { "" };
-        files::write_json(&self.out, &Mandate { proposal, approvals: Vec::new() })?;
+        order.write(&self.out)?;
         say(format_args!("next, by {approvers} in turn: septet operator approve {out} --key ..."));
         Ok(())
     }
 }
 
-fn show(cluster: &Cluster, proposal: &Proposal) {
-    say(format_args!("proposal {} for {}", hex::encode(&proposal.id()[..8]), cluster.origin));
-    say(format_args!("  to {}", words::describe(&proposal.action, cluster)));
-    say(format_args!("  void after {}", date(proposal.expires_s.into())));
-}
-
 fn approve(cluster: &Cluster, file: &Path, key_file: &Path, yes: bool) -> Result<()> {
-    let (mut mandate, key): (Mandate, _) = (files::read_json(file)?, key::load(key_file)?);
-    ensure!(mandate.proposal.cluster == cluster.id, "it is for another cluster's genesis file");
-    mandate.check_time(now_s())?;
-    propose::check_offline(cluster, mandate.proposal.action.plain())?;
+    let (mut order, key) = (Order::read(file)?, key::load(key_file)?);
+    propose::check_file(cluster, &order)?;
+    order.first().check_time(now_s())?;
     let founders = Roster::at_genesis(&cluster.genesis);
-    let signer = signer(&founders, &mandate.proposal.action, key.verifying_key().as_bytes());
-    show(cluster, &mandate.proposal);
+    let signer = signer(&founders, &order.first().proposal.action, key.verifying_key().as_bytes());
+    order.show_parts(cluster);
+    order.show(cluster);
     if !yes {
         ensure!(io::stdin().is_terminal(), "read the above, and run this again with --yes");
         say(format_args!("type yes to approve it as {signer}"));
         let answer = io::stdin().lines().next().transpose()?;
         ensure!(answer.is_some_and(|answer| answer.trim() == "yes"), "it is not approved");
     }
-    mandate.approve(&key);
-    files::write_json(file, &mandate)?;
+    order.parts.iter_mut().for_each(|part| part.approve(&key));
+    order.write(file)?;
     say(format_args!("approved as {signer}"));
-    match mandate.check_approvals(cluster, &founders) {
+    match order.parts.iter().try_for_each(|part| part.check_approvals(cluster, &founders)) {
         Ok(()) => say("it now has all the approvals that it needs"),
         Err(void) => say(format_args!("by the keys in the genesis file, {void}")),
     }
@@ -208,33 +210,4 @@ fn signer(roster: &Roster, action: &Action, key: &[u8; 32]) -> String {
         true => "the holder of a new key".into(),
         false => "someone whose key counts only if an order has brought it in".into(),
     })
-}
-
-fn submit(cluster: &Cluster, sites: &Path, file: &Path, timeout: Duration) -> Result<ExitCode> {
-    let (mandate, sites): (Mandate, _) =
-        (files::read_json(file)?, septet_client::Cluster::load(sites)?);
-    let (key, is_void) = (sites.zone_key()?, || format!("{} is void", file.display()));
-    ensure!(mandate.proposal.cluster == cluster.id, "it is for another cluster's genesis file");
-    mandate.check_time(now_s()).with_context(is_void)?;
-    propose::check_offline(cluster, mandate.proposal.action.plain())?;
-    show(cluster, &mandate.proposal);
-    raise_level::check_order(cluster, &sites, &mandate.proposal.action)?;
-    let approved = roster::fetch(cluster, &sites)
-        .map_or(Ok(()), |(roster, _)| mandate.check_approvals(cluster, &roster));
-    // An order that has taken effect may itself have voided a key that approved it.
-    let timeout = if approved.is_ok() { timeout } else { EARLIER_DECISION_TIMEOUT };
-    let deadline = Instant::now().checked_add(timeout).context("--timeout is too long")?;
-    let outcome = septet_client::operators::submit(&sites, key, &mandate, deadline);
-    if outcome.is_none() {
-        approved.with_context(is_void)?;
-    }
-    let (status, words) = match outcome {
-        Some((Ok(()), by)) => (SAVED, format!("done: sealed, and saved at sites {}", list(&by))),
-        Some((Err(objection), _)) => (REFUSED, format!("refused: {objection}")),
-        None => {
-            (UNKNOWN, "unknown: too few sites show a decision; submitting it again is safe".into())
-        }
-    };
-    say(words);
-    Ok(status.into())
 }

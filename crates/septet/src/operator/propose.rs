@@ -1,6 +1,11 @@
 //! What is checked before anyone is asked to approve an order.
 
-use super::{action::Wish, words};
+use super::{
+    action::Wish,
+    names::Part,
+    order::{Order, ask_each},
+    words,
+};
 use crate::{process::note, roster};
 use anyhow::{Context, Result, bail, ensure};
 use septet_client::operators::preview;
@@ -13,6 +18,7 @@ use std::path::{Path, PathBuf};
 /// What a mandate needs besides its plain action: its terms, a condition, and all approvals.
 const OVERHEAD_BYTES: usize = 512;
 const REFUSED: &str = "the sites would refuse this order";
+const ADVICE: &str = "check --cluster, and that this machine is in the sites' export_to";
 
 /// How the sites are asked what an order would do.
 #[derive(Debug, clap::Args)]
@@ -27,14 +33,62 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
-    /// The action for `wish`, unless it could not take effect.
-    pub(super) fn action(
+    /// The actions for `wish`, unless it could not take effect. Only a long list takes more than one.
+    pub(super) fn actions(
         &self,
         cluster: &Cluster,
         genesis_file: &Path,
+        wish: Wish,
+    ) -> Result<Vec<Action>> {
+        let sites = self.sites(cluster, genesis_file)?;
+        match wish.list()? {
+            Some((verb, names)) => {
+                self.check_list(cluster, &sites, names.parts(&verb, &cluster.origin)?)
+            }
+            None => Ok(vec![self.action(cluster, sites, wish)?]),
+        }
+    }
+
+    fn check_list(
+        &self,
+        cluster: &Cluster,
+        sites: &septet_client::Cluster,
+        parts: Vec<Part>,
+    ) -> Result<Vec<Action>> {
+        let previews = ask_each("checking the names", &parts, |it| self.ask(sites, &it.action))?;
+        if previews.contains(&None) {
+            self.warn_unchecked();
+        }
+        let check = |(Part { action, places }, preview): (Part, Option<Preview>)| {
+            let Some(preview) = preview else { return Ok(action) };
+            if let Err(Objection::OfName { index, why }) = preview.decision
+                && let Some(place) = places.get(usize::from(index))
+            {
+                bail!("{REFUSED}: {place}: {why}");
+            }
+            bind(cluster, action, preview)
+        };
+        parts.into_iter().zip(previews).map(check).collect()
+    }
+
+    fn ask(&self, sites: &septet_client::Cluster, action: &Action) -> Option<Preview> {
+        (!self.unchecked).then(|| preview(sites, action)).flatten()
+    }
+
+    fn warn_unchecked(&self) {
+        note(format_args!(
+            "warning: the sites have not checked this order. It may be refused, and it replaces \
+             whatever is there when it is submitted. To avoid that, {}",
+            if self.unchecked { "leave out --unchecked" } else { ADVICE }
+        ));
+    }
+
+    fn action(
+        &self,
+        cluster: &Cluster,
+        sites: septet_client::Cluster,
         mut wish: Wish,
     ) -> Result<Action> {
-        let sites = self.sites(cluster, genesis_file)?;
         let mut action = wish.clone().into_action(cluster, &sites)?;
         check_offline(cluster, &action)?;
         if matches!(
@@ -43,21 +97,15 @@ impl Inquiry {
         ) {
             return Ok(action);
         }
-        let ask = |action: &Action| (!self.unchecked).then(|| preview(&sites, action)).flatten();
-        let advice = "check --cluster, and that this machine is in the sites' export_to";
         if let Some(option) = wish.kept_option() {
-            let Some(Preview { prior, .. }) = ask(&action) else {
-                bail!("give {option}: the sites have not told its present value. Or {advice}")
+            let Some(Preview { prior, .. }) = self.ask(&sites, &action) else {
+                bail!("give {option}: the sites have not told its present value. Or {ADVICE}")
             };
             wish.keep(prior.as_ref());
             action = wish.into_action(cluster, &sites)?;
         }
-        let Some(preview) = ask(&action) else {
-            note(format_args!(
-                "warning: the sites have not checked this order. It may be refused, and it replaces \
-                 whatever is there when it is submitted. To avoid that, {}",
-                if self.unchecked { "leave out --unchecked" } else { advice }
-            ));
+        let Some(preview) = self.ask(&sites, &action) else {
+            self.warn_unchecked();
             return Ok(action);
         };
         bind(cluster, action, preview)
@@ -76,8 +124,17 @@ impl Inquiry {
     }
 }
 
+/// As [`check_offline`], for a file that someone else may have written.
+pub(super) fn check_file(cluster: &Cluster, order: &Order) -> Result<()> {
+    ensure!(
+        order.first().proposal.cluster == cluster.id,
+        "it is for another cluster's genesis file"
+    );
+    order.parts.iter().try_for_each(|part| check_offline(cluster, part.proposal.action.plain()))
+}
+
 /// Fails if the genesis file alone shows that `action` could never take effect, or must not.
-pub(super) fn check_offline(cluster: &Cluster, action: &Action) -> Result<()> {
+fn check_offline(cluster: &Cluster, action: &Action) -> Result<()> {
     let (count, operators) = (cluster.genesis.sites.len(), &cluster.genesis.operators);
     match action {
         Action::ReplaceSite(SiteCard { id: site, .. })

@@ -10,8 +10,8 @@ use crate::{
 use anyhow::{Context, Result};
 use domain::base::iana::Rtype;
 use septet_ledger::{
-    Cluster, Delays, Quota, SiteCard,
-    operators::{Action, Operator, Prior},
+    Cluster, Delays, DeletionLimit, Quota, Role, SiteCard,
+    operators::{Action, Operator, Prior, Verb},
 };
 use septet_zone::{Name, import::typed_record, loadable, rdata_text};
 
@@ -67,9 +67,34 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
                 printable(&condition(prior))
             );
         }
-        Action::Disown { name } => {
-            format!("let any registrar register {} or names below it", as_read(name))
+        Action::Disown { name } => do_to(&Verb::Disown, &as_read(name)),
+        Action::ForNames { verb, names } if names.len() == 1 => do_to(verb, &as_read(&names[0])),
+        Action::ForNames { verb, names } => {
+            let first = do_to(verb, &format!("each of these {} names", names.len()));
+            let lines = [first].into_iter().chain(names.iter().map(|name| as_read(name)));
+            return Vec::from_iter(lines.map(|line| printable(&line))).join("\n    ");
         }
+        Action::SetRole { registrar, role } => format!(
+            "give {registrar} the role {role}: its key can then {}",
+            match role {
+                Role::Registrar => "create delegations, and change only its own",
+                Role::Backend =>
+                    "change, hold, delete and transfer every delegation that is not locked",
+                Role::DsOnly =>
+                    "change the DS records of every delegation that is not locked, and nothing else, not even of its own",
+            }
+        ),
+        Action::SetBrake { registrar, deletions, quota } => format!(
+            "let {} remove {} in an hour{}",
+            registrar.as_ref().map_or("each key without a limit of its own".into(), |name| {
+                format!("registrar {name}, whatever the default limit is or becomes,")
+            }),
+            deletions_text(*deletions),
+            quota.map_or(String::new(), |quota| {
+                let rest = Action::SetQuota { registrar: registrar.clone(), quota };
+                format!(", and {}", describe(&rest, cluster))
+            })
+        ),
         Action::AddRegistrar(new) => format!("admit, and give to registrar {}", keyed(new)),
         Action::ChangeKey(new) => format!("void the old key, and give to {}", keyed(new)),
         Action::Suspend { registrar } => format!("suspend registrar {registrar}"),
@@ -80,11 +105,8 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
                 format!("registrar {name}, whatever the default quota is or becomes,")
             })
         ),
-        Action::Move { delegation, to: None } => {
-            format!("move {} to the registry", as_read(delegation))
-        }
-        Action::Move { delegation, to: Some(to) } => {
-            format!("move {} to registrar {to}", as_read(delegation))
+        Action::Move { delegation, to } => {
+            do_to(&Verb::Move { to: to.clone() }, &as_read(delegation))
         }
         Action::SetRecords { name, rtype, ttl, data } => {
             match records(&cluster.origin, name, rtype, *ttl, data) {
@@ -171,6 +193,38 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
     printable(&words)
 }
 
+/// `what` is a name, or words that stand for each of several.
+pub(super) fn do_to(verb: &Verb, what: &str) -> String {
+    match verb {
+        Verb::Hold => format!(
+            "hold {what} so that it leaves the DNS, and keeps its owner, its records and the glue that others use"
+        ),
+        Verb::Release => format!(
+            "release {what} into the DNS, also from any hold of its registrar or of a back end"
+        ),
+        Verb::ReleaseOwn => format!("release {what} from the operators' hold, and from no other"),
+        Verb::Lock => format!("lock {what} so that only the operators' orders change it"),
+        Verb::Unlock => format!("unlock {what} so that updates can change it again"),
+        Verb::Reserve => {
+            format!("reserve {what} so that no update creates it, or a first name below it")
+        }
+        Verb::Unreserve => format!("unreserve {what} so that it can be created"),
+        Verb::Move { to: None } => format!("move {what} to the registry"),
+        Verb::Move { to: Some(to) } => format!("move {what} to registrar {to}"),
+        Verb::Disown => format!("let any registrar register {what} or names below it"),
+    }
+}
+
+fn deletions_text(limit: DeletionLimit) -> String {
+    match limit {
+        DeletionLimit::Off => "any number of delegations".into(),
+        DeletionLimit::Standard => {
+            "10,000 more delegations than it creates (or 0.1% of the zone, if that is more)".into()
+        }
+        DeletionLimit::PerHour(limit) => format!("{limit} more delegations than it creates"),
+    }
+}
+
 /// Each pair of sites once, with `before_row` before the pairs of each site.
 fn round_trips(table: &Delays, before_row: &str) -> String {
     let Some(last) = table.sites() else {
@@ -216,6 +270,22 @@ fn condition(prior: &Prior) -> String {
         Prior::Quota(Quota { growth_mib, outcomes }) => {
             format!("the quota is still {growth_mib} MiB and {outcomes} outcomes")
         }
+        Prior::Owners { most, .. } => {
+            let share = |(owner, count): &(Option<String>, u32)| {
+                format!("{} has {count}", owner.as_deref().unwrap_or("the registry"))
+            };
+            let shares = Vec::from_iter(most.iter().map(share)).join(", ");
+            format!("each still has the same owner. Of those with the most, {shares}")
+        }
+        Prior::Role(role) => format!("its role is still {role}"),
+        Prior::Brake { deletions, quota } => format!(
+            "it may still remove {} in an hour{}",
+            deletions_text(*deletions),
+            quota.map_or(String::new(), |quota| format!(
+                ", and {}",
+                condition(&Prior::Quota(quota))
+            ))
+        ),
         Prior::Delays(table) => format!("the sites still expect {}", round_trips(table, " ")),
         Prior::SerialPeriodMs(period) => format!("the serial period is still {period}"),
         Prior::Key(key) => format!("the old key is still {}", hex::encode(key)),

@@ -1,5 +1,6 @@
 //! `septet status`: the whole cluster on one screen, and an exit status for a monitor.
 
+mod brake;
 mod dates;
 mod disks;
 pub mod distances;
@@ -63,7 +64,10 @@ pub fn run(options: Options) -> Result<ExitCode> {
         );
         remarks.push((Health::Warning, advice));
     }
-    let summary = Summary::new(&cluster, &reports, &without_dns, now_s, rollback, remarks);
+    let mut summary = Summary::new(&cluster, &reports, &without_dns, now_s, rollback, remarks);
+    if summary.braked_keys > 0 {
+        summary.advice.extend(brake::details(&septet_client::operators::braked(&cluster)));
+    }
     if !options.json {
         say(&summary);
         return Ok((summary.health as u8).into());

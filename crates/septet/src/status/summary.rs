@@ -51,6 +51,7 @@ pub struct Summary {
     pub earliest_expiry_s: Option<u64>,
     pub renewal_percent: Option<u8>,
     pub frozen: bool,
+    pub braked_keys: u32,
     /// No update can be saved just now, for want of a quorum or because the log stands still.
     pub updates_wait: bool,
     /// So many sites have withdrawn that none will ever be.
@@ -239,6 +240,7 @@ impl Summary {
                 .map(|percent| percent.min(99)),
             rollback,
             frozen: witnesses.reached(|report| Some(report.frozen)) == Some(true),
+            braked_keys: witnesses.reached(|report| Some(report.braked_keys)).unwrap_or(0),
             updates_wait: is_many(Row::is_out_of_quorum) || witnesses.stands_still(),
             has_ended: is_many(|row| row.state == State::Withdrawn),
             log_ahead_s: witnesses.dates.log_ahead_s,
@@ -306,6 +308,7 @@ impl Summary {
             self.expiry(witnesses),
             self.distances.as_ref().and_then(Distances::finding),
             self.frozen.then(|| (Health::Warning, frozen.into())),
+            super::brake::finding(self.braked_keys),
         ];
         let of_sites = self.replicas.iter().flat_map(|row| {
             let own = [row.finding(witnesses.threshold, self), row.suspicion(witnesses.threshold)];

@@ -28,7 +28,7 @@ pub use self::unsigned::{Unsigned, differences, touched};
 use crate::leaf::{Signer, edit};
 use crate::seal::SEAL_LABEL;
 use crate::trie::{Changes, Key, Overlay, Trie};
-use crate::undelegated::{self, Undelegated};
+use crate::undelegated::{self, Attached};
 use crate::{KeyId, Leaf, Name, Node, Owner, Record, Validity, ZoneKey, nsec3};
 
 /// All that a registrar controls at one zone cut.
@@ -38,6 +38,19 @@ pub struct Delegation {
     pub owner: Owner,
     /// NS and DS at the cut, and A and AAAA glue at or below it. [`Draft::find`] sorts them.
     pub records: Vec<Record>,
+}
+
+impl Delegation {
+    /// It as a leaf without a link or signatures, for keeping outside the zone.
+    pub fn encode(self, cut: &Name) -> Bytes {
+        node_with(cut.clone(), self.owner, self.records).encode()
+    }
+
+    /// Reads what [`Self::encode`] made.
+    pub fn decode(leaf: &[u8]) -> Self {
+        let node = Node::decode(leaf);
+        Self { owner: node.owner, records: records_of(node) }
+    }
 }
 
 /// What the zone has at a name.
@@ -111,8 +124,8 @@ impl Draft {
         kept.map(|(_, value)| value).chain(edited).map(Leaf::new)
     }
 
-    /// Takes out the names that [`undelegated::attach`] has added to an import.
-    pub fn take_undelegated(&mut self) -> Vec<Undelegated> {
+    /// Takes out the entries that [`undelegated::attach`] has added to an import.
+    pub fn take_attached(&mut self) -> Vec<Attached> {
         let read = |(key, value): (&Key, _)| Some((*key, undelegated::attached(key, value)?));
         let (keys, names): (Vec<Key>, _) =
             self.finished.iter_from(&[0; 20]).map_while(read).unzip();
@@ -278,6 +291,12 @@ impl Draft {
             unsigned.push(key, new, still_signed.map(Leaf::new), &signing);
         }
         unsigned.by(&self.signing_keys)
+    }
+
+    /// All edits, for a zone that is not signed yet.
+    pub fn into_unsigned_changes(mut self) -> Changes {
+        self.write_edits();
+        self.finished.commit(0)
     }
 
     /// Takes `signed`, the zone as of `height`, as the new base, and frees the edits up to there.

@@ -6,6 +6,7 @@ mod estates;
 mod folders;
 mod keys;
 mod proposals;
+mod registry;
 mod replace;
 mod rescue;
 mod second_founding;

@@ -174,12 +174,14 @@ fn refusals_keep_their_numbers_and_codes() {
          10=Unsigned:REFUSED 11=Tsig:REFUSED 12=WrongAlgorithm:NOTAUTH 13=UnknownKey:NOTAUTH \
          14=BadSignature:NOTAUTH 17=BeforeKey:NOTAUTH \
          20=NameNotInUse:NXDOMAIN 21=NameInUse:YXDOMAIN 22=RrsetMissing:NXRRSET \
-         23=RrsetExists:YXRRSET 24=RrsetDiffers:NXRRSET 25=SerialChanged:NXRRSET \
+         23=RrsetExists:YXRRSET 24=RrsetDiffers:NXRRSET 25=SerialChanged:NXRRSET 26=StatusDiffers:NXRRSET \
          30=ForbiddenType:REFUSED 31=NotOwner:REFUSED 32=RegistryName:REFUSED \
          33=CoversNameServer:REFUSED 34=Nested:REFUSED 35=AboveOtherNames:REFUSED \
          36=WithoutNs:REFUSED 40=NotHostName:REFUSED 41=TtlTooLong:REFUSED 42=BadDs:REFUSED \
          43=TooManyNs:REFUSED 44=TooManyDs:REFUSED 45=TooMuchGlue:REFUSED \
          46=TooManyNames:REFUSED 47=NameLikeHash:REFUSED 48=NameTooLong:REFUSED \
-         49=Unprovable:REFUSED 51=Frozen:REFUSED 52=OverQuota:REFUSED 53=TooMuchRewriting:REFUSED"
+         49=Unprovable:REFUSED 51=Frozen:REFUSED 52=OverQuota:REFUSED 53=TooMuchRewriting:REFUSED \
+        54=Braked:REFUSED 60=Locked:REFUSED 61=Reserved:REFUSED 62=HeldByOthers:REFUSED \
+        63=DsOnly:REFUSED 64=NotBackend:REFUSED 65=NoSuchRegistrar:REFUSED 66=NoSuchDelegation:REFUSED"
     );
 }

@@ -64,6 +64,7 @@ function clean(said) {
     isSerialInDoubt: said.is_serial_in_doubt === true,
     denialsLackSoa: said.denials_lack_soa === true,
     frozen: said.frozen === true,
+    isBraked: said.braked_keys > 0,
     recovery: text(said.recovery),
     cannotVote: text(said.cannot_vote),
     problems: (Array.isArray(said.problems) ? said.problems : []).slice(0, 4)
@@ -188,15 +189,16 @@ function showZone(sites, reports, hasSlowLinks) {
   const sound = sites.filter((site) => site.state === "serving").length;
   const spare = faults - (ids.length - sound);
   const frozen = reports.filter((report) => report?.frozen).length > faults;
+  const isBraked = reports.filter((report) => report?.isBraked).length > faults;
   const hasProblems = reports.some((report) => report?.problems.length);
   const [left, renewal] = [believed("expiry") - Date.now() / 1000, believed("renewal")];
   const aheadS = believed("logAhead") / 1000;
   const ahead = aheadS > 30 ? ` · log is ${span(aheadS)} ahead of the date` : "";
   const margin = spare < 0 ? "too many faults" : `can take ${spare || "no"} more fault${spare === 1 ? "" : "s"}`;
   $("#verdict").textContent = `${sound} of ${ids.length} sites sound · ${margin}${outage(sites)}`
-    + `${frozen ? " · updates frozen" : ""}${ahead}`;
+    + `${frozen ? " · updates frozen" : ""}${isBraked ? " · deletion brake on" : ""}${ahead}`;
   $("#verdict").className = spare < 0 || left < 0 || ahead ? "critical"
-    : spare < faults || frozen || hasSlowLinks || hasProblems || renewal != null ? "warning" : "ok";
+    : spare < faults || frozen || isBraked || hasSlowLinks || hasProblems || renewal != null ? "warning" : "ok";
   // Serials wrap around, so they are ranked by height.
   const versions = reports.filter((report) => report?.serial != null && report.height != null);
   versions.sort((a, b) => b.height - a.height || b.serial - a.serial);

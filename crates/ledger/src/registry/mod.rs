@@ -1,0 +1,9 @@
+//! A registry's daily work: roles, holds, and the brake on deletions. None of it exists below
+//! level 7. `docs/registry.md` states the rules for users.
+
+pub(crate) mod brake;
+pub(crate) mod registration;
+mod role;
+
+pub use brake::DeletionLimit;
+pub use role::Role;

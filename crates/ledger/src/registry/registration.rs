@@ -1,0 +1,78 @@
+//! A name with its owner and its records, whether those are in the DNS or on hold.
+//!
+//! The books keep a held name's records. To the zone it is a [name without a
+//! delegation](crate::undelegated), whose orphan glue is the part of its glue that others use. So
+//! signing, answers, proofs and transfers need not know of holds.
+
+use crate::{
+    census,
+    undelegated::{self, Entry},
+};
+use domain::base::iana::Rtype;
+use septet_zone::{Delegation, Draft, Name, Owner, Place, Record, marks::Holds, trie::Overlay};
+
+#[derive(Clone)]
+pub(crate) struct Registration {
+    pub owner: Owner,
+    /// Only a name with NS records can have any.
+    pub holds: Holds,
+    /// A delegation, or else orphan glue, or nothing.
+    pub records: Vec<Record>,
+}
+
+impl Registration {
+    /// That of this very name.
+    pub fn read(books: &Overlay, zone: &Draft, name: &Name) -> Option<Self> {
+        let entry = Entry::read(books, name.as_slice());
+        let (owner, records) = match zone.find(name) {
+            Place::Delegation { cut, delegation } if cut == *name => {
+                (delegation.owner, delegation.records)
+            }
+            _ => match undelegated::held(books, name.as_slice()) {
+                Some(leaf) => (entry.owner?, Delegation::decode(leaf).records),
+                None => (entry.owner?, entry.records(zone)),
+            },
+        };
+        Some(Self { owner, holds: entry.marks.holds, records })
+    }
+
+    pub fn has_ns(&self) -> bool {
+        self.records.iter().any(|record| record.rtype == Rtype::NS)
+    }
+}
+
+/// What becomes of one name.
+pub(crate) struct Write {
+    pub name: Name,
+    /// With none, the name has no owner any more.
+    pub after: Option<Registration>,
+    /// It has had an owner and no delegation in the DNS.
+    pub was_undelegated: bool,
+}
+
+impl Write {
+    pub fn apply(self, books: &mut Overlay, zone: &mut Draft) {
+        let Self { name, after, was_undelegated } = self;
+        if was_undelegated {
+            undelegated::set_held(books, &name, None);
+        }
+        match after {
+            Some(Registration { owner, holds, records }) if holds.any() => {
+                let glue = records.iter().filter(|it| matches!(it.rtype, Rtype::A | Rtype::AAAA));
+                let served = glue.filter(|it| census::is_used(books, it.name.as_slice()));
+                let served = served.cloned().collect();
+                undelegated::rewrite(books, zone, &name, owner, served);
+                undelegated::set_held(books, &name, Some((holds, Delegation { owner, records })));
+            }
+            _ if !was_undelegated => {
+                let new = after.map(|it| Delegation { owner: it.owner, records: it.records });
+                undelegated::set_delegation(books, zone, &name, new);
+            }
+            Some(after) => undelegated::rewrite(books, zone, &name, after.owner, after.records),
+            None => {
+                undelegated::rewrite(books, zone, &name, Owner::REGISTRY, Vec::new());
+                undelegated::set_owner(books, &name, zone.origin(), None);
+            }
+        }
+    }
+}

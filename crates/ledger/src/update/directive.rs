@@ -1,0 +1,82 @@
+//! Holds and transfers in an update: TXT records at a delegation's name, which are never stored.
+//!
+//! Any RFC 2136 client can send those, and they overlap other updates of the name as any record does.
+
+use super::{Refusal, records::Record};
+use crate::{Level, books, registry::Role};
+use domain::base::iana::Rtype;
+use septet_zone::{Owner, marks::Holder, trie::Overlay};
+use std::{cell::OnceCell, collections::HashMap, fmt};
+
+/// Stands for the registry where a registrar is named.
+pub const REGISTRY_AS_OWNER: &str = "@";
+
+/// The text of such a record.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Directive {
+    /// `hold`, or `hold=HOLDER` for that one hold alone.
+    Hold(Option<Holder>),
+    /// `owner=REGISTRAR`.
+    Owner(String),
+}
+
+impl Directive {
+    fn parse(rdata: &[u8]) -> Option<Self> {
+        let (_, text) = rdata.split_first().filter(|it| usize::from(*it.0) == it.1.len())?;
+        let text = str::from_utf8(text).ok()?.to_ascii_lowercase();
+        match text.split_once('=') {
+            None if text == "hold" => Some(Self::Hold(None)),
+            Some(("hold", holder)) => Some(Self::Hold(Some(holder.parse().ok()?))),
+            Some(("owner", name)) => Some(Self::Owner(name.trim_end_matches('.').into())),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Directive {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Hold(None) => f.write_str("hold"),
+            Self::Hold(Some(holder)) => write!(f, "hold={}", holder.as_str()),
+            Self::Owner(registrar) => write!(f, "owner={registrar}"),
+        }
+    }
+}
+
+/// The owners' numbers by their names. The accounts are read when the first is asked for, so at most
+/// once for a block.
+#[derive(Default)]
+pub(crate) struct Directory(OnceCell<HashMap<String, Owner>>);
+
+impl Directory {
+    pub(super) fn owner(&self, books: &Overlay, name: &str) -> Result<Owner, Refusal> {
+        let read = || {
+            let accounts = books::accounts(books.iter_from(&books::REGISTRARS));
+            let all = accounts.map(|it| (it.registrar.name, it.owner));
+            all.chain([(REGISTRY_AS_OWNER.into(), Owner::REGISTRY)]).collect()
+        };
+        self.0.get_or_init(read).get(name).copied().ok_or(Refusal::NoSuchRegistrar)
+    }
+}
+
+/// Who has signed an update, and by which rules it is judged.
+#[derive(Clone, Copy)]
+pub(crate) struct Authority<'a> {
+    pub owner: Owner,
+    pub role: Role,
+    pub level: Level,
+    pub directory: &'a Directory,
+}
+
+impl Authority<'_> {
+    /// The rank of its holds.
+    pub(super) fn holder(&self) -> Holder {
+        if self.role == Role::Backend { Holder::Backend } else { Holder::Registrar }
+    }
+
+    /// What `record` asks for, if it is a directive.
+    pub(super) fn directive(&self, record: &Record) -> Option<Directive> {
+        (record.rtype == Rtype::TXT && self.level >= Level::V7)
+            .then(|| Directive::parse(record.rdata))?
+    }
+}

@@ -1,0 +1,75 @@
+//! What an update does to one delegation.
+
+use super::{Refusal, records::Records};
+use domain::base::iana::Rtype;
+use septet_zone::{
+    Owner,
+    marks::{Holder, Holds, Marks},
+};
+use std::rc::Rc;
+
+/// Empty records mean that the delegation does not exist.
+pub(super) struct Edit<'a> {
+    pub cut: &'a [u8],
+    pub before: Rc<Records<'a>>,
+    pub after: Records<'a>,
+    /// The name has an owner and no NS records, not even on hold. `before` is then its orphan glue.
+    pub is_undelegated: bool,
+    /// For a new name, the sender.
+    pub owner_before: Owner,
+    pub owner: Owner,
+    /// As the update has found them.
+    pub marks: Marks,
+    pub holds: Holds,
+}
+
+impl Edit<'_> {
+    pub fn changes_anything(&self) -> bool {
+        self.after != *self.before
+            || (self.owner, self.holds) != (self.owner_before, self.marks.holds)
+    }
+
+    /// Whether it leaves the name free.
+    pub fn deletes(&self) -> bool {
+        self.after.is_empty() && !self.before.is_empty()
+    }
+
+    /// Whether the name has NS records, before and after.
+    pub fn has_ns(&self) -> [bool; 2] {
+        [&*self.before, &self.after].map(|records| !records.rrset(self.cut, Rtype::NS).is_empty())
+    }
+
+    /// The name servers that it begins or ceases to use.
+    pub fn changed_servers(&self) -> impl Iterator<Item = &[u8]> {
+        let sides = [(&*self.before, self.marks.holds), (&self.after, self.holds)];
+        let [before, after] =
+            sides.map(
+                |(records, holds)| {
+                    if holds.any() { &[] } else { records.rrset(self.cut, Rtype::NS) }
+                },
+            );
+        [(before, after), (after, before)].into_iter().flat_map(|(these, those)| {
+            let hosts = these.iter().map(|record| record.rdata);
+            hosts.filter(|host| those.binary_search_by_key(host, |record| record.rdata).is_err())
+        })
+    }
+
+    /// 1 if a delegation leaves the DNS, and -1 if one enters it.
+    pub fn net_deletions(&self) -> i64 {
+        let [before, after] = self.has_ns();
+        i64::from(before && !self.marks.holds.any()) - i64::from(after && !self.holds.any())
+    }
+
+    /// Adds the hold of `holder`, for a sender of this `rank`.
+    pub fn hold(&mut self, holder: Holder, rank: Holder) -> Result<(), Refusal> {
+        self.holds = self.holds.with(holder);
+        Refusal::HeldByOthers.unless(holder <= rank)
+    }
+
+    /// Lifts the hold of `holder`, or with none all holds.
+    pub fn release(&mut self, holder: Option<Holder>, rank: Holder) -> Result<(), Refusal> {
+        let lifted = holder.map_or(self.holds, |holder| Holds::NONE.with(holder));
+        self.holds = lifted.iter().fold(self.holds, Holds::without);
+        Refusal::HeldByOthers.unless(!lifted.outrank(rank))
+    }
+}

@@ -1,0 +1,102 @@
+//! All that an update would do, worked out before anything is written. The quotas and the brake
+//! judge this, so they see only the update's result.
+
+use super::{
+    Refusal, changes, directive::Authority, edit::Edit, held_bytes, policy, prerequisites,
+    records::to_name, view::View, wire::Sections,
+};
+use crate::{
+    history::Change,
+    registry::registration::{Registration, Write},
+};
+use septet_zone::{Draft, Name, Owner, trie::Overlay};
+
+/// An update that its prerequisites and the zone's rules allow.
+#[derive(Default)]
+pub(crate) struct Plan {
+    /// Each with what the history is to say of it.
+    writes: Vec<(Write, [Option<Change>; 3])>,
+    /// By how much each owner's delegations grow. No owner is there twice.
+    pub growth_bytes: Vec<(Owner, i64)>,
+    /// How many more delegations leave the DNS than enter it.
+    pub net_deletions: i64,
+}
+
+impl Plan {
+    /// Takes from `rewrite_bytes` for large delegations, even if it refuses the update.
+    pub(super) fn of(
+        update: &Sections,
+        sender: Authority,
+        (draft, books): (&Draft, &Overlay),
+        rewrite_bytes: &mut i64,
+    ) -> Result<Self, Refusal> {
+        let mut zone = View::new(draft, books, *rewrite_bytes);
+        let edits = edits(update, sender, &mut zone);
+        *rewrite_bytes = zone.rewrite_bytes;
+        Refusal::TooMuchRewriting.unless(*rewrite_bytes >= 0)?;
+        let mut plan = Self::default();
+        edits?.iter().for_each(|edit| plan.add(edit, zone.origin()));
+        Ok(plan)
+    }
+
+    /// Tells `note` of each change to a delegation.
+    pub fn carry_out(
+        self,
+        draft: &mut Draft,
+        books: &mut Overlay,
+        mut note: impl FnMut(&mut Overlay, &Name, Change),
+    ) {
+        for (write, changes) in self.writes {
+            changes.iter().flatten().for_each(|change| note(books, &write.name, *change));
+            write.apply(books, draft);
+        }
+    }
+
+    fn add(&mut self, edit: &Edit, origin: &[u8]) {
+        let &Edit { cut, owner_before, owner, marks, holds, .. } = edit;
+        self.grow(owner_before, -held_bytes(cut, origin, edit.before.bytes()));
+        self.grow(owner, held_bytes(cut, origin, edit.after.bytes()));
+        self.net_deletions += edit.net_deletions();
+        let name = to_name(cut);
+        let after = || Registration { owner, holds, records: edit.after.to_owned(&name) };
+        let write = Write {
+            after: (!edit.deletes()).then(after),
+            was_undelegated: edit.is_undelegated || marks.holds.any(),
+            name,
+        };
+        self.writes.push((write, history_of(edit)));
+    }
+
+    fn grow(&mut self, owner: Owner, bytes: i64) {
+        match self.growth_bytes.iter_mut().find(|(known, _)| *known == owner) {
+            Some((_, sum)) => *sum += bytes,
+            None => self.growth_bytes.push((owner, bytes)),
+        }
+    }
+}
+
+fn edits<'a>(
+    update: &'a Sections,
+    sender: Authority,
+    zone: &mut View<'a>,
+) -> Result<Vec<Edit<'a>>, Refusal> {
+    prerequisites::check(update.prerequisites(), sender, zone)?;
+    let edits = changes::edits(update.changes(), sender, zone)?;
+    policy::check(&edits, sender.holder(), zone)?;
+    edits.iter().for_each(|edit| zone.count_rewriting(edit));
+    zone.count_held_glue(&edits);
+    Ok(edits)
+}
+
+fn history_of(edit: &Edit) -> [Option<Change>; 3] {
+    if edit.deletes() {
+        return [Some(Change::Deleted), None, None];
+    }
+    let [had_ns, has_ns] = edit.has_ns();
+    let existed = !edit.before.is_empty() && (had_ns || !has_ns);
+    [
+        (edit.after != *edit.before).then_some(Change::between(existed, true)),
+        (edit.owner != edit.owner_before).then_some(Change::MovedTo(edit.owner)),
+        (edit.holds != edit.marks.holds).then_some(Change::Holds(edit.holds)),
+    ]
+}

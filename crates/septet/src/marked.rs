@@ -1,0 +1,233 @@
+//! Which names of an import are held, locked or reserved.
+
+use crate::owners::Owners;
+use anyhow::{Context, Result, bail, ensure};
+use domain::base::iana::Rtype;
+use septet_zone::{
+    Draft, Imported, Name, Owner, Place, Record,
+    marks::Marked,
+    undelegated::{Undelegated, hosts_by_name},
+};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+/// Takes the held names out of `zone`, but for the glue that others use. Gives all marked names, each
+/// held one with its records.
+pub(crate) fn apply_holds(
+    origin: &Name,
+    zone: &mut Imported,
+    owners: &Owners,
+) -> Result<Vec<Marked>> {
+    let mut all = Vec::from_iter(owners.marked().cloned());
+    let mut held = Vec::from_iter(all.iter_mut().filter(|it| it.marks.holds.any()));
+    if held.is_empty() {
+        return Ok(all);
+    }
+    let mut draft = Draft::new(origin.clone(), zone.trie.clone());
+    let hosts = hosts_by_name(draft.leaves());
+    for it in &mut held {
+        zone.delegations -=
+            u64::from(withdraw(&mut draft, it, &hosts).with_context(|| owners.line_of(&it.name))?);
+        owners.ask_again(&it.name);
+    }
+
+    let is_glue = |record: &&Record| matches!(record.rtype, Rtype::A | Rtype::AAAA);
+    let mut glue: BTreeMap<&[u8], Vec<Record>> = BTreeMap::new();
+    for record in held.iter().flat_map(|it| &it.records).filter(is_glue) {
+        glue.entry(record.name.as_slice()).or_default().push(record.clone());
+    }
+    let servers =
+        draft.leaves().filter_map(|leaf| leaf.rrset(Rtype::NS)).flat_map(|it| it.rdatas());
+    for records in Vec::from_iter(servers.filter_map(|server| glue.remove(server))) {
+        draft.set_records(&records[0].name.clone(), records);
+    }
+    zone.trie = zone.trie.apply(&draft.into_unsigned_changes());
+    Ok(all)
+}
+
+/// Removes all that `zone` has at and below a held name. True if that was a delegation.
+fn withdraw(
+    zone: &mut Draft,
+    held: &mut Marked,
+    hosts: &BTreeMap<Name, BTreeSet<Name>>,
+) -> Result<bool> {
+    let Marked { name, records, .. } = held;
+    match (zone.find(name), hosts.get(name)) {
+        (Place::Delegation { cut, delegation }, _) if cut == *name => {
+            ensure!(records.is_empty(), "the held name has records both here and in the zone file");
+            *records = delegation.records;
+            zone.set_delegation(name, None);
+            return Ok(true);
+        }
+        _ if records.is_empty() => {
+            bail!("the held name has NS records neither here nor in the zone file")
+        }
+        (Place::Absent, _) => {}
+        (_, Some(hosts)) => {
+            for host in hosts {
+                let is_known = |it: &Record| {
+                    records.iter().any(|known| (&known.name, &known.rdata) == (host, &it.rdata))
+                };
+                ensure!(
+                    !matches!(zone.find(host), Place::Registry(found) if !found.iter().all(is_known)),
+                    "the zone file has an address of {host} that the held name's records lack"
+                );
+                zone.set_records(host, Vec::new());
+            }
+        }
+        _ => bail!(
+            "the held name lies in a delegation, or the zone file has other data at or below it"
+        ),
+    }
+    Ok(false)
+}
+
+/// Checks `marked` against the names that have an owner. Drops each lock of a name without one, whose
+/// line may only be left over.
+pub(crate) fn settle(
+    origin: &Name,
+    zone: &Imported,
+    owners: &Owners,
+    undelegated: &[Undelegated],
+    marked: &mut Vec<Marked>,
+) -> Result<()> {
+    let draft = Draft::new(origin.clone(), zone.trie.clone());
+    let owned: HashSet<&Name> = undelegated.iter().map(|it| &it.name).collect();
+    let of_registrars =
+        undelegated.iter().filter(|it| it.owner != Owner::REGISTRY).map(|it| &it.name);
+    let held = marked.iter().filter(|it| it.marks.holds.any()).map(|it| &it.name);
+    let registered: HashSet<Name> = of_registrars.chain(held).cloned().collect();
+    for Marked { name, marks, .. } in &mut *marked {
+        let cut = match draft.find(name) {
+            Place::Delegation { cut, .. } => Some(cut),
+            _ => name.iter_suffixes().filter(|it| registered.contains(it)).last(),
+        };
+        if let Some(above) = cut.as_ref().filter(|cut| *cut != name) {
+            bail!("{}: the name lies inside {above}", owners.line_of(name));
+        }
+        let is_owned = owned.contains(name);
+        ensure!(
+            is_owned || !marks.holds.any(),
+            "{}: this name cannot be delegated",
+            owners.line_of(name)
+        );
+        marks.is_locked &= is_owned || cut.is_some();
+    }
+    marked.retain(|it| it.marks.any());
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{
+        import::{self, Flaws},
+        owners::{Owners, Strangers},
+    };
+    use septet_ledger::{
+        testing::{Keys, Log},
+        undelegated,
+    };
+    use septet_zone::{Owner, Snapshot, Trie};
+
+    const ZONE: &str = "$TTL 60\n@ SOA a. b. 1 1 1 1 1\n@ NS a.\nuser NS ns1.host\nx.co NS a.\nwww TXT t\n\
+        host NS ns2.host\nns1.host A 192.0.2.1\nns2.host AAAA ::2\n\
+        host 70 DS 1 15 1 AB01010101010101010101010101010101010101\n";
+
+    fn import(zone: &str, owners: &str) -> Result<Trie, String> {
+        let (origin, dir) = ("quill.".parse().unwrap(), tempfile::tempdir().unwrap());
+        std::fs::write(dir.path().join("owners"), owners).unwrap();
+        let owners = Owners::load(
+            Some(&dir.path().join("owners")),
+            &origin,
+            vec!["r1".into(), "r2".into()],
+            Strangers::Refuse,
+        );
+        let zone = owners
+            .and_then(|it| import::from_text(zone.as_bytes(), "zone", &origin, &it, Flaws::Refuse));
+        zone.map(|it| it.trie).map_err(|error| format!("{error:#}"))
+    }
+
+    /// The export of a cluster that is founded on these files.
+    fn backup(zone: &str, owners: &str) -> [String; 2] {
+        let mut keys = Keys::new(1);
+        let mut log = Log::of_zone(
+            [(); 7].map(|()| keys.member(1)),
+            keys,
+            import(zone, owners).unwrap(),
+            |_| {},
+        );
+        log.make_key();
+        log.sign_zone();
+        let (version, state) = (&log.versions.last().unwrap().0, log.state());
+        let snapshot = Snapshot::new(
+            log.cluster.origin.clone(),
+            version.key(),
+            state.zone.clone(),
+            version.seal().clone(),
+        );
+        let (proof, root) = (undelegated::prove(&state.books), state.books.root());
+        let (others, marked) =
+            (undelegated::proven_by(&proof, &root), undelegated::marked_by(&proof, &root));
+        let (mut zone, mut owners, name_of) =
+            (Vec::new(), Vec::new(), |it: Owner| ["@", "r1", "r2"][it.0 as usize]);
+        septet_zone::export(&snapshot, &mut zone).unwrap();
+        septet_zone::export_owners(
+            &snapshot,
+            &others.unwrap(),
+            &marked.unwrap(),
+            name_of,
+            &mut owners,
+        )
+        .unwrap();
+        [zone, owners].map(|it| String::from_utf8(it).unwrap())
+    }
+
+    #[test]
+    fn a_backup_loses_no_hold_lock_or_reservation() {
+        let [zone, owners] = backup(
+            ZONE,
+            "host r2 held=operators,registrar locked\nuser r2 locked reserved\nx.co @ held\n\
+            gov - reserved\nwww - reserved\nvip r2 undelegated reserved\ngone r1 locked\n",
+        );
+        let mut lines = Vec::from_iter(owners.lines().filter(|line| !line.starts_with(';')));
+        lines.sort_unstable();
+        assert_eq!(
+            lines,
+            [
+                "gov.quill. - reserved",
+                "host.quill. r2 locked held=registrar,operators | host.quill. 60 NS ns2.host.quill. \
+             | host.quill. 70 DS 1 15 1 AB01010101010101010101010101010101010101 \
+             | ns1.host.quill. 60 A 192.0.2.1 | ns2.host.quill. 60 AAAA ::2",
+                "user.quill. r2 locked reserved",
+                "vip.quill. r2 undelegated reserved",
+                "www.quill. - reserved",
+                "x.co.quill. @ held=registrar | x.co.quill. 60 NS a.",
+            ]
+        );
+        assert!(
+            zone.contains("\nns1.host.")
+                && !["\nhost.", "ns2.", "co.quill"].iter().any(|it| zone.contains(it))
+        );
+        let [zone_again, owners_again] = backup(&zone, &owners.replace('\n', "\r\n"));
+        assert_eq!((zone_again.lines().count(), owners_again), (zone.lines().count(), owners));
+    }
+
+    #[test]
+    fn marks_that_cannot_hold_are_refused_with_their_line() {
+        for (line, expected) in [
+            ("user r1 frozen", "but not `frozen`"),
+            ("user r1 held=court", "a hold is by"),
+            ("gov - locked", "needs a registrar"),
+            ("new r1 held", "NS records neither here nor"),
+            ("user r1 held | user.quill. 1 NS a.", "both here and in the zone file"),
+            ("new r1 | new.quill. 1 NS a.", "only a held name"),
+            ("new r1 held | other.quill. 1 NS a.", "only its own NS"),
+            ("new r1 held | new.quill. 1 A 192.0.2.1", "must include its NS"),
+            ("www r1 held | www.quill. 1 NS a.", "other data at or below it"),
+            ("a.user - reserved", "lies inside user.quill"),
+            ("quill. - reserved", "the apex"),
+        ] {
+            let error = import(ZONE, &format!("host r1\n{line}\n")).unwrap_err();
+            assert!(error.contains("owners:2: ") && error.contains(expected), "{error}");
+        }
+    }
+}
