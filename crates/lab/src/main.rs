@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use clap::Parser;
-use septet_lab::{bench, sim, stranger, up, zone::Zone};
-use std::{io, process::ExitCode};
+use septet_lab::{bench, sim, stranger, up};
+use std::process::ExitCode;
 
 /// Septet under load, faults and delay.
 #[derive(Parser)]
@@ -35,10 +35,7 @@ enum Command {
     /// Prints one line of JSON for each tactic. Needs `nsupdate`.
     Stranger(stranger::Options),
     /// Print the unsigned zone `quill.` that the benchmarks use
-    Zone {
-        /// Its delegations
-        size: u32,
-    },
+    Zone(bench::elsewhere::ZoneOptions),
     /// Simulate whole clusters under faults and attacks, and check every promise
     ///
     /// A seed decides all that happens, so it replays a failure exactly. The exit status is 1 if
@@ -92,7 +89,7 @@ fn run(command: Command) -> Result<ExitCode> {
             }
         }
         Command::Ask(options) => println!("{}", serde_json::to_string(&bench::ask::run(options)?)?),
-        Command::Zone { size } => Zone::new(size).write(io::stdout().lock())?,
+        Command::Zone(options) => bench::elsewhere::write_zone(options)?,
         Command::Stranger(options) => stranger::run(options)?,
         Command::Attack(orders) => stranger::attack::run(orders)?,
         Command::Client => bench::client::serve()?,

@@ -43,6 +43,9 @@ pub struct Options {
     /// The server only echoes: take any code for right
     #[arg(long)]
     echo: bool,
+    /// How many updates `bench --cluster` will have offered by the end of this run
+    #[arg(long, value_name = "UPDATES", default_value_t = 0)]
+    after: u32,
 }
 
 /// Fields that [`Report`](super::Report) has too mean the same.
@@ -62,15 +65,16 @@ pub struct Report {
 
 /// Runs the load to its end.
 pub fn run(options: Options) -> Result<Report> {
-    let Options { port, pid, size, qps, seconds, resolvers, echo } = options;
+    let Options { port, pid, size, qps, seconds, resolvers, echo, after } = options;
     super::allow_many_files()?;
     let server = Process::find(pid).with_context(|| format!("there is no process {pid}"))?.family();
     let cpu_time = || server.iter().filter_map(|process| process.cpu_time()).sum::<Duration>();
     let regard = if echo { Regard::Echo } else { Regard::Honest };
-    let target = Target { port, until_ns: u64::MAX, regard };
     let address = (Ipv4Addr::LOCALHOST, port).into();
+    let target = Target { address, until_ns: u64::MAX, regard };
     let replica = Replica { site: 1, address, target, kill_at_s: None };
-    let run = &Run::new(Model::new(Zone::new(size), 0, SECOND_NS), vec![replica], seconds);
+    let model = Model::shared(Zone::new(size), after..after, SECOND_NS, |_| false);
+    let run = &Run::new(model, vec![replica], seconds);
     let demand = Demand {
         queries_per_replica_s: qps,
         sockets: resolvers,

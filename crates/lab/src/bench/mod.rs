@@ -7,6 +7,7 @@
 pub mod ask;
 mod audit;
 pub mod client;
+pub mod elsewhere;
 pub mod larkspur;
 mod options;
 pub mod recovery;
@@ -99,6 +100,9 @@ fn allow_many_files() -> Result<()> {
 }
 
 fn start_cluster(options: &Options, restart: bool, runtime: &Runtime) -> Result<Cluster> {
+    if let Some(folder) = &options.elsewhere.cluster {
+        return Cluster::elsewhere(folder);
+    }
     let dir = tempfile::Builder::new().prefix("septet-bench-").tempdir()?;
     remove_when_interrupted(dir.path(), runtime)?;
     let builder = Cluster::builder();
@@ -163,6 +167,7 @@ fn load(
     }
     let mut usage = Usage::start(cluster, options.plan().gang(), &pids);
     usage.registrars = updating.iter().filter_map(|it| Process::find(it.pid())).collect();
+    options.elsewhere.await_begin()?;
     run.start(updating.iter_mut().chain(&mut asking).chain(&mut vying))?;
     cluster.attack(&options.plan().to_string());
 

@@ -1,6 +1,6 @@
 //! The command line of `bench`. Versions are compared by these options: add, but never change.
 
-use super::{resolvers::Demand, rivals};
+use super::{elsewhere, resolvers::Demand, rivals};
 use crate::{
     hostile::{Attack, Plan, Role},
     zone::Zone,
@@ -101,6 +101,10 @@ pub struct Options {
     #[command(flatten)]
     #[serde(flatten)]
     pub rivals: rivals::Options,
+    /// A cluster that already runs
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub elsewhere: elsewhere::Options,
     /// Give query threads, and the resolvers, priority over the rest of this machine, as cores of
     /// their own would. Needs root
     #[arg(long)]
@@ -123,6 +127,7 @@ impl Options {
             "--kill-at must be below --seconds"
         );
         let names = u64::from(self.size) + u64::from(self.updates) * u64::from(self.seconds);
+        let names = names + u64::from(self.elsewhere.after.unwrap_or(0));
         ensure!(
             names <= u64::from(rivals::FIRST_NAME),
             "--size and all updates need over {} names",

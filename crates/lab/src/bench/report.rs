@@ -98,6 +98,9 @@ pub struct Report {
     pub not_leading: Vec<u8>,
     /// The 99th percentile of the updates that were due after the first 30 s, if any were.
     pub late_p99_ms: f64,
+    /// With `--cluster`: the 99th percentile of the updates that were due in each second.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub each_second_p99_ms: Option<Vec<u32>>,
     /// Updates saved a second in the second half of the load, whenever they were due.
     pub late_updates_per_s: f64,
     /// What the sites said of the updates that were given up, and of how many.
@@ -181,6 +184,10 @@ impl Report {
             named_liars: usage.liars.iter().copied().collect(),
             not_leading: usage.not_leading.clone(),
             late_p99_ms: p99_ms(changes, SETTLING_NS..run.span_ns),
+            each_second_p99_ms: options.elsewhere.cluster.as_ref().map(|_| {
+                let starts_ns = (0..run.span_ns).step_by(SECOND_NS as usize);
+                starts_ns.map(|ns| p99_ms(changes, ns..ns + SECOND_NS) as u32).collect()
+            }),
             late_updates_per_s: ratio(2 * late.count() as u64, options.seconds.into()),
             given_up: findings.given_up.lock().expect("a panic ends the process").clone(),
             stages_ms: stage_seconds.map(|seconds| ratio((seconds * 1e3) as u64, timed as f64)),

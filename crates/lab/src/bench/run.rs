@@ -44,7 +44,7 @@ impl Replica {
     /// A mirror in the place of its site, if that is one of these `replicas`.
     fn mirror_among(replicas: &[Self], mirror: &septet_client::MirrorEntry) -> Option<Self> {
         let own = replicas.iter().find(|it| it.site == mirror.site)?;
-        let target = Target { port: mirror.dns_port, ..own.target };
+        let target = Target { address: mirror.dns_address(), ..own.target };
         Some(Self { address: mirror.dns_address(), target, ..*own })
     }
 
@@ -74,7 +74,7 @@ impl Run {
             let (address, honest) = (cluster.dns_address(site), !gang.contains(&site));
             let kill_at_s = honest.then(|| kills.next()).flatten();
             let target = Target {
-                port: guard.map_or(address, Guard::address).port(),
+                address: guard.map_or(address, Guard::address),
                 until_ns: kill_at_s.map_or(u64::MAX, |second| u64::from(second) * SECOND_NS),
                 regard: if honest { Regard::Honest } else { Regard::Hostile },
             };
@@ -93,8 +93,8 @@ impl Run {
         for spared in replicas.iter_mut().skip(options.asked.map_or(usize::MAX, usize::from)) {
             spared.target.until_ns = 0;
         }
-        let span_ns = u64::from(options.seconds) * SECOND_NS;
-        let model = Model::new(options.zone(), options.updates * options.seconds, span_ns);
+        let count = options.updates * options.seconds;
+        let model = options.elsewhere.model(options.zone(), count, options.seconds);
         Self::new(model, replicas, options.seconds)
     }
 

@@ -16,6 +16,7 @@
 //! ```
 
 mod builder;
+mod elsewhere;
 mod guard;
 mod ports;
 mod process;
@@ -117,6 +118,7 @@ pub struct Cluster {
     up: Option<Up>,
     launch: Launch,
     description: OnceLock<septet_client::Cluster>,
+    is_elsewhere: bool,
 }
 
 impl Cluster {
@@ -127,7 +129,7 @@ impl Cluster {
 
     fn launch(launch: Launch) -> Result<Self> {
         let up = Some(launch.run(|_| {})?);
-        Ok(Self { up, launch, description: OnceLock::new() })
+        Ok(Self { up, launch, description: OnceLock::new(), is_elsewhere: false })
     }
 
     /// Its folder. A test may keep files of its own there.
@@ -171,6 +173,9 @@ impl Cluster {
 
     /// Where a site takes queries and updates.
     pub fn dns_address(&self, site: Site) -> SocketAddr {
+        if self.is_elsewhere {
+            return self.description().replicas[usize::from(site) - 1].dns_address();
+        }
         (Ipv4Addr::LOCALHOST, self.launch.ports.first() + u16::from(site)).into()
     }
 

@@ -18,7 +18,7 @@ use crate::zone::{Delegation, Zone};
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use domain::base::iana::{Rcode, Rtype};
-use std::collections::HashMap;
+use std::{collections::HashMap, ops::Range};
 
 /// The slower replicas keep a name fenced for a while after the faster ones have saved its update.
 const FENCED_AFTER_SAVED_NS: u64 = 100_000_000;
@@ -26,7 +26,9 @@ const FENCED_AFTER_SAVED_NS: u64 = 100_000_000;
 /// A zone, the updates planned for it, and how far each has come.
 pub struct Model {
     zone: Zone,
+    /// First those of other runs.
     changes: Vec<Change>,
+    foreign: usize,
     /// From a name's index to the place of its change.
     changed: HashMap<u32, usize>,
 }
@@ -64,8 +66,29 @@ impl Model {
     /// Plans `count` updates, due at random times within `span_ns`.
     pub fn new(zone: Zone, count: u32, span_ns: u64) -> Self {
         let changes = plan::draw(&zone, count, span_ns);
+        Self::of(zone, changes, 0)
+    }
+
+    /// For one of several runs on a cluster, whose updates are all from one series. This run has
+    /// those in `stretch` whose registrar `is_own`. Any other, up to the end of that stretch, may or
+    /// may not have been made.
+    pub fn shared(
+        zone: Zone,
+        stretch: Range<u32>,
+        span_ns: u64,
+        is_own: impl Fn(u32) -> bool,
+    ) -> Self {
+        let mut changes = plan::draw_series(&zone, stretch.clone(), span_ns);
+        let own = changes.extract_if(stretch.start as usize.., |it| is_own(zone.owner(it.index)));
+        let (own, foreign) = (Vec::from_iter(own), changes.len());
+        changes.iter().for_each(|change| change.note_sent(0));
+        changes.extend(own);
+        Self::of(zone, changes, foreign)
+    }
+
+    fn of(zone: Zone, changes: Vec<Change>, foreign: usize) -> Self {
         let changed = changes.iter().enumerate().map(|(i, change)| (change.index, i)).collect();
-        Self { zone, changes, changed }
+        Self { zone, changes, foreign, changed }
     }
 
     /// The zone before any update.
@@ -75,7 +98,13 @@ impl Model {
 
     /// The planned updates, in the order in which they are due.
     pub fn changes(&self) -> &[Change] {
-        &self.changes
+        &self.changes[self.foreign..]
+    }
+
+    /// From when on each name may have changed, the earliest first. Other runs' updates count too.
+    pub fn touches(&self) -> impl Iterator<Item = (u64, u32)> {
+        let foreign = self.changes[..self.foreign].iter().map(|change| (0, change.index));
+        foreign.chain(self.changes().iter().map(|change| (change.due_ns, change.index)))
     }
 
     /// Judges a reply by its code alone, which is cheap enough for every reply.

@@ -4,7 +4,7 @@
 
 use crate::zone::{self, Delegation, Dice, Ds, Zone};
 use rand::RngExt;
-use std::{collections::HashSet, sync::OnceLock};
+use std::{collections::HashSet, ops::Range, sync::OnceLock};
 
 /// One planned update. Times count from the start of the run.
 #[derive(Debug)]
@@ -63,8 +63,24 @@ impl Change {
 /// as busy as it is large.
 pub(super) fn draw(zone: &Zone, count: u32, span_ns: u64) -> Vec<Change> {
     let dice = &mut zone::dice(zone.seed, b'u', 0);
+    changes_at(zone, arrivals_ns(count, span_ns, dice), dice)
+}
+
+/// The start of a series that does not depend on its times. Those before `own` are due at once.
+pub(super) fn draw_series(zone: &Zone, own: Range<u32>, span_ns: u64) -> Vec<Change> {
+    let mut times_ns = vec![0; own.start as usize];
+    let dice = &mut zone::dice(zone.seed, b'u', own.start);
+    times_ns.extend(arrivals_ns(own.end - own.start, span_ns, dice));
+    changes_at(zone, times_ns, &mut zone::dice(zone.seed, b's', 0))
+}
+
+fn arrivals_ns(count: u32, span_ns: u64, dice: &mut Dice) -> Vec<u64> {
     let mut times_ns: Vec<u64> = (0..count).map(|_| dice.random_range(0..span_ns)).collect();
     times_ns.sort_unstable();
+    times_ns
+}
+
+fn changes_at(zone: &Zone, times_ns: Vec<u64>, dice: &mut Dice) -> Vec<Change> {
     let (mut changed, mut created) = (HashSet::new(), 0);
     let change = |due_ns| {
         let (index, before, after);

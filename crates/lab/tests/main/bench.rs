@@ -3,7 +3,7 @@
 use nix::sys::signal::Signal;
 use septet_lab::{
     bench::UNSAVED_MS,
-    cluster::{Process, wait_until},
+    cluster::{Cluster, Process, wait_until},
     zone::Zone,
 };
 use septet_warden::tether;
@@ -53,6 +53,26 @@ fn a_run_through_a_guard_is_clean() {
     }
     assert!(report["checked_answers"].as_f64() > Some(0.0), "{report}");
     assert!(report["query_p50_ms"].as_f64() > Some(2.0 * 10.0), "{report}");
+}
+
+#[test]
+fn runs_on_a_running_cluster_share_its_updates_and_still_find_other_data_wrong() {
+    let zone = Zone { registrars: 3, ..Zone::new(100) };
+    let cluster = Cluster::builder().sites(4).zone(&zone).start();
+    for key in ["r1", "r2", "r3"].map(|name| cluster.key_file(name)) {
+        fs::copy(&key, cluster.dir().join(key.file_name().unwrap())).unwrap();
+    }
+    let load = format!("--seconds 1 --updates 40 --cluster {}", cluster.dir().display());
+    let saved = ["--part 1/2", "--part 2/2", "--after 40"].map(|args| {
+        let report = report(&format!("{load} {args}"));
+        assert!(report["unsaved"] == 0 && report["stale_answers"] == 0, "{report}");
+        report["saved"].as_u64().unwrap()
+    });
+    assert!(saved[0] > 0 && saved[1] > 0, "{saved:?}");
+    assert_eq!([saved[0] + saved[1], saved[2]], [40, 40]);
+    let unaware = load.replace("--updates 40", "--updates 0");
+    let report: Value = serde_json::from_slice(&bench(&unaware).output().unwrap().stdout).unwrap();
+    assert_ne!(report["wrong_answers"], 0, "{report}");
 }
 
 #[test]

@@ -157,6 +157,7 @@ impl Options {
             asked: None,
             registrar_processes: self.registrar_processes.or(Some(registrars)),
             resolver_processes: self.resolver_processes,
+            elsewhere: Default::default(),
             rivals: Default::default(),
             favour_queries: self.favour_queries,
             up_args: Vec::new(),

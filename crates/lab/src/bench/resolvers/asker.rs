@@ -4,7 +4,7 @@
 //! is sent twice.
 
 use super::{
-    Answer, News, Orders, Regard,
+    Answer, News, Orders, Regard, Target,
     socket::{Arrival, BATCH, Buffers, Pending, REPLY_BYTES, Resolver, TIMEOUT_NS},
 };
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
     model::{Exchange, Model, Question, Subject, Verdict},
     zone::{self, Dice, Zone},
 };
-use anyhow::Result;
+use anyhow::{Result, bail};
 use borsh::BorshSerialize;
 use domain::base::iana::Rcode;
 use nix::sys::socket::SockaddrIn;
@@ -26,6 +26,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     fs::File,
     io::{self, BufWriter, Write},
+    net::SocketAddr,
     os::fd::AsFd,
 };
 
@@ -79,11 +80,16 @@ struct Asker {
 pub fn run(orders: Orders) -> Result<()> {
     let zone = Zone { seed: orders.seed, ..Zone::new(orders.size) };
     let gap_ns = (orders.samples_per_s > 0.0).then(|| (2e9 / orders.samples_per_s) as u64);
+    let is_local = orders.targets.iter().all(|to| to.address.ip().is_loopback());
+    let address = |to: &Target| match to.address {
+        SocketAddr::V4(address) => Ok(address.into()),
+        SocketAddr::V6(address) => bail!("the lab asks only over IPv4, and not {address}"),
+    };
     let asker = Asker {
         touched: vec![0; (orders.size as usize + orders.updates.1.len()).div_ceil(64)],
         updates_due: 0,
-        addresses: orders.targets.iter().map(|to| SockaddrIn::new(127, 0, 0, 1, to.port)).collect(),
-        resolvers: (0..orders.sockets).map(|_| Resolver::open()).collect::<Result<_>>()?,
+        addresses: orders.targets.iter().map(address).collect::<Result<_>>()?,
+        resolvers: (0..orders.sockets).map(|_| Resolver::open(is_local)).collect::<Result<_>>()?,
         turn: 0,
         unread: VecDeque::new(),
         rations: [Ration { gap_ns, next_ns: 0 }; 2],

@@ -15,16 +15,16 @@ use super::{
 use crate::model::{Exchange, Verdict};
 use borsh::{BorshDeserialize, BorshSerialize};
 use domain::base::iana::Rcode;
-use std::sync::mpsc::SyncSender;
+use std::{net::SocketAddr, sync::mpsc::SyncSender};
 
 /// What one process sends and checks in under half of its time, so that it soon makes up for a
 /// pause. On loopback it also pays for delivery.
 const QUERIES_PER_PROCESS_S: u64 = 50_000;
 
-/// A server to ask, on loopback.
+/// A server to ask.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct Target {
-    pub port: u16,
+    pub address: SocketAddr,
     /// It is asked no more from then on.
     pub until_ns: u64,
     pub regard: Regard,
@@ -101,7 +101,7 @@ impl Demand {
         (0..processes).map(move |number| Orders {
             size: zone.size,
             seed: zone.seed,
-            updates: run.model.changes().iter().map(|c| (c.due_ns, c.index)).unzip(),
+            updates: run.model.touches().unzip(),
             targets: targets[..asked].to_vec(),
             span_ns: run.span_ns,
             number,

@@ -81,8 +81,10 @@ pub struct Resolver {
 }
 
 impl Resolver {
-    pub fn open() -> Result<Self> {
-        let socket = UdpSocket::bind((own_address(), 0))
+    /// With `is_local` it can ask only on loopback.
+    pub fn open(is_local: bool) -> Result<Self> {
+        let host = if is_local { own_address() } else { Ipv4Addr::UNSPECIFIED };
+        let socket = UdpSocket::bind((host, 0))
             .context("cannot open a socket: lower --resolvers, or raise `ulimit -Hn`")?;
         setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
         setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER_BYTES)?;
