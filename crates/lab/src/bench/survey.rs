@@ -10,10 +10,17 @@ use crate::{
 };
 use anyhow::Result;
 use domain::base::iana::{Rcode, Rtype};
-use std::{net::UdpSocket, thread, time::Duration};
+use std::{
+    io::{self, BufReader, Read, Write},
+    net::{SocketAddr, TcpStream, UdpSocket},
+    thread,
+    time::Duration,
+};
 
 /// The queries that one thread has out at one replica. Their replies fit a socket's default buffer.
 const WINDOW: usize = 64;
+/// Each spends most of its time on the round trip to the farthest replica.
+const THREADS_FROM_AFAR: usize = 32;
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 
 /// An update that one replica has not shown at first sight.
@@ -29,7 +36,9 @@ pub(super) struct Unseen {
 pub(super) fn unseen(run: &Run, dnskey: &str, replicas: &[usize]) -> Result<Vec<Unseen>> {
     let changes = run.model.changes().iter().enumerate();
     let saved = Vec::from_iter(changes.filter(|(_, change)| change.saved_ns().is_some()));
-    let share = saved.len().div_ceil(thread::available_parallelism()?.get()).max(WINDOW);
+    let is_local = run.replicas.iter().all(|it| it.address.ip().is_loopback());
+    let threads = if is_local { thread::available_parallelism()?.get() } else { THREADS_FROM_AFAR };
+    let share = saved.len().div_ceil(threads).max(WINDOW);
     let parts: Result<Vec<_>> = thread::scope(|scope| {
         let spawn = |part| scope.spawn(move || survey(run, dnskey, replicas, part));
         Vec::from_iter(saved.chunks(share).map(spawn)).into_iter().map(super::join).collect()
@@ -44,7 +53,7 @@ fn survey(
     saved: &[(usize, &Change)],
 ) -> Result<Vec<Unseen>> {
     let (mut checker, mut unseen) = (Checker::new(&run.model, dnskey)?, Vec::new());
-    let connect = |&at: &usize| dns::connect_udp(run.replicas[at].address, PATIENCE).map(Some);
+    let connect = |&at: &usize| Line::to(run.replicas[at].address).map(Some);
     let mut sockets = replicas.iter().map(connect).collect::<Result<Vec<_>>>()?;
     for window in saved.chunks(WINDOW) {
         let queries = Vec::from_iter(window.iter().map(|&(place, change)| {
@@ -53,11 +62,11 @@ fn survey(
             query
         }));
         let (sent_ns, mut right) = (run.now_ns(), vec![None; window.len()]);
-        for socket in sockets.iter().flatten() {
-            let _counts_as_lost = queries.iter().try_for_each(|query| socket.send(query).map(drop));
+        for socket in sockets.iter_mut().flatten() {
+            let _counts_as_lost = socket.send(&queries);
         }
         for (&replica, socket) in replicas.iter().zip(&mut sockets) {
-            let replies = receive(socket.as_ref(), &queries);
+            let replies = receive(socket.as_mut(), &queries);
             // A silent replica would cost each window the whole wait.
             socket.take_if(|_| replies.iter().all(Option::is_none));
             for ((&(place, change), reply), right) in window.iter().zip(replies).zip(&mut right) {
@@ -75,11 +84,49 @@ fn survey(
     Ok(unseen)
 }
 
+/// The way to one replica. A network would drop bursts of datagrams, so beyond loopback it is TCP.
+enum Line {
+    Udp(UdpSocket),
+    Tcp(BufReader<TcpStream>),
+}
+
+impl Line {
+    fn to(address: SocketAddr) -> Result<Self> {
+        if address.ip().is_loopback() {
+            return Ok(Self::Udp(dns::connect_udp(address, PATIENCE)?));
+        }
+        let stream = TcpStream::connect(address)?;
+        stream.set_read_timeout(Some(PATIENCE)).and(stream.set_nodelay(true))?;
+        Ok(Self::Tcp(BufReader::new(stream)))
+    }
+
+    fn send(&mut self, queries: &[Vec<u8>]) -> io::Result<()> {
+        let framed = |query: &Vec<u8>| [&(query.len() as u16).to_be_bytes()[..], query].concat();
+        match self {
+            Self::Udp(socket) => queries.iter().try_for_each(|query| socket.send(query).map(drop)),
+            Self::Tcp(it) => {
+                it.get_mut().write_all(&Vec::from_iter(queries.iter().flat_map(framed)))
+            }
+        }
+    }
+
+    fn recv(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let stream = match self {
+            Self::Udp(socket) => return socket.recv(buffer),
+            Self::Tcp(stream) => stream,
+        };
+        stream.read_exact(&mut buffer[..2])?;
+        let length = u16::from_be_bytes([buffer[0], buffer[1]]).into();
+        stream.read_exact(buffer.get_mut(..length).ok_or(io::ErrorKind::InvalidData)?)?;
+        Ok(length)
+    }
+}
+
 /// The reply to each query, if a whole one comes in time.
-fn receive(socket: Option<&UdpSocket>, queries: &[Vec<u8>]) -> Vec<Option<Vec<u8>>> {
+fn receive(mut socket: Option<&mut Line>, queries: &[Vec<u8>]) -> Vec<Option<Vec<u8>>> {
     let (mut replies, mut buffer) = (vec![None; queries.len()], [0; dns::UDP_BYTES as usize]);
     for _ in queries {
-        let Some(length) = socket.and_then(|it| it.recv(&mut buffer).ok()) else { break };
+        let Some(length) = socket.as_mut().and_then(|it| it.recv(&mut buffer).ok()) else { break };
         let summary = Summary::of(&buffer[..length]).filter(|it| !it.truncated);
         if let Some(at) = summary.and_then(|it| queries.iter().position(|query| it.answers(query)))
         {
