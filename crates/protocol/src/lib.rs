@@ -23,5 +23,5 @@ pub mod wire;
 pub use format::encode;
 pub use ids::{Identity, Peer, Table, Tag};
 pub use round_trips::{RoundTrips, bound_ms};
-pub use served::{secondaries, served, served_unsealed, status_of_view};
+pub use served::{are_of_one_history, secondaries, served, served_unsealed, status_of_view};
 pub use timing::Timing;

@@ -1,6 +1,6 @@
 //! A version as the server takes it.
 
-use septet_ledger::{Cluster, Pauses, SecondaryStatus, Signed, Status, Version};
+use septet_ledger::{Cluster, Pauses, SealedPauses, SecondaryStatus, Signed, Status, Version};
 use septet_server::{LastTransfer, Served, View};
 use septet_zone::{Seal, Snapshot, proof::ProvenLeaf};
 use std::sync::Arc;
@@ -28,6 +28,15 @@ pub fn served_unsealed(cluster: &Cluster, version: &Signed) -> Option<Arc<Served
         books_root: state.books.root(),
     };
     claim.whole.then(served).map(Arc::new)
+}
+
+/// False if a rollback lies between two sealed versions, or if either does not prove its pauses.
+pub fn are_of_one_history(one: &Served, other: &Served) -> bool {
+    let [one, other] = [one, other].map(|it| {
+        let pauses = Pauses::proven_by(it.pauses.as_ref()?, &it.books_root)?;
+        Some(SealedPauses { seal: it.snapshot.seal().clone(), pauses })
+    });
+    one.zip(other).is_some_and(|(one, other)| one.agrees_with(&other))
 }
 
 /// `rest`, with what `view` says about an outage.

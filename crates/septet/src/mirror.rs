@@ -169,9 +169,9 @@ fn serve() -> Result<()> {
     let node = Node::new(cluster, config.site, uptime, Arc::new(SystemTime::now))?;
     let mut mirror = Mirror::new(node, &SigningKey::from_bytes(&key), config.replica);
     let has_secondaries = config.dns.secondaries != Default::default();
-    let ixfr_mb =
-        config.ixfr_mb.or(has_secondaries.then_some(DEFAULT_IXFR_MB)).filter(|it| *it > 0);
-    mirror.journal = ixfr_mb.map(|mb| Journal::new(mb as usize * 1_000_000).into());
+    let ixfr_mb = config.ixfr_mb.unwrap_or(if has_secondaries { DEFAULT_IXFR_MB } else { 0 });
+    let journal = Journal::new(ixfr_mb as usize * 1_000_000, septet_protocol::are_of_one_history);
+    mirror.journal = Some(journal.into());
     if let Ok(roster) = borsh::from_slice(&roster) {
         mirror.see(roster);
     }

@@ -24,14 +24,16 @@ impl History {
         History { versions: Mutex::default(), max_leaves, serials }
     }
 
-    pub fn find(&self, serial: u32) -> Option<Arc<Served>> {
+    /// The version from which an IXFR leads `to` one that has been [pinned](Self::pin).
+    pub fn find(&self, serial: u32, to: &Served) -> Option<Arc<Served>> {
         let given = self.versions().iter().find(|kept| kept.serial() == serial).cloned();
-        given.or_else(|| self.serials.find(serial))
+        given.or_else(|| self.serials.find(serial, to))
     }
 
     /// The version to give out for the serial of `exposed`.
     pub fn pin(&self, exposed: &Arc<Served>) -> Arc<Served> {
         let mut versions = self.versions();
+        versions.retain(|kept| self.serials.are_of_one_history(kept, exposed));
         if let Some(kept) = versions.iter().find(|kept| kept.serial() == exposed.serial()) {
             return kept.clone();
         }
@@ -41,7 +43,7 @@ impl History {
         // After a rollback, a serial may have stood for another zone.
         let has_its_zone =
             |it: &Arc<Served>| it.snapshot.trie().root() == exposed.snapshot.trie().root();
-        let first = self.serials.find(exposed.serial()).filter(has_its_zone);
+        let first = self.serials.find(exposed.serial(), exposed).filter(has_its_zone);
         let first = first.unwrap_or_else(|| exposed.clone());
         versions.push_back(first.clone());
         first

@@ -3,8 +3,9 @@
 //! A kept version also holds the neighbours of each changed leaf, and so costs many times as much.
 //! Here a version is rebuilt only when a secondary asks from it. See `journal/mirror-primaries.md`.
 //!
-//! Rule: a rebuilt version counts only if it verifies against its seal. So the log can be taken over from
-//! a predecessor that is not trusted.
+//! Rule: a rebuilt version counts only if it verifies against its seal, is exact, and is of the history
+//! that is being served. Its serial then names just one zone, so the log can be taken over from a
+//! predecessor that is not trusted.
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
@@ -14,12 +15,13 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use septet_zone::proof::ProvenLeaf;
 use septet_zone::trie::{Changes, Hash};
 use septet_zone::{Seal, Snapshot, seal};
 
 use crate::Served;
 
-/// What an entry takes besides its leaves.
+/// What an entry takes besides its leaves and its pauses.
 const ENTRY_BYTES: usize = 320;
 /// A successor is sent the new entries, and the last one again, this often.
 const HANDING_PERIOD: Duration = Duration::from_millis(100);
@@ -28,9 +30,14 @@ const MAX_HANDED_ENTRY_BYTES: u64 = 256 << 20;
 /// It gives up on a predecessor that is behind, and has only repeated itself so often.
 const MAX_REPEATS: usize = 20;
 
+/// Whether no rollback of the cluster lies between two sealed versions. Only their books tell, which
+/// this crate cannot read.
+pub type AreOfOneHistory = fn(&Served, &Served) -> bool;
+
 /// The log of one process.
 pub struct Journal {
     max_bytes: usize,
+    pub(super) are_of_one_history: AreOfOneHistory,
     log: Mutex<Log>,
 }
 
@@ -49,6 +56,7 @@ struct Log {
 struct Entry {
     seal: Seal,
     books_root: Hash,
+    pauses: Option<ProvenLeaf>,
     /// Encoded [`Changes`], which lead here from the version of the next entry.
     undo: Box<[u8]>,
 }
@@ -60,28 +68,27 @@ impl Entry {
             changed.map(|(key, [old, _])| (*key, old.map(Bytes::copy_from_slice))),
         );
         let undo = borsh::to_vec(&undo).expect("a vector takes any input").as_slice().into();
-        Entry { seal: version.snapshot.seal().clone(), books_root: version.books_root, undo }
+        let (seal, pauses) = (version.snapshot.seal().clone(), version.pauses.clone());
+        Entry { seal, books_root: version.books_root, pauses, undo }
     }
 
     fn bytes(&self) -> usize {
-        ENTRY_BYTES + self.undo.len()
+        ENTRY_BYTES + self.undo.len() + borsh::object_length(&self.pauses).unwrap_or(0)
     }
 
     /// Its version, if `undo` leads there from `later`.
     fn rebuild(&self, later: &Served, undo: &Changes) -> Option<Arc<Served>> {
-        let (Entry { seal, books_root, .. }, later) = (self, &later.snapshot);
+        let (Entry { seal, books_root, pauses, .. }, later) = (self, &later.snapshot);
         let (zone, origin, key) = (later.trie().apply(undo), later.origin(), later.key());
-        (seal.claim.root == seal::root(&zone.root(), books_root) && seal.verify(origin, key)).then(
-            || {
-                let snapshot = Snapshot::new(origin.clone(), *key, zone, seal.clone());
-                Arc::new(Served {
-                    snapshot,
-                    books_root: *books_root,
-                    roster: Vec::new(),
-                    pauses: None,
-                })
-            },
-        )
+        let is_sound = seal.claim.whole
+            && seal.claim.is_exact()
+            && seal.claim.root == seal::root(&zone.root(), books_root)
+            && seal.verify(origin, key);
+        is_sound.then(|| {
+            let snapshot = Snapshot::new(origin.clone(), *key, zone, seal.clone());
+            let (books_root, pauses) = (*books_root, pauses.clone());
+            Arc::new(Served { snapshot, books_root, roster: Vec::new(), pauses })
+        })
     }
 }
 
@@ -98,28 +105,29 @@ impl Log {
 
 impl Journal {
     /// One that forgets its oldest serials beyond `max_bytes`.
-    pub fn new(max_bytes: usize) -> Journal {
-        Journal { max_bytes, log: Mutex::default() }
+    pub fn new(max_bytes: usize, are_of_one_history: AreOfOneHistory) -> Journal {
+        Journal { max_bytes, are_of_one_history, log: Mutex::default() }
     }
 
     /// Takes a sealed version that has been exposed. One that it has seen, or passed, changes nothing.
     pub fn record(&self, version: &Arc<Served>) {
         let (mut log, claim) = (self.log(), version.snapshot.seal().claim);
+        let is_passed = |head: &Served| {
+            claim.height <= head.height() && claim.time_ms <= head.snapshot.seal().claim.time_ms
+        };
         match log.head.clone() {
-            _ if !claim.is_exact() => return,
-            Some(head) if claim.serial == head.serial() => return,
-            Some(head) if claim.height > head.height() => {
-                log.insert(Entry::new(&head, version), self.max_bytes);
+            _ if !claim.is_exact() || self.max_bytes == 0 => return,
+            Some(head) if is_passed(&head) => return,
+            Some(head) if !(self.are_of_one_history)(&head, version) => {
+                *log = Log { first: Some((claim.height, claim.serial)), ..Log::default() };
             }
-            Some(_) if log.entries.contains_key(&claim.height) => return,
-            Some(head) if claim.time_ms <= head.snapshot.seal().claim.time_ms => return,
+            Some(head) if claim.serial == head.serial() || claim.height <= head.height() => return,
+            Some(head) => log.insert(Entry::new(&head, version), self.max_bytes),
             None => {
                 let ahead = log.entries.split_off(&claim.height);
                 log.bytes -= ahead.values().map(|it| it.bytes()).sum::<usize>();
                 log.first = Some((claim.height, claim.serial));
             }
-            // The cluster has been rolled back.
-            Some(_) => *log = Log { first: Some((claim.height, claim.serial)), ..Log::default() },
         }
         log.insert(Entry::new(version, version), self.max_bytes);
         log.head = Some(version.clone());
@@ -136,12 +144,18 @@ impl Journal {
                 Vec::from_iter(log.entries.values().rev().take_while(is_since).cloned()),
             )
         };
-        let (wanted, mut undo) =
-            (since.last().filter(|it| it.seal.claim.serial == serial)?, Changes::new());
-        for entry in &since {
-            undo.extend(borsh::from_slice::<Changes>(&entry.undo).ok()?);
-        }
-        wanted.rebuild(&head, &undo)
+        let rebuild = |at: usize| {
+            let wanted = since.get(at).filter(|it| it.seal.claim.serial == serial)?;
+            let mut undo = Changes::new();
+            for entry in &since[..=at] {
+                undo.extend(borsh::from_slice::<Changes>(&entry.undo).ok()?);
+            }
+            wanted.rebuild(&head, &undo).filter(|it| (self.are_of_one_history)(it, &head))
+        };
+        // A predecessor may have seen the serial begin. Whatever else it has left spoils no later entry.
+        let newest = since.iter().position(|it| it.seal.claim.serial == serial)?;
+        let oldest = since.iter().rposition(|it| it.seal.claim.serial == serial)?;
+        rebuild(oldest).or_else(|| (newest != oldest).then(|| rebuild(newest))?)
     }
 
     /// The memory that it takes, and the time from its oldest serial to its newest.

@@ -73,9 +73,15 @@ impl Serials {
         }
     }
 
-    pub(crate) fn find(&self, serial: u32) -> Option<Arc<Served>> {
+    /// Only a mirror's process can outlive a rollback.
+    pub(crate) fn are_of_one_history(&self, one: &Served, other: &Served) -> bool {
+        self.journal.as_ref().is_none_or(|it| (it.are_of_one_history)(one, other))
+    }
+
+    /// The first version with `serial` in the history of `exposed`.
+    pub(crate) fn find(&self, serial: u32, exposed: &Served) -> Option<Arc<Served>> {
         if let Some(journal) = &self.journal {
-            return journal.find(serial);
+            return journal.find(serial).filter(|it| self.are_of_one_history(it, exposed));
         }
         let recent = self.recent();
         recent.firsts.iter().map(|(first, _)| first).rfind(|it| it.serial() == serial).cloned()

@@ -110,7 +110,7 @@ impl Transfer {
     fn run(&mut self, to: &Served, sender: &mpsc::Sender<Vec<u8>>) -> Option<Event> {
         let new = Records::new(&to.snapshot)?;
         let soa = |version: &Records| [version.soa().clone()].into_iter();
-        let Some(from) = self.plan.from.and_then(|it| self.plan.history.find(it)) else {
+        let Some(from) = self.plan.from.and_then(|it| self.plan.history.find(it, to)) else {
             self.messages.send(new.transfer(), sender)?;
             tracing::info!(client = %self.client, serial = to.serial(), "AXFR sent");
             return Some(Event::Axfr);

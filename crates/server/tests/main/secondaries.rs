@@ -9,6 +9,7 @@ use domain::rdata::{AllRecordData, tsig::Time48};
 use domain::tsig::{Algorithm, ClientTransaction, Key};
 use septet_server::settings::{Allow, Notify, Secondaries, Secret, TsigKey};
 use septet_server::{Journal, Options, Serials, Served, Settings, View};
+use septet_zone::proof::ProvenLeaf;
 use septet_zone::testing::LocalSigner;
 use septet_zone::{Name, Pending, Snapshot, Validity};
 
@@ -22,15 +23,23 @@ fn version(serial: u32, height: u64) -> View {
 }
 
 fn version_with(serial: u32, height: u64, pending: Option<Pending>) -> View {
+    version_in(0, serial, height, pending)
+}
+
+/// Each `history` has other delegations. The key of the pauses stands for it.
+fn version_in(history: u8, serial: u32, height: u64, pending: Option<Pending>) -> View {
     let signer = LocalSigner::new(Validity { inception: 1000, expiration: 2000 });
     let origin: Name = "quill.".parse().unwrap();
     let mut text = format!("$TTL 60\n@ SOA ns.example. x {serial} 1 1 1 1\n@ NS ns.example.\n");
-    text.extend((serial..serial + 2000).map(|i| format!("d{i} NS ns.d{i}\nns.d{i} A 192.0.2.1\n")));
+    let first = serial + 100 * u32::from(history);
+    text.extend((first..first + 2000).map(|i| format!("d{i} NS ns.d{i}\nns.d{i} A 192.0.2.1\n")));
     let trie = signer.sign_zone(&origin, &text);
     let mut seal = signer.seal(&origin, &trie, height);
     seal.claim.pending = pending;
+    let any = ProvenLeaf::of(&trie, trie.last().unwrap().0).unwrap();
+    let pauses = Some(ProvenLeaf { key: [history; _], value: Vec::new(), ..any });
     let snapshot = Snapshot::new(origin, signer.key(), trie, seal);
-    View::settled(Served { snapshot, books_root: [0; 32], roster: vec![], pauses: None })
+    View::settled(Served { snapshot, books_root: [0; 32], roster: vec![], pauses })
 }
 
 fn serving(secondaries: Secondaries) -> Fixture {
@@ -186,7 +195,9 @@ fn a_signed_query_whose_id_a_forwarder_changed_is_answered_under_the_new_id() {
 }
 
 fn journal_of(versions: &[View], max_bytes: usize) -> Arc<Journal> {
-    let journal = Arc::new(Journal::new(max_bytes));
+    let journal = Arc::new(Journal::new(max_bytes, |one, other| {
+        one.pauses.as_ref().map(|it| it.key) == other.pauses.as_ref().map(|it| it.key)
+    }));
     versions.iter().for_each(|it| journal.record(it.exposed.as_ref().unwrap()));
     journal
 }
@@ -243,6 +254,41 @@ fn a_journal_that_is_full_or_was_handed_a_forgery_gives_the_whole_zone() {
         new.take_over(&bytes[..]).unwrap();
         assert_eq!(is_incremental(new), flipped == 0);
     }
+}
+
+#[test]
+fn a_predecessor_cannot_pass_off_a_version_of_a_lost_history() {
+    let own = [2, 3, 4].map(|it| version_in(1, it, it.into(), None));
+    let copy = |at: usize| patched(None, &own[at], None).unwrap();
+    // The second also tries to hide the successor's own entries behind a higher serial.
+    for lost_serial in [2, 9] {
+        let hostile = Journal::new(1 << 20, |_, _| true);
+        for view in [&version(lost_serial, 2), &own[1]] {
+            hostile.record(view.exposed.as_ref().unwrap());
+        }
+        let (mut bytes, new) = (vec![0; hostile.extent().0], journal_of(&own[1..], 1 << 20));
+        hostile.hand_over(&mut bytes[..]).unwrap_err();
+        new.take_over(&bytes[..]).unwrap();
+        assert!(patched(Some(new.clone()), &own[2], Some((2, &copy(0)))).is_none());
+        assert!(patched(Some(new), &own[2], Some((3, &copy(1)))) == Some(copy(2)));
+    }
+}
+
+#[test]
+fn a_process_that_outlives_a_rollback_transfers_only_the_new_history() {
+    let lost = [1, 2].map(|it| version(it, it.into()));
+    let new = [2, 3].map(|it| version_in(1, it, (it + 1).into(), None));
+    let journal = journal_of(&lost, 1 << 20);
+    let serials = Serials::of(Some(journal.clone())).into();
+    let fixture = Fixture::with(Options { serials, ..Options::default() }, bind_in_order());
+    let transfer = |view: &View| {
+        journal.record(view.exposed.as_ref().unwrap());
+        fixture.exposed.publish(view.clone());
+        whole(&Tcp::to(fixture.address), &axfr())
+    };
+    let [before, copy, last] = [&lost[1], &new[0], &new[1]].map(transfer);
+    assert!(before != copy && Some(&copy) == patched(None, &new[0], None).as_ref());
+    assert!(patched(Some(journal), &new[1], Some((2, &copy))) == Some(last));
 }
 
 #[test]
