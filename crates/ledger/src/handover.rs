@@ -118,6 +118,8 @@ pub enum Order {
     ConfirmDisk,
     /// The site has withdrawn for a rescue, and will start no replica again.
     PledgeForGood,
+    /// Show this to the site's mirrors.
+    Warrant(crate::Warrant),
     /// Stop answering, give the leases back and end.
     Retire,
 }
@@ -156,6 +158,9 @@ pub enum Report {
     Ticketed(Member, #[serde(with = "hex")] Vec<u8>),
     /// It has obeyed [`Order::Serve`].
     Serving,
+    /// It answers for the site, but the log does not name the key that it proves to mirrors, so it wants
+    /// a [`crate::Warrant`]. With it comes the encoding of its newest [`RosterProof`].
+    Unnamed(#[serde(with = "hex")] [u8; 32], #[serde(with = "hex")] Vec<u8>),
     /// It has stored a version that is as new as every block proposed before [`Order::Alone`].
     Established,
     /// It has read its vote journal, and has added to it.

@@ -67,7 +67,7 @@ pub use delays::Delays;
 pub use execute::{Decided, Executed, Ledger, Messages, Rehearsal};
 pub use genesis::{Genesis, InvalidGenesis, Registrar, Settings, SiteCard};
 pub use level::{Level, UnknownLevel};
-pub use mirrors::{MirrorCard, MirrorStatus, SecondaryStatus};
+pub use mirrors::{MirrorCard, MirrorStatus, SecondaryStatus, Warrant};
 pub use notice::{Candidacy, Notice, Statement};
 pub use open_resharing::OpenResharing;
 pub use ordered_delays::{DelaysProof, OrderedDelays};

@@ -1,5 +1,7 @@
 //! What a site knows of its mirrors. None of it is on the log.
 
+use crate::{Cluster, Roster, Site};
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::net::IpAddr;
 
@@ -32,6 +34,47 @@ impl MirrorCard {
     }
 }
 
+/// A site key's word that a process which the log does not name answers for the site: a stand-in, a
+/// candidate whose ticket cannot get onto the log, or a site that has withdrawn. Only mirrors heed it.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+pub struct Warrant {
+    /// The Ed25519 key that the process proves to its mirrors.
+    #[serde(with = "hex")]
+    pub key: [u8; 32],
+    /// It is void once a later incarnation of the site is in force.
+    pub last_incarnation: u64,
+    /// By the site key.
+    #[serde(with = "hex")]
+    pub signature: [u8; 64],
+}
+
+impl Warrant {
+    /// One for `site` of the cluster with this id, whose site key can `sign` a digest.
+    pub fn new<E>(
+        (cluster, site): (&[u8; 32], Site),
+        key: [u8; 32],
+        last_incarnation: u64,
+        sign: impl FnOnce(&[u8; 32]) -> Result<[u8; 64], E>,
+    ) -> Result<Self, E> {
+        let blank = Self { key, last_incarnation, signature: [0; 64] };
+        Ok(Self { signature: sign(&blank.signed_bytes(cluster, site))?, ..blank })
+    }
+
+    /// Whether it counts for `site` under `roster`.
+    pub fn holds(&self, cluster: &Cluster, site: Site, roster: &Roster) -> bool {
+        let message = self.signed_bytes(&cluster.id, site);
+        let card = roster.card(site).filter(|it| it.member.incarnation <= self.last_incarnation);
+        card.is_some_and(|card| crate::verifies(&card.site_key, &message, &self.signature))
+    }
+
+    fn signed_bytes(&self, cluster: &[u8; 32], site: Site) -> [u8; 32] {
+        let parts = [&cluster[..], &[site], &self.key, &self.last_incarnation.to_le_bytes()];
+        blake3::derive_key("septet 1 warrant", &parts.concat())
+    }
+}
+
 /// What a replica says of one of its mirrors.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -46,14 +89,7 @@ pub struct MirrorStatus {
 
 /// The last transfer to one stock secondary. A status is public, so it has no address.
 #[derive(
-    Clone,
-    Debug,
-    Default,
-    PartialEq,
-    Serialize,
-    Deserialize,
-    borsh::BorshSerialize,
-    borsh::BorshDeserialize,
+    Clone, Debug, Default, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
 )]
 #[serde(default)]
 pub struct SecondaryStatus {

@@ -283,6 +283,8 @@ impl Mirror {
         if let ToMirror::Roster(roster) = message {
             linked.roster = roster.into();
             ensure!(state.voices.see(linked.roster.clone()), "it shows a false roster");
+        } else if let ToMirror::Warrant(warrant) = message {
+            state.voices.see_warrant(warrant);
         } else if linked.session.receive(message)? {
             state.voices.hear(linked.identity);
             if let Some(journal) = &self.journal

@@ -63,6 +63,40 @@ fn a_mirror_is_fresh_after_a_pause_a_kill_and_a_recovery_and_serves_in_an_outage
     assert!(ask(last.dns_address(), "first.quill.").is_none_or(|it| it.rcode == Rcode::SERVFAIL));
 }
 
+/// With `serve_stale` each site answers by itself.
+#[test]
+fn mirrors_answer_while_their_sites_stand_in_have_lost_their_keys_or_have_withdrawn() {
+    let mut cluster = Cluster::builder().sites(4).mirrors(1).args(["--serve-stale"]).start();
+    add(&cluster, "saved.quill.");
+    let heights = || cluster.status().into_iter().map(|it| it.map_or(0, |it| it.height));
+    let height = heights().max().unwrap();
+    wait_until("all have stored that", || heights().all(|it| it > height));
+    cluster.terminate();
+    let command = |words: &str| {
+        let mut command = cluster.septet();
+        command.current_dir(cluster.dir()).args(words.split(' '));
+        septet_warden::tether::tie(&mut command);
+        command
+    };
+    let mut withdraw =
+        command("rescue withdraw --lost 3,4 --for-good --dir site-1 --out testimony");
+    assert!(withdraw.status().unwrap().success());
+    fs::remove_dir_all(cluster.site_dir(2).join("secrets/1")).unwrap();
+    fs::write(cluster.site_dir(3).join("warden/data-is-a-volume"), "").unwrap();
+
+    let run =
+        |site| [format!("site run --dir site-{site}"), format!("mirror run --dir mirror-{site}-1")];
+    let wardens = Vec::from_iter((1..=3).flat_map(run).map(|it| command(&it).spawn().unwrap()));
+    for entry in &cluster.description().mirrors[..3] {
+        for server in [cluster.dns_address(entry.site), entry.dns_address()] {
+            let answer = first_answer(server, "saved.quill.");
+            assert!(answer.marked && answer.rcode == Rcode::NOERROR, "{server}");
+        }
+    }
+    assert!(cluster.log(3).contains("no volume is mounted"));
+    wardens.into_iter().for_each(|mut it| _ = it.kill().and_then(|()| it.wait()).unwrap());
+}
+
 #[test]
 fn a_mirror_is_set_up_with_two_commands_and_replaced_each_period() {
     let (cluster, ports) = (Cluster::builder().sites(4).start(), Ports::reserve().unwrap());

@@ -29,9 +29,9 @@ use septet_follower::{
     runtime::{Runtime, Watched, within},
     sync::Places,
 };
-use septet_ledger::{MirrorCard, MirrorStatus, RosterProof, SecondaryStatus, Status};
+use septet_ledger::{MirrorCard, MirrorStatus, RosterProof, SecondaryStatus, Status, Warrant};
 use septet_protocol::{
-    encode,
+    Identity, encode,
     mirror::{Header, Stamp, ToMirror, ToReplica},
 };
 use septet_server::{Exposed, Served};
@@ -60,6 +60,8 @@ pub struct Feed {
     node: Arc<Node>,
     exposed: Exposed,
     sealed: Milestone,
+    identity: Identity,
+    warrant: Mutex<Option<Warrant>>,
     handshake: Handshake,
     mirrors: Vec<Arc<Admitted>>,
     /// By address, for connections that have proved no key yet.
@@ -104,12 +106,40 @@ impl Feed {
         let (handshake, views) = (Handshake::new(identity), Watched::default());
         let (node, sealed) = (follower.node.clone(), follower.chain.sealed.clone());
         let press = Press::new(node.cluster.clone(), follower.history.clone());
-        Self { node, exposed, sealed, handshake, mirrors, handshakes, lower_priority, press, views }
+        let (identity, warrant) = (identity.verifying_key().to_bytes(), Mutex::default());
+        Self {
+            node,
+            exposed,
+            sealed,
+            identity,
+            warrant,
+            handshake,
+            mirrors,
+            handshakes,
+            lower_priority,
+            press,
+            views,
+        }
     }
 
     /// Whether it admits a mirror at `host`.
     pub fn admits(&self, host: IpAddr) -> bool {
         self.mirrors.iter().any(|it| it.card.host == host)
+    }
+
+    /// Unless its newest roster names it: its identity, the site's incarnation in force, and that roster.
+    pub fn unnamed(&self) -> Option<(Identity, u64, RosterProof)> {
+        let version = self.sealed.get()?;
+        let (roster, site) = (&version.state().affairs.roster, self.node.site);
+        let (in_force, candidate) = (&roster.card(site)?.member, roster.waiting.get(&site));
+        let is_named =
+            candidate.into_iter().chain([in_force]).any(|it| it.identity == self.identity);
+        (!is_named).then(|| (self.identity, in_force.incarnation, RosterProof::of(&version)))
+    }
+
+    /// Shows `warrant` to each mirror with the reply to its next ask.
+    pub fn show(&self, warrant: Warrant) {
+        *self.warrant.lock() = Some(warrant);
     }
 
     /// Adds what it knows of its mirrors and their secondaries to `status`.

@@ -78,6 +78,7 @@ impl<'a> Subscription<'a> {
         mut sender: Sender<impl Sink>,
     ) -> Result<Infallible> {
         let (Feed { exposed, sealed, press, views, .. }, mut told_roster) = (self.feed, None);
+        let mut told_warrant = None;
         loop {
             let seen = views.get();
             let news = self.state.with(|(subscriber, is_asked)| {
@@ -92,7 +93,11 @@ impl<'a> Subscription<'a> {
                         .is_none_or(|told| !Arc::ptr_eq(&told, roster));
                     is_new.then(|| encode(&ToMirror::Roster(RosterProof::of(&version).into())))
                 });
-                let telling = self.tell(ctx, &mut sender, Vec::from_iter(roster), news);
+                let warrant = (*self.feed.warrant.lock())
+                    .filter(|it| told_warrant.replace(*it) != Some(*it) || roster.is_some())
+                    .map(|it| encode(&ToMirror::Warrant(it)));
+                let credentials = roster.into_iter().chain(warrant).collect();
+                let telling = self.tell(ctx, &mut sender, credentials, news);
                 within(ctx, self.limit, telling).await?;
             }
             select! {

@@ -5,7 +5,7 @@ use super::{
     versions::{VersionId, Versions},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_ledger::{RosterProof, SecondaryStatus};
+use septet_ledger::{RosterProof, SecondaryStatus, Warrant};
 use septet_server::{Denials, Outage, Served, Unsealed, View};
 use septet_zone::{
     Name, Seal, Snapshot, ZoneKey,
@@ -63,6 +63,8 @@ pub enum ToMirror {
     Outlook(Box<Outlook>),
     /// The reply to all asks so far. It comes again whenever it or the view has changed.
     Cover(Cover),
+    /// Why the mirror may heed a process that the roster does not name.
+    Warrant(Warrant),
 }
 
 /// All of a [`Served`] but its leaves.

@@ -10,6 +10,7 @@
 //! | The replica treats an ask like a query that has just arrived | [`Subscriber`] |
 //! | The mirror answers from just the versions that the view names, with its fences and doubts | [`Session`] |
 //! | It heeds only its own site, and drops an incarnation once a seal shows its successor and that one replies | [`Voices`] |
+//! | It heeds a process that the log does not name only under a warrant by the site key, until the next incarnation is in force | [`Voices`] |
 //! | It keeps only what verifies against a seal. Unsealed versions end with their link | [`Session`] |
 //!
 //! A link must be authenticated, keep its order, and have keys of its own. `journal/mirrors.md` has the reasons.

@@ -113,7 +113,8 @@ impl Session {
             ToMirror::Offer(_)
             | ToMirror::Outline(_)
             | ToMirror::Patch(..)
-            | ToMirror::Roster(_) => {
+            | ToMirror::Roster(_)
+            | ToMirror::Warrant(_) => {
                 return Err(Breach::OutOfTurn);
             }
         }

@@ -2,12 +2,14 @@
 
 use super::session::Session;
 use crate::Identity;
-use septet_ledger::{Cluster, RosterProof, Site};
+use septet_ledger::{Cluster, Roster, RosterProof, Site, Warrant};
 use septet_server::View;
 use std::{sync::Arc, time::Duration};
 
 /// An incarnation that leaves an ask open for this long gives way to one that vouches.
 const SLOW: Duration = Duration::from_millis(100);
+/// One for each of a site's two ports.
+const MAX_WARRANTS: usize = 2;
 
 /// The incarnations that speak for one site, by the latest sealed roster that a mirror has seen.
 pub struct Voices {
@@ -16,10 +18,13 @@ pub struct Voices {
     newest: Option<Named>,
     /// The last to have replied while it was in force.
     last_heard: Option<Identity>,
+    /// Those that hold under the newest roster. The latest comes last.
+    warrants: Vec<Warrant>,
 }
 
 struct Named {
     proof: Arc<RosterProof>,
+    roster: Roster,
     in_force: Identity,
     /// Its ticket is on the log.
     candidate: Option<Identity>,
@@ -28,7 +33,7 @@ struct Named {
 impl Voices {
     /// It heeds nobody until it has seen a roster.
     pub fn new(cluster: Arc<Cluster>, site: Site) -> Self {
-        Self { cluster, site, newest: None, last_heard: None }
+        Self { cluster, site, newest: None, last_heard: None, warrants: Vec::new() }
     }
 
     /// Takes a roster from anywhere. False unless the cluster has sealed it.
@@ -39,9 +44,21 @@ impl Voices {
             && self.roster().is_none_or(|known| proof.may_follow(known))
         {
             let candidate = roster.waiting.get(&self.site).map(|it| it.identity);
-            self.newest = Some(Named { in_force: card.member.identity, candidate, proof });
+            self.warrants.retain(|it| it.holds(&self.cluster, self.site, roster));
+            let (in_force, roster) = (card.member.identity, roster.clone());
+            self.newest = Some(Named { in_force, candidate, roster, proof });
         }
         true
+    }
+
+    /// Takes a warrant from anywhere, and ignores it unless it holds under the latest roster.
+    pub fn see_warrant(&mut self, warrant: Warrant) {
+        let holds = |it: &Named| warrant.holds(&self.cluster, self.site, &it.roster);
+        if self.newest.as_ref().is_some_and(holds) {
+            self.warrants.retain(|it| it.key != warrant.key);
+            self.warrants.drain(..self.warrants.len().saturating_sub(MAX_WARRANTS - 1));
+            self.warrants.push(warrant);
+        }
     }
 
     /// The latest that it has seen.
@@ -60,7 +77,9 @@ impl Voices {
     /// been replaced may be hostile too, and counts only until its successor replies.
     pub fn heeds(&self, identity: Identity) -> bool {
         let is_named = |it: &Named| it.in_force == identity || it.candidate == Some(identity);
-        self.newest.as_ref().is_some_and(is_named) || self.last_heard == Some(identity)
+        self.newest.as_ref().is_some_and(is_named)
+            || self.last_heard == Some(identity)
+            || self.warrants.iter().any(|it| it.key == identity)
     }
 }
 

@@ -1,6 +1,11 @@
 //! Both ends of a mirror's link, joined in memory.
 
-use septet_ledger::{RosterProof, operators::Action, testing::Log};
+use ed25519_dalek::Signer;
+use septet_ledger::{
+    RosterProof, Warrant,
+    operators::Action,
+    testing::{Log, site_key},
+};
 use septet_protocol::{
     mirror::{
         Breach, Bulletin, Cover, Session, Stamp, Subscriber, ToMirror, ToReplica, Voices, best_view,
@@ -194,6 +199,29 @@ fn a_mirror_heeds_its_own_site_and_drops_an_incarnation_for_good_when_its_succes
     voices.see(before);
     voices.hear(old);
     assert_eq!(heeded(&voices), [false, true, false]);
+}
+
+#[test]
+fn a_warrant_counts_only_under_the_sites_own_key_and_until_the_next_incarnation() {
+    let mut log = Log::serving(1, 0);
+    let proof = |log: &Log| RosterProof::of(&log.versions.last().unwrap().0);
+    let warrant = |signer, site, key| {
+        let sign = |it: &[u8; 32]| Ok::<_, ()>(site_key(signer).sign(it).to_bytes());
+        Warrant::new((&log.cluster.id, site), [key; 32], 1, sign).unwrap()
+    };
+    let prolonged = Warrant { last_incarnation: 2, ..warrant(1, 1, 4) };
+    let warrants = [warrant(1, 1, 1), warrant(2, 1, 2), warrant(2, 2, 3), prolonged];
+    let mut voices = Voices::new(log.cluster.clone(), 1);
+    let mut heeded = |log: &Log| {
+        voices.see(proof(log));
+        warrants.into_iter().for_each(|it| voices.see_warrant(it));
+        warrants.into_iter().for_each(|it| voices.hear(it.key));
+        warrants.map(|it| voices.heeds(it.key))
+    };
+    assert_eq!(heeded(&log), [true, false, false, false]);
+    log.open_refresh(1);
+    log.finish_resharing();
+    assert_eq!(heeded(&log), [false; 4]);
 }
 
 #[test]

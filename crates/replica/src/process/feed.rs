@@ -1,9 +1,16 @@
 //! Runs a replica's [`Feed`] on a thread and a reactor of its own, so that no mirror can wake the
 //! thread that votes.
 
-use super::{diskless, peer_ports::PeerPorts};
+use super::{diskless, peer_ports::PeerPorts, warden};
+use ed25519_dalek::SigningKey;
+use septet_follower::Standby;
+use septet_ledger::{MirrorCard, handover::Report};
 use septet_mirror::Feed;
-use std::{net::SocketAddr, sync::Arc};
+use septet_protocol::encode;
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+/// How often a process that answers looks whether its mirrors need a warrant.
+const LOOK_AGAIN: Duration = Duration::from_millis(200);
 
 /// Where one incarnation takes the calls of its mirrors.
 pub struct FeedPort {
@@ -19,6 +26,18 @@ impl FeedPort {
         Ok(Self { address, port: PeerPorts::bind(address.ip(), &[address.port()])? })
     }
 
+    /// Serves the `admitted` mirrors of a process that has no vote. They need a warrant for `key`.
+    pub fn start_for(
+        self,
+        standby: &Standby,
+        key: &SigningKey,
+        admitted: &[MirrorCard],
+    ) -> anyhow::Result<Arc<Feed>> {
+        let (follower, exposed) = (&standby.follower, standby.exposed.clone());
+        let feed = Arc::new(Feed::new(follower, key, exposed, admitted, super::lower_priority));
+        self.start(feed.clone()).map(|()| feed)
+    }
+
     pub(super) fn start(self, feed: Arc<Feed>) -> anyhow::Result<()> {
         let admitted = feed.clone();
         let port = self.port.expecting(move |from| admitted.admits(from));
@@ -26,5 +45,19 @@ impl FeedPort {
             let ended = feed.run(ctx, self.address).await;
             ended.unwrap_or_else(|error| tracing::error!("no mirror is served: {error:#}"));
         })
+    }
+}
+
+/// For a process that has been told to answer. Asks the warden for a warrant, and again under each
+/// new incarnation of the site, unless the log names it.
+pub(super) async fn ask_for_warrants(feed: Option<Arc<Feed>>) {
+    let (Some(feed), mut asked_under) = (feed, None) else { return };
+    loop {
+        if let Some((key, in_force, roster)) = feed.unnamed()
+            && asked_under.replace(in_force) != Some(in_force)
+        {
+            warden::report(Report::Unnamed(key, encode(&roster).into()));
+        }
+        tokio::time::sleep(LOOK_AGAIN).await;
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Somebody must answer meanwhile. So it loads the zone from whatever data folders the site has, and
 //! takes the queries when it is told to. It has no lease, so it refuses them unless its peers pledge
-//! an [outage](crate::outage). It writes nothing and has no keys. It ends as soon as the disk
+//! an [outage](crate::outage). It writes nothing and has no keys that the log knows. It ends as soon as the disk
 //! is fit again. Meanwhile it is a [`Standby`], and keeps up with its peers' versions in memory.
 
 use super::{Setup, UPDATE_GRACE, client_threads, diskless::start_standby, http, warden};
@@ -162,6 +162,9 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
     follower.transfers.allowance.limit(setup.transfer_bytes_per_s, super::lower_priority);
     let mut is_loaded = version.is_some_and(|version| follower.adopt(&version));
     start_standby(standby.clone(), setup.peer_ports, setup.listen)?;
+    let key = ed25519_dalek::SigningKey::from_bytes(&rand::random());
+    let feed = setup.mirrors.map(|(port, admitted)| port.start_for(&standby, &key, &admitted));
+    let feed = feed.transpose()?;
     let mut settings = setup.dns_settings;
     settings.nsid.get_or_insert_with(|| format!("site-{site}"));
     let (mut orders, mut server) = (warden::orders(), None);
@@ -179,8 +182,13 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                 Order::Serve => {
                     let Some((dns, hatch, settings)) = doors.take() else { continue };
                     let (exposed, cluster) = (standby.exposed.clone(), cluster.clone());
-                    let (standby, status) = (standby.clone(), status.clone());
-                    let status = move || standby.status(status.lock().clone());
+                    let (standby, status, feed) = (standby.clone(), status.clone(), feed.clone());
+                    tokio::spawn(super::feed::ask_for_warrants(feed.clone()));
+                    let status = move || {
+                        let mut status = standby.status(status.lock().clone());
+                        feed.iter().for_each(|it| it.report(&mut status));
+                        status
+                    };
                     let port = septet_server::Entrance::of_hatch(hatch)?;
                     tokio::spawn(http::serve_status(port, settings.listed(), cluster, status));
                     let options = Options { settings, ..Options::default() };
@@ -190,6 +198,7 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                     server = Some(septet_server::serve_with(options, dns, exposed, updates)?);
                     warden::report(Report::Serving);
                 }
+                Order::Warrant(warrant) => feed.iter().for_each(|it| it.show(warrant)),
                 Order::Problems(problems) => status.lock().problems = problems,
                 Order::Recovery(progress) => status.lock().recovery = progress,
                 Order::Retire => {

@@ -5,6 +5,7 @@
 
 mod bundle;
 mod mesh;
+mod mirrors;
 mod refound;
 mod renew;
 mod safety;

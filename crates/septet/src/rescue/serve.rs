@@ -7,6 +7,7 @@
 //! Rule: it announces a renewal for [`NOTICE`] before it shows a new serial from that.
 
 use super::{
+    mirrors::Mirrors,
     survivor::{ESTATE, Survivor, is_later},
     testimony,
 };
@@ -53,11 +54,14 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         no_ports()
     })?;
     let predecessors = folder.predecessors().map(|it| it.sites).unwrap_or_default();
+    let mirrors = Mirrors::open(&survivor).inspect_err(|it| warn!("no mirror is served: {it:#}"));
+    let (mirrors, mut listeners) = (mirrors.ok().flatten(), ports.descriptors());
+    listeners.extend(mirrors.iter().flat_map(|it| it.port.port.descriptors()));
     // Loading may outlast systemd's patience, and a confined process cannot reach its socket.
     septet_warden::systemd::ready(&format!("site {} has withdrawn, and only serves", config.id));
     // Rule: this process faces strangers, beside a share that no refresh will ever make worthless.
     // No thread has been started yet, so this binds them all.
-    for gap in septet_warden::confine_to_reading(survivor.path(""), &ports.descriptors())? {
+    for gap in septet_warden::confine_to_reading(survivor.path(""), &listeners)? {
         warn!("{}", gap.warning());
     }
     let mut seen = Files::of(&survivor);
@@ -125,7 +129,12 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
     runtime.block_on(standby.until_it_has_listened());
     let (_inside, reporter) = (runtime.enter(), standby.clone());
-    let status = move || reporter.status(status.clone());
+    let feed = mirrors.map(|it| it.start(&standby)).transpose()?;
+    let status = move || {
+        let mut status = reporter.status(status.clone());
+        feed.iter().for_each(|it| it.report(&mut status));
+        status
+    };
     let (http, cluster) = (Entrance::of_listener(http)?, survivor.cluster.clone());
     tokio::spawn(serve_status(http, config.dns.listed(), cluster, status));
     let updates = Arc::new(NoUpdates("this site has left its cluster, and takes no updates"));

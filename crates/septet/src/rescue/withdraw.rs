@@ -61,6 +61,9 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
     let mut stored =
         File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let signature = key.sign(&testimony::digest(&mut stored)?)?;
+    if let Err(error) = super::mirrors::store_warrant(&survivor, &key) {
+        note(format_args!("warning: {error:#}; until this is run again, no mirror is served"));
+    }
     stored.rewind()?;
     files::write_with(out, |file| io::copy(&mut stored, file).and(file.write_all(&signature)))?;
     say(format_args!("site {} has withdrawn", config.id));

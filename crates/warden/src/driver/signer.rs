@@ -7,7 +7,9 @@
 use super::{Message, Warden};
 use crate::machine::{self, Event};
 use anyhow::Result;
-use septet_ledger::{Candidacy, Notice, Problem, ProblemKind, Statement, handover::Order};
+use septet_ledger::{
+    Candidacy, Notice, Problem, ProblemKind, RosterProof, Statement, Warrant, handover::Order,
+};
 use std::{
     thread,
     time::{Duration, Instant},
@@ -18,6 +20,8 @@ use tracing::{info, warn};
 const TEST_INTERVAL: Duration = Duration::from_secs(30);
 /// The pause after a failure.
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// A process that keeps asking for warrants causes a use no more often than this.
+const WARRANT_GAP: Duration = Duration::from_millis(250);
 /// No token's `timeout_s` is shorter.
 const SLOW_USE: Duration = Duration::from_secs(1);
 
@@ -32,8 +36,15 @@ pub(super) struct Signer {
     was_slow: bool,
 }
 
-/// The keys and the signature of a ticket, or `None` after a mere test.
-pub(super) type Signed = Result<Option<(Candidacy, [u8; 64])>>;
+pub(super) type Signed = Result<Use>;
+
+/// What one use of the site key has made.
+#[allow(clippy::large_enum_variant, reason = "it travels in a box")]
+pub(super) enum Use {
+    Test,
+    Ticket(Candidacy, [u8; 64]),
+    Warrant(Warrant),
+}
 
 impl Signer {
     pub fn new() -> Self {
@@ -85,7 +96,25 @@ impl Warden {
         }
     }
 
-    /// Begins to sign the ticket for which a candidate waits, or else to test the key.
+    /// Incarnation `number` asks for a warrant, so that the site's mirrors heed `key`.
+    ///
+    /// Rule: no process gets one that outlasts its replacement. Without its folders the warden does not
+    /// know its number, and replaces nobody. The warrant then ends with an incarnation that a seal shows.
+    pub(super) fn on_unnamed(&mut self, number: u64, key: [u8; 32], proof: &[u8]) {
+        let (cluster, site) = (self.releases.cluster(), self.releases.site());
+        let in_force = |it: RosterProof| Some(it.verify(cluster)?.card(site)?.member.incarnation);
+        let Some(in_force) = borsh::from_slice(proof).ok().and_then(in_force) else { return };
+        let last = if self.mounts.has_stand_in { in_force } else { number };
+        let child = self.children.get_mut(&number).filter(|it| it.serves && last >= in_force);
+        let Some(child) = child else { return };
+        child.wanted_warrant = Some((key, last));
+        if self.signer.problem.is_none() {
+            let soon = self.signer.began_at + WARRANT_GAP;
+            self.signer.due_at = self.signer.due_at.map(|due| due.min(soon));
+        }
+    }
+
+    /// Begins to sign the ticket for which a candidate waits, or else a warrant, or else to test the key.
     pub(super) fn use_site_key_if_due(&mut self) {
         if self.signer.due_at.is_none_or(|due| due > Instant::now()) {
             return;
@@ -94,10 +123,16 @@ impl Warden {
         let Some(key) = self.releases.site_key(&self.folder) else { return };
         let keys = self.children.values().rev().find_map(|child| child.keys.clone());
         let (cluster, site) = (self.releases.cluster().id, self.releases.site());
-        let work = move || {
-            let Some(keys) = keys else { return key.test().map(|_| None) };
-            let digest = Statement::Ticket(keys.clone()).signed_bytes(&cluster, site);
-            Ok(Some((keys, key.sign(&digest)?)))
+        let warrant = self.children.values().rev().find_map(|child| child.wanted_warrant);
+        let work = move || match (keys, warrant) {
+            (Some(keys), _) => {
+                let digest = Statement::Ticket(keys.clone()).signed_bytes(&cluster, site);
+                Ok(Use::Ticket(keys, key.sign(&digest)?))
+            }
+            (None, Some((holder, last))) => {
+                Warrant::new((&cluster, site), holder, last, |it| key.sign(it)).map(Use::Warrant)
+            }
+            (None, None) => key.test().map(|_| Use::Test),
         };
         let messages = self.messages.clone();
         let report = move || drop(messages.send(Message::Signed(work().into())));
@@ -111,8 +146,10 @@ impl Warden {
             kind: ProblemKind::TokenUnavailable,
             text: format!("{error:#}; no recovery can end until the token signs"),
         }));
-        if let Ok(Some((keys, signature))) = signed {
-            self.on_ticket_signed(keys, signature);
+        match signed {
+            Ok(Use::Ticket(keys, signature)) => self.on_ticket_signed(keys, signature),
+            Ok(Use::Warrant(warrant)) => self.on_warrant_signed(warrant),
+            Ok(Use::Test) | Err(_) => {}
         }
         let is_awaited = self.children.values().any(|child| child.keys.is_some());
         let pause = match self.signer.problem() {
@@ -122,9 +159,19 @@ impl Warden {
             }
             Some(_) => RETRY_PAUSE,
             None if is_awaited => Duration::ZERO,
+            None if self.children.values().any(|it| it.wanted_warrant.is_some()) => WARRANT_GAP,
             None => TEST_INTERVAL,
         };
         self.signer.due_at = Some(Instant::now() + pause);
+    }
+
+    fn on_warrant_signed(&mut self, warrant: Warrant) {
+        let terms = (warrant.key, warrant.last_incarnation);
+        for child in self.children.values_mut() {
+            if child.wanted_warrant.take_if(|wanted| *wanted == terms).is_some() {
+                child.order(&Order::Warrant(warrant));
+            }
+        }
     }
 
     /// The ticket is dropped if its candidate has ended meanwhile, or has asked for another.
