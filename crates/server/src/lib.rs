@@ -68,6 +68,7 @@ use crate::stop::{Phase, UntilClosing};
 pub use crate::sys::{
     BATCH, Inbox, Peer, adopt, bequeath, is_clock_synchronized, kill_with_parent, send,
 };
+pub use crate::udp::{Next, Pace};
 pub use crate::verdict::{
     BEHIND_UNKNOWN, BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Prospect, Updates,
     Verdict,

@@ -4,7 +4,11 @@
 //! against the roster of the moment. A site ends the connection with each key period, and is then
 //! dialled again at once.
 
-use super::{Core, Excuse, Lie, Mode, hearing::VerifiedReply};
+use super::{
+    Core, Excuse, Lie, Mode,
+    ear::{Ear, Heard},
+    hearing::VerifiedReply,
+};
 use crate::{link::Backoff, trust::Vouched};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use domain::base::{MessageBuilder, Rtype};
@@ -14,17 +18,17 @@ use septet_zone::{
     answer::Query,
     proof::{Ask, VotingKey, Wants},
 };
+use slab::Slab;
 use std::{
-    collections::HashMap,
     convert::Infallible,
     io,
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
     time::Duration,
 };
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
-    sync::{Notify, mpsc, watch},
+    sync::{Notify, watch},
     time::{Instant, sleep, timeout},
 };
 
@@ -45,20 +49,6 @@ const DEAD_AFTER: Duration = Duration::from_millis(1_500);
 const RETURN: Duration = Duration::from_millis(1_500);
 /// For any reply. Only closing the connection frees its message ID.
 const OVERDUE: Duration = Duration::from_secs(10);
-
-/// What came of one question.
-pub(super) struct Heard {
-    pub site: Site,
-    pub voting_key: VotingKey,
-    pub ask: Ask,
-    /// The version that n - f sites were known to have stored when the question was asked.
-    pub stored_height: u64,
-    /// None if the connection ended first.
-    pub reply: Option<Bytes>,
-}
-
-/// Bounded by the questions that its owner asks.
-pub(super) type Ear = mpsc::UnboundedSender<Heard>;
 
 /// The least is asked first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,8 +89,8 @@ struct State {
     /// A probe has found that key in the roster.
     was_in_force: bool,
     unsent: Vec<u8>,
-    owed: HashMap<u16, Owed>,
-    next_id: u16,
+    /// By message ID.
+    owed: Slab<Owed>,
     /// The first question since the last reply.
     silent_since: Option<Instant>,
     heard_at: Option<Instant>,
@@ -118,7 +108,16 @@ struct Owed {
     /// Whether the time that it takes counts for the site's rank.
     is_timed: bool,
     heard: Heard,
-    ear: Ear,
+    /// Nobody listens if other sites have already settled the answer.
+    ear: Weak<Ear>,
+}
+
+impl Owed {
+    fn settle(self, reply: Option<Bytes>) {
+        if let Some(ear) = self.ear.upgrade() {
+            ear.tell(Heard { reply, ..self.heard });
+        }
+    }
 }
 
 impl State {
@@ -173,23 +172,19 @@ impl Line {
     }
 
     /// Unless this is false, `ear` will get exactly one [`Heard`].
-    pub fn ask(&self, core: &Core, ask: Ask, query: &Query, ear: &Ear) -> bool {
+    pub fn ask(&self, core: &Core, ask: Ask, query: &Query, ear: &Arc<Ear>) -> bool {
         self.put(core, ask, query, ear, true)
     }
 
-    fn put(&self, core: &Core, ask: Ask, query: &Query, ear: &Ear, is_timed: bool) -> bool {
+    fn put(&self, core: &Core, ask: Ask, query: &Query, ear: &Arc<Ear>, is_timed: bool) -> bool {
         let (stored_height, sent) = (core.rollbacks.stored_height(), Instant::now());
         let state = &mut *self.state();
         let Some(voting_key) = state.voting_key.filter(|_| state.owed.len() < MAX_IN_FLIGHT) else {
             return false;
         };
-        while state.owed.contains_key(&state.next_id) {
-            state.next_id = state.next_id.wrapping_add(1);
-        }
-        let message = ask.query(state.next_id, query);
         let heard = Heard { site: self.site, voting_key, ask, stored_height, reply: None };
-        state.owed.insert(state.next_id, Owed { sent, is_timed, heard, ear: ear.clone() });
-        state.next_id = state.next_id.wrapping_add(1);
+        let id = state.owed.insert(Owed { sent, is_timed, heard, ear: Arc::downgrade(ear) });
+        let message = ask.query(id as u16, query);
         state.silent_since = state.silent_since.or(is_timed.then_some(sent));
         if state.unsent.is_empty() {
             self.has_unsent.notify_one();
@@ -245,9 +240,7 @@ impl Line {
         if state.was_in_force && state.silence(now) < SILENCE {
             *self.lost_at() = now;
         }
-        for Owed { heard, ear, .. } in state.owed.into_values() {
-            let _ = ear.send(heard);
-        }
+        state.owed.into_iter().for_each(|(_, owed)| owed.settle(None));
     }
 
     async fn serve(&self, core: &Core, probed: &Notify) -> io::Result<Infallible> {
@@ -293,18 +286,17 @@ impl Line {
             while let Some(reply) = take_message(&mut input) {
                 let id = reply.first_chunk().map(|id| u16::from_be_bytes(*id));
                 // A reply to what is still unsent would let `unsent` grow without bound.
-                let owed = id.and_then(|id| state.owed.remove(&id));
+                let owed = id.and_then(|id| state.owed.try_remove(id.into()));
                 let is_read = state.unsent.len() <= MAX_IN_FLIGHT * 512;
-                let Some(Owed { sent, is_timed, heard, ear }) = owed.filter(|_| is_read) else {
+                let Some(owed) = owed.filter(|_| is_read) else {
                     core.blame(self.site, &voting_key, Lie::Malformed);
                     return Err(io::Error::other("a reply to no question"));
                 };
                 (state.silent_since, state.heard_at) = (None, Some(now));
-                if is_timed {
-                    state.note_round_trip(now - sent);
+                if owed.is_timed {
+                    state.note_round_trip(now - owed.sent);
                 }
-                // Nobody listens if other sites have already settled the answer.
-                let _ = ear.send(Heard { reply: Some(reply), ..heard });
+                owed.settle(Some(reply));
             }
         }
     }
@@ -313,16 +305,15 @@ impl Line {
     async fn probe(&self, core: &Core, probed: &Notify) -> io::Result<Infallible> {
         let message = about_apex(core, Rtype::DNSKEY);
         let query = Query::parse(&message).expect("it is a query");
-        let (ear, mut replies) = mpsc::unbounded_channel();
-        let (challenger, mut challenged) = mpsc::unbounded_channel();
+        let (ear, challenger) = (Ear::new(), Ear::new());
         loop {
-            while let Ok(heard) = challenged.try_recv() {
+            while let Some(heard) = challenger.take() {
                 core.hear(&heard, &query);
             }
             if self.ask(core, PROBE, &query, &ear) {
                 let heard = tokio::select! {
                     biased;
-                    heard = timeout(PATIENCE, replies.recv()) => heard?.expect("we hold a sender"),
+                    heard = timeout(PATIENCE, ear.listen()) => heard?,
                     () = self.death() => return Err(io::Error::other("it has fallen silent")),
                 };
                 let testimony = core.hear(&heard, &query).unwrap_or_default();
@@ -335,7 +326,7 @@ impl Line {
                 probed.notify_waiters();
                 self.tried.send_replace(true);
             }
-            if self.state().owed.values().any(|owed| owed.sent.elapsed() > OVERDUE) {
+            if self.state().owed.iter().any(|(_, owed)| owed.sent.elapsed() > OVERDUE) {
                 return Err(io::Error::other("a reply is overdue"));
             }
             sleep(PROBE_GAP).await;
@@ -347,11 +338,11 @@ impl Line {
     async fn follow_serial(&self, core: &Core) -> io::Result<Infallible> {
         let message = about_apex(core, Rtype::SOA);
         let query = Query::parse(&message).expect("it is a query");
-        let (ear, mut replies) = mpsc::unbounded_channel();
+        let ear = Ear::new();
         loop {
             let asked_at = uptime();
             if self.put(core, PROBE, &query, &ear, false) {
-                let testimony = core.hear(&replies.recv().await.expect("we hold a sender"), &query);
+                let testimony = core.hear(&ear.listen().await, &query);
                 if let Some(word) = testimony.filter(|it| !it.is_marked).and_then(|it| it.word) {
                     self.state().vouched = Some((asked_at, word.height));
                 }

@@ -1,12 +1,12 @@
 //! The guard: a name server for one zone that holds no data, and trusts no single replica.
 //!
-//! `front` takes a query. `inquiry` decides whom to ask, over the TLS connections of `line`, and
+//! `udp` or `tcp` takes a query. `inquiry` decides whom to ask, over the TLS connections of `line`, and
 //! when it has heard enough. `hearing` checks each reply, and `sites` keeps the score. `gateway`
 //! passes updates on. `docs/guard.md` states what all this guarantees.
 
 mod denials;
+mod ear;
 mod errands;
-mod front;
 mod gateway;
 mod hearing;
 mod inquiry;
@@ -16,8 +16,10 @@ mod relay;
 mod signed;
 mod signers;
 mod sites;
+mod tcp;
 mod transfer;
 mod tsig;
+mod udp;
 mod worker;
 
 pub use sites::{Excuse, Lie};
@@ -176,17 +178,19 @@ impl Guard {
             rollbacks,
             passed_soa,
         });
-        let Sockets { udp, tcp, .. } = Sockets::bind(&[listen], workers)?;
+        let Sockets { mut udp, tcp, .. } = Sockets::bind(&[listen], 1)?;
         let (address, stop) = (tcp[0].local_addr()?, watch::Sender::new(()));
-        let (capacity, mut workers) = (front::capacity(udp.len()), Vec::new());
-        for socket in udp {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (port, count) = (Arc::new(udp::Port::new(udp.remove(0))), workers.max(1));
+        let mut workers = Vec::new();
+        while workers.len() < count {
+            let mut runtime = tokio::runtime::Builder::new_current_thread();
+            let runtime = runtime.enable_all().on_thread_park(udp::linger).build()?;
             let worker = Arc::new(Worker::new(core.clone()));
-            let serving = {
-                let _inside = runtime.enter();
-                front::serve(worker.clone(), socket, tcp[0].try_clone()?, capacity)?
-            };
-            runtime.spawn(serving);
+            let inside = runtime.enter();
+            worker.connect();
+            runtime.spawn(tcp::serve(worker.clone(), tcp[0].try_clone()?, tcp::capacity(count))?);
+            runtime.spawn(port.clone().serve(worker.clone(), workers.is_empty())?);
+            drop(inside);
             let mut stopped = stop.subscribe();
             thread::Builder::new().name(format!("guard-{}", workers.len())).spawn(move || {
                 septet_zone::trie::remember_hashes();

@@ -2,6 +2,7 @@
 
 use super::{
     Core, Excuse, Mode, Sender,
+    ear::Ear,
     gateway::Room,
     inquiry::{Finding, QuorumRead},
     line::{Line, Rank},
@@ -314,7 +315,7 @@ impl Worker {
         let (core, began, roster) = (&*self.core, Instant::now(), self.core.trust.newest()?);
         let mut inquiry = self.open_inquiry(query, &roster);
         let mut hedge_gap = self.admit_sites(&mut inquiry, &roster);
-        let (ear, mut replies) = mpsc::unbounded_channel();
+        let ear = Ear::new();
         let (mut hedge_at, mut laggards) = (began + hedge_gap, None::<Vec<Site>>);
         let (mut deadline, mut is_hedged) = (began + DEADLINE, false);
         let last_deadline = began + (WAITS * core.query_wait).min(LAST_DEADLINE);
@@ -358,7 +359,7 @@ impl Worker {
             }
             tokio::select! {
                 biased;
-                Some(heard) = replies.recv() => {
+                heard = ear.listen() => {
                     inquiry.hear(heard.site, heard.voting_key, core.hear(&heard, query));
                     laggards.iter_mut().for_each(|sites| sites.retain(|&site| site != heard.site));
                 }

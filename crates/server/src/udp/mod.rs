@@ -13,6 +13,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use self::crew::Crew;
+pub use self::pace::{Next, Pace};
 use self::parcels::Room;
 use self::worker::Worker;
 use crate::front::Front;

@@ -18,6 +18,7 @@ const WORTHWHILE_QUERIES: usize = 3;
 /// that asks one question after another, is hardly delayed at all.
 const REST_FACTOR: u32 = 25;
 
+/// What a thread does after a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Next {
     /// Read again at once.
@@ -30,6 +31,7 @@ pub enum Next {
     Wait,
 }
 
+/// Chooses that for one thread, by the sizes of its batches.
 pub struct Pace {
     linger: Duration,
     last: Next,

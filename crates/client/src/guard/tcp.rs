@@ -1,35 +1,19 @@
-//! The guard's own UDP and TCP service. Each message gets a task, and their number is bounded.
+//! The guard's TCP service. Each message gets a task, and their number is bounded.
 //! A [`Listener`] shares the TCP port among its clients, as it does at a replica.
 
-use super::{
-    Sender,
-    errands::AMBIGUOUS,
-    gateway::Room,
-    worker::{Worker, failure},
-};
-use domain::base::{
-    Header,
-    iana::{Opcode, OptRcode, Rcode},
-};
+use super::{Sender, errands::AMBIGUOUS, gateway::Room, worker::Worker};
+use domain::base::iana::Rcode;
 use futures::{StreamExt, future::OptionFuture, stream};
-use septet_server::{
-    BATCH, BEHIND_UNKNOWN, Capacity, Entrance, Inbox, Limits, Listener, Peer, Place, Sequencer,
-    Slot, send,
-};
-use septet_zone::answer::{Query, Transport};
-use std::{io, net, os::fd::AsFd, sync::Arc, time::Duration};
+use septet_server::{BEHIND_UNKNOWN, Capacity, Entrance, Limits, Listener, Place, Sequencer, Slot};
+use septet_zone::answer::Transport;
+use std::{io, net, sync::Arc, time::Duration};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, BufReader, Interest},
-    net::{TcpStream, UdpSocket},
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
-    time::{Instant, sleep, sleep_until, timeout},
+    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+    sync::Semaphore,
+    time::{Instant, sleep_until, timeout},
 };
 
-/// For each worker. A datagram takes one place, and one more for each KiB.
-const UDP_PLACES: usize = 8_192;
-/// Updates can wait for seconds, so they have places of their own. The relay lets strangers keep
-/// 6,144 of them, and each registrar 2,304.
-const UDP_PLACES_FOR_UPDATES: usize = 16_384;
 /// For each worker: messages over TCP besides the one that each connection may always have.
 const SPARE_TCP_PLACES: usize = 1_024;
 /// Messages of one connection that are worked on at once.
@@ -38,8 +22,6 @@ const MAX_PIPELINED: usize = 32;
 const TCP_IDLE: Duration = Duration::from_secs(10);
 /// How long a client has to take its last replies and close.
 const LINGER: Duration = Duration::from_millis(100);
-/// After the system has run out of something.
-const PAUSE: Duration = Duration::from_millis(100);
 
 /// For one of so many `workers`. Together they take as many connections as a replica.
 pub(super) fn capacity(workers: usize) -> Capacity {
@@ -54,68 +36,10 @@ pub(super) fn capacity(workers: usize) -> Capacity {
 /// Call it inside the worker's runtime.
 pub(super) fn serve(
     worker: Arc<Worker>,
-    udp: net::UdpSocket,
     tcp: net::TcpListener,
     capacity: Capacity,
 ) -> io::Result<impl Future<Output = ()>> {
-    udp.set_nonblocking(true)?;
-    let udp = UdpSocket::from_std(udp)?;
-    let tcp = Listener::new(vec![Entrance::of_listener(tcp)?], capacity);
-    Ok(async move {
-        worker.connect();
-        tokio::spawn(accept(worker.clone(), tcp));
-        receive(worker, Arc::new(udp)).await;
-    })
-}
-
-async fn receive(worker: Arc<Worker>, socket: Arc<UdpSocket>) {
-    let places = [UDP_PLACES, UDP_PLACES_FOR_UPDATES].map(|it| Arc::new(Semaphore::new(it)));
-    // Bounded by the places.
-    let (replies, unsent) = mpsc::unbounded_channel();
-    tokio::spawn(send_in_batches(socket.clone(), unsent));
-    let mut inbox = Inbox::default();
-    loop {
-        inbox.clear();
-        let read = || {
-            inbox.receive(socket.as_fd())?;
-            inbox.datagrams().next().map(drop).ok_or(io::ErrorKind::WouldBlock.into())
-        };
-        if socket.async_io(Interest::READABLE, read).await.is_err() {
-            sleep(PAUSE).await;
-        }
-        for (&peer, message) in inbox.datagrams() {
-            let header = message.get(..size_of::<Header>()).map(Header::for_message_slice);
-            let places =
-                &places[usize::from(header.is_some_and(|it| it.opcode() == Opcode::UPDATE))];
-            let Ok(place) = places.clone().try_acquire_many_owned(1 + message.len() as u32 / 1024)
-            else {
-                let refusal =
-                    Query::parse(message).map(|it| failure(&it, OptRcode::SERVFAIL, None));
-                send(&socket, refusal.as_deref().map(|it| (&peer, it)));
-                continue;
-            };
-            let (worker, replies, message) = (worker.clone(), replies.clone(), message.to_vec());
-            tokio::spawn(async move {
-                let sender =
-                    Sender { address: (peer.ip(), peer.port()).into(), transport: Transport::Udp };
-                if let Some(reply) = worker.respond(&message, sender, &Room::new(), None).await {
-                    let _ = replies.send((peer, reply, place));
-                }
-            });
-        }
-        tokio::task::yield_now().await;
-    }
-}
-
-async fn send_in_batches(
-    socket: Arc<UdpSocket>,
-    mut unsent: mpsc::UnboundedReceiver<(Peer, Vec<u8>, OwnedSemaphorePermit)>,
-) {
-    let mut batch = Vec::new();
-    while unsent.recv_many(&mut batch, BATCH).await > 0 {
-        send(&socket, batch.iter().map(|(peer, reply, _)| (peer, &reply[..])));
-        batch.clear();
-    }
+    Ok(accept(worker, Listener::new(vec![Entrance::of_listener(tcp)?], capacity)))
 }
 
 async fn accept(worker: Arc<Worker>, mut listener: Listener) {

@@ -1,0 +1,152 @@
+//! The guard's UDP service. Each datagram gets a task, and their number is bounded.
+//!
+//! A system call or a TLS record costs as much as checking a proof, so queries should share them. As at
+//! a replica, one worker, the *lead*, takes all queries while it can keep up, and lingers when it is busy.
+//! The others help when they are called. See `journal/guard-speed.md`.
+
+use super::{
+    Sender,
+    gateway::Room,
+    worker::{Worker, failure},
+};
+use domain::base::{
+    Header,
+    iana::{Opcode, OptRcode},
+};
+use septet_server::{BATCH, Inbox, Next, Pace, Peer, send, uptime};
+use septet_zone::answer::{Query, Transport};
+use std::{cell::Cell, io, net::UdpSocket, os::fd::AsFd, sync::Arc, thread, time::Duration};
+use tokio::{
+    io::Interest,
+    net::UdpSocket as Watched,
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc},
+    time::sleep,
+};
+
+/// For each worker. A datagram takes one place, and one more for each KiB.
+const PLACES: usize = 8_192;
+/// Updates can wait for seconds, so they have places of their own. The relay lets strangers keep
+/// 6,144 of them, and each registrar 2,304.
+const PLACES_FOR_UPDATES: usize = 16_384;
+/// It delays an answer by up to twice this, which is little beside a round trip to the sites.
+const LINGER: Duration = Duration::from_micros(500);
+/// After the system has run out of something.
+const PAUSE: Duration = Duration::from_millis(100);
+
+thread_local! {
+    /// How long this worker sleeps when it next runs out of work.
+    static NEXT_LINGER: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// For a worker's runtime to call before it waits for its sockets. Its own timers are too coarse, and
+/// would let each reply of a site wake it.
+pub(super) fn linger() {
+    thread::sleep(NEXT_LINGER.take());
+}
+
+/// What all workers share.
+pub(super) struct Port {
+    socket: UdpSocket,
+    call: Notify,
+}
+
+impl Port {
+    pub fn new(socket: UdpSocket) -> Self {
+        Self { socket, call: Notify::new() }
+    }
+
+    /// Call it inside the worker's runtime.
+    pub fn serve(
+        self: Arc<Self>,
+        worker: Arc<Worker>,
+        is_lead: bool,
+    ) -> io::Result<impl Future<Output = ()>> {
+        self.socket.set_nonblocking(true)?;
+        let watch = || Watched::from_std(self.socket.try_clone()?);
+        let watched = is_lead.then(watch).transpose()?;
+        Ok(self.receive(worker, watched))
+    }
+
+    async fn receive(self: Arc<Self>, worker: Arc<Worker>, watched: Option<Watched>) {
+        let places = [PLACES, PLACES_FOR_UPDATES].map(|it| Arc::new(Semaphore::new(it)));
+        let (replies, unsent) = mpsc::unbounded_channel();
+        tokio::spawn(self.clone().send_in_batches(unsent));
+        let desk = Arc::new(Desk { worker, places, replies });
+        let mut pace = Pace::new(if watched.is_some() { LINGER } else { Duration::ZERO });
+        let mut inbox = Inbox::default();
+        loop {
+            inbox.clear();
+            if inbox.receive(self.socket.as_fd()).is_err() {
+                sleep(PAUSE).await;
+                continue;
+            }
+            for (peer, message) in inbox.datagrams() {
+                if !desk.begin(*peer, message) {
+                    let refusal =
+                        Query::parse(message).map(|it| failure(&it, OptRcode::SERVFAIL, None));
+                    send(&self.socket, refusal.as_deref().map(|it| (peer, it)));
+                }
+            }
+            let next = pace.after(inbox.datagrams().len(), uptime());
+            match next {
+                Next::Call => self.call.notify_one(),
+                Next::Linger(length) => NEXT_LINGER.set(length),
+                Next::Read | Next::Wait => {}
+            }
+            match (next, &watched) {
+                (Next::Read | Next::Call, _) => tokio::task::yield_now().await,
+                (_, Some(socket)) => next_arrival(socket).await,
+                (_, None) => self.call.notified().await,
+            }
+        }
+    }
+
+    async fn send_in_batches(self: Arc<Self>, mut unsent: mpsc::UnboundedReceiver<Unsent>) {
+        let mut batch = Vec::new();
+        while unsent.recv_many(&mut batch, BATCH).await > 0 {
+            send(&self.socket, batch.iter().map(|(peer, reply, _)| (peer, &reply[..])));
+            batch.clear();
+        }
+    }
+}
+
+/// Waits for a datagram at a socket that has just been emptied.
+async fn next_arrival(socket: &Watched) {
+    let _the_read_reports_it = socket.readable().await;
+    let forget_readiness = || Err::<(), _>(io::ErrorKind::WouldBlock.into());
+    let _ = socket.try_io(Interest::READABLE, forget_readiness);
+}
+
+type Unsent = (Peer, Vec<u8>, OwnedSemaphorePermit);
+
+/// What one worker's tasks share.
+struct Desk {
+    worker: Arc<Worker>,
+    /// For queries, and for updates.
+    places: [Arc<Semaphore>; 2],
+    /// Bounded by the places.
+    replies: mpsc::UnboundedSender<Unsent>,
+}
+
+impl Desk {
+    /// Starts the task for `message`. False if there is no place for it.
+    fn begin(self: &Arc<Self>, peer: Peer, message: &[u8]) -> bool {
+        let header = message.get(..size_of::<Header>()).map(Header::for_message_slice);
+        let places =
+            &self.places[usize::from(header.is_some_and(|it| it.opcode() == Opcode::UPDATE))];
+        let Ok(place) = places.clone().try_acquire_many_owned(1 + message.len() as u32 / 1024)
+        else {
+            return false;
+        };
+        let (desk, message) = (self.clone(), message.to_vec());
+        // The runtime would move a future of this size several times.
+        tokio::spawn(Box::pin(async move {
+            let sender =
+                Sender { address: (peer.ip(), peer.port()).into(), transport: Transport::Udp };
+            if let Some(reply) = desk.worker.respond(&message, sender, &Room::new(), None).await {
+                let _ = desk.replies.send((peer, reply, place));
+            }
+        }));
+        true
+    }
+}
