@@ -284,7 +284,7 @@ impl Mirror {
             linked.roster = roster.into();
             ensure!(state.voices.see(linked.roster.clone()), "it shows a false roster");
         } else if let ToMirror::Warrant(warrant) = message {
-            state.voices.see_warrant(warrant);
+            state.voices.see_warrant(port, warrant);
         } else if linked.session.receive(message)? {
             state.voices.hear(linked.identity);
             if let Some(journal) = &self.journal

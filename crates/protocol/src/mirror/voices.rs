@@ -8,8 +8,6 @@ use std::{sync::Arc, time::Duration};
 
 /// An incarnation that leaves an ask open for this long gives way to one that vouches.
 const SLOW: Duration = Duration::from_millis(100);
-/// One for each of a site's two ports.
-const MAX_WARRANTS: usize = 2;
 
 /// The incarnations that speak for one site, by the latest sealed roster that a mirror has seen.
 pub struct Voices {
@@ -18,8 +16,8 @@ pub struct Voices {
     newest: Option<Named>,
     /// The last to have replied while it was in force.
     last_heard: Option<Identity>,
-    /// Those that hold under the newest roster. The latest comes last.
-    warrants: Vec<Warrant>,
+    /// Those that hold under the newest roster, by port.
+    warrants: [Option<Warrant>; 2],
 }
 
 struct Named {
@@ -33,7 +31,7 @@ struct Named {
 impl Voices {
     /// It heeds nobody until it has seen a roster.
     pub fn new(cluster: Arc<Cluster>, site: Site) -> Self {
-        Self { cluster, site, newest: None, last_heard: None, warrants: Vec::new() }
+        Self { cluster, site, newest: None, last_heard: None, warrants: [None; 2] }
     }
 
     /// Takes a roster from anywhere. False unless the cluster has sealed it.
@@ -44,21 +42,19 @@ impl Voices {
             && self.roster().is_none_or(|known| proof.may_follow(known))
         {
             let candidate = roster.waiting.get(&self.site).map(|it| it.identity);
-            self.warrants.retain(|it| it.holds(&self.cluster, self.site, roster));
+            let holds = |it: &Warrant| it.holds(&self.cluster, self.site, roster);
+            self.warrants = self.warrants.map(|it| it.filter(holds));
             let (in_force, roster) = (card.member.identity, roster.clone());
             self.newest = Some(Named { in_force, candidate, roster, proof });
         }
         true
     }
 
-    /// Takes a warrant from anywhere, and ignores it unless it holds under the latest roster.
-    pub fn see_warrant(&mut self, warrant: Warrant) {
+    /// Takes the warrant that came by the first or the second `port`, and ignores it unless it holds under
+    /// the latest roster. So a process cannot displace that of the other.
+    pub fn see_warrant(&mut self, port: usize, warrant: Warrant) {
         let holds = |it: &Named| warrant.holds(&self.cluster, self.site, &it.roster);
-        if self.newest.as_ref().is_some_and(holds) {
-            self.warrants.retain(|it| it.key != warrant.key);
-            self.warrants.drain(..self.warrants.len().saturating_sub(MAX_WARRANTS - 1));
-            self.warrants.push(warrant);
-        }
+        self.warrants[port] = self.newest.as_ref().is_some_and(holds).then_some(warrant);
     }
 
     /// The latest that it has seen.
@@ -79,7 +75,7 @@ impl Voices {
         let is_named = |it: &Named| it.in_force == identity || it.candidate == Some(identity);
         self.newest.as_ref().is_some_and(is_named)
             || self.last_heard == Some(identity)
-            || self.warrants.iter().any(|it| it.key == identity)
+            || self.warrants.iter().flatten().any(|it| it.key == identity)
     }
 }
 

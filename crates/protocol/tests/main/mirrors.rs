@@ -214,9 +214,14 @@ fn a_warrant_counts_only_under_the_sites_own_key_and_until_the_next_incarnation(
     let mut voices = Voices::new(log.cluster.clone(), 1);
     let mut heeded = |log: &Log| {
         voices.see(proof(log));
-        warrants.into_iter().for_each(|it| voices.see_warrant(it));
-        warrants.into_iter().for_each(|it| voices.hear(it.key));
-        warrants.map(|it| voices.heeds(it.key))
+        assert!(!voices.heeds(warrants[0].key));
+        let heeded = warrants.map(|it| {
+            voices.see_warrant(usize::from(it != warrants[0]), it);
+            voices.hear(it.key);
+            voices.heeds(it.key)
+        });
+        assert_eq!(voices.heeds(warrants[0].key), heeded[0], "the other port has displaced it");
+        heeded
     };
     assert_eq!(heeded(&log), [true, false, false, false]);
     log.open_refresh(1);
