@@ -35,7 +35,7 @@ Both causes are open.
 - **Honest sites and the guard marked answers beside two flooders.** Those that the report lists came 5.0 to 5.4 s after four sites had been started again from a stop of 27 s, and just after a handover.
   The machine was short of cores: its load average ended at 32, and with the recorder's own time there were 329 gaps. That suggests the cause, and does not prove it.
 
-The check itself is the same as at b6dc536. [docs/promises.md](../docs/promises.md#all-that-the-documents-promise) lists the newer promises, nearly all of which it does not judge.
+The check itself is the same as at b6dc536. [promises-and-tests.md](promises-and-tests.md) lists the newer promises, nearly all of which it does not judge.
 
 ## Commit b6dc536
 

@@ -131,6 +131,8 @@ pub enum Question {
     Hot(u16, Form),
     /// An update's receipt, whether or not there is such an update.
     Receipt(u64, Form),
+    /// A delegation like a hot one, which only a scene's commands change.
+    Staged(u16, Form),
     /// A name that never exists, without EDNS, so that its denial cannot be marked.
     Plain,
 }

@@ -12,6 +12,7 @@ use clap::Args;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
+use crate::cluster::Cluster;
 use crate::faults::disasters::{self, Disaster};
 use crate::faults::machines::{self, Machines};
 use crate::history::History;
@@ -43,8 +44,8 @@ pub struct Options {
     /// As for `septet-lab up`
     #[arg(long, value_name = "ID=BEHAVIOUR")]
     hostile: Vec<String>,
-    /// Order a rollover to a key of this algorithm, just before the first fault
-    #[arg(long, value_name = "13|15", requires = "other_keys")]
+    /// Order a rollover to a key of this algorithm, just before the first fault or as the scene says
+    #[arg(long, value_name = "13|15")]
     roll_key: Option<u8>,
     #[command(flatten)]
     load: record::Load,
@@ -87,11 +88,15 @@ pub fn run(options: &Options) -> Result<Report> {
     let hostile = sites.collect::<Result<Vec<u8>, _>>().context("--hostile takes ID=BEHAVIOUR")?;
 
     let mut up = Command::new(founding.join("septet-lab"));
-    let registrars = (REGISTRARS + options.load.bulk_registrars()).to_string();
+    let (staged_registrars, staged_names) =
+        scene.map(scenes::Scene::own_registrars_and_names).unwrap_or_default();
+    let registrars = (staged_registrars + REGISTRARS + options.load.bulk_registrars()).to_string();
     up.args(["up", "--no-restart", "--registrars", &registrars, "--workers", "1", "--port"]);
     up.arg(port.to_string()).arg("--dir").arg(&cluster_dir).args(&options.up);
     up.args((options.disasters.is_none() && scene.is_none()).then_some("--partitions"));
     up.args(options.settings.serial_period_ms.map(|it| format!("--serial-period={it}ms")));
+    let lifetime = options.scene.signature_lifetime();
+    up.args(lifetime.map(|it| format!("--signature-lifetime={it}")));
     up.args(options.hostile.iter().flat_map(|site| ["--hostile", site]));
     let mut services = vec![Service::start(&mut up, &dir.join("up.log"))?];
     let mut machines = None;
@@ -110,18 +115,23 @@ pub fn run(options: &Options) -> Result<Report> {
             &options.scene,
             &options.refresh,
             options.load.seed,
+            options.roll_key,
         )?);
     }
 
+    let registrars = Cluster::read(&cluster_dir.join("cluster.json"))?.registrars;
+    let keys = registrars.iter().map(|it| cluster_dir.join(&it.sig0_private_key_file));
     let mut recording = record::Options {
         cluster: cluster_dir.join("cluster.json"),
-        keys: Vec::new(),
+        keys: keys.skip(staged_registrars as usize).collect(),
         guard: Vec::new(),
         successors: scene.map(scenes::Scene::successors).unwrap_or_default(),
+        staged_names,
         history: dir.join("history.jsonl"),
         seconds: u32::MAX.into(),
         load: options.load.clone(),
     };
+    recording.load.other_keys |= options.roll_key.is_some() || scene == Some(scenes::Scene::Orders);
     if options.guard {
         let address = SocketAddr::from(([127, 0, 0, 1], port - GUARD_PORT_BELOW));
         let mut guard = Command::new(founding.join("septet"));
@@ -139,7 +149,7 @@ pub fn run(options: &Options) -> Result<Report> {
         schedule: options.schedule.clone(),
     };
     let injected = record_during(&recording, || {
-        if let Some(algorithm) = options.roll_key {
+        if let Some(algorithm) = options.roll_key.filter(|_| lifetime.is_none()) {
             order(&injecting, &format!("roll-key --algorithm {algorithm}"))?;
         }
         match (&mut machines, &options.disasters) {
@@ -228,7 +238,6 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::cluster::Cluster;
 
     /// Longer than the recorder used to leave a connection silent by accident.
     const SILENCE: Duration = Duration::from_millis(500);

@@ -1,6 +1,7 @@
 //! Keys, RRSIG (RFC 4034, 4035, 6605, 8080) and NSEC3 (RFC 5155).
 
 use std::collections::HashSet;
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED, UnparsedPublicKey};
@@ -46,10 +47,29 @@ fn verifies(dnskey: &[u8], message: &[u8], signature: &[u8]) -> bool {
     }
 }
 
-/// The data of each record of a DNSKEY set.
-pub type KeySet = Vec<Vec<u8>>;
+/// A DNSKEY set.
+#[derive(Clone)]
+pub struct KeySet {
+    /// The data of each record.
+    pub keys: Vec<Vec<u8>>,
+    /// The Unix times at which some cache may hold it.
+    pub cached_s: Range<u32>,
+}
 
-/// Stands for resolvers that have each cached one of the `key_sets`. All must accept an answer.
+/// Until when a cache may keep a record of this section: for its TTL, and no longer than it is signed.
+pub fn cached_until_s(record: &Record, section: &[Record], now_s: u32) -> u32 {
+    let covers = |it: &&Record| {
+        it.rtype == RRSIG
+            && it.owner == record.owner
+            && it.data.starts_with(&record.rtype.to_be_bytes())
+    };
+    let expiry = |it: &Record| Reader::new(it.data.get(8..)?).u32().ok();
+    let latest_s = section.iter().filter(covers).filter_map(expiry).max().unwrap_or(now_s);
+    latest_s.min(now_s.saturating_add(record.ttl)).max(now_s + 1)
+}
+
+/// Stands for resolvers that have each cached one of the `key_sets`. Each must accept all records
+/// that its cache may hold at the same time as that set.
 pub struct Validator {
     origin: Name,
     pub key_sets: Vec<KeySet>,
@@ -62,17 +82,20 @@ impl Validator {
     }
 
     /// Checks every signature in a section, and that every RRset not of type `unsigned` has one for
-    /// each set of keys.
+    /// each set of keys that it may meet.
     pub fn section(&mut self, records: &[Record], unsigned: Option<u16>, now_s: u32) -> Result<()> {
         let mut signed = Vec::new();
         for rrsig in records.iter().filter(|record| record.rtype == RRSIG) {
             signed.push((&rrsig.owner, self.signature(rrsig, records, now_s)?));
         }
-        for Record { owner, rtype, .. } in records {
-            let exempt = *rtype == RRSIG || Some(*rtype) == unsigned;
+        for record in records.iter().filter(|it| it.rtype != RRSIG && Some(it.rtype) != unsigned) {
+            let (Record { owner, rtype, .. }, until_s) =
+                (record, cached_until_s(record, records, now_s));
+            let meets = |it: &&KeySet| it.cached_s.start < until_s && now_s < it.cached_s.end;
+            let mut sets = self.key_sets.iter().filter(meets).peekable();
             let has_signed = |key: &Vec<u8>| signed.contains(&(owner, (*rtype, key_tag(key))));
-            let suits_all = self.key_sets.iter().all(|keys| keys.iter().any(has_signed));
-            ensure!(exempt || suits_all, "type {rtype} is not signed");
+            let suits_all = sets.peek().is_some() && sets.all(|it| it.keys.iter().any(has_signed));
+            ensure!(suits_all, "type {rtype} is not signed");
         }
         Ok(())
     }
@@ -83,8 +106,8 @@ impl Validator {
         let (rtype, algorithm_and_labels, ttl) = (reader.u16()?, reader.take(2)?, reader.u32()?);
         let (expiry, inception, tag) = (reader.u32()?, reader.u32()?, reader.u16()?);
         ensure!(reader.name()? == self.origin, "another signer");
-        let key =
-            self.key_sets.iter().flatten().find(|it| key_tag(it) == tag).context("another key")?;
+        let mut keys = self.key_sets.iter().flat_map(|it| &it.keys);
+        let key = keys.find(|it| key_tag(it) == tag).context("another key")?;
         let labels = rrsig.owner.labels().count() as u8;
         ensure!(
             algorithm_and_labels == [key.get(3).copied().unwrap_or(0), labels],
@@ -158,4 +181,37 @@ fn from_base32(label: &[u8]) -> Option<Hash> {
         bytes.extend(&group.iter().try_fold(0, push)?.to_be_bytes()[3..]);
     }
     bytes.try_into().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use ed25519_dalek::{Signer, SigningKey};
+
+    use super::*;
+    use crate::dns::TXT;
+
+    #[test]
+    fn a_record_must_suit_each_set_of_keys_that_a_cache_may_hold_beside_it() {
+        let origin = Name::from_text("quill.");
+        let [signer, other] = [1, 2].map(|byte| SigningKey::from_bytes(&[byte; 32]));
+        let dnskey =
+            |it: &SigningKey| [&[1, 1, 3, ED25519][..], it.verifying_key().as_bytes()].concat();
+        // It is given at 100 with a TTL of 300.
+        let is_valid = |expiry_s: u32, other_cached_s| {
+            let mut rrsig = vec![0, TXT as u8, ED25519, 1];
+            rrsig.extend([300, expiry_s, 0].map(u32::to_be_bytes).as_flattened());
+            rrsig.extend(key_tag(&dnskey(&signer)).to_be_bytes().iter().chain(&origin.0));
+            let mut signed = rrsig.clone();
+            put_record(&mut signed, &origin, (TXT, 1), 300, &[0]);
+            rrsig.extend(signer.sign(&signed).to_bytes());
+            let record = |rtype, data| Record { owner: origin.clone(), rtype, ttl: 300, data };
+            let set = |key, cached_s| KeySet { keys: vec![dnskey(key)], cached_s };
+            let sets = vec![set(&signer, 0..999), set(&other, other_cached_s)];
+            let section = [record(TXT, vec![0]), record(RRSIG, rrsig)];
+            Validator::new(origin.clone(), sets).section(&section, None, 100).is_ok()
+        };
+        assert!(is_valid(999, 0..100) && !is_valid(999, 0..101));
+        assert!(is_valid(999, 400..999) && !is_valid(999, 399..999));
+        assert!(is_valid(200, 200..999) && !is_valid(200, 199..999));
+    }
 }

@@ -40,6 +40,10 @@ impl Names {
         self.origin.child(&format!("{}-hot{number}", self.tag))
     }
 
+    pub fn staged(&self, number: u16) -> Name {
+        self.origin.child(&format!("staged{number}"))
+    }
+
     pub fn receipt(&self, id: u64) -> Name {
         self.origin.child(&format!("{}-r{id}", self.tag))
     }
@@ -56,6 +60,7 @@ impl Names {
             Question::Seal => (self.origin.child("_seal"), TXT),
             Question::Hot(number, form) => in_form(self.hot(number), form),
             Question::Receipt(id, form) => in_form(self.receipt(id), form),
+            Question::Staged(number, form) => in_form(self.staged(number), form),
             Question::Plain => (self.receipt(u64::MAX), NS),
         }
     }

@@ -23,7 +23,9 @@ const IN_NAMESPACE: &str = "SEPTET_CHECK_HAS_OWN_MOUNTS";
 /// A replica's sandbox lets it read `/sys`, and no other folder that outlasts a recovery.
 const CLOCKS: &str = "/sys/firmware";
 /// Large enough for the warden to take its reserve.
-const DISK_SIZE: &str = "size=192m";
+const DISK_MIN_MB: u64 = 192;
+/// A disk holds so many times what its site had stored at the start.
+const DISK_COPIES: u64 = 5;
 const FILLER: &str = "filler";
 
 /// Runs this program again in a mount namespace of its own, unless it is in one already. `others`
@@ -67,13 +69,16 @@ impl Machines {
             unable_to_write: BTreeSet::new(),
         };
         let all = machines.ids.clone();
-        mount_disk(Path::new(CLOCKS), DISK_SIZE)?;
+        mount_disk(Path::new(CLOCKS), "size=1m")?;
         machines.set_clocks(&all, 0)?;
         for folder in all.iter().map(|&site| machines.folder(site)) {
             let founded = folder.with_extension("founded");
             fs::rename(&folder, &founded)?;
             fs::create_dir(&folder)?;
-            mount_disk(&folder, DISK_SIZE)?;
+            let used = Command::new("du").arg("-sm").arg(founded.join("data")).output()?.stdout;
+            let used = String::from_utf8(used)?;
+            let used_mb: u64 = used.split('\t').next().unwrap_or_default().parse()?;
+            mount_disk(&folder, &format!("size={}m", DISK_MIN_MB.max(DISK_COPIES * used_mb)))?;
             succeed(Command::new("cp").arg("-aT").arg(founded).arg(folder))?;
         }
         machines.switch_on(&all)?;

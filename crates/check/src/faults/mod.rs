@@ -50,6 +50,9 @@ pub struct Fault {
     /// How far the sites' clocks were ahead, if the effect is a wrong date.
     #[serde(default)]
     pub date_step_s: i64,
+    /// A command's effect on staged names: the value of each afterwards, if it is in the DNS.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub staged: Vec<(u16, Option<u64>)>,
 }
 
 impl Fault {
@@ -66,6 +69,7 @@ impl Fault {
             replaced_unix_ms: Vec::new(),
             disaster: false,
             date_step_s: 0,
+            staged: Vec::new(),
         }
     }
 
@@ -90,12 +94,14 @@ pub enum Effect {
     WrongDate,
     /// Their mirrors need not answer, and nobody else may notice.
     MirrorsDown,
-    /// They have withdrawn, or their cluster has a successor. Only a scene has this and the next two.
+    /// They have withdrawn, or their cluster has a successor. Only a scene has this and the next three.
     LeftOver,
     /// They may serve a rescue's renewal, which has new signatures under an old serial.
     Renewed,
     /// So much is lost that no site need answer.
     Dark,
+    /// No cache has the first key's DS any more, so that key may leave the zone.
+    KeyRetired,
     /// Nobody may notice.
     None,
 }

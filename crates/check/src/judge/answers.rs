@@ -9,11 +9,11 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::windows::Windows;
 use super::{Check, Report, seconds};
-use crate::dns::dnssec::{KeySet, Nsec3, Validator, hash, parse_key};
+use crate::dns::dnssec::{KeySet, Nsec3, Validator, cached_until_s, hash, parse_key};
 use crate::dns::workload::{Names, address_of, ds_of, server_of};
 use crate::dns::{AAAA, DNSKEY, DS, Message, NOERROR, NS, NXDOMAIN, Name, Reader, Record};
 use crate::dns::{SERVFAIL, SOA, TXT, proof};
-use crate::history::{Form, History, Micros, Question, Round, SECOND, Server};
+use crate::history::{History, Micros, Question, Round, SECOND, Server};
 
 /// What a reply says of the name that was asked for.
 #[derive(Clone, Debug, PartialEq)]
@@ -22,12 +22,14 @@ pub enum Fact {
     Hot(u16, Option<u64>),
     /// Whether this update's receipt exists.
     Receipt(u64, bool),
+    /// The value that a staged name has, if it exists.
+    Staged(u16, Option<u64>),
     Soa,
     /// A seal's height, time in Unix milliseconds, and root.
     Seal(u64, i64, String),
     /// A seal's height, and the hash of the whole zone with its signatures.
     Zone(u64, String),
-    /// Whether it is the known key, alone.
+    /// Whether it has the first keys, and no others unless those are expected.
     Key(bool),
     /// A denial without EDNS, which has no signatures.
     Plain,
@@ -126,11 +128,12 @@ pub fn validate<'a>(
     let mut rounds: Vec<_> = history.rounds.iter().collect();
     rounds.sort_by_key(|round| round.sent_us);
     let (origin, cluster_key) = parse_key(&header.dnskey)?;
-    let seals = Validator::new(origin.clone(), vec![vec![cluster_key.clone()]]);
+    let always = KeySet { keys: vec![cluster_key.clone()], cached_s: 0..u32::MAX };
+    let seals = Validator::new(origin.clone(), vec![always]);
     let mut key_sets = seals.key_sets.clone();
     if header.other_keys {
-        key_sets = key_sets_in(&rounds, &origin, &terms.hostile);
-        let has_other = key_sets.iter().flatten().any(|key| *key != cluster_key);
+        key_sets = key_sets_in(&rounds, &origin, header.unix_us, &terms.hostile);
+        let has_other = key_sets.iter().flat_map(|it| &it.keys).any(|key| *key != cluster_key);
         report.expect(Check::Evidence, has_other, || "no other key was published".into());
         report.note(format!("sets of keys: {}", key_sets.len()));
     }
@@ -176,16 +179,22 @@ pub fn validate<'a>(
 }
 
 /// Each DNSKEY set that an honest server gave, the earliest first.
-fn key_sets_in(rounds: &[&Round], origin: &Name, hostile: &[u8]) -> Vec<KeySet> {
+fn key_sets_in(rounds: &[&Round], origin: &Name, unix_us: i64, hostile: &[u8]) -> Vec<KeySet> {
     let is_honest = |it: &(Server, Micros)| it.0.site().is_none_or(|it| !hostile.contains(&it));
     let replies =
         rounds.iter().filter(|it| it.question == Question::Key).flat_map(|it| &it.replies);
     let honest = replies.filter(|it| it.from.iter().any(is_honest));
-    let mut sets = Vec::new();
-    for message in honest.filter_map(|it| Message::parse(&it.message).ok()) {
-        let keys: KeySet = data_of(&message, origin, DNSKEY).into_iter().map(Vec::from).collect();
-        if !keys.is_empty() && !sets.contains(&keys) {
-            sets.push(keys);
+    let mut sets = Vec::<KeySet>::new();
+    for reply in honest {
+        let Ok(message) = Message::parse(&reply.message) else { continue };
+        let Some(record) = message.answer.iter().find(|it| it.rtype == DNSKEY) else { continue };
+        let keys = Vec::from_iter(data_of(&message, origin, DNSKEY).into_iter().map(Vec::from));
+        let now_s = ((unix_us + reply.from[0].1) / SECOND) as u32;
+        let from_s = if sets.is_empty() { 0 } else { now_s };
+        let until_s = cached_until_s(record, &message.answer, now_s);
+        match sets.iter_mut().find(|it| it.keys == keys) {
+            Some(known) => known.cached_s.end = until_s.max(known.cached_s.end),
+            None => sets.push(KeySet { keys, cached_s: from_s..until_s }),
         }
     }
     sets
@@ -235,8 +244,9 @@ impl Resolver {
             Question::Soa => signed_serial.map(|_| Fact::Soa).context("no SOA")?,
             Question::Key => {
                 let (keys, known) = (data_of(&message, origin, DNSKEY), &self.dnssec.key_sets);
-                let has_first = known.iter().take(1).flatten().all(|it| keys.contains(&&it[..]));
-                Fact::Key(has_first && known.iter().any(|it| *it == keys))
+                let mut first = known.iter().take(1).flat_map(|it| &it.keys);
+                let has_first = first.all(|it| keys.contains(&&it[..]));
+                Fact::Key(has_first && known.iter().any(|it| it.keys == keys))
             }
             Question::Seal => {
                 let seal = data_of(&message, &origin.child("_seal"), TXT);
@@ -255,7 +265,12 @@ impl Resolver {
                 let height = field(seal.first().context("no seal")?, "height=")?.parse()?;
                 Fact::Zone(height, hex::encode(proof.zone_hash))
             }
-            Question::Hot(hot, _) => Fact::Hot(hot, self.hot(hot, &message, &nsec3s)?),
+            Question::Hot(hot, _) => {
+                Fact::Hot(hot, self.value(&self.names.hot(hot), &message, &nsec3s)?)
+            }
+            Question::Staged(it, _) => {
+                Fact::Staged(it, self.value(&self.names.staged(it), &message, &nsec3s)?)
+            }
             Question::Receipt(id, _) => Fact::Receipt(id, self.receipt(id, &message, &nsec3s)?),
         };
         let (marked, zone_version) = (message.is_marked(), message.zone_version());
@@ -275,12 +290,12 @@ impl Resolver {
         Ok(Some((Rc::new(content), unsigned)))
     }
 
-    fn hot(&self, hot: u16, message: &Message, nsec3s: &[Nsec3]) -> Result<Option<u64>> {
-        let name = self.names.hot(hot);
+    /// The number in the DS of a hot or staged name.
+    fn value(&self, name: &Name, message: &Message, nsec3s: &[Nsec3]) -> Result<Option<u64>> {
         if message.rcode == NXDOMAIN {
-            return self.check_denial(&name, nsec3s).map(|()| None);
+            return self.check_denial(name, nsec3s).map(|()| None);
         }
-        let [ds] = data_of(message, &name, DS)[..] else { bail!("not one DS") };
+        let [ds] = data_of(message, name, DS)[..] else { bail!("not one DS") };
         let id = u64::from_be_bytes(*ds.last_chunk().context("a short DS")?);
         ensure!(ds == ds_of(id), "a DS that nobody sent");
         Ok(Some(id))
@@ -318,17 +333,19 @@ impl Resolver {
         {
             ensure!(content.signed_serial == Some(serial), "ZONEVERSION is not the serial");
         }
-        if let Question::Hot(_, Form::Ds) | Question::Receipt(_, Form::Ds) = round.question {
+        if self.names.question(round.question).1 == DS {
             return Ok(());
         }
+        let with_glue = |name: Name, id| {
+            let host = name.child("ns");
+            let glue = select(message.additional.iter(), &host, AAAA);
+            ensure!(glue == [address_of(id)], "the glue is not that of update {id}");
+            Ok((name, vec![server_of(id).0, host.0]))
+        };
         let (name, mut servers) = match content.fact {
             Fact::Receipt(id, true) => (self.names.receipt(id), vec![server_of(id).0]),
-            Fact::Hot(hot, Some(id)) => {
-                let (name, host) = (self.names.hot(hot), self.names.hot(hot).child("ns"));
-                let glue = select(message.additional.iter(), &host, AAAA);
-                ensure!(glue == [address_of(id)], "the glue is not that of update {id}");
-                (name, vec![server_of(id).0, host.0])
-            }
+            Fact::Hot(hot, Some(id)) => with_glue(self.names.hot(hot), id)?,
+            Fact::Staged(number, Some(id)) => with_glue(self.names.staged(number), id)?,
             _ => return Ok(()),
         };
         servers.sort();

@@ -13,6 +13,7 @@ mod report;
 mod rising;
 mod scenes;
 mod serials;
+mod staged;
 mod timing;
 mod windows;
 
@@ -88,6 +89,7 @@ pub fn judge(history: &History, faults: &[Fault], terms: &Terms) -> Result<Repor
     fates::check_receipts(history, &fates, &answers, &mut report);
     hot_names::check(&fates, &answers, &mut report);
     serials::check(history, &fates, &answers, &windows, &mut report);
+    staged::check(&answers, &windows, &mut report);
     if terms.scene {
         scenes::check(history, &fates, &answers, &windows, &mut report);
     } else {

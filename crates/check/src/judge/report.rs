@@ -22,6 +22,7 @@ pub enum Check {
     GuardSerials,
     Linear,
     SameKey,
+    Staged,
     Latency,
     Served,
     ServedInOutage,
@@ -35,7 +36,7 @@ pub enum Check {
     Evidence,
 }
 
-const CHECKS: [(Check, &str); 26] = [
+const CHECKS: [(Check, &str); 27] = [
     (Check::Valid, "P1 honest answers validate"),
     (Check::Committed, "P1 only what was sent, and not refused, shows"),
     (Check::OneContent, "P1 one content for each serial"),
@@ -50,7 +51,8 @@ const CHECKS: [(Check, &str); 26] = [
     (Check::SiteSerials, "P3 only an outage's denial has an older serial"),
     (Check::GuardSerials, "P3 a guard's serials never fall"),
     (Check::Linear, "P3 what one showed unmarked, all show"),
-    (Check::SameKey, "P4 the key never changes"),
+    (Check::SameKey, "P4 the key changes only as ordered"),
+    (Check::Staged, "P2 answers show each hold, release and sync"),
     (Check::Latency, "P5 an outcome within 2 s (time)"),
     (Check::Served, "P5 signed data without a gap (time)"),
     (Check::ServedInOutage, "P5 an outage refuses only doubts (time)"),
@@ -86,6 +88,7 @@ impl Check {
         matches!(
             self,
             Self::GuardSerials
+                | Self::Staged
                 | Self::Refusals
                 | Self::ServedInOutage
                 | Self::Marked

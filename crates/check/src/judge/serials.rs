@@ -19,22 +19,25 @@ pub fn check(
     windows: &Windows,
     report: &mut Report,
 ) {
-    check_contents(answers, report);
+    check_contents(answers, windows, report);
     check_zones(answers, windows, report);
     check_seals(history, answers, windows, report);
     check_linear(answers, report);
     check_prefixes(fates, report);
 }
 
-fn check_contents(answers: &[Answer], report: &mut Report) {
+fn check_contents(answers: &[Answer], windows: &Windows, report: &mut Report) {
     let mut first_seen = HashMap::new();
     for answer in answers {
         let subject = match answer.content.fact {
             Fact::Hot(hot, _) => ("hot", hot.into()),
             Fact::Receipt(id, _) => ("receipt", id),
+            Fact::Staged(number, _) => ("staged", number.into()),
             Fact::Soa | Fact::Seal(..) | Fact::Zone(..) | Fact::Plain => continue,
             Fact::Key(same) => {
-                report.expect(Check::SameKey, same, || answer.to_string());
+                let mut begun = windows.all.iter().filter(|it| it.from_us < answer.received_us);
+                let is_retired = begun.any(|it| it.fault.effect == Effect::KeyRetired);
+                report.expect(Check::SameKey, same || is_retired, || answer.to_string());
                 continue;
             }
         };

@@ -8,8 +8,9 @@ use super::answers::Answer;
 use super::fates::{Fate, Fates};
 use super::{Check, NEVER, Report, Terms, seconds};
 use crate::cluster::tolerated;
+use crate::dns::NOERROR;
 use crate::faults::{Effect, Fault};
-use crate::history::{FOUNDING, History, Micros, SECOND, Server};
+use crate::history::{FOUNDING, History, Micros, SECOND, Server, Update};
 
 /// For so long after its fault was undone, a site does not yet count as correct.
 const SETTLING: Micros = 5 * SECOND;
@@ -25,6 +26,9 @@ pub struct Window<'a> {
     pub from_us: Micros,
     pub to_us: Micros,
     replaced_us: Vec<(u8, Micros)>,
+    /// When the last update was sent that was saved during it, or else its start. A quorum's disks
+    /// have taken writes since, so failing disks had made no outage yet.
+    written_us: Micros,
 }
 
 impl Window<'_> {
@@ -42,6 +46,7 @@ impl Window<'_> {
             | Effect::Renewed
             | Effect::MirrorsDown
             | Effect::Dark
+            | Effect::KeyRetired
             | Effect::None => {
                 return false;
             }
@@ -60,7 +65,19 @@ pub struct Windows<'a> {
 impl<'a> Windows<'a> {
     pub fn new(history: &History, faults: &'a [Fault], terms: &'a Terms) -> Self {
         let on_clock = |unix_ms: i64| unix_ms * 1000 - history.header.unix_us;
+        let quorum = history.header.quorum();
+        let written_us = |fault: &Fault| {
+            let is_saved = |it: &&Update| {
+                fault.effect == Effect::DiskFailing
+                    && it
+                        .agreed_us(NOERROR, quorum)
+                        .is_some_and(|it| it < on_clock(fault.to_unix_ms))
+            };
+            let sent = history.updates.iter().filter(is_saved).map(|it| it.sent_us);
+            sent.fold(on_clock(fault.from_unix_ms), Micros::max)
+        };
         let window = |fault: &'a Fault| Window {
+            written_us: written_us(fault),
             fault,
             from_us: on_clock(fault.from_unix_ms),
             to_us: on_clock(fault.to_unix_ms),
@@ -75,11 +92,9 @@ impl<'a> Windows<'a> {
     /// The faults that may be felt at some time in this stretch.
     fn touching(&self, from_us: Micros, to_us: Micros) -> impl Iterator<Item = &Fault> {
         let felt = move |it: &&Window| it.from_us <= to_us && from_us < it.settled_us();
-        self.all
-            .iter()
-            .filter(felt)
-            .map(|it| it.fault)
-            .filter(|it| !matches!(it.effect, Effect::None | Effect::MirrorsDown))
+        self.all.iter().filter(felt).map(|it| it.fault).filter(|it| {
+            !matches!(it.effect, Effect::None | Effect::MirrorsDown | Effect::KeyRetired)
+        })
     }
 
     fn faulty(&self, from_us: Micros, to_us: Micros) -> usize {
@@ -153,7 +168,7 @@ impl<'a> Windows<'a> {
     /// The fault that has this effect on this server at this time.
     pub fn at(&self, server: Server, effect: Effect, time_us: Micros) -> Option<&Window<'a>> {
         self.all.iter().find(|it| {
-            let is_hit = it.fault.sites.iter().any(|&site| server == Server::Replica(site));
+            let is_hit = it.fault.sites.iter().any(|&site| server.site() == Some(site));
             is_hit && it.fault.effect == effect && (it.from_us..=it.to_us).contains(&time_us)
         })
     }
@@ -191,7 +206,7 @@ impl<'a> Windows<'a> {
         let stops_the_log = |it: &Window| {
             it.fault.effect == Effect::DiskFailing
                 && it.fault.sites.len() > tolerated(self.sites.len())
-                && it.from_us + ONSET <= from_us
+                && it.written_us + ONSET <= from_us
                 && to_us <= it.to_us
         };
         server.site().is_some()
@@ -224,15 +239,20 @@ impl<'a> Windows<'a> {
     ) -> bool {
         let Some(site) = server.site() else { return false };
         let is_live = self.is_live(from_us, to_us);
+        let still_saves = self
+            .all
+            .iter()
+            .any(|it| it.from_us <= to_us && from_us < it.written_us && it.from_us < it.written_us);
         let parts = |fault: &Fault, other: &u8| match fault.effect {
             Effect::CutOff => fault.sites.contains(&site) != fault.sites.contains(other),
             Effect::Down | Effect::Impaired | Effect::LeftOver => fault.sites.contains(other),
             // Such a site follows no versions, and so falls behind while the others go on.
-            Effect::DiskFailing => fault.sites.contains(&site) && is_live,
+            Effect::DiskFailing => fault.sites.contains(&site) && (is_live || still_saves),
             Effect::WrongDate
             | Effect::Renewed
             | Effect::MirrorsDown
             | Effect::Dark
+            | Effect::KeyRetired
             | Effect::None => false,
         };
         let honest = self.sites.iter().filter(|it| !self.terms.hostile.contains(it));
@@ -248,7 +268,7 @@ impl<'a> Windows<'a> {
     }
 
     pub fn require_evidence(&self, fates: &Fates, answers: &[Answer], report: &mut Report) {
-        for &Window { fault, from_us, to_us, ref replaced_us } in &self.all {
+        for &Window { fault, from_us, to_us, ref replaced_us, .. } in &self.all {
             let during = |time: Micros| (from_us..=to_us).contains(&time);
             let pending = |it: &&Fate| it.update.sent_us < to_us && from_us < it.decided_us();
             let in_flight = fates.values().filter(pending).count();

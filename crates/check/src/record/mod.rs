@@ -83,6 +83,9 @@ pub struct Options {
     /// The sites of clusters that a scene will found
     #[arg(skip)]
     pub successors: Vec<(u8, SocketAddr)>,
+    /// How many staged names a scene will change
+    #[arg(skip)]
+    pub staged_names: u16,
     /// Where to write the history
     #[arg(long, value_name = "FILE")]
     pub history: PathBuf,
@@ -270,6 +273,10 @@ async fn offer_load(
             _ = question_due.tick() => {
                 let rng = ChaCha8Rng::from_rng(&mut question_rng);
                 tasks.spawn(resolver::ask_anything(clients.clone(), load.hot_names, rng));
+                if options.staged_names > 0 {
+                    let rng = ChaCha8Rng::from_rng(&mut question_rng);
+                    tasks.spawn(resolver::ask_staged(clients.clone(), options.staged_names, rng));
+                }
             }
         }
     }

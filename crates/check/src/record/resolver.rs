@@ -56,6 +56,13 @@ pub async fn ask_anything(clients: Arc<Clients>, hot_names: u16, mut rng: ChaCha
     ask(&clients, question, Manner { zone_version, tcp, ..Manner::default() }).await;
 }
 
+/// Half of these questions go to the first few names, which orders change.
+pub async fn ask_staged(clients: Arc<Clients>, names: u16, mut rng: ChaCha8Rng) {
+    let among = if rng.random() { names.min(8) } else { names };
+    let question = Question::Staged(rng.random_range(0..among), any_form(&mut rng));
+    ask(&clients, question, Manner::versioned(rng.random_ratio(1, 3))).await;
+}
+
 /// Asks every server, and returns how many gave an unmarked answer. A proof goes with each seal,
 /// and a denial without EDNS with each SOA.
 pub async fn ask(clients: &Clients, question: Question, manner: Manner) -> usize {

@@ -14,9 +14,13 @@ use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 
 use super::network;
+use crate::cluster::Cluster;
 use crate::faults::machines::{end, mount_disk};
 use crate::faults::sites::succeed;
 use crate::history::{FOUNDING, unix_us};
+
+/// Among the wardens, that of a site's mirror has the site's number and this.
+const MIRROR: u8 = 50;
 
 /// Dropping this ends all their processes.
 pub struct Fleet {
@@ -41,6 +45,7 @@ impl Fleet {
         succeed(Command::new("cp").arg("-aT").arg(&founded).arg(&dir))?;
         fs::remove_dir_all(founded)?;
         fs::copy(dir.join("cluster.json"), dir.join("cluster-0.json"))?;
+        fs::copy(dir.join("genesis.json"), dir.join("genesis-0.json"))?;
         let outside = dir.parent().context("the cluster's folder has no parent")?.into();
         let (septet, refresh) = (septet.canonicalize()?, refresh.into());
         Ok(Self { dir, outside, septet, refresh, wardens: BTreeMap::new() })
@@ -86,10 +91,18 @@ impl Fleet {
     pub fn saves(&self, site: u8, seconds: u32) -> bool {
         let (founding, name) = (site / FOUNDING, unix_us());
         let update = format!(
-            "update --cluster cluster-{founding}.json --key registrars/Kr1.*.private \
+            "update --cluster cluster-{founding}.json --key registrars/Kr5.*.private \
              --timeout {seconds}s <<END\nupdate add probe{name}.quill. 60 NS ns.example.\nsend\nEND"
         );
         self.run(0, &update).is_ok()
+    }
+
+    /// What `septet status` says of this founding's cluster, whether or not it is content.
+    pub fn status(&self, founding: u8) -> serde_json::Value {
+        let _ =
+            self.run(0, &format!("status --json --cluster cluster-{founding}.json >status.json"));
+        let printed = fs::read(self.dir.join("status.json")).unwrap_or_default();
+        serde_json::from_slice(&printed).unwrap_or_default()
     }
 
     /// Gives a setting in a site's `site.toml` this value, or its default.
@@ -108,12 +121,22 @@ impl Fleet {
 
     pub fn switch_on(&mut self, sites: &[u8]) -> Result<()> {
         let line = format!("exec \"$SEPTET\" site run --dir \"$DIR\" --refresh {}", self.refresh);
-        for &site in sites {
-            let (mut warden, log) =
-                (self.command(site, &line), self.log(&format!("site-{site}.log"))?);
-            warden.env("SEPTET_PARENT", std::process::id().to_string()).process_group(0);
-            self.wardens.insert(site, warden.stdout(log.try_clone()?).stderr(log).spawn()?);
-        }
+        sites.iter().try_for_each(|&site| self.start(site, self.command(site, &line)))
+    }
+
+    /// A mirror is a machine of its own, so it stays on whatever happens to its site.
+    pub fn switch_mirrors_on(&mut self) -> Result<()> {
+        let mirrors = Cluster::read(&self.dir.join("cluster.json"))?.mirrors;
+        ensure!(mirrors.len() <= super::SITES.len(), "a scene takes one mirror for each site");
+        let line =
+            format!("exec \"$SEPTET\" mirror run --dir mirror-$N-1 --refresh {}", self.refresh);
+        mirrors.iter().try_for_each(|it| self.start(MIRROR + it.id, self.command(it.id, &line)))
+    }
+
+    fn start(&mut self, number: u8, mut warden: Command) -> Result<()> {
+        let log = self.log(&format!("site-{number}.log"))?;
+        warden.env("SEPTET_PARENT", std::process::id().to_string()).process_group(0);
+        self.wardens.insert(number, warden.stdout(log.try_clone()?).stderr(log).spawn()?);
         Ok(())
     }
 

@@ -4,8 +4,12 @@
 
 mod fleet;
 mod network;
+mod orders;
+mod registry;
+mod relay;
 mod rescue;
 mod restore;
+mod rollover;
 mod upgrade;
 
 use std::net::SocketAddr;
@@ -21,7 +25,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::faults::{self, Effect, Fault};
-use crate::history::FOUNDING;
+use crate::history::{FOUNDING, unix_us};
 use fleet::Fleet;
 pub use network::{FIRST_PORT, enter_namespaces};
 
@@ -47,6 +51,14 @@ pub enum Scene {
     Reboot,
     /// Four sites are upgraded from --old-binaries, then three, and the level is raised
     Upgrade,
+    /// The key is rolled to one of the algorithm in --roll-key, and the old one is retired
+    Rollover,
+    /// The same, but the new key is retired
+    CancelledRollover,
+    /// The table of delays grows and shrinks, and another signer's key comes and goes
+    Orders,
+    /// Names are held, transferred, locked and released, and a key meets the brake
+    Registry,
 }
 
 /// How the absent sites are absent.
@@ -83,6 +95,21 @@ pub enum Step {
     StartFour,
     StartAll,
     RaiseLevel,
+    RollKey,
+    Published,
+    Active,
+    RetireKey,
+    Withdrawn,
+    KeyGone,
+    LongDelays,
+    ForeignKey,
+    ShortDelays,
+    NoForeignKey,
+    Hold,
+    Transfer,
+    Lock,
+    Brake,
+    Release,
 }
 
 /// Which scene, and how it goes. The seed decides what is not given.
@@ -98,15 +125,29 @@ pub struct Options {
     /// The step after which they return
     #[arg(long, value_name = "STEP", requires = "scene")]
     after: Option<Step>,
-    /// How many sites return in a rescue, or are restored in a restore
+    /// How many sites return in a rescue, are restored in a restore, or else leave as the absent ones return
     #[arg(long, requires = "scene", value_parser = clap::value_parser!(u8).range(0..=7))]
     count: Option<u8>,
     /// Give each site a witness, which no restore touches
     #[arg(long, requires = "scene")]
     witnesses: bool,
+    /// A rescue begins after this step of the rollover in --roll-key, and the new cluster ends it
+    #[arg(long, value_name = "STEP", requires_all = ["scene", "roll_key"])]
+    rolled: Option<Step>,
     /// The folder of the earlier release, which founds the cluster and runs the guard
     #[arg(long, value_name = "DIR", requires = "scene", required_if_eq("scene", "upgrade"))]
     pub old_binaries: Option<PathBuf>,
+}
+
+impl Options {
+    /// A rollover waits for signatures to expire, so they must be short. Those of algorithm 13 must
+    /// still outlast a rescue. None if the scene rolls no key.
+    pub fn signature_lifetime(&self) -> Option<&str> {
+        match self.scene? {
+            Scene::Rollover | Scene::CancelledRollover => Some("30s"),
+            _ => self.rolled.map(|_| "120s"),
+        }
+    }
 }
 
 impl Scene {
@@ -115,10 +156,18 @@ impl Scene {
         let foundings = match self {
             Self::Rescue | Self::RescueInPlace => 1,
             Self::SecondFounding => 2,
-            Self::Restore | Self::Reboot | Self::Upgrade => 0,
+            _ => 0,
         };
         let address = |site| (site, ([127, 0, 0, 1], network::ports(site).dns).into());
         (1..=foundings).flat_map(sites_of).map(address).collect()
+    }
+
+    /// How many of the first registrars it keeps from the load, and how many staged names they have.
+    pub fn own_registrars_and_names(self) -> (u32, u16) {
+        match self {
+            Self::Registry => (3, registry::NAMES),
+            _ => (0, 0),
+        }
     }
 
     fn steps(self) -> Vec<Step> {
@@ -128,6 +177,9 @@ impl Scene {
             Self::Restore => Step::Restore..=Step::Outage,
             Self::Reboot => Step::Start..=Step::Outage,
             Self::Upgrade => Step::StopFour..=Step::RaiseLevel,
+            Self::Rollover | Self::CancelledRollover => Step::RollKey..=Step::KeyGone,
+            Self::Orders => Step::LongDelays..=Step::NoForeignKey,
+            Self::Registry => Step::Hold..=Step::Release,
         };
         Step::value_variants().iter().copied().filter(|step| range.contains(step)).collect()
     }
@@ -145,6 +197,9 @@ pub struct Stage {
     after: Step,
     count: Option<usize>,
     witnesses: bool,
+    /// That of the key to roll to.
+    algorithm: Option<u8>,
+    rolled: Option<Step>,
     newest_septet: PathBuf,
     rng: ChaCha8Rng,
     /// The first cluster's sites, in the order in which they get their parts.
@@ -162,6 +217,7 @@ impl Stage {
         options: &Options,
         refresh: &str,
         seed: u64,
+        algorithm: Option<u8>,
     ) -> Result<Self> {
         let (scene, mut rng) =
             (options.scene.context("no scene")?, ChaCha8Rng::seed_from_u64(seed));
@@ -178,6 +234,8 @@ impl Stage {
             after,
             count: options.count.map(usize::from),
             witnesses: options.witnesses,
+            algorithm,
+            rolled: options.rolled,
             newest_septet: binaries.join("septet").canonicalize()?,
             rng,
             cast,
@@ -190,6 +248,7 @@ impl Stage {
             stage.set_witnesses(&SITES)?;
         }
         stage.fleet.switch_on(&SITES)?;
+        stage.fleet.switch_mirrors_on()?;
         stage.wait_until_whole()?;
         Ok(stage)
     }
@@ -206,6 +265,11 @@ impl Stage {
             Scene::Restore => restore::restore(self),
             Scene::Reboot => restore::reboot(self),
             Scene::Upgrade => upgrade::play(self),
+            Scene::Rollover | Scene::CancelledRollover => {
+                relay::play(self, |stage, step| rollover::take(stage, step, 0))
+            }
+            Scene::Orders => relay::play(self, orders::take),
+            Scene::Registry => registry::play(self),
         };
         sleep(WATCH);
         let for_good = |fault: Fault| Fault { to_unix_ms: fault.to_unix_ms + FOR_GOOD_MS, ..fault };
@@ -325,6 +389,16 @@ impl Stage {
         network::cut_off(&self.out_of_reach)?;
         self.fleet.signal(sites, Signal::SIGCONT);
         Ok(())
+    }
+
+    /// Proposes, approves and submits an order in this founding's cluster.
+    fn order(&self, founding: u8, action: &str, administrators: u8) -> Result<()> {
+        let (file, genesis) =
+            (format!("order-{}.json", unix_us()), format!("--genesis genesis-{founding}.json"));
+        let cluster = format!("{genesis} --cluster cluster-{founding}.json");
+        self.fleet.run(0, &format!("operator propose {cluster} --out {file} {action}"))?;
+        self.approve(&format!("{file} {genesis}"), administrators)?;
+        self.fleet.run(0, &format!("operator submit {file} {cluster}"))
     }
 
     /// Two operators approve, and so many sites' administrators.

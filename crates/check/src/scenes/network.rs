@@ -11,9 +11,9 @@ use crate::faults::machines::enter_mount_namespace;
 use crate::faults::sites::succeed;
 use crate::history::FOUNDING;
 
-/// The `--port` of the first cluster. Each successor's is higher by 100.
+/// The `--port` of the first cluster. Each successor's is higher by 200, which leaves room for mirrors.
 pub const FIRST_PORT: u16 = 5300;
-const LAST_PORT: u16 = FIRST_PORT + 299;
+const LAST_PORT: u16 = FIRST_PORT + 599;
 const FIRST_GROUP: u32 = 61_000;
 
 /// Runs this program again with mounts and a network of its own, unless it has those already.
@@ -32,7 +32,7 @@ pub struct Ports {
 }
 
 pub fn ports(site: u8) -> Ports {
-    let (id, first) = (u16::from(site % FOUNDING), FIRST_PORT + u16::from(site / FOUNDING) * 100);
+    let (id, first) = (u16::from(site % FOUNDING), FIRST_PORT + u16::from(site / FOUNDING) * 200);
     Ports { dns: first + id, http: first + 80 + id, peer: first + 16 + 4 * id }
 }
 
@@ -49,8 +49,8 @@ pub fn place(command: &mut Command, site: u8) {
     }
 }
 
-/// Leaves these sites in reach of each other alone, and mends any earlier cut. It drops what a
-/// caller sends, acknowledgments too, so open connections stall in both directions.
+/// Leaves these sites and their mirrors in reach of each other alone, and mends any earlier cut.
+/// It drops what a caller sends, acknowledgments too, so open connections stall in both directions.
 pub fn cut_off(sites: &[u8]) -> Result<()> {
     ensure!(has_groups(), "only root can cut a scene's sites off");
     let mut script = "flush ruleset".to_owned();
@@ -60,7 +60,8 @@ pub fn cut_off(sites: &[u8]) -> Result<()> {
         let groups = set(|site| (FIRST_GROUP + u32::from(site)).to_string());
         let own = set(|site| {
             let Ports { dns, http, peer } = ports(site);
-            format!("{dns},{http},{peer}-{}", peer + 3)
+            let (feed, mirror) = (dns + 58 + u16::from(site % FOUNDING), dns + 99);
+            format!("{dns},{http},{peer}-{},{feed}-{},{mirror}", peer + 3, feed + 1)
         });
         let call = format!("meta l4proto {{ tcp, udp }} th dport {FIRST_PORT}-{LAST_PORT}");
         script += &format!(

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use rand::RngExt;
 
 use super::network::{Ports, ports};
-use super::{Absence, Scene, Stage, Step, WATCH, listed, sites_of};
+use super::{Absence, Scene, Stage, Step, WATCH, listed, rollover, sites_of};
 use crate::faults::Effect;
 use crate::history::FOUNDING;
 
@@ -26,6 +26,9 @@ pub fn play(stage: &mut Stage) -> Result<()> {
     let count = stage.count.unwrap_or(stage.rng.random_range(2..8)).min(lost.len());
     let founds_twice = stage.scene == Scene::SecondFounding;
     let returning = if founds_twice { Vec::new() } else { lost[..count].to_vec() };
+    let steps = stage.rolled.map_or(Vec::new(), |_| Scene::Rollover.steps());
+    let (before, after) = steps.split_at(steps.partition_point(|&it| Some(it) <= stage.rolled));
+    before.iter().try_for_each(|&step| rollover::take(stage, step, 0))?;
     stage.lose(&lost)?;
     sleep(WATCH);
 
@@ -39,7 +42,9 @@ pub fn play(stage: &mut Stage) -> Result<()> {
     if founds_twice {
         rescue.found_again(count)?;
     }
-    rescue.erase(1 + u8::from(founds_twice))
+    let founding = 1 + u8::from(founds_twice);
+    rescue.erase(founding)?;
+    after.iter().try_for_each(|&step| rollover::take(stage, step, founding))
 }
 
 impl Rescue<'_> {
@@ -86,6 +91,10 @@ impl Rescue<'_> {
             self.stage.fleet.run(site, "rescue settle --dir $DIR testimony-*")?;
         }
         self.reach(Step::Settle)?;
+        if self.stage.algorithm == Some(13) {
+            // That takes five sites to sign, so the runbook goes straight on to the founding.
+            return self.reach(Step::Renew).map(drop);
+        }
 
         self.stage.begin("renew", Effect::Renewed, &self.survivors);
         let (fleet, (signers, others)) = (&self.stage.fleet, self.survivors.split_at(3));

@@ -52,6 +52,30 @@ fn sites_that_fall_silent_for_a_wrong_date_or_a_full_disk() {
 }
 
 #[test]
+fn failing_disks_excuse_a_refusal_only_while_updates_are_still_saved() {
+    const SERVFAIL: u8 = 2;
+    let is_caught = |last_saved_s: i64| {
+        let mut case = REAL.clone();
+        let mut round = case.round(|it, _| it.question == Question::Key && !it.zone_version);
+        let began_s = case.end_us() / SECOND;
+        case.faults.clear();
+        case.add_disaster(Effect::DiskFailing, &ALL, began_s, began_s + 20);
+        let (update, sent_us) = (case.saved(|_| true), (began_s + last_saved_s) * SECOND);
+        update.sent_us = sent_us;
+        update
+            .attempts
+            .iter_mut()
+            .for_each(|it| (it.sent_us, it.ended_us) = (sent_us, sent_us + 1));
+        (round.sent_us, round.audit) = ((began_s + 5) * SECOND, false);
+        round.replies[0].message[3] = SERVFAIL;
+        round.replies[0].from = vec![(Server::Replica(7), round.sent_us + 1)];
+        case.history.rounds.push(round);
+        case.judged().violations(Check::ServedInOutage) > 0
+    };
+    assert_eq!([-1, 3, 6, 21].map(is_caught), [true, true, false, true]);
+}
+
+#[test]
 fn a_step_excuses_a_seals_date_only_by_its_size_in_its_time_and_at_more_than_f_sites() {
     let ahead = |sites: &[u8], date_step_s, to_s| {
         violations(Check::SealTimes, |case| {
