@@ -5,14 +5,12 @@
 
 use std::sync::Mutex;
 
+use super::table::reserve;
 use crate::leaf::edit::set_next;
 use crate::trie::{Key, Trie};
 
-/// A bucket grows by pieces of this size, so that nothing is copied or left unused.
-const PIECE_BYTES: usize = 32 << 10;
-
-/// Each leaf in a piece is its key, its length in four bytes, and its value.
-pub(super) struct Unlinked([Mutex<Vec<Vec<u8>>>; 256]);
+/// Each leaf in a bucket is its key, its length in four bytes, and its value.
+pub(super) struct Unlinked([Mutex<Vec<u8>>; 256]);
 
 impl Unlinked {
     pub fn new() -> Self {
@@ -21,12 +19,9 @@ impl Unlinked {
 
     pub fn push(&self, key: &Key, leaf: &[u8]) {
         let parts = [key, &(leaf.len() as u32).to_le_bytes()[..], leaf];
-        let bytes = parts.iter().map(|part| part.len()).sum();
-        let mut pieces = self.0[usize::from(key[0])].lock().expect("no thread panics with it");
-        let last = pieces.pop_if(|piece| piece.len() + bytes <= PIECE_BYTES);
-        let mut piece = last.unwrap_or_else(|| Vec::with_capacity(PIECE_BYTES.max(bytes)));
-        parts.iter().for_each(|part| piece.extend_from_slice(part));
-        pieces.push(piece);
+        let mut bucket = self.0[usize::from(key[0])].lock().expect("no thread panics with it");
+        reserve(&mut bucket, parts.iter().map(|part| part.len()).sum());
+        parts.iter().for_each(|part| bucket.extend_from_slice(part));
     }
 
     pub fn into_trie(self) -> Trie {
@@ -42,13 +37,10 @@ impl Unlinked {
     }
 }
 
-fn sorted(bucket: Vec<Vec<u8>>) -> Vec<(Key, Vec<u8>)> {
-    let mut leaves = Vec::new();
-    for piece in bucket {
-        let mut rest = &piece[..];
-        while !rest.is_empty() {
-            leaves.push(borsh::BorshDeserialize::deserialize(&mut rest).expect("`push` wrote it"));
-        }
+fn sorted(bucket: Vec<u8>) -> Vec<(Key, Vec<u8>)> {
+    let (mut leaves, mut rest) = (Vec::new(), &bucket[..]);
+    while !rest.is_empty() {
+        leaves.push(borsh::BorshDeserialize::deserialize(&mut rest).expect("`push` wrote it"));
     }
     leaves.sort_unstable();
     leaves
