@@ -62,6 +62,8 @@ pub struct Fetched {
     pub is_fresh: bool,
     /// With [`Wanted::owners`], the name of each owner.
     pub registrars: BTreeMap<Owner, String>,
+    /// With [`Wanted::owners`], the owner for each name that a key signs as.
+    pub signers: BTreeMap<Name, Owner>,
     /// With [`Wanted::owners`], the names that have an owner and no delegation.
     pub undelegated: Vec<Undelegated>,
     /// The same for the names that are held, locked or reserved.
@@ -286,11 +288,13 @@ impl Fetcher<'_> {
 
         let mut names = BTreeMap::from([(Owner::REGISTRY, REGISTRY_AS_OWNER.to_owned())]);
         let (mut undelegated, mut marked) = (Vec::new(), Vec::new());
+        let mut signers = BTreeMap::new();
         if self.wants_owners {
             let mut body = body.take(MAX_ACCOUNTS_BYTES);
             for _ in 0..u32::deserialize_reader(&mut body)? {
                 let entry = ProvenLeaf::deserialize_reader(&mut body)?;
                 let account = Account::proven_by(&entry, &books).ok_or(Failure::NoOwners)?;
+                signers.extend(account.registrar.sig0_name.parse().map(|it| (it, account.owner)));
                 names.insert(account.owner, account.registrar.name);
             }
             body.set_limit(MAX_UNDELEGATED_BYTES);
@@ -309,6 +313,6 @@ impl Fetcher<'_> {
             }
         }
         let snapshot = Snapshot::new(self.origin.clone(), self.key, zone, seal);
-        Ok(Fetched { snapshot, is_fresh: false, registrars: names, undelegated, marked })
+        Ok(Fetched { snapshot, is_fresh: false, registrars: names, signers, undelegated, marked })
     }
 }

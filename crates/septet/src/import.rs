@@ -5,7 +5,12 @@ use anyhow::{Context, Result};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use indicatif::HumanCount;
 use septet_ledger::Level;
-use septet_zone::{Imported, Name, import::import_with_flaw, marks::Marks};
+use septet_zone::{
+    ImportError, Imported, Name,
+    import::{Note, import_with_flaw},
+    marks::{Marked, Marks},
+    undelegated::Undelegated,
+};
 use std::{
     fs::File,
     io::{BufRead, BufReader, Read},
@@ -42,21 +47,39 @@ pub(crate) fn from_file(
     owners: &Owners,
     flaws: Flaws,
 ) -> Result<Imported> {
+    from_text(open(path)?, &path.display().to_string(), origin, owners, flaws)
+}
+
+fn open(path: &Path) -> Result<impl BufRead> {
     let name = path.display().to_string();
     let file = File::open(path).with_context(|| format!("cannot read {name}"))?;
     let size_bytes = file.metadata()?.len();
-    from_text(decoded(Metered::new(file, &name, size_bytes)), &name, origin, owners, flaws)
+    Ok(decoded(Metered::new(file, &name, size_bytes)))
 }
 
-/// Imports `text`, which messages call `name`.
-pub(crate) fn from_text(
+/// A zone, and the names that the DNS does not show.
+pub(crate) struct Parts {
+    pub zone: Imported,
+    pub undelegated: Vec<Undelegated>,
+    pub marked: Vec<Marked>,
+}
+
+/// Reads `path` for a cluster that has its key already, and so says nothing of earlier signers.
+pub(crate) fn parts_of(path: &Path, origin: &Name, owners: &Owners) -> Result<Parts> {
+    let (parts, flaw) = read(open(path)?, &path.display().to_string(), origin, owners)?;
+    flaw.map_or(Ok(()), Err)?;
+    let is_usual =
+        |it: &&Note| matches!(it, Note::Dropped(_) | Note::NewKey | Note::OrphanGlue { .. });
+    parts.zone.notes.iter().filter(|it| !is_usual(it)).for_each(note);
+    Ok(parts)
+}
+
+fn read(
     mut text: impl BufRead,
     name: &str,
     origin: &Name,
     owners: &Owners,
-    flaws: Flaws,
-) -> Result<Imported> {
-    let started = Instant::now();
+) -> Result<(Parts, Option<ImportError>)> {
     let (mut zone, flaw) = import_with_flaw(origin, name, &mut text, |cut| owners.owner_of(cut))?;
     drop(text); // and with it the progress bar
     let (mut undelegated, mut marked) = (Vec::new(), Vec::new());
@@ -65,6 +88,19 @@ pub(crate) fn from_text(
         undelegated = crate::undelegated::find(origin, &zone, owners);
         crate::marked::settle(origin, &zone, owners, &undelegated, &mut marked)?;
     }
+    Ok((Parts { zone, undelegated, marked }, flaw))
+}
+
+/// Imports `text`, which messages call `name`.
+pub(crate) fn from_text(
+    text: impl BufRead,
+    name: &str,
+    origin: &Name,
+    owners: &Owners,
+    flaws: Flaws,
+) -> Result<Imported> {
+    let started = Instant::now();
+    let (Parts { mut zone, undelegated, marked }, flaw) = read(text, name, origin, owners)?;
     zone.trie = septet_zone::undelegated::attach(&zone.trie, &undelegated);
     zone.trie = septet_zone::marks::attach(&zone.trie, &marked);
     match (flaw.map(anyhow::Error::from).or_else(|| owners.check_whole(&zone).err()), flaws) {

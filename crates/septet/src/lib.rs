@@ -28,6 +28,7 @@ mod roster;
 mod scout;
 pub mod site;
 pub mod status;
+pub mod sync;
 mod text;
 mod undelegated;
 pub mod up;

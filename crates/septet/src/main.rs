@@ -4,7 +4,7 @@ use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use septet::{
     cluster_file, export, genesis, guard, help, history, mirror, operator, process, receipt,
-    registrar, replica, rescue, site, status, up, update, wait_for_clock,
+    registrar, replica, rescue, site, status, sync, up, update, wait_for_clock,
 };
 use septet_follower::Honest;
 use std::{
@@ -22,6 +22,8 @@ enum Command {
     Up(up::Options),
     /// Send an nsupdate script from standard input, and print the receipts
     Update(update::Options),
+    /// Make the cluster match a zone file, with one update for each name that differs
+    Sync(sync::Options),
     /// Check a receipt of `update`, offline
     #[command(subcommand)]
     Receipt(receipt::Command),
@@ -80,6 +82,7 @@ fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Up(options) => up::run(options, &|_, _| Ok(Vec::new()), &|| Ok(()))?,
         Command::Update(options) => return update::run(options),
+        Command::Sync(options) => return sync::run(options),
         Command::Receipt(command) => receipt::run(command)?,
         Command::Guard(options) => guard::run(options)?,
         Command::Export(options) => export::run(options)?,

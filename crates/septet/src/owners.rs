@@ -25,6 +25,8 @@ use std::{
 pub(crate) struct Owners {
     /// In the order of their numbers, from 1.
     registrars: Vec<String>,
+    /// Those that only the file names, each with the place of its first line.
+    strangers: Vec<(String, String)>,
     /// By name in lower case and wire form.
     listed: HashMap<Box<[u8]>, Listing>,
     /// The same for names that are held, locked or reserved, each with the number of its line.
@@ -70,6 +72,7 @@ impl Owners {
     ) -> Result<Self> {
         let mut owners = Self {
             registrars,
+            strangers: Vec::new(),
             listed: HashMap::new(),
             marked: BTreeMap::new(),
             source: None,
@@ -132,6 +135,7 @@ impl Owners {
                 if !numbers.contains_key(&registrar) {
                     ensure!(strangers == Strangers::Admit, "registrar {registrar} has no key");
                     self.registrars.push(crate::registrar::parse_name(&registrar)?);
+                    self.strangers.push((registrar.clone(), place()));
                     numbers.insert(registrar.clone(), self.registrars.len() as u32);
                 }
                 self.list(&name, Owner(numbers[&registrar]), has_keyword)
@@ -208,6 +212,23 @@ impl Owners {
 
     pub fn has_file(&self) -> bool {
         self.source.is_some()
+    }
+
+    /// For a file that was loaded before it was known which registrars have a key.
+    pub fn check_registrars(&self, has_key: impl Fn(&str) -> bool) -> Result<()> {
+        match self.strangers.iter().find(|(registrar, _)| !has_key(registrar)) {
+            Some((registrar, place)) => bail!("{place}: registrar {registrar} has no key"),
+            None => Ok(()),
+        }
+    }
+
+    pub fn is_export(&self) -> bool {
+        self.source.as_ref().is_some_and(|it| it.frame.is_export())
+    }
+
+    /// Fails if the file shows by itself that it lacks a part.
+    pub fn check_frame(&self) -> Result<()> {
+        self.source.iter().try_for_each(|it| it.frame.check().context(it.file_name.clone()))
     }
 
     /// Fails if the file lacks a part. `zone` has been imported with it.

@@ -47,6 +47,11 @@ impl Progress {
         }
     }
 
+    /// Takes the bar off the screen while `print` runs.
+    pub fn suspend(&self, print: impl FnOnce()) {
+        self.bar.suspend(print);
+    }
+
     /// Says what keeps site `id` from serving, by its own `report`.
     pub fn show_site(&mut self, id: Site, report: Option<&Status>) {
         let objection = report.and_then(|it| it.cannot_vote).filter(|why| why.is_about_date());

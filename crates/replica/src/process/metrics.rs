@@ -198,6 +198,13 @@ impl Scrape {
 
     fn zone(&self, page: &mut Page) -> fmt::Result {
         let Some(version) = self.replica.stored() else { return Ok(()) };
+        if let Some(count) = version.state().delegations() {
+            page.one(
+                "delegations",
+                "Those in the DNS, without held ones.",
+                &ConstGauge::new(count),
+            )?;
+        }
         let size_bytes = ConstGauge::new(version.state().zone.size_bytes());
         page.one("zone_size_bytes", "The signed zone, as it is stored.", &size_bytes)
     }

@@ -25,7 +25,7 @@ pub(crate) const REFUSED: u8 = 1;
 pub(crate) const UNKNOWN: u8 = 2;
 
 /// Well within the day that replicas allow a signature to last.
-const MAX_TIMEOUT: Duration = Duration::from_secs(12 * 3600);
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(12 * 3600);
 /// Receipts that are flushed together share a commit of the file system's journal.
 const RECEIPT_THREADS: usize = 8;
 /// From so many updates on, a person is told of `--parallel`.
@@ -158,7 +158,7 @@ async fn send(sending: impl Future<Output = Finished>, receipts: Option<PathBuf>
 }
 
 /// Thousands of updates may be open, so the first Ctrl-C or SIGTERM waits for their outcomes.
-fn stop_on_signal(pipeline: Pipeline) -> io::Result<()> {
+pub(crate) fn stop_on_signal(pipeline: Pipeline) -> io::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     tokio::spawn(async move {

@@ -10,6 +10,7 @@ mod registry;
 mod replace;
 mod rescue;
 mod second_founding;
+mod sync;
 mod token;
 
 use septet_lab::{

@@ -1,0 +1,141 @@
+//! The change of one name, and the update that makes it.
+//!
+//! Rule: the update requires the name to be as it was read. So it overwrites no later change, and a
+//! copy that is still on its way when `sync` runs again cannot take effect a second time.
+
+use super::zone::Domain;
+use domain::base::iana::Rtype;
+use septet_client::Update;
+use septet_ledger::update::limits::MAX_GLUE;
+use septet_zone::{Name, Record, rdata_text};
+use std::{collections::BTreeSet, fmt};
+
+pub(super) struct Change {
+    pub name: Name,
+    pub old: Domain,
+    pub new: Domain,
+}
+
+/// The most important thing that a change does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Kind {
+    Create,
+    Change,
+    Transfer,
+    Hold,
+    Release,
+    Delete,
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl Change {
+    pub fn kind(&self) -> Kind {
+        let Self { old, new, .. } = self;
+        match () {
+            () if new.owner.is_empty() => Kind::Delete,
+            () if new.has_ns() && !old.has_ns() => Kind::Create,
+            () if new.holds != old.holds && new.holds.any() => Kind::Hold,
+            () if new.holds != old.holds => Kind::Release,
+            () if new.owner != old.owner => Kind::Transfer,
+            () => Kind::Change,
+        }
+    }
+
+    /// What the brake counts: 1 if the name leaves the DNS, and -1 if it enters it.
+    pub fn net_deletions(&self) -> i64 {
+        i64::from(self.old.is_in_dns()) - i64::from(self.new.is_in_dns())
+    }
+
+    /// Owners and holds can be required only of a cluster that `has_roles`.
+    pub fn update(&self, origin: &Name, has_roles: bool) -> Update {
+        let (Self { name, old, new }, mut update) = (self, Update::new(origin));
+        self.require_old_records(&mut update);
+        if has_roles && !old.owner.is_empty() {
+            update.require_owner(name, &old.owner).require_held(name, old.holds.any());
+        }
+
+        if new.records.is_empty() {
+            for at_name in old.records.chunk_by(|a, b| a.name == b.name) {
+                update.delete_name(&at_name[0].name);
+            }
+        } else {
+            // A record that only gets another TTL is just added again.
+            let stays = |it: &Record| {
+                new.records.iter().any(|new| {
+                    (new.rtype, &new.rdata, &new.name) == (it.rtype, &it.rdata, &it.name)
+                })
+            };
+            for record in lacking(old, new).filter(|it| !stays(it)) {
+                update.delete(record);
+            }
+            for record in lacking(new, old) {
+                update.add(record);
+            }
+        }
+        if has_roles && self.kind() != Kind::Delete {
+            if new.owner != old.owner {
+                update.set_owner(name, &new.owner);
+            }
+            let holders = old.holds.iter().chain(new.holds.iter());
+            for holder in holders.filter(|it| old.holds.has(*it) != new.holds.has(*it)) {
+                update.set_hold(name, holder, new.holds.has(holder));
+            }
+        }
+        update
+    }
+
+    fn require_old_records(&self, update: &mut Update) {
+        let Self { name, old, new } = self;
+        if old.owner.is_empty() {
+            update.require_no_name(name);
+            return;
+        }
+        let is_glue = |it: &&Record| matches!(it.rtype, Rtype::A | Rtype::AAAA);
+        // An imported delegation can have more glue than fits into an update.
+        let fits = old.records.iter().filter(is_glue).count() <= MAX_GLUE;
+        let touched =
+            lacking(old, new).filter(|_| !new.records.is_empty()).chain(lacking(new, old));
+        let hosts = old.records.iter().filter(|_| fits).chain(touched).filter(is_glue);
+        let of_hosts = hosts.flat_map(|it| [(&it.name, Rtype::A), (&it.name, Rtype::AAAA)]);
+        for rrset in BTreeSet::from_iter(of_hosts.chain([(name, Rtype::NS), (name, Rtype::DS)])) {
+            let mut records =
+                old.records.iter().filter(|it| (&it.name, it.rtype) == rrset).peekable();
+            if records.peek().is_none() {
+                update.require_no_rrset(rrset.0, rrset.1);
+            }
+            for record in records {
+                update.require_record(record);
+            }
+        }
+    }
+}
+
+/// The records of `domain` that `other` lacks.
+fn lacking<'a>(domain: &'a Domain, other: &'a Domain) -> impl Iterator<Item = &'a Record> {
+    domain.records.iter().filter(|it| other.records.binary_search(it).is_err())
+}
+
+/// A line for the name, and one for each difference.
+impl fmt::Display for Change {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} {}", self.kind(), self.name.fmt_with_dot())?;
+        for (sign, this, other) in [('-', &self.old, &self.new), ('+', &self.new, &self.old)] {
+            if this.owner != other.owner && !this.owner.is_empty() {
+                write!(f, "\n  {sign} owner {}", this.owner)?;
+            }
+            for holder in this.holds.iter().filter(|it| !other.holds.has(*it)) {
+                write!(f, "\n  {sign} hold by {}", holder.as_str())?;
+            }
+            for record @ Record { name, ttl, rtype, .. } in lacking(this, other) {
+                let (name, data) = (name.fmt_with_dot(), rdata_text(record));
+                write!(f, "\n  {sign} {name} {ttl} {rtype} {data}")?;
+            }
+        }
+        Ok(())
+    }
+}

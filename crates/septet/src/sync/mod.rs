@@ -1,0 +1,194 @@
+//! `septet sync`: makes the cluster match a zone file and an owners file.
+//!
+//! It fetches the cluster's `zone` while it reads the `files`. The `plan` has one `change` for each
+//! name that differs. If that is within the `limits`, `send` makes an update of each. Nothing is kept
+//! between runs, so after any failure it is simply run again.
+
+mod change;
+mod files;
+mod limits;
+mod plan;
+mod send;
+#[cfg(test)]
+mod tests;
+mod zone;
+
+use crate::{
+    process::{log_to_stderr, note, say},
+    progress::Progress,
+    update::{REFUSED, SAVED, UNKNOWN},
+};
+use anyhow::{Context, Result, bail, ensure};
+use files::Files;
+use plan::{Plan, Sender};
+use send::Outcomes;
+use septet_client::{Cluster, Fetched, RegistrarKey, Wanted, operators};
+use septet_ledger::{Level, Role, Standing, Status};
+use septet_zone::Name;
+use std::{
+    collections::BTreeMap, path::PathBuf, process::ExitCode, sync::mpsc, thread, time::Duration,
+};
+
+/// A warning lists so many names.
+const EXAMPLES: usize = 5;
+
+/// What to match, and who sends.
+#[derive(Debug, clap::Args)]
+#[command(after_help = "\
+Exit status:
+  0  the names now match the files, or with --dry-run they can be made to
+  1  some do not, and each has its line; or nothing was sent
+  2  the outcome of an update is unknown
+
+It is always safe to run it again.")]
+pub struct Options {
+    /// The cluster's cluster.json
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// The K*.private file of a back end, or of a registrar for its own names
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The zone as it should be, signed or not
+    #[arg(long, value_name = "FILE")]
+    zone: PathBuf,
+    /// Lines of `name registrar`. A name that is not listed keeps its owner, or goes to the key's
+    #[arg(long, value_name = "FILE")]
+    owners: Option<PathBuf>,
+    /// Print each change, and send nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Send nothing if more than this share of the zone would change. 100 is no limit [default: 5]
+    #[arg(long, value_name = "PERCENT", value_parser = limits::parse_percent)]
+    max_change: Option<f64>,
+    // Lets a zone file end holds. It is off because a database that has not heard of a hold against
+    // abuse would undo it each night. Turn it on if all holds come from there. See journal/sync.md.
+    /// Release the held names that the zone file delegates
+    #[arg(long)]
+    release: bool,
+    /// How long to wait for the outcome of each update
+    #[arg(long, value_name = "TIME", default_value = "60s")]
+    timeout: humantime::Duration,
+}
+
+/// Runs the command, and returns its exit status.
+pub fn run(options: Options) -> Result<ExitCode> {
+    log_to_stderr();
+    let timeout: Duration = *options.timeout;
+    ensure!(timeout <= crate::update::MAX_TIMEOUT, "--timeout can be 12 hours at most");
+    let cluster = Cluster::load(&options.cluster)?;
+    let key = RegistrarKey::load(&options.key)?;
+    let (plan, sender) = make_plan(&options, &cluster, key.name()).context("nothing was sent")?;
+
+    let checked = limits::check_size(&plan, &sender.standing, options.max_change)
+        .and_then(|()| limits::check_brake(&plan, &sender.standing));
+    if options.dry_run {
+        plan.changes().for_each(say);
+    }
+    if options.dry_run || checked.is_ok() {
+        report_what_stays(&plan);
+    }
+    say(summary(&plan));
+    checked.context("nothing was sent")?;
+    let (count, skipped) = (plan.changes().count(), plan.skipped.len());
+    if options.dry_run || count == 0 {
+        return Ok(if skipped == 0 { SAVED } else { REFUSED }.into());
+    }
+
+    let Outcomes { saved, overtaken, refused, unknown } =
+        send::send(&cluster, (key, sender.has_roles), plan.rounds, timeout)?;
+    let others = counted([
+        ("changed by others meanwhile".into(), overtaken),
+        ("refused".into(), refused),
+        ("of unknown outcome".into(), unknown),
+        ("not sent".into(), count - saved - overtaken - refused - unknown),
+    ]);
+    say([vec![format!("{saved} of {count} updates saved")], others].concat().join(", "));
+    let status = if saved == count && skipped == 0 { SAVED } else { REFUSED };
+    Ok(if unknown > 0 { UNKNOWN } else { status }.into())
+}
+
+fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Plan, Sender)> {
+    let (own, signer, (teller, fractions)) =
+        (cluster.clone(), signer.clone(), mpsc::sync_channel(1));
+    let dry_run = options.dry_run;
+    // A mistake in the files is reported without waiting for this thread.
+    let fetching = thread::spawn(move || {
+        let tell = move |done| _ = teller.try_send(done);
+        let zone = septet_client::fetch(&own, Wanted { owners: true }, tell)?;
+        ensure!(
+            zone.is_fresh,
+            "too few sites vouch that their zone is the newest: see `septet status`"
+        );
+        Ok((sender(&own, &zone, &signer, dry_run)?, zone))
+    });
+    let mut files = Files::read(&cluster.origin, &options.zone, options.owners.as_deref())?;
+    files.releases = options.release;
+    let mut progress = Progress::new();
+    progress.show("fetching the zone", None);
+    fractions.into_iter().for_each(|done| progress.show("fetching the zone", Some(done)));
+    progress.show("comparing", None);
+    let (sender, zone) = fetching.join().expect("a panic has ended the process")?;
+    Ok((Plan::new(zone, &files, &sender)?, sender))
+}
+
+fn sender(cluster: &Cluster, zone: &Fetched, signer: &Name, dry_run: bool) -> Result<Sender> {
+    let Some(owner) = zone.signers.get(signer) else {
+        bail!("no registrar has a key with the name {}", signer.fmt_with_dot());
+    };
+    let reports = septet_client::status(cluster);
+    let is_so = |says: fn(&Status) -> bool| {
+        reports.iter().flatten().filter(|it| says(it)).count() >= cluster.threshold()
+    };
+    ensure!(dry_run || !is_so(|it| it.frozen), "the registry's operators have frozen updates");
+    if is_so(|it| it.level >= Level::V7) {
+        let standing = operators::standing(cluster, signer);
+        let standing =
+            standing.context("too few sites tell this key's role: see `septet status`")?;
+        return Ok(Sender { standing, has_roles: true });
+    }
+    ensure!(is_so(|it| it.level < Level::V7), "too few sites answer: see `septet status`");
+    let (registrar, role) = (zone.registrars[owner].clone(), Role::Registrar);
+    let standing = Standing { registrar, role, deletions_per_hour: None, net_deletions: 0 };
+    Ok(Sender { standing, has_roles: false })
+}
+
+fn report_what_stays(plan: &Plan) {
+    for (name, obstacle) in &plan.skipped {
+        say(format_args!("skipped {}: {obstacle}", name.fmt_with_dot()));
+    }
+    for (what, names) in [
+        ("the registry's own records", &plan.registry_names),
+        ("locks or reservations", &plan.other_marks),
+    ] {
+        let first =
+            Vec::from_iter(names.iter().take(EXAMPLES).map(|it| it.fmt_with_dot().to_string()));
+        let more = counted([("more".into(), names.len() - first.len())]);
+        if !first.is_empty() {
+            let names = [first, more].concat().join(", ");
+            note(format_args!(
+                "warning: only the operators can change {what}, which differ at {names}"
+            ));
+        }
+    }
+}
+
+fn summary(plan: &Plan) -> String {
+    let mut kinds = BTreeMap::new();
+    plan.changes().for_each(|change| *kinds.entry(change.kind()).or_default() += 1);
+    let mut parts = counted(kinds.into_iter().map(|(kind, count)| (format!("to {kind}"), count)));
+    parts.extend(parts.is_empty().then(|| "nothing to change".into()));
+    parts.extend(counted([
+        ("skipped".into(), plan.skipped.len()),
+        ("left to other keys".into(), plan.out_of_scope),
+    ]));
+    format!("{} delegations: {}", plan.delegations, parts.join(", "))
+}
+
+/// Leaves out what is zero.
+fn counted(counts: impl IntoIterator<Item = (String, usize)>) -> Vec<String> {
+    counts
+        .into_iter()
+        .filter(|it| it.1 > 0)
+        .map(|(what, count)| format!("{count} {what}"))
+        .collect()
+}

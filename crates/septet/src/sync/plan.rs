@@ -1,0 +1,215 @@
+//! Compares the cluster's zone with the files, and finds what one key can do about the differences.
+
+use super::{
+    change::{Change, Kind},
+    files::Files,
+    zone::{Domain, Zone, sorted},
+};
+use anyhow::Result;
+use domain::base::iana::Rtype;
+use rayon::prelude::*;
+use septet_client::{Fetched, REGISTRY_AS_OWNER};
+use septet_ledger::{Role, Standing};
+use septet_zone::{
+    Name, Owner, Place,
+    marks::{Holder, Marks},
+};
+use std::collections::{BTreeMap, HashSet};
+
+/// The key that sends the updates.
+pub(super) struct Sender {
+    pub standing: Standing,
+    /// False below level 7, which has no holds either.
+    pub has_roles: bool,
+}
+
+/// Why a name cannot be made to match.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub(super) enum Obstacle {
+    #[error("it is the registry's own name, which only the operators can change")]
+    OfRegistry,
+    #[error("it belongs to another registrar")]
+    OfAnother,
+    #[error("only a back end's key can give a name to another registrar")]
+    NotBackend,
+    #[error("it is locked")]
+    Locked,
+    #[error("it is reserved")]
+    Reserved,
+    #[error("this key cannot set or lift its hold")]
+    HoldOutranks,
+    #[error("it is on hold, and the zone file delegates it: add --release to release it")]
+    Held,
+    #[error("it would have to go on hold, and the cluster is below level 7")]
+    NoHolds,
+}
+
+#[derive(Default)]
+pub(super) struct Plan {
+    /// Each round is sent when the one before has ended: the deletions that make room for a new
+    /// delegation, all that takes no name out of the DNS, and the rest. The brake so counts the least.
+    pub rounds: [Vec<Change>; 3],
+    pub skipped: Vec<(Name, Obstacle)>,
+    /// How many names differ in ways that are none of this key's business.
+    pub out_of_scope: usize,
+    /// Where the registry's own records differ.
+    pub registry_names: Vec<Name>,
+    /// Where the owners file has another lock or reservation than the cluster.
+    pub other_marks: Vec<Name>,
+    /// The cluster's delegations, held ones too, and those of the sender among them.
+    pub delegations: usize,
+    pub own_delegations: usize,
+}
+
+impl Plan {
+    pub fn new(cluster: Fetched, files: &Files, sender: &Sender) -> Result<Self> {
+        let Fetched { snapshot, registrars, undelegated, marked, .. } = cluster;
+        files.owners.check_registrars(|name| registrars.values().any(|it| it == name))?;
+        let zone = Zone::new(snapshot.origin(), snapshot.trie().clone(), undelegated, marked);
+        let (mut plan, mut changes) = (Self::default(), Vec::new());
+        let own = registrars.iter().find(|it| *it.1 == sender.standing.registrar).map(|it| *it.0);
+        for owner in zone.owners() {
+            plan.delegations += 1;
+            plan.own_delegations += usize::from(Some(owner) == own);
+        }
+
+        let is_moved = |old, new| files.registrar(new).is_some_and(|it| it != registrars[&old]);
+        let (sides, mut names) = ([&zone, &files.zone], zone.differences(&files.zone, is_moved));
+        plan.registry_names = names.iter().filter(|it| is_registrys(it, sides)).cloned().collect();
+        names.extend(
+            sides.iter().flat_map(|it| it.undelegated.keys().chain(it.marked.keys())).cloned(),
+        );
+        names.par_sort_unstable();
+        names.dedup();
+        for name in names {
+            let [marks, wanted] = sides.map(|it| it.marks(&name));
+            let is_stated = files.owners.is_export() || wanted.is_locked || wanted.is_reserved;
+            if is_stated && (Marks { holds: marks.holds, ..wanted }) != marks {
+                plan.other_marks.push(name.clone());
+            }
+            let old = domain(&zone, &registrars, &name);
+            let wish = files.wish(&name, &old, &sender.standing.registrar, sender.holder());
+            let new = sender.part_of(&old, &wish);
+            plan.out_of_scope += usize::from(new != wish);
+            let change = Change { name, old, new };
+            let is_taken = change.kind() == Kind::Create && has_registry_data(&zone, &change.name);
+            match is_taken
+                .then_some(Obstacle::OfRegistry)
+                .or(sender.obstacle(&change, marks, files))
+            {
+                _ if change.old == change.new => {}
+                Some(obstacle) => plan.skipped.push((change.name, obstacle)),
+                None => changes.push(change),
+            }
+        }
+        Ok(Self { rounds: in_rounds(changes), ..plan })
+    }
+
+    pub fn changes(&self) -> impl Iterator<Item = &Change> {
+        self.rounds.iter().flatten()
+    }
+
+    /// The most by which the brake's count rises on the way.
+    pub fn net_deletions(&self) -> u64 {
+        let first: i64 = self.rounds[0].iter().map(Change::net_deletions).sum();
+        first.max(self.changes().map(Change::net_deletions).sum()).unsigned_abs()
+    }
+}
+
+/// Whether `name` is neither delegated in the files, nor part of a name that updates can change.
+fn is_registrys(name: &Name, [cluster, files]: [&Zone; 2]) -> bool {
+    name.iter_suffixes().all(|it| {
+        let is_cut = |zone: &Zone| {
+            zone.marks(&it).holds.any()
+                || zone.draft.leaf(it.as_slice()).is_some_and(|it| it.is_delegation())
+        };
+        !is_cut(cluster)
+            && !is_cut(files)
+            && cluster.owner(&it).is_none_or(|it| it == Owner::REGISTRY)
+    })
+}
+
+/// Whether `name` is at or below one of the registry's own that has no delegation.
+fn has_registry_data(zone: &Zone, name: &Name) -> bool {
+    let below_apex = name.iter_suffixes().take_while(|it| it != zone.draft.origin());
+    let verdicts = below_apex.filter_map(|it| match zone.owner(&it) {
+        Some(owner) => Some(owner == Owner::REGISTRY && zone.delegation(&it).is_empty()),
+        None => matches!(zone.draft.find(&it), Place::Registry(_)).then_some(true),
+    });
+    verdicts.last().unwrap_or(false)
+}
+
+fn domain(zone: &Zone, registrars: &BTreeMap<Owner, String>, name: &Name) -> Domain {
+    let Some(owner) = zone.owner(name) else { return Domain::default() };
+    let mut records = zone.delegation(name);
+    if records.is_empty() {
+        records = zone.orphan_glue(zone.undelegated.get(name).map(|it| &it.hosts));
+    }
+    Domain { owner: registrars[&owner].clone(), records, holds: zone.marks(name).holds }
+}
+
+/// A delegation cannot be made while there is one above or below it.
+fn in_rounds(changes: Vec<Change>) -> [Vec<Change>; 3] {
+    let created = changes.iter().filter(|it| it.kind() == Kind::Create);
+    let created: HashSet<Name> = created.map(|it| it.name.clone()).collect();
+    let above: HashSet<Name> = created.iter().flat_map(|it| it.iter_suffixes().skip(1)).collect();
+    let is_in_the_way =
+        |name: &Name| above.contains(name) || name.iter_suffixes().any(|it| created.contains(&it));
+    let mut rounds = [const { Vec::new() }; 3];
+    for change in changes {
+        let round = match change.kind() {
+            Kind::Delete if is_in_the_way(&change.name) => 0,
+            _ if change.net_deletions() > 0 => 2,
+            _ => 1,
+        };
+        rounds[round].push(change);
+    }
+    rounds
+}
+
+impl Sender {
+    fn holder(&self) -> Holder {
+        if self.standing.role == Role::Backend { Holder::Backend } else { Holder::Registrar }
+    }
+
+    /// As much of the way from `old` to the `wish` as this key is meant to go.
+    fn part_of(&self, old: &Domain, wish: &Domain) -> Domain {
+        let is_own = |it: &Domain| it.owner == self.standing.registrar;
+        match self.standing.role {
+            _ if old.owner == REGISTRY_AS_OWNER && !old.has_ns() && !wish.has_ns() => old.clone(),
+            // A registrar's file need not have the others' names.
+            Role::Registrar if !is_own(old) && !is_own(wish) && !wish.is_in_dns() => old.clone(),
+            Role::DsOnly if old.has_ns() && wish.has_ns() => {
+                let kept = old.records.iter().filter(|it| it.rtype != Rtype::DS);
+                let records = kept.chain(wish.records.iter().filter(|it| it.rtype == Rtype::DS));
+                Domain { records: sorted(records.cloned().collect()), ..old.clone() }
+            }
+            Role::DsOnly => old.clone(),
+            Role::Registrar | Role::Backend => wish.clone(),
+        }
+    }
+
+    /// Foresees a refusal, so that a dry run shows it.
+    fn obstacle(&self, change: &Change, marks: Marks, files: &Files) -> Option<Obstacle> {
+        let Change { old, new, .. } = change;
+        let is_anothers = |it: &Domain| {
+            self.standing.role == Role::Registrar
+                && !["", &self.standing.registrar].contains(&&*it.owner)
+        };
+        let outranks =
+            |holder| holder > self.holder() && old.holds.has(holder) != new.holds.has(holder);
+        let obstacles = [
+            (is_anothers(old), Obstacle::OfAnother),
+            (is_anothers(new), Obstacle::NotBackend),
+            (marks.is_locked, Obstacle::Locked),
+            (marks.is_reserved && change.kind() == Kind::Create, Obstacle::Reserved),
+            (old.holds.iter().chain(new.holds.iter()).any(outranks), Obstacle::HoldOutranks),
+            (
+                change.kind() == Kind::Release && !files.states_holds && !files.releases,
+                Obstacle::Held,
+            ),
+            (new.holds.any() && !self.has_roles, Obstacle::NoHolds),
+        ];
+        obstacles.into_iter().find_map(|(applies, obstacle)| applies.then_some(obstacle))
+    }
+}

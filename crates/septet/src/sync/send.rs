@@ -1,0 +1,99 @@
+//! Sends a plan's updates, many at a time, and says what has become of those that were not saved.
+
+use super::change::Change;
+use crate::{process::say, progress::Progress};
+use anyhow::Result;
+use domain::base::iana::Rcode;
+use septet_client::{Cluster, Finished, Outcome, Pipeline, RegistrarKey};
+use septet_ledger::update::Refusal;
+use septet_zone::Name;
+use std::time::Duration;
+use tokio::sync::mpsc;
+
+/// The codes of a prerequisite that has failed (RFC 2136 section 3.2).
+const CHANGED: [Rcode; 4] = [Rcode::NXDOMAIN, Rcode::YXDOMAIN, Rcode::NXRRSET, Rcode::YXRRSET];
+
+/// Numbers of updates. The rest were not sent.
+#[derive(Default)]
+pub(super) struct Outcomes {
+    pub saved: usize,
+    /// Their names had changed since the zone was read.
+    pub overtaken: usize,
+    pub refused: usize,
+    pub unknown: usize,
+}
+
+pub(super) fn send(
+    cluster: &Cluster,
+    (key, has_roles): (RegistrarKey, bool),
+    rounds: [Vec<Change>; 3],
+    timeout: Duration,
+) -> Result<Outcomes> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let _inside = runtime.enter();
+    let pipeline = Pipeline::parallel(cluster, key, timeout);
+    crate::update::stop_on_signal(pipeline.clone())?;
+    let (mut outcomes, mut progress) = (Outcomes::default(), Progress::new());
+    let (count, mut done) = (rounds.iter().map(Vec::len).sum::<usize>(), 0_u32);
+    for round in rounds {
+        // The pipeline's window bounds it.
+        let (sender, mut tasks) = mpsc::unbounded_channel();
+        let (feeding, origin) = (pipeline.clone(), cluster.origin.clone());
+        tokio::spawn(async move {
+            for change in round {
+                tokio::select! {
+                    biased;
+                    () = feeding.stopped() => break,
+                    sending = feeding.push(change.update(&origin, has_roles)) => {
+                        let _has_failed = sender.send((change.name, tokio::spawn(sending)));
+                    }
+                }
+            }
+        });
+        while let Some((name, task)) = tasks.blocking_recv() {
+            let finished = runtime.block_on(task)?;
+            if refuses_all(&finished) {
+                pipeline.stop();
+            }
+            if let Some(line) = finished.outcome.and_then(|it| outcomes.count(&name, it)) {
+                progress.suspend(|| say(line));
+            }
+            done += 1;
+            progress.show("sending the updates", Some(f64::from(done) / count as f64));
+        }
+    }
+    Ok(outcomes)
+}
+
+/// Whether the following updates would be refused for the same reason.
+fn refuses_all(Finished { receipt, .. }: &Finished) -> bool {
+    receipt.as_ref().is_some_and(|it| {
+        it.rcode == Rcode::NOTAUTH || it.extended_error == Refusal::Braked.extended_error()
+    })
+}
+
+impl Outcomes {
+    /// Gives a line for an update that was not saved.
+    fn count(&mut self, name: &Name, outcome: Outcome) -> Option<String> {
+        let (counter, word, reason) = match outcome {
+            Outcome::Saved { .. } => {
+                self.saved += 1;
+                return None;
+            }
+            Outcome::Refused { rcode, .. } if CHANGED.contains(&rcode) => {
+                (&mut self.overtaken, "skipped", "it has changed since the zone was read".into())
+            }
+            Outcome::Refused { rcode, reason, .. } => {
+                (&mut self.refused, "refused", reason.unwrap_or_else(|| rcode.to_string()))
+            }
+            Outcome::Unknown { reason, .. } => (
+                &mut self.unknown,
+                "unknown",
+                reason.unwrap_or_else(|| "too few sites answered".into()),
+            ),
+        };
+        *counter += 1;
+        Some(format!("{word} {}: {reason}", name.fmt_with_dot()))
+    }
+}

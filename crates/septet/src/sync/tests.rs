@@ -1,0 +1,304 @@
+//! Plans that are carried out by a real ledger.
+
+use super::{files::Files, limits, plan::*};
+use domain::base::iana::Rcode;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use septet_client::{DEFAULT_LIFETIME, Fetched, RegistrarKey, Update, script};
+use septet_ledger::{
+    Level, Outcome, Registrar, Role, Standing,
+    operators::{Action, Verb},
+    testing::{Keys, Log},
+    undelegated,
+    update::Request,
+};
+use septet_zone::{Name, Owner, Snapshot};
+use std::time::{Duration, UNIX_EPOCH};
+
+const APEX: &str = "$TTL 60\n@ SOA a. b. 1 1 1 1 1\n@ NS a.\n";
+const DS: &str = "DS 1 15 1 0101010101010101010101010101010101010101";
+const HOSTED: &str = "host NS ns.host\nns.host A 192.0.2.1\nuser NS ns.host\n";
+/// The keys' numbers. The first owns all at the start.
+const REGISTRAR: usize = 0;
+const BACKEND: usize = 1;
+const SCANNER: usize = 2;
+
+fn origin() -> Name {
+    "quill.".parse().unwrap()
+}
+
+struct Registry {
+    log: Log,
+    keys: [RegistrarKey; 3],
+}
+
+impl Registry {
+    fn new(level: Level, names: &str) -> Self {
+        let text = format!("{APEX}{names}");
+        let zone = septet_zone::import(&origin(), "", text.as_bytes(), |_| Owner(1)).unwrap().trie;
+        let keys = ["r1.", "r2.", "r3."].map(|it| RegistrarKey::generate(it.parse().unwrap()));
+        let mut secrets = Keys::new(1);
+        let mut log = Log::of_zone([(); 7].map(|()| secrets.member(1)), secrets, zone, |genesis| {
+            let entry = |key: &RegistrarKey| {
+                let (name, public_key) = (key.name().to_string(), key.public_key());
+                Registrar { sig0_name: format!("{name}."), name, public_key }
+            };
+            (genesis.format, genesis.registrars) = (level.0, keys.iter().map(entry).collect());
+        });
+        log.make_key();
+        log.sign_zone();
+        let mut it = Self { log, keys };
+        for (registrar, role) in [("r2", Role::Backend), ("r3", Role::DsOnly)] {
+            if level >= Level::V7 {
+                it.order(Action::SetRole { registrar: registrar.into(), role });
+            }
+        }
+        it
+    }
+
+    fn order(&mut self, action: Action) {
+        let mandate = self.log.mandate(action);
+        self.log.append(|block| block.mandates.push(mandate));
+    }
+
+    fn fetch(&self) -> Fetched {
+        let (version, state) = (&self.log.versions.last().unwrap().0, self.log.state());
+        let (proof, root) = (undelegated::prove(&state.books), state.books.root());
+        Fetched {
+            snapshot: Snapshot::new(
+                origin(),
+                version.key(),
+                state.zone.clone(),
+                version.seal().clone(),
+            ),
+            is_fresh: true,
+            registrars: (0..).map(Owner).zip(["@", "r1", "r2", "r3"].map(String::from)).collect(),
+            signers: Default::default(),
+            undelegated: undelegated::proven_by(&proof, &root).unwrap(),
+            marked: undelegated::marked_by(&proof, &root).unwrap(),
+        }
+    }
+
+    /// The zone file and the owners file.
+    fn export(&self) -> [String; 2] {
+        let (fetched, mut zone, mut owners) = (self.fetch(), Vec::new(), Vec::new());
+        septet_zone::export(&fetched.snapshot, &mut zone).unwrap();
+        fetched.write_owners(&mut owners).unwrap();
+        [zone, owners].map(|it| String::from_utf8(it).unwrap())
+    }
+
+    /// The lines of an export that no signer has made.
+    fn content(&self) -> Vec<String> {
+        let is_kept =
+            |line: &&str| !["SOA", "RRSIG", "_seal", ";"].iter().any(|it| line.contains(it));
+        self.export().concat().lines().filter(is_kept).map(String::from).collect()
+    }
+
+    fn sender(&self, key: usize) -> Sender {
+        let standing = self.log.state().standing(self.keys[key].name()).unwrap();
+        Sender { standing, has_roles: self.log.state().progress.level >= Level::V7 }
+    }
+
+    fn plan(&self, key: usize, names: &str, owners: Option<&str>) -> Plan {
+        self.plan_for(key, &files(&format!("{APEX}{names}"), owners).unwrap())
+    }
+
+    fn plan_for(&self, key: usize, files: &Files) -> Plan {
+        Plan::new(self.fetch(), files, &self.sender(key)).unwrap()
+    }
+
+    fn send(&mut self, key: usize, updates: &[Update]) -> Vec<Outcome> {
+        let now = UNIX_EPOCH + Duration::from_millis(self.log.time_ms);
+        let sign = |it: &Update| it.sign(&self.keys[key], now, DEFAULT_LIFETIME).bytes().clone();
+        let signed = Vec::from_iter(updates.iter().map(sign));
+        self.log.append(|block| block.updates.extend(signed.clone()));
+        let outcome =
+            |it| self.log.state().outcome(&Request::parse(it, &origin()).unwrap()).unwrap();
+        signed.into_iter().map(outcome).collect()
+    }
+
+    /// In `lines`, `~` stands for the end of a name in the zone.
+    fn script(&mut self, lines: &str) {
+        let updates = script::parse(&(lines.replace('~', ".quill.") + "\nsend\n"), &origin());
+        assert_eq!(self.send(BACKEND, &updates.unwrap()), [Ok(())], "{lines}");
+    }
+
+    fn carry_out(&mut self, key: usize, plan: &Plan) -> Vec<Outcome> {
+        let has_roles = self.sender(key).has_roles;
+        self.send(key, &Vec::from_iter(plan.changes().map(|it| it.update(&origin(), has_roles))))
+    }
+
+    /// Gives the first line of each change, and checks that a second run has nothing to do.
+    fn sync(&mut self, key: usize, zone: &str, owners: Option<&str>) -> Vec<String> {
+        let files = files(zone, owners).unwrap();
+        let plan = self.plan_for(key, &files);
+        for (outcome, change) in self.carry_out(key, &plan).into_iter().zip(plan.changes()) {
+            assert_eq!(outcome, Ok(()), "{change}");
+        }
+        assert_eq!(self.plan_for(key, &files).changes().next().map(|it| it.to_string()), None);
+        plan.changes().map(|it| format!("{} {}", it.kind(), it.name.first())).collect()
+    }
+}
+
+fn files(zone: &str, owners: Option<&str>) -> anyhow::Result<Files> {
+    let folder = tempfile::tempdir()?;
+    let write = |name: &str, text| {
+        std::fs::write(folder.path().join(name), text).map(|()| folder.path().join(name))
+    };
+    let owners = owners.map(|text| write("owners", text)).transpose()?;
+    Files::read(&origin(), &write("zone", zone)?, owners.as_deref())
+}
+
+/// Delegations with any of the things that can differ. Some use each other's glue, and some lie
+/// above or below those of other such zones.
+fn random_files(rng: &mut StdRng) -> [String; 2] {
+    let (mut zone, mut owners) = (APEX.to_owned(), String::new());
+    for k in 0..12 {
+        let mut pick = |count: u32| rng.random_range(0..count);
+        let name = [format!("d{k}"), format!("d{k}"), format!("x.d{k}"), format!("e{k}")]
+            [pick(4) as usize]
+            .clone();
+        zone += &format!("{name} {} NS ns.{name}\n{name} 99 NS ns.d{}\n", 60 + pick(2), pick(12));
+        let optional = [
+            format!("{name} {DS}"),
+            format!("ns.{name} A 192.0.2.{}", pick(2)),
+            format!("{name} AAAA ::1"),
+        ];
+        zone.extend(optional.into_iter().filter(|_| pick(2) == 0).map(|line| line + "\n"));
+        let marks =
+            ["", "", "held", "held=registrar,backend"][if k == 0 { 2 } else { pick(4) as usize }];
+        owners += &format!("{name} r{} {marks}\n", 1 + pick(3));
+    }
+    [zone, owners]
+}
+
+#[test]
+fn it_leads_from_any_zone_to_any_other_and_with_an_export_back() {
+    let (mut it, mut rng) = (Registry::new(Level::NEWEST, HOSTED), StdRng::seed_from_u64(1));
+    for _ in 0..6 {
+        let ([zone, owners], before) = (it.export(), it.content());
+        let [new_zone, new_owners] = random_files(&mut rng);
+        it.sync(BACKEND, &new_zone, Some(&new_owners));
+        let between = it.content();
+        for line in new_owners.lines().map(|line| line.trim().replacen(' ', ".quill. ", 1)) {
+            assert!(between.iter().any(|it| it.split(" |").next() == Some(&line)), "{line}");
+        }
+        assert!(
+            it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap()).registry_names.is_empty()
+        );
+        it.sync(BACKEND, &zone, Some(&owners));
+        assert_eq!(it.content(), before);
+        it.sync(BACKEND, &new_zone, Some(&new_owners));
+        assert_eq!(it.content(), between);
+    }
+}
+
+#[test]
+fn it_overwrites_no_name_that_has_changed_since_the_zone_was_read() {
+    let races = [
+        "add d0~ 60 NS other.".into(),
+        format!("add d1~ 60 {DS}"),
+        "add ns.d2~ 60 AAAA ::1".into(),
+        "transfer d3~ r3".into(),
+        "hold d4~".into(),
+        "delete d5~\ndelete ns.d5~".to_owned(),
+    ];
+    let zone = |server| {
+        String::from_iter((0..6).map(|k| format!("d{k} NS {server}\nns.d{k} A 192.0.2.1\n")))
+    };
+    for wanted in [zone("b."), String::new()] {
+        let mut it = Registry::new(Level::NEWEST, &zone("a."));
+        let plan = it.plan(BACKEND, &format!("{wanted}new NS a.\n"), None);
+        it.script(&format!("{}\nadd new~ 60 NS other.", races.join("\n")));
+        let (before, outcomes) = (it.content(), it.carry_out(BACKEND, &plan));
+        let is_overtaken = |it: &Outcome| it.is_err_and(|why| why.rcode() != Rcode::REFUSED);
+        assert!(outcomes.len() == 7 && outcomes.iter().all(is_overtaken), "{outcomes:?}");
+        assert_eq!(it.content(), before);
+    }
+}
+
+#[test]
+fn a_zone_file_alone_neither_deletes_nor_releases_a_held_name() {
+    let mut it = Registry::new(Level::NEWEST, &format!("{HOSTED}ink NS a.\n"));
+    it.script("hold ink~");
+    let only_glue = format!("{APEX}ns.host A 192.0.2.2\nuser NS ns.host\n");
+    assert_eq!(it.sync(BACKEND, &only_glue, None), ["hold host"]);
+    assert_eq!(it.sync(BACKEND, &it.export()[0], None), [""; 0]);
+    assert_eq!(it.sync(BACKEND, &only_glue, Some("ink r3")), ["transfer ink"]);
+
+    let mut files = files(&format!("{only_glue}ink NS a.\n"), None).unwrap();
+    assert_eq!(it.plan_for(BACKEND, &files).skipped[0].1, Obstacle::Held);
+    files.releases = true;
+    let plan = it.plan_for(BACKEND, &files);
+    assert_eq!(
+        plan.changes().next().unwrap().to_string(),
+        "release ink.quill.\n  - hold by backend"
+    );
+}
+
+#[test]
+fn it_foresees_what_the_sites_would_refuse() {
+    let mut it =
+        Registry::new(Level::NEWEST, "a NS a.\nb NS a.\nd NS a.\ne NS a.\nf NS a.\nnic TXT x\n");
+    it.script("transfer d~ r3\ntransfer f~ r3");
+    for (verb, name) in
+        [(Verb::Lock, "a.quill."), (Verb::Hold, "b.quill."), (Verb::Reserve, "c.quill.")]
+    {
+        it.order(Action::ForNames { verb, names: vec![name.into()] });
+    }
+    let plan = it.plan(
+        REGISTRAR,
+        "@ TXT x\nb NS a.\nc NS a.\nd NS b.\ne NS a.\nnic NS a.\n",
+        Some("e r3"),
+    );
+    use Obstacle::*;
+    let expected = [Locked, HoldOutranks, Reserved, OfAnother, NotBackend, OfRegistry];
+    assert_eq!(Vec::from_iter(plan.skipped.iter().map(|it| it.1)), expected);
+    assert_eq!((plan.changes().count(), plan.out_of_scope), (0, 1));
+    assert_eq!(plan.registry_names, [origin()]);
+}
+
+#[test]
+fn a_scanner_changes_only_ds_records_and_a_cluster_at_level_6_takes_a_registrars_updates() {
+    let wanted = format!("{APEX}user NS b.\nuser {DS}\nnew NS a.\n");
+    let mut it = Registry::new(Level::NEWEST, HOSTED);
+    assert_eq!(it.sync(SCANNER, &wanted, None), ["change user"]);
+    let mut it = Registry::new(Level::V6, HOSTED);
+    assert_eq!(it.sync(REGISTRAR, &wanted, None), ["create new", "change user", "delete host"]);
+}
+
+#[test]
+fn its_limits_and_the_brake_are_checked_on_the_whole_plan() {
+    let zone =
+        |range: std::ops::Range<u32>| String::from_iter(range.map(|k| format!("d{k} NS a.\n")));
+    let it = Registry::new(Level::NEWEST, &zone(0..100));
+    let standing =
+        Standing { deletions_per_hour: Some(7), net_deletions: 2, ..it.sender(BACKEND).standing };
+    for (wanted, percent, expected) in [
+        (0..95, None, [true, true]),
+        (0..94, None, [false, false]),
+        (0..94, Some(6.0), [true, false]),
+        (50..400, Some(100.0), [true, true]),
+    ] {
+        let plan = it.plan(BACKEND, &zone(wanted), None);
+        let checks =
+            [limits::check_size(&plan, &standing, percent), limits::check_brake(&plan, &standing)];
+        assert_eq!(checks.map(|it| it.is_ok()), expected);
+    }
+}
+
+#[test]
+fn bad_files_are_refused_with_their_lines() {
+    let it = Registry::new(Level::NEWEST, HOSTED);
+    let [zone, owners] = it.export();
+    let cut = |text: &str| text[..text.rfind(';').unwrap()].to_owned();
+    for (zone, owners, complaint) in [
+        (cut(&zone), owners.clone(), "cut short"),
+        (zone.clone(), cut(&owners), "cut short"),
+        (zone.clone(), "host r1\nuser acme\n".into(), "owners:2: registrar acme has no key"),
+        (format!("{APEX}a NS"), owners, "zone:4: "),
+    ] {
+        let plan = files(&zone, Some(&owners))
+            .and_then(|files| Plan::new(it.fetch(), &files, &it.sender(BACKEND)));
+        assert!(format!("{:#}", plan.err().unwrap()).contains(complaint), "{complaint}");
+    }
+}
