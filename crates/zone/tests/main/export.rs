@@ -75,7 +75,9 @@ fn with_a_zonemd_it_is_in_canonical_order_and_ldns_accepts_its_digest() {
         (0..600).map(|k| format!("{k:x} NS b.{k:x}\nb.{k:x} A 192.0.2.1\naa.{k:x} AAAA ::1\n")),
     );
     let text = format!("{APEX}{same_start}{many}");
-    for (origin, text) in [(origin(), VARIED), (origin(), &text), (name("."), &text)] {
+    // ldns 1.8 hangs if the name with the lowest hash is glue, as it would be below the root.
+    let without_glue = format!("{APEX}{same_start}");
+    for (origin, text) in [(origin(), VARIED), (origin(), &text), (name("."), &without_glue)] {
         let (zone, mut out) = (signer().sign_zone(&origin, text), Vec::new());
         let seal = signer().seal(&origin, &zone, 1);
         let snapshot = Snapshot::new(origin.clone(), signer().key(), zone, seal);
@@ -88,7 +90,7 @@ fn with_a_zonemd_it_is_in_canonical_order_and_ldns_accepts_its_digest() {
         let out = String::from_utf8(out).unwrap();
         let owners = out.lines().filter_map(|line| Some(name(line.split_once('\t')?.0)));
         assert!(owners.is_sorted());
-        let verdict = run("ldns-verify-zone -ZZZ", &out);
+        let verdict = run("timeout 120 ldns-verify-zone -ZZZ", &out);
         assert!(verdict.status.success(), "{verdict:?}");
         // No signature covers a delegation's NS records.
         let forged = out.replace("NS\tns1.", "NS\tns9.").replace("NS\tb.", "NS\tc.");
