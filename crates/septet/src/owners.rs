@@ -138,7 +138,11 @@ impl Owners {
                     self.strangers.push((registrar.clone(), place()));
                     numbers.insert(registrar.clone(), self.registrars.len() as u32);
                 }
-                self.list(&name, Owner(numbers[&registrar]), has_keyword)
+                self.list(
+                    &name,
+                    Owner(numbers[&registrar]),
+                    has_keyword || marked.marks.holds.any(),
+                )
             };
             take_line().with_context(place)?;
         }
