@@ -5,23 +5,22 @@
 
 use std::sync::Mutex;
 
-use super::table::reserve;
+use super::buffer::Buffer;
 use crate::leaf::edit::set_next;
 use crate::trie::{Key, Trie};
 
 /// Each leaf in a bucket is its key, its length in four bytes, and its value.
-pub(super) struct Unlinked([Mutex<Vec<u8>>; 256]);
+pub(super) struct Unlinked([Mutex<Buffer>; 256]);
 
 impl Unlinked {
     pub fn new() -> Self {
-        Self([const { Mutex::new(Vec::new()) }; _])
+        Self(std::array::from_fn(|_| Mutex::default()))
     }
 
     pub fn push(&self, key: &Key, leaf: &[u8]) {
         let parts = [key, &(leaf.len() as u32).to_le_bytes()[..], leaf];
         let mut bucket = self.0[usize::from(key[0])].lock().expect("no thread panics with it");
-        reserve(&mut bucket, parts.iter().map(|part| part.len()).sum());
-        parts.iter().for_each(|part| bucket.extend_from_slice(part));
+        parts.iter().for_each(|part| bucket.push(part));
     }
 
     pub fn into_trie(self) -> Trie {
@@ -37,7 +36,7 @@ impl Unlinked {
     }
 }
 
-fn sorted(bucket: Vec<u8>) -> Vec<(Key, Vec<u8>)> {
+fn sorted(bucket: Buffer) -> Vec<(Key, Vec<u8>)> {
     let (mut leaves, mut rest) = (Vec::new(), &bucket[..]);
     while !rest.is_empty() {
         leaves.push(borsh::BorshDeserialize::deserialize(&mut rest).expect("`push` wrote it"));

@@ -6,6 +6,7 @@
 //! order or spelling, so sites that import the same zone agree on its root. `chain` judges
 //! whether a signed file is whole, and `notes` says what was not taken as it stood.
 
+mod buffer;
 mod chain;
 mod entry;
 mod leaves;

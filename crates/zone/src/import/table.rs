@@ -9,6 +9,8 @@ use std::ops::Range;
 use domain::base::iana::Rtype;
 use rayon::slice::ParallelSliceMut;
 
+use super::buffer::Buffer;
+
 /// The labels of a name in wire form, each with its length byte.
 pub(crate) fn labels(mut wire: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || wire.split_off(..1 + usize::from(*wire.first()?)))
@@ -60,16 +62,9 @@ impl Tables {
     }
 }
 
-/// Makes room for `more`, with less to spare than doubling would leave.
-pub(super) fn reserve<T>(items: &mut Vec<T>, more: usize) {
-    if items.len() + more > items.capacity() {
-        items.reserve_exact(more + items.len() / 4);
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Table {
-    bytes: Vec<u8>,
+    bytes: Buffer,
     runs: Vec<Run>,
     /// That of the record that was pushed last.
     last_owner: Vec<u8>,
@@ -77,24 +72,24 @@ pub(super) struct Table {
 
 impl Table {
     fn push(&mut self, owner: &[u8], row: Row) {
-        reserve(&mut self.bytes, owner.len() + size_of::<Row>() + row.rdata.len());
-        reserve(&mut self.runs, 1);
         let start = match self.runs.pop_if(|_| owner == self.last_owner) {
             Some(run) => run.0.start,
             None => self.start_run(owner),
         };
-        self.bytes.extend(row.line.to_le_bytes());
-        self.bytes.extend(row.rtype.to_int().to_le_bytes());
-        self.bytes.extend(row.ttl.to_le_bytes());
-        self.bytes.extend((row.rdata.len() as u16).to_le_bytes());
-        self.bytes.extend(row.rdata);
+        self.bytes.push(&row.line.to_le_bytes());
+        self.bytes.push(&row.rtype.to_int().to_le_bytes());
+        self.bytes.push(&row.ttl.to_le_bytes());
+        self.bytes.push(&(row.rdata.len() as u16).to_le_bytes());
+        self.bytes.push(row.rdata);
         self.runs.push(Run(start..self.bytes.len()));
     }
 
     fn start_run(&mut self, owner: &[u8]) -> usize {
         let start = self.bytes.len();
-        self.bytes.push(owner.len() as u8);
-        push_reversed(owner, &mut self.bytes);
+        self.last_owner.clear();
+        push_reversed(owner, &mut self.last_owner);
+        self.bytes.push(&[owner.len() as u8]);
+        self.bytes.push(&self.last_owner);
         owner.clone_into(&mut self.last_owner);
         start
     }
