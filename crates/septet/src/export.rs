@@ -23,7 +23,8 @@ pub struct Options {
     owners: Option<PathBuf>,
     // Lets others check a published copy, and `diff` compare two. It is off because it takes about
     // twice as long, and a check of all signatures faults the unsigned record. See journal/zonemd.md.
-    /// Sort the records in canonical order, and add their digest as a ZONEMD record (RFC 8976)
+    /// Sort the records in canonical order, and add their digest as a ZONEMD record (RFC 8976).
+    /// That record is not signed: check it with `ldns-verify-zone -ZZZ`
     #[arg(long)]
     zonemd: bool,
 }

@@ -26,7 +26,7 @@ pub(super) struct Sender {
 /// Why a name cannot be made to match.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 pub(super) enum Obstacle {
-    #[error("it is the registry's own name, which only the operators can change")]
+    #[error("it is the registry's own name, so this takes the operators' order")]
     OfRegistry,
     #[error("it belongs to another registrar")]
     OfAnother,
@@ -199,6 +199,7 @@ impl Sender {
         let outranks =
             |holder| holder > self.holder() && old.holds.has(holder) != new.holds.has(holder);
         let obstacles = [
+            (old.owner == REGISTRY_AS_OWNER && !new.has_ns(), Obstacle::OfRegistry),
             (is_anothers(old), Obstacle::OfAnother),
             (is_anothers(new), Obstacle::NotBackend),
             (marks.is_locked, Obstacle::Locked),

@@ -164,8 +164,8 @@ fn random_files(rng: &mut StdRng) -> [String; 2] {
             format!("{name} AAAA ::1"),
         ];
         zone.extend(optional.into_iter().filter(|_| pick(2) == 0).map(|line| line + "\n"));
-        let marks =
-            ["", "", "held", "held=registrar,backend"][if k == 0 { 2 } else { pick(4) as usize }];
+        let marks = ["", "", "held=registrar", "held=registrar,backend"]
+            [if k == 0 { 2 } else { pick(4) as usize }];
         owners += &format!("{name} r{} {marks}\n", 1 + pick(3));
     }
     [zone, owners]
@@ -237,9 +237,11 @@ fn a_zone_file_alone_neither_deletes_nor_releases_a_held_name() {
 
 #[test]
 fn it_foresees_what_the_sites_would_refuse() {
-    let mut it =
-        Registry::new(Level::NEWEST, "a NS a.\nb NS a.\nd NS a.\ne NS a.\nf NS a.\nnic TXT x\n");
-    it.script("transfer d~ r3\ntransfer f~ r3");
+    let mut it = Registry::new(
+        Level::NEWEST,
+        "a NS a.\nb NS a.\nd NS a.\ne NS a.\nf NS a.\ng NS a.\nnic TXT x\n",
+    );
+    it.script("transfer d~ r3\ntransfer f~ r3\ntransfer g~ @");
     for (verb, name) in
         [(Verb::Lock, "a.quill."), (Verb::Hold, "b.quill."), (Verb::Reserve, "c.quill.")]
     {
@@ -253,8 +255,9 @@ fn it_foresees_what_the_sites_would_refuse() {
     use Obstacle::*;
     let expected = [Locked, HoldOutranks, Reserved, OfAnother, NotBackend, OfRegistry];
     assert_eq!(Vec::from_iter(plan.skipped.iter().map(|it| it.1)), expected);
-    assert_eq!((plan.changes().count(), plan.out_of_scope), (0, 1));
+    assert_eq!((plan.changes().count(), plan.out_of_scope), (0, 2));
     assert_eq!(plan.registry_names, [origin()]);
+    assert_eq!(it.plan(BACKEND, "", None).skipped[1], ("g.quill.".parse().unwrap(), OfRegistry));
 }
 
 #[test]
