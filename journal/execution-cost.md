@@ -80,3 +80,16 @@ So 35 µs was reached only in the run with the least load.
   five branches of 1.4 kB unless the block shares them. A block of 3 is thus mostly its updates' own paths, and 120 of them a second take 4% of a core.
   Smaller branches or a history without an index by name would help, at the price of slower queries or of the history's bound for each name.
 - The profile is now flat. Allocation is the largest part of the executing thread, at 15%.
+
+## Blocks of thousands
+
+On separate machines at 10,000 updates a second between continents, the executing thread used 0.55 of a core. A tenth of that was the binary search in the overlay's index,
+which then has some 40,000 rows, and nearly always finds nothing. Another part was the end of a block, which reads each changed leaf again after it has left the cache.
+
+| Execution, µs for an update in a block of 2,000 | Without | With |
+|---|--:|--:|
+| A Bloom filter before the index (1 million delegations) | 24.7, 23.5 | 21.1, 21.8 |
+| And prefetching at the end of the block (1 million) | 21.1, 21.8 | 25.3, 20.5 |
+| The same (3 million) | 23.1, 23.6, 26.6 | 24.0, 20.9, 22.2 |
+
+The variants ran side by side, at a load average of over 100. The gain of the prefetching is within the noise. It stays because the profile puts those reads at 7% of the thread.

@@ -56,3 +56,28 @@ wrote almost nothing else. We had paced the writing of an image and not thought 
 
 A block costs each replica about the same CPU whatever it holds: some 70 messages each way, and their wake-ups. So the least
 time between blocks is 25 ms, and waiting for one is more than half of the median. [update-tail.md](update-tail.md) compares it with 15 and 10.
+
+## Where the tail of a four-minute run comes from
+
+Three runs of `--seconds 240` had a p99 of 97, 110 and 161 ms, where 75 to 82 were on record. So `9c93cd50` and `dc4adf3e` ran once each on one machine
+(32 cores of an EPYC without IFMA, seed 77), with every thread's CPU time read each second. The host held the first run's cores back for 132 s in all, and the second's for 8.
+
+| | `9c93cd50` | `dc4adf3e` |
+|---|--:|--:|
+| Updates' median, ms | 28 | 19 |
+| Their p99; after the first 30 s | 97; 87 | 125; 62 |
+| Queries' p99, ms; lost, % | 59; 0.008 | 37; 0.021 |
+| Idle cores | 7.0 | 9.2 |
+| From nothing to a signed zone, s | 191 | 120 |
+
+The guess had been that writing segments in the background was to blame. It was not: it took 0.1 cores, and less in the bad seconds. Those were:
+
+| Seconds | What happened |
+|---|---|
+| 0 to 7 | The load and the attack began |
+| 27 to 31 | **Six sites recovered at once** |
+| 61, 62, 182, 183 | The hostile leaders' terms ended, judging by the times, and they were benched again |
+| 119 to 121 | A replica was killed, and loaded the zone beside another's recovery |
+
+A warden takes its first turn one period after its start at the latest, so that no replica can put it off by hiding the first seal. After a first signing of
+90 s, only site 1 had its slot before that moment. Now each site whose slot would come too late takes the same share of the time that is left.

@@ -86,4 +86,4 @@ of 2 ms is a stall of 2 s.
 
 An unlisted guard cannot be told from a stranger who asks for proofs under TLS, so its share is a thousandth. A guard that needs
 more must be listed. A stranger can buy a long turn, such as an HTTP request for the metrics, for the capped charge.
-[SECURITY.md](../SECURITY.md#delay-and-denial-of-service) has the rest.
+[SECURITY.md](../docs/undefended.md#delay-and-denial-of-service) has the rest.

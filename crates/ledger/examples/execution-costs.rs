@@ -303,7 +303,9 @@ fn main() {
     });
     // Until the history of names is full.
     (0..history::NAMES / 400 + 100).for_each(|_| bench.block(400, 20));
-    for (title, size, blocks) in [("an update in a block of 400", 400, 25), ("of 30", 30, 200)] {
+    for (title, size, blocks) in
+        [("an update in a block of 2,000", 2_000, 5), ("of 400", 400, 25), ("of 30", 30, 200)]
+    {
         bench.measure(title, 8, |bench| (0..blocks).map(|_| bench.block(size, 20)).count() * size);
     }
     // Until the outcomes of the large blocks are forgotten.

@@ -284,7 +284,9 @@ impl Draft {
         let nsec3_ttl = nsec3::negative_ttl(soa_ttl, soa_rdata);
         let signing = Signing { signer: Signer::new(self.origin.clone(), key), nsec3_ttl };
         let mut unsigned = Unsigned::new(validity);
-        for (key, new) in changes {
+        let keys = Vec::from_iter(changes.keys().copied());
+        for (at, (key, new)) in changes.into_iter().enumerate() {
+            before.prefetch_from(&keys, at);
             let old = before.get(&key);
             unsigned.touch(content::changed_facts(key, old, new.as_deref()));
             let still_signed = old.filter(|_| !renewed.contains(&key));
@@ -306,8 +308,9 @@ impl Draft {
 
     /// Moves the edits into `finished`, and mends the chain.
     fn write_edits(&mut self) {
-        let mut came_or_went = Vec::new();
-        for (key, new) in mem::take(&mut self.edited) {
+        let (mut came_or_went, keys) = (Vec::new(), Vec::from_iter(self.edited.keys().copied()));
+        for (at, (key, new)) in mem::take(&mut self.edited).into_iter().enumerate() {
+            self.finished.prefetch_from(&keys, at);
             if self.finished.get(&key).is_some() != new.is_some() {
                 came_or_went.push(key);
             }

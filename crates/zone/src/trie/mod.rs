@@ -28,6 +28,7 @@ mod excerpt;
 mod hash;
 mod image;
 mod iter;
+mod key_filter;
 mod memo;
 mod node;
 mod overlay;

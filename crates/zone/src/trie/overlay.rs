@@ -15,7 +15,8 @@ use std::{iter, mem};
 use bytes::Bytes;
 
 use super::bucket::as_numbers;
-use super::{Changes, Key, Trie};
+use super::key_filter::KeyFilter;
+use super::{Changes, Key, PREFETCH_KEYS, Trie};
 
 /// A trie, and the edits that it does not hold yet.
 #[derive(Clone, Debug, Default)]
@@ -25,6 +26,8 @@ pub struct Overlay {
     commits: Vec<Commit>,
     /// Where the latest committed value of each key is, in the order of the keys.
     index: Arc<Vec<Row>>,
+    /// Has at least the keys of the index, which behind large blocks fits in no cache.
+    indexed: Arc<KeyFilter>,
     /// The puts since the last commit.
     open: BTreeMap<FastKey, Option<Bytes>>,
 }
@@ -74,6 +77,9 @@ impl Overlay {
         if let Some(value) = self.open.get(&FastKey(*key)) {
             return value.as_deref();
         }
+        if !self.indexed.may_hold(key) {
+            return self.base.get(key);
+        }
         match self.index.get(self.rows_before(key)).filter(|row| row.key.0 == *key) {
             Some(row) => self.edit(row).1,
             None => self.base.get(key),
@@ -83,6 +89,13 @@ impl Overlay {
     /// As [`Trie::prefetch`].
     pub fn prefetch(&self, keys: &[Key]) {
         self.base.prefetch(keys);
+    }
+
+    /// For a loop over `keys` that has come to place `at`: prefetches each group at its first key.
+    pub fn prefetch_from(&self, keys: &[Key], at: usize) {
+        if at.is_multiple_of(PREFETCH_KEYS) && keys.len() > PREFETCH_KEYS {
+            self.prefetch(&keys[at..]);
+        }
     }
 
     /// As [`Trie::before`].
@@ -140,6 +153,7 @@ impl Overlay {
         let rows = open.keys().zip(0..).map(|(&key, value)| Row { key, commit, value });
         let mut index = Vec::with_capacity(open.len() + self.index.len());
         index.extend(merge(rows, self.index.iter().copied(), |a, b| a.key.cmp(&b.key)));
+        self.indexed = Arc::new(KeyFilter::of(index.iter().map(|row| &row.key.0)));
         self.index = Arc::new(index);
         self.commits.push(Commit { height, values: open.values().cloned().collect() });
         open.into_iter().map(|(key, value)| (key.0, value)).collect()

@@ -1,5 +1,5 @@
 //! Two sites that collude do their worst. Each test shows that the attack took place, and then
-//! that it failed. `SECURITY.md` lists them.
+//! that it failed. `attacks.md` lists them.
 
 mod answers;
 mod floods;

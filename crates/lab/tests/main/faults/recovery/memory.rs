@@ -11,7 +11,7 @@ use std::{
 
 const PAGE_BYTES: usize = 4096;
 const SITE: Site = 4;
-/// SECURITY.md gives the engine and the batches of the last key period this long to end.
+/// attacks.md gives the engine and the batches of the last key period this long to end.
 const ERASURE_DEADLINE: Duration = Duration::from_secs(10);
 
 /// A replica forbids all but root to read its memory.
