@@ -27,7 +27,7 @@ vectorized! {
         // The chunk counter is zero.
         let mut v = [splat(0); 16];
         v[..8].copy_from_slice(chaining);
-        v[8..12].copy_from_slice(&IV.map(|word| splat(word)));
+        (v[8], v[9], v[10], v[11]) = (splat(IV[0]), splat(IV[1]), splat(IV[2]), splat(IV[3]));
         (v[14], v[15]) = (length, flags);
         for _ in 0..7 {
             g::<0, 4, 8, 12>(&mut v, m[0], m[1]);
@@ -43,7 +43,11 @@ vectorized! {
                 m[at] = before[PERMUTATION[at]];
             }
         }
-        std::array::from_fn(|at| xor(v[at], v[at + 8]))
+        let mut output = *chaining;
+        for at in 0..8 {
+            output[at] = xor(v[at], v[at + 8]);
+        }
+        output
     }
 
     fn g<const A: usize, const B: usize, const C: usize, const D: usize>(v: &mut [Words; 16], x: Words, y: Words) {

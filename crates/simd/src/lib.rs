@@ -1,9 +1,9 @@
-//! Curve25519 on eight values at once, and BLAKE3 on sixteen, in the lanes of AVX-512 or AVX2.
+//! Curve25519 and P-256 on eight values at once, and BLAKE3 on sixteen, in the lanes of AVX-512 or AVX2.
 //!
 //! **Rule:** secrets go only to [`nonce::derive`], [`FixedBase::times_each`] and
 //! [`FixedBase::confirms`]. Those take constant time, which a test checks step by step.
 //!
-//! **Rule:** every result is the one that `curve25519-dalek` or `blake3` gives, so replicas with and
+//! **Rule:** every result is the one that `curve25519-dalek`, `p256` or `blake3` gives, so replicas with and
 //! without these instructions agree. [`compare`] checks that at each start, in the tests and in the
 //! fuzzer.
 
@@ -21,6 +21,7 @@ pub mod compare;
 pub mod hash;
 mod key_tables;
 pub mod nonce;
+pub mod p256;
 #[cfg(all(test, target_arch = "x86_64", target_os = "linux"))]
 mod single_step;
 mod table;

@@ -6,7 +6,10 @@
 
 use crate::{Simd, hash::LANES};
 use curve25519_dalek::Scalar;
-use std::sync::LazyLock;
+use std::{
+    ops::{Mul, Neg},
+    sync::LazyLock,
+};
 
 /// What is hashed: the number of a half, and the input.
 pub(crate) type Block = [u8; 33];
@@ -14,20 +17,52 @@ pub(crate) type Block = [u8; 33];
 /// With weights of 16 bits, this keeps a sum of 32-bit words below 2^57.
 const MAX_SEEDS: usize = 1 << 10;
 /// More than such a sum can carry out of its last word, so adding it leaves no carry negative.
-pub const BIAS: u32 = 1 << 26;
+const BIAS: u32 = 1 << 26;
 
-/// 2^512, and [`BIAS`] times that.
-static CARRY_UNITS: LazyLock<[Scalar; 2]> = LazyLock::new(|| {
-    let unit = Scalar::from_bytes_mod_order_wide(&[0xff; 64]) + Scalar::ONE;
-    [unit, unit * Scalar::from(BIAS)]
-});
+static ED25519: LazyLock<Modulus> =
+    LazyLock::new(|| Modulus::new(Scalar::from(1_u64 << 32), Scalar::to_bytes));
 
-/// An integer: `low` + 2^512 (`high` - [`BIAS`]).
+/// An integer: `low` + 2^512 (`high` - a fixed bias).
 pub struct Sum {
-    /// With the least byte first.
-    pub low: [u8; 64],
+    /// With the least word first.
+    low: [u32; 16],
     /// Below twice the bias.
-    pub high: u32,
+    high: u32,
+}
+
+/// The order of a group, as far as it takes to shorten a [`Sum`].
+pub struct Modulus {
+    /// The remainder of 2^480.
+    unit: [u8; 32],
+    /// That of -2^512 [`BIAS`].
+    offset: [u8; 32],
+}
+
+impl Modulus {
+    /// Takes 2^32 as a scalar, and the way to write a scalar with the least byte first.
+    pub fn new<S>(word: S, to_bytes: impl Fn(&S) -> [u8; 32]) -> Self
+    where
+        S: Copy + From<u32> + Mul<Output = S> + Neg<Output = S>,
+    {
+        let unit = (1..15).fold(word, |power, _| power * word);
+        Self { unit: to_bytes(&unit), offset: to_bytes(&-(unit * word * BIAS.into())) }
+    }
+
+    /// An integer below 2^481 with the remainder of `sum`, and the least byte first.
+    pub fn shorten(&self, sum: &Sum) -> [u8; 64] {
+        let top = u128::from(sum.high) << 32 | u128::from(sum.low[15]);
+        let (mut short, mut carry) = ([0; 64], 0_u128);
+        for (at, bytes) in short.as_chunks_mut().0.iter_mut().enumerate() {
+            let word =
+                |of: &[u8; 32]| of.as_chunks().0.get(at).map_or(0, |it| u32::from_le_bytes(*it));
+            carry = carry
+                .wrapping_add(top.wrapping_mul(word(&self.unit).into()))
+                .wrapping_add(word(&self.offset).into())
+                .wrapping_add(if at < 15 { sum.low[at].into() } else { 0 });
+            (*bytes, carry) = ((carry as u32).to_le_bytes(), carry >> 32);
+        }
+        short
+    }
 }
 
 /// The [`sum`] as a scalar of Ed25519. It is reduced only once.
@@ -48,14 +83,16 @@ pub fn sum(simd: Option<Simd>, seeds: &[[u8; 32]], weights: &[i16], input: &[u8;
     block[1..].copy_from_slice(input);
     for (half, sums) in (0..2).zip(&mut sums) {
         block[0] = half;
-        for (seeds, weights) in seeds.chunks(LANES).zip(weights.chunks(LANES)) {
+        for (group, seeds) in seeds.chunks(LANES).enumerate() {
+            let weights = &weights[group * LANES..][..seeds.len()];
             let hashes = match simd {
                 Some(simd) => simd.hash_with_each(seeds, &block),
                 None => hash_with_each(seeds, &block),
             };
-            for (sum, words) in sums.iter_mut().zip(&hashes) {
-                for (&word, &weight) in words.iter().zip(weights) {
-                    *sum = sum.wrapping_add(i64::from(word).wrapping_mul(weight.into()));
+            for (lane, &weight) in weights.iter().enumerate() {
+                for (at, sum) in sums.iter_mut().enumerate() {
+                    *sum =
+                        sum.wrapping_add(i64::from(hashes[at][lane]).wrapping_mul(weight.into()));
                 }
             }
         }
@@ -77,17 +114,16 @@ fn hash_with_each(keys: &[[u8; 32]], block: &Block) -> [[u32; LANES]; 8] {
 
 /// Each of the `sums` counts 2^32 times as much as the one before.
 fn carry(sums: &[[i64; 8]; 2]) -> Sum {
-    let (mut low, mut carry) = ([0; 64], 0_i64);
-    for (bytes, sum) in low.as_chunks_mut().0.iter_mut().zip(sums.as_flattened()) {
+    let (mut low, mut carry) = ([0; 16], 0_i64);
+    for (at, sum) in sums.as_flattened().iter().enumerate() {
         let total = sum.wrapping_add(carry);
-        (*bytes, carry) = ((total as u32).to_le_bytes(), total >> 32);
+        (low[at], carry) = (total as u32, total >> 32);
     }
     Sum { low, high: (carry as u32).wrapping_add(BIAS) }
 }
 
 fn reduce(sum: &Sum) -> Scalar {
-    let [unit, bias] = &*CARRY_UNITS;
-    Scalar::from_bytes_mod_order_wide(&sum.low) + Scalar::from(sum.high) * unit - bias
+    Scalar::from_bytes_mod_order_wide(&ED25519.shorten(sum))
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ use crate::{
     LANES, Signed,
     hash::{self, Hash, Message, Mode},
     nonce::Block,
+    p256::Arithmetic,
     table::Table,
 };
 use curve25519_dalek::{EdwardsPoint, Scalar};
@@ -27,6 +28,10 @@ impl Simd {
     }
 
     pub fn is_avx512(self) -> bool {
+        match self.0 {}
+    }
+
+    pub fn p256(&self) -> &dyn Arithmetic {
         match self.0 {}
     }
 

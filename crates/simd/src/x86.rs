@@ -6,6 +6,7 @@ use crate::{
     LANES, Signed, avx2, avx512,
     hash::{self, Hash, Message, Mode},
     nonce::Block,
+    p256::Arithmetic,
     table::Table,
 };
 use curve25519_dalek::{EdwardsPoint, Scalar};
@@ -75,6 +76,11 @@ impl Simd {
     /// Whether this is AVX-512 IFMA, which is fast enough to use with most lanes empty.
     pub fn is_avx512(self) -> bool {
         matches!(self, Self::Avx512(_))
+    }
+
+    /// The arithmetic of P-256.
+    pub fn p256(&self) -> &dyn Arithmetic {
+        dispatch!(self, |simd| simd)
     }
 
     /// Appends the BLAKE3 hashes of messages that have at most one chunk each. Only for AVX-512.

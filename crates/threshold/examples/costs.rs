@@ -1,6 +1,9 @@
 //! Prints what signing and dealing cost one site, on one core.
 //!
 //!     cargo run --release -p septet-threshold --example costs
+//!
+//! With an algorithm and sizes, such as `-- 13 1 32 512`, it prints only the least time of a second's
+//! honest batches among seven sites. That suits a profiler, or a busy machine.
 
 use std::hint::black_box;
 use std::sync::Arc;
@@ -11,8 +14,33 @@ use septet_threshold::generic::{Batch, Resharing, Scheme, Share};
 use septet_threshold::{Committed, Ed25519, OneTimeSecret, Packet, Round, p256::P256};
 
 fn main() {
-    print_costs::<Ed25519>();
-    print_costs::<P256>();
+    let numbers = std::env::args().skip(1).map(|it| it.parse().expect("only numbers"));
+    match &Vec::from_iter(numbers)[..] {
+        [13, sizes @ ..] => print_least::<P256>(sizes),
+        [15, sizes @ ..] => print_least::<Ed25519>(sizes),
+        _ => {
+            print_costs::<Ed25519>();
+            print_costs::<P256>();
+        }
+    }
+}
+
+fn messages(count: usize) -> Vec<Vec<u8>> {
+    (0..count).map(|i| format!("{i:0>150}").into_bytes()).collect()
+}
+
+fn print_least<C: Scheme>(sizes: &[usize]) {
+    let rng = &mut rand::rng();
+    let shares = reshare::<C>(7, &[], rng);
+    print!("{}, microseconds a signature:", C::NAME);
+    for &size in sizes {
+        let messages = messages(size);
+        let (packets, start) = (honest_packets(&shares, &messages, rng), Instant::now());
+        let runs = (0..).take_while(|_| start.elapsed().as_secs() < 1);
+        let times = runs.map(|_| median_ms(1, || sign(&shares, &messages, &packets, rng)));
+        print!(" batch-{size}={:.1}", 1e3 * times.fold(f64::MAX, f64::min) / size as f64);
+    }
+    println!();
 }
 
 fn print_costs<C: Scheme>() {
@@ -22,7 +50,7 @@ fn print_costs<C: Scheme>() {
         let generated = reshare::<C>(n, &[], rng);
         let shares = reshare(n, &generated, rng);
         for size in [1, 32, 1024] {
-            let messages: Vec<_> = (0..size).map(|i| format!("{i:0>150}").into_bytes()).collect();
+            let messages = messages(size);
             let honest = honest_packets(&shares, &messages, rng);
             print!("n={n} batch={size}, microseconds a signature:");
             for lie_in in [None, Some(Round::Nonces), Some(Round::Shares)] {

@@ -105,7 +105,7 @@ fn combine<'a, C: Curve>(
 }
 
 /// Tests whether one more site's value lies on the polynomial through a basis.
-pub struct Parity(Vec<i64>);
+pub struct Parity(pub Vec<i64>);
 
 impl Parity {
     pub fn new(group: Group, basis: &[u8], site: u8) -> Self {
@@ -135,8 +135,8 @@ impl Parity {
 
 /// Evaluates [`nonce_scale`] times a polynomial of points, at one place.
 pub struct Cleared {
-    coefficients: Vec<i64>,
-    factor: i64,
+    pub coefficients: Vec<i64>,
+    pub factor: i64,
 }
 
 impl Cleared {

@@ -18,6 +18,10 @@ mod blake3_rounds;
 pub mod curve;
 mod digits;
 mod field;
+mod limbs;
+#[allow(clippy::duplicate_mod)]
+#[path = "../p256_lanes/mod.rs"]
+mod p256_lanes;
 
 use crate::LANES;
 use std::arch::x86_64::*;

@@ -1,6 +1,6 @@
 //! Takes the digits out of **secret** scalars, in vector registers only.
 
-use super::{load, to_register};
+use super::{load, to_half, to_register};
 use crate::LANES;
 use std::arch::x86_64::*;
 
@@ -26,7 +26,7 @@ impl Digits {
         /// In each lane's low four bits, those of its scalar from 16 `row` plus its shift on.
         pub fn at(&self, row: usize, shifts: [u32; LANES]) -> __m512i {
             let start = _mm512_set1_epi64((row % 4 * 16) as i64);
-            _mm512_srlv_epi64(self.0[row / 4], _mm512_add_epi64(to_register(shifts.map(u64::from)), start))
+            _mm512_srlv_epi64(self.0[row / 4], _mm512_add_epi64(_mm512_cvtepu32_epi64(to_half(shifts)), start))
         }
     }
 }

@@ -23,8 +23,10 @@ vectorized! {
 
 impl Field {
     /// The same integer in every lane, from five limbs of 51 bits.
-    pub fn splat(limbs: [u64; 5]) -> Self {
-        Self(limbs.map(|limb| to_register([limb; LANES])))
+    #[inline(always)]
+    pub fn splat([a, b, c, d, e]: [u64; 5]) -> Self {
+        let each = |limb| to_register([limb; LANES]);
+        Self([each(a), each(b), each(c), each(d), each(e)])
     }
 
     vectorized! {
@@ -54,12 +56,14 @@ impl Field {
         }
 
         pub fn to_bytes(self) -> [[u8; 32]; LANES] {
-            let limbs = self.canonical().0.map(from_register);
-            std::array::from_fn(|lane| {
-                let [a, b, c, d, e] = limbs.map(|limb| limb[lane]);
-                let words = [a | b << 51, b >> 13 | c << 38, c >> 26 | d << 25, d >> 39 | e << 12];
-                std::array::from_fn(|at| words[at / 8].to_le_bytes()[at % 8])
-            })
+            let (limbs, mut bytes) = (self.canonical().0, [[0; 32]; LANES]);
+            for (lane, bytes) in bytes.iter_mut().enumerate() {
+                let limb = |at: usize| from_register(limbs[at])[lane];
+                for (at, word) in bytes.as_chunks_mut().0.iter_mut().enumerate() {
+                    *word = (limb(at) >> (13 * at) | limb(at + 1) << (51 - 13 * at)).to_le_bytes();
+                }
+            }
+            bytes
         }
 
         /// Takes limbs below 2^61.

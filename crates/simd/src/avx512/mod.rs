@@ -16,6 +16,9 @@ mod blake3_rounds;
 pub mod curve;
 mod digits;
 mod field;
+mod limbs;
+#[path = "../p256_lanes/mod.rs"]
+mod p256_lanes;
 
 use crate::{
     LANES,
@@ -56,11 +59,19 @@ fn load(bytes: &[u8; 64]) -> __m512i {
     unsafe { std::mem::transmute(*bytes) }
 }
 
+#[inline]
 fn load_half(bytes: &[u8; 32]) -> __m256i {
     // SAFETY: as above, with 32 bytes.
     unsafe { std::mem::transmute(*bytes) }
 }
 
+#[inline]
+fn to_half(lanes: [u32; LANES]) -> __m256i {
+    // SAFETY: as above, with 32 bytes.
+    unsafe { std::mem::transmute(lanes) }
+}
+
+#[inline]
 fn to_words(registers: [__m512i; 8]) -> [[u32; hash::LANES]; 8] {
     // SAFETY: as above, with 512 bytes.
     unsafe { std::mem::transmute(registers) }

@@ -192,10 +192,10 @@ impl Point {
                 by_size[usize::from(digit.unsigned_abs())] |= 1 << lane;
                 negative |= u8::from(digit < 0) << lane;
             }
-            let mut chosen = [ONE, ONE, [2, 0, 0, 0, 0], [0; 5]].map(Field::splat);
+            let mut chosen = [Field::splat(ONE), Field::splat(ONE), Field::splat([2, 0, 0, 0, 0]), Field::splat([0; 5])];
             for (part, field) in chosen.iter_mut().enumerate() {
-                for (multiple, lanes) in multiples.0.iter().zip(&by_size[1..]) {
-                    *field = field.blend(*lanes, multiple.0[part]);
+                for (at, multiple) in multiples.0.iter().enumerate() {
+                    *field = field.blend(by_size[at + 1], multiple.0[part]);
                 }
             }
             let [sum, difference, twice_z, twice_dt] = chosen;

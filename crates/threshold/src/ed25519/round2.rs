@@ -35,8 +35,19 @@ pub struct Combiner {
 /// One site's signature shares.
 struct Shares {
     site: u8,
-    values: Vec<Scalar>,
+    /// All are canonical.
+    values: Row,
     folded: Scalar,
+}
+
+impl Shares {
+    fn new(site: u8, values: Row, weights: &[u128]) -> Self {
+        Self { site, folded: fold(weights, values.iter().copied()), values }
+    }
+
+    fn at(&self, position: usize) -> Scalar {
+        Scalar::from_bytes_mod_order(self.values[position])
+    }
 }
 
 impl Combiner {
@@ -59,8 +70,8 @@ impl Combiner {
         Self {
             group,
             expected,
-            folded_challenge: fold(&weights, &challenges),
-            own: Shares { site: share.site(), folded: fold(&weights, &values), values },
+            folded_challenge: fold(&weights, challenges.iter().map(Scalar::to_bytes)),
+            own: Shares::new(share.site(), values, &weights),
             rows: Vec::new(),
             polynomials,
             nonce_points,
@@ -70,7 +81,7 @@ impl Combiner {
     }
 
     pub fn own_row(&self) -> Row {
-        self.own.values.iter().map(Scalar::to_bytes).collect()
+        self.own.values.clone()
     }
 
     /// Our row, calculated again from round 1's points and from the share's own copy of the key.
@@ -82,7 +93,7 @@ impl Combiner {
     ) -> Option<Row> {
         let nonce_points = self.polynomials.nonce_points_again(self.group)?;
         let challenges = challenges(&nonce_points, &share.key_copy, messages);
-        Some(responses(share, nonces, &challenges).iter().map(Scalar::to_bytes).collect())
+        Some(responses(share, nonces, &challenges))
     }
 
     /// Interpolates the signatures, if they all verify under the key. The nonce points and the key
@@ -90,11 +101,11 @@ impl Combiner {
     /// of 2^-128), with or without the cofactor.
     fn signatures(&self, share: &Share, basis: &[&Shares]) -> Option<Vec<[u8; 64]>> {
         let lagrange = share.fractions.at_zero(&sites(basis));
-        let interpolate = |value: &dyn Fn(&Shares) -> Scalar| -> Scalar {
+        let interpolate = |value: &dyn Fn(&Shares) -> [u8; 32]| -> Scalar {
             let pairs = lagrange.iter().zip(basis);
-            products::sum(pairs.map(|(factor, row)| (factor.to_bytes(), value(row).to_bytes())))
+            products::sum(pairs.map(|(factor, row)| (factor.to_bytes(), value(row))))
         };
-        let folded = interpolate(&|row| row.folded);
+        let folded = interpolate(&|row| row.folded.to_bytes());
         let at = |position: usize| interpolate(&|row| row.values[position]);
         let responses = Vec::from_iter((0..self.challenges.len()).map(at));
         let signature = |(nonce_point, response): (&[u8; 32], &Scalar)| {
@@ -116,12 +127,12 @@ impl Combiner {
             return None;
         }
         (0..self.challenges.len()).find(|&position| {
-            !parity.holds_for_scalars::<Ed25519>(rows().map(|row| row.values[position]))
+            !parity.holds_for_scalars::<Ed25519>(rows().map(|row| row.at(position)))
         })
     }
 
     fn is_right(&self, share: &Share, row: &Shares, position: usize) -> bool {
-        let (value, challenge) = (&row.values[position], &self.challenges[position]);
+        let (value, challenge) = (&row.at(position), &self.challenges[position]);
         let implied = implied_nonce(value, challenge, share.point(row.site));
         Some(implied) == self.polynomials.at(self.group, position, row.site)
     }
@@ -129,12 +140,11 @@ impl Combiner {
 
 impl SecondRound<Ed25519> for Combiner {
     fn add(&mut self, site: u8, row: &Row, peers: &mut Peers) {
-        let values = row.iter().map(|bytes| Scalar::from_canonical_bytes(*bytes).into_option());
-        match values.collect::<Option<Vec<_>>>() {
-            Some(values) => {
-                self.rows.push(Shares { site, folded: fold(&self.weights, &values), values });
-            }
-            None => peers.liars.insert(site),
+        // The shares are public. dalek's test takes constant time, and as long as two products.
+        let greatest = (-Scalar::ONE).to_bytes();
+        match row.iter().all(|bytes| bytes.iter().rev().le(greatest.iter().rev())) {
+            true => self.rows.push(Shares::new(site, row.clone(), &self.weights)),
+            false => peers.liars.insert(site),
         }
     }
 
@@ -168,9 +178,11 @@ fn sites(rows: &[&Shares]) -> Vec<u8> {
     rows.iter().map(|row| row.site).collect()
 }
 
-fn responses(share: &Share, nonces: &[Scalar], challenges: &[Scalar]) -> Vec<Scalar> {
+fn responses(share: &Share, nonces: &[Scalar], challenges: &[Scalar]) -> Row {
     let scale = poly::nonce_scale::<Ed25519>(share.sharing().group());
-    let respond = |(nonce, challenge)| scale * nonce + share.secret[0] * challenge;
+    let respond = |(nonce, challenge): (&Scalar, &Scalar)| {
+        (scale * nonce + share.secret[0] * challenge).to_bytes()
+    };
     nonces.iter().zip(challenges).map(respond).collect()
 }
 
@@ -189,7 +201,7 @@ fn implied_nonce(response: &Scalar, challenge: &Scalar, key: &EdwardsPoint) -> E
     EdwardsPoint::vartime_double_scalar_mul_basepoint(&-challenge, key, response)
 }
 
-fn fold(weights: &[u128], values: &[Scalar]) -> Scalar {
+fn fold(weights: &[u128], values: impl Iterator<Item = [u8; 32]>) -> Scalar {
     let pairs = weights.iter().zip(values);
-    products::sum(pairs.map(|(weight, value)| (weight.to_le_bytes(), value.to_bytes())))
+    products::sum(pairs.map(|(weight, value)| (weight.to_le_bytes(), value)))
 }

@@ -1,7 +1,7 @@
 //! The curve P-256. Secret multiples are from AWS-LC, whose assembly has tables for them, and all
 //! else is from RustCrypto.
 
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 
 use aws_lc_rs::agreement::{ECDH_P256, PrivateKey};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,7 +10,10 @@ use p256::elliptic_curve::{
     BatchNormalize, Group, PrimeField, ff::FromUniformBytes, point::AffineCoordinates,
 };
 use p256::{AffinePoint, FieldBytes, ProjectivePoint, Scalar};
-use septet_simd::{Simd, nonce};
+use septet_simd::{
+    Simd, nonce,
+    p256::{Table, ZERO},
+};
 
 use crate::curve::Curve;
 
@@ -19,14 +22,14 @@ use crate::curve::Curve;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct P256;
 
-/// The point at infinity. No point of the curve has these coordinates.
-const ZERO: [u8; 64] = [0; 64];
-
-/// 2^512, and [`nonce::BIAS`] times that.
-static CARRY_UNITS: LazyLock<[Scalar; 2]> = LazyLock::new(|| {
-    let unit = P256::reduce(&[0xff; 64]) + Scalar::ONE;
-    [unit, unit * Scalar::from(nonce::BIAS)]
+static ORDER: LazyLock<nonce::Modulus> = LazyLock::new(|| {
+    nonce::Modulus::new(Scalar::from(1_u64 << 32), |it| reversed(P256::scalar_to_bytes(it)))
 });
+
+fn reversed<const N: usize>(mut bytes: [u8; N]) -> [u8; N] {
+    bytes.reverse();
+    bytes
+}
 
 /// A hash or a coordinate as a scalar.
 pub(super) fn modulo_order(bytes: impl Into<FieldBytes>) -> Scalar {
@@ -41,6 +44,20 @@ pub(super) fn halves(bytes: &[u8; 64]) -> [[u8; 32]; 2] {
     bytes.as_chunks().0.try_into().expect("two halves")
 }
 
+/// The secret scalar times the base point, and its encoding.
+pub(super) fn encoded_multiple(scalar: &Scalar) -> (ProjectivePoint, [u8; 64]) {
+    // AWS-LC refuses zero. The point would show it anyway, so the branch tells nothing.
+    if *scalar == Scalar::ZERO {
+        return (ProjectivePoint::IDENTITY, ZERO);
+    }
+    let multiple = || {
+        let secret = PrivateKey::from_private_key(&ECDH_P256, &scalar.to_bytes()).ok()?;
+        let encoded = *secret.compute_public_key().ok()?.as_ref().last_chunk()?;
+        Some((P256::decode(&encoded)?, encoded))
+    };
+    multiple().expect("only a fault in the memory or the processor fails AWS-LC's own check")
+}
+
 impl Curve for P256 {
     const NAME: &str = "P-256";
     const COFACTOR: i64 = 1;
@@ -51,7 +68,8 @@ impl Curve for P256 {
     /// With y, which saves each peer a square root.
     type Encoded = [u8; 64];
     type Shift = [u8; 32];
-    type KeyTables = ();
+    /// Multiples of the base point and of the key. They take 280 kB, and are made when first used.
+    type KeyTables = OnceLock<Table>;
 
     fn scalar_from_bytes(bytes: &[u8; 32]) -> Option<Scalar> {
         Scalar::from_repr((*bytes).into()).into_option()
@@ -70,22 +88,11 @@ impl Curve for P256 {
     }
 
     fn derive(simd: Option<Simd>, seeds: &[[u8; 32]], weights: &[i16], input: &[u8; 32]) -> Scalar {
-        let nonce::Sum { mut low, high } = nonce::sum(simd, seeds, weights, input);
-        let [unit, bias] = &*CARRY_UNITS;
-        low.reverse();
-        Self::reduce(&low) + Scalar::from(high) * unit - bias
+        Self::reduce(&reversed(ORDER.shorten(&nonce::sum(simd, seeds, weights, input))))
     }
 
     fn mul_base(scalar: &Scalar) -> ProjectivePoint {
-        // AWS-LC refuses zero. The point would show it anyway, so the branch tells nothing.
-        if *scalar == Scalar::ZERO {
-            return ProjectivePoint::IDENTITY;
-        }
-        let multiple = || {
-            let secret = PrivateKey::from_private_key(&ECDH_P256, &scalar.to_bytes()).ok()?;
-            Self::decode(secret.compute_public_key().ok()?.as_ref().last_chunk()?)
-        };
-        multiple().expect("only a fault in the memory or the processor fails AWS-LC's own check")
+        encoded_multiple(scalar).0
     }
 
     fn double(point: &ProjectivePoint) -> ProjectivePoint {

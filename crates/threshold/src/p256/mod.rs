@@ -18,6 +18,7 @@ mod curve;
 mod equation;
 mod round1;
 mod round2;
+mod sums;
 #[cfg(test)]
 mod tests;
 

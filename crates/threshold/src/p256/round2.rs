@@ -38,16 +38,16 @@ impl Combiner {
     }
 
     /// The quorum's signatures, if they are all right.
-    fn attempt(&mut self, quorum: &[u8]) -> Option<Vec<Claim>> {
+    fn attempt(&mut self, share: &Share, quorum: &[u8]) -> Option<Vec<Claim>> {
         if !self.probes.is_empty() {
             let probed = self.claims(quorum, self.probes.iter().copied())?;
-            self.equation.holds(&probed).then_some(())?;
+            self.equation.holds(share, &probed).then_some(())?;
         }
         let claims = self.claims(quorum, 0..self.equation.challenges.len())?;
-        if self.equation.holds(&claims) {
+        if self.equation.holds(share, &claims) {
             return Some(claims);
         }
-        self.probes.push(self.equation.wrong_position(&claims));
+        self.probes.push(self.equation.wrong_position(share, &claims));
         None
     }
 
@@ -83,7 +83,12 @@ impl Combiner {
         }
         let fold = |(site, row): &(u8, Answers)| {
             let terms = row.iter().zip(claims).zip(&self.equation.weights);
-            (*site, terms.map(|(([w, u], claim), weight)| (*u - claim.s * w) * weight).sum())
+            (
+                *site,
+                terms
+                    .map(|(([w, u], claim), weight)| (*u - claim.s * w) * Scalar::from(*weight))
+                    .sum(),
+            )
         };
         let folded: Vec<(u8, Scalar)> = self.rows.iter().map(fold).collect();
         let is_right = |quorum: &Vec<u8>| {
@@ -116,7 +121,7 @@ impl SecondRound<P256> for Combiner {
         }
     }
 
-    fn advance(&mut self, _: &Share, peers: &mut Peers) -> Option<Vec<[u8; 64]>> {
+    fn advance(&mut self, share: &Share, peers: &mut Peers) -> Option<Vec<[u8; 64]>> {
         if self.equation.challenges.is_empty() {
             return Some(Vec::new());
         }
@@ -126,7 +131,7 @@ impl SecondRound<P256> for Combiner {
                 continue;
             }
             self.tried.push(sites);
-            if let Some(claims) = self.attempt(&quorum) {
+            if let Some(claims) = self.attempt(share, &quorum) {
                 self.blame(&claims, peers);
                 return Some(claims.iter().map(|claim| self.signature(claim)).collect());
             }

@@ -104,3 +104,17 @@ fn no_nonce_point_is_sent_after_a_bit_has_flipped_in_a_seed() {
         on::<P256>(simd, copy);
     }
 }
+
+#[test]
+fn sites_with_different_arithmetic_make_the_same_p256_signatures() {
+    let mut sets = Simd::detect();
+    let mut batches = three_sites::<P256>([sets.next(), sets.next(), None]);
+    batches.iter_mut().for_each(|batch| batch.commit(Committed::by_finalized_block()));
+    for (from, to) in (0..18).map(|turn| (turn / 3 % 3, turn % 3)) {
+        for packet in batches[from].packets_for(to as u8 + 1) {
+            batches[to].receive(from as u8 + 1, packet);
+        }
+    }
+    let signatures = batches[2].signatures().unwrap();
+    assert!(batches.iter().all(|batch| batch.signatures() == Some(signatures)));
+}

@@ -3,7 +3,7 @@
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, RngExt};
 
-use super::super::{answer::Challenge, curve::halves, equation::Equation, round2::Combiner};
+use super::super::{answer::Challenge, curve::halves, equation::Equation, round2::Combiner, sums};
 use super::*;
 use crate::sign::{Peers, Row, SecondRound, quorums, tests::shares};
 
@@ -164,13 +164,14 @@ fn combiner(truth: &Transcript, victim: u8, rng: &mut impl Rng) -> Combiner {
     let challenges = Challenge::for_each(&truth.messages, &truth.signatures);
     let nonce_point = |(position, it): (usize, &Challenge)| {
         let [w, u] = truth.opened(position);
-        (P256::mul_base(&it.h) + share.point(0) * &it.r) * (w * over(u))
+        P256::encode(&((P256::mul_base(&it.h) + share.point(0) * &it.r) * (w * over(u))))
     };
     let points = challenges.iter().enumerate().map(nonce_point).collect();
     let weights = challenges.iter().map(|_| rng.random()).collect();
     let own = (0..challenges.len()).flat_map(|position| truth.answer(victim, position));
     let own = own.map(|half| P256::scalar_to_bytes(&half)).collect();
-    Combiner::new(share, Equation::new(*share.point(0), points, challenges, weights), &own).unwrap()
+    let equation = Equation::new(septet_simd::Simd::get(), points, challenges, weights);
+    Combiner::new(share, equation.unwrap(), &own).unwrap()
 }
 
 /// Each quorum costs an equation on the probes, and each probe a pass and a search by halves.
@@ -197,5 +198,29 @@ fn liars_cost_at_most_f_more_passes_and_one_short_equation_for_each_quorum() {
             most_probes = most_probes.max(combiner.probes.len());
         }
         assert_eq!(most_probes, faults);
+    }
+}
+
+/// The decoder would hide a fault of the lanes that only made them give up.
+#[test]
+fn the_lanes_find_r_in_any_true_quorum_and_in_none_with_a_wrong_point() {
+    for (n, simd) in septet_simd::Simd::detect().flat_map(|simd| [4, 7, 10].map(|n| (n, simd))) {
+        let rng = &mut rng(n.into());
+        let shares = shares::<P256>(n, rng);
+        let (truth, group) = (Transcript::new(&shares, messages(9)), shares[0].sharing().group());
+        for _ in 0..20 {
+            let mut sites = Vec::from_iter(group.sites());
+            sites.shuffle(rng);
+            let row = |from: &u8| truth.packet(Round::Nonces, *from, from % n + 1).row().to_vec();
+            let mut rows = Vec::from_iter(sites.iter().take(group.quorum().into()).map(row));
+            let find = |rows: &[Row]| {
+                sums::nonce_points(simd, group, &Vec::from_iter(sites.iter().copied().zip(rows)))
+            };
+            let r = |point: &[u8; 64]| halves(point)[0];
+            assert!(find(&rows).unwrap().iter().map(r).eq(truth.signatures.iter().map(r)));
+            let liar = rng.random_range(0..rows.len());
+            spoil(&mut rows[liar], rng);
+            assert!(rows[liar].len() < 18 || find(&rows).is_none());
+        }
     }
 }

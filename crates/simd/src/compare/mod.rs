@@ -1,10 +1,14 @@
-//! Compares every operation with dalek's, on inputs that are made to be awkward.
+//! Compares every operation with a library's, on inputs that are made to be awkward.
+
+mod choices;
+mod p256;
 
 use crate::{
     LANES, Points, Signed, Simd,
     hash::{self, Mode},
     nonce,
 };
+use choices::Choices;
 use curve25519_dalek::{
     EdwardsPoint, Scalar,
     constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION},
@@ -16,7 +20,8 @@ use sha2::{Digest, Sha512};
 /// The error names the operation whose results differ. `input` decides the operands, and its first
 /// bytes become some of them as they are, so that a fuzzer can steer towards a rare carry.
 pub fn with_dalek(simd: Simd, input: &[u8]) -> Result<(), &'static str> {
-    let mut choices = Choices { literal: input, state: Sha512::digest(input).into() };
+    let mut choices = Choices::new(input);
+    ensure(p256::agrees(simd.p256(), &mut choices.clone()), "a sum on P-256")?;
     compare_products(simd, &mut choices.clone())?;
     compare_nonces(Some(simd), &mut choices.clone())?;
     compare_verdicts(simd, &mut choices)?;
@@ -43,23 +48,7 @@ fn compare_hashes(simd: Simd, choices: &mut Choices) -> Result<(), &'static str>
     ensure(expected.eq(hash::each_by(Some(simd), Mode::DeriveKey, &key, &messages)), "a hash")
 }
 
-/// The input's bytes, and then a hash chain from them.
-#[derive(Clone)]
-struct Choices<'a> {
-    literal: &'a [u8],
-    state: [u8; 64],
-}
-
 impl Choices<'_> {
-    fn bytes<const N: usize>(&mut self) -> [u8; N] {
-        self.state = Sha512::digest(self.state).into();
-        std::array::from_fn(|at| *self.literal.split_off_first().unwrap_or(&self.state[at]))
-    }
-
-    fn below(&mut self, limit: usize) -> usize {
-        usize::from(self.bytes::<1>()[0]) % limit
-    }
-
     fn scalar(&mut self) -> Scalar {
         match self.below(16) {
             0 => Scalar::ZERO,

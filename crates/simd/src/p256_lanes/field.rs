@@ -1,0 +1,241 @@
+//! Integers modulo p = 2^256 - 2^224 + 2^192 + 2^96 - 1, one in each lane.
+//!
+//! They are in Montgomery's form: x is kept as x R, for R = 2^(BITS COUNT), which is at least 2^260.
+//! Each limb is below 2^BITS, and the whole below 1.25 times 2^256. A product of two such integers,
+//! divided by R, is below 0.1 times 2^256, and its reduction adds less than p.
+
+use super::limbs::*;
+
+/// One integer, with the least limb first.
+type Integer = [u64; COUNT];
+/// One integer in words of 64 bits, with the least first.
+type Words = [u64; 4];
+
+const MASK: u64 = (1 << BITS) - 1;
+const TOP: usize = COUNT - 1;
+/// The place of 2^256 in the top limb.
+const TOP_BITS: usize = 256 - BITS * TOP;
+const P_WORDS: Words = [u64::MAX, 0xffff_ffff, 0, 0xffff_ffff_0000_0001];
+const P: Integer = split(P_WORDS);
+const P_PLUS_ONE: Integer = split([0, 1 << 32, 0, P_WORDS[3]]);
+/// 8 p, with so much moved down into each lower limb that [`Field::sum`] takes none below zero.
+const OFFSET: Integer = {
+    let (mut limbs, mut at) = (P, 0);
+    while at < COUNT {
+        limbs[at] = 8 * P[at] + if at < TOP { 32 << BITS } else { 0 } - if at > 0 { 32 } else { 0 };
+        at += 1;
+    }
+    limbs
+};
+const LANE_MASKS: [[u64; WIDTH]; WIDTH] = {
+    let (mut masks, mut lane) = ([[0; WIDTH]; WIDTH], 0);
+    while lane < WIDTH {
+        masks[lane][lane] = u64::MAX;
+        lane += 1;
+    }
+    masks
+};
+/// 2^512 modulo p.
+const TWO_TO_512: Words = [3, 0xffff_fffb_ffff_ffff, 0xffff_ffff_ffff_fffe, 0x4_ffff_fffd];
+
+const fn split(words: Words) -> Integer {
+    let (mut limbs, mut at) = ([0; COUNT], 0);
+    while at < COUNT {
+        let (word, shift) = (at * BITS / 64, at * BITS % 64);
+        let next = if word < 3 { words[word + 1] } else { 0 };
+        limbs[at] = (((next as u128) << 64 | words[word] as u128) >> shift) as u64 & MASK;
+        at += 1;
+    }
+    limbs
+}
+
+/// Takes less than 2^256.
+fn join(limbs: Integer) -> [u8; 32] {
+    let mut words = [0; 5];
+    for (at, limb) in limbs.into_iter().enumerate() {
+        let (word, placed) = (at * BITS / 64, u128::from(limb) << (at * BITS % 64));
+        words[word] |= placed as u64;
+        words[word + 1] |= (placed >> 64) as u64;
+    }
+    let bytes = [3, 2, 1, 0].map(|word| words[word].to_be_bytes());
+    bytes.as_flattened().try_into().expect("four words")
+}
+
+#[derive(Clone, Copy)]
+pub struct Field([Limb; COUNT]);
+
+vectorized! {
+    fn splat(value: u64) -> Limb {
+        from_lanes([value; WIDTH])
+    }
+
+    fn overflow(limb: Limb) -> Limb {
+        shift_right(limb, splat(BITS as u64))
+    }
+}
+
+impl Field {
+    vectorized! {
+        pub fn zero() -> Self {
+            Self([splat(0); COUNT])
+        }
+
+        /// The same limbs in every lane. They stand for that integer divided by R.
+        fn raw(words: Words) -> Self {
+            Self(split(words).map(|limb| splat(limb)))
+        }
+
+        /// R, by which [`Self::from_bytes`] multiplies.
+        pub fn radix() -> Self {
+            let double = |it: Self, _| Self::sum([&it, &it], []);
+            (512..2 * BITS * COUNT).fold(Self::raw(TWO_TO_512), double)
+        }
+
+        /// Gives nothing unless each is below p. The greatest byte is first.
+        pub fn from_bytes(lanes: [&[u8; 32]; WIDTH], radix: &Self) -> Option<Self> {
+            let mut limbs = [[0; WIDTH]; COUNT];
+            for (lane, bytes) in lanes.into_iter().enumerate() {
+                let words = [3, 2, 1, 0].map(|at| u64::from_be_bytes(bytes.as_chunks().0[at]));
+                words.iter().rev().lt(P_WORDS.iter().rev()).then_some(())?;
+                for (limb, value) in limbs.iter_mut().zip(split(words)) {
+                    limb[lane] = value;
+                }
+            }
+            Some(Self(limbs.map(from_lanes)).mul(radix))
+        }
+
+        /// The reduced integers. Dividing by R leaves at most p.
+        pub fn bytes(&self) -> [[u8; 32]; WIDTH] {
+            let limbs = self.mul(&Self::raw([1, 0, 0, 0])).0.map(to_lanes);
+            std::array::from_fn(|lane| match limbs.map(|limb| limb[lane]) {
+                P => [0; 32],
+                integer => join(integer),
+            })
+        }
+
+        /// Each lane from its own source.
+        pub fn pick(sources: [&Self; WIDTH]) -> Self {
+            let mut picked = Self::zero();
+            for lane in 0..WIDTH {
+                let mask = LANE_MASKS[lane];
+                for (at, limb) in sources[lane].0.iter().enumerate() {
+                    picked.0[at] = add(picked.0[at], and(*limb, from_lanes(mask)));
+                }
+            }
+            picked
+        }
+
+        /// Exchanges the lanes whose numbers differ in just these bits.
+        pub fn swap_lanes(&self, bits: usize) -> Self {
+            let swap = |lanes: [u64; WIDTH]| std::array::from_fn(|lane| lanes[lane ^ bits]);
+            Self(self.0.map(|limb| from_lanes(swap(to_lanes(limb)))))
+        }
+
+        /// Adds up to four integers, subtracts up to four, and carries once. What is above 2^256 is
+        /// below 14, and comes back as so many times 2^256 - p.
+        pub fn sum<const PLUS: usize, const MINUS: usize>(plus: [&Self; PLUS], minus: [&Self; MINUS]) -> Self {
+            const { assert!(PLUS <= 4 && MINUS <= 4) };
+            let mut limbs = Self::zero().0;
+            for at in 0..COUNT {
+                limbs[at] = splat(OFFSET[at]);
+                for term in &plus {
+                    limbs[at] = add(limbs[at], term.0[at]);
+                }
+                for term in &minus {
+                    limbs[at] = sub(limbs[at], term.0[at]);
+                }
+            }
+            let over = shift_right(limbs[TOP], splat(TOP_BITS as u64));
+            let placed = |bit: usize| shift_left(over, splat((bit % BITS) as u64));
+            limbs[TOP] = and(limbs[TOP], splat((1 << TOP_BITS) - 1));
+            limbs[224 / BITS] = add(limbs[224 / BITS], placed(224));
+            limbs[192 / BITS] = sub(limbs[192 / BITS], placed(192));
+            limbs[96 / BITS] = sub(limbs[96 / BITS], placed(96));
+            limbs[0] = add(limbs[0], over);
+            Self::carry(limbs)
+        }
+
+        fn carry(mut limbs: [Limb; COUNT]) -> Self {
+            for at in 0..TOP {
+                limbs[at + 1] = add(limbs[at + 1], overflow(limbs[at]));
+                limbs[at] = and(limbs[at], splat(MASK));
+            }
+            Self(limbs)
+        }
+
+        /// Each step adds m p for the lowest limb m, which clears that limb, since p ends in ones.
+        pub fn mul(&self, other: &Self) -> Self {
+            let (mut columns, own) = ([splat(0); COUNT], &self.0);
+            for &factor in &other.0 {
+                let first = add_low(columns[0], own[0], factor);
+                let lowest = and(first, splat(MASK));
+                for at in 0..COUNT {
+                    let mut sum = if at < TOP { add_low(columns[at + 1], own[at + 1], factor) } else { splat(0) };
+                    sum = add_high(sum, own[at], factor);
+                    if at < TOP && P_PLUS_ONE[at + 1] != 0 {
+                        sum = add_low(sum, lowest, splat(P_PLUS_ONE[at + 1]));
+                    }
+                    if P_PLUS_ONE[at] != 0 {
+                        sum = add_high(sum, lowest, splat(P_PLUS_ONE[at]));
+                    }
+                    columns[at] = sum;
+                }
+                columns[0] = add(columns[0], overflow(first));
+            }
+            Self::carry(columns)
+        }
+
+        /// The power p - 2, which is zero for zero.
+        pub fn invert(&self) -> Self {
+            let shift_in = |high: Self, bits: u32, low: &Self| (0..bits).fold(high, |it, _| it.mul(&it)).mul(low);
+            // Each of these exponents is so many ones.
+            let x2 = shift_in(*self, 1, self);
+            let x3 = shift_in(x2, 1, self);
+            let x6 = shift_in(x3, 3, &x3);
+            let x15 = shift_in(shift_in(x6, 6, &x6), 3, &x3);
+            let x30 = shift_in(x15, 15, &x15);
+            let x32 = shift_in(x30, 2, &x2);
+            let steps = [(32, self), (128, &x32), (32, &x32), (30, &x30), (2, self)];
+            steps.into_iter().fold(x32, |power, (bits, low)| shift_in(power, bits, low))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use p256::elliptic_curve::bigint::{NonZero, U256, U512};
+
+    /// No point can be made to give the largest limbs, so this builds them.
+    #[test]
+    fn integers_with_extreme_limbs_give_right_results_within_the_bounds() {
+        if !super::super::super::is_available() {
+            return;
+        }
+        let p = NonZero::new(U256::from_words(P_WORDS).resize::<8>()).unwrap();
+        let radix = (U512::ONE << (BITS * COUNT)).rem(&p);
+        let most_top = (5 << TOP_BITS) / 4 - 1;
+        let value = |it: &Field| {
+            let limbs = it.0.map(|limb| to_lanes(limb)[WIDTH - 1]);
+            assert!(limbs.iter().all(|limb| *limb <= MASK) && limbs[TOP] <= most_top);
+            limbs.iter().rfold(U512::ZERO, |sum, limb| (sum << BITS) + U512::from(*limb)).rem(&p)
+        };
+        let draw = |_| {
+            let kinds = [(); 2].map(|()| rand::random_range(0..4));
+            Field(std::array::from_fn(|at| {
+                let edges = [0, 1, P[at], if at == TOP { most_top } else { MASK }];
+                from_lanes([edges[kinds[rand::random_range(0..2)]]; WIDTH])
+            }))
+        };
+        for _ in 0..20_000 {
+            let [a, b] = &std::array::from_fn(draw);
+            // SAFETY: the processor has the instructions.
+            let (product, difference, bytes) =
+                unsafe { (a.mul(b), Field::sum([a; 4], [b; 4]), a.bytes()[0]) };
+            let (a, b, plain) = (value(a), value(b), U256::from_be_slice(&bytes).resize::<8>());
+            assert_eq!(value(&product).mul_mod(&radix, &p), a.mul_mod(&b, &p));
+            assert_eq!(value(&difference), a.sub_mod(&b, &p).mul_mod(&U512::from(4_u8), &p));
+            assert!(plain < *p && plain.mul_mod(&radix, &p) == a);
+        }
+    }
+}
