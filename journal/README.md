@@ -37,6 +37,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [signature-scheme](signature-scheme.md): deterministic two-round Schnorr against FROST, ROAST and RSA.
 - [signing-cost](signing-cost.md): a site's nonces and their points in lanes, how they are checked, and the test of constant time.
 - [threshold-p256](threshold-p256.md): ECDSA from the same seeds, its bounded search, and what each of its rules prevents.
+- [p256-speed](p256-speed.md): its public arithmetic in SIMD lanes, and the size of blocks under costlier keys.
 - [zone-keys](zone-keys.md): rolling the key that signs the zone, while the one that signs the seals stays.
 - [simd](simd.md): eight curve operations at once, and what guards against a mistake in them.
 - [period-keys](period-keys.md): what added up across key periods, and the keys that end with one.
@@ -400,3 +401,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 394](bug-394-cost-of-waiting.md): a waiting denial was answered three times.
 - [Bug 410](bug-410-fast-uptime-withholds-its-vote.md): a site with a fast uptime withheld its vote after a stall.
 - [Bugs 381, 384, 385 and 388](bug-381-tsig.md): what stock clients were told, and AXFR at a guard.
+- [Bugs 465 to 468](bug-465-keys-in-a-rescue.md): a rescue took a rollover back, and could not deal a P-256 key near its signatures' expiry.

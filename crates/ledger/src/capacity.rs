@@ -4,7 +4,8 @@
 //! of updates. But all that an honest leader may propose, a hostile one may too: docs/latency.md has
 //! the bound that follows. Voters apply these limits, and execution knows none of them.
 
-use crate::{Affairs, Cluster};
+use crate::{Affairs, Block, Cluster, keys::Key};
+use septet_zone::PublicKey;
 use std::time::Duration;
 
 /// The limits on one block. Costs are those of [`Request::cost_us`](crate::update::Request::cost_us).
@@ -21,7 +22,7 @@ pub struct Capacity {
 }
 
 impl Capacity {
-    /// Between near sites: about 3,000 ordinary updates. One signer may have 1,000, or two of the costliest.
+    /// Between near sites with one Ed25519 key: about 3,000 ordinary updates. One signer may have 1,000, or two of the costliest.
     pub const LEAST: Self = Self::at(Duration::ZERO);
     /// At any distance.
     pub const MOST: Self = Self::at(Duration::MAX);
@@ -31,15 +32,22 @@ impl Capacity {
     /// No two places on earth are farther apart by cable.
     const MAX_DELAY_US: u32 = 250_000;
 
+    /// Near sites have room to spare, since a block holds more than a round trip's work.
+    const NEAR_US: u32 = 500_000;
+
     /// Where the longest one-way delay between two sites is `delay`.
     pub const fn at(delay: Duration) -> Self {
+        Self::new(delay, Self::NEAR_US)
+    }
+
+    const fn new(delay: Duration, near_us: u32) -> Self {
         const fn at_least(least: u32, value: u32) -> u32 {
             if value < least { least } else { value }
         }
         let is_farther = delay.as_micros() > Self::MAX_DELAY_US as u128;
         let delay_us = if is_farther { Self::MAX_DELAY_US } else { delay.as_micros() as u32 };
         let work_us = Self::CORES * 2 * delay_us;
-        let cost_us = at_least(500_000, work_us);
+        let cost_us = at_least(near_us, work_us);
         Self {
             cost_us,
             signer_cost_us: at_least(160_000, work_us / 2),
@@ -48,11 +56,19 @@ impl Capacity {
     }
 }
 
+const _: () = assert!(Block::BATCH_COST_US <= Capacity::NEAR_US / 2);
+
 impl Affairs {
-    /// By the table of delays in force. For the few blocks that are under way when it changes, voters
-    /// may differ, which can cost those views.
+    /// By the table of delays and the keys in force. For the few blocks that are under way when either
+    /// changes, voters may differ, which can cost those views.
+    ///
+    /// Prices assume one Ed25519 signature for each RRset. P-256 or a second key can double the work, so
+    /// near sites then give up half of their room. Far sites need all of theirs (`journal/p256-speed.md`).
     pub fn capacity(&self, cluster: &Cluster) -> Capacity {
-        Capacity::at(self.settings(cluster).delays.longest())
+        let signing = self.keys.as_ref().map_or(&[][..], |keys| &keys.signing);
+        let is_priced = matches!(signing, [] | [Key { public: PublicKey::Ed25519(_), .. }]);
+        let near_us = Capacity::NEAR_US / if is_priced { 1 } else { 2 };
+        Capacity::new(self.settings(cluster).delays.longest(), near_us)
     }
 }
 

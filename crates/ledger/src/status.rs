@@ -104,6 +104,12 @@ pub struct Status {
     pub recovery: Option<String>,
     /// The size of its newest stored version, both zone and books.
     pub state_bytes: u64,
+    /// The names in that version's zone.
+    #[serde(default)]
+    pub names: u64,
+    /// How much of `memory_mb` its state needs.
+    #[serde(default)]
+    pub memory_percent: u64,
     /// All that it has received from its peers' transfer ports since it started.
     pub transferred_bytes: u64,
     /// How often it has caught each site lying.
@@ -157,6 +163,11 @@ pub enum Phase {
     Serving,
     /// Out of reach of a quorum: it refuses queries unless it is in an outage, and updates wait.
     CutOff,
+}
+
+impl Status {
+    /// At its peak a replica needs about so many percent of `state_bytes`.
+    pub const PEAK_MEMORY_PERCENT: u64 = 160;
 }
 
 impl Phase {

@@ -241,8 +241,13 @@ impl Log {
 
     /// The last version, as a rescue would renew it at [`Self::time_ms`] and a minute.
     pub fn renewal(&mut self) -> Version {
-        let period = self.period();
-        let mut resigning = Resigning::new(&self.estate(), 1, self.time_ms / 1000 + 60);
+        self.renewal_of(&self.estate())
+    }
+
+    /// The same for any `estate` in a key period of this cluster.
+    pub fn renewal_of(&mut self, estate: &Estate) -> Version {
+        let period = estate.period().clone();
+        let mut resigning = Resigning::new(estate, 1, self.time_ms / 1000 + 60);
         while resigning.advance(|key, batch| Ok::<_, ()>(self.sign_with(key, &period, batch)))
             == Ok(true)
         {}
@@ -258,13 +263,17 @@ impl Log {
 
     /// The same, if the operators have named a `serial`.
     pub fn successor_above(&mut self, serial: u32) -> Self {
-        let estate = self.estate().leading(serial, 1);
+        self.successor_on(&self.estate().leading(serial, 1))
+    }
+
+    /// The same, on any `estate` in a key period of this cluster.
+    pub fn successor_on(&mut self, estate: &Estate) -> Self {
         let mut keys = Keys::new(self.keys.rng.next_u64());
         let card = |old: &SiteCard| SiteCard { member: keys.member(1), ..old.clone() };
         let sites = self.cluster.genesis.sites.iter().map(card).collect();
         let mut genesis = estate.draft(1, sites, operators());
         for site in 1..=3 {
-            genesis.deal(site, &self.shares(site, &self.period()), &mut keys.rng).unwrap();
+            genesis.deal(site, &self.shares(site, estate.period()), &mut keys.rng).unwrap();
         }
         let (cluster, State { zone, books, .. }) = (Cluster::new(genesis).unwrap(), estate.state());
         let tries = cluster.genesis.heritage.as_ref().unwrap().tries(&cluster, [zone, books]);

@@ -174,8 +174,11 @@ impl Worker {
     }
 
     fn is_about_zone(&self, query: &Query) -> bool {
-        matches!(query.qclass(), Class::IN | Class::ANY)
-            && septet_zone::answer::is_within(query.name(), self.core.trust.origin.as_slice())
+        let origin = self.core.trust.origin.as_slice();
+        match query.qclass() {
+            Class::IN | Class::ANY => septet_zone::answer::is_within(query.name(), origin),
+            class => class == Class::CH && query.name().strip_prefix(SEAL_LABEL) == Some(origin),
+        }
     }
 
     /// Rule: a serial is on disk before it goes out, unless an honest site has exposed it and every

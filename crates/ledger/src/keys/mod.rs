@@ -4,6 +4,7 @@
 //! rollover replaces it. Each *later* zone key is shared beside it, in the same resharings.
 
 mod foreign;
+mod inherit;
 mod later;
 mod report;
 mod rollover;

@@ -9,7 +9,7 @@ use crate::{
     Affairs, Block, Cluster, Finalized, Ledger, Period, Progress, Roster, State, Version, books,
 };
 use septet_zone::{
-    Draft, Revision, Validity, ZoneKey,
+    Draft, PublicKey, Revision, Validity, ZoneKey,
     trie::{Changes, Hash, Trie},
 };
 use std::{collections::BTreeMap, sync::Arc};
@@ -85,10 +85,19 @@ impl Estate {
     }
 
     pub(super) fn with_sites_of(self, sealed: &Affairs) -> Self {
-        let State { zone, books, progress, affairs: last, recent_soas } = self.state;
+        let key = self.key();
+        let State { mut zone, books, progress, affairs: last, recent_soas } = self.state;
         let operators = last.roster.operators.clone();
         let roster = Arc::new(Roster { operators, ..Roster::clone(&sealed.roster) });
-        let affairs = Affairs { roster, ..sealed.clone() };
+        let mut affairs = Affairs { roster, keys: last.keys.clone(), ..sealed.clone() };
+        if let Some((period, earlier)) = sealed.period.as_ref().zip(sealed.zone_keys())
+            && let Some(later) = last.zone_keys()
+            && let held = later.clone().with_only(&period.later, &earlier)
+            && held != later
+        {
+            zone = edited(&self.cluster.origin, &key, &zone, |draft| held.publish(draft, &key));
+            affairs.keys = Some(Arc::new(held));
+        }
         let books = books.apply(&affairs.changes(Some(&last)));
         Self { state: State { zone, books, progress, affairs, recent_soas }, ..self }
     }
@@ -131,6 +140,12 @@ impl Estate {
         ZoneKey(self.period().sharing.public_key())
     }
 
+    /// Whether f + 1 sites can sign with all its keys. P-256 takes 2f + 1.
+    pub fn can_be_renewed(&self) -> bool {
+        let mut keys = self.state.affairs.keys.iter().flat_map(|keys| &keys.signing);
+        keys.all(|key| matches!(key.public, PublicKey::Ed25519(_)))
+    }
+
     /// The zone's serial.
     pub fn serial(&self) -> u32 {
         self.revision().serial
@@ -154,8 +169,17 @@ pub(super) fn lead(step: u32) -> u32 {
 
 /// `zone` with its serial higher `by` so much.
 pub(super) fn raised(origin: &septet_zone::Name, key: &ZoneKey, zone: &Trie, by: u32) -> Trie {
+    edited(origin, key, zone, |draft| draft.advance_serial(by))
+}
+
+fn edited(
+    origin: &septet_zone::Name,
+    key: &ZoneKey,
+    zone: &Trie,
+    edit: impl FnOnce(&mut Draft),
+) -> Trie {
     let mut draft = Draft::new(origin.clone(), zone.clone());
-    draft.advance_serial(by);
+    edit(&mut draft);
     let unsigned = draft.finish(1, key, Validity { inception: 0, expiration: 0 }, false);
     zone.apply(&unsigned.signed(zone, &vec![BLANK; unsigned.messages().len()]))
 }

@@ -91,13 +91,18 @@ fn walk(log: &mut Log) {
     }
 }
 
-fn roll(log: &mut Log, algorithm: Option<Algorithm>) -> PublicKey {
-    let [old, new] = begin(log, algorithm);
+/// All that follows [`begin`].
+fn end(log: &mut Log, old: PublicKey) {
     walk(log);
     log.idle(8 * DAY_MS);
     retire(log, old).unwrap();
     (0..2).for_each(|_| drop(log.idle(DAY_MS)));
     reshare(log);
+}
+
+fn roll(log: &mut Log, algorithm: Option<Algorithm>) -> PublicKey {
+    let [old, new] = begin(log, algorithm);
+    end(log, old);
     assert_eq!((states(log), key(log, 0)), (vec![Active], new));
     new
 }
@@ -168,6 +173,19 @@ fn retiring_the_new_key_cancels_a_rollover_at_any_step() {
 }
 
 #[test]
+fn a_block_holds_half_as_much_with_two_keys_or_with_p256() {
+    let mut log = Log::serving(15, 3);
+    let cost_ms = |log: &Log| log.affairs().capacity(&log.cluster).cost_us / 1000;
+    for (algorithm, after_ms) in [(Algorithm::Ed25519, 500), (Algorithm::P256, 250)] {
+        assert_eq!(cost_ms(&log), 500);
+        let [old, _] = begin(&mut log, Some(algorithm));
+        assert_eq!(cost_ms(&log), 250);
+        end(&mut log, old);
+        assert_eq!(cost_ms(&log), after_ms);
+    }
+}
+
+#[test]
 fn a_dealer_is_admitted_with_all_its_keys_or_none() {
     let mut log = Log::serving(4, 0);
     order(&mut log, Action::RollKey { algorithm: Some(Algorithm::P256) }).unwrap();
@@ -211,6 +229,70 @@ fn a_rescue_renews_the_signatures_of_the_keys_that_sign() {
     assert!(renewed.seal().claim.has_later_keys);
 }
 
+fn dnskeys(log: &Log, version: &Version) -> Vec<PublicKey> {
+    at_apex(log, version, Rtype::DNSKEY)
+}
+
+/// The survivors of `log` found a cluster, which does `deed` and is lost. They then found another.
+fn second_founding(log: &mut Log, deed: impl FnOnce(&mut Log)) -> Log {
+    let mut first = log.successor();
+    first.sign_zone();
+    deed(&mut first);
+    log.time_ms = first.time_ms;
+    let mut second = log.successor_on(&log.estate().with_data_of(first.state().clone()));
+    second.sign_zone();
+    second
+}
+
+#[test]
+fn a_second_founding_does_not_take_back_a_rollover_that_the_first_has_ended() {
+    let mut log = Log::serving(11, 30);
+    let [old, new] = begin(&mut log, Some(Algorithm::P256));
+    let second = second_founding(&mut log, |first| end(first, old));
+    assert_eq!((states(&second), dnskeys(&second, newest(&second))), (vec![Active], vec![new]));
+    assert_every_published_key_always_signed_all(&second);
+}
+
+#[test]
+fn a_second_founding_gives_up_a_key_that_only_the_first_had_and_can_roll_again() {
+    for steps in 0..5 {
+        let mut log = Log::signing_with(Algorithm::P256, 12, 3);
+        let mut second = second_founding(&mut log, |first| {
+            let [old, _] = begin(first, None);
+            (steps > 0).then(|| walk(first));
+            (steps > 1).then(|| first.idle(8 * DAY_MS));
+            (steps == 3).then(|| retire(first, old).unwrap());
+            (steps == 4).then(|| end(first, old));
+        });
+        assert_eq!(at_apex(&second, newest(&second), Rtype::CDNSKEY), [key(&log, 0)]);
+        assert_eq!(dnskeys(&second, newest(&second)), [key(&log, 0)]);
+        roll(&mut second, None);
+        assert_every_published_key_always_signed_all(&second);
+    }
+}
+
+#[test]
+fn a_second_founding_has_the_foreign_keys_of_the_first() {
+    let mut log = Log::serving(13, 3);
+    let [gone, came] = [1, 2].map(|byte| PublicKey::Ed25519([byte; 32]));
+    order(&mut log, foreign(&[data(gone)], false)).unwrap();
+    let second =
+        second_founding(&mut log, |first| order(first, foreign(&[data(came)], false)).unwrap());
+    let published = dnskeys(&second, newest(&second));
+    assert_eq!([gone, came].map(|key| published.contains(&key)), [false, true]);
+}
+
+#[test]
+fn survivors_with_shares_from_before_a_new_key_renew_the_zone_without_it() {
+    let mut log = Log::serving(14, 3);
+    let base = newest(&log).clone();
+    let [old, _] = begin(&mut log, None);
+    walk(&mut log);
+    let renewed = log.renewal_of(&log.estate().with_shares_of(&base));
+    assert_eq!(dnskeys(&log, &renewed), [old]);
+    assert!(has_signed_all(&log, &renewed, old));
+}
+
 #[test]
 fn an_older_soa_fits_only_if_every_published_key_has_signed_it() {
     let mut log = Log::serving(7, 30);
@@ -237,6 +319,10 @@ fn no_site_can_pass_the_cluster_key_off_as_the_zone_key() {
     assert!(borsh::from_slice::<KeysProof>(&without_entry).unwrap().verify(&log.cluster).is_none());
 }
 
+fn data(key: PublicKey) -> String {
+    key.dnskey_text(&"quill.".parse().unwrap()).split_once("DNSKEY ").unwrap().1.to_owned()
+}
+
 fn foreign(keys: &[String], other_algorithm: bool) -> Action {
     Action::SetForeignKeys { keys: keys.to_vec(), other_algorithm }
 }
@@ -245,9 +331,6 @@ fn foreign(keys: &[String], other_algorithm: bool) -> Action {
 fn foreign_keys_are_checked_and_take_the_place_of_the_cds() {
     let mut log = Log::serving(9, 3);
     let own = key(&log, 0);
-    let data = |key: PublicKey| {
-        key.dnskey_text(&"quill.".parse().unwrap()).split_once("DNSKEY ").unwrap().1.to_owned()
-    };
     let many = [1, 2, 3, 4, 5].map(|byte| data(PublicKey::Ed25519([byte; 32])));
     let p256 = [data(PublicKey::P256([1; 64]))];
     for (keys, objection) in [

@@ -88,6 +88,8 @@ impl Replica {
             state_bytes: self.stored().map_or(0, |version| {
                 version.state().zone.size_bytes() + version.state().books.size_bytes()
             }),
+            names: self.stored().map_or(0, |version| version.state().zone.len() as u64),
+            memory_percent: self.mempool.state_percent(),
             transferred_bytes: self.follower.transfers.received_bytes(),
             lies: peers.lies(),
             suspicions: peers.suspicions(),

@@ -157,7 +157,7 @@ pub fn deal(
     };
     if let Some(dealing) = after {
         check_dealing(survivor, dealing)?;
-    } else if !survivor.has_dealt()? {
+    } else if estate.can_be_renewed() && !survivor.has_dealt()? {
         let lifetime_s = survivor.cluster.genesis.settings.signature_lifetime_s;
         safety::check_time_to_found(survivor.expiry_s(&estate)?, lifetime_s, now_s())?;
     }

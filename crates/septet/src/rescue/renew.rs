@@ -24,7 +24,7 @@ use septet_ledger::{
 };
 use septet_threshold::{Share, any::ByCurve, frost};
 use septet_warden::files;
-use septet_zone::{PublicKey, ZoneKey};
+use septet_zone::ZoneKey;
 use std::{
     collections::BTreeMap,
     fs,
@@ -43,9 +43,8 @@ pub fn propose(survivor: &Survivor, signers: Vec<Site>, terms: &Terms) -> Result
 }
 
 fn addresses(estate: &Estate, signers: &[Site]) -> Result<BTreeMap<Site, SocketAddr>> {
-    let mut keys = estate.state().affairs.keys.iter().flat_map(|keys| &keys.signing);
     ensure!(
-        keys.all(|key| matches!(key.public, PublicKey::Ed25519(_))),
+        estate.can_be_renewed(),
         "a key of algorithm 13 signs this zone, and fewer than {} sites cannot use it. Found a new \
          cluster before the signatures expire: see docs/runbooks/refound.md",
         estate.cluster().quorum()

@@ -50,6 +50,10 @@ pub struct Sources {
     /// Give up what the sites at these HTTP addresses claim to hold and do not hand over
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     without: Vec<SocketAddr>,
+    /// If the earlier founding has rolled to a key that is lost with it: the tag of the survivors'
+    /// key, once the parent has its DS again
+    #[arg(long, value_name = "TAG")]
+    parent_has_ds: Option<u16>,
 }
 
 /// What may follow the newest sealed version: an update is acknowledged before it is sealed.
@@ -97,7 +101,8 @@ pub fn gather(survivor: &Survivor, estate: &Estate, sources: &Sources) -> Result
     asked?;
     safety::check_is_down(&survivor.cluster, &sealed.affairs.roster.sites)?;
 
-    let salvaged = search.estate_after(summary, sealed);
+    let last = search.state_after(summary, sealed);
+    let salvaged = estate.with_data_of(last.clone());
     note(format_args!(
         "an earlier founding has served: {} has its seal at height {}, and its blocks up to height \
          {}, with serial {}",
@@ -106,14 +111,7 @@ pub fn gather(survivor: &Survivor, estate: &Estate, sources: &Sources) -> Result
         salvaged.state().height(),
         salvaged.revision()
     ));
-    let active = |state: &State| Some(state.affairs.zone_keys()?.active()?.public);
-    if let Some(key) = active(estate.state()).filter(|key| active(sealed) != Some(*key)) {
-        note(format_args!(
-            "warning: the earlier founding has rolled its key, and these survivors have no share of \
-             the new one. The zone will be bogus unless the parent has this record again: {}",
-            key.ds_text(&survivor.cluster.origin)
-        ));
-    }
+    check_ds(&last, &salvaged, sources.parent_has_ds)?;
     if survivor.has_settled_more_than_it_dealt(estate)? {
         note(
             "warning: this site has since settled updates that the earlier founding lacks. They \
@@ -121,6 +119,22 @@ pub fn gather(survivor: &Survivor, estate: &Estate, sources: &Sources) -> Result
         );
     }
     Ok(Some(salvaged))
+}
+
+/// Rule: no founding goes back from a key whose DS the parent may have, until the operators say
+/// that the parent has the DS of the key that will sign.
+fn check_ds(last: &State, salvaged: &Estate, parent_has_ds: Option<u16>) -> Result<()> {
+    let active = |state: &State| Some(state.affairs.zone_keys()?.active()?.public);
+    let key = active(salvaged.state()).context("no key is active")?;
+    let tag = key.id().tag;
+    ensure!(
+        active(last) == Some(key) || parent_has_ds == Some(tag),
+        "the earlier founding has rolled its key, and these survivors have no share of the new one. \
+         The zone would be bogus. Have the parent publish this record, and then add \
+         --parent-has-ds {tag}: {}",
+        key.ds_text(&salvaged.cluster().origin)
+    );
+    Ok(())
 }
 
 impl Tail {
@@ -148,16 +162,16 @@ impl<'a> Search<'a> {
         Self { scratch_file, estate, own, cards, newest, tail, renewals }
     }
 
-    fn estate_after(&self, summary: &Summary, sealed: &State) -> Estate {
-        let last = self.tail.execute(summary, sealed).unwrap_or_else(|| sealed.clone());
-        self.estate.with_data_of(last)
+    fn state_after(&self, summary: &Summary, sealed: &State) -> State {
+        self.tail.execute(summary, sealed).unwrap_or_else(|| sealed.clone())
     }
 
     /// A renewal has the updates of testimonies that may be lost by now. No block can follow it, so it
     /// is taken only if the blocks in hand do not lead as far.
     fn add_renewals(&mut self) -> Result<()> {
         for renewal in std::mem::take(&mut self.renewals) {
-            let reached = self.newest.as_ref().map(|it| self.estate_after(&it.0, &it.1).revision());
+            let last = self.newest.as_ref().map(|it| self.state_after(&it.0, &it.1));
+            let reached = last.map(|state| state.revision(&self.estate.cluster().origin));
             let (revision, State { zone, books, .. }) =
                 (renewal.seal().claim.revision(), renewal.state());
             if reached.is_none_or(|it| revision.is_after(it)) {

@@ -1,5 +1,5 @@
 use super::*;
-use septet_ledger::{Status, testing::Log};
+use septet_ledger::{Status, operators::Action, testing::Log};
 use septet_zone::Claim;
 use std::{
     io::{BufRead, BufReader, Write},
@@ -146,4 +146,24 @@ fn a_site_that_hands_nothing_over_is_heeded_whichever_serial_was_named() {
     let status = Status { height, serial: Some(serial), ..Status::default() };
     let card = site_with(&log, status, version.summary(), &unusable);
     assert!(found(&log, &[card], &[]).is_err(), "the first founding's updates are lost");
+}
+
+#[test]
+fn a_founding_goes_back_from_an_active_key_only_once_the_parent_has_the_old_ds() {
+    let mut log = Log::serving(1, 0);
+    let (estate, mut heir) = (log.estate(), log.successor());
+    let tag = estate.key().public().id().tag;
+    let passes = |heir: &Log| {
+        let salvaged = estate.with_data_of(heir.state().clone());
+        [None, Some(!tag), Some(tag)].map(|said| check_ds(heir.state(), &salvaged, said).is_ok())
+    };
+    heir.sign_zone();
+    let mandate = heir.mandate(Action::RollKey { algorithm: None });
+    heir.append(|block| block.mandates.push(mandate));
+    heir.idle(5_000);
+    heir.finish_resharing();
+    heir.idle(5_000);
+    assert_eq!(passes(&heir), [true; 3], "the new key is only published");
+    heir.idle(8 * 86_400_000);
+    assert_eq!(passes(&heir), [false, false, true]);
 }
