@@ -8,6 +8,7 @@ mod names;
 mod order;
 mod propose;
 mod raise_level;
+mod rollover;
 mod submit;
 mod words;
 

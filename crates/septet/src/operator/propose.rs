@@ -4,7 +4,7 @@ use super::{
     action::Wish,
     names::Part,
     order::{Order, ask_each},
-    words,
+    rollover, words,
 };
 use crate::{process::note, roster};
 use anyhow::{Context, Result, bail, ensure};
@@ -108,6 +108,10 @@ impl Inquiry {
             self.warn_unchecked();
             return Ok(action);
         };
+        if matches!(action, Action::RollKey { .. }) {
+            let reports = Vec::from_iter(septet_client::status(&sites).into_iter().flatten());
+            rollover::memory_notes(&reports).iter().for_each(note);
+        }
         bind(cluster, action, preview)
     }
 
