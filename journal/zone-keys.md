@@ -29,13 +29,15 @@ An older SOA for denials in an outage now fits only if every published key has s
 ## What was tested
 
 - The ledger, block by block: each wait to the second, four rollovers in a row, cancelling at each step, and a founding in the midst of one. In every version, each published key has signed every RRset.
-- The simulator: a seed's faults and hostile sites while the key is made, the zone is walked and the key is published (`sim --seed N --roll-key`). Its waits are too long for it to play the later steps.
+- The simulator: a seed's faults and hostile sites while the key is made, the zone is walked and the key is published (`sim --seed N --roll-key`).
+  With `--retire-key` signatures last 40 s, and the faults strike at every step until the retired key is shared no more. Seeds differ in cancelling, foreign keys and 4, 7 or 10 sites, and all change the table of delays.
+  Each key of a DNSKEY set must sign everything until that set expires.
 - Real processes, with four sites: the runbook, with a recovery and a kill of all sites. Unbound, with its cache and `harden-algo-downgrade`, asks the sites and a guard. The checkers of BIND, ldns and Knot read an export at each step. Knot's is left out while two keys are published, since it rejects any such zone.
+- The runbooks below a real parent zone, with Unbound, strict Unbound and BIND, both warm and newly started at each step: a move from Knot and back, and a rollover in which the parent follows the CDS.
+  In that rollover the serial ticks, Knot, NSD and BIND follow a mirror, and a rescue comes last. The cluster's DNSKEY has a TTL of an hour, so in the move the resolvers keep nothing for over 5 s.
+  Following move.md found that its command for the DS lacked an argument.
 
 ## What is missing
 
-- No test follows the runbook for a move, with another signer and a parent zone. The promise check knows only the cluster key.
-- An update's price still assumes one Ed25519 signature for each RRset. So a full block costs up to about twice its price with P-256, and hostile leaders can cause that much more work.
-- `propose` does not warn if a site's memory limit is too low for the second signatures.
-- If a re-founded cluster rolls its key and is then lost, the survivors of the first cluster can deal only the old keys. The DS must then be changed back, and the commands say so.
+- A key that a re-founded cluster has made [is lost with it](bug-465-keys-in-a-rescue.md).
 - A name of the registry's own with over 50 types may have no proof that fits in a message during a rollover.

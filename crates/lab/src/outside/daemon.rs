@@ -54,6 +54,10 @@ impl Daemon {
         (Ipv4Addr::LOCALHOST, self.ports.first()).into()
     }
 
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
     pub fn log(&self) -> String {
         fs::read_to_string(self.dir.path().join("log")).unwrap_or_default()
     }

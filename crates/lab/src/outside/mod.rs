@@ -7,11 +7,13 @@ mod daemon;
 mod knot;
 mod resolvers;
 mod secondary;
+mod signer;
 mod unbound;
 
 pub use knot::Knot;
 pub use resolvers::{Internet, Resolver};
 pub use secondary::Secondary;
+pub use signer::OtherSigner;
 pub use unbound::Unbound;
 
 use std::{

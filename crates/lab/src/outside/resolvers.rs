@@ -2,11 +2,21 @@
 //!
 //! Delegations lead only to port 53, so use these in a network namespace that has only loopback.
 
-use super::{daemon::Daemon, knot::config_head, run};
+use super::{Security, daemon::Daemon, knot::config_head, run, unbound};
+use crate::{Rtype, dns::Reply};
 use std::{fs, net::TcpStream, process::Command};
 
+/// Has Knot take updates and give transfers for all its zones.
+pub(super) const LOCAL_UPDATES: &str = "acl:
+  - id: local
+    address: 127.0.0.0/8
+    action: [update, transfer]
+template:
+  - id: default
+    acl: local";
+
 /// Knot, serving a signed root, the signed zone `signed.quill.` and the unsigned `plain.quill.`.
-/// Every name in those two has an address.
+/// Every name in those two has an address. It takes updates from loopback.
 pub struct Internet(Daemon);
 
 impl Internet {
@@ -34,7 +44,7 @@ impl Internet {
             });
             let policy = "policy:\n  - id: own\n    cds-cdnskey-publish: always";
             format!(
-                "{}\n  listen: {host}@53\n{policy}\nzone:\n{}",
+                "{}\n  listen: {host}@53\n{LOCAL_UPDATES}\n{policy}\nzone:\n{}",
                 config_head(dir, port),
                 zones.concat()
             )
@@ -64,6 +74,11 @@ impl Resolver {
 
     /// Starts one below the root of `internet`.
     pub fn start(program: &str, internet: &Internet) -> Self {
+        Self::start_with(program, internet, "")
+    }
+
+    /// The same, with more `settings` for BIND's options or Unbound's `server:` clause.
+    pub fn start_with(program: &str, internet: &Internet, settings: &str) -> Self {
         let ds = internet.ds(".").expect("the root is signed");
         let (head, digest) = ds.rsplit_once(' ').expect("a DS has four fields");
         let (options, config) = match program {
@@ -71,7 +86,7 @@ impl Resolver {
                 "-g -4 -n1 -c config",
                 format!(
                     r#"options {{ listen-on port PORT {{ 127.0.0.1; }}; pid-file none; session-keyfile none;
-  dnssec-validation yes; }};
+  dnssec-validation yes; {settings} }};
 controls {{ }};
 trust-anchors {{ . static-ds {head} "{digest}"; }};
 zone . {{ type hint; file "hints"; }};"#
@@ -89,6 +104,7 @@ zone . {{ type hint; file "hints"; }};"#
   use-syslog: no
   do-not-query-localhost: no
   root-hints: hints
+  {settings}
   trust-anchor: ". DS {ds}""#
                 ),
             ),
@@ -122,6 +138,11 @@ zone . {{ type hint; file "hints"; }};"#
         });
         daemon.wait_until_ready(|| TcpStream::connect(daemon.address()).is_ok());
         Self(daemon)
+    }
+
+    /// As [`Unbound::resolve`](super::Unbound::resolve).
+    pub fn resolve(&self, name: &str, rtype: Rtype) -> (Security, Reply) {
+        unbound::resolve(self.address(), name, rtype)
     }
 
     /// Where it takes queries.

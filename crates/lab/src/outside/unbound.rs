@@ -79,26 +79,31 @@ stub-zone:
 
     /// Its answer, and its opinion of that. A bogus answer is the one that it would not pass on.
     pub fn resolve(&self, name: &str, rtype: Rtype) -> (Security, Reply) {
-        let (header, reply) = self.ask(name, rtype, false);
-        if [Rcode::NOERROR, Rcode::NXDOMAIN].contains(&reply.rcode) {
-            return (if header.ad() { Security::Secure } else { Security::Insecure }, reply);
-        }
-        let (_, unchecked) = self.ask(name, rtype, true);
-        let came = [Rcode::NOERROR, Rcode::NXDOMAIN].contains(&unchecked.rcode);
-        (if came { Security::Bogus } else { Security::Unanswered }, unchecked)
+        resolve(self.address(), name, rtype)
     }
+}
 
-    fn ask(&self, name: &str, rtype: Rtype, checking_disabled: bool) -> (Header, Reply) {
-        let mut query = Vec::new();
-        dns::push_query(&mut query, rand::random(), name, rtype, true);
-        let header = Header::for_message_slice_mut(&mut query);
-        header.set_rd(true);
-        header.set_cd(checking_disabled);
-        let exchange = || {
-            let bytes = dns::over_tcp(self.address(), &query, PATIENCE)?;
-            let reply = Reply::parse(&bytes)?;
-            anyhow::Ok((*Header::for_message_slice(&bytes), reply))
-        };
-        exchange().unwrap_or_else(|error| panic!("asking Unbound for {name} {rtype}: {error:#}"))
+/// As [`Unbound::resolve`], at any validating resolver.
+pub(super) fn resolve(resolver: SocketAddr, name: &str, rtype: Rtype) -> (Security, Reply) {
+    let (header, reply) = ask(resolver, name, rtype, false);
+    if [Rcode::NOERROR, Rcode::NXDOMAIN].contains(&reply.rcode) {
+        return (if header.ad() { Security::Secure } else { Security::Insecure }, reply);
     }
+    let (_, unchecked) = ask(resolver, name, rtype, true);
+    let came = [Rcode::NOERROR, Rcode::NXDOMAIN].contains(&unchecked.rcode);
+    (if came { Security::Bogus } else { Security::Unanswered }, unchecked)
+}
+
+fn ask(resolver: SocketAddr, name: &str, rtype: Rtype, checking_disabled: bool) -> (Header, Reply) {
+    let mut query = Vec::new();
+    dns::push_query(&mut query, rand::random(), name, rtype, true);
+    let header = Header::for_message_slice_mut(&mut query);
+    header.set_rd(true);
+    header.set_cd(checking_disabled);
+    let exchange = || {
+        let bytes = dns::over_tcp(resolver, &query, PATIENCE)?;
+        let reply = Reply::parse(&bytes)?;
+        anyhow::Ok((*Header::for_message_slice(&bytes), reply))
+    };
+    exchange().unwrap_or_else(|error| panic!("asking {resolver} for {name} {rtype}: {error:#}"))
 }

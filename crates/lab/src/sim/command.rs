@@ -67,6 +67,9 @@ pub struct Options {
     /// With --seed: have the operators roll the zone key during its faults
     #[arg(long, conflicts_with_all = ["seeds", "aim", "case", "hostile", "timed", "plain"])]
     roll_key: bool,
+    /// Play a rollover to its end, with the seed's faults at each step
+    #[arg(long, conflicts_with_all = ["roll_key", "aim", "case", "hostile", "timed", "plain"])]
+    retire_key: bool,
     /// Plant a bug, which should break a promise
     #[arg(long, value_name = "BUG")]
     plant: Option<Bug>,
@@ -128,7 +131,7 @@ pub fn run(options: Options) -> Result<bool> {
     #[rustfmt::skip]
     let Options {
         seed, seeds, aim, case, round, every, skip, only, log, first, hostile, plant, delay_ms,
-        delays, measure, trial, searching, plain, roll_key, mirrors, serial_period,
+        delays, measure, trial, searching, plain, roll_key, retire_key, mirrors, serial_period,
     } = options;
     let with_mirrors = |plot: Plot| if mirrors { Plot::Mirrored(plot.into(), None) } else { plot };
     let play_at = |delays, seed, plot, bug, log| {
@@ -164,6 +167,7 @@ pub fn run(options: Options) -> Result<bool> {
         let plot = match (measure, hostile.is_empty()) {
             (true, _) => Plot::Measure(trial, Plan(hostile)),
             (false, true) if roll_key => Plot::Rollover,
+            (false, true) if retire_key => Plot::Retirement,
             (false, true) if plain => Plot::Plain,
             (false, true) => Plot::Random,
             (false, false) => Plot::Siege(Plan(hostile), Vec::new()),
@@ -172,7 +176,8 @@ pub fn run(options: Options) -> Result<bool> {
         figures = measure.then(|| outcome.figures.clone());
         add(format!("seed {seed}"), outcome);
     } else if let Some(seeds) = seeds {
-        let run = |seed| play_at(delays, seed, with_mirrors(Plot::Random), plant, None);
+        let plot = || if retire_key { Plot::Retirement } else { Plot::Random };
+        let run = |seed| play_at(delays, seed, with_mirrors(plot()), plant, None);
         in_parallel(seeds, run, |outcome| add(format!("seed {}", outcome.seed), outcome));
     } else if let Some(case) = case {
         add(

@@ -11,7 +11,7 @@ mod random;
 mod registrars;
 mod renewal;
 mod resend;
-mod secondaries;
+pub mod secondaries;
 mod sizes;
 mod validators;
 mod wire;

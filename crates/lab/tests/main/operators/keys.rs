@@ -8,31 +8,36 @@ use septet_lab::{
 use serde_json::Value;
 use std::time::Duration;
 
-const ROLL: &str = include_str!("../../../../../docs/runbooks/roll-key.md");
-const MOVE: &str = include_str!("../../../../../docs/runbooks/move.md");
-const REFOUND: &str = include_str!("../../../../../docs/runbooks/refound.md");
+pub const ROLL: &str = include_str!("../../../../../docs/runbooks/roll-key.md");
+pub const MOVE: &str = include_str!("../../../../../docs/runbooks/move.md");
+pub const REFOUND: &str = include_str!("../../../../../docs/runbooks/refound.md");
 const STRICT_WITH_CACHE: &str = "  harden-algo-downgrade: yes\n  cache-max-ttl: 86400";
 
-fn keys(shell: &Shell) -> Vec<Value> {
+pub(super) fn keys(shell: &Shell) -> Vec<Value> {
     let status = shell.command("status --cluster cluster.json --json").output().unwrap();
     serde_json::from_slice::<Value>(&status.stdout).unwrap()["keys"].as_array().unwrap().clone()
 }
 
-fn dig(server: SocketAddr, question: &str) -> String {
+pub fn dig(server: SocketAddr, question: &str) -> String {
     let mut dig = Command::new("dig");
     dig.args(["-r", "+noall", "+answer", "+nosplit", "-p", &server.port().to_string()]);
     run(dig.arg(format!("@{}", server.ip())).args(question.split(' ')), "").text
 }
 
 /// The zone's DNSKEY record of algorithm 13.
-fn p256_key(cluster: &Cluster) -> String {
-    let records = dig(cluster.dns_address(1), "quill. DNSKEY");
+pub fn p256_key(cluster: &Cluster) -> String {
+    let records = dig(cluster.description().replicas[0].dns_address(), "quill. DNSKEY");
     records.lines().find(|line| line.contains("257 3 13")).unwrap().replace('\t', " ")
 }
 
 #[track_caller]
-fn assert_export_verifies(shell: &Shell, has_two_dnskeys: bool) {
+pub(super) fn assert_export_verifies(shell: &Shell, has_two_dnskeys: bool) {
     shell.succeed("export --cluster cluster.json > signed.zone");
+    assert_file_verifies(shell, has_two_dnskeys);
+}
+
+#[track_caller]
+pub(super) fn assert_file_verifies(shell: &Shell, has_two_dnskeys: bool) {
     let mut complaints = complaints_about_zone("quill.", &shell.folder.join("signed.zone"));
     // Knot 3.2 rejects any zone with two combined keys, also one that BIND has signed.
     complaints.retain(|it| !(has_two_dnskeys && it.starts_with("kzonecheck")));
@@ -90,7 +95,9 @@ fn a_rollover_to_algorithm_13_is_secure_at_every_step_and_through_recoveries() {
     validate_until(&cluster, &under_new_key, &["withdrawn", "active"]);
     validate_until(&cluster, &under_new_key, &["active"]);
     assert_eq!(delv(sites[1], &new_key, "_seal.quill. TXT").0, Security::Secure);
-    assert!(dig(sites[2], "_seal.quill. CH TXT").contains("\"septet=2\" \"height="));
+    for server in [sites[2], guard.address()] {
+        assert!(dig(server, "_seal.quill. CH TXT").contains("\"septet=2\" \"height="));
+    }
 }
 
 #[test]

@@ -61,6 +61,37 @@ fn a_recovery_that_the_old_release_began_is_finished() {
     upgrade("recovering", 2);
 }
 
+/// The later steps wait for days, and do not depend on who founded the cluster.
+#[test]
+fn an_old_cluster_makes_a_key_of_algorithm_13_and_signs_all_with_both() {
+    let (_ports, machine) = (take_ports(), unpack("stopped"));
+    let _up = resume(&machine);
+    let roll = "operator propose --genesis c/genesis.json roll-key --algorithm 13 --out roll.json";
+    machine.fail(roll, "raise-level");
+    raise_level(&machine);
+    machine.succeed(roll);
+    approve(&machine, "roll.json");
+    machine.succeed("operator submit roll.json --genesis c/genesis.json --cluster c/cluster.json");
+    let zone = wait_for("the new DNSKEY", || {
+        Some(machine.succeed("export --cluster c/cluster.json"))
+            .filter(|it| it.contains("257 3 13"))
+    });
+    let records = Vec::from_iter(zone.lines().map(|line| Vec::from_iter(line.split_whitespace())));
+    let with = |rtype, algorithm| {
+        records.iter().filter(move |it| it.len() > 6 && (it[3], it[5]) == (rtype, algorithm))
+    };
+    assert_eq!(with("RRSIG", "13").count(), with("RRSIG", "15").count());
+    // This zone has odd records that no stock checker loads, so a validator is asked instead.
+    let key = with("DNSKEY", "3").find(|it| it[6] == "13").unwrap()[7];
+    let anchor = format!("trust-anchors {{ quill. static-key 257 3 13 \"{key}\"; }};\n");
+    std::fs::write(machine.path("anchor"), anchor).unwrap();
+    for name in ["ink.quill.", "no-such-name.quill."] {
+        let delv = format!("delv @127.0.0.1 -p {} -a anchor +root=quill. {name} DS", PORT + 1);
+        assert!(machine.shell(&delv).contains("fully validated"), "{name}");
+    }
+    assert_whole(&machine, "stopped");
+}
+
 #[test]
 fn a_guards_state_still_shows_a_rollback() {
     let (_ports, machine) = (take_ports(), unpack("stopped"));
