@@ -401,4 +401,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 394](bug-394-cost-of-waiting.md): a waiting denial was answered three times.
 - [Bug 410](bug-410-fast-uptime-withholds-its-vote.md): a site with a fast uptime withheld its vote after a stall.
 - [Bugs 381, 384, 385 and 388](bug-381-tsig.md): what stock clients were told, and AXFR at a guard.
+- [Bug 469](bug-469-an-outage-keeps-its-version.md): a replica kept the version of its last outage in memory.
 - [Bugs 465 to 468](bug-465-keys-in-a-rescue.md): a rescue took a rollover back, and could not deal a P-256 key near its signatures' expiry.

@@ -433,6 +433,11 @@ impl Inquiry {
         Self { tally, denials, cluster, policy, last: None, is_ending_until: Duration::ZERO }
     }
 
+    /// Frees the version of an outage that has ended. It costs the memory of all that changes later.
+    pub fn forget_outage(&mut self) {
+        self.last = None;
+    }
+
     /// What may be served of `sealed`, by a site that has doubts of its `own` about that version.
     pub fn conclude(
         &mut self,

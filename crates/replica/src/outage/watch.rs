@@ -317,6 +317,7 @@ impl Watcher {
                     }
                     standing.withdraw();
                     hearing.wanted.set(Vec::new());
+                    hearing.inquiry.lock().forget_outage();
                     standing.is_unsure.until(|is_unsure| *is_unsure).await;
                     hearing.inquiry.lock().tally.begin_again(self.node.meter.now());
                 }
