@@ -107,9 +107,8 @@ pub struct Timing {
 impl Timing {
     /// Derives them.
     pub fn new(settings: &Settings) -> Self {
-        let of = |fixed_ms: u64, delays: u32| {
-            Duration::from_millis(fixed_ms) + delays * settings.delays.longest()
-        };
+        let longest = settings.delays.longest();
+        let of = |fixed_ms: u64, delays: u32| Duration::from_millis(fixed_ms) + delays * longest;
         // A hostile holder keeps a version fenced for a lease and a delay. Hostile voters can make
         // sites finalize it three delays apart, and a replica that does not sign must fetch it.
         let query_wait = of(180 + 2 * u64::from(settings.slack_ms), 8);
