@@ -93,7 +93,8 @@ impl Cluster {
     /// Reads a cluster file. Fields that this release does not know are ignored.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let path = path.as_ref();
-        let text = std::fs::read(path).map_err(|error| FileError::new(path, error))?;
+        let text =
+            septet_server::text_file::read(path).map_err(|error| FileError::new(path, error))?;
         let json: serde_json::Value = serde_json::from_slice(&text).unwrap_or_default();
         if let Some(format) = json.get("format").filter(|format| **format != 1) {
             let problem = format!("it is in format {format}: use the release that wrote it");

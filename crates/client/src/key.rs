@@ -104,7 +104,7 @@ fn with_ending(path: &Path, ending: &str) -> PathBuf {
 }
 
 fn read(path: &Path) -> Result<String, FileError> {
-    fs::read_to_string(path).map_err(|error| FileError::new(path, error))
+    septet_server::text_file::read_to_string(path).map_err(|error| FileError::new(path, error))
 }
 
 fn create(path: &Path, text: &str, mode: u32) -> io::Result<()> {

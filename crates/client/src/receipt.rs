@@ -17,7 +17,7 @@ use septet_zone::{Name, Seal, ZoneKey};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs::File,
     io::{self, Write},
     path::{Path, PathBuf},
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -124,7 +124,8 @@ impl Receipt {
     /// Reads a file, and does not [verify](Self::verify) it.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let path = path.as_ref();
-        let text = fs::read(path).map_err(|error| FileError::new(path, error))?;
+        let text =
+            septet_server::text_file::read(path).map_err(|error| FileError::new(path, error))?;
         Self::from_json(&text).map_err(|problem| FileError::new(path, problem))
     }
 

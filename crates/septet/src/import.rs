@@ -2,9 +2,9 @@
 
 use crate::{owners::Owners, process::note, progress::Metered};
 use anyhow::{Context, Result};
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use indicatif::HumanCount;
 use septet_ledger::Level;
+use septet_server::text_file;
 use septet_zone::{
     ImportError, Imported, Name,
     import::{Note, import_with_flaw},
@@ -34,10 +34,9 @@ pub(crate) enum Flaws {
     Warn,
 }
 
-/// Drops a byte order mark, and turns UTF-16 into UTF-8. Other text passes as it is.
+/// As [`text_file::decoded`], with a buffer.
 pub(crate) fn decoded(input: impl Read) -> impl BufRead {
-    let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
-    BufReader::with_capacity(BUFFER_BYTES, text)
+    BufReader::with_capacity(BUFFER_BYTES, text_file::decoded(input))
 }
 
 /// Imports `path`, and shows how far it has come.

@@ -31,6 +31,7 @@ mod sys;
 mod tcp;
 #[cfg(feature = "testing")]
 pub mod testing;
+pub mod text_file;
 pub mod tls;
 pub mod tsig;
 mod udp;

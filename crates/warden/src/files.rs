@@ -105,7 +105,8 @@ pub fn sync_entry(path: &Path) -> io::Result<()> {
 
 /// Reads a text file, naming it in any error.
 pub fn read(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    septet_server::text_file::read_to_string(path)
+        .with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// To be called before the rest is parsed, as a later format would merely look malformed.

@@ -1,9 +1,8 @@
 //! The TSIG keys (RFC 8945) that a guard shares with its clients. No replica ever sees them.
 
 use crate::FileError;
-use encoding_rs_io::DecodeReaderBytes;
-use septet_server::tsig::Key;
-use std::{fs::File, io::Read, path::Path, sync::Arc};
+use septet_server::{text_file, tsig::Key};
+use std::{path::Path, sync::Arc};
 use zeroize::Zeroizing;
 
 const NOT_A_KEY: &str = "not a TSIG key: make one with `tsig-keygen -a hmac-sha256`";
@@ -15,10 +14,9 @@ pub struct TsigKey(pub(super) Vec<Arc<Key>>);
 impl TsigKey {
     /// Reads `key` statements, as `tsig-keygen` writes them and `nsupdate -k` reads them.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
-        let (path, mut text) = (path.as_ref(), Zeroizing::new(Vec::new()));
-        let read =
-            File::open(path).and_then(|it| DecodeReaderBytes::new(it).read_to_end(&mut text));
-        read.map_err(|error| FileError::new(path, error))?;
+        let path = path.as_ref();
+        let text =
+            Zeroizing::new(text_file::read(path).map_err(|error| FileError::new(path, error))?);
         Self::parse(&String::from_utf8_lossy(&text)).map_err(|why| FileError::new(path, why))
     }
 

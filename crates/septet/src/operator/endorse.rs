@@ -5,7 +5,7 @@
 
 use super::key;
 use crate::{
-    genesis, import,
+    genesis,
     process::{note, say},
     text::printable,
 };
@@ -15,7 +15,7 @@ use septet_ledger::{
     operators::{Action, Approval, Mandate, Proposal},
 };
 use septet_warden::files;
-use std::{fs::File, io, path::Path};
+use std::path::Path;
 
 const PREFIX: &str = "endorsement:";
 
@@ -53,8 +53,7 @@ pub(super) fn run(cluster: &Cluster, key_file: &Path) -> Result<()> {
 
 /// Reads an approved proposal, or any text with endorsements in it, such as a saved chat.
 pub(crate) fn read_approvals(cluster: &Cluster, path: &Path) -> Result<Mandate> {
-    let text = File::open(path).and_then(|file| io::read_to_string(import::decoded(file)));
-    let text = text.with_context(|| format!("cannot read {}", path.display()))?;
+    let text = files::read(path)?;
     if text.trim_start().starts_with('{') {
         return files::read_json(path);
     }

@@ -182,6 +182,29 @@ fn the_ds_record_takes_whole_endorsements_of_this_genesis_by_enough_of_its_keys(
     machine.fail("operator endorse c/genesis.json --key stranger.secret", "does not name the key");
 }
 
+#[test]
+fn files_that_people_pass_on_work_as_windows_saves_them() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let _up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
+    for encoding in ["UTF-8", "UTF-16LE"] {
+        machine.shell("rm -f *.json; cp c/*.json c/registrars/Kr1.* c/operators/*.secret .");
+        machine.succeed("operator propose thaw");
+        machine.shell(&format!(
+            r"for file in *.json K* *.secret; do
+                (printf '\357\273\277'; sed 's/$/\r/' $file) | iconv -f UTF-8 -t {encoding} > saved
+                mv saved $file
+            done"
+        ));
+        machine.succeed("operator approve proposal.json --key o1.secret --yes");
+        machine.succeed("operator approve proposal.json --key o2.secret --yes");
+        machine.succeed("operator submit proposal.json");
+        let update =
+            format!("update --cluster cluster.json --key {}", machine.shell("ls *.private"));
+        let saved = machine.run(update.trim(), "update add a.quill. 60 NS ns.example.\nsend\n");
+        assert_eq!(saved.code, Some(0), "{saved:?}");
+    }
+}
+
 /// It would serve, and could never catch up or recover.
 #[test]
 fn a_machine_that_calls_from_another_address_than_its_cards_is_refused() {
