@@ -21,6 +21,7 @@ use rustls::{
 };
 use septet_threshold::with_clean_stack;
 use septet_zone::proof::VotingKey;
+use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -28,8 +29,11 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 /// What precedes an Ed25519 key in its SubjectPublicKeyInfo (RFC 8410 §4).
 const KEY_INFO_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
+/// By itself rustls makes a system call for each 4 KiB, which is two proofs.
+const READ_BYTES: usize = 64 << 10;
+
 /// Carries DNS messages as TCP does. Flush it after writing.
-pub type Stream = tokio_rustls::client::TlsStream<TcpStream>;
+pub type Stream = tokio_rustls::client::TlsStream<BufReader<TcpStream>>;
 
 /// Shakes hands on a connection to a replica's DNS port, and returns the key that it proved.
 /// **Any key will do here**: the caller must find it in a roster. It also bounds the time.
@@ -37,7 +41,7 @@ pub async fn connect(stream: TcpStream) -> io::Result<(Stream, VotingKey)> {
     static CONNECTOR: LazyLock<TlsConnector> = LazyLock::new(connector);
     stream.set_nodelay(true)?;
     let name = ServerName::from(stream.peer_addr()?.ip());
-    let stream = CONNECTOR.connect(name, stream).await?;
+    let stream = CONNECTOR.connect(name, BufReader::with_capacity(READ_BYTES, stream)).await?;
     let Some([key_info]) = stream.get_ref().1.peer_certificates() else {
         return Err(io::Error::other("the server did not send exactly one key"));
     };

@@ -140,8 +140,7 @@ impl<'a> QuorumRead<'a> {
         asks_for_serial: bool,
     ) -> Self {
         let extra_proofs = if asks_for_serial { needed } else { 0 };
-        let (sources, proofs) =
-            (Vec::with_capacity(sites.numbers().count()), Vec::with_capacity(1));
+        let (sources, proofs) = (Vec::with_capacity(needed), Vec::with_capacity(1));
         let low_proofs = Vec::new();
         Self {
             sites,

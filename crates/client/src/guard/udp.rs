@@ -72,7 +72,7 @@ impl Port {
         let (replies, unsent) = mpsc::unbounded_channel();
         tokio::spawn(self.clone().send_in_batches(unsent));
         let desk = Arc::new(Desk { worker, places, replies });
-        let mut pace = Pace::new(if watched.is_some() { LINGER } else { Duration::ZERO });
+        let mut pace = Pace::thrifty(if watched.is_some() { LINGER } else { Duration::ZERO });
         let mut inbox = Inbox::default();
         loop {
             inbox.clear();

@@ -4,6 +4,7 @@ use super::{
     Core, Excuse, Mode, Sender,
     ear::Ear,
     gateway::Room,
+    hearing::VerifiedReply,
     inquiry::{Finding, QuorumRead},
     line::{Line, Rank},
 };
@@ -18,6 +19,7 @@ use septet_zone::{
     seal::SEAL_LABEL,
 };
 use std::{
+    iter,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -192,7 +194,7 @@ impl Worker {
             finding.marked || (trusts_one_site && finding.proof.shows() != Shows::Leaves);
         let is_due = || is_needed && core.rollbacks.floor.flushed() < finding.height;
         if is_due() {
-            let _turn = self.flushing.lock().await;
+            let _turn = Box::pin(self.flushing.lock()).await;
             if is_due() {
                 let core = core.clone();
                 // The thread that saves the seals reports a failure.
@@ -268,14 +270,14 @@ impl Worker {
         heights.get(roster.threshold() - 1).copied()
     }
 
-    /// Tells `inquiry` of the sites in reach, the best first. Says how long to wait before hedging.
-    fn admit_sites(&self, inquiry: &mut QuorumRead, roster: &Vouched) -> Duration {
+    /// Tells `inquiry` of the best sites in reach, `most` of them. Says how long to wait before hedging.
+    fn admit_sites(&self, inquiry: &mut QuorumRead, roster: &Vouched, most: usize) -> Duration {
         let now = Instant::now();
         let rank = |line: &Line| Some((line.rank(&self.core, roster, now)?, line.site));
         let mut ranks = Vec::<(Rank, Site)>::with_capacity(self.lines.len());
         ranks.extend(self.lines.iter().filter_map(rank));
         ranks.sort_unstable();
-        ranks.iter().for_each(|(rank, site)| inquiry.admit(*site, rank.stint));
+        ranks.iter().take(most).for_each(|(rank, site)| inquiry.admit(*site, rank.stint));
         let first = ranks.iter().take(inquiry.needed()).filter(|(rank, _)| !rank.is_silent);
         let slowest = first.map(|(rank, _)| rank.round_trip).max().unwrap_or_default();
         (2 * slowest + HEDGE_SLACK).min(DEADLINE / 2)
@@ -317,10 +319,12 @@ impl Worker {
     async fn inquire(&self, query: &Query<'_>) -> Option<Finding> {
         let (core, began, roster) = (&*self.core, Instant::now(), self.core.trust.newest()?);
         let mut inquiry = self.open_inquiry(query, &roster);
-        let mut hedge_gap = self.admit_sites(&mut inquiry, &roster);
+        // While every reply is fresh, it needs no other sites than the first.
+        let (needed, mut is_all_fresh, mut knows_all) = (inquiry.needed(), true, false);
+        let mut hedge_gap = self.admit_sites(&mut inquiry, &roster, needed);
         let ear = Ear::new();
         let (mut hedge_at, mut laggards) = (began + hedge_gap, None::<Vec<Site>>);
-        let (mut deadline, mut is_hedged) = (began + DEADLINE, false);
+        let (mut deadline, mut is_hedged, mut has_asked) = (began + DEADLINE, false, false);
         let last_deadline = began + (WAITS * core.query_wait).min(LAST_DEADLINE);
         let mut alarm = std::pin::pin!(sleep_until(hedge_at.min(deadline)));
         loop {
@@ -330,12 +334,16 @@ impl Worker {
                 return Some(finding);
             }
             // Whoever has come into reach is asked before anything less is settled for.
-            if is_hedged || inquiry.awaited().next().is_none() {
-                self.admit_sites(&mut inquiry, &roster);
+            let needs_others = !knows_all && (!is_all_fresh || inquiry.has_been_refused());
+            if needs_others || is_hedged || (has_asked && inquiry.awaited().next().is_none()) {
+                self.admit_sites(&mut inquiry, &roster, usize::MAX);
+                knows_all = true;
             }
+            has_asked = true;
             while let Some((site, ask)) = inquiry.next_ask() {
                 if !self.line(site).ask(core, ask, query, &ear) {
                     inquiry.hear(site, Default::default(), None);
+                    self.admit_sites(&mut inquiry, &roster, usize::MAX);
                 }
             }
             let is_idle = inquiry.awaited().next().is_none();
@@ -362,10 +370,12 @@ impl Worker {
             }
             tokio::select! {
                 biased;
-                heard = ear.listen() => {
-                    inquiry.hear(heard.site, heard.voting_key, core.hear(&heard, query));
+                first = ear.listen() => for heard in iter::once(first).chain(iter::from_fn(|| ear.take())) {
+                    let reply = core.hear(&heard, query);
+                    is_all_fresh &= reply.as_ref().is_some_and(VerifiedReply::is_fresh);
+                    inquiry.hear(heard.site, heard.voting_key, reply);
                     laggards.iter_mut().for_each(|sites| sites.retain(|&site| site != heard.site));
-                }
+                },
                 () = &mut alarm => {
                     laggards.get_or_insert_with(|| inquiry.awaited().collect());
                     inquiry.hedge();

@@ -34,6 +34,7 @@ pub enum Next {
 /// Chooses that for one thread, by the sizes of its batches.
 pub struct Pace {
     linger: Duration,
+    busy_queries: usize,
     last: Next,
     rests_until: Duration,
     full_batches: u32,
@@ -42,7 +43,18 @@ pub struct Pace {
 impl Pace {
     /// With a `linger` of zero it never does.
     pub fn new(linger: Duration) -> Pace {
-        Pace { linger, last: Next::Wait, rests_until: Duration::ZERO, full_batches: 0 }
+        Pace {
+            linger,
+            busy_queries: BUSY_QUERIES,
+            last: Next::Wait,
+            rests_until: Duration::ZERO,
+            full_batches: 0,
+        }
+    }
+
+    /// One that reads on only after a full batch, for a thread to which each batch is costly.
+    pub fn thrifty(linger: Duration) -> Pace {
+        Pace { busy_queries: BATCH, ..Pace::new(linger) }
     }
 
     /// What follows a batch of `count` that was read at `now`.
@@ -55,7 +67,7 @@ impl Pace {
         self.last = if self.full_batches == BEHIND_BATCHES {
             self.full_batches = 0;
             Next::Call
-        } else if count >= BUSY_QUERIES {
+        } else if count >= self.busy_queries {
             Next::Read
         } else if !is_idle && now >= self.rests_until && !self.linger.is_zero() {
             Next::Linger(self.linger)

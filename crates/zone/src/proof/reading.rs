@@ -4,6 +4,9 @@
 //! only passes, and the optional addresses of hosts once it is large. Both ends compute that alike.
 
 use std::cell::{Cell, RefCell};
+use std::sync::LazyLock;
+
+use blake3::hazmat::{HasherExt, hash_derive_key_context};
 
 use super::abridged::abridge;
 use super::size::{PATH_BYTES, ROOM_FOR_HOSTS_BYTES};
@@ -12,6 +15,9 @@ use crate::answer::{Answerer, Leaves, Query, Reply, Shows, above_deepest_leaf};
 use crate::draft::records_in;
 use crate::trie::{Hash, Key};
 use crate::{Fact, Leaf, Snapshot};
+
+/// A denial makes fewer lookups than this, repeats included.
+const USUAL_READS: usize = 12;
 
 /// The leaves behind the answer to one query, as it would be given over TCP. An answer that has
 /// less room reads no others.
@@ -50,7 +56,9 @@ impl<'a> Reading<'a> {
         leaves: &'a impl Leaves,
         query: &Query,
     ) -> Option<Reading<'a>> {
-        let ((read, facts, lacked), hosts) = (Default::default(), Cell::new(usize::MAX));
+        let (read, facts) =
+            (Vec::with_capacity(USUAL_READS).into(), Vec::with_capacity(USUAL_READS).into());
+        let (lacked, hosts) = (Cell::default(), Cell::new(usize::MAX));
         let recorder = Recorder { leaves, read, facts, lacked, room_bytes, hosts };
         let mut reply = Reply::unwritten(query);
         answerer.answer(&recorder, &mut reply);
@@ -87,21 +95,28 @@ impl<'a> Reading<'a> {
     /// In a version that is not exact, a denial's digest covers its serial too. Sites that are some
     /// versions apart then still agree on all that it says.
     pub fn digest(&self) -> Hash {
-        let mut hasher = blake3::Hasher::new_derive_key("septet leaves digest 1");
+        static CONTEXT: LazyLock<[u8; 32]> =
+            LazyLock::new(|| hash_derive_key_context("septet leaves digest 1"));
+        let mut input = Vec::with_capacity(self.size_bytes() + 64 * self.facts.len());
         for fact in &self.facts {
             let found = self.leaves.binary_search_by_key(&fact.key(), |(key, _)| key);
-            let (kind, content) = match (fact, found.ok().map(|at| self.leaves[at].1)) {
-                (_, None) => (0, Vec::new()),
-                (Fact::Records(_), Some(leaf)) => (1, records_in(leaf).into()),
-                (Fact::Nsec3(_), Some(leaf)) => (2, Leaf::new(leaf).link().to_vec()),
+            let mut add = |kind: u8, content: &[u8]| {
+                let length = (content.len() as u32).to_le_bytes();
+                for part in [&[kind][..], fact.key(), &length, content] {
+                    input.extend_from_slice(part);
+                }
             };
-            hasher.update(&[kind]).update(fact.key());
-            hasher.update(&(content.len() as u32).to_le_bytes()).update(&content);
+            match (fact, found.ok().map(|at| self.leaves[at].1)) {
+                (_, None) => add(0, &[]),
+                (Fact::Records(_), Some(leaf)) => add(1, &records_in(leaf)),
+                (Fact::Nsec3(_), Some(leaf)) => add(2, Leaf::new(leaf).link()),
+            }
         }
         if let Some(serial) = self.serial {
-            hasher.update(&[3]).update(&serial.to_le_bytes());
+            input.push(3);
+            input.extend(serial.to_le_bytes());
         }
-        hasher.finalize().into()
+        blake3::Hasher::new_from_context_key(&CONTEXT).update(&input).finalize().into()
     }
 
     /// Whether two answers with the same digest say the same.

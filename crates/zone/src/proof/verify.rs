@@ -14,7 +14,8 @@ const REMEMBERED_SEALS: usize = 256;
 /// Checks the proofs of one zone. Share it: it verifies the signature of a recent seal only once.
 pub struct Verifier {
     origin: Name,
-    apex: Key,
+    /// The hashes of the apex and of its wildcard.
+    usual: [Key; 2],
     key: ZoneKey,
     /// By height. The lowest is forgotten first, so replaying old seals displaces nothing.
     seals: RwLock<BTreeMap<u64, Arc<Sealed>>>,
@@ -28,11 +29,13 @@ struct Sealed {
     roster: OnceLock<Vec<VotingKey>>,
     roots: OnceLock<[Hash; 2]>,
     apex: OnceLock<ProvenLeaf>,
+    wildcard_cover: OnceLock<ProvenLeaf>,
+    books_entry: OnceLock<ProvenLeaf>,
 }
 
 impl Sealed {
     /// Whether it covers this leaf, beside books with that root.
-    fn covers(&self, leaf: &ProvenLeaf, books_root: Hash, apex: &Key) -> bool {
+    fn covers(&self, leaf: &ProvenLeaf, books_root: Hash, [apex, wildcard]: &[Key; 2]) -> bool {
         let ProvenLeaf { key, value, path } = leaf;
         let has_sound_path = || {
             let zone_root = match abridged::leaf_hash(key, value) {
@@ -44,8 +47,14 @@ impl Sealed {
         };
         let is_sound = if key == apex {
             check_once(&self.apex, leaf, has_sound_path)
+        } else if self.wildcard_cover.get() == Some(leaf) {
+            true
         } else {
-            has_sound_path()
+            let is_sound = has_sound_path();
+            if is_sound && leaf.covers(wildcard) {
+                self.wildcard_cover.get_or_init(|| leaf.clone());
+            }
+            is_sound
         };
         is_sound && self.roots.get().is_some_and(|[_, books]| *books == books_root)
     }
@@ -67,7 +76,13 @@ fn check_once<T: Clone + PartialEq>(
 impl Verifier {
     /// For the zone at `origin`, which is in lower case.
     pub fn new(origin: Name, key: ZoneKey) -> Verifier {
-        Verifier { apex: nsec3::hash(origin.as_slice()), origin, key, seals: RwLock::default() }
+        let wildcard = [b"\x01*", origin.as_slice()].concat();
+        Verifier {
+            usual: [origin.as_slice(), &wildcard].map(nsec3::hash),
+            origin,
+            key,
+            seals: RwLock::default(),
+        }
     }
 
     fn check(&self, seal: Seal) -> Result<Arc<Sealed>, ProofError> {
@@ -80,8 +95,9 @@ impl Verifier {
             return Err(ProofError::BadSeal);
         }
         let answerer = Answerer::new(self.origin.clone(), &self.key, &seal);
-        let (roster, roots, apex) = Default::default();
-        let sealed = Arc::new(Sealed { seal, answerer, roster, roots, apex });
+        let (roster, roots, apex, wildcard_cover, books_entry) = Default::default();
+        let sealed =
+            Arc::new(Sealed { seal, answerer, roster, roots, apex, wildcard_cover, books_entry });
         let mut seals = self.seals.write().unwrap_or_else(PoisonError::into_inner);
         seals.insert(height, sealed.clone());
         if seals.len() > REMEMBERED_SEALS {
@@ -104,7 +120,7 @@ impl Proof {
         if !leaves.is_sorted_by(|a, b| a.key < b.key) {
             return Err(ProofError::Malformed);
         }
-        if !leaves.iter().all(|leaf| sealed.covers(leaf, books_root, &verifier.apex)) {
+        if !leaves.iter().all(|leaf| sealed.covers(leaf, books_root, &verifier.usual)) {
             return Err(ProofError::BadPath);
         }
         for leaf in &mut leaves {
@@ -122,6 +138,7 @@ impl Proof {
 pub struct Proven {
     sealed: Arc<Sealed>,
     roster: Vec<VotingKey>,
+    /// None if the proof had no leaf: only a path ties it to the seal.
     books_root: Option<Hash>,
     leaves: Checked,
     /// See [`Reading::hosts`].
@@ -142,9 +159,11 @@ impl Proven {
         (!self.roster.is_empty()).then_some(&self.roster)
     }
 
-    /// The root of the version's books. None if the proof had no leaf: only a path ties it to the seal.
-    pub fn books_root(&self) -> Option<&Hash> {
-        self.books_root.as_ref()
+    /// The value of `entry`, if it proves that the version's books have that under `key`.
+    pub fn in_books<'a>(&self, key: &Key, entry: &'a ProvenLeaf) -> Option<&'a [u8]> {
+        let root = self.books_root.filter(|_| entry.key == *key)?;
+        let has_sound_path = || entry.path.root(key, &entry.value) == root;
+        check_once(&self.sealed.books_entry, entry, has_sound_path).then_some(&entry.value)
     }
 
     /// What an [`Attestation`](super::Attestation) of the same leaves says.
@@ -195,13 +214,19 @@ impl Leaves for Checked {
     /// The nearest leaf in hand need not be the nearest in the zone. Its link tells.
     fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])> {
         let not_above = &self.0[..self.0.partition_point(|leaf| leaf.key <= *hash)];
-        let ProvenLeaf { key, value, .. } = not_above.last().or(self.0.last())?;
-        let next = &Leaf::new(value).next();
-        let covers = match key < next {
+        let leaf = not_above.last().or(self.0.last())?;
+        leaf.covers(hash).then_some((&leaf.key, &leaf.value))
+    }
+}
+
+impl ProvenLeaf {
+    /// Whether it is the leaf of `hash`, or denies that. Its path must have been checked.
+    fn covers(&self, hash: &Key) -> bool {
+        let (key, next) = (&self.key, &Leaf::new(&self.value).next());
+        match key < next {
             true => key <= hash && hash < next,
             // The last link leads back to the first leaf (RFC 5155 §3.1.7).
             false => key <= hash || hash < next,
-        };
-        covers.then_some((key, value))
+        }
     }
 }

@@ -40,7 +40,7 @@ pub(super) fn inners(pairs: &[[Hash; 2]]) -> Vec<Hash> {
 /// The proof of one entry: the hashes beside the way from the root down to it, the highest first.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Path {
-    #[borsh(deserialize_with = "read_at_most::<KEY_BITS, _>")]
+    #[borsh(deserialize_with = "read_siblings")]
     siblings: Vec<Hash>,
 }
 
@@ -74,15 +74,26 @@ pub(super) fn climb(hash: Hash, key: &Key, siblings: &[Hash]) -> Hash {
     })
 }
 
-/// Reads borsh's encoding of a `Vec`, and refuses one of more than `LIMIT` items.
-pub(crate) fn read_at_most<const LIMIT: usize, T: BorshDeserialize>(
-    reader: &mut impl Read,
-) -> io::Result<Vec<T>> {
+/// As [`read_at_most`], in one piece.
+fn read_siblings(reader: &mut impl Read) -> io::Result<Vec<Hash>> {
+    let mut siblings = vec![EMPTY_HASH; read_count::<KEY_BITS>(reader)? as usize];
+    reader.read_exact(siblings.as_flattened_mut()).map(|()| siblings)
+}
+
+fn read_count<const LIMIT: usize>(reader: &mut impl Read) -> io::Result<u32> {
     let count = u32::deserialize_reader(reader)?;
     if count as usize > LIMIT {
         let message = format!("a list of {count} items, where the limit is {LIMIT}");
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
+    Ok(count)
+}
+
+/// Reads borsh's encoding of a `Vec`, and refuses one of more than `LIMIT` items.
+pub(crate) fn read_at_most<const LIMIT: usize, T: BorshDeserialize>(
+    reader: &mut impl Read,
+) -> io::Result<Vec<T>> {
+    let count = read_count::<LIMIT>(reader)?;
     // Room for any usual list, and no more than that on a stranger's word.
     let mut items = Vec::with_capacity(count.min(64) as usize);
     for _ in 0..count {

@@ -6,8 +6,8 @@ use std::cell::RefCell;
 
 use super::Hash;
 
-/// Nodes above this depth are remembered. Their table, of 0.8 MB, stays in a processor's cache.
-pub(super) const DEPTH: usize = 12;
+/// Nodes above this depth are remembered. Their table, of 50 kB, stays in a processor's cache.
+pub(super) const DEPTH: usize = 8;
 const ENTRIES: usize = 2 << DEPTH;
 
 type Entry = Option<([Hash; 2], Hash)>;
