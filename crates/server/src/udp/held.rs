@@ -57,7 +57,11 @@ impl Held {
             (self.batches.front(), self.batches.back())
         {
             let (now, deadline) = (uptime(), oldest + HOLD_LIMIT);
-            let next_ask = ask_for(demand, newest, now);
+            // An ask costs as much as several answers. So one who reads on asks for all at once.
+            let unasked = self.batches.iter().find(|(_, arrived)| *arrived > demand.latest());
+            let reads_on = self.batches.len() <= most;
+            let can_wait = reads_on && unasked.is_some_and(|(_, since)| now < *since + ASK_PERIOD);
+            let next_ask = if can_wait { Duration::MAX } else { ask_for(demand, newest, now) };
             let is_due = || now >= deadline || self.exposed.load().decides(oldest);
             if is_due() {
                 let (inbox, _) = self.batches.pop_front().expect("it has a front");
