@@ -151,6 +151,15 @@ impl View {
         moves_on || self.gives_up(wait, now)
     }
 
+    /// Whether a denial that has come this far would have to wait for the serial.
+    #[inline]
+    pub(crate) fn holds_denial(&self, wait: &Wait) -> bool {
+        let is_fenced = |(served, fences): (&Served, &Fences)| {
+            served.height() < self.fenced && fences.contains_serial()
+        };
+        wait.lacks_lease() && self.source(wait).is_some_and(is_fenced)
+    }
+
     /// Whether a query that had `arrived` by then has no lease or pledge left to wait for.
     #[inline]
     pub(crate) fn decides(&self, arrived: Duration) -> bool {
@@ -268,7 +277,11 @@ impl View {
                 return answer.length;
             }
         }
-        match &self.fallback {
+        let has_expired = |it: &Served| {
+            self.newest_seal_s
+                .is_some_and(|now_s| it.snapshot.seal().claim.validity.has_expired_by(now_s))
+        };
+        match self.fallback.as_ref().filter(|it| !has_expired(it)) {
             Some(fallback) if out.query.ask().is_some() && !self.is_catching_up => {
                 out.answer(fallback, None, Mark::Stale).length
             }
@@ -466,6 +479,11 @@ impl Leaves for Watched<'_> {
     fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])> {
         self.note(Fact::Records(*hash));
         self.snapshot.at_or_covering(hash)
+    }
+
+    #[inline]
+    fn surely_lacks(&self, hash: &Key) -> bool {
+        self.snapshot.trie().get(hash).is_none()
     }
 
     #[inline]

@@ -129,7 +129,8 @@ impl Worker {
     fn answer(&self, batch: &[Datagram], now: Duration, may_wait: bool, buffers: &mut Buffers) {
         let (view, mut waiting) = (self.service.exposed.load(), Vec::new());
         if let Some(newest) = view.newest().filter(|_| batch.len() > 1) {
-            newest.snapshot.prefetch(batch.iter().filter_map(|it| it.first_key));
+            let first_keys = batch.iter().filter_map(|it| it.first_key);
+            newest.snapshot.prefetch_for(first_keys, !view.holds_denial(&batch[0].wait));
         }
         let replies = batch.iter().zip(&mut *buffers).filter_map(|(&datagram, buffer)| {
             let length = self.take(datagram, (&view, now), &mut waiting, buffer)?;

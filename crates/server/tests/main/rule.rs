@@ -214,6 +214,9 @@ fn what_cannot_be_vouched_for_is_refused_and_only_a_guard_gets_it_marked() {
         "on a slow network each query waits for grants"
     );
     refused(&at_once(&View { awaits_grants: true, ..fenced_for_good }, &moving(1)).unwrap());
+    let at = |now_s| whole(&View { newest_seal_s: Some(now_s), ..cut_off.clone() }, &proof);
+    assert!(is_marked(&at(2000).unwrap()));
+    refused(&at(2001).expect("the seal has expired"));
     refused(&at_once(&View { is_catching_up: true, ..cut_off.clone() }, &proof).unwrap());
     refused(&at_once(&View { fallback: None, ..cut_off }, &proof).unwrap());
 }

@@ -17,6 +17,12 @@ pub trait Leaves {
     /// The answer then depends on the [records](crate::Fact::Records) at `hash`.
     fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])>;
 
+    /// True only if no leaf has this hash. It serves only to [skip a denial](super::Reply::skip_denial).
+    #[inline]
+    fn surely_lacks(&self, _hash: &Key) -> bool {
+        false
+    }
+
     /// The answer also depends on the [NSEC3 record](crate::Fact::Nsec3) of a leaf that it has read.
     #[inline]
     fn note_nsec3(&self, _hash: &Key) {}

@@ -117,6 +117,10 @@ struct Sections<'a, 'r, L> {
 impl<'a, L: Leaves> Sections<'a, '_, L> {
     fn fill(&mut self) -> Option<()> {
         let query = self.reply.query;
+        let is_missing = |key| self.lookup.leaves.surely_lacks(&key);
+        if self.reply.skips_denial && self.reply.first_key.is_some_and(is_missing) {
+            self.begin_denial()?;
+        }
         match self.lookup.find(query.name(), self.reply.first_key)? {
             Found::Name(entry) => self.authoritative(entry),
             // The DS belongs to the parent's side of the cut (RFC 4035 §3.1.4.1).
@@ -247,13 +251,19 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
         Some((soa, nsec3::negative_ttl(soa.ttl, soa.rdatas().next()?)))
     }
 
-    /// Returns the TTL that it used.
-    fn put_negative_soa(&mut self) -> Option<u32> {
+    /// Gives the [SOA](Self::soa), unless the denial is skipped.
+    fn begin_denial(&mut self) -> Option<(RrsetView<'a>, u32)> {
         let (soa, ttl) = self.soa()?;
         self.reply.show(Shows::Denial);
         if self.reply.skips_denial && self.reply.has_room_for(self.most_denial_bytes(&soa)?) {
             return None;
         }
+        Some((soa, ttl))
+    }
+
+    /// Returns the TTL that it used.
+    fn put_negative_soa(&mut self) -> Option<u32> {
+        let (soa, ttl) = self.begin_denial()?;
         if !self.reply.withholds_serial {
             self.put_rrset(Section::Authority, self.lookup.origin, &soa, ttl);
         } else if let Some(other) = self.reply.other_soa.filter(|it| it.is_valid_at(self.now_s)) {

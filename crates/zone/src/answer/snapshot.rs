@@ -65,11 +65,16 @@ impl Snapshot {
 
     /// Makes the answers with these [first keys](Self::first_key) faster, if they are given next.
     pub fn prefetch(&self, first_keys: impl Iterator<Item = Key>) {
+        self.prefetch_for(first_keys, true);
+    }
+
+    /// The same. Unless the caller `writes_denials`, it fetches only what shows that a name is missing.
+    pub fn prefetch_for(&self, first_keys: impl Iterator<Item = Key>, writes_denials: bool) {
         let (mut keys, mut count) = ([Key::default(); PREFETCH_KEYS], 0);
         for (place, key) in keys.iter_mut().zip(first_keys) {
             (*place, count) = (key, count + 1);
         }
-        self.trie.prefetch(&keys[..count]);
+        self.trie.prefetch_for(&keys[..count], writes_denials);
     }
 
     /// Fills in the reply to a query of [`Kind::Question`](super::Kind::Question).

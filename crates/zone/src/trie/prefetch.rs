@@ -21,6 +21,11 @@ impl Trie {
     /// Makes [`Trie::at_or_before`] faster for the first [`PREFETCH_KEYS`] of `keys`, if it is
     /// called soon. It has no other effect.
     pub fn prefetch(&self, keys: &[Key]) {
+        self.prefetch_for(keys, true);
+    }
+
+    /// The same, but unless it `wants_neighbours` only for [`Trie::get`].
+    pub(crate) fn prefetch_for(&self, keys: &[Key], wants_neighbours: bool) {
         let mut nodes = [&self.tree.node; PREFETCH_KEYS];
         for depth in (0..KEY_BITS).step_by(STRIDE_BITS) {
             let mut moved = false;
@@ -43,7 +48,9 @@ impl Trie {
         let mut values = [[].as_slice(); PREFETCH_KEYS];
         for (value, (bucket, key)) in values.iter_mut().zip(buckets()) {
             let (less, found) = bucket.search(key);
-            if let Some(index) = (less + usize::from(found)).checked_sub(1) {
+            if (found || wants_neighbours)
+                && let Some(index) = (less + usize::from(found)).checked_sub(1)
+            {
                 *value = bucket.pair(index).1;
             }
         }
