@@ -30,3 +30,21 @@ Those whose disks failed first refused longest, which was [bug 238](bug-238-fail
 
 By reading only, and nothing was found. A stuck replica is still restarted when its recovery is overdue, since that does not ask for the scout's finding.
 To put the earlier restart off, a fifth site must answer and not vote, which beside the stuck one and a silent one makes the three faults of the cost above. In `full-disks` with seed 9440324, no warden restarted a replica in the outage.
+
+## One site after another (bug 437)
+
+In [a later run](stricter-check.md) no disk had room for a candidate. Every scout saw five other sites with new seals, so all seven wardens suspended their replicas at once, and the zone was dark for 6 s.
+A candidate that stands in also follows the seals, so a scout could not even see that a site had given up its vote.
+
+Each warden now lags the one before it by 1.5 s. A suspension must have been called for during that whole time, and the limits for a handover and for the first overdue are that much longer.
+A scout counts towards a spare vote only the sites that sign a claim of size, which takes a voting key. It sees a site go within 0.75 s, so the third warden finds its vote needed. In an outage, any three restarts span 3 s, by when the first site counts as absent.
+
+| Option | Against it |
+|---|---|
+| A lock on the log | The warden reads nothing from the network, and hostile sites could hold it to keep a thief in place |
+| Random delays | Three of seven collide too often, unless the delays are far longer |
+| Slots by the date | Timers here never follow the date |
+
+The limit from a site's turn is unchanged, so a thief stays no longer under rolling recovery. Site 7 is suspended 9 s later than before.
+`five_sites_refuse_no_query_when_three_restart_their_held_up_replicas` was the expected failure, and now watches for 5 s more. `at_most_two_sites_suspend_their_replicas_for_a_common_cause` is new.
+A zone that loads for longer than the lags add up to can still lose its pledges when recoveries are overdue together.

@@ -67,7 +67,12 @@ impl WardenOptions {
     fn scenario(&self) -> Scenario {
         let refresh = Scenario::POLICY.refresh.filter(|_| !self.no_refresh);
         Scenario {
-            policy: Policy { restart: !self.no_restart, stop_first: self.stop_first, refresh },
+            policy: Policy {
+                restart: !self.no_restart,
+                stop_first: self.stop_first,
+                refresh,
+                ..Scenario::POLICY
+            },
             is_lockstep: self.lockstep,
             has_backups: self.backups,
             budget: Budget { requests: self.requests, faults: self.faults, lies: self.lies },

@@ -53,7 +53,8 @@ fn scout(keeps_watch: bool) -> Result<()> {
     septet_warden::confine_to_network(&ports)?;
     if keeps_watch {
         let sealed_height = |port: &_| Some(newest_seal(cluster, *port)?.0);
-        return watch::report(cluster, &sites, sealed_height);
+        let has_keys = |port: &_| size_claim(cluster, *port).is_some();
+        return watch::report(cluster, &sites, sealed_height, has_keys);
     }
     let (mut before, mut moving_since) = (vec![None; sites.len()], None);
     loop {

@@ -70,7 +70,7 @@ async fn tell_held_up(world: &World) -> Result<(), Violation> {
         let problem = "a query is refused before any restart".into();
         return Err(Violation { promise: Promise::Live, problem });
     }
-    if last_refusal(world, &[1, 2, 3, 4, 5], 10 * SECOND).await.is_some() {
+    if last_refusal(world, &[1, 2, 3, 4, 5], 15 * SECOND).await.is_some() {
         tracing::info!("a query is refused as replicas restart together");
     }
     world.time.until(end).await;

@@ -30,8 +30,12 @@ use std::{
 
 /// No turn comes by itself, since the faults ask for recoveries. The period only says when one is
 /// overdue, and this is the shortest that the warden goes by.
-const POLICY: Policy =
-    Policy { restart: true, stop_first: false, refresh: Some(Duration::from_secs(60)) };
+const POLICY: Policy = Policy {
+    restart: true,
+    stop_first: false,
+    refresh: Some(Duration::from_secs(60)),
+    lag: Duration::ZERO,
+};
 /// How long a retiring replica may go on when no query waits, and its last message takes to leave.
 const STOP_LIMIT: Duration = Duration::from_millis(80);
 const SENDING_TIME: Duration = Duration::from_millis(10);
@@ -467,7 +471,10 @@ impl Run {
         let numbers = |dir| machine.disk.incarnations(dir).into_iter().collect();
         let folders = Folders::new(numbers("secrets"), numbers("data"), site_dir::marked(machine));
         Self {
-            state: warden::Machine::new(POLICY, folders),
+            state: warden::Machine::new(
+                Policy { lag: Policy::lag_of(machine.site), ..POLICY },
+                folders,
+            ),
             life: Life::new(machine.clone(), WARDEN),
             children: BTreeMap::new(),
             // A scout's view is some seconds old, so a suspension may come at the worst of times.

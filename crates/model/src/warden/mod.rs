@@ -100,8 +100,12 @@ pub struct Scenario {
 
 impl Scenario {
     /// The default policy, with the shortest period to which the machine's timers scale.
-    pub const POLICY: Policy =
-        Policy { restart: true, stop_first: false, refresh: Some(Duration::from_secs(60)) };
+    pub const POLICY: Policy = Policy {
+        restart: true,
+        stop_first: false,
+        refresh: Some(Duration::from_secs(60)),
+        lag: Duration::ZERO,
+    };
 
     fn period(&self) -> Duration {
         self.policy.refresh.expect("without turns, nothing is promised about a liar")

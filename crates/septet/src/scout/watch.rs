@@ -24,16 +24,19 @@ pub(super) fn report(
     cluster: &Cluster,
     sites: &[[SocketAddr; 2]],
     sealed_height: impl Fn(&SocketAddr) -> Option<u64> + Sync,
+    has_keys: impl Fn(&SocketAddr) -> bool + Sync,
 ) -> Result<()> {
     let (began, seen) = (Instant::now(), Mutex::new(Seen::new(sites.len())));
     let seen = || seen.lock().expect("a panic ends the process");
     thread::scope(|scope| {
         for (index, port) in sites.as_flattened().iter().enumerate() {
-            let sealed_height = &sealed_height;
+            let (sealed_height, has_keys) = (&sealed_height, &has_keys);
             scope.spawn(move || {
                 loop {
                     let height = sealed_height(port);
                     seen().note(began.elapsed(), index, height);
+                    let is_keyless = height.is_none() || !has_keys(port);
+                    seen().keyless[index] = is_keyless;
                     thread::sleep(INTERVAL);
                 }
             });
@@ -60,6 +63,8 @@ pub(super) fn report(
 struct Seen {
     /// What each port has shown at the last call.
     heights: Vec<Option<u64>>,
+    /// The ports of processes that follow the log and have no vote, as a candidate that stands in.
+    keyless: Vec<bool>,
     /// The highest that each has shown, and when it has last risen.
     highest: Vec<(Option<u64>, Option<Duration>)>,
     /// For each port: its first and last answer since a call has failed, or its own or the highest seal has risen.
@@ -74,7 +79,7 @@ impl Seen {
     fn new(sites: usize) -> Self {
         let (heights, highest) = (vec![None; 2 * sites], vec![(None, None); 2 * sites]);
         let (standing, rises) = (vec![None; 2 * sites], [(Duration::ZERO, 0)].into());
-        Self { heights, highest, standing, old_height: 0, rises }
+        Self { heights, keyless: vec![false; 2 * sites], highest, standing, old_height: 0, rises }
     }
 
     fn note(&mut self, now: Duration, port: usize, height: Option<u64>) {
@@ -134,10 +139,13 @@ impl Seen {
             self.rises.pop_front();
         }
         let is_new = |height: &Option<u64>| *height > Some(self.old_height);
+        let votes = |port: usize| is_new(&self.heights[port]) && !self.keyless[port];
+        let voters = (0..self.heights.len() / 2).filter(|at| votes(2 * at) || votes(2 * at + 1));
+        let voters = voters.count();
         match self.heights.chunks(2).filter(|ports| ports.iter().any(is_new)).count() {
             _ if self.is_missed(now, quorum) => Some(Report::VoteIsMissed),
             _ if now >= STANDSTILL && self.rising(now) <= faults => Some(Report::LogStands),
-            moving if moving >= quorum => Some(Report::VoteIsSpare),
+            _ if voters >= quorum => Some(Report::VoteIsSpare),
             moving => (moving > faults).then_some(Report::VoteIsNeeded),
         }
     }
@@ -164,6 +172,9 @@ mod tests {
         assert_eq!(finding(7, [9, 0, 11, 11, 11, 11]), Some(Report::VoteIsNeeded));
         assert_eq!(finding(8, [11; 6]), Some(Report::LogStands));
         assert_eq!(finding(9, [12; 6]), Some(Report::VoteIsSpare));
+        seen.keyless[..4].fill(true);
+        let beside_stand_ins = seen.finding(Duration::from_secs(9), 2, 5);
+        assert_eq!(beside_stand_ins, Some(Report::VoteIsNeeded));
     }
 
     /// A standstill would end each suspension of a thief, and a missed vote restarts the replica.

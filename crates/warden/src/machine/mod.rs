@@ -48,6 +48,17 @@ pub struct Policy {
     pub stop_first: bool,
     /// How often the replica is replaced, if at all.
     pub refresh: Option<Duration>,
+    /// How much longer than site 1 it waits before it ends a serving replica. See [`Self::lag_of`].
+    pub lag: Duration,
+}
+
+impl Policy {
+    /// A common cause, such as full disks, holds up the recoveries of all sites at once. The wardens
+    /// then act one after another. The gap lets a scout see that the site before has gone, and lets
+    /// that one count as absent in an outage before the next but one goes.
+    pub fn lag_of(site: septet_ledger::Site) -> Duration {
+        Duration::from_millis(1_500) * u32::from(site.saturating_sub(1))
+    }
 }
 
 /// Something that has happened. A number names an incarnation.
@@ -229,6 +240,8 @@ pub struct Machine {
     is_stopped: bool,
     cannot_start: bool,
     vote: Vote,
+    /// How much longer a suspension must be called for, without a break, before it begins.
+    suspension_in: Duration,
     actions: Vec<Action>,
 }
 
@@ -248,6 +261,7 @@ impl Machine {
             is_stopped: true,
             cannot_start: false,
             vote: Vote::Undecided,
+            suspension_in: policy.lag,
             actions: Vec::new(),
         }
     }
@@ -258,6 +272,7 @@ impl Machine {
             Event::Elapsed(time) => {
                 self.replicas_mut().for_each(|replica| replica.elapse(time));
                 self.elapse_in_recovery(time);
+                self.elapse_before_suspension(time);
             }
             Event::Start => self.start(),
             Event::Stop => self.stop(),

@@ -142,7 +142,7 @@ impl Machine {
 
     /// Begins a recovery, unless one is under way.
     pub(super) fn recover(&mut self, reason: Reason, why: &str) {
-        let overdue_in = self.overdue_after(0);
+        let overdue_in = self.overdue_after(0) + self.policy.lag;
         let recovery = self.recovery.get_or_insert_with(|| {
             info!("recovery begins: {why}");
             Recovery {
@@ -254,7 +254,8 @@ impl Machine {
         new.is_fresh = false;
         // If most sites are unfit, the zone is dark until their old replicas are back to pledge.
         let is_out = self.active.is_unfit && !self.active.is_coming();
-        let timeout = if is_out { HANDOVER_TIMEOUT_IF_STOPPED } else { HANDOVER_TIMEOUT };
+        let timeout =
+            if is_out { HANDOVER_TIMEOUT_IF_STOPPED } else { HANDOVER_TIMEOUT + self.policy.lag };
         recovery.handover_in.get_or_insert(timeout);
         self.actions.push(Action::Ticket(new.replica.number));
         if is_first {

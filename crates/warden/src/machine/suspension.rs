@@ -114,8 +114,22 @@ impl Machine {
     }
 
     pub(super) fn suspend_if_starved(&mut self) {
-        if self.is_starved() && self.vote == Vote::Spare {
+        if self.calls_for_suspension() && self.suspension_in.is_zero() {
             self.suspend_active_once();
+        }
+    }
+
+    fn calls_for_suspension(&self) -> bool {
+        self.is_starved() && self.vote == Vote::Spare
+    }
+
+    /// Rule: sites whose votes all look spare at once do not all give them up at once.
+    pub(super) fn elapse_before_suspension(&mut self, time: Duration) {
+        if !self.calls_for_suspension() {
+            self.suspension_in = self.policy.lag;
+        } else if !self.suspension_in.is_zero() {
+            self.suspension_in = self.suspension_in.saturating_sub(time);
+            self.suspend_if_starved();
         }
     }
 

@@ -2,8 +2,12 @@
 
 use super::{Action::*, Report::*, *};
 
-const POLICY: Policy =
-    Policy { restart: true, stop_first: false, refresh: Some(Duration::from_secs(60)) };
+const POLICY: Policy = Policy {
+    restart: true,
+    stop_first: false,
+    refresh: Some(Duration::from_secs(60)),
+    lag: Duration::ZERO,
+};
 
 /// A machine whose processes end as soon as they are told to, and whose scouts see only that its
 /// vote is spare.
@@ -723,4 +727,40 @@ fn a_recovery_gets_the_time_that_its_zone_takes_to_load_once() {
     }
     assert_eq!([site.wait_s(540), site.on(Event::Turn), site.wait_s(449)].concat(), []);
     assert!(site.wait_s(1).contains(&Retire(1)));
+}
+
+/// The candidates of all sites find no room at once. A scout sees a second later that a site has gone.
+#[test]
+fn at_most_two_sites_suspend_their_replicas_for_a_common_cause() {
+    let site = |id| Site::serving(Policy { lag: Policy::lag_of(id), ..POLICY });
+    let mut sites = Vec::from_iter((1..=7).map(site));
+    for site in &mut sites {
+        site.on(Event::Turn);
+        site.hear(2, &[Loaded, NoRoom]);
+    }
+    let (mut gone, mut had_their_turn) = (vec![0; 10], BTreeSet::new());
+    for tick in 0..500 {
+        for site in &mut sites {
+            site.on(Event::Vote(if gone[tick] < 2 { Vote::Spare } else { Vote::Needed }));
+            site.on(Event::Elapsed(Duration::from_millis(100)));
+        }
+        let suspended = Vec::from_iter((0..7).filter(|at| sites[*at].0.is_suspended()));
+        assert!(suspended.len() <= 2, "{suspended:?} are suspended together");
+        gone.push(suspended.len());
+        had_their_turn.extend(suspended);
+    }
+    assert_eq!(had_their_turn.len(), 7);
+}
+
+#[test]
+#[should_panic(expected = "too few are left to pledge")]
+fn known_bug_173_overdue_recoveries_of_a_large_zone_leave_three_replicas_running() {
+    let runs_on = |id: &u8| {
+        let mut site = Site::serving(Policy { lag: Policy::lag_of(*id), ..POLICY });
+        site.on(Event::Vote(Vote::Undecided));
+        site.on(Event::Recover { cold: false });
+        // Site 1 has loaded its zone again 10 s after its restart.
+        !site.wait_s(70).contains(&Retire(1))
+    };
+    assert!((1..=7).filter(runs_on).count() >= 3, "too few are left to pledge");
 }
