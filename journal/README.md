@@ -394,6 +394,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 490](bug-490-replica-outlives-its-warden.md): a replica that was paused as it started outlived its warden.
 - [Bug 470](bug-470-transfers-after-a-rollback.md): a mirror could transfer versions that a rollback had lost.
 - [Bug 471](bug-471-mirrors-of-an-unnamed-process.md): mirrors refused while their site still answered.
+- [Bug 436](bug-436-successor-does-not-wait.md): old sites matched on a lower serial than their successor had shown.
 - [Bug 392](bug-392-backlog.md): work for a block that does not grow with the backlog, and one task for a connection.
 - [Bug 392](bug-392-overload.md): a congestion window in the client, and a flood that is cut at once.
 - [Bug 396](bug-396-behind-an-expired-update.md): an update without a verdict held up its whole connection.

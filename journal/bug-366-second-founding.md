@@ -87,7 +87,7 @@ Another model that had not written the code found these.
 | 430 | **Lost data.** Five sites of a founding were only cut off, and went on sealing their idle zone. By its later date it beat the founding that had replaced it. | One history wins only if it began later and also ran until later. Otherwise the command refuses, and the operators choose. |
 | 431 | **Stale answers, with nobody hostile.** A second founding called only the original cluster's sites. Four sites of the abandoned founding returned after the survivors had ended, and denied saved names 6,759 times. | An estate's file ends with the sites of every cluster that its survivor has dealt to, has come across, or was itself founded on. |
 | 432 | **Lost data.** A site that did not hand over its version was ignored if its serial had leapt by 2³¹ or more. | Any other serial at a greater height counts. |
-| 433 | Whoever had three of a predecessor's addresses counted as three sites, and could make the successor refuse all queries in an outage. Found by reading, and it has no test. | Only the seals that predecessors pass on count. |
+| 433 | Whoever had three of a predecessor's addresses counted as three sites, and could make the successor refuse all queries in an outage. Found by reading. Its test is `those_who_have_a_predecessors_addresses_do_not_count_as_sites`. | Only the seals that predecessors pass on count. |
 
 Bug 430 was the second fault in the choice between histories, after 425. Heights, dates and serials each fail alone: a history that was given up can be longer, can run
 until later, and can have saved more. So no single sign now chooses. A history began later if its serial leads by half a founding's leap, or else if it has the longer

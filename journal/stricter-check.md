@@ -23,7 +23,7 @@ and to validate algorithm 13 and the first half of a rollover.
 | [430 to 433](bug-366-second-founding.md) | A second founding could lose data in two ways, leave stale sites answering, or be made to refuse. | Reading the fixes of 420 to 428. Then tests for 430 and 432, and seed 6004 for 431 | Fixed |
 | [434](bug-434-denials-on-a-full-disk.md) | Denials were refused for 3.3 s after three disks had filled. | Seeds 5091 and 6000 | Fixed |
 | 435 | At a site that runs as root, an old replica could break the leases of its segments, so that its successor copied the whole zone. It changed no byte. | The lab's `spoil-segments`, on real processes | Fixed |
-| 436 | For 0.2 s after a successor's first serial had matched, three old sites in reach still matched on theirs. No saved update was denied. | Seed 6015 | [A limit](../docs/limits.md) |
+| 436 | For 0.2 s after a successor's first serial had matched, three old sites in reach still matched on theirs. No saved update was denied. | Seed 6015 | [Fixed later](bug-436-successor-does-not-wait.md) |
 
 Bug 436 is within the 2 s that such sites are promised, and a client with one cluster file cannot see it. **The judge was loosened for it:** sites that are left over may match on an older serial
 in the 2 s after a new site first shows one, and the report counts each time. With that, the record of 6015 passes, and that of 6004 still has all its 1,212 falls.

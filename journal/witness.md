@@ -69,3 +69,19 @@ A hung volume delays the start of a warden by 3 s, or 6 s at most.
 `three_survivors_renew_the_signatures_and_found_the_cluster_again` feigns slow stores by cutting the survivors' journals back. It failed once,
 because a witness had noted the flushed version in the meantime, and `rescue withdraw` rightly refused the folder. A store that was really slow
 would have told its witness nothing, so the test now takes the witnesses back to the same moment. Its assertions and limits are unchanged.
+
+## Votes that wait
+
+The race of bug 402 is now closed by a wait that a busy site never meets. The warden tells the replica which round the file holds. That round vouches for every snapshot since it was first flushed.
+So a vote is sent only if the file has its round, or one that was first flushed under a second ago (`fitness/witness_lag.rs`).
+
+| Option | Outcome |
+|---|---|
+| Every vote waits | Two more flushes and two trips through the pipe in each vote |
+| The file confirms no disk during a standstill | Three survivors would not serve through a reboot, which is what it is for |
+| Only acknowledgments wait | A restored site could still vote twice in a view |
+| **A vote waits while the file is over a second behind** | Chosen. It costs one write after a standstill, and one in a new incarnation's first vote |
+
+A witness must not be able to stop its site. So the wait ends after 500 ms, or at once if the write fails, and no further vote waits until the file has caught up.
+Two cases remain, each with a test that expects it. One is that failing witness. The other is a second vote in a view whose first vote is over a second old: the watermark names only views.
+Naming votes would need a count in the vote journal, whose format is released. The simulator's warden sends no such word, so no vote waits there.

@@ -116,6 +116,8 @@ pub enum Order {
     Problems(Vec<Problem>),
     /// The site's administrator vouches that its disk was not restored.
     ConfirmDisk,
+    /// The witness on disk now has this epoch and view of its votes. None if it takes no writes.
+    Witnessed(Option<(u64, u64)>),
     /// The site has withdrawn for a rescue, and will start no replica again.
     PledgeForGood,
     /// Show this to the site's mirrors.
@@ -171,6 +173,8 @@ pub enum Report {
     History(#[serde(with = "hex")] Vec<u8>),
     /// How far its disk has come: the encoding of a [`crate::Watermark`].
     Watermark(#[serde(with = "hex")] Vec<u8>),
+    /// A vote waits for [`Order::Witnessed`].
+    VoteWaits,
     /// Its files are gone, or some of its votes. It stays, because its memory may hold the only copy
     /// of the zone, or no quorum is left without it.
     FilesLost,

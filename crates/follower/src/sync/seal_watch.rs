@@ -5,24 +5,30 @@
 //! transfer port answers, the DNS port is asked for the seal, as any client could.
 
 use super::Transfers;
-use crate::runtime::Runtime;
+use crate::runtime::{Runtime, Watched};
 use bytes::Buf;
 use commonware_macros::select;
 use commonware_runtime::{Sink, Stream};
 use domain::base::{
     Message, MessageBuilder, Name as DomainName, Rtype, UnknownRecordData, iana::Class,
 };
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{join, join_all},
+    stream::FuturesUnordered,
+};
 use septet_ledger::{Site, SiteCard, Version, rescue::Predecessors};
 use septet_protocol::{
     outage::{Proven, Seals},
     wire::{Reply, Request},
 };
 use septet_zone::{Name, Revision, Seal, seal::SEAL_LABEL};
-use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
 /// From one question to the next, at a port that answers at once.
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
+/// An old site that leaves a call unanswered for this long is not waited for.
+const OUT_OF_REACH: Duration = Duration::from_millis(1_500);
 /// Several times what [`Seals`] take.
 const MAX_REPLY_BYTES: usize = 64 << 10;
 
@@ -88,23 +94,53 @@ impl Transfers {
 
 /// Shows a re-founded cluster's seal at the addresses of its predecessors, until no signature of those
 /// is valid any more. A site that was given up may come back there, and knows no address of this cluster.
-pub async fn keep_telling(ctx: &impl Runtime, transfers: &Transfers, predecessors: &Predecessors) {
+///
+/// Rule: `on_told` is called once no old site in reach answers queries any more. Each address has then
+/// been called with a seal of the whole zone, or has long been silent, and the old sites have had the time
+/// to pass the seal on to those that a firewall keeps from this one.
+pub async fn keep_telling(
+    ctx: &impl Runtime,
+    transfers: &Transfers,
+    predecessors: &Predecessors,
+    on_told: impl FnOnce(),
+) {
+    let (node, timing) = (&transfers.node, &transfers.node.timing);
+    let ports = |card: &SiteCard| [0, 1].map(|incarnation| card.transfer_address(incarnation));
+    let untold = &Watched::new(BTreeSet::from_iter(predecessors.sites.iter().flat_map(ports)));
+    let is_whole =
+        |own: &Option<Arc<Version>>| own.as_ref().is_some_and(|it| it.seal().claim.whole);
     let tell = |address| async move {
-        while transfers.node.date_ms() / 1000 < predecessors.expiry_s {
-            let own = transfers.chain.sealed.after(0).await.seal().clone();
-            let exchange = async {
-                ask_transfer_port(ctx, transfers, address, own).await;
-                ctx.sleep(2 * ASK_INTERVAL).await;
+        while node.date_ms() / 1000 < predecessors.expiry_s {
+            // Calls begin before there is a seal, so that silent addresses are known by then.
+            let own = transfers.chain.sealed.get();
+            let blank = Seal { claim: Default::default(), signature: [0; 64] };
+            let seal = own.as_ref().map_or(blank, |own| own.seal().clone());
+            let was_whole = is_whole(&{ own });
+            let has_ended = select! {
+                _ = ask_transfer_port(ctx, transfers, address, seal) => true,
+                _ = ctx.sleep(timing.silence.max(OUT_OF_REACH)) => false,
             };
-            select! {
-                _ = exchange => {},
-                _ = ctx.sleep(transfers.node.timing.silence) => {},
+            if was_whole || !has_ended {
+                untold.update(|untold| untold.remove(&address));
+            } else {
+                untold.update(|untold| untold.insert(address));
+            }
+            if has_ended {
+                select! {
+                    _ = transfers.chain.sealed.until(|own| is_whole(own) && !was_whole) => {},
+                    _ = ctx.sleep(2 * ASK_INTERVAL) => {},
+                }
             }
         }
+        untold.update(|untold| untold.remove(&address));
     };
-    let ports = |card: &SiteCard| [0, 1].map(|incarnation| card.transfer_address(incarnation));
-    let addresses = BTreeSet::from_iter(predecessors.sites.iter().flat_map(ports));
-    join_all(addresses.into_iter().map(tell)).await;
+    let wait = async {
+        transfers.chain.sealed.until(is_whole).await;
+        untold.until(BTreeSet::is_empty).await;
+        ctx.sleep(ASK_INTERVAL + timing.retry + 2 * timing.delay).await;
+        on_told();
+    };
+    join(join_all(untold.get().into_iter().map(tell)), wait).await;
 }
 
 /// Asks all sites that it knows. Never ends.

@@ -8,6 +8,7 @@ use commonware_runtime::{
     deterministic::{Context, Runner},
 };
 use septet_ledger::{Site, Version, testing::Log};
+use septet_protocol::outage::{KnownSeals, Position, Superseded};
 use std::time::{Duration, UNIX_EPOCH};
 
 /// A replica with a sound disk, and whether it votes.
@@ -72,6 +73,7 @@ fn reply(version: &Version, request: Request, chunk_bytes: usize) -> Reply {
         Request::Patch { height, table, prefix, digests } if height == version.height() => {
             part(version, (table, prefix), Some(&digests), chunk_bytes)
         }
+        Request::Seals(own) => Reply::Seals(KnownSeals::default().to_show(version, &own).into()),
         Request::Hold => Reply::Noted,
         _ => Reply::Lacking,
     }
@@ -537,4 +539,35 @@ fn known_bug_46_a_replica_whose_every_leaf_has_changed_needs_the_memory_of_one_z
         let apart = held.iter().filter(|(key, value)| new.get(key) != Some(value)).count();
         assert!(apart < new.iter().count() / 2, "it holds two zones");
     });
+}
+
+/// Three addresses outside the roster show a seal of another history as their own.
+#[test]
+fn those_who_have_a_predecessors_addresses_do_not_count_as_sites() {
+    let [own, other] = septet_ledger::testing::two_histories(3000);
+    let verdicts = [Transfers::also_ask, Transfers::ask_predecessors].map(|introduce| {
+        let (own, other) = (own.clone(), other.clone());
+        Runner::timed(Duration::from_secs(60)).start(|ctx| async move {
+            let transfers = stage(&ctx, &[(); 3].map(|()| own.clone()), &[]).await;
+            let mut cards = own.state().affairs.roster.sites[..3].to_vec();
+            for card in &mut cards {
+                card.host = [198, 51, 100, card.id].into();
+                let mut listener = ctx.bind(card.transfer_address(1)).await.unwrap();
+                let other = other.clone();
+                ctx.child("port").spawn(move |ctx| async move {
+                    while let Ok((_, sink, stream)) = listener.accept().await {
+                        let (ctx, other) = (ctx.child("connection"), other.clone());
+                        let _ended = converse(ctx, Play::Ahead, other, (sink, stream)).await;
+                    }
+                });
+            }
+            introduce(&transfers, cards);
+            select! {
+                _ = seal_watch::keep_asking(&ctx, &transfers) => {},
+                _ = ctx.sleep(Duration::from_secs(2)) => {},
+            }
+            transfers.proven(&own, own.seal().claim.revision()).supersedes(Position::of(&own, 0))
+        })
+    });
+    assert_eq!(verdicts, [Some(Superseded::ByAnotherHistory), None]);
 }

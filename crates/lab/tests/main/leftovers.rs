@@ -34,6 +34,11 @@ fn sites_that_return_after_a_founding_at_other_addresses_are_told_of_it() {
 }
 
 #[test]
+fn old_sites_in_reach_refuse_before_the_successor_first_serves() {
+    expect_no_violation(rescue::in_reach_of_a_founding);
+}
+
+#[test]
 #[should_panic(expected = "site 4 fails at Refuses")]
 fn known_bug_371_sites_that_stay_cut_off_after_a_founding_refuse() {
     assert_eq!(rescue::never_return(0).violation, None);

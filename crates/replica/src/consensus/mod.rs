@@ -179,7 +179,13 @@ impl<E: Runtime> Consensus<E> {
         let on_flushed = move |view| gate.note_journaled((epoch, view));
         let file_bytes = self.segment_bytes.min(crate::votes::journal::FILE_BYTES);
         let journal = VoteJournal::open(self.ctx.child("votes"), epoch, file_bytes, on_flushed);
-        Ok(Sections::new(self.ctx.child("sections"), journal.await?, alarm.clone()))
+        let mut journal = journal.await?;
+        let waiter = Arc::new((self.gate.clone(), self.ctx.child("witness")));
+        journal.before_sending = Some(Box::new(move || {
+            let waiter = waiter.clone();
+            Box::pin(async move { waiter.0.wait_for_witness(&waiter.1).await })
+        }));
+        Ok(Sections::new(self.ctx.child("sections"), journal, alarm.clone()))
     }
 
     /// Follows the epoch of `progress` without a vote, until it has ended.

@@ -251,6 +251,16 @@ impl Replica {
         self.mempool.limit_state(bytes);
     }
 
+    /// Tells it, before it runs, that it will [call its predecessors](Self::tell_predecessors).
+    ///
+    /// Rule: a founding incarnation shows nothing until the old sites in reach have stopped answering.
+    /// Three of those could otherwise agree on a lower serial than it has shown.
+    pub fn expect_predecessors(&self) {
+        let mut founders = self.node.cluster.genesis.sites.iter();
+        self.freshness
+            .withhold_versions(founders.any(|it| it.member.identity == self.node.identity));
+    }
+
     /// Keeps the sites of the cluster before this one from answering, and asks them in an outage
     /// whether this one has been given up too.
     pub async fn tell_predecessors(
@@ -260,7 +270,9 @@ impl Replica {
     ) {
         let transfers = &self.follower.transfers;
         transfers.ask_predecessors(predecessors.sites.clone());
-        septet_follower::sync::seal_watch::keep_telling(&ctx, transfers, &predecessors).await;
+        let on_told = || self.freshness.withhold_versions(false);
+        septet_follower::sync::seal_watch::keep_telling(&ctx, transfers, &predecessors, on_told)
+            .await;
     }
 
     /// What queries see.

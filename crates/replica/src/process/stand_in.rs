@@ -208,7 +208,11 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                     septet_server::totals::finish();
                     std::process::exit(0);
                 }
-                Order::Ticket(_) | Order::Alone | Order::ConfirmDisk | Order::PledgeForGood => {}
+                Order::Ticket(_)
+                | Order::Alone
+                | Order::Witnessed(_)
+                | Order::ConfirmDisk
+                | Order::PledgeForGood => {}
             }
         }
         // What it has not read by then waits in the sockets for the incarnation's next process.

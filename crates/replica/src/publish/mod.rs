@@ -79,6 +79,7 @@ struct News {
     greeted: bool,
     seal_age: SealAge,
     alone: bool,
+    withholds_versions: bool,
     surrendering: bool,
     surrendered: bool,
     /// There is something above that the task has not seen.
@@ -134,6 +135,11 @@ impl Freshness {
     /// No earlier run or incarnation of this site is running any more.
     pub fn alone(&self) {
         self.tell(|news| news.alone = true);
+    }
+
+    /// While this is set, no version is published, so queries wait and no update is acknowledged.
+    pub fn withhold_versions(&self, withholds: bool) {
+        self.tell(|news| news.withholds_versions = withholds);
     }
 
     /// Returns once it has executed a block that was proposed after [`Self::alone`].
@@ -388,7 +394,8 @@ impl Publisher {
         view: &mut View,
         now: Duration,
     ) {
-        let agreed = leases.agreed().records;
+        let withholds = self.freshness.0.with(|news| news.withholds_versions);
+        let agreed = if withholds { 0 } else { leases.agreed().records };
         let mut newly_exposed = None;
         while let Some(next) = unexposed.stored.pop_front_if(|(v, _)| v.height() <= agreed) {
             newly_exposed = Some(next);
@@ -435,8 +442,8 @@ impl Publisher {
         }
         let query_wait = leases.query_wait();
         unexposed.stall.allow(query_wait);
-        let is_stalled =
-            unexposed.stall.observe(view.fenced, unexposed.exposed_height, (self.uptime)());
+        let is_stalled = !withholds
+            && unexposed.stall.observe(view.fenced, unexposed.exposed_height, (self.uptime)());
         let was_cut_off = self.exposed.view().cut_off && self.exposed.view().exposed.is_some();
         view.awaits_grants = !(leases.is_cut_off() || is_roster_old || newest.is_none());
         view.cut_off = is_stalled || !view.awaits_grants;
@@ -460,7 +467,9 @@ impl Publisher {
         self.outage.set_vouching(!view.cut_off && !leases.has_lapsed());
         self.outage.set_missed(self.node.peers().filter(|it| leases.misses(*it, now)).collect());
         let (conclusion, is_new) = self.outage.take_conclusion();
-        conclusion.complete(view, newest, self.dates.expiry_time_s());
+        if !withholds {
+            conclusion.complete(view, newest, self.dates.expiry_time_s());
+        }
         unexposed.stall.keep_giving_denials(view);
         if has_moved
             || is_new

@@ -7,6 +7,7 @@
 //! | before its first vote | [`VoteGate::opened`] |
 //! | before each epoch | [`VoteGate::rejoined_in`] |
 //! | before each vote | [`VoteGate::accepts_date`] and [`VoteGate::wait_after_leap`] |
+//! | between a vote's flush and its sending | [`VoteGate::wait_for_witness`] |
 //!
 //! [`VoteGate::objection`] gives the reason for people. Two kinds of task close and open the gate:
 //! [`fitness`] finds out a disk that has gone back, and [`disk`] one that hangs or was emptied.
@@ -140,6 +141,12 @@ impl VoteGate {
     /// Its vote journal has been flushed with something of `round`.
     pub fn note_journaled(&self, round: Round) {
         self.journaled_view.update(|latest| *latest = round.max(*latest));
+        self.witnessed.lag.note_flush(round, (self.node.uptime)());
+    }
+
+    /// Returns at once, unless the site's witness on disk is over a second behind the vote journal.
+    pub async fn wait_for_witness(&self, clock: &impl commonware_runtime::Clock) {
+        self.witnessed.lag.admit_vote(clock, (self.node.uptime)()).await;
     }
 
     /// Its vote to nullify `round` is on disk.

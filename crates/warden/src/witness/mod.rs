@@ -4,7 +4,8 @@
 //! [`Watermark`], and the warden shows the last one to that incarnation's next process. The warden's
 //! memory is a witness for as long as it runs. A [`WitnessFile`] on another volume outlasts a reboot.
 //!
-//! Rule: no vote waits for the witness. A thread of its own copies the record to the file.
+//! A thread of its own copies the record to the file, and tells the replicas how far that has come.
+//! Their votes wait only if the file is over a second behind, as after a standstill.
 //!
 //! Rule: a file that may be out of date confirms no disk, but can still show that one is old.
 
@@ -18,8 +19,9 @@ pub use file::WitnessFile;
 pub use record::Record;
 
 use anyhow::Result;
-use septet_ledger::{Problem, ProblemKind, Watermark};
+use septet_ledger::{Problem, ProblemKind, Watermark, handover::Order};
 use std::{
+    collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     thread,
     time::{Duration, Instant},
@@ -30,6 +32,8 @@ use tracing::warn;
 pub const WRITE_INTERVAL: Duration = Duration::from_millis(400);
 /// A volume that has finished no write for this long is reported.
 const HUNG_AFTER: Duration = Duration::from_secs(10);
+
+type Orderer = Box<dyn Fn(&Order) + Send>;
 
 /// A running warden's witness. Clones share it.
 #[derive(Clone, Default)]
@@ -48,6 +52,27 @@ struct State {
     /// When the last attempt to bring the file up to date began.
     tried_at: Option<Instant>,
     writer: Option<thread::Thread>,
+    /// What the file holds, unless it takes no writes.
+    written: Option<Record>,
+    /// Gives an order to the latest process of each incarnation.
+    replicas: BTreeMap<u64, Orderer>,
+}
+
+impl State {
+    fn written_round(&self, number: u64) -> Option<(u64, u64)> {
+        Some(self.written.as_ref()?.watermark(number)?.round)
+    }
+
+    fn note_written(&mut self, written: Option<Record>) {
+        self.replicas.retain(|number, _| !self.record.has_replaced(*number));
+        let before = Vec::from_iter(self.replicas.keys().map(|it| self.written_round(*it)));
+        self.written = written;
+        for ((number, order), before) in self.replicas.iter().zip(before) {
+            if self.written_round(*number) != before {
+                order(&Order::Witnessed(self.written_round(*number)));
+            }
+        }
+    }
 }
 
 impl Witness {
@@ -69,7 +94,9 @@ impl Witness {
         let writer = thread::spawn(move || {
             while let Some(witness) = shared.upgrade().map(Self) {
                 let began = *witness.state().tried_at.insert(Instant::now());
-                witness.note_outcome(witness.update(&file, &mut known));
+                let outcome = witness.update(&file, &mut known);
+                witness.state().note_written(known.clone().filter(|_| outcome.is_ok()));
+                witness.note_outcome(outcome);
                 drop(witness);
                 thread::park_timeout(write_interval.saturating_sub(began.elapsed()));
             }
@@ -133,6 +160,22 @@ impl Witness {
             state.record.note(number, new);
             state.writer.iter().filter(|_| is_urgent).for_each(thread::Thread::unpark);
         }
+    }
+
+    /// Keeps telling a new process of incarnation `number` how far the file has its votes.
+    pub fn keep_telling(&self, number: u64, order: impl Fn(&Order) + Send + 'static) {
+        let mut state = self.state();
+        if let Some(round) = state.written_round(number) {
+            order(&Order::Witnessed(Some(round)));
+        }
+        if state.writer.is_some() {
+            state.replicas.insert(number, Box::new(order));
+        }
+    }
+
+    /// A vote waits for the file.
+    pub fn write_now(&self) {
+        self.state().writer.iter().for_each(thread::Thread::unpark);
     }
 
     /// Whether the replicas must be checked again, since the last call.

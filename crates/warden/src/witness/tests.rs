@@ -178,7 +178,29 @@ fn a_folder_from_before_a_step_of_a_rescue_is_refused() {
     assert!(file.check_rescue_steps(&folder).unwrap_err().to_string().contains("an old copy"));
 }
 
-/// The write that follows a standstill is slow, and the machine is restored before it has ended.
+/// The replica holds its vote back until it hears of that round, or that the witness counts as none.
+#[test]
+fn a_replica_hears_of_a_round_only_once_the_file_refutes_older_snapshots() {
+    let (_dir, file, snapshot) = site_with_witness("../witness", "127.0.0.1");
+    let witness = Witness::with_file(file.clone(), Duration::from_secs(3_600));
+    let ((sender, orders), reader) = (std::sync::mpsc::channel(), file.clone());
+    let on_disk = move || reader.recall().watermark(1).unwrap().round;
+    witness.keep_telling(1, move |order| drop(sender.send((order.clone(), on_disk()))));
+    let next = || orders.recv_timeout(Duration::from_secs(60)).unwrap();
+    let vote = |view| {
+        witness.listener(1)(&report_of(&snapshot, (0, view)));
+        witness.write_now();
+        next()
+    };
+    assert_eq!(next(), (Order::Witnessed(Some((0, 9))), (0, 9)));
+    for view in [10, 11] {
+        assert_eq!(vote(view), (Order::Witnessed(Some((0, view))), (0, view)));
+    }
+    fs::create_dir(file.path().with_added_extension("new")).unwrap();
+    assert_eq!(vote(12), (Order::Witnessed(None), (0, 11)));
+}
+
+/// The volume fails from the end of a standstill until the machine is restored, so votes do not wait for it.
 #[test]
 #[should_panic(expected = "it confirms a disk that lacks a vote")]
 fn known_bug_402_a_snapshot_from_a_standstill_is_not_confirmed_once_the_site_has_voted() {

@@ -50,6 +50,8 @@ scenes! {
     return_to_new_sites: |world| founding(world, Told::ByNewSites);
     /// The same, but all new sites have other addresses.
     return_to_nobody_they_know: |world| founding(world, Told::ByCalls);
+    /// They are in reach of the new sites from when those start.
+    in_reach_of_a_founding: |world| founding(world, Told::ByFirstCalls);
     /// They stay cut off.
     never_return: |world| founding(world, Told::Never);
     /// Two survivors lack updates that the third has. The first reaches only the second.
@@ -83,6 +85,7 @@ enum Told {
     ByRelay,
     ByNewSites,
     ByCalls,
+    ByFirstCalls,
     Never,
 }
 
@@ -107,7 +110,7 @@ async fn founding(world: &World, told: Told) -> Result<()> {
     expect(world, Duration::ZERO, &leftovers, Duty::ShowsSerial).await?;
 
     let mut addresses = [11, 12, 13, 14, 15, 16, 17];
-    if matches!(told, Told::ByNewSites | Told::ByCalls) {
+    if matches!(told, Told::ByNewSites | Told::ByCalls | Told::ByFirstCalls) {
         survivors.clear();
     }
     if told == Told::ByNewSites {
@@ -119,9 +122,16 @@ async fn founding(world: &World, told: Told) -> Result<()> {
         .iter()
         .take(1)
         .for_each(|dealer| dealer.standby.follower.transfers.also_ask(heir.genesis.sites.clone()));
+    if told == Told::ByFirstCalls {
+        steps::call_predecessors(world, &base, &heir, &new_sites);
+    }
     let serves = || new_sites.iter().any(|it| it.replica.status().state == Phase::Serving);
     until(world, "the successor", serves).await?;
     match told {
+        // No old serial may follow the first new one.
+        Told::ByFirstCalls => {
+            expect(world, Duration::ZERO, &leftovers, Duty::Refuses).await?;
+        }
         Told::Throughout | Told::Never => {}
         Told::ByCalls => steps::call_predecessors(world, &base, &heir, &new_sites),
         Told::ByRelay => cut(world, &[3], &[4], Duration::ZERO),

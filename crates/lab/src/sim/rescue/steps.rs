@@ -197,6 +197,7 @@ pub async fn found(
 pub fn call_predecessors(world: &World, base: &Version, heir: &Cluster, new_sites: &[Process]) {
     for process in new_sites {
         let old = Predecessors::of(heir, &base.state().books, &[], world.time.date().as_secs());
+        process.replica.expect_predecessors();
         process.spawn("predecessors", |replica, host| async move {
             replica.tell_predecessors(host, old).await
         });

@@ -24,6 +24,7 @@
 mod exchange;
 pub mod rejoin;
 pub mod witness;
+mod witness_lag;
 
 use crate::{
     secrets::{Keyring, PeersMarks},

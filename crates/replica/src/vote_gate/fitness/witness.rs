@@ -7,6 +7,7 @@
 //! Rule: a disk is confirmed only by something that no restore brings back. That is a witness, the
 //! site's administrator, a lease, or the fact that the incarnation has never had a ticket.
 
+use super::witness_lag::WitnessLag;
 use crate::{vote_gate::VoteGate, votes::StoredVotes};
 use commonware_utils::sync::Mutex;
 use septet_follower::runtime::{Runtime, Watched};
@@ -33,6 +34,7 @@ pub struct Witnessed {
     lost: Mutex<Mark>,
     /// How far earlier runs have voted, by the mark in its secrets. A new witness must learn that too.
     kept_round: Mutex<Round>,
+    pub lag: WitnessLag,
 }
 
 impl Witnessed {
@@ -114,8 +116,8 @@ impl VoteGate {
 
     /// Reports nothing until the disk `is_compared` with the witness. Never ends.
     ///
-    /// Rule: the first vote after a quiet time is reported at once. Until then the witness vouches
-    /// for a snapshot from any moment of that time.
+    /// Rule: the first vote after a quiet time is reported at once, and so is one that
+    /// [waits](WitnessLag). Until then the witness vouches for a snapshot from any moment of that time.
     pub(crate) async fn report_watermarks(
         &self,
         ctx: &impl Runtime,
@@ -126,16 +128,20 @@ impl VoteGate {
         for interval in 0.. {
             let (disk, before) = (&self.witnessed.disk, self.witnessed.disk());
             let round = self.journaled_view.get();
-            commonware_macros::select! {
-                _ = ctx.sleep(REPORT_INTERVAL) => {},
-                _ = self.journaled_view.until(|now| is_quiet && *now != round) => {},
-                _ = disk.until(|now| *now != before) => {},
-            }
+            let vote_waits = commonware_macros::select! {
+                _ = self.witnessed.lag.vote_waits() => true,
+                _ = ctx.sleep(REPORT_INTERVAL) => false,
+                _ = self.journaled_view.until(|now| is_quiet && *now != round) => false,
+                _ = disk.until(|now| *now != before) => false,
+            };
             let watermark = is_compared().then(|| self.watermark()).flatten();
             is_quiet = watermark == told;
             if !is_quiet || interval % REPEAT_INTERVALS == 0 {
                 watermark.iter().for_each(|it| report(Report::Watermark(encode(it).into())));
                 told = watermark;
+            }
+            if vote_waits {
+                report(Report::VoteWaits);
             }
         }
     }

@@ -33,7 +33,7 @@ use commonware_runtime::{Clock, Spawner, Storage, buffer::paged::CacheRef};
 use commonware_storage::journal::segmented::variable;
 use commonware_utils::{NZU16, NZUsize, sync::Mutex};
 use files::Files;
-use futures::{Stream, StreamExt as _};
+use futures::{Stream, StreamExt as _, future::BoxFuture};
 use septet_follower::{
     runtime::{Runtime, Watched},
     store::{FROM_DISK, Flaw, Reader},
@@ -148,6 +148,8 @@ pub struct VoteJournal<S: Storage> {
     unsent: UnsentVote,
     /// Is told of each view whose section has reached the disk.
     on_flushed: Box<dyn Fn(u64) + Send + Sync>,
+    /// Is awaited between a vote's flush and its sending.
+    pub before_sending: Option<Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>>,
 }
 
 #[derive(Default)]
@@ -171,7 +173,7 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
         let files = Files::new(storage, folder, file_numbers, file_bytes).into();
         let (contents, on_flushed) = (Mutex::new(contents), Box::new(on_flushed));
         let (flushes, unsent) = Default::default();
-        Self { contents, flushes, files, unsent, on_flushed }
+        Self { contents, flushes, files, unsent, on_flushed, before_sending: None }
     }
 
     /// Opens the journal of `epoch` for voting. Fails with [`Unfit`] if it may have lost votes.
@@ -197,7 +199,11 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
     /// Simplex has ended a write to the section of `view`.
     async fn flush_or_defer(&self, view: u64) -> anyhow::Result<()> {
         if self.unsent.exists() || self.flushes.with(|it| it.last_view) < Some(view) {
-            return self.flush(view).await;
+            self.flush(view).await?;
+            if let Some(wait) = self.before_sending.as_ref().filter(|_| self.unsent.exists()) {
+                wait().await;
+            }
+            return Ok(());
         }
         let section = self.section(view);
         self.flushes.update(|it| it.deferred.extend(section));
