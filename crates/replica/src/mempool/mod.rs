@@ -12,6 +12,7 @@ mod load;
 mod pool;
 mod response;
 mod settling;
+mod slow_start;
 #[cfg(test)]
 mod tests;
 mod window;

@@ -15,6 +15,7 @@
 //! much then keeps waiting, that is an *overload*, and the queue is cut to twice what is proven.
 //! A longer one would only add to the work for each block.
 
+use super::slow_start::SlowStart;
 use septet_follower::{Chain, Node};
 use septet_ledger::Block;
 use std::{
@@ -86,6 +87,7 @@ pub struct Window {
     period_began: Duration,
     tight_until: Duration,
     much_waits_since: Option<Duration>,
+    slow_start: SlowStart,
 }
 
 /// The cost that is in flight, and its limits.
@@ -104,6 +106,7 @@ pub struct InFlight {
 impl Window {
     /// Notes that updates of this cost have been saved and published.
     pub fn note_finished(&mut self, cost_us: u64, signers: Signers) {
+        self.slow_start.note_published(signers.usual_time, signers.now);
         self.finished.retain(|(at, _)| *at + signers.proving_time() > signers.now);
         self.finished.extend((cost_us > 0).then_some((signers.now, cost_us)));
         if self.period_began + PEAK_KEPT_FOR <= signers.now {
@@ -161,6 +164,11 @@ impl Window {
         updates.for_each(|(owner, cost_us)| flight.add(owner, cost_us));
         if is_tight {
             flight.block_end_us = flight.all_us + MIN_BLOCK_US.max(proven_us / BLOCKS_PER_PROVEN);
+        }
+        let limit_us = self.slow_start.limit_us(proven_us, signers.usual_time, signers.now);
+        flight.block_end_us = limit_us.into_iter().fold(flight.block_end_us, u64::min);
+        if self.slow_start.may_limit_others(signers.usual_time, signers.now) {
+            flight.tight_all_us = 0;
         }
 
         let busiest_us = flight.by_owner.values().copied().max().unwrap_or(0);
