@@ -38,6 +38,7 @@ A candidate that stands in also follows the seals, so a scout could not even see
 
 Each warden now lags the one before it by 1.5 s. A suspension must have been called for during that whole time, and the limits for a handover and for the first overdue are that much longer.
 A scout counts towards a spare vote only the sites that sign a claim of size, which takes a voting key. It sees a site go within 0.75 s, so the third warden finds its vote needed. In an outage, any three restarts span 3 s, by when the first site counts as absent.
+The lag alone did not pass the test. A restarted replica took the queries back as soon as it had five pledges, before it had found any site absent, and so needed the next site's pledge just as that one restarted. It now waits for the absences.
 
 | Option | Against it |
 |---|---|

@@ -16,4 +16,4 @@
 
 **Cost.** If old addresses are silent and the zone is signed in under 1.5 s, queries can be refused for the difference. A founding incarnation that is restarted waits again. Later incarnations do not wait.
 
-**Test.** `old_sites_in_reach_refuse_before_the_successor_first_serves`, in the simulator.
+**Test.** `old_sites_in_reach_refuse_before_the_successor_first_serves`, in the simulator. Its first form passed without the fix too, since a call is quicker than a release. It now lets only one old site hear the calls, and fails without the fix.

@@ -82,6 +82,6 @@ So a vote is sent only if the file has its round, or one that was first flushed 
 | Only acknowledgments wait | A restored site could still vote twice in a view |
 | **A vote waits while the file is over a second behind** | Chosen. It costs one write after a standstill, and one in a new incarnation's first vote |
 
-A witness must not be able to stop its site. So the wait ends after 500 ms, or at once if the write fails, and no further vote waits until the file has caught up.
+A witness must not be able to stop its site. So the wait ends after 500 ms, or at once if the write fails, and no further vote waits until the file has caught up. A reviewing model saw that a witness which is always slow would then hold up a vote every second, so there is also a rest of 10 s.
 Two cases remain, each with a test that expects it. One is that failing witness. The other is a second vote in a view whose first vote is over a second old: the watermark names only views.
 Naming votes would need a count in the vote journal, whose format is released. The simulator's warden sends no such word, so no vote waits there.

@@ -129,7 +129,7 @@ impl Timing {
             query_wait,
             connecting: of(50, 2),
             unsteady: of(4_000, 0),
-            unsteady_query_wait: query_wait * 3 / 5,
+            unsteady_query_wait: query_wait * 9 / 10,
             slow_round_trip: of(200, 8),
             slow_query_wait: (3 * of(200, 8)).min(query_wait.max(of(1_200, 0))),
             silence: 2 * query_wait,

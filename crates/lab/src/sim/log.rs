@@ -24,9 +24,11 @@ thread_local! {
     static TALLY: RefCell<Tally> = RefCell::default();
 }
 
-/// Gives all that `run` logs on this thread to a tally, and prints what `shown` selects.
+/// Gives all that `run` logs on this thread to a tally, and prints what `shown` selects, or else
+/// what `SEPTET_SIM_LOG` does.
 pub fn during<R>(shown: Option<Targets>, run: impl FnOnce() -> R) -> (R, Tally) {
     let counted = Targets::new().with_target("septet", Level::DEBUG);
+    let shown = shown.or_else(|| std::env::var("SEPTET_SIM_LOG").ok()?.parse().ok());
     let printer = shown.map(|targets| Printer.with_filter(targets));
     let subscriber =
         tracing_subscriber::registry().with(Counter.with_filter(counted)).with(printer);

@@ -1,7 +1,7 @@
 //! What Simplex asks of the application: propose a block, judge one, and vouch for having it.
 
 use super::{
-    Blocks, Consensus, Leaders, Notarized,
+    Blocks, Consensus, Leaders, Notarized, PeerHealth,
     backoff::Backoff,
     monitor::{LeaderMonitor, Turn},
     outline, throttle,
@@ -62,6 +62,7 @@ struct Inner<E> {
     blocks: Arc<Blocks>,
     mempool: Arc<Mempool>,
     leaders: Leaders,
+    health: Arc<PeerHealth>,
     timer: Arc<ViewTimer>,
     backoff: Arc<Mutex<Backoff>>,
     monitor: Arc<Mutex<LeaderMonitor>>,
@@ -95,6 +96,7 @@ impl<E: Runtime> Voter<E> {
             blocks: consensus.blocks.clone(),
             mempool: consensus.mempool.clone(),
             leaders: leaders.clone(),
+            health: consensus.health.clone(),
             timer: timer.clone(),
             backoff: backoff.clone(),
             monitor: monitor.clone(),
@@ -347,19 +349,25 @@ impl<E: Runtime> Inner<E> {
     /// **Rule:** whoever has a notarized block sends it to the sites that have not voted for it. So
     /// all honest sites enter the next view within one delay of the first, and fetch nothing.
     /// Candidates with a ticket get it too, since they must be ready to vote in the next epoch.
+    ///
+    /// A site that is away gets no copies, which it would have to read before anything new. One that
+    /// is catching up sends none of blocks that are long final.
     async fn forward(&self, held: &Held) {
         self.ctx.sleep(self.node.timing.straggler).await;
-        let mut lacking: BTreeSet<_> = self
-            .chain
-            .head
-            .with(|head| head.affairs.incarnations().map(|(_, member)| member.identity).collect());
+        if self.blocks.finalized_view(held.block.epoch) > held.block.view + 1 {
+            return;
+        }
+        let mut lacking: BTreeSet<_> = self.chain.head.with(|head| {
+            let present = head.affairs.incarnations().filter(|it| !self.health.is_away(it.0));
+            present.map(|(_, member)| member.identity).collect()
+        });
         for (peer, voter) in self.leaders.members() {
             if !self.votes.lock().is_missing(held.block.view, *voter, &held.digest) {
                 lacking.remove(&peer.identity);
             }
         }
         lacking.remove(&self.node.identity);
-        lacking.iter().for_each(|identity| self.blocks.forward(held, identity));
+        self.blocks.forward(held, lacking);
     }
 
     /// Of a block that may be known only as the one that made the newest version.

@@ -252,9 +252,9 @@ impl Blocks {
         }
     }
 
-    /// Sends a notarized block to a voter that its leader may have left out.
-    pub fn forward(&self, held: &Held, to: &Identity) {
-        self.outbox.send(to, &Message::Block(held.block.clone()));
+    /// Sends a notarized block to voters that its leader may have left out.
+    pub fn forward(&self, held: &Held, to: BTreeSet<Identity>) {
+        self.outbox.send_to_each(to, &Message::Block(held.block.clone()));
     }
 
     pub fn finalize(&self, epoch: u64, view: u64, digest: Hash) {

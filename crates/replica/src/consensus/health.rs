@@ -37,6 +37,11 @@ impl PeerHealth {
         self.late_votes.lock().peers = peers;
     }
 
+    /// Whether `site` is not heard, or is far behind.
+    pub fn is_away(&self, site: Site) -> bool {
+        self.returns.lock().is_away(site)
+    }
+
     pub fn votes_late(&self, faults: usize) -> bool {
         self.late_votes.lock().is_own_late(faults)
     }

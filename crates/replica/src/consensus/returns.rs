@@ -38,6 +38,10 @@ impl Returns {
         }
     }
 
+    pub(super) fn is_away(&self, site: Site) -> bool {
+        self.silent.contains(&site) || self.behind.contains(&site)
+    }
+
     /// `site` has returned.
     pub(super) fn count(&mut self, site: Site, now: Duration) {
         if self.counted.iter().filter(|earlier| earlier.0 == site).count() < MAX_RETURNS {

@@ -205,6 +205,13 @@ impl<M: BorshSerialize> Outbox<M> {
         }
     }
 
+    /// Encodes `message` only once.
+    pub fn send_to_each(&self, peers: impl IntoIterator<Item = Identity>, message: &M) {
+        let bytes = std::cell::LazyCell::new(|| encode(message));
+        let recipients = peers.into_iter().filter_map(|peer| self.recipient(&peer));
+        recipients.for_each(|to| (self.send)(to, bytes.clone()));
+    }
+
     /// Sends each message to its peer, or to all, as one part of a [bundle](super::bundling).
     pub fn post(&self, urgency: Urgency, messages: impl Iterator<Item = (Option<Identity>, M)>) {
         let addressed = Vec::from_iter(messages.filter_map(|(to, message)| {

@@ -357,12 +357,14 @@ impl Watcher {
     /// In an outage, waits until it has found the silent sites absent. A replica that was restarted
     /// would otherwise take the queries back from a candidate that serves, and refuse them meanwhile.
     pub async fn wait_for_absences(&self, ctx: &impl Runtime) {
-        let deadline = self.node.meter.now() + self.node.timing.absence + self.node.timing.silence;
+        let absent_at = self.node.meter.now() + self.node.timing.absence;
+        let deadline = absent_at + self.node.timing.silence;
         let is_undecided = || {
             let view = self.exposed.view();
+            // Until then it needs a quorum of pledges, and the next site may be about to restart.
+            let is_frail = view.outage.is_some() && self.node.meter.now() < absent_at;
             self.silent.with(Vec::len) > self.node.cluster.faults()
-                && view.awaits_pledges
-                && view.outage.is_none()
+                && (is_frail || (view.awaits_pledges && view.outage.is_none()))
         };
         while self.chain.is_in_force() && is_undecided() && self.node.meter.now() < deadline {
             ctx.sleep(self.node.timing.renewal).await;
@@ -486,14 +488,15 @@ impl Watcher {
     async fn deliberate(&self, ctx: &impl Runtime, hearing: &Hearing) {
         let Hearing { inquiry, is_heard, successors, .. } = hearing;
         let epoch = hearing.head.progress.epoch;
-        let mut own = None;
+        let (mut own, first_words_at) = (None, self.node.meter.now() + self.node.timing.exchange);
         loop {
             let sealed =
                 self.chain.sealed.get().or(self.chain.stored.get()).expect("it has waited for one");
             let (executed, began) = (self.chain.head.get(), self.node.meter.now());
             let head = self.outage.beyond(&executed);
             // Rule: a site that hears f + 1 others vouch gives no pledge. It only lags.
-            let lags = inquiry.lock().tally.do_others_vouch(began);
+            let lags = inquiry.lock().tally.do_others_vouch(began)
+                || (began < first_words_at && self.seems_only_busy(&sealed));
             let missing =
                 if lags { None } else { self.reconsider(&mut own, &sealed, [&executed, &head]) };
             let own = own.as_ref().filter(|_| !lags);
@@ -562,6 +565,18 @@ impl Watcher {
                 _ = ctx.sleep(until_absence.min(self.node.timing.renewal / 2)) => {},
             }
         }
+    }
+
+    /// Whether it hears a quorum, and it has many updates to sign. Executing those again for a pledge
+    /// would put it further behind, so it first gives its peers the time to say that they vouch.
+    fn seems_only_busy(&self, sealed: &Version) -> bool {
+        const MANY_UPDATES: usize = 1_000;
+        let unsealed_updates = |(blocks, _): &(Arc<Blocks>, u64)| -> usize {
+            let unsealed = blocks.certified_above(sealed.height());
+            unsealed.iter().filter_map(|it| blocks.get(it)).map(|it| it.block.updates.len()).sum()
+        };
+        self.outage.missed.get().is_empty()
+            && self.blocks.get().map_or(0, unsealed_updates) > MANY_UPDATES
     }
 
     /// Brings its own doubts up to date. Returns a block for want of which they are incomplete.

@@ -50,7 +50,7 @@ scenes! {
     return_to_new_sites: |world| founding(world, Told::ByNewSites);
     /// The same, but all new sites have other addresses.
     return_to_nobody_they_know: |world| founding(world, Told::ByCalls);
-    /// They are in reach of the new sites from when those start.
+    /// One is in reach of the new sites from when those start, and the others hear it from that one.
     in_reach_of_a_founding: |world| founding(world, Told::ByFirstCalls);
     /// They stay cut off.
     never_return: |world| founding(world, Told::Never);
@@ -123,6 +123,7 @@ async fn founding(world: &World, told: Told) -> Result<()> {
         .take(1)
         .for_each(|dealer| dealer.standby.follower.transfers.also_ask(heir.genesis.sites.clone()));
     if told == Told::ByFirstCalls {
+        cut(world, &addresses, &LOST[1..], FOR_GOOD);
         steps::call_predecessors(world, &base, &heir, &new_sites);
     }
     let serves = || new_sites.iter().any(|it| it.replica.status().state == Phase::Serving);

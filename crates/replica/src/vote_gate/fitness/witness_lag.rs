@@ -15,6 +15,8 @@ use std::{collections::VecDeque, time::Duration};
 const MAX_LAG: Duration = Duration::from_secs(1);
 /// Updates must still be saved in 2 s if the witnesses of all sites begin to hang together.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// A witness that is always slow holds up one vote in this time.
+const REST: Duration = Duration::from_secs(10);
 
 /// How far the witness's file trails the vote journal. All times are uptimes.
 #[derive(Default)]
@@ -24,8 +26,8 @@ pub struct WitnessLag(Watched<State>);
 struct State {
     /// The round in the file. None if the site has no witness on disk that works.
     written: Option<Round>,
-    /// It has kept a vote waiting for too long, and has not caught up since.
-    is_given_up: bool,
+    /// When it kept a vote waiting for too long, unless it has had its rest and caught up since.
+    given_up_at: Option<Duration>,
     /// When each round of the last second was first flushed. The latest is always kept.
     flushes: VecDeque<(Round, Duration)>,
     /// A vote has begun to wait, and the warden has not been told.
@@ -55,13 +57,13 @@ impl WitnessLag {
     pub fn note_written(&self, round: Option<Round>, now: Duration) {
         self.0.update(|state| {
             state.written = round;
-            state.is_given_up &= state.lags(now);
+            state.given_up_at = state.given_up_at.filter(|at| now < *at + REST || state.lags(now));
         });
     }
 
     /// Returns when a vote that was flushed at `now` may be sent.
     pub async fn admit_vote(&self, clock: &impl Clock, now: Duration) {
-        if self.0.with(|state| state.is_given_up || !state.lags(now)) {
+        if self.0.with(|state| state.given_up_at.is_some() || !state.lags(now)) {
             return;
         }
         self.0.update(|state| state.is_urgent = true);
@@ -69,7 +71,7 @@ impl WitnessLag {
             _ = self.0.until(|state| !state.lags(now)) => {},
             _ = clock.sleep(PATIENCE) => {
                 tracing::warn!("it votes without its witness, which does not respond");
-                self.0.with(|state| state.is_given_up = true);
+                self.0.with(|state| state.given_up_at = Some(now));
             },
         }
     }
@@ -130,7 +132,9 @@ mod tests {
             lag.note_written(Some((0, 10)), ms(4_100));
             assert!(is_sent_at_once(&lag, &ctx, 12, 4_200));
             lag.note_written(Some((0, 11)), ms(4_300));
-            assert!(!is_sent_at_once(&lag, &ctx, 13, 9_000));
+            assert!(is_sent_at_once(&lag, &ctx, 13, 9_000));
+            lag.note_written(Some((0, 13)), ms(12_000));
+            assert!(!is_sent_at_once(&lag, &ctx, 14, 12_100));
         });
     }
 

@@ -176,3 +176,19 @@ fn the_next_file_is_made_ahead_and_is_not_used_after_a_standstill() {
         });
     }
 }
+
+#[test]
+fn only_a_vote_waits_after_its_flush() {
+    deterministic::Runner::default().start(|disk| async move {
+        let mut journal = VoteJournal::open(disk.child("votes"), 0, 1_000, |_| {}).await.unwrap();
+        journal.before_sending = Some(Box::new(|| Box::pin(std::future::pending())));
+        let sections = Sections::new(disk.child("sections"), journal, Alarm::default());
+        write(&sections, 1, WriteOptions::SYNC).await;
+        select! {
+            _ = vote(&sections, 2, WriteOptions::SYNC) => panic!("the vote was sent"),
+            _ = disk.sleep(MAX_DEFERRAL) => {},
+        }
+        drop(sections);
+        assert_eq!(StoredVotes::read(&disk, 0).await.unwrap().last_view(), Some(2));
+    });
+}
