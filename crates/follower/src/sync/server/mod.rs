@@ -288,6 +288,8 @@ impl Server {
                 Reply::newest(&newest)
             }
             Request::Steps { after, wait } => {
+                // A peer may follow steps on one connection for good, and then fetches no parts.
+                *pinned = None;
                 if wait {
                     select! {
                         _ = sealed.after(after) => {},

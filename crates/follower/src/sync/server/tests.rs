@@ -55,6 +55,20 @@ fn a_caller_that_finds_no_place_learns_the_newest_seal_and_mistakes_it_for_nothi
 }
 
 #[test]
+fn a_caller_that_goes_on_to_follow_steps_keeps_no_version_in_memory() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let (server, mut source) = serve(&ctx).await;
+        let version = server.transfers.chain.sealed.get().unwrap();
+        server.history.push_version(&version);
+        let holders = Arc::strong_count(&version);
+        source.newest(LIMIT).await.unwrap();
+        assert_eq!(Arc::strong_count(&version), holders + 1);
+        source.ask(Request::Steps { after: u64::MAX, wait: false }, LIMIT).await.unwrap();
+        assert_eq!(Arc::strong_count(&version), holders);
+    });
+}
+
+#[test]
 fn connections_that_were_left_behind_give_way() {
     deterministic::Runner::default().start(|ctx| async move {
         let (server, mut source) = serve(&ctx).await;
