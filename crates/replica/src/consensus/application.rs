@@ -67,6 +67,8 @@ struct Inner<E> {
     backoff: Arc<Mutex<Backoff>>,
     monitor: Arc<Mutex<LeaderMonitor>>,
     votes: Mutex<Votes>,
+    /// The last block that this replica has accepted, until [`Inner::follow_up`].
+    unreviewed: Mutex<Option<Arc<Held>>>,
 }
 
 impl<E> Clone for Voter<E> {
@@ -101,6 +103,7 @@ impl<E: Runtime> Voter<E> {
             backoff: backoff.clone(),
             monitor: monitor.clone(),
             votes: Mutex::default(),
+            unreviewed: Mutex::default(),
         }))
     }
 
@@ -124,7 +127,7 @@ impl<E: Runtime> Voter<E> {
 
 impl<E: Runtime> Inner<E> {
     /// Rule: a proposal is also its leader's vote, so it waits for as long as that vote would.
-    async fn propose(&self, view: View) -> Digest {
+    async fn propose(self: Arc<Self>, view: View) -> Digest {
         let mut block = loop {
             match self.draft(&view).await {
                 Some(block) => break block,
@@ -209,7 +212,7 @@ impl<E: Runtime> Inner<E> {
         (is_timely || !self.hooks.heeds_dates()).then_some(block)
     }
 
-    fn accept(&self, held: &Arc<Held>) {
+    fn accept(self: &Arc<Self>, held: &Arc<Held>) {
         self.blocks.keep(held);
         // A large block is rehearsed beside the votes to notarize it, and so delays no round of signing.
         // Not after a failed view, or a series of those would take up all places for speculations.
@@ -220,8 +223,27 @@ impl<E: Runtime> Inner<E> {
             self.notarized.set(Some(held.clone()));
         }
         self.timer.note_accepted(held.block.view, !held.block.updates.is_empty());
+        self.follow_up();
+        *self.unreviewed.lock() = Some(held.clone());
+        if !outline::is_large_and_far(held, &self.node.timing) {
+            return self.follow_up();
+        }
+        let voter = self.clone();
+        self.ctx.child("review").spawn(move |ctx| async move {
+            ctx.sleep(outline::VOTE_FIRST).await;
+            voter.follow_up();
+        });
+    }
+
+    /// Does for the last accepted block what its vote does not need, unless that is done.
+    fn follow_up(&self) {
+        let Some(held) = self.unreviewed.lock().take() else { return };
         let retry_ms = self.node.timing.retry.as_millis() as u64;
-        self.mempool.note_proposal(held, now_ms(&self.ctx) + retry_ms);
+        self.mempool.note_proposal(&held, now_ms(&self.ctx) + retry_ms);
+        if held.block.leader != self.node.site {
+            let review = self.review(&held);
+            self.monitor.lock().proposed((held.block.epoch, held.block.view), review);
+        }
     }
 
     /// When a block of this date was proposed, on this replica's uptime.
@@ -241,16 +263,20 @@ impl<E: Runtime> Inner<E> {
     /// votes gets an outcome. A block that is dropped or void is nobody's ancestor, so its updates
     /// are proposed again at once.
     fn proposed(&self, parent: Hash) -> BTreeSet<Fingerprint> {
-        let mut proposed = BTreeSet::new();
+        let mut proposed = Vec::new();
         for held in self.ancestors(parent, self.mempool.settled_height()) {
             proposed.extend(held.fingerprints.iter().chain(&held.notices));
         }
-        proposed
+        // Sorting numbers is several times as fast, and leaves the set nothing to sort.
+        proposed.sort_unstable_by_key(|it: &Fingerprint| {
+            it.first_chunk().copied().map(u64::from_be_bytes)
+        });
+        BTreeSet::from_iter(proposed)
     }
 
     /// Judges the block's place and time, and the limits on its updates. All else that it carries
     /// is judged by execution.
-    async fn verify(&self, view: View, digest: Hash) -> bool {
+    async fn verify(self: Arc<Self>, view: View, digest: Hash) -> bool {
         self.timer.permit(view.round.view().get()).await;
         // The leader's own copy is usually just behind its vote.
         let held = self.obtain(view.round, digest, self.node.timing.retry / 2).await;
@@ -288,8 +314,6 @@ impl<E: Runtime> Inner<E> {
         }
         self.accept(&held);
         tracing::debug!(height = block.height, updates = block.updates.len(), "accepted a block");
-        let review = self.review(&held);
-        self.monitor.lock().proposed(turn(view.round), review);
         true
     }
 
@@ -323,6 +347,7 @@ impl<E: Runtime> Inner<E> {
     fn view_ended(&self, round: Round, has_block: bool) {
         let leader = self.leaders.of(round.view().get()).site;
         tracing::debug!(%round, leader, has_block, "a turn has ended");
+        self.follow_up();
         let mut monitor = self.monitor.lock();
         monitor.timing = *self.node.timing;
         monitor.turn_ended(turn(round), leader, has_block, now_ms(&self.ctx));
@@ -428,7 +453,7 @@ impl<E: Runtime> Relay for Voter<E> {
     type Plan = Plan<PublicKey>;
 
     fn broadcast(&mut self, digest: Digest, _: Plan<PublicKey>) -> Feedback {
-        self.0.blocks.broadcast(&digest.0);
+        self.0.blocks.broadcast(&self.0.ctx, &digest.0);
         Feedback::Ok
     }
 }

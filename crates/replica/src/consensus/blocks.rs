@@ -243,13 +243,17 @@ impl Blocks {
         self.shelf.until(|shelf| shelf.kept.get(digest).is_none_or(|kept| kept.1)).await;
     }
 
-    pub fn broadcast(&self, digest: &Hash) {
-        if let Some(held) = self.get(digest) {
-            if let Some(outline) = outline::of(&held, &self.node.timing) {
-                self.outbox.broadcast(&Message::Outline(outline.into()));
-            }
-            self.outbox.broadcast(&Message::Block(held.block.clone()));
-        }
+    pub fn broadcast(self: &Arc<Self>, ctx: &impl Runtime, digest: &Hash) {
+        let Some(held) = self.get(digest) else { return };
+        let (blocks, whole) = (self.clone(), Message::Block(held.block.clone()));
+        let Some(outline) = outline::of(&held, &self.node.timing) else {
+            return self.outbox.broadcast(&whole);
+        };
+        self.outbox.broadcast(&Message::Outline(outline.into()));
+        ctx.child("whole").spawn(move |ctx| async move {
+            ctx.sleep(outline::VOTE_FIRST).await;
+            blocks.outbox.broadcast(&whole);
+        });
     }
 
     /// Sends a notarized block to voters that its leader may have left out.
@@ -334,12 +338,19 @@ impl Blocks {
     }
 
     /// Writes kept blocks, and drops those that stored versions have left behind.
-    pub async fn write(&self, mut journal: Journal<impl Runtime>) -> anyhow::Result<()> {
+    pub async fn write(
+        &self,
+        clock: impl Clock,
+        mut journal: Journal<impl Runtime>,
+    ) -> anyhow::Result<()> {
         loop {
             let take = |shelf: &mut Shelf| {
                 (!shelf.unwritten.is_empty()).then(|| std::mem::take(&mut shelf.unwritten))
             };
             let batch = self.shelf.wait(take).await;
+            if batch.iter().all(|held| outline::is_large_and_far(held, &self.node.timing)) {
+                clock.sleep(outline::VOTE_FIRST).await;
+            }
             let records: Vec<_> =
                 batch.iter().map(|h| (h.block.height, encode(&h.block))).collect();
             journal.append(&records).await?;

@@ -16,6 +16,9 @@ use std::{sync::Arc, time::Duration};
 
 /// TCP sends so much at once, also on a new connection.
 const MIN_BLOCK_BYTES: usize = 16 << 10;
+/// What a vote for such a block does not need waits for this long: sending the whole block, writing it,
+/// and reviewing it. Each would keep the thread, the network or the disk from the vote.
+pub const VOTE_FIRST: Duration = Duration::from_millis(5);
 /// A voter looks for the updates that it lacks after this time, and then ever more rarely.
 const FIRST_PAUSE: Duration = Duration::from_millis(3);
 /// No more than these are in vain when one is lacking.

@@ -153,7 +153,7 @@ impl Replica {
             }),
             task!(heavy("intake"), [mempool], |ctx| mempool.tend(ctx, &gossip)),
             task!(light("offers"), [blocks], |ctx| blocks.listen(ctx, links.blocks.1)),
-            task!(light("shelve"), [blocks], |_| blocks.write(block_journal)),
+            task!(light("shelve"), [blocks], |ctx| blocks.write(ctx, block_journal)),
             task!(light("epochs"), [], |_| consensus.run(links.consensus)),
             task!(light("deliver"), [], |ctx| blocks.deliver(ctx, to_pipeline)),
             task!(heavy("pipeline"), [], |ctx| Pipeline::new(ctx, stages, state)
