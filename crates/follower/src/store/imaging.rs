@@ -6,7 +6,7 @@ use super::{
     pace::Pace,
     prune,
     room::NoRoom,
-    segments::{Layout, Occasion, Round, Segments},
+    segments::{BYTES_PER_WRITER, Layout, Occasion, Round, Segments},
     tries_of,
 };
 use crate::{
@@ -77,6 +77,7 @@ impl<E: Runtime> Store<E> {
             cluster: node.cluster.clone(),
             stored,
             max_bytes: self.limits.zone_segment_bytes,
+            bytes_per_writer: BYTES_PER_WRITER,
             room: self.room.clone(),
             pace: pace.clone(),
         };

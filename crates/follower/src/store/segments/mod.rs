@@ -13,5 +13,5 @@ mod sealed;
 pub use files::SegmentFiles;
 pub use folder::SegmentFolder;
 pub use layout::Layout;
-pub use rewrite::{Occasion, Round};
+pub use rewrite::{BYTES_PER_WRITER, Occasion, Round};
 pub use sealed::{Listing, Segments};

@@ -14,7 +14,12 @@ use crate::{
 use commonware_runtime::Clock;
 use septet_ledger::{Cluster, Version};
 use septet_zone::trie::Prefix;
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    sync::Arc,
+    thread::{self, ScopedJoinHandle},
+    time::Duration,
+};
 
 /// A round ends when each part has a segment, and no more of the zone than this differs from them.
 const GOAL_PER_MILLE: u64 = 25;
@@ -25,6 +30,9 @@ const TOLERATED_PER_MILLE: u64 = 33;
 const MAX_IMAGE_RATIO: u64 = 3;
 /// Unless hurried, segments are replaced no faster than this. Under a heavy load more then differs.
 const REPLACED_BYTES_PER_S: f64 = 32e6;
+/// About 20 s of one thread's work.
+pub const BYTES_PER_WRITER: u64 = 2 << 30;
+const MAX_WRITERS: u64 = 8;
 /// A part with less than one part in so many of the largest size stays in the image.
 const SMALLEST_RATIO: usize = 32;
 
@@ -45,6 +53,9 @@ pub struct Round {
     /// in memory, and the next version has few changes to carry over.
     pub stored: Reader<Option<Arc<Version>>>,
     pub max_bytes: usize,
+    /// Parts that have no segment are written by one thread for each so many bytes. A recovery that
+    /// begins before they are done has to copy the zone, and begins them anew.
+    pub bytes_per_writer: u64,
     pub room: Room,
     pub pace: Pace,
 }
@@ -66,17 +77,20 @@ impl Round {
         let bare = |part: Part| (part.segment.is_some(), Part { segment: None, ..part });
         let mut parts = Vec::from_iter(layout.0.into_iter().map(bare));
         parts.sort_by_key(|(_, part)| Reverse((part.changed_bytes << 16) / part.size_bytes.max(1)));
-        for (has_segment, part) in parts {
-            let left = changed - part.changed_bytes as u64;
-            let has_room = self.room.check(part.size_bytes as u64 + left + books_bytes).is_ok();
+        let at_once = changed.div_ceil(self.bytes_per_writer).clamp(1, MAX_WRITERS) as usize;
+        for group in parts.chunk_by(|a, b| !a.0 && !b.0).flat_map(|it| it.chunks(at_once)) {
+            let sum = |of: fn(&Part) -> usize| group.iter().map(|it| of(&it.1) as u64).sum::<u64>();
+            let (has_segment, size_bytes) = (group[0].0, sum(|part| part.size_bytes));
+            let left = changed - sum(|part| part.changed_bytes);
+            let has_room = self.room.check(size_bytes + left + books_bytes).is_ok();
             let is_enough = changed * 1000 <= zone_bytes * GOAL_PER_MILLE || written >= most;
             if (has_segment && is_enough) || !has_room || self.pace.is_stopped() {
                 break;
             }
-            self.pace.step(clock, async { self.write(part.prefix) }).await?;
-            (changed, written) = (left, written + part.size_bytes as u64);
+            self.pace.step(clock, async { self.write_each(group) }).await?;
+            (changed, written) = (left, written + size_bytes);
             if has_segment {
-                let rest = Duration::from_secs_f64(part.size_bytes as f64 / REPLACED_BYTES_PER_S);
+                let rest = Duration::from_secs_f64(size_bytes as f64 / REPLACED_BYTES_PER_S);
                 self.pace.rest(clock, rest).await;
             } else {
                 self.segments.files.expect_free_heap();
@@ -84,6 +98,16 @@ impl Round {
         }
         tracing::debug!(written, changed, zone_bytes, books_bytes, "wrote segments");
         Ok(written > 0 || occasion == Occasion::Grown)
+    }
+
+    fn write_each(&self, group: &[(bool, Part)]) -> anyhow::Result<()> {
+        let write = |(_, part): &(bool, Part)| self.write(part.prefix);
+        // Not on the shared pool, where the next version's assembly would wait for the disk.
+        thread::scope(|scope| {
+            let others = Vec::from_iter(group[1..].iter().map(|it| scope.spawn(move || write(it))));
+            let join = |it: ScopedJoinHandle<_>| it.join().expect("a panic ends the process");
+            write(&group[0]).and(others.into_iter().try_for_each(join))
+        })
     }
 
     /// A part that has grown too large becomes several segments.

@@ -72,6 +72,7 @@ fn predecessor(folder: &Path, log: &Log) -> Files {
             cluster: log.cluster.clone(),
             stored: stored.reader(),
             max_bytes: LIMITS.zone_segment_bytes,
+            bytes_per_writer: 1 << 10,
             room: Room::unknown(),
             pace: Pace::hurried(),
         };
