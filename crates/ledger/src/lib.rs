@@ -64,7 +64,7 @@ pub use charter::Charter;
 pub use clock::{CONFIRMATION_SLACK_MS, Clock, DateRange, MAX_CLOCK_SKEW_MS, MAX_DATE_STEP_MS};
 pub use cluster::Cluster;
 pub use delays::Delays;
-pub use execute::{Decided, Executed, Ledger, Messages, Rehearsal};
+pub use execute::{Decided, Executed, Fork, Ledger, Messages, Rehearsal};
 pub use genesis::{Genesis, InvalidGenesis, Registrar, Settings, SiteCard};
 pub use level::{Level, UnknownLevel};
 pub use mirrors::{MirrorCard, MirrorStatus, SecondaryStatus, Warrant};

@@ -129,7 +129,28 @@ pub struct Rehearsal {
 /// What each key must sign.
 pub type Messages<'a> = Vec<(KeyNumber, Vec<&'a [u8]>)>;
 
+/// A copy of a ledger that can only rehearse, on any thread.
+pub struct Fork(Ledger);
+
+impl Fork {
+    /// As [`Ledger::rehearse`].
+    pub fn rehearse(
+        mut self,
+        block: &Block,
+        digest: Hash,
+        checked: impl Fn(usize) -> Option<Verified>,
+    ) -> Rehearsal {
+        let executed = self.0.run(block, digest, checked);
+        Rehearsal { ledger: self.0, executed }
+    }
+}
+
 impl Rehearsal {
+    /// For a child of its block.
+    pub fn fork(&self) -> Fork {
+        self.ledger.fork()
+    }
+
     /// Where the log would stand.
     pub fn progress(&self) -> &Progress {
         &self.ledger.progress
@@ -227,9 +248,12 @@ impl Ledger {
         digest: Hash,
         checked: impl Fn(usize) -> Option<Verified>,
     ) -> Rehearsal {
-        let mut ledger = self.clone();
-        let executed = ledger.run(block, digest, checked);
-        Rehearsal { ledger, executed }
+        self.fork().rehearse(block, digest, checked)
+    }
+
+    /// For the next block. It shares nearly all its memory with this ledger.
+    pub fn fork(&self) -> Fork {
+        Fork(self.clone())
     }
 
     /// As [`Self::execute`], with the work already done.

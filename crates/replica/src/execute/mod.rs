@@ -5,6 +5,7 @@
 //! may come in from the side at any time, and then takes the place of this replica's own work.
 
 mod helper;
+mod rehearsing;
 mod speculations;
 
 use crate::{
@@ -19,6 +20,7 @@ use anyhow::Context as _;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use helper::{Helper, MIN_ENTRIES};
+use rehearsing::Rehearser;
 use septet_follower::{
     Head, Node, Tip,
     meter::Stage,
@@ -27,7 +29,8 @@ use septet_follower::{
     sync::{History, deltas::Fetched},
 };
 use septet_ledger::{
-    Executed, Finalized, Ledger, Period, Roster, State, Step, Unsealed, Version, update::Verified,
+    Executed, Finalized, Ledger, Period, Rehearsal, Roster, State, Step, Unsealed, Version,
+    update::Verified,
 };
 use septet_protocol::{encode, leases::Fence, outage::Lineup, served};
 use septet_server::Serials;
@@ -59,6 +62,7 @@ pub struct Pipeline<E> {
     stages: Stages<E>,
     ledger: Ledger,
     speculations: Speculations,
+    rehearser: Rehearser,
     signing: VecDeque<Signing>,
     /// Puts the signatures into the tries, which takes half as long as execution.
     assembler: Helper,
@@ -98,6 +102,7 @@ impl<E: Runtime> Pipeline<E> {
             ledger: Ledger::new(stages.node.cluster.clone(), &state),
             stages,
             speculations: Speculations::default(),
+            rehearser: Rehearser::start(ctx.child("rehearse")),
             signing: VecDeque::new(),
             assembler: Helper::start(ctx.child("assemble")),
             chores: Helper::start(ctx.child("chores")),
@@ -119,21 +124,27 @@ impl<E: Runtime> Pipeline<E> {
             let (has_room, is_signing) = (self.has_room(), !self.batches.is_empty());
             let (notarized, last) = (self.stages.notarized.clone(), *self.ledger.progress());
             let follows = |held: &mut Arc<Held>| self.speculations.can_add(held, &last);
+            let may_rehearse = has_room && self.rehearser.block().is_none();
             select! {
                 finished = only_if(is_signing, self.batches.next()) => {
                     self.note(finished.flatten());
                 },
+                rehearsed = self.rehearser.finished() => self.speculate(rehearsed?)?,
                 block = only_if(has_room, take_next(&mut next, &mut blocks)) => {
                     let (block, held, check) = block.context("ordering has stopped")?;
                     next = blocks.try_recv().ok().map(|it| self.check_ahead(it));
+                    if self.rehearser.block().is_some_and(|it| it.digest == held.digest) {
+                        let rehearsed = self.rehearser.finished().await?;
+                        self.speculate(rehearsed)?;
+                    }
                     self.execute(&block, &held, check.and_then(|mut it| it.try_recv().ok()))?;
                 },
                 fetched = fetched.recv() => match fetched.context("transfer has stopped")? {
                     Fetched::Steps(steps, verdict) => _ = verdict.send(self.follow(steps).await),
                     Fetched::Whole(version) => self.install(version).await,
                 },
-                held = only_if(has_room, notarized.wait(|held| held.take_if(follows))) => {
-                    self.rehearse(&held)?;
+                held = only_if(may_rehearse, notarized.wait(|held| held.take_if(follows))) => {
+                    self.rehearse(held)?;
                 },
             }
             if let Some(lineup) = self.unnoted.take() {
@@ -161,17 +172,32 @@ impl<E: Runtime> Pipeline<E> {
     }
 
     /// Runs round 1, which is safe for any input, beside the votes that finalize the block.
-    fn rehearse(&mut self, held: &Held) -> anyhow::Result<()> {
-        let Stages { node, mempool, signer, .. } = &self.stages;
+    fn rehearse(&mut self, held: Arc<Held>) -> anyhow::Result<()> {
+        let Stages { node, mempool, .. } = &self.stages;
         if node.cluster.is_outgrown_by(&held.block, &self.ledger.affairs().roster) {
             return Ok(());
         }
-        let (block, checked) = (&held.block, mempool.checked(held));
-        let checked = |at: usize| checked[at].clone();
-        let result = match self.speculations.of(&block.parent) {
-            Some(parent) => parent.rehearse(block, held.digest, checked),
-            None => self.ledger.rehearse(block, held.digest, checked),
+        let parent = self.speculations.of(&held.block.parent);
+        let fork = parent.map_or_else(|| self.ledger.fork(), Rehearsal::fork);
+        let (mempool, its) = (mempool.clone(), held.clone());
+        let work = move || {
+            let checked = mempool.checked(&its);
+            fork.rehearse(&its.block, its.digest, |at| checked[at].clone())
         };
+        if held.block.updates.len() < rehearsing::MIN_UPDATES {
+            return self.speculate((held, work()));
+        }
+        self.rehearser.begin(held, work);
+        Ok(())
+    }
+
+    /// Keeps a rehearsal and begins its round 1, unless the log has gone another way meanwhile.
+    fn speculate(&mut self, (held, mut result): (Arc<Held>, Rehearsal)) -> anyhow::Result<()> {
+        let (block, signer) = (&held.block, &self.stages.signer);
+        if !self.speculations.can_add(&held, self.ledger.progress()) {
+            return Ok(());
+        }
+        result.rebase(&self.signed);
         // A new share is derived only once the block that ends its resharing is final.
         if let Some((messages, period, roster)) = result.to_sign()
             && self.ledger.affairs().period.as_ref().is_some_and(|it| it.number == period.number)
