@@ -4,11 +4,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use domain::base::iana::Rtype;
+use rayon::prelude::*;
 
 use super::content::changed_facts;
 use crate::leaf::{Signatures, Signer, edit};
 use crate::trie::{Changes, Key, PREFETCH_KEYS, Trie};
 use crate::{Fact, KeyId, Leaf, Validity, key::name_key};
+
+/// About half a millisecond of work for one core.
+const LEAVES_PER_TASK: usize = 256;
 
 /// The leaves that a version changes, and the messages whose signatures they wait for.
 #[derive(Clone, Debug)]
@@ -69,8 +73,15 @@ impl Unsigned {
         let prefetch = |group: &&[Waiting]| {
             previous.prefetch(&group.iter().map(|waiting| waiting.key).collect::<Vec<_>>());
         };
-        let leaves = self.leaves.chunks(PREFETCH_KEYS).inspect(prefetch).flatten();
-        leaves.map(|waiting| (waiting.key, sign(waiting))).collect()
+        let sign_all = |leaves: &[Waiting]| {
+            let leaves = leaves.chunks(PREFETCH_KEYS).inspect(prefetch).flatten();
+            Vec::from_iter(leaves.map(|waiting| (waiting.key, sign(waiting))))
+        };
+        if self.leaves.len() < 4 * LEAVES_PER_TASK {
+            return sign_all(&self.leaves).into_iter().collect();
+        }
+        let parts: Vec<_> = self.leaves.par_chunks(LEAVES_PER_TASK).map(sign_all).collect();
+        parts.into_iter().flatten().collect()
     }
 
     fn of_rrset(&self, at: usize, signatures: &[[u8; 64]]) -> Signatures {

@@ -22,6 +22,8 @@ const MAX_BUCKET_BYTES: usize = 16 << 10;
 /// Less work than this, such as a batch of the first signing, stays on its thread. The allocator
 /// reuses memory best where the thread that took it also frees it.
 const MIN_PARALLEL_ENTRIES: usize = 4096;
+/// The same for changes all over the trie, as in a block of updates. Each copies a bucket and a path.
+const MIN_SPREAD_ENTRIES: usize = 1024;
 /// From this many changes, each child of a branch is hashed as soon as it is made, while it is still
 /// in the processor's cache. Fewer are hashed together, to make larger batches.
 const MIN_HASHED_APART_ENTRIES: usize = 512;
@@ -274,6 +276,9 @@ fn per_slot<T: Sync>(
     make: impl Fn(usize, &[T]) -> Node + Sync,
 ) -> Vec<(usize, Node)> {
     let count = items.len();
+    let is_spread = count >= MIN_SPREAD_ENTRIES
+        && depth <= 2 * STRIDE_BITS
+        && [0, count - 1].map(|at| slot(key_of(&items[at]), depth)) == [0, FAN_OUT - 1];
     let groups = std::iter::from_fn(|| {
         let first = slot(key_of(items.first()?), depth);
         let count = items.partition_point(|item| slot(key_of(item), depth) == first);
@@ -286,7 +291,7 @@ fn per_slot<T: Sync>(
         }
         (slot, child)
     };
-    if count >= MIN_PARALLEL_ENTRIES {
+    if count >= MIN_PARALLEL_ENTRIES || is_spread {
         groups.collect::<Vec<_>>().into_par_iter().map(make).collect()
     } else {
         groups.map(make).collect()
