@@ -66,7 +66,13 @@ fn survey(
             let _counts_as_lost = socket.send(&queries);
         }
         for (&replica, socket) in replicas.iter().zip(&mut sockets) {
-            let replies = receive(socket.as_mut(), &queries);
+            let mut replies = receive(socket.as_mut(), &queries);
+            // A replica closes its connections when it is replaced.
+            if matches!(socket, Some(Line::Tcp(_))) && replies.contains(&None) {
+                *socket = Line::to(run.replicas[replica].address).ok();
+                socket.take_if(|it| it.send(&queries).is_err());
+                replies = receive(socket.as_mut(), &queries);
+            }
             // A silent replica would cost each window the whole wait.
             socket.take_if(|_| replies.iter().all(Option::is_none));
             for ((&(place, change), reply), right) in window.iter().zip(replies).zip(&mut right) {
