@@ -29,8 +29,11 @@ impl Capacity {
 
     /// A block holds the work of so many cores in one round trip, and one signer has half of that.
     const CORES: u32 = 3;
-    /// No two places on earth are farther apart by cable.
-    const MAX_DELAY_US: u32 = 250_000;
+    /// Beyond this delay, up to which the 2 s are promised, it holds that of one more. 10,000 updates a
+    /// second cost two cores, but with two sites down a lap of seven round trips has only five blocks.
+    const FAR_US: u32 = 100_000;
+    /// Beyond this one blocks grow no more, so that their updates have 3 MB at most.
+    const MAX_DELAY_US: u32 = 187_500;
 
     /// Near sites have room to spare, since a block holds more than a round trip's work.
     const NEAR_US: u32 = 500_000;
@@ -46,7 +49,7 @@ impl Capacity {
         }
         let is_farther = delay.as_micros() > Self::MAX_DELAY_US as u128;
         let delay_us = if is_farther { Self::MAX_DELAY_US } else { delay.as_micros() as u32 };
-        let work_us = Self::CORES * 2 * delay_us;
+        let work_us = (Self::CORES + (delay_us > Self::FAR_US) as u32) * 2 * delay_us;
         let cost_us = at_least(near_us, work_us);
         Self {
             cost_us,
@@ -77,10 +80,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn blocks_grow_with_the_delay_from_83_ms_to_250() {
+    fn blocks_grow_with_the_delay_from_83_ms_to_187() {
         let at = |ms| Capacity::at(Duration::from_millis(ms));
         let costs_ms = [0, 83, 100, 164, 250, 900].map(|ms| at(ms).cost_us / 1000);
-        assert_eq!(costs_ms, [500, 500, 600, 984, 1_500, 1_500]);
-        assert_eq!([25, 100, 164].map(|ms| at(ms).signer_cost_us / 1000), [160, 300, 492]);
+        assert_eq!(costs_ms, [500, 500, 600, 1_312, 1_500, 1_500]);
+        assert_eq!([25, 100, 164].map(|ms| at(ms).signer_cost_us / 1000), [160, 300, 656]);
     }
 }
