@@ -23,6 +23,10 @@ pub fn check(
     note_steps(fates, &answers, windows, report);
     check_darkness(history, &answers, windows, report);
     require_evidence(history, fates, windows, report);
+    for &mirror in history.header.servers.iter().filter(|it| matches!(it, Server::Mirror(..))) {
+        let has_answered = answers.iter().any(|it| it.server == mirror);
+        report.expect(Check::Evidence, has_answered, || format!("{mirror} never answered"));
+    }
 }
 
 /// Says who answered between each event and the next.
@@ -41,8 +45,9 @@ fn note_steps(fates: &Fates, answers: &[&Answer], windows: &Windows, report: &mu
     let ends = events.iter().skip(1).map(|it| it.0).chain([last_us]);
     for ((from_us, title), to_us) in events.iter().zip(ends) {
         let during = |time: Micros| (*from_us..to_us).contains(&time);
-        let (mut given, mut bare) = (BTreeMap::<u8, u32>::new(), 0);
+        let (mut given, mut bare, mut mirrored) = (BTreeMap::<u8, u32>::new(), 0, 0);
         for answer in answers.iter().filter(|it| during(it.round.sent_us)) {
+            mirrored += u32::from(matches!(answer.server, Server::Mirror(..)));
             let Server::Replica(site) = answer.server else { continue };
             *given.entry(site).or_default() += 1;
             let denies =
@@ -52,7 +57,8 @@ fn note_steps(fates: &Fates, answers: &[&Answer], windows: &Windows, report: &mu
         let saved = fates.values().filter(|it| during(it.saved_us)).count();
         let from = seconds(*from_us);
         report.note(format!(
-            "{from}: {title}: {saved} saved, answers {given:?}, {bare} denials without an SOA"
+            "{from}: {title}: {saved} saved, answers {given:?} and {mirrored} of mirrors, \
+             {bare} denials without an SOA"
         ));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -85,6 +85,18 @@ impl Fleet {
             said.trim()
         );
         Ok(())
+    }
+
+    /// Runs `septet`, and kills it so long after it has printed the `cue`. False if it had ended by then.
+    pub fn interrupt(&self, arguments: &str, cue: &str, after: Duration) -> Result<bool> {
+        let mut command = self.command(0, &format!("exec 2>&1 \"$SEPTET\" {arguments}"));
+        let mut child = command.stdout(Stdio::piped()).spawn()?;
+        let mut lines = BufReader::new(child.stdout.take().context("no pipe")?).lines();
+        let is_cued = lines.any(|line| line.is_ok_and(|it| it.contains(cue)));
+        sleep(after);
+        let is_running = child.try_wait()?.is_none();
+        end(vec![child]);
+        Ok(is_cued && is_running)
     }
 
     /// Whether the cluster of this site saves an update within so many seconds.

@@ -10,6 +10,7 @@ mod relay;
 mod rescue;
 mod restore;
 mod rollover;
+mod sync;
 mod upgrade;
 
 use std::net::SocketAddr;
@@ -59,6 +60,8 @@ pub enum Scene {
     Orders,
     /// Names are held, transferred, locked and released, and a key meets the brake
     Registry,
+    /// `septet sync` creates, changes and deletes thousands of names, and is killed again and again
+    Sync,
 }
 
 /// How the absent sites are absent.
@@ -110,6 +113,9 @@ pub enum Step {
     Lock,
     Brake,
     Release,
+    Create,
+    Change,
+    Delete,
 }
 
 /// Which scene, and how it goes. The seed decides what is not given.
@@ -166,6 +172,7 @@ impl Scene {
     pub fn own_registrars_and_names(self) -> (u32, u16) {
         match self {
             Self::Registry => (3, registry::NAMES),
+            Self::Sync => (2, sync::NAMES),
             _ => (0, 0),
         }
     }
@@ -180,6 +187,7 @@ impl Scene {
             Self::Rollover | Self::CancelledRollover => Step::RollKey..=Step::KeyGone,
             Self::Orders => Step::LongDelays..=Step::NoForeignKey,
             Self::Registry => Step::Hold..=Step::Release,
+            Self::Sync => Step::Create..=Step::Delete,
         };
         Step::value_variants().iter().copied().filter(|step| range.contains(step)).collect()
     }
@@ -270,6 +278,7 @@ impl Stage {
             }
             Scene::Orders => relay::play(self, orders::take),
             Scene::Registry => registry::play(self),
+            Scene::Sync => relay::play(self, sync::take),
         };
         sleep(WATCH);
         let for_good = |fault: Fault| Fault { to_unix_ms: fault.to_unix_ms + FOR_GOOD_MS, ..fault };
