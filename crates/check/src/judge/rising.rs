@@ -35,11 +35,8 @@ pub fn check(
     let all = answers.iter().flat_map(|answer| serials_in(answer, windows));
     let (mut of_sites, of_guards): (Vec<_>, Vec<_>) =
         all.partition(|it| it.answer.server.site().is_some());
-    let accepted = matching(&of_sites, history.header.quorum(), windows);
-    let late = check_rising(Check::MatchingSerials, &accepted, report);
-    if late > 0 {
-        report.note(format!("old serials that matched just after a successor's first: {late}"));
-    }
+    let accepted = matching(&of_sites, history.header.quorum());
+    check_rising(Check::MatchingSerials, &accepted, report);
 
     // Two hostile sites could match any one honest answer, so P3 must hold for each of those alone.
     of_sites.retain(|it| it.answer.honest);
@@ -80,22 +77,8 @@ fn serials_in<'a>(answer: &'a Answer, windows: &Windows) -> impl Iterator<Item =
 
 /// Every serial that a matching client could accept, in whatever order the replies had reached it.
 /// Hostile replicas count like any other. A site and its mirrors are one voice.
-///
-/// A successor does not wait for the sites that a rescue has left over to hear of it (bug 436). So they
-/// have the time for news from its first serial on, and no more, even if they are cut off.
-fn matching<'a>(shown: &[Shown<'a>], quorum: usize, windows: &Windows) -> Vec<Shown<'a>> {
-    let mut debuts = BTreeMap::new();
-    for Shown { answer, .. } in shown.iter().filter(|it| it.answer.honest) {
-        let first_us = debuts.entry(answer.server.site()).or_insert(answer.received_us);
-        *first_us = answer.received_us.min(*first_us);
-    }
-    let news = 0..Micros::from(windows.terms.news_ms) * 1000;
-    let may_not_know = |it: &&Answer| {
-        let sent_us = it.round.sent_us;
-        it.current_us < sent_us
-            && debuts.values().any(|debut_us| news.contains(&(sent_us - debut_us)))
-    };
-
+/// Nothing excuses a fall, not even at sites that a rescue has left over.
+fn matching<'a>(shown: &[Shown<'a>], quorum: usize) -> Vec<Shown<'a>> {
     let mut accepted = Vec::new();
     for round in shown.chunk_by(|a, b| std::ptr::eq(a.answer.round, b.answer.round)) {
         let mut voices = BTreeMap::<u32, BTreeMap<Option<u8>, &Answer>>::new();
@@ -108,8 +91,7 @@ fn matching<'a>(shown: &[Shown<'a>], quorum: usize, windows: &Windows) -> Vec<Sh
             let mut same: Vec<_> = same.into_values().collect();
             same.sort_by_key(|it| it.received_us);
             let (answer, current_us) = (same[quorum - 1], same[0].round.sent_us);
-            let may_be_older = same.iter().filter(|it| !may_not_know(it)).count() < quorum;
-            accepted.push(Shown { serial, current_us, may_be_older, answer });
+            accepted.push(Shown { serial, current_us, may_be_older: false, answer });
         }
     }
     accepted

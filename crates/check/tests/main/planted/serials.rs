@@ -175,7 +175,7 @@ fn three_sites_that_are_left_over_may_not_agree_on_an_older_serial() {
 }
 
 #[test]
-fn those_three_have_two_seconds_from_a_successors_first_serial() {
+fn nor_may_they_just_after_a_successors_first_serial() {
     let breaks = |left_over, since_s: i64| {
         let mut stale =
             Replay::of_soa().marked().by(THREE).with(Effect::LeftOver, left_over, -9, 9);
@@ -185,7 +185,7 @@ fn those_three_have_two_seconds_from_a_successors_first_serial() {
         stale.case.history.rounds.push(first);
         stale.breaks(Check::MatchingSerials)
     };
-    assert!(!breaks(THREE, 1) && breaks(THREE, 3) && breaks(&[7], 1));
+    assert!(breaks(THREE, 1) && breaks(THREE, 3) && breaks(&[7], 1));
 }
 
 #[test]
