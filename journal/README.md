@@ -143,6 +143,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [runbook-scenes](runbook-scenes.md): judging every serial, scenes in which absent sites return during a runbook, and every run of them.
 - [review-of-tests-since-9c93cd5](review-of-tests-since-9c93cd5.md): whether the tests that changed with witnesses, older SOAs and the split of the replica are as strict as before.
 - [stricter-check](stricter-check.md): four gaps in the judge, bugs 430 to 436, and runs with ticks, mirrors and segments.
+- [new-scenes](new-scenes.md): the check of rollovers, orders, holds and sync, bugs 475 and 476, and the latest whole check.
 - [promises-and-tests](promises-and-tests.md): which test once stood for which promise.
 - [promise-check](promise-check.md): every promise, checked again on real processes after the fixes below.
 - [promise-check-0f9596c](promise-check-0f9596c.md): the whole check before that one.
