@@ -81,6 +81,12 @@ impl Client {
         Self { sequencer: None, ..self }
     }
 
+    /// Makes it go on sending when the sites have no room, as an attacker would. That is for tests: it
+    /// gets no more saved. See `journal/bug-392-overload.md`.
+    pub fn unpaced(self) -> Self {
+        Self { congestion: Arc::new(BySigner::unlimited()), ..self }
+    }
+
     /// A client with connections of its own, as each registrar of a gateway should have. It shares
     /// with this one the seals and signatures that either has verified.
     pub fn sibling(&self, cluster: &Cluster) -> Self {

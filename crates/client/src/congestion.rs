@@ -33,11 +33,22 @@ const MAX_IDLE_SIGNERS: usize = 256;
 
 /// One for each signer, since sites turn away only the registrars that have much waiting.
 #[derive(Default)]
-pub(crate) struct BySigner(Mutex<HashMap<Name, Arc<Congestion>>>);
+pub(crate) struct BySigner {
+    all: Mutex<HashMap<Name, Arc<Congestion>>>,
+    is_unlimited: bool,
+}
 
 impl BySigner {
+    /// Gives each update a window of its own, so that none waits for another.
+    pub fn unlimited() -> Self {
+        Self { is_unlimited: true, ..Self::default() }
+    }
+
     pub fn get(&self, signer: &Name) -> Arc<Congestion> {
-        let mut all = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if self.is_unlimited {
+            return Congestion::new().into();
+        }
+        let mut all = self.all.lock().unwrap_or_else(PoisonError::into_inner);
         if all.len() >= MAX_IDLE_SIGNERS.max(all.capacity()) {
             all.retain(|_, it| Arc::strong_count(it) > 1);
             all.reserve(MAX_IDLE_SIGNERS);

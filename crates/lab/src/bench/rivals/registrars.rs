@@ -100,8 +100,11 @@ pub(super) struct Attempts<'a> {
 
 impl<'a> Attempts<'a> {
     pub fn new(orders: &Orders, cluster: &'a Cluster) -> Result<Self> {
-        let registrar =
-            |file| Ok(Arc::new((RegistrarKey::load(file)?, Client::new(cluster).unordered())));
+        let client = || match orders.options.hostile_registrar {
+            Some(_) => Client::new(cluster).unordered().unpaced(),
+            None => Client::new(cluster).unordered(),
+        };
+        let registrar = |file| Ok(Arc::new((RegistrarKey::load(file)?, client())));
         let registrars = orders.key_files.iter().map(registrar).collect::<Result<_>>()?;
         let (tasks, deeds) = (JoinSet::new(), Deeds::default());
         Ok(Self { lifetime: DEFAULT_LIFETIME, cluster, registrars, tasks, deeds })

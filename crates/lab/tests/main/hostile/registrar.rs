@@ -66,7 +66,7 @@ fn pour_costly_updates(cluster: &Cluster) -> (tokio::runtime::Runtime, Arc<Atomi
         ),
     };
     runtime.spawn(async move {
-        let (client, count) = (&Client::new(&description).unordered(), &count);
+        let (client, count) = (&Client::new(&description).unordered().unpaced(), &count);
         let submit = async |update: SignedUpdate| {
             let outcome = client.submit(&update, Instant::now() + PATIENCE).await;
             count.fetch_add(matches!(outcome, Outcome::Saved { .. }).into(), Relaxed);
