@@ -22,6 +22,8 @@ const GOSSIP_BYTES_PER_MS: usize = 1_500;
 const CROWDED_UPDATES: usize = 1_000;
 /// Going through so many takes long, so it is then done only this often.
 const CROWDED_GOSSIP_MS: u64 = 50;
+/// The same with so many, unless one was sent to this site alone.
+const BUSY_UPDATES: usize = 200;
 
 impl Pool {
     /// The updates to pass on now. One whose sender asks every site is passed on only when it has
@@ -35,7 +37,13 @@ impl Pool {
         }
         let paid_ms = now_ms.saturating_sub(std::mem::replace(owed_at_ms, now_ms)) as usize;
         *owed_bytes = owed_bytes.saturating_sub(paid_ms.saturating_mul(GOSSIP_BYTES_PER_MS));
+        if now_ms < self.gossiped.only_news_until_ms && !self.gossiped.has_news() {
+            return Vec::new();
+        }
         let front = self.front_of_queue(now_ms, now + GOSSIP_AHEAD);
+        if front.len() > BUSY_UPDATES {
+            self.gossiped.only_news_until_ms = now_ms + CROWDED_GOSSIP_MS;
+        }
         let is_crowded = front.len() > CROWDED_UPDATES;
         let lacks_room = is_crowded || self.queue.is_overloaded();
         let (mut gossip, mut untold) = (Vec::new(), BTreeMap::<u32, Vec<u64>>::new());

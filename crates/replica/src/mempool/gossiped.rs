@@ -19,6 +19,8 @@ pub struct Gossiped {
     pub sample_at_ms: u64,
     /// Nothing is passed on before this time.
     pub quiet_until_ms: u64,
+    /// The same, unless it [has news](Self::has_news).
+    pub only_news_until_ms: u64,
 }
 
 impl Gossiped {
@@ -46,6 +48,11 @@ impl Gossiped {
     pub fn next_news(&self, owner: u32) -> Option<u64> {
         let last = *self.last_sent_to_one.get(&owner)?;
         self.untold.range((owner, 0)..=(owner, last)).next().map(|(_, arrival)| *arrival)
+    }
+
+    /// Whether any registrar has such an update.
+    pub fn has_news(&self) -> bool {
+        self.last_sent_to_one.keys().any(|owner| self.next_news(*owner).is_some())
     }
 
     pub fn is_spent(&self) -> bool {
