@@ -53,23 +53,28 @@ impl Mempool {
             sender,
         };
         let update = Unchecked { bytes: enclosed.unwrap_or(bytes), waiter: Some(waiter) };
-        let is_full = self.pool.update(|pool| {
+        let batches = self.pool.update(|pool| {
             pool.arrivals += 1;
             pool.unchecked.push(update);
             let bytes: usize = pool.unchecked.iter().map(|update| update.bytes.len()).sum();
-            pool.unchecked.len() >= MAX_UNCHECKED || bytes >= MAX_UNCHECKED_BYTES
+            (pool.unchecked.len() / MAX_UNCHECKED).max(bytes / MAX_UNCHECKED_BYTES)
         });
-        if is_full {
-            self.check_waiting();
+        // While one thread checks a batch, the others go on reading, up to a second one.
+        match batches {
+            0 => {}
+            1 => self.try_check_waiting(),
+            _ => self.check_waiting(),
         }
         reply
     }
 
     /// Whether a client has handed in this update, which still waits for its outcome.
     pub fn is_awaited(&self, bytes: &Bytes) -> bool {
-        self.check_waiting();
-        let enclosed = acknowledgment::asked_for(bytes);
-        !self.asked_at(&[fingerprint(enclosed.as_ref().unwrap_or(bytes))]).is_empty()
+        let (enclosed, _no_check_under_way) =
+            (acknowledgment::asked_for(bytes), self.checking.lock());
+        let bytes = enclosed.as_ref().unwrap_or(bytes);
+        self.pool.with(|pool| pool.unchecked.iter().any(|it| it.bytes == bytes))
+            || !self.asked_at(&[fingerprint(bytes)]).is_empty()
     }
 
     /// The signature is not checked: a forgery takes no effect in any order.

@@ -39,8 +39,8 @@ const MAX_UNCHECKED_BYTES: usize = 48 << 10;
 const MAX_WAITING_UPDATES: usize = 16_384;
 /// After a wrong signature, so that a few connections cannot waste a core.
 const REST_AFTER_FORGERY: Duration = Duration::from_millis(50);
-/// After a new update, a sender stays proven for so many copies of saved ones. In an overload
-/// another site often takes what this one has turned away, and its sender comes back for the verdict.
+/// After a new update, a sender stays proven for so many copies of decided ones. A sender comes back
+/// while other sites are slower than this one, and for what another has taken and this one had no room for.
 const COPIES_WHILE_PROVEN: u8 = 64;
 
 /// The reply to an update for which there is no room.
@@ -285,7 +285,7 @@ impl<To: Send + 'static> Clerk<To> {
             _ if was_first && self.slot.is_some() => Some(COPIES_WHILE_PROVEN),
             // Being turned away says nothing against a sender, and must stay cheap.
             proven if verdict.lacks_room() => proven,
-            Some(copies) if verdict.rcode == Rcode::NOERROR => copies.checked_sub(1),
+            Some(copies) if !verdict.is_of_forgery() => copies.checked_sub(1),
             _ => None,
         };
         if !was_first {

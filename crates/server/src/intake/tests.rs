@@ -131,6 +131,7 @@ async fn copies_of_saved_updates_prove_no_sender_and_keep_one_proven_only_for_a_
     };
     assert_eq!(batched(None, Rcode::NOERROR).await, 0);
     assert_eq!(batched(Some(COPIES_WHILE_PROVEN), Rcode::NOERROR).await, 65);
+    assert_eq!(batched(Some(COPIES_WHILE_PROVEN), Rcode::YXDOMAIN).await, 65, "a race's losers");
     assert_eq!(batched(Some(COPIES_WHILE_PROVEN), Rcode::NOTAUTH).await, 1);
 }
 
