@@ -11,7 +11,7 @@ use super::{
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use rand::{Rng, RngExt};
-use septet_ledger::{Block, BlockLimits, Capacity, Flaw, Site, State, update::Request};
+use septet_ledger::{Block, BlockLimits, Capacity, Decided, Flaw, Site, State, update::Request};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -28,6 +28,9 @@ const RESERVED_US: u32 = 100_000;
 /// The same for registrars with more waiting and little in flight. The costliest update, if it is
 /// taken just below this, leaves some of the above.
 const RESERVED_FOR_BACKLOGS_US: u32 = 20_000;
+
+/// A refused attempt to create a name takes about this part of its cost.
+const REFUSAL_PART: u32 = 4;
 
 /// What a voter saw of a proposal.
 #[derive(Clone, Copy, Default)]
@@ -256,12 +259,15 @@ impl Pool {
         chosen
     }
 
-    /// Call it before the version at `height` is settled. Refusals prove nothing, since they take
-    /// far less time than their cost says.
+    /// Call it before the version at `height` is settled.
     pub(super) fn note_published(&mut self, height: u64, signers: Signers) {
-        let updates = self.decided.range(..=height).flat_map(|(_, block)| &block.updates);
-        let saved_us = updates.filter(|it| it.is_saved).map(|it| u64::from(it.cost_us)).sum();
+        let (mut saved_us, mut refused_us) = (0, 0);
+        for update in self.decided.range(..=height).flat_map(|(_, block)| &block.updates) {
+            *if update.is_saved { &mut saved_us } else { &mut refused_us } +=
+                u64::from(update.cost_us);
+        }
         self.window.note_finished(saved_us, signers);
+        self.window.note_refused(refused_us, signers);
     }
 
     /// Call it often while updates wait.
@@ -283,9 +289,14 @@ impl Pool {
         let unexecuted = waiting.filter(|pending| !pending.is_decided);
         let unexecuted = unexecuted.map(|it| (it.owner, it.update.request().cost_us()));
         let executed = being_signed(&self.decided, signers).flat_map(|block| &block.updates);
-        let executed = executed.map(|update| (update.owner.0, update.cost_us));
+        let executed = executed.map(|update| (update.owner.0, work_left_us(update)));
         self.window.measure(unexecuted.chain(executed), signers, are_behind)
     }
+}
+
+/// What an executed update counts for until it is sealed. A refused one has no records to sign.
+fn work_left_us(update: &Decided) -> u32 {
+    if update.is_saved { update.cost_us } else { update.cost_us / REFUSAL_PART }
 }
 
 /// Those of the executed `blocks` that are not yet sealed, and in which an update got its outcome.

@@ -7,7 +7,8 @@
 //! 1. Each registrar's updates become *due* in their order of arrival, at [`RATE_US_PER_MS`]. It
 //!    earns that while they wait, so a hostile leader's turn takes nothing from it.
 //! 2. A leader takes what is due in rounds: one [`QUANTUM_US`] of each registrar, oldest first.
-//!    What a registrar has in unexecuted blocks counts as taken.
+//!    What a registrar has in unexecuted blocks counts as taken. Each registrar's first update goes
+//!    before all rounds if it is small, since one round of hundreds of registrars fills many blocks.
 //! 3. A registrar with three and a half seconds of its rate waiting gets no more in.
 //! 4. When the queue is *crowded*, neither does one with more than an equal share of it.
 //!
@@ -123,9 +124,11 @@ pub struct Due {
     pub queue_us: u64,
 }
 
-impl Due {
+impl Cursor<'_> {
     fn rank(&self) -> Rank {
-        (self.ahead_us / QUANTUM_US, self.arrival)
+        let Due { ahead_us, arrival, .. } = self.due;
+        let goes_first = ahead_us == 0 && self.cost_us <= LARGE_US;
+        (if goes_first { 0 } else { 1 + ahead_us / QUANTUM_US }, arrival)
     }
 }
 
@@ -207,7 +210,7 @@ impl FairQueue {
             let due = Due { owner, arrival, since, ahead_us: 0, queue_us };
             Some(Cursor { due, cost_us: first.cost_us, start, rest })
         }));
-        let heads = cursors.iter().enumerate().map(|(at, it)| Reverse((it.due.rank(), at)));
+        let heads = cursors.iter().enumerate().map(|(at, it)| Reverse((it.rank(), at)));
         Walk { fair: self, now, heads: heads.collect(), cursors, current: None }
     }
 
@@ -259,7 +262,7 @@ impl Walk<'_> {
         *start = self.fair.start_of(next, paid_at, self.now)?;
         let (since, ahead_us) = (next.came_at.max(*start), due.ahead_us + u64::from(*cost_us));
         (*due, *cost_us) = (Due { arrival, since, ahead_us, ..*due }, next.cost_us);
-        Some(due.rank())
+        Some(self.cursors[at].rank())
     }
 }
 
@@ -342,9 +345,10 @@ mod tests {
     fn a_latecomer_is_not_behind_another_registrars_backlog() {
         let mut queue = shared();
         (1..=1_000).for_each(|arrival| queue.push(1, arrival, 167, at(0)));
-        queue.push(2, 1_001, ORDINARY_US, at(500));
+        (1_001..=1_002).for_each(|arrival| queue.push(2, arrival, ORDINARY_US, at(500)));
         let order: Vec<u64> = queue.due(at(500)).iter().map(|due| due.arrival).collect();
-        assert_eq!((&order[59..62], order.len()), (&[60, 1_001, 61][..], 1_001));
+        assert_eq!((&order[..3], order.len()), (&[1, 1_001, 2][..], 1_002));
+        assert_eq!(order[60..63], [60, 1_002, 61]);
     }
 
     #[test]

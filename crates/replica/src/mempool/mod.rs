@@ -142,7 +142,9 @@ impl Mempool {
 
     /// Tells each sender its answer. Those who asked for a signature share one. A replica whose key is
     /// no longer in force sends them to another.
-    fn reply(&self, answers: Vec<(Waiter, Fingerprint, Answer)>) {
+    fn reply(&self, mut answers: Vec<(Waiter, Fingerprint, Answer)>) {
+        // A connection that gets all its verdicts together sends them in one packet.
+        answers.sort_by_cached_key(|(waiter, ..)| waiter.owner.map(|it| it.0));
         let mut verdicts = Vec::from_iter(answers.iter().map(|(.., answer)| verdict(*answer)));
         let may_sign = |answer| !is_for_stranger(answer) || self.ack_signer.has_time_for_stranger();
         let to_sign =
@@ -166,6 +168,11 @@ impl Mempool {
         let (rate, turnaround) =
             self.pool.with(|it| (it.load.updates_per_s(), it.load.turnaround()));
         self.node.timing.block_gap(rate, turnaround)
+    }
+
+    /// Whether more updates keep coming than the signers can save.
+    pub fn is_saturated(&self) -> bool {
+        self.pool.with(|it| it.window.is_saturated(self.node.meter.now()))
     }
 
     /// When clients handed these updates in, for those that they handed in here.

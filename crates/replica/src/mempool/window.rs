@@ -12,8 +12,11 @@
 //!
 //! A full block can take a small machine so long that its answers are marked as stale. So once the
 //! signers have been behind, the window is *tight*: blocks are limited by what is proven too. If
-//! much then keeps waiting, that is an *overload*, and the queue is cut to twice what is proven.
+//! much then keeps waiting, that is an *overload*, and the queue is cut to about twice what is proven.
 //! A longer one would only add to the work for each block.
+//!
+//! If most of an overload's updates are saved, the signers are *saturated*. Then blocks are smaller
+//! still, and less is in flight. That saves as many, and slow sites keep their leases.
 
 use super::slow_start::SlowStart;
 use septet_follower::{Chain, Node};
@@ -36,12 +39,23 @@ const PROVEN_PART: u64 = 8;
 /// While the window is tight, a block has half of the proven work, or about 1,800 ordinary updates.
 const BLOCKS_PER_PROVEN: u64 = 2;
 const MIN_BLOCK_US: u64 = 300_000;
+/// While the signers are saturated, a block has half as much again as recent ones had, or about 900
+/// ordinary updates. So blocks stay even, and can grow if the views are what limits them.
+const MIN_SATURATED_BLOCK_US: u64 = 150_000;
+/// Those add this to the signers' usual time, in place of [`LARGE_BLOCKS`].
+const SMALL_BLOCKS: Duration = Duration::from_millis(60);
+/// And a core's work less may be in flight, up to this. Between far sites the rest is on its way.
+const MAX_SATURATED_CUT_US: u64 = 225_000;
 /// It stays tight for so long after the signers were behind, or much was waiting.
 const TIGHT_FOR: Duration = Duration::from_secs(5);
 /// The backlog after a site's failure is gone sooner, so none of it is turned away.
 const OVERLOAD_AFTER: Duration = Duration::from_secs(1);
 /// What may wait in an overload, at least: about 2,400 ordinary updates.
 const MIN_QUEUE_US: u64 = 400_000;
+/// Or so many times what is proven, and what is refused in this time. Turning a racer away costs nearly
+/// as much as refusing it, so that is put off until its verdict would be late.
+const QUEUE_PER_PROVEN: u64 = 2;
+const RACERS_WAIT: Duration = Duration::from_secs(2);
 /// Until then, about 20,000 ordinary updates may wait, or so many times the most that was lately proven.
 /// A second of a flood would otherwise leave a small machine with more than its senders wait for.
 const MIN_BURST_US: u64 = 3_400_000;
@@ -80,14 +94,45 @@ impl Signers {
 pub struct Window {
     /// When it last shrank, and to what cost.
     shrunk: Option<(Duration, u64)>,
-    /// When recent versions were published, and the cost of what each saved.
-    finished: VecDeque<(Duration, u64)>,
-    /// The most that was proven in the period of [`PEAK_KEPT_FOR`] before, and in this one.
-    peaks_us: [u64; 2],
-    period_began: Duration,
+    saved: Recent,
+    /// Refusals take far less time than their cost says. So they prove nothing of the signers, but they
+    /// do shorten the queue.
+    refused: Recent,
     tight_until: Duration,
     much_waits_since: Option<Duration>,
     slow_start: SlowStart,
+    saturated_until: Duration,
+}
+
+/// The cost of some of the updates in recent versions.
+#[derive(Default)]
+struct Recent {
+    /// Those of the last [`Signers::proving_time`], and when each was published.
+    versions: VecDeque<(Duration, u64)>,
+    /// Their greatest sum in the period of [`PEAK_KEPT_FOR`] before, and in this one.
+    peaks_us: [u64; 2],
+    period_began: Duration,
+}
+
+impl Recent {
+    fn note(&mut self, cost_us: u64, signers: Signers) {
+        self.versions.retain(|(at, _)| *at + signers.proving_time() > signers.now);
+        self.versions.extend((cost_us > 0).then_some((signers.now, cost_us)));
+        if self.period_began + PEAK_KEPT_FOR <= signers.now {
+            (self.period_began, self.peaks_us) = (signers.now, [self.peaks_us[1], 0]);
+        }
+        self.peaks_us[1] = self.peaks_us[1].max(self.sum_us(signers));
+    }
+
+    fn sum_us(&self, signers: Signers) -> u64 {
+        let recent =
+            self.versions.iter().filter(|(at, _)| *at + signers.proving_time() > signers.now);
+        recent.map(|(_, cost_us)| cost_us).sum()
+    }
+
+    fn peak_us(&self) -> u64 {
+        self.peaks_us[0].max(self.peaks_us[1])
+    }
 }
 
 /// The cost that is in flight, and its limits.
@@ -97,8 +142,8 @@ pub struct InFlight {
     max_each_us: u64,
     max_all_us: u64,
     proven_us: u64,
-    /// What `all_us` is limited to in a tight window, at least.
-    tight_all_us: u64,
+    /// No leader limits `all_us` to less.
+    least_all_us: u64,
     /// What the next block may bring `all_us` to.
     block_end_us: u64,
 }
@@ -107,32 +152,39 @@ impl Window {
     /// Notes that updates of this cost have been saved and published.
     pub fn note_finished(&mut self, cost_us: u64, signers: Signers) {
         self.slow_start.note_published(signers.usual_time, signers.now);
-        self.finished.retain(|(at, _)| *at + signers.proving_time() > signers.now);
-        self.finished.extend((cost_us > 0).then_some((signers.now, cost_us)));
-        if self.period_began + PEAK_KEPT_FOR <= signers.now {
-            (self.period_began, self.peaks_us) = (signers.now, [self.peaks_us[1], 0]);
-        }
-        self.peaks_us[1] = self.peaks_us[1].max(self.proven_us(signers));
+        self.saved.note(cost_us, signers);
     }
 
-    fn proven_us(&self, signers: Signers) -> u64 {
-        let recent =
-            self.finished.iter().filter(|(at, _)| *at + signers.proving_time() > signers.now);
-        recent.map(|(_, cost_us)| cost_us).sum()
+    /// The same for updates that have been refused.
+    pub fn note_refused(&mut self, cost_us: u64, signers: Signers) {
+        self.refused.note(cost_us, signers);
     }
 
     /// How much may wait, if `demand_us` shows an overload or a flood. An outage is no overload.
     pub fn overload(&mut self, demand_us: u64, signers: Signers) -> Option<u64> {
-        let (now, queue_us) = (signers.now, MIN_QUEUE_US.max(2 * self.proven_us(signers)));
-        let is_moving = self.finished.back().is_some_and(|(at, _)| *at + OVERLOAD_AFTER > now);
+        let [saved_us, refused_us] = [&self.saved, &self.refused].map(|it| it.sum_us(signers));
+        // By the peak, or a handover would have thousands turned away.
+        let racers_us =
+            self.refused.peak_us() as f64 * RACERS_WAIT.div_duration_f64(signers.proving_time());
+        let queue_us = MIN_QUEUE_US.max(QUEUE_PER_PROVEN * saved_us + racers_us as u64);
+        let now = signers.now;
+        let is_moving =
+            self.saved.versions.back().is_some_and(|(at, _)| *at + OVERLOAD_AFTER > now);
         let much_waits = now < self.tight_until && is_moving && 3 * demand_us > queue_us;
         self.much_waits_since = much_waits.then(|| self.much_waits_since.unwrap_or(now));
         if much_waits {
             self.tight_until = now + TIGHT_FOR;
         }
         let is_overload = self.much_waits_since.is_some_and(|since| since + OVERLOAD_AFTER <= now);
-        let burst_us = MIN_BURST_US.max(BURST_PER_PROVEN * self.peaks_us[0].max(self.peaks_us[1]));
+        if is_overload && saved_us > refused_us {
+            self.saturated_until = now + signers.usual_time;
+        }
+        let burst_us = MIN_BURST_US.max(BURST_PER_PROVEN * self.saved.peak_us());
         is_overload.then_some(queue_us).or((demand_us > burst_us).then_some(burst_us))
+    }
+
+    pub fn is_saturated(&self, now: Duration) -> bool {
+        now < self.saturated_until
     }
 
     /// Holds `updates`, each a registrar and a cost, against the window, which shrinks first if the
@@ -151,24 +203,30 @@ impl Window {
         let max_all_us =
             tight_all_us + if is_tight { 0 } else { 2 * u64::from(Block::MAX_COST_US) };
         let max_each_us = signers.work_us(CORES_FOR_ONE).max(Block::MAX_SIGNER_COST_US.into());
-        let (by_owner, proven_us) = (BTreeMap::new(), self.proven_us(signers));
+        let (by_owner, proven_us) = (BTreeMap::new(), self.saved.sum_us(signers));
         let mut flight = InFlight {
             by_owner,
             all_us: 0,
             max_each_us,
             max_all_us,
             proven_us,
-            tight_all_us,
+            least_all_us: tight_all_us - signers.work_us(1).min(MAX_SATURATED_CUT_US),
             block_end_us: u64::MAX,
         };
         updates.for_each(|(owner, cost_us)| flight.add(owner, cost_us));
-        if is_tight {
+        if self.is_saturated(signers.now) {
+            let mean_us = proven_us / self.saved.versions.len().max(1) as u64;
+            flight.block_end_us = flight.all_us + MIN_SATURATED_BLOCK_US.max(mean_us * 3 / 2);
+            let part = (signers.usual_time + SMALL_BLOCKS).div_duration_f64(signers.proving_time());
+            flight.proven_us = (proven_us as f64 * part) as u64;
+            flight.max_all_us = flight.least_all_us;
+        } else if is_tight {
             flight.block_end_us = flight.all_us + MIN_BLOCK_US.max(proven_us / BLOCKS_PER_PROVEN);
         }
         let limit_us = self.slow_start.limit_us(proven_us, signers.usual_time, signers.now);
         flight.block_end_us = limit_us.into_iter().fold(flight.block_end_us, u64::min);
         if self.slow_start.may_limit_others(signers.usual_time, signers.now) {
-            flight.tight_all_us = 0;
+            flight.least_all_us = 0;
         }
 
         let busiest_us = flight.by_owner.values().copied().max().unwrap_or(0);
@@ -207,6 +265,6 @@ impl InFlight {
     /// Whether it has so much room that every honest leader must find that it has some, whatever
     /// that leader's own signers have proven.
     pub fn has_ample_room(&self, owner: u32) -> bool {
-        2 * self.of(owner) < self.max_each_us && 4 * self.all_us < 3 * self.tight_all_us
+        2 * self.of(owner) < self.max_each_us && 4 * self.all_us < 3 * self.least_all_us
     }
 }

@@ -5,6 +5,8 @@
 //! be marked. Then a fence goes up only for the last stretch. None of this bears on what is safe:
 //! a version that is not fenced here is neither released nor exposed here.
 //!
+//! So it does while the mempool finds the signers saturated. Percents of a zone would else be fenced.
+//!
 //! A version that changes only the serial, for a renewal or a tick, is always fenced that late. No
 //! registrar waits for it, and all denials would.
 //!

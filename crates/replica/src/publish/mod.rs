@@ -219,12 +219,15 @@ impl Publisher {
         loop {
             let (is_surrendering, hello) = self.read_news(&mut ctx, &mut leases, &mut unexposed);
             self.node.timing.follow(leases.timing());
-            unexposed.queue.patience = leases.timing().backlog;
             view.connecting = leases.timing().connecting;
             let now = (self.uptime)();
             let is_renewing = now >= renew_at;
             if is_renewing {
                 renew_at = now + timing.renewal;
+                unexposed.queue.patience = match self.mempool.is_saturated() {
+                    true => Duration::ZERO,
+                    false => leases.timing().backlog,
+                };
                 leases.renew(outbox.linked(), now);
                 self.note_silence(&leases);
                 self.health.note_paces(me.site, leases.paces(now), self.node.cluster.quorum(), now);

@@ -111,8 +111,7 @@ fn a_version_also_settles_what_came_while_the_backlog_was_judged() {
 
 /// The senders of an overload go on for as long as their timeouts, and keep the queue at its limit.
 #[test]
-#[should_panic(expected = "it waits behind")]
-fn known_bug_392_a_registrar_with_nothing_waiting_is_in_the_next_block_of_an_overload() {
+fn a_registrar_with_nothing_waiting_is_in_the_next_block_of_an_overload() {
     let mut queue = fairness::FairQueue::default();
     queue.set_overload(Some(2_000_000));
     for (arrival, owner) in (0..20_000).zip((1..=400).cycle()) {
@@ -123,4 +122,61 @@ fn known_bug_392_a_registrar_with_nothing_waiting_is_in_the_next_block_of_an_ove
     queue.push(401, 20_000, 170, START);
     let ahead = queue.due(2 * START).iter().position(|due| due.owner == 401).unwrap() as u32;
     assert!(170 * ahead < 500_000, "it waits behind {ahead} updates");
+}
+
+#[test]
+fn a_race_whose_attempts_are_refused_as_fast_as_they_come_is_no_overload() {
+    let log = Log::serving(1, 1);
+    let (mut pool, id) = (backlog(&log, 250), request(&ordinary(&log, 99, 0)).id());
+    let refused = Decided { id, owner: Owner(99), cost_us: 250, is_saved: false };
+    for height in 1..=30 {
+        let now = START + Duration::from_millis(100 * height);
+        let signers = Signers { now, ..LATER };
+        pool.window.measure(std::iter::empty(), signers, true);
+        pool.executed(
+            height,
+            &[&[refused; 999][..], &[Decided { is_saved: true, ..refused }]].concat(),
+            now,
+        );
+        pool.note_published(height, signers);
+        pool.decided.clear();
+        pool.watch_for_overload(signers);
+        assert!(pool.queue.admits(1, Source::Client), "attempts are turned away at block {height}");
+    }
+    pool.watch_for_overload(Signers { now: START + Duration::from_millis(3_700), ..LATER });
+    assert!(pool.queue.admits(1, Source::Client), "attempts are turned away at a handover");
+}
+
+#[test]
+fn saturated_signers_get_small_blocks_and_only_while_the_overload_lasts() {
+    let mut window = window::Window::default();
+    let mut block_after = |tenths: std::ops::Range<u32>, demand_us| {
+        let at = |tenth| Signers { now: START + tenth * Duration::from_millis(100), ..LATER };
+        for signers in tenths.clone().map(at) {
+            window.measure(std::iter::empty(), signers, true);
+            window.note_finished(200_000, signers);
+            window.overload(demand_us, signers);
+        }
+        let mut flight = window.measure(std::iter::empty(), at(tenths.end - 1), true);
+        (1..)
+            .take_while(|owner| {
+                flight.has_room(*owner).then(|| flight.add(*owner, 1_000)).is_some()
+            })
+            .count()
+    };
+    let blocks_ms = [(0..5, 2_000_000), (5..15, 2_000_000), (15..20, 0)];
+    assert_eq!(
+        blocks_ms.map(|(tenths, demand_us)| block_after(tenths, demand_us)),
+        [500, 300, 500]
+    );
+}
+
+/// Until its signers have been behind for a second, a small machine cannot be told from a large one.
+#[test]
+#[should_panic(expected = "it lets in")]
+fn known_bug_392_the_start_of_a_flood_leaves_a_small_machine_under_two_seconds_of_work() {
+    let (mut window, done_us_per_s) = (window::Window::default(), 500_000);
+    window.note_finished(done_us_per_s / 2, LATER);
+    let seconds = window.overload(u64::MAX / 4, LATER).unwrap() / done_us_per_s;
+    assert!(seconds < 2, "it lets in {seconds} s of work");
 }
