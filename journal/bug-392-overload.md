@@ -1,6 +1,6 @@
 # Bug 392: let an overload wait where it costs nothing
 
-**This is still open.** It follows [the first attempt](bug-392-backlog.md).
+It follows [the first attempt](bug-392-backlog.md). [The third](bug-392-saturation.md) found why queries waited.
 
 ## The problem
 

@@ -33,3 +33,8 @@ With (4), a reversal takes a wrong clock at the registrar and at the cluster ali
 and the random `however_updates_come_again_none_is_shown_before_an_earlier_one_has_its_outcome`. The reproducer's unrelated update is now saved.
 
 **Cost.** Up to 128 MiB at a site. A sender who signs anew after SERVFAIL waits 2 s longer for its connection to be closed.
+
+## An update that is not valid yet
+
+It still bars its names. A site could let a later update pass and refuse the earlier one from then on, but any other site would take it once it is valid, and so would this one after its next recovery.
+The two would then be reversed. Only a verdict on the log could prevent that, and no update is refused for its time.
