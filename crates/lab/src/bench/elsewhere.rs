@@ -21,7 +21,7 @@ use std::{
 #[derive(clap::Args, Clone, Debug, Default, Serialize)]
 #[group(skip)]
 pub struct Options {
-    /// Start no cluster, but load the one whose cluster.json, genesis.json and Kr*.private files are
+    /// Start no cluster, but load the one whose cluster.json, genesis.json and registrars' key files are
     /// in this folder. Its zone must be that of `septet-lab zone`. Its CPU, memory and disk are
     /// reported as 0, and --hostile only says which sites are not judged
     #[arg(long, value_name = "DIR")]

@@ -59,8 +59,8 @@ fn a_run_through_a_guard_is_clean() {
 fn runs_on_a_running_cluster_share_its_updates_and_still_find_other_data_wrong() {
     let zone = Zone { registrars: 3, ..Zone::new(100) };
     let cluster = Cluster::builder().sites(4).zone(&zone).start();
-    for key in ["r1", "r2", "r3"].map(|name| cluster.key_file(name)) {
-        fs::copy(&key, cluster.dir().join(key.file_name().unwrap())).unwrap();
+    for key in fs::read_dir(cluster.dir().join("registrars")).unwrap().flatten() {
+        fs::copy(key.path(), cluster.dir().join(key.file_name())).unwrap();
     }
     let load = format!("--seconds 1 --updates 40 --cluster {}", cluster.dir().display());
     let saved = ["--part 1/2", "--part 2/2", "--after 40"].map(|args| {
