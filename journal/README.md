@@ -116,6 +116,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 
 **Checks**
 
+- [seven-machines](seven-machines.md): 10,000 updates a second between continents, 20 million names and mirrors, on separate machines.
 - [independent-check](independent-check.md) and [separate-machines](separate-machines.md): every run, failures too.
 - [starvation](starvation.md): attacks on the 2 s, three quick fixes, and what still worked.
 - [congestion-control](congestion-control.md): between continents BBR delays blocks, and CUBIC stalls when packets are lost.
@@ -391,6 +392,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 372](bug-372-one-old-disk.md): one old disk and two sites that had been down denied a saved update.
 - [Bug 373](bug-373-three-restored-sites.md): three restored sites and two that had been down lost saved updates.
 - [Bugs 420 to 422, and 427](bug-420-replayed-and-unheard-seals.md): old seals passed for a successor's, and sites that knew better went unheard.
+- [Bug 450](bug-450-two-leaders-down-at-the-peak.md): with two sites killed, the map did not carry 10,000 updates a second.
+- [Bug 451](bug-451-pinned-version.md): a peer's connection kept an old version in memory.
+- [Bug 452](bug-452-steps-of-four-seconds.md): a short absence under heavy load cost a long transfer.
 - [Bug 434](bug-434-denials-on-a-full-disk.md): a site with a full disk refused denials for 3 s.
 - [Bug 490](bug-490-replica-outlives-its-warden.md): a replica that was paused as it started outlived its warden.
 - [Bug 470](bug-470-transfers-after-a-rollback.md): a mirror could transfer versions that a rollback had lost.
