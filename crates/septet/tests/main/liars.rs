@@ -74,8 +74,7 @@ fn the_pipe_of_a_dead_replica_does_not_speak_for_a_candidate_with_its_process_id
     machine.shell(&format!(
         "nsenter -t {next} --user --pid --preserve-credentials \
          sh -c 'echo {} > /proc/sys/kernel/ns_last_pid'",
-        // The thread that keeps its totals is started just before it.
-        dead_id - 2
+        dead_id - 1
     ));
     let _recovery = machine.spawn("site recover 1 --dir c");
     let candidate = wait_for("the candidate", || process_of(running.pid(), 2));
