@@ -137,6 +137,14 @@ fn check_dealing(survivor: &Survivor, file: &Path) -> Result<()> {
     Ok(())
 }
 
+fn check_no_renewal_is_due(estate: &Estate, expiry_s: u64) -> Result<()> {
+    let lifetime_s = estate.cluster().genesis.settings.signature_lifetime_s;
+    match estate.can_be_renewed() {
+        true => safety::check_time_to_found(expiry_s, lifetime_s, now_s()),
+        false => Ok(()),
+    }
+}
+
 pub fn deal(
     survivor: &Survivor,
     file: &Path,
@@ -157,9 +165,8 @@ pub fn deal(
     };
     if let Some(dealing) = after {
         check_dealing(survivor, dealing)?;
-    } else if estate.can_be_renewed() && !survivor.has_dealt()? {
-        let lifetime_s = survivor.cluster.genesis.settings.signature_lifetime_s;
-        safety::check_time_to_found(survivor.expiry_s(&estate)?, lifetime_s, now_s())?;
+    } else if !survivor.has_dealt()? {
+        check_no_renewal_is_due(&estate, survivor.expiry_s(&estate)?)?;
     }
     let me = survivor.config.id;
     let mut draft = draft(&estate, *step, sites, operators)?;
@@ -230,4 +237,17 @@ pub fn join(dir: &Path, genesis_file: &Path, estate_file: &Path) -> Result<()> {
     say(keys.active().context("no key is active")?.public.ds_text(&cluster.origin));
     say(genesis::fingerprint(&cluster.genesis));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use septet_ledger::{keys::Algorithm, testing::Log};
+
+    #[test]
+    fn a_key_that_survivors_cannot_renew_with_is_dealt_just_before_the_signatures_expire() {
+        let logs = [Log::serving(1, 0), Log::signing_with(Algorithm::P256, 1, 0)];
+        let may_deal = |log: Log| check_no_renewal_is_due(&log.estate(), now_s() + 100).is_ok();
+        assert_eq!(logs.map(may_deal), [false, true]);
+    }
 }
