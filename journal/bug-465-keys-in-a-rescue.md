@@ -6,7 +6,7 @@ Two kinds of rescue pair the survivors' shares with a later zone: a second found
 Both took all of the cluster's affairs from the time of the shares, the state of the keys included. So:
 
 - A rollover that the lost successor had ended began again. The zone published only the old key, and the parent had only the new one's DS.
-- Foreign keys that had been removed came back, and those of a move under way were dropped.
+- The books had the old foreign keys, and the zone the new ones. So status warned of the wrong keys, or of none.
 - A renewal kept a published key that then signed nothing.
 
 | Option | |

@@ -280,6 +280,7 @@ fn a_second_founding_has_the_foreign_keys_of_the_first() {
         second_founding(&mut log, |first| order(first, foreign(&[data(came)], false)).unwrap());
     let published = dnskeys(&second, newest(&second));
     assert_eq!([gone, came].map(|key| published.contains(&key)), [false, true]);
+    assert_eq!(second.affairs().zone_keys().unwrap().foreign, [came.dnskey_rdata()]);
 }
 
 #[test]
