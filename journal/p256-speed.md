@@ -25,6 +25,29 @@ A table for the base point and the key replaces 256 doublings in each equation, 
 
 The first product moved its columns down by one after each step. The compiler made that a call of `memmove`, and AVX2 gained only 15%.
 
+## Results
+
+Microseconds for each signature at one site of seven, by the `costs` example, at opt-level 3 with 256 code units, on an EPYC with IFMA.
+Its 32 cores had a load of over 100, so all times are about half as long again as those above. One run of each, back to back.
+
+| Batch | 1 | 32 | 1,024 | 1, with two liars in round 2 |
+|---|--:|--:|--:|--:|
+| Before | 393 | 137 | 120 | 4,923 |
+| After | 167 | 47 | 49 | 668 |
+
+The least of many batches of 32 was 39.5 µs with IFMA and 74 with `SEPTET_SIMD=avx2`, where Ed25519 took 37. The lanes and the table were not timed apart.
+Of what is left with IFMA, AWS-LC takes about a third, the hashes for nonces and masks a fifth, and the lanes a sixth. Taking 64 bytes from each BLAKE3 compression would save about 8%, and was not built.
+
+`septet-lab bench --registrars 400 --size 50000 --updates 3000 --qps 100 --seconds 8`, with seven sites and the load on 10 cores of that machine, in alternating runs:
+
+| Algorithm | CPU for an update, µs | p99, ms |
+|---|--:|--:|
+| 15 | 320, 319, 319 | 286, 328, 295 |
+| 13 | 371, 363, 419 | 732, 753, 1,628 |
+
+That is 1.14 to 1.31 times the CPU. The cores were nearly full, and the larger blocks of algorithm 13 flatter it. An earlier, quieter set had 302 for 15, 407 for 13, and 468 for 13 without the lanes.
+With the map's delays and two sites killed, on the same 10 cores, the slowest update took 1.61 s with algorithm 15 and 2.08 s with 13, in one run each. So 13 needs more cores for the 2 s.
+
 ## Block prices
 
 An update's price assumes 28 µs for each signature, and signatures are up to two thirds of it. So keys whose signatures cost s in all make a block take up to 0.33 + s / 42 times its price.

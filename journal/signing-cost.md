@@ -84,3 +84,23 @@ and each point is made twice. For checking SIG(0) it gained nothing (45 to 54 µ
 
 The compiler spilled the sums of a product to the stack, and made 64-bit multiplications of 19 x. Keeping the sums in registers and the factors in memory cut a product
 from about 450 instructions to 350, and gained about 10%. Passing the factors by reference gained nothing.
+
+## A second profile
+
+In a first signing of 300,000 names the batches' threads took 60% of the CPU, of which the curves, scalars and their hashes were 40. At 300 updates a second all of that arithmetic was only 7%,
+checking SIG(0) included, so signing is not what makes a small block costly.
+
+Microseconds for each signature with IFMA, as the least of many batches in two sets of four alternating runs, on an overloaded machine. Each change is on top of the one before.
+
+| Batch | 1 | 64 |
+|---|--:|--:|
+| Before | 67, 72 | 12.5, 13.3 |
+| Plain loops in place of `array::map`, which was not inlined into the SIMD code | 60, 65 | 10.7, 11.2 |
+| A nonce's carry is folded in as an integer, which saves a product of scalars | 60, 63 | 9.9, 10.6 |
+| The peers' public shares stay bytes, and are only compared with the order | 60, 65 | 9.9, 10.0 |
+
+These builds have 256 code units. A release build has one, and may have inlined the maps already. A whole `bench` that founds 200,000 names took 84 and 90 CPU-seconds, against 93 before, and 133 for a release build of 9c93cd50.
+So half of that commit's cost is not shown.
+
+Not built: SHA-512 in lanes, and combs without doublings, each about 5% of a signature. Five agreeing rows of round 2 would make the check on the curve needless, which is about 13%,
+but a site would wait for two more peers, and expose signatures that it has not verified.

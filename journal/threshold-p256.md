@@ -62,5 +62,4 @@ Microseconds for each signature at one site of seven:
 About 60% is public arithmetic in the `p256` crate: the two parity checks, the interpolation and the fold. Its field operations are not inlined.
 AWS-LC's safe interface multiplies each nonce twice, as a check of its own, and takes about 15%.
 
-An update has 1.55 signatures. For algorithm 13 to cost at most half as much again as algorithm 15, a signature must fall to about 40 µs. The public
-arithmetic in SIMD lanes, as Ed25519 has it, should do that. Tables for the key would cut the cost of small batches and of liars.
+An update has 1.55 signatures. For algorithm 13 to cost at most half as much again as algorithm 15, a signature had to fall to about 40 µs. [It has since](p256-speed.md).

@@ -37,6 +37,18 @@ An older SOA for denials in an outage now fits only if every published key has s
   In that rollover the serial ticks, Knot, NSD and BIND follow a mirror, and a rescue comes last. The cluster's DNSKEY has a TTL of an hour, so in the move the resolvers keep nothing for over 5 s.
   Following move.md found that its command for the DS lacked an argument.
 
+Taking Knot's copy of the cluster's key away makes that move bogus, and halving the last wait fails the simulator.
+
+## A rollover under load
+
+Four sites with a million delegations rolled from Ed25519 to P-256 during `septet-lab bench`, on an overloaded machine, in one run each. That command knows one key, so it calls the twice-signed answers wrong, and they were not judged.
+
+- In 20 s at 300 updates a second on 10 cores, the p99 was 134 ms during the walk, and 74 ms with no rollover.
+- A whole walk took under 20 minutes at 10 updates a second. It ran at low priority on three shared cores, where it stalled for seconds, and 18 updates got no verdict in time.
+  One replica peaked at 998 MB, against 788 in its first minute: 27% more. Its resident memory rose from 638 MB to 964, which is 51%. The other three peaked at 1,230 to 1,320 MB, because of [bug 469](bug-469-an-outage-keeps-its-version.md).
+  The run was not repeated after that fix, nor with 4 million delegations.
+- `propose roll-key` printed 747 MB for that zone. It counts as the limit `memory_mb` does, so it leaves out the 200 to 300 MB that a replica needs with any zone.
+
 ## What is missing
 
 - A key that a re-founded cluster has made [is lost with it](bug-465-keys-in-a-rescue.md).
