@@ -133,3 +133,20 @@ One run each of `97828c6`, on all 32 cores, at 300 updates a second. Every repli
 | nothing | 199 | 229 | 233 | 0.47 | 240 |
 | 20,000 badly signed updates a second by UDP, and 200 connections full of them | 206 | 244 | 260 | 2.08 | 250 |
 | 1,000 new idle connections a second | 202 | 232 | 236 | 0.66 | 226 |
+
+## Between continents, censors keep their turns
+
+On `deploy/world.csv`, `3=equivocate` and `7=censor,slow-leader` were not benched in three minutes. A leader is blamed only for leaving out an update that it was told of
+three longest delays ago, which is 542 ms there. Behind an honest leader no update has waited so long. And a view that uses up its timeout is within half of the median, once distance is allowed for.
+
+[Tried](../experiments/inclusion-grace/by-distance.patch): the round trip between that voter and that leader, and 75 ms. These are from `septet-lab sim --measure --updates 100 --receipts --seconds 40` on that table.
+The two builds also differed by a few unrelated commits.
+
+| | As it is: p99, ms | Benched | By distance: p99, ms | Benched |
+|---|--:|---|--:|---|
+| `2=censor`, `4=censor` | 1,059 | none | 975 | 2 |
+| `3=equivocate`, `7=censor,slow-leader` | 830 | none | 834 | 7, at the very end |
+| `1=frame`, `4=frame` | 689 | none | 688 | none |
+| No attack, 1% loss, three seeds | 1,518, 1,562, 1,490 | one honest site | 1,625, 1,401, 1,605 | five |
+
+It catches half of the censors, gains little by that, and benches honest leaders on lossy links. So it was left out.
