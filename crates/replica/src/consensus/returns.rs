@@ -13,9 +13,11 @@
 
 use septet_ledger::Site;
 use septet_protocol::timing::PAUSES_END_AFTER_RETURN;
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 pub(super) const MAX_RETURNS: usize = 4;
+/// The promises count a site as faulty for this long after its return.
+const CATCHING_UP: Duration = Duration::from_secs(5);
 
 /// The returns that have counted since ordering last kept up.
 #[derive(Default)]
@@ -25,12 +27,21 @@ pub struct Returns {
     is_news: bool,
     silent: Vec<Site>,
     behind: Vec<Site>,
+    /// When each site was last silent, of those that had been heard before.
+    silent_at: BTreeMap<Site, Duration>,
+    has_listened: bool,
 }
 
 impl Returns {
     /// These sites are now `silent`, and these are heard but far `behind`.
     pub fn note(&mut self, silent: &[Site], behind: Vec<Site>, now: Duration) {
         let was_silent = std::mem::replace(&mut self.silent, silent.into());
+        let has_listened = std::mem::replace(&mut self.has_listened, true);
+        for site in silent {
+            if self.silent_at.contains_key(site) || (has_listened && !was_silent.contains(site)) {
+                self.silent_at.insert(*site, now);
+            }
+        }
         let mut was_behind = std::mem::replace(&mut self.behind, behind);
         was_behind.retain(|site| !self.behind.contains(site));
         for site in was_silent.into_iter().chain(was_behind).filter(|it| !silent.contains(it)) {
@@ -40,6 +51,11 @@ impl Returns {
 
     pub(super) fn is_away(&self, site: Site) -> bool {
         self.silent.contains(&site) || self.behind.contains(&site)
+    }
+
+    /// Whether `site` has just been silent. It soon passes certificates on, but votes only when it has caught up.
+    pub(super) fn is_catching_up(&self, site: Site, now: Duration) -> bool {
+        self.silent_at.get(&site).is_some_and(|at| now < *at + CATCHING_UP)
     }
 
     /// `site` has returned.

@@ -10,7 +10,7 @@
 //! 4. When f + 1 leaders overrun their time, one of them is honest, and the [`Backoff`] adds more.
 //! 5. No view is given up while [no quorum agrees on the date](crate::dates::quorum).
 //! 6. After many views without a finalization, the [`Throttle`] makes some of them last long.
-//! 7. While f other sites are silent or behind, the leader is honest, and so is given more time.
+//! 7. While f other sites are silent, behind or just back, the leader is honest, and so is given more time.
 //!
 //! The [return](super::returns) of a site takes back what the fourth and the sixth have added, and the
 //! end of a [slowness](super::slowness) what the fourth has. Nothing is added to a view that f + 1 sites have
@@ -294,7 +294,14 @@ impl ViewTimer {
         };
         // A lost packet can make the leader seem away too.
         let others = self.leaders.members().iter().filter(|it| it.0.site != timed.leader.site);
-        let away = others.filter(|(peer, _)| is_away(peer)).count();
+        let (away, present): (Vec<_>, Vec<_>) = others.partition(|(peer, _)| is_away(peer));
+        let (returns, now) = (&self.health.returns, self.node.meter.now());
+        let back =
+            present.iter().filter(|it: &&&(Peer, _)| returns.lock().is_catching_up(it.0.site, now));
+        // More than f are back after an outage, or if it was this site that was away.
+        let away = Some(away.len() + back.count())
+            .filter(|all| *all == cluster.faults())
+            .unwrap_or(away.len());
         // Every other site's vote is needed. One that is still in an earlier view, as after a
         // restart, may learn of this one only when this replica gives it up.
         let is_hopeful = given_up == 0 && self.first_view.get() != Some(&timed.view);
@@ -412,6 +419,21 @@ mod tests {
         assert_eq!(wait_ms(2, Awaited::Proposal, silence_site_2), 0);
         assert_eq!(wait_ms(2, Awaited::Votes, silence_site_2), 160);
         assert_eq!(wait_ms(3, Awaited::Proposal, silence_site_2), 135);
+    }
+
+    #[test]
+    fn beside_two_sites_that_are_just_back_a_leader_is_given_more_time() {
+        let wait_after = |silences: &[&[Site]]| {
+            let note = |timer: &ViewTimer| {
+                silences
+                    .iter()
+                    .for_each(|it| timer.health.note_absent(it, Vec::new(), Duration::ZERO));
+            };
+            wait_ms(3, Awaited::Votes, note)
+        };
+        assert_eq!(wait_after(&[&[], &[2, 6], &[]]), 160 + 400);
+        assert_eq!(wait_after(&[&[2, 6], &[]]), 160, "they were only the last to be linked");
+        assert_eq!(wait_after(&[&[], &[1, 2, 6], &[]]), 160, "an outage has ended");
     }
 
     #[test]
