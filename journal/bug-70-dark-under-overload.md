@@ -34,3 +34,24 @@ Why liars deepen it was not measured: ordering had lengthened its timeouts sever
   The longest waits were 200 to 385 ms on the busy cores, and at most 71 ms with priority on them.
 - `a_flood_in_every_lane_...` waited in vain for the flooders to be suspected. They got through 6 rounds a second, which is no flood, and did not reach round 2,000, whose messages are too long. With priority the test takes 6 s.
 - `survivors_answer_every_query_...` got SERVFAIL twice in its two minutes of outage. Once the replica that answered logged that it knew of no outage any more, as it does when its pledges lapse. The other log shows no cause.
+
+## A slow start after a standstill
+
+Seven sites ran on four cores at 25 ms and 300 updates a second, and three were paused for a minute. The four others were asked 300 queries a second, two thirds of them denials. Each row is one run, on a machine that was busy with builds.
+
+| | Refused after the pause | For | Slowest reply |
+|---|--:|--:|--:|
+| Before | 774, and nearly all for 2 s | 7 s | 706 ms |
+| With the slow start | 105 | 3 s | 422 ms |
+| And a wait of 500 ms after an outage, in place of 300 | 40 | 2 s | 518 ms |
+| And 450 ms, which was kept | 55 | 2 s | 466 ms |
+
+**The cause was not only the cores.** After a minute without a seal, no site trusts its roster, so none has a lease until the next seal. That seal came behind full blocks of the backlog, which each site also executed a second time for its pledges.
+A leader that has seen the log stand still now keeps only as much in flight as has just been signed, beginning with a quarter of a core's work (`mempool/slow_start.rs`). No leader is blamed for leaving updates out meanwhile.
+The backlog took about 11 s with it and 10 s without. A restarted leader does not know of the standstill, but it takes no update before its first published version.
+
+The wait of 300 ms was meant to leave room for a late thread. It mostly turned answers into refusals.
+A replica with over 1,000 unsealed updates that still hears a quorum now also waits for its peers' words before it executes them again. That was not measured by itself.
+
+**The aim of no refusal is missed.** What is left falls in the 2 s in which the returning sites take half of the cores, probably to read the updates that have piled up in their sockets.
+About 30 denials in each run had no SOA, which is [a limit](bug-176-denials-without-soa.md).

@@ -54,3 +54,23 @@ queries for the DNSKEY, and replies took up to 1.3 s. That is [bug 70](bug-70-da
 **A lower priority for the backlog did not help.** With niceness 8 for execution, signing, the mempool, gossip, storing, following and resharing, more queries were refused, in one run of each. With niceness 5 on the map, both runs collapsed.
 The guess was that execution takes the cores, and it has under a tenth of them. The next things to try are to execute no block again for a pledge while a quorum is heard, and to make open updates cheaper at their connections.
 These runs were before the client learnt to hold updates back while the sites are full.
+
+## What returning sites cost the others
+
+The same scene was run again on ten cores: the map, 3,000 updates a second, a recovery every 6 s, and Dallas and Washington paused for 8 s. The load alone takes seven cores. Builds ran beside it, so equal runs differ by a factor of two.
+No sound site refused a query in any run.
+
+| | Slowest update in each run, in s |
+|---|---|
+| Before, all sites on the same cores | 2.9 |
+| Before, the two on three cores of their own | 1.6 |
+| With no blocks forwarded to sites that are away, on the same cores | 2.7, 3.1, 3.2 |
+| The same, on cores of their own | 3.6, 1.8 |
+
+So forwarding less showed no gain in time. It was kept for the bytes: an absent site was sent each block six times.
+
+**Bug 460.** The logs then showed a cause in the protocol. While two sites are away, every other vote is needed, and so each leader gets more time. A returning site passes certificates on at once, which made it count as present,
+but it votes only when it has caught up. The five thus lost their extra time just when the cores were busiest. In both logs two sound leaders' views timed out within 1.5 s, and one vote to give up is then enough to keep a block from being finalized.
+A site now counts as away for 5 s after a silence, if that makes exactly two. The simulator does not show this, since computing is free there.
+
+**No lease for a holder that is late from the start** was built and [not kept](../experiments/late-holders/late-from-the-start.patch). In six scenes of the simulator it took up to 100 ms off the slowest query, and at most 29 ms off the slowest update, which was 1,259 ms.
