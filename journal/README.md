@@ -91,7 +91,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [witness](witness.md): how a site finds out by itself that its disk was restored.
 - [rollback](rollback.md): how a client finds out that the whole cluster was restored.
 - [ticking-serial](ticking-serial.md): a serial that rises once in a period, and what then names a zone.
-- [guard-speed](guard-speed.md): a first profile of the guard.
+- [guard-speed](guard-speed.md): what an answer costs a guard, and how queries came to share system calls.
 - [guard-modes](guard-modes.md): `fresh` against `nearest`.
 - [acknowledgments](acknowledgments.md): signed verdicts, and whose signature counts.
 - [forged-datagrams](forged-datagrams.md): whose update is checked next.
@@ -110,6 +110,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [update-speed](update-speed.md), [query-speed](query-speed.md), [recovery-speed](recovery-speed.md).
 - [long-links](long-links.md): a window of requests, so that a transfer fills a link between continents.
 - [query-crew](query-crew.md): fewer, fuller query threads, and what the kernel keeps.
+- [mirror-speed](mirror-speed.md): what a mirror costs under updates, and why it is not twice as cheap as Knot.
 - [mirrors](mirrors.md): why a mirror asks and holds no lease, and what crosses its link.
 - [mirror-primaries](mirror-primaries.md): an undo log for IXFR, which survives a replacement.
 - [larkspur](larkspur.md): the full load, for twenty minutes.

@@ -31,3 +31,14 @@ at the median and 386 ms at the p99, and 76 ms of that was the socket's buffer. 
 
 **Not built.** Keeping the written denial, and patching its SOA at the release, would spare the second lookup. It needs five times the memory, and a second way to make an
 answer. Dropping due queries by their age would lose replies on a stalled machine, where a late one still helps.
+
+**A second look.** Answers a second still varied by a quarter between like runs, so the measure was `perf`: the time in user mode for each 100 that the query threads spend in the kernel, which follows the replies.
+
+| | No updates | 300 a second |
+|---|--:|--:|
+| Before | 31 | 48 |
+| A denial that will wait reads only its bucket's keys, and no leaf | 34 | 46 |
+
+In adjacent runs the site gave 231,000 answers a second without updates and 191,000 with them, or 83%. Another pair gave 66%. So the change is too small to show there.
+About 7 of the 17 points are the updates' own work on the same two cores, and 8 are the first look at each query. Reaching 90% on two cores would take
+parking queries unseen, which would make referrals wait with the denials.

@@ -75,7 +75,7 @@ A mirror is as cheap as a replica, which meets the aim of 90%. It is far from tw
 With 100 mirrors at one site and 300 updates a second (`experiments/mirrors/run many`), the replica took 1.13 cores against 0.78 with none. Its thread for mirrors took 0.46,
 and 0.41 while ten started empty and one was frozen. Those mirrors had no queries. With queries that thread can fill one core, and then more queries share each ask.
 
-Not measured: what a mirror adds to a query's p99, what 100 add to an update's, and mirrors on separate machines.
+[mirror-speed](mirror-speed.md) has later figures, under updates.
 
 ## Checks
 
@@ -87,5 +87,4 @@ Reading the code gave one cause: an incarnation that was slow to reply gave way 
 
 ## Left to do
 
-- A stand-in and a site that has withdrawn have no identity, and so serve no mirror.
 - A mirror could take its first zone from a neighbour.

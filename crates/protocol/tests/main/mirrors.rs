@@ -7,6 +7,7 @@ use septet_ledger::{
     testing::{Log, site_key},
 };
 use septet_protocol::{
+    are_of_one_history,
     mirror::{
         Breach, Bulletin, Cover, Session, Stamp, Subscriber, ToMirror, ToReplica, Voices, best_view,
     },
@@ -238,6 +239,23 @@ fn a_roster_from_before_a_rollback_does_not_outrank_later_ones() {
     let [old, later] = [before, after].map(|log| RosterProof::of(&log.versions.last().unwrap().0));
     assert!(old.height() > later.height());
     assert!(voices.see(old) && voices.see(later) && voices.heeds(new));
+}
+
+#[test]
+fn versions_on_both_sides_of_a_rollback_are_not_of_one_history() {
+    let newest = |log: &Log| served(&log.cluster, &log.versions.last().unwrap().0).unwrap();
+    let [mut lost, mut restored] = [(); 2].map(|()| Log::serving(1, 0));
+    let snapshot = newest(&restored);
+    lost.idle(5_000);
+    (0..3).for_each(|_| drop(restored.idle(200_000)));
+    let (lost, restored) = (newest(&lost), newest(&restored));
+    assert!(are_of_one_history(&snapshot, &lost) && are_of_one_history(&snapshot, &restored));
+    assert!(!are_of_one_history(&lost, &restored));
+    let mut disguised = Arc::into_inner(lost).unwrap();
+    for pauses in [restored.pauses.clone(), None] {
+        disguised.pauses = pauses;
+        assert!(!are_of_one_history(&disguised, &restored));
+    }
 }
 
 #[test]
