@@ -60,6 +60,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 
 **The zone**
 
+- [holds-and-the-brake](holds-and-the-brake.md): where a held name lies, which glue stays, a sliding window, and orders for 100,000 names.
 - [block-cost](block-cost.md): fewer flushes, packets and wake-ups for each block.
 - [client-threads](client-threads.md): one napping thread for all connections, and a table for each registrar's key.
 - [memory-for-updates](memory-for-updates.md): outcomes over ten minutes at 10,000 a second, and their default quota.

@@ -34,14 +34,15 @@ pub fn submit(
     for replica in cluster.replicas.iter().cloned() {
         let (sender, mandate, origin) = (sender.clone(), mandate.clone(), cluster.origin.clone());
         thread::spawn(move || {
-            loop {
+            for tries in 1.. {
                 let shown: Option<SealedDecision> = post(&replica, "/mandate", &mandate);
                 let decision = shown.and_then(|it| it.verify(&mandate.proposal, &origin, &key));
                 // The send fails once the caller has what it needs.
                 if sender.send((replica.id, decision)).is_err() || decision.is_some() {
                     return;
                 }
-                thread::sleep(ASK_AGAIN);
+                // Between near sites a decision comes soon, and a long list has hundreds to wait for.
+                thread::sleep(ASK_AGAIN * tries.min(5) / 5);
             }
         });
     }

@@ -212,6 +212,38 @@ mod tests {
     }
 
     #[test]
+    fn every_combination_of_owner_marks_glue_and_parent_survives_a_backup() {
+        let mut zone = format!("{ZONE}own TXT t\n");
+        let (mut owners, mut count) = ("kept @\nblocked - reserved\n".to_owned(), 0);
+        for parent in ["", ".co", ".alone", ".own", ".kept", ".blocked"] {
+            for (owner, set) in
+                ["r2", "@"].into_iter().flat_map(|it| (1..32).map(move |set| (it, set)))
+            {
+                let name = format!("n{count}{parent}");
+                let parts = [
+                    " held=backend".into(),
+                    " locked".into(),
+                    " reserved".into(),
+                    format!("ns.{name} A 192.0.2.1\n{name} A 192.0.2.2\n"),
+                    format!("user{count} NS ns.{name}\nuser{count} NS {name}\n"),
+                ];
+                let chosen = |bits: std::ops::Range<usize>| {
+                    String::from_iter(bits.filter(|k| set >> k & 1 == 1).map(|k| &parts[k][..]))
+                };
+                zone += &format!("{name} NS ns.{name}\n{}", chosen(3..5));
+                owners += &format!("{name} {owner}{}\n", chosen(0..3));
+                count += 1;
+            }
+        }
+        let [zone, exported] = backup(&zone, &owners);
+        let counts =
+            |text: &str| [" held", " locked", " reserved"].map(|word| text.matches(word).count());
+        assert_eq!(counts(&exported), counts(&owners));
+        let [zone_again, again] = backup(&zone, &exported);
+        assert_eq!((zone_again.lines().count(), again), (zone.lines().count(), exported));
+    }
+
+    #[test]
     fn marks_that_cannot_hold_are_refused_with_their_line() {
         for (line, expected) in [
             ("user r1 frozen", "but not `frozen`"),

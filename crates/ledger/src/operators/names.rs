@@ -13,6 +13,7 @@ use septet_zone::{
     Name, Owner, Place,
     answer::is_within,
     marks::{Holder, Holds, Marks},
+    names,
 };
 
 /// The glue of the names that one order holds or releases may take so many leaves, each of which
@@ -141,7 +142,11 @@ impl Office<'_> {
     fn allot(&mut self, name: &Name, entry: &Entry, owner: Owner) -> Result<Change, NameObjection> {
         if !entry.marks.is_reserved {
             return Err(NameObjection::NoSuchDelegation);
-        } else if entry.below > 0 || self.zone.find(name) != Place::Absent {
+        }
+        let origin_bytes = self.zone.origin().len();
+        let is_unsafe =
+            names::check(&name.as_slice()[..name.len() - origin_bytes], origin_bytes).is_err();
+        if is_unsafe || entry.below > 0 || self.zone.find(name) != Place::Absent {
             return Err(NameObjection::NotDelegable);
         }
         undelegated::set_owner(self.books, name, self.zone.origin(), Some(owner));

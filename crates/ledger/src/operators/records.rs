@@ -8,7 +8,7 @@ use crate::{
     undelegated::{self, Entry},
     update::records_bytes,
 };
-use domain::base::iana::Rtype;
+use domain::base::{ToName, iana::Rtype};
 use septet_zone::{Delegation, Name, Owner, Place, Record, import, loadable, nsec3, proof};
 
 /// Keeps every answer within one message.
@@ -52,7 +52,11 @@ impl Office<'_> {
         ttl: u32,
         data: &[String],
     ) -> Result<(Name, Change), Objection> {
-        let new = Rrset::read(self.zone.origin(), name, rtype, ttl, data)?;
+        let mut new = Rrset::read(self.zone.origin(), name, rtype, ttl, data)?;
+        if self.progress.level >= Level::V7 {
+            // An escape can spell a capital, and the books know names only in lower case.
+            new.name = new.name.to_canonical_name();
+        }
         let (leaf, is_cut, old) = self.place_of(&new)?;
         let kept = old.iter().filter(|record| !new.replaces(record));
         let records: Vec<Record> = kept.chain(&new.records).cloned().collect();

@@ -2,6 +2,7 @@
 
 use crate::books;
 use borsh::{BorshDeserialize, BorshSerialize};
+use domain::base::ToName;
 use septet_zone::Name;
 use serde::{Deserialize, Serialize};
 
@@ -36,10 +37,10 @@ impl Verb {
     /// The most names in one order, as in one update. A longer list takes several orders.
     pub const MAX_NAMES: usize = 256;
 
-    /// Reads one of an order's names.
+    /// Reads one of an order's names, in lower case even where an escape spells a capital.
     pub fn name(text: &str, origin: &Name) -> Result<Name, NameObjection> {
         let name = books::parse_name(text).filter(|it| it.ends_with(origin) && it != origin);
-        name.ok_or(NameObjection::Invalid)
+        name.map(|it| it.to_canonical_name()).ok_or(NameObjection::Invalid)
     }
 }
 

@@ -274,3 +274,19 @@ fn below_level_7_a_directive_is_a_txt_record_like_any_other() {
         );
     }
 }
+
+#[test]
+fn an_escaped_capital_in_an_order_means_the_same_name() {
+    let mut it = Registry::new();
+    it.order(Verb::Hold, &["\\085ser"]).unwrap();
+    assert_eq!(it.send(2, "add user~ 1 NS a."), Err(Refusal::NotOwner));
+    assert_eq!(set(&mut it.log, "\\085ser.quill.", "TXT", &["t"]), Err(Objection::NotTheRegistrys));
+}
+
+#[test]
+fn a_name_that_no_import_would_take_gets_no_owner() {
+    let (mut it, like_hash) = (Registry::new(), "a".repeat(32));
+    it.order(Verb::Reserve, &[&like_hash]).unwrap();
+    let refused = Err(Objection::OfName { index: 0, why: NameObjection::NotDelegable });
+    assert_eq!(it.order(Verb::Move { to: None }, &[&like_hash]), refused);
+}

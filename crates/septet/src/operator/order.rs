@@ -18,9 +18,6 @@ use septet_warden::files;
 use serde::{Deserialize, Serialize};
 use std::{path::Path, sync::Mutex};
 
-/// So many parts are with the sites at a time. Each site holds 64 mandates at most.
-const PARTS_AT_ONCE: usize = 24;
-
 /// There is at least one part. If there are more, all do the same to their names, on the same terms.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -94,11 +91,12 @@ pub(super) fn names_in(part: &Mandate) -> &[String] {
     if let Action::ForNames { names, .. } = part.proposal.action.plain() { names } else { &[] }
 }
 
-/// Asks the sites about several `parts` at a time, and shows how far that has come. Once one has got
+/// Asks the sites about `at_once` of the `parts` at a time, and shows how far that has come. Once one has got
 /// no answer, no further ones are begun.
 pub(super) fn ask_each<P: Sync, A: Send>(
     what: &str,
     parts: &[P],
+    at_once: usize,
     ask: impl Fn(&P) -> Option<A> + Sync,
 ) -> Result<Vec<Option<A>>> {
     if let [only] = parts {
@@ -116,6 +114,6 @@ pub(super) fn ask_each<P: Sync, A: Send>(
         }
         answer
     };
-    let threads = rayon::ThreadPoolBuilder::new().num_threads(PARTS_AT_ONCE).build()?;
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(at_once).build()?;
     Ok(threads.install(|| parts.par_iter().with_max_len(1).map(ask).collect()))
 }

@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 
 /// What a mandate needs besides its plain action: its terms, a condition, and all approvals.
 const OVERHEAD_BYTES: usize = 512;
+const PREVIEWS_AT_ONCE: usize = 24;
 const REFUSED: &str = "the sites would refuse this order";
 const ADVICE: &str = "check --cluster, and that this machine is in the sites' export_to";
 
@@ -55,7 +56,9 @@ impl Inquiry {
         sites: &septet_client::Cluster,
         parts: Vec<Part>,
     ) -> Result<Vec<Action>> {
-        let previews = ask_each("checking the names", &parts, |it| self.ask(sites, &it.action))?;
+        let previews = ask_each("checking the names", &parts, PREVIEWS_AT_ONCE, |it| {
+            self.ask(sites, &it.action)
+        })?;
         if previews.contains(&None) {
             self.warn_unchecked();
         }
