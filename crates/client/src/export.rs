@@ -83,6 +83,8 @@ impl Fetched {
 pub struct Wanted {
     /// Also who owns each name.
     pub owners: bool,
+    /// The newest version at once, and not that of the serial's next tick.
+    pub at_once: bool,
 }
 
 /// Why the zone was not exported.
@@ -131,7 +133,7 @@ pub fn export_with_owners(
     out: impl Write,
     owners: Option<impl Write>,
 ) -> Result<Exported, ExportError> {
-    let zone = fetch(cluster, Wanted { owners: owners.is_some() }, |_| {})?;
+    let zone = fetch(cluster, Wanted { owners: owners.is_some(), at_once: false }, |_| {})?;
     septet_zone::export(&zone.snapshot, out).map_err(ExportError::Write)?;
     owners.map_or(Ok(()), |out| zone.write_owners(out)).map_err(ExportError::Write)?;
     Ok(Exported { seal: zone.snapshot.seal().clone(), is_fresh: zone.is_fresh })
@@ -153,7 +155,8 @@ pub fn fetch(
         key,
         wants_owners: wanted.owners,
         has_undelegated: true,
-        wants_exact: true,
+        wants_exact: !wanted.at_once,
+        path: if wanted.at_once { "/newest-zone" } else { "/zone" },
         download,
         revisions,
     };
@@ -197,6 +200,7 @@ struct Fetcher<'a> {
     has_undelegated: bool,
     /// False once f + 1 sites, or all that answer, lack one: the cluster has stopped between two ticks.
     wants_exact: bool,
+    path: &'static str,
     download: Download,
     /// Of the versions that it has begun to read.
     revisions: HashSet<Revision>,
@@ -257,11 +261,13 @@ impl Fetcher<'_> {
         let is_brief = self.revisions.len() <= 1 && turn == FIRST_TURN;
         let max_bytes = if is_brief { BRIEF_SUMMARY_BYTES } else { Summary::MAX_BYTES };
         Ok(match self.download.summary(max_bytes) {
-            None => Box::new(get("/zone")?),
+            None => Box::new(get(self.path)?),
             Some(has) if is_brief => {
-                Box::new(get(&format!("/zone?{}", hex::encode(has.as_bytes())))?)
+                Box::new(get(&format!("{}?{}", self.path, hex::encode(has.as_bytes())))?)
             }
-            Some(has) => Box::new(http::post(replica, ("/zone", has.as_bytes()), turn, u64::MAX)?),
+            Some(has) => {
+                Box::new(http::post(replica, (self.path, has.as_bytes()), turn, u64::MAX)?)
+            }
         })
     }
 

@@ -35,8 +35,11 @@ pub fn run(options: Options) -> Result<()> {
     let cluster = Cluster::load(&options.cluster)?;
     let mut progress = Progress::new();
     let show = move |done| progress.show("fetching the zone", Some(done));
-    let exported =
-        septet_client::fetch(&cluster, Wanted { owners: options.owners.is_some() }, show)?;
+    let exported = septet_client::fetch(
+        &cluster,
+        Wanted { owners: options.owners.is_some(), at_once: false },
+        show,
+    )?;
 
     let out = BufWriter::with_capacity(1 << 20, io::stdout());
     let mut progress = (!io::stdout().is_terminal()).then(Progress::new);

@@ -112,6 +112,7 @@ pub async fn serve(
         .route("/healthz", get(health))
         .route("/metrics", get(metrics))
         .route("/zone", get(zone).post(zone))
+        .route("/newest-zone", get(zone).post(zone))
         .route("/state", get(zone))
         .with_state(port.clone())
         .merge(operators)
@@ -251,7 +252,7 @@ fn health_reply(status: &Status) -> (StatusCode, &'static str) {
 }
 
 /// The request's body, or its query in hexadecimal, can be a [`Summary`] of what the asker has already.
-/// Under `/state` the reply has the books too, for a rescue.
+/// Under `/state` the reply has the books too, for a rescue. Only `/zone` waits for the serial to tick.
 async fn zone(
     uri: axum::http::Uri,
     State(port): State<Arc<Port>>,
@@ -279,7 +280,7 @@ async fn zone(
     let Some(version) = port.replica.stored().filter(|version| version.seal().claim.whole) else {
         return (StatusCode::SERVICE_UNAVAILABLE, "no zone yet\n").into_response();
     };
-    let version = if uri.path() == "/state" { version } else { next_exact(replica, version).await };
+    let version = if uri.path() == "/zone" { next_exact(replica, version).await } else { version };
     let (sender, mut pieces) = mpsc::channel(2);
     tokio::task::spawn_blocking(move || {
         // The reader sees a failure as a short body.

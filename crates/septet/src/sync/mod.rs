@@ -26,9 +26,15 @@ use septet_client::{Cluster, Fetched, RegistrarKey, Wanted, operators};
 use septet_ledger::{Level, Role, Standing, Status};
 use septet_zone::Name;
 use std::{
-    collections::BTreeMap, path::PathBuf, process::ExitCode, sync::mpsc, thread, time::Duration,
+    collections::{BTreeMap, HashSet},
+    path::PathBuf,
+    process::ExitCode,
+    sync::mpsc,
+    thread,
+    time::Duration,
 };
 
+const WANTED: Wanted = Wanted { owners: true, at_once: true };
 /// A warning lists so many names.
 const EXAMPLES: usize = 5;
 
@@ -77,7 +83,8 @@ pub fn run(options: Options) -> Result<ExitCode> {
     ensure!(timeout <= crate::update::MAX_TIMEOUT, "--timeout can be 12 hours at most");
     let cluster = Cluster::load(&options.cluster)?;
     let key = RegistrarKey::load(&options.key)?;
-    let (plan, sender) = make_plan(&options, &cluster, key.name()).context("nothing was sent")?;
+    let (plan, files, sender) =
+        make_plan(&options, &cluster, key.name()).context("nothing was sent")?;
 
     let checked = limits::check_size(&plan, &sender.standing, options.max_change)
         .and_then(|()| limits::check_brake(&plan, &sender.standing));
@@ -96,25 +103,34 @@ pub fn run(options: Options) -> Result<ExitCode> {
 
     let Outcomes { saved, overtaken, refused, unknown } =
         send::send(&cluster, (key, sender.has_roles), plan.rounds, timeout)?;
+    let different = still_different(&overtaken, &cluster, &files, &sender);
+    for name in &different {
+        say(format_args!(
+            "skipped {}: it has changed since the zone was read",
+            name.fmt_with_dot()
+        ));
+    }
+    let needless = overtaken.len() - different.len();
     let others = counted([
-        ("changed by others meanwhile".into(), overtaken),
+        ("no longer needed".into(), needless),
+        ("changed by others meanwhile".into(), different.len()),
         ("refused".into(), refused),
         ("of unknown outcome".into(), unknown),
-        ("not sent".into(), count - saved - overtaken - refused - unknown),
+        ("not sent".into(), count - saved - overtaken.len() - refused - unknown),
     ]);
     say([vec![format!("{saved} of {count} updates saved")], others].concat().join(", "));
-    let status = if saved == count && skipped == 0 { SAVED } else { REFUSED };
+    let status = if saved + needless == count && skipped == 0 { SAVED } else { REFUSED };
     Ok(if unknown > 0 { UNKNOWN } else { status }.into())
 }
 
-fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Plan, Sender)> {
+fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Plan, Files, Sender)> {
     let (own, signer, (teller, fractions)) =
         (cluster.clone(), signer.clone(), mpsc::sync_channel(1));
     let dry_run = options.dry_run;
     // A mistake in the files is reported without waiting for this thread.
     let fetching = thread::spawn(move || {
         let tell = move |done| _ = teller.try_send(done);
-        let zone = septet_client::fetch(&own, Wanted { owners: true }, tell)?;
+        let zone = septet_client::fetch(&own, WANTED, tell)?;
         ensure!(
             zone.is_fresh,
             "too few sites vouch that their zone is the newest: see `septet status`"
@@ -128,7 +144,22 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
     fractions.into_iter().for_each(|done| progress.show("fetching the zone", Some(done)));
     progress.show("comparing", None);
     let (sender, zone) = fetching.join().expect("a panic has ended the process")?;
-    Ok((Plan::new(zone, &files, &sender)?, sender))
+    Ok((Plan::new(zone, &files, &sender)?, files, sender))
+}
+
+/// Leaves out the `names` that now match the files. The same change may have come from the back end, or
+/// from a run that was killed just before this one.
+fn still_different(names: &[Name], cluster: &Cluster, files: &Files, sender: &Sender) -> Vec<Name> {
+    let look_again = || {
+        let mut progress = Progress::new();
+        let show = move |done| progress.show("fetching the zone again", Some(done));
+        let zone = septet_client::fetch(cluster, WANTED, show).ok().filter(|it| it.is_fresh)?;
+        Plan::new(zone, files, sender).ok()
+    };
+    let Some(plan) = names.first().and_then(|_| look_again()) else { return names.into() };
+    let left = plan.changes().map(|it| &it.name).chain(plan.skipped.iter().map(|it| &it.0));
+    let left: HashSet<&Name> = left.collect();
+    names.iter().filter(|it| left.contains(it)).cloned().collect()
 }
 
 fn sender(cluster: &Cluster, zone: &Fetched, signer: &Name, dry_run: bool) -> Result<Sender> {

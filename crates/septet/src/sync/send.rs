@@ -17,8 +17,8 @@ const CHANGED: [Rcode; 4] = [Rcode::NXDOMAIN, Rcode::YXDOMAIN, Rcode::NXRRSET, R
 #[derive(Default)]
 pub(super) struct Outcomes {
     pub saved: usize,
-    /// Their names had changed since the zone was read.
-    pub overtaken: usize,
+    /// The names that had changed since the zone was read.
+    pub overtaken: Vec<Name>,
     pub refused: usize,
     pub unknown: usize,
 }
@@ -74,7 +74,7 @@ fn refuses_all(Finished { receipt, .. }: &Finished) -> bool {
 }
 
 impl Outcomes {
-    /// Gives a line for an update that was not saved.
+    /// Gives a line for an update that has failed.
     fn count(&mut self, name: &Name, outcome: Outcome) -> Option<String> {
         let (counter, word, reason) = match outcome {
             Outcome::Saved { .. } => {
@@ -82,7 +82,8 @@ impl Outcomes {
                 return None;
             }
             Outcome::Refused { rcode, .. } if CHANGED.contains(&rcode) => {
-                (&mut self.overtaken, "skipped", "it has changed since the zone was read".into())
+                self.overtaken.push(name.clone());
+                return None;
             }
             Outcome::Refused { rcode, reason, .. } => {
                 (&mut self.refused, "refused", reason.unwrap_or_else(|| rcode.to_string()))

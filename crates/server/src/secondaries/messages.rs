@@ -18,6 +18,7 @@ use crate::tsig::Signer;
 
 /// A secondary that reads slowly cannot hold a version for longer.
 const TIME_LIMIT: Duration = Duration::from_secs(3600);
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// RFC 9660 §2: the option's code, and its length.
 const ZONEVERSION: [u8; 4] = [0, 19, 0, 6];
 /// A message ends before the record that would take it past this, unless that is its first.
@@ -47,9 +48,16 @@ impl Messages {
         sender: &mpsc::Sender<Vec<u8>>,
     ) -> Option<()> {
         let (mut records, started) = (records.peekable(), Instant::now());
+        let (mut sent_bytes, mut log_after) = (0, LOG_INTERVAL);
         while records.peek().is_some() {
             let message = self.next(&mut records).filter(|_| started.elapsed() < TIME_LIMIT)?;
+            sent_bytes += message.len();
             sender.blocking_send(message).ok()?;
+            if started.elapsed() > log_after {
+                log_after += LOG_INTERVAL;
+                let (mb, seconds) = (sent_bytes / 1_000_000, started.elapsed().as_secs());
+                tracing::info!("a zone transfer has sent {mb} MB in {seconds} s, and goes on");
+            }
         }
         Some(())
     }
