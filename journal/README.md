@@ -135,6 +135,9 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [narrowed-promises](narrowed-promises.md): which promises the documents had narrowed, and which of those are restored.
 - [promise-check-earlier](promise-check-earlier.md): an early check of the promises.
 - [pipelined-scripts](pipelined-scripts.md): sending a long script many updates at a time, and why that takes an option.
+- [sync](sync.md): making the cluster match a zone file, with bugs 445, 475 and 476.
+- [streaming](streaming.md): the memory of imports, exports and transfers.
+- [zonemd](zonemd.md): why an export's digest is not signed.
 - [lasting-counters](lasting-counters.md): RSSAC002, and totals that outlast a recovery.
 - [models](models.md): searching every state of the warden and of the key, and the faults that it found.
 - [review-keys](review-keys.md) and [review-freshness](review-freshness.md): each Rule, where it is kept, and its test.

@@ -1,7 +1,7 @@
 //! Reads a zone file, for each of the commands that need one.
 
 use crate::{owners::Owners, process::note, progress::Metered};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use indicatif::HumanCount;
 use septet_ledger::Level;
 use septet_server::text_file;
@@ -37,6 +37,23 @@ pub(crate) enum Flaws {
 /// As [`text_file::decoded`], with a buffer.
 pub(crate) fn decoded(input: impl Read) -> impl BufRead {
     BufReader::with_capacity(BUFFER_BYTES, text_file::decoded(input))
+}
+
+/// Names the usual reasons why [`decoded`] input is no text.
+pub(crate) fn check_is_text(text: &mut impl BufRead, name: &str) -> Result<()> {
+    match text.fill_buf().with_context(|| format!("{name}: cannot read the file"))? {
+        [0x1f, 0x8b, ..]
+        | [0xfd, b'7', b'z', ..]
+        | [0x28, 0xb5, 0x2f, ..]
+        | [b'P', b'K', 3, ..]
+        | [b'B', b'Z', b'h', _, b'1', b'A', b'Y', ..] => {
+            bail!("{name} is compressed: unpack it first")
+        }
+        [0, 1..=255, 0, 1..=255, ..] | [1..=255, 0, 1..=255, 0, ..] => {
+            bail!("{name} is in UTF-16 without a byte order mark: save it in UTF-8")
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Imports `path`, and shows how far it has come.
@@ -79,6 +96,7 @@ fn read(
     origin: &Name,
     owners: &Owners,
 ) -> Result<(Parts, Option<ImportError>)> {
+    check_is_text(&mut text, name)?;
     let (mut zone, flaw) = import_with_flaw(origin, name, &mut text, |cut| owners.owner_of(cut))?;
     drop(text); // and with it the progress bar
     let (mut undelegated, mut marked) = (Vec::new(), Vec::new());
@@ -145,6 +163,14 @@ pub(crate) fn from_text(
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn a_file_that_is_no_text_is_refused_with_the_cause() {
+        for (bytes, cause) in [(b"\x1f\x8b\x08\0", "compressed"), (b"$\0T\0", "UTF-16")] {
+            let error = super::check_is_text(&mut super::decoded(&bytes[..]), "zone").unwrap_err();
+            assert!(error.to_string().contains(cause));
+        }
+    }
+
     #[test]
     fn text_is_read_as_windows_saves_it() {
         let text = "\u{feff}a r1\r\n";

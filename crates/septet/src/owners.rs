@@ -32,6 +32,8 @@ pub(crate) struct Owners {
     /// The same for names that are held, locked or reserved, each with the number of its line.
     marked: BTreeMap<Box<[u8]>, (Marked, u64)>,
     source: Option<Source>,
+    /// The name on the last line, if that has no line end.
+    pub open_end: Option<Name>,
     /// How many delegations were asked about and are not listed.
     unlisted: AtomicU64,
     /// That at which the cluster begins. Below level 7 only a delegation has an owner.
@@ -76,6 +78,7 @@ impl Owners {
             listed: HashMap::new(),
             marked: BTreeMap::new(),
             source: None,
+            open_end: None,
             unlisted: AtomicU64::new(0),
             level: Level::NEWEST,
         };
@@ -94,6 +97,7 @@ impl Owners {
         origin: &Name,
         strangers: Strangers,
     ) -> Result<()> {
+        crate::import::check_is_text(&mut text, file_name)?;
         let mut numbers: HashMap<_, _> = self.registrars.iter().cloned().zip(1..).collect();
         numbers.insert(septet_client::REGISTRY_AS_OWNER.into(), Owner::REGISTRY.0);
         let (mut frame, mut exported_up_to) = (Frame::default(), Some(Key::default()));
@@ -115,6 +119,7 @@ impl Owners {
                     return Ok(());
                 };
                 let name = marked.name.clone();
+                self.open_end = frame.ends_in_mid_line().then(|| name.clone());
                 if marked.marks.any() {
                     let earlier =
                         self.marked.insert(name.as_slice().into(), (marked.clone(), line_number));

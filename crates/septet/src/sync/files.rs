@@ -14,30 +14,36 @@ use septet_zone::{
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 pub(super) struct Files {
     pub zone: Zone,
     pub owners: Owners,
     /// The hosts at and below each name that has only addresses there.
-    orphan_hosts: BTreeMap<Name, BTreeSet<Name>>,
-    /// The owners file comes from someone who knows of holds, so a name without one should have none.
-    pub states_holds: bool,
-    /// A held name that the zone file delegates is to be released in any case.
+    pub orphan_hosts: BTreeMap<Name, BTreeSet<Name>>,
+    /// A held name that the zone file delegates is to be released.
     pub releases: bool,
+    /// A held name that neither file has is to be deleted.
+    pub deletes_held: bool,
+    /// Each file that ends in the middle of a line, with the name on that line.
+    pub open_ends: Vec<(PathBuf, Name)>,
 }
 
 impl Files {
     pub fn read(origin: &Name, zone: &Path, owners: Option<&Path>) -> Result<Self> {
+        let paths = [Some(zone), owners];
         // The first registrar gets the names that are not listed, and here stands for "unchanged".
         let owners = Owners::load(owners, origin, vec![String::new()], Strangers::Admit)?;
         owners.check_frame()?;
         let import::Parts { zone, undelegated, marked } = import::parts_of(zone, origin, &owners)?;
-        let states_holds = owners.is_export() || marked.iter().any(|it| it.marks.holds.any());
+        let ends = paths.into_iter().zip([zone.open_end, owners.open_end.clone()]);
+        let open_ends = ends.filter_map(|(path, name)| Some((path?.into(), name?))).collect();
+        // Only an export is sure to state all holds.
+        let [releases, deletes_held] = [owners.is_export(); 2];
         let zone = Zone::new(origin, zone.trie, undelegated, marked);
         let orphan_hosts = hosts_by_name(zone.draft.leaves());
-        Ok(Self { zone, owners, orphan_hosts, states_holds, releases: false })
+        Ok(Self { zone, owners, orphan_hosts, releases, deletes_held, open_ends })
     }
 
     /// The name of an owner in [`Self::zone`]. None for the delegations that are not listed.
@@ -53,7 +59,8 @@ impl Files {
     /// hold that the files only imply is that of `holder`.
     pub fn wish(&self, name: &Name, old: &Domain, sender: &str, holder: Holder) -> Domain {
         let unlisted = if old.owner.is_empty() { sender } else { &old.owner };
-        let owner = self.registrar(self.owners.owner_of(name)).unwrap_or(unlisted).to_owned();
+        let listed = self.registrar(self.owners.owner_of(name));
+        let owner = listed.unwrap_or(unlisted).to_owned();
         let (records, holds) = (self.zone.delegation(name), self.zone.marks(name).holds);
         if !records.is_empty() {
             return Domain { owner, records, holds };
@@ -68,7 +75,7 @@ impl Files {
         }
         // A zone file lacks every held name, and shows at most the glue that others use.
         let stays_registered = holds.any()
-            || (old.holds.any() && !self.states_holds)
+            || (old.holds.any() && (listed.is_some() || !self.deletes_held))
             || self.zone.undelegated.contains_key(name)
             || !glue.is_empty()
                 && name.iter_suffixes().any(|it| self.zone.undelegated.contains_key(&it));

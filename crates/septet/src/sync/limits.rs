@@ -1,7 +1,7 @@
 //! The checks that a whole plan must pass before any of it is sent.
 
-use super::plan::Plan;
-use anyhow::{Result, ensure};
+use super::{files::Files, plan::Plan};
+use anyhow::{Result, bail, ensure};
 use septet_ledger::{Role, Standing};
 
 const DEFAULT_PERCENT: f64 = 5.0;
@@ -36,6 +36,22 @@ pub(super) fn check_size(plan: &Plan, standing: &Standing, max_percent: Option<f
          --max-change {DEFAULT_PERCENT}",
         standing.registrar
     );
+    Ok(())
+}
+
+/// Rule: nothing is changed by a line that may be cut. What is left of a name or an address is often
+/// another valid one.
+pub(super) fn check_ends(plan: &Plan, files: &Files) -> Result<()> {
+    for (path, last) in &files.open_ends {
+        if let Some(change) = plan.changes().find(|it| last.ends_with(&it.name)) {
+            bail!(
+                "{} has no newline after its last line, which would change {} and may be cut short. \
+                 If the file is whole, add the newline",
+                path.display(),
+                change.name.fmt_with_dot()
+            );
+        }
+    }
     Ok(())
 }
 

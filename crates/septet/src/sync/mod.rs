@@ -71,6 +71,11 @@ pub struct Options {
     /// Release the held names that the zone file delegates
     #[arg(long)]
     release: bool,
+    // Frees the names that have expired on hold. It is off because every zone file lacks the held
+    // names. Turn it on if the owners file lists all registered names. See journal/sync.md.
+    /// Delete the held names that neither file has
+    #[arg(long, requires = "owners")]
+    delete_held: bool,
     /// How long to wait for the outcome of each update
     #[arg(long, value_name = "TIME", default_value = "60s")]
     timeout: humantime::Duration,
@@ -87,6 +92,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
         make_plan(&options, &cluster, key.name()).context("nothing was sent")?;
 
     let checked = limits::check_size(&plan, &sender.standing, options.max_change)
+        .and_then(|()| limits::check_ends(&plan, &files))
         .and_then(|()| limits::check_brake(&plan, &sender.standing));
     if options.dry_run {
         plan.changes().for_each(say);
@@ -138,7 +144,8 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
         Ok((sender(&own, &zone, &signer, dry_run)?, zone))
     });
     let mut files = Files::read(&cluster.origin, &options.zone, options.owners.as_deref())?;
-    files.releases = options.release;
+    files.releases |= options.release;
+    files.deletes_held |= options.delete_held;
     let mut progress = Progress::new();
     progress.show("fetching the zone", None);
     fractions.into_iter().for_each(|done| progress.show("fetching the zone", Some(done)));

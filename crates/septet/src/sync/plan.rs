@@ -205,10 +205,7 @@ impl Sender {
             (marks.is_locked, Obstacle::Locked),
             (marks.is_reserved && change.kind() == Kind::Create, Obstacle::Reserved),
             (old.holds.iter().chain(new.holds.iter()).any(outranks), Obstacle::HoldOutranks),
-            (
-                change.kind() == Kind::Release && !files.states_holds && !files.releases,
-                Obstacle::Held,
-            ),
+            (change.kind() == Kind::Release && !files.releases, Obstacle::Held),
             (new.holds.any() && !self.has_roles, Obstacle::NoHolds),
         ];
         obstacles.into_iter().find_map(|(applies, obstacle)| applies.then_some(obstacle))

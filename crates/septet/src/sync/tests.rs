@@ -129,7 +129,10 @@ impl Registry {
 
     /// Gives the first line of each change, and checks that a second run has nothing to do.
     fn sync(&mut self, key: usize, zone: &str, owners: Option<&str>) -> Vec<String> {
-        let files = files(zone, owners).unwrap();
+        self.sync_with(key, files(zone, owners).unwrap())
+    }
+
+    fn sync_with(&mut self, key: usize, files: Files) -> Vec<String> {
         let plan = self.plan_for(key, &files);
         for (outcome, change) in self.carry_out(key, &plan).into_iter().zip(plan.changes()) {
             assert_eq!(outcome, Ok(()), "{change}");
@@ -177,7 +180,12 @@ fn it_leads_from_any_zone_to_any_other_and_with_an_export_back() {
     for _ in 0..6 {
         let ([zone, owners], before) = (it.export(), it.content());
         let [new_zone, new_owners] = random_files(&mut rng);
-        it.sync(BACKEND, &new_zone, Some(&new_owners));
+        let new = || Files {
+            releases: true,
+            deletes_held: true,
+            ..files(&new_zone, Some(&new_owners)).unwrap()
+        };
+        it.sync_with(BACKEND, new());
         let between = it.content();
         for line in new_owners.lines().map(|line| line.trim().replacen(' ', ".quill. ", 1)) {
             assert!(between.iter().any(|it| it.split(" |").next() == Some(&line)), "{line}");
@@ -187,7 +195,7 @@ fn it_leads_from_any_zone_to_any_other_and_with_an_export_back() {
         );
         it.sync(BACKEND, &zone, Some(&owners));
         assert_eq!(it.content(), before);
-        it.sync(BACKEND, &new_zone, Some(&new_owners));
+        it.sync_with(BACKEND, new());
         assert_eq!(it.content(), between);
     }
 }
@@ -224,6 +232,8 @@ fn a_zone_file_alone_neither_deletes_nor_releases_a_held_name() {
     assert_eq!(it.sync(BACKEND, &only_glue, None), ["hold host"]);
     assert_eq!(it.sync(BACKEND, &it.export()[0], None), [""; 0]);
     assert_eq!(it.sync(BACKEND, &only_glue, Some("ink r3")), ["transfer ink"]);
+    let plan = it.plan(BACKEND, "user NS ns.host\n", Some("user r1 held\n"));
+    assert_eq!(plan.changes().count(), 1, "one hold in the file says nothing of the others");
 
     let mut files = files(&format!("{only_glue}ink NS a.\n"), None).unwrap();
     assert_eq!(it.plan_for(BACKEND, &files).skipped[0].1, Obstacle::Held);
@@ -286,6 +296,21 @@ fn its_limits_and_the_brake_are_checked_on_the_whole_plan() {
         let checks =
             [limits::check_size(&plan, &standing, percent), limits::check_brake(&plan, &standing)];
         assert_eq!(checks.map(|it| it.is_ok()), expected);
+    }
+}
+
+#[test]
+fn a_last_line_that_may_be_cut_changes_nothing() {
+    let it = Registry::new(Level::NEWEST, "host NS ns.host\nns.host A 192.0.2.12\n");
+    for (end, owners, is_taken) in [
+        ("12", "host r1", true),
+        ("1\n", "host r3\n", true),
+        ("1", "", false),
+        ("12\n", "host r3", false),
+    ] {
+        let files = files(&format!("{APEX}host NS ns.host\nns.host A 192.0.2.{end}"), Some(owners))
+            .unwrap();
+        assert_eq!(limits::check_ends(&it.plan_for(BACKEND, &files), &files).is_ok(), is_taken);
     }
 }
 

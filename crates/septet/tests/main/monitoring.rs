@@ -49,6 +49,7 @@ fn metrics_status_and_logs_follow_an_update_and_a_recovery() {
     assert_eq!(total(r#"septet_queries_total{transport="tcp",type="MX"}"#), 1.0);
     assert_eq!(total(r#"septet_replies_total{transport="tcp",code="NXDOMAIN"}"#), 1.0);
     assert_eq!(total("septet_update_stage_seconds_count"), 9.0);
+    assert!(total("septet_delegations ") > 0.0);
     let (stages, whole) =
         (total("septet_update_stage_seconds_sum"), total("septet_update_seconds_sum"));
     assert!(whole > 0.0 && (stages - whole).abs() < 1e-6, "{metrics}");

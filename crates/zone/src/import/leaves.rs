@@ -82,6 +82,7 @@ pub(super) fn build(
             delegations,
             was_sealed: false,
             is_as_exported: false,
+            open_end: None,
             notes: Vec::new(),
         },
         remarks,

@@ -21,7 +21,7 @@ fn yesterdays_export_undoes_a_sync_with_a_file_that_was_cut_short() {
     order(&shell, "set-role r3 backend");
     let before = export();
 
-    let apex = "\u{feff}@ 60 SOA a. b. 1 1 1 1 1\r\n@ NS a.\r\nnew NS a.";
+    let apex = "\u{feff}@ 60 SOA a. b. 1 1 1 1 1\r\n@ NS a.\r\nnew NS a.\r\n";
     let as_windows_saves_it = Vec::from_iter(apex.encode_utf16().flat_map(u16::to_le_bytes));
     fs::write(shell.folder.join("short.zone"), as_windows_saves_it).unwrap();
     let mistake = "sync --cluster cluster.json --key $BACKEND --zone short.zone";

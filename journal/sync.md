@@ -1,0 +1,33 @@
+# Making the cluster match a zone file
+
+A registry that wanted a nightly reconcile had to export, compare and write an update script itself. The target was 2% of 4 million names in a minute.
+
+## Design
+
+- **It is only a client.** A ledger that takes a whole zone would be atomic, but a new and unbounded kind of block. Ordinary updates are already held to roles, locks, quotas and the brake.
+- **One update for each name.** Several in one would cost four times as much each, and one conflict would refuse the others.
+- **It fetches the whole zone.** The tries' hashes cover signatures, which a file lacks, so they cannot find the differences. Fetching runs beside the reading of the file, and ends first.
+  Both zones are tries in the same order, so they are compared in one pass without decoding.
+- **Prerequisites, and no state.** Requiring the serial would fail at any update of anyone's. Each update instead requires its own name to be as it was read.
+- **Holds.** Every zone file lacks the held names. Deleting them would lose their records, and releasing what the file delegates would undo a hold against abuse each night. So each takes an option, or an export's owners file.
+
+## Measurements
+
+Four sites and the command on ten cores, beside builds that kept the load at 100 to 200. One run each. The last column follows `experiments/sync/run` by hand, with a restart after the first signing.
+
+| 2% of | 1 million | 4 million |
+|---|--:|--:|
+| From an unsigned file (212 bytes a name) | 8.7 s | 40.5 s |
+| From an export with owners (640 bytes a name) | 14.1 s | 68.8 s |
+| Of which sending | | 8 s |
+| Peak memory | 0.84 GB | 3.0 GB |
+
+It is linear. **From an export it missed the minute** on that machine. One thread parses the text, which took 25 and 40 s, and its profile is flat: no function has 7%.
+Parsing pieces on several threads is the next step. It was not tried: `$ORIGIN`, `$TTL` and parentheses carry state from line to line.
+
+## What was wrong at first
+
+- **Bug 445.** The test that goes from one random zone to another and back found that the import refused a held name of which no glue was in use. It took the line for one that a deleted name had left. So such a backup did not restore.
+- **Bug 475.** An unsigned file that was cut inside a line near its end passed the 5% rule, and changed a name server to `ns.exa.quill.`, which anyone could register. A last line without a newline now may change nothing.
+  Refusing every such file was the other option, but editors save them so. A cut at the end of a line still looks like deletions.
+- **Bug 476.** One `held` line made an owners file count as stating all holds, and all other held names were deleted. Only an export does now.
