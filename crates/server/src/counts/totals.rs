@@ -63,10 +63,14 @@ fn today() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 86_400
 }
 
-/// For a warden: adds what the child of `command` counts to what its other children have.
-pub fn keep_for(command: &mut Command) -> io::Result<()> {
+/// For a warden: makes the channel for the counts of the child of `command`.
+pub fn channel_to(command: &mut Command) -> io::Result<UnixStream> {
+    named_channel_to(command, VARIABLE)
+}
+
+/// Adds what that child counts, once it has started, to what the warden's other children have.
+pub fn keep(channel: UnixStream) -> io::Result<()> {
     static KEPT: Mutex<Tally> = Mutex::new(Tally::ZERO);
-    let channel = named_channel_to(command, VARIABLE)?;
     // An honest child has one reply to read at most, so this ends only the thread of a hostile one.
     channel.set_write_timeout(Some(INTERVAL))?;
     let keep = move || -> io::Result<()> {

@@ -139,7 +139,7 @@ impl Warden {
         self.next_start = Instant::now() + START_INTERVAL;
         let mut command = Binary::Own.command();
         command.args(["mirror", "serve"]);
-        septet_server::totals::keep_for(&mut command)?;
+        let counts = septet_server::totals::channel_to(&mut command)?;
         let (udp, porter) = self.sockets.pass_to(&mut command, number, true)?;
         let inheritance = self.serving.as_mut().and_then(|predecessor| {
             predecessor.order(&Order::Recovery(Some("a successor has started".into())));
@@ -161,6 +161,7 @@ impl Warden {
         let mut child =
             Child::spawn(command, number, input, Some(for_successor), &self.log, on_report)?;
         (child.udp, child.connections) = (udp, Some(porter));
+        septet_server::totals::keep(counts)?;
         Ok(child)
     }
 
