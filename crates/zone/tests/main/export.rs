@@ -93,7 +93,7 @@ fn with_a_zonemd_it_is_in_canonical_order_and_ldns_accepts_its_digest() {
         let verdict = run("timeout 120 ldns-verify-zone -ZZZ", &out);
         assert!(verdict.status.success(), "{verdict:?}");
         // No signature covers a delegation's NS records.
-        let forged = out.replace("NS\tns1.", "NS\tns9.").replace("NS\tb.", "NS\tc.");
+        let forged = out.replace("NS\tns1.", "NS\tns9.").replace("NS\ta.\n", "NS\tc.\n");
         assert!(!run("ldns-verify-zone -ZZZ", &forged).status.success());
     }
 }
