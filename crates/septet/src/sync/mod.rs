@@ -135,13 +135,19 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
     let dry_run = options.dry_run;
     // A mistake in the files is reported without waiting for this thread.
     let fetching = thread::spawn(move || {
+        // Silent sites make each question take seconds, so these are asked meanwhile.
+        let (cluster, name) = (own.clone(), signer.clone());
+        let asking = thread::spawn(move || {
+            (septet_client::status(&cluster), operators::standing(&cluster, &name))
+        });
         let tell = move |done| _ = teller.try_send(done);
         let zone = septet_client::fetch(&own, WANTED, tell)?;
         ensure!(
             zone.is_fresh,
             "too few sites vouch that their zone is the newest: see `septet status`"
         );
-        Ok((sender(&own, &zone, &signer, dry_run)?, zone))
+        let told = asking.join().expect("a panic has ended the process");
+        Ok((sender(&own, &zone, told, &signer, dry_run)?, zone))
     });
     let mut files = Files::read(&cluster.origin, &options.zone, options.owners.as_deref())?;
     files.releases |= options.release;
@@ -169,17 +175,21 @@ fn still_different(names: &[Name], cluster: &Cluster, files: &Files, sender: &Se
     names.iter().filter(|it| left.contains(it)).cloned().collect()
 }
 
-fn sender(cluster: &Cluster, zone: &Fetched, signer: &Name, dry_run: bool) -> Result<Sender> {
+fn sender(
+    cluster: &Cluster,
+    zone: &Fetched,
+    (reports, standing): (Vec<Option<Status>>, Option<Standing>),
+    signer: &Name,
+    dry_run: bool,
+) -> Result<Sender> {
     let Some(owner) = zone.signers.get(signer) else {
         bail!("no registrar has a key with the name {}", signer.fmt_with_dot());
     };
-    let reports = septet_client::status(cluster);
     let is_so = |says: fn(&Status) -> bool| {
         reports.iter().flatten().filter(|it| says(it)).count() >= cluster.threshold()
     };
     ensure!(dry_run || !is_so(|it| it.frozen), "the registry's operators have frozen updates");
     if is_so(|it| it.level >= Level::V7) {
-        let standing = operators::standing(cluster, signer);
         let standing =
             standing.context("too few sites tell this key's role: see `septet status`")?;
         return Ok(Sender { standing, has_roles: true });
