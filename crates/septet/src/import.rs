@@ -39,17 +39,16 @@ pub(crate) fn decoded(input: impl Read) -> impl BufRead {
     BufReader::with_capacity(BUFFER_BYTES, text_file::decoded(input))
 }
 
-/// Names the usual reasons why [`decoded`] input is no text.
+/// Names the usual reasons why [`decoded`] input is no text. Its first read gives only three bytes.
 pub(crate) fn check_is_text(text: &mut impl BufRead, name: &str) -> Result<()> {
     match text.fill_buf().with_context(|| format!("{name}: cannot read the file"))? {
         [0x1f, 0x8b, ..]
         | [0xfd, b'7', b'z', ..]
         | [0x28, 0xb5, 0x2f, ..]
-        | [b'P', b'K', 3, ..]
-        | [b'B', b'Z', b'h', _, b'1', b'A', b'Y', ..] => {
+        | [b'P', b'K', 3, ..] => {
             bail!("{name} is compressed: unpack it first")
         }
-        [0, 1..=255, 0, 1..=255, ..] | [1..=255, 0, 1..=255, 0, ..] => {
+        [0, 1..=255, 0, ..] | [1..=255, 0, 1..=255, ..] => {
             bail!("{name} is in UTF-16 without a byte order mark: save it in UTF-8")
         }
         _ => Ok(()),
