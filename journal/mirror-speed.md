@@ -35,7 +35,17 @@ At 80,000 a second the link's thread took 16% less, and the site with its mirror
 ## Delay
 
 At 20,000 a second a referral took 0.35 ms at a replica and 1.3 ms at a mirror, with a p99 of 2.3 to 2.5 ms against 4.6 to 7.7. An ask wakes four threads in turn, and a query that just misses one waits for two.
-Counting the wait for the reply as part of the linger should shorten that, for more asks. It was written, but the machine was too busy to measure it, and it is not in use.
+
+`experiments/mirrors/shorter-linger.patch` counts the wait for the reply as part of the linger. Three later rounds, at a load of 50:
+
+| | Median, ms | p99, ms | Answers per CPU-second, of the site with its mirror |
+|---|--:|--:|--:|
+| A replica | 0.31, 0.29, 0.32 | 1.7, 1.4, 1.8 | |
+| A mirror | 0.89, 0.92, 1.15 | 3.6, 4.5, 12.7 | 25,700, 26,000, 22,900 |
+| With the patch, on a later commit | 0.80, 0.84, 0.82 | 3.1, 2.8, 2.9 | 23,000, 21,800, 22,300 |
+
+It costs about a tenth more CPU time and still adds over 1 ms, so it is not in use. It deserves another try on a quiet machine.
+With it, and with replicas and mirrors replaced every 14 s under 300 updates a second, seven mirrors lost and refused none of 840,000 queries.
 
 ## A hundred mirrors
 
