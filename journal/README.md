@@ -408,6 +408,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 392](bug-392-backlog.md): work for a block that does not grow with the backlog, and one task for a connection.
 - [Bug 392](bug-392-overload.md): a congestion window in the client, and a flood that is cut at once.
 - [Bug 392](bug-392-saturation.md): why queries waited in an overload; small blocks, late fences and thread priorities.
+- [Bug 455](bug-455-stampede.md): resent attempts in a race were checked and signed one by one.
+- [final-audit](final-audit.md): how the benchmark looks for a million saved updates.
 - [Bug 396](bug-396-behind-an-expired-update.md): an update without a verdict held up its whole connection.
 - [Bug 393](bug-393-denials-wait.md): denials waited for idle seals and for renewal.
 - [Bug 394](bug-394-cost-of-waiting.md): a waiting denial was answered three times.

@@ -43,12 +43,28 @@ so a p99 rests on ten of them, and jumps when the share of slow ones passes 1%. 
 All rows but *None* had the later fences too, in their first form: a version was put off once 1,000 facts had waited 75 ms for the signers.
 With a small window that was reached only now and then, which we take for the cause of the p99s near 90 ms. The rule that was chosen has no such threshold.
 
+## As built
+
+A second such machine ran the chosen rules, once each ([the options](../docs/performance.md#updates)). No referral was refused. Nothing older ran beside them.
+
+| Offered | Names | Registrars | Seconds | Saved a second | From proposal to acknowledgment, ms | Referrals' p99, ms | Usual times again after, s |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 18,000 | 1,000,000 | 400 | 60 | 13,136 | 363 | 4 | |
+| 26,000 | 50,000 | 100 | 8 | 15,165 | 343 | 118 | |
+| 40,000 | 50,000 | 100 | 12 | 12,390 | | 10 | 4.3 |
+| 45,000 | 100,000 | 400 | 8 | 15,014 | 399 | 115 | |
+| 95,000 | 50,000 | 100 | 12 | 9,124 | | 43 | 5.9 |
+
+**The aims of 90%, 10 ms and 3 s are missed.** More is in flight than with the switches, probably because the reserve is whole and blocks may grow. The short runs may also include the time before saturation is found.
+Neither was looked into. In the first row replicas and load took 27 of the 32 cores, and an update cost a replica 267 µs, of which the connections' threads had 50 and the mempool's 12.
+
 ## What was not kept
 
 - **That first form.** Between continents a large block takes about as long to sign as its threshold there, so it could have added a delay to every update.
 - **A block limit of a fixed time's work.** That is what the table had, at 80 ms. Where a view takes longer, each block would prove less than the one before, down to the least size. This was reasoned, and not run.
 - **A smaller reserve for small registrars,** which the table had too. Beside two leaders that stuff their blocks, honest updates have only the reserve.
 - **Niceness** of 3 to 10 for connections, signing, assembly and images. The voting thread's wait for a core fell from 73% of the time to 45%, and nothing that a user sees changed.
+  Those runs had hardly any queries. On small machines with many, it may yet keep views from timing out.
   Under a flood of queries it would take time from updates.
 - **Time slices of 0.2 ms** for the threads that answer and keep leases (`experiments/update-speed/short-slices.patch`). The former's wait for a core fell from 14% to 2%.
   But the sandbox would have to allow `sched_setattr`, with which a thief in a replica that runs as root could take real-time priority. Drop `CAP_SYS_NICE` first.
@@ -59,4 +75,4 @@ With a small window that was reached only now and then, which we take for the ca
 - Voters blame a leader for leaving an update out only while less than 337 ms of work is in flight. That was 506.
 - A large first update has no place before the rounds. About 150 keys that each keep one update of 2 ms due could keep it waiting.
 - The start of a flood still lets 20,000 updates in, which a small machine needs seconds for (`known_bug_392_...`).
-- At five times its best the load generator takes 5 of the 32 cores.
+- At five times its best the load generator takes 4 to 6 of the 32 cores.
