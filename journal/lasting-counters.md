@@ -14,3 +14,5 @@ None of the first three was built. A message is a fixed 24 kB of integers, so th
 Accusations are left out on purpose: they should end with the accuser.
 
 Unique sources are a HyperLogLog, whose registers merge by their maximum. An exact set would let a flood with forged addresses take any amount of memory.
+
+A query now costs three more plain increments and one hash. That was not timed.

@@ -36,6 +36,7 @@ Every verdict was checked, and afterwards the zone: all names of a mixed script,
 | Unrelated, with `--receipts` on 64 threads | 12.4 s | 11.4 s |
 
 Later, with plain `septet up`, a newer build of the sites and a load of about 150, 10,000 unrelated updates took **5.4, 4.8 and 4.9 s**, and the mixed script 5.1 s. Which of the three differences gained that is not known.
+With later sites, on ten cores at a load of about 80, the same 10,000 took **1.7, 1.7 and 2.0 s**.
 So the target of 5 s is just met or just missed on four cores, and more were not tried. The sites are the limit: they used 18 to 20 s of CPU, and the client 1.1 s.
 Flushing receipts on 64 threads was a wrong guess: it cost the client 10 to 14 s of CPU. With 8 threads it cost 4 s, and that later run took 6.7 s.
 With enough cores the limit should be the registrar's share, at 1 to 4 s, and between continents the window, at some 3,000 updates a round.
