@@ -82,6 +82,8 @@ The promise check's `stampede` still broke its promises of time, with the cores 
 
 ## Open
 
+[Seven machines](seven-machines.md) have since answered this, and the capacity beyond 100 ms [has grown](bug-450-two-leaders-down-at-the-peak.md).
+
 **The question for a quiet machine of 32 cores:** does the work for a block of 1 MB fit the slack of 60 ms? For 2,200 updates, with 4,500 more under way, the voting thread took 8 to 12 ms to fill a block, 2 to 5 to check one, and 2 to 6 to review it.
 Encryption and flushes come on top. On the starved cores, honest views with full blocks timed out, and each cost 300 to 500 ms. `experiments/block-transport/run BIN_DIR` has the cases.
 If they time out there too, a timeout could grow with the waiting work. We did not do that, because hostile leaders would get the same time, and the 16 D leave none at D = 100 ms.

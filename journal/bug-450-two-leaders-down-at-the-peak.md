@@ -25,3 +25,8 @@ On the map, two hostile leaders can put 2.6 s of one core's work ahead of an upd
 In the simulator, at 3,000 updates a second beside two sites that `stuff`, the slowest update took 1,055 ms.
 
 No test fails without the fix, other than that of the capacities themselves. The fault needs real time for computing.
+
+## What remains
+
+With packets of 1,500 bytes, an honest view failed just after the kills, and the slowest update took 6.8 s. All were saved, and the backlog was gone after 11 s.
+With two sites down the map has only a third more capacity than this load needs, so every lost second takes several to make up.
