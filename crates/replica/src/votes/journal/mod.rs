@@ -10,6 +10,7 @@
 //!
 //! Simplex also asks for a flush after each certificate. That is deferred to the next vote's flush.
 //! A certificate commits this replica to nothing, so a crash that loses it is like one just before it came.
+//! That is not so for a handover's: a replica notes the new roster on disk, and must be able to prove it.
 //!
 //! **Rule:** each real file begins with a record of all sections, and the older files go once that
 //! is on disk. Each run begins a new file, so no record follows a torn one, and no vote is sent
@@ -148,6 +149,8 @@ pub struct VoteJournal<S: Storage> {
     unsent: UnsentVote,
     /// Is told of each view whose section has reached the disk.
     on_flushed: Box<dyn Fn(u64) + Send + Sync>,
+    /// Says whether a certificate's flush may be put off.
+    pub may_defer: Box<dyn Fn() -> bool + Send + Sync>,
     /// Is awaited between a vote's flush and its sending.
     pub before_sending: Option<Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>>,
 }
@@ -173,7 +176,8 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
         let files = Files::new(storage, folder, file_numbers, file_bytes).into();
         let (contents, on_flushed) = (Mutex::new(contents), Box::new(on_flushed));
         let (flushes, unsent) = Default::default();
-        Self { contents, flushes, files, unsent, on_flushed, before_sending: None }
+        let may_defer = Box::new(|| true);
+        Self { contents, flushes, files, unsent, on_flushed, may_defer, before_sending: None }
     }
 
     /// Opens the journal of `epoch` for voting. Fails with [`Unfit`] if it may have lost votes.
@@ -198,7 +202,10 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
 
     /// Simplex has ended a write to the section of `view`.
     async fn flush_or_defer(&self, view: u64) -> anyhow::Result<()> {
-        if self.unsent.exists() || self.flushes.with(|it| it.last_view) < Some(view) {
+        if self.unsent.exists()
+            || self.flushes.with(|it| it.last_view) < Some(view)
+            || !(self.may_defer)()
+        {
             self.flush(view).await?;
             if let Some(wait) = self.before_sending.as_ref().filter(|_| self.unsent.exists()) {
                 wait().await;

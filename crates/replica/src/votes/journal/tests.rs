@@ -192,3 +192,16 @@ fn only_a_vote_waits_after_its_flush() {
         assert_eq!(StoredVotes::read(&disk, 0).await.unwrap().last_view(), Some(2));
     });
 }
+
+#[test]
+fn a_certificate_that_may_end_a_resharing_is_flushed_at_once() {
+    deterministic::Runner::default().start(|disk| async move {
+        let mut journal = VoteJournal::open(disk.child("votes"), 0, 1_000, |_| {}).await.unwrap();
+        journal.may_defer = Box::new(|| false);
+        let sections = Sections::new(disk.child("sections"), journal, Alarm::default());
+        vote(&sections, 1, WriteOptions::SYNC).await;
+        write(&sections, 1, WriteOptions::SYNC).await;
+        drop(sections);
+        assert_eq!(StoredVotes::read(&disk, 0).await.unwrap().contents[&1].len(), 100);
+    });
+}
