@@ -405,6 +405,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 470](bug-470-transfers-after-a-rollback.md): a mirror could transfer versions that a rollback had lost.
 - [Bug 471](bug-471-mirrors-of-an-unnamed-process.md): mirrors refused while their site still answered.
 - [Bug 436](bug-436-successor-does-not-wait.md): old sites matched on a lower serial than their successor had shown.
+- [Bug 461](bug-461-handover-without-its-proof.md): survivors that restarted just after a handover stayed dark.
 - [Bug 392](bug-392-backlog.md): work for a block that does not grow with the backlog, and one task for a connection.
 - [Bug 392](bug-392-overload.md): a congestion window in the client, and a flood that is cut at once.
 - [Bug 392](bug-392-saturation.md): why queries waited in an overload; small blocks, late fences and thread priorities.

@@ -74,3 +74,8 @@ but it votes only when it has caught up. The five thus lost their extra time jus
 A site now counts as away for 5 s after a silence, if that makes exactly two. The simulator does not show this, since computing is free there.
 
 **No lease for a holder that is late from the start** was built and [not kept](../experiments/late-holders/late-from-the-start.patch). In six scenes of the simulator it took up to 100 ms off the slowest query, and at most 29 ms off the slowest update, which was 1,259 ms.
+
+The fix of bug 460 was not measured on real processes.
+
+**Beside two hostile sites** nothing new was built. A search of half a core-hour on the map, with the present order of leaders, found 2,418 ms. That is far less effort than found 2,651 ms, so it shows no gain.
+Giving no lease to a leader whose view has just timed out was rejected by argument: one of the two can stay just inside its timeout and keep its lease, so it would gain about one delay.
