@@ -105,6 +105,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 
 **Measurements**
 
+- [earlier-figures](earlier-figures.md): the full load, the attacks and the peers, before the large blocks.
 - [benchmark](benchmark.md): what it measures, and how it knows that an answer is right.
 - [baseline](baseline.md): the first whole version.
 - [update-path-measured](update-path-measured.md): the rewritten update path on real processes, and why large updates weigh more.
@@ -418,3 +419,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bugs 381, 384, 385 and 388](bug-381-tsig.md): what stock clients were told, and AXFR at a guard.
 - [Bug 469](bug-469-an-outage-keeps-its-version.md): a replica kept the version of its last outage in memory.
 - [Bugs 465 to 468](bug-465-keys-in-a-rescue.md): a rescue took a rollover back, and could not deal a P-256 key near its signatures' expiry.
+- [Bugs 491 and 492](bug-491-found-and-not-fixed.md): three small faults that are still open.

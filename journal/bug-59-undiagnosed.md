@@ -5,7 +5,7 @@ No test shows any of them. What is gone or explained leaves nothing to show, and
 
 | How it showed | What is known now |
 |---|---|
-| Three runs of `septet-lab larkspur --seconds 240` at `91a8ce8`, on a shared host, lost 0.01%, 0.02% and 1.9% of the queries | **Gone: not seen again.** Three runs at `112871e` lost none, while three of `91a8ce8` between them lost 0.005%, 0.049% and none ([the figures](../docs/performance.md#a-registrys-full-load)). Which fix ended it, if any, is not known. A run of twenty minutes at `46861b7` lost none either |
+| Three runs of `septet-lab larkspur --seconds 240` at `91a8ce8`, on a shared host, lost 0.01%, 0.02% and 1.9% of the queries | **Gone: not seen again.** Three runs at `112871e` lost none, while three of `91a8ce8` between them lost 0.005%, 0.049% and none ([the figures](earlier-figures.md#a-registrys-full-load)). Which fix ended it, if any, is not known. A run of twenty minutes at `46861b7` lost none either |
 | The searching attacker's move `inflate 2000` took [9.9 GB in the simulator](searching-attacker.md), and cost honest leaders views | **Gone: not seen again**, though the plan itself is lost. At `44bc4b9`, two sites that inflate every block to 2 MB take the seven simulated sites and their disks from 0.35 GB to 1.27, 1.32 and 1.44 GB in 4, 8 and 16 s. No view is lost, at 25 or 100 ms, and the slowest update takes as long as without the move |
 | A guard had gaps as two sites went deaf (seed 8329442 of [the independent check](independent-check.md)) | **Gone: not seen again.** That seed passed at `cf62b47`, with no gap in 194,357 answers. [Bug 34](bug-34-guard-at-handover.md) may have been the cause |
 | A storm of updates had [5,947 late outcomes](failing-disks.md#a-fifth-site-that-is-heard-but-far-behind) | **Explained, but not proven.** The checker had not been told of the storm's faults, which took up to seven sites, so it counted the updates that had to wait. Whether that accounts for all of them was not counted |
