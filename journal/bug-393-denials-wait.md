@@ -33,3 +33,5 @@ The figures before are from the report of the bug. The two fixes were not measur
 **Cost.** A signature is renewed up to 14 s later. In a very large zone that has had no update for 12 s, the next one may find 5,400 signatures ahead of it.
 That delay was not measured. Above about 250 million names, and while renewal catches up after a stop, it goes in small steps as before, and denials wait for those.
 Level 6 gets only the first fix.
+
+With a lifetime of a minute, leaves were gathered for a sixth of a lap, and so expired in five lumps. On a busy machine one lump grew to over a quarter, and the test of an even spread failed. The limit is now a tenth of a lap, which changes nothing for lifetimes of four minutes or more.

@@ -9,3 +9,7 @@ Two wrong guesses came first: a freed cache of the last outage, and a call that 
 **Fix.** No certificate's flush is put off while a resharing is open. That costs about two more flushes for each block in those seconds.
 
 **What remains.** This does not order the two writes. The journal goes by the last executed block, so it still puts the flush off if execution lags behind the opening of the resharing, or has ended it before the certificate is written.
+
+**What it uncovered.** With this fix, cases 20 to 23 of `a_site_that_has_missed_a_whole_recovery_counts_the_successors_pledge` failed. The replaced replica is restarted there, and now knows of the handover.
+When it takes the queries back, its warden restarts the successor, which alone can pledge for the site. So the three survivors refuse for a moment. The wait that was added for bug 173 had moved that moment
+out of the outage's first 3 s. A replica that knows of a handover which it has not executed no longer waits for that reason. The moment itself remains, and lasts as long as the successor takes to load.

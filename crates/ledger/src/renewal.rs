@@ -28,6 +28,8 @@ const MIN_STEP_LEAVES: usize = 8;
 const URGENT_AT_PART_OF_LAP: u64 = 3;
 /// Leaves are gathered for so long. Between continents a new serial holds denials up for a hundredth of that.
 const GATHERING_MS: u64 = 12_000;
+/// With a very short lifetime they are gathered for less, so that expiries stay evenly spread.
+const MIN_GATHERINGS_IN_LAP: u64 = 10;
 /// The most that are then renewed at once. With the default lifetime that does for 250 million names.
 const GATHERED_LEAVES: usize = 3 * BATCH_LEAVES;
 
@@ -102,7 +104,7 @@ impl Renewal {
         if is_urgent {
             zone.renew_apex();
         }
-        let gathering_ms = GATHERING_MS.min(lap_length_ms / (2 * URGENT_AT_PART_OF_LAP));
+        let gathering_ms = GATHERING_MS.min(lap_length_ms / MIN_GATHERINGS_IN_LAP);
         let is_gathering =
             may_gather && !(is_urgent || self.behind) && overdue_ms <= 2 * gathering_ms;
         let has_gathered = is_gathering && overdue_ms >= gathering_ms;

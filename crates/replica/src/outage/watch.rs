@@ -362,7 +362,11 @@ impl Watcher {
         let is_undecided = || {
             let view = self.exposed.view();
             // Until then it needs a quorum of pledges, and the next site may be about to restart.
-            let is_frail = view.outage.is_some() && self.node.meter.now() < absent_at;
+            // But after a handover only its successor pledges, whose restart must then not be put off.
+            let head = self.chain.head.get();
+            let is_frail = view.outage.is_some()
+                && self.node.meter.now() < absent_at
+                && self.outage.beyond(&head).progress.epoch == head.progress.epoch;
             self.silent.with(Vec::len) > self.node.cluster.faults()
                 && (is_frail || (view.awaits_pledges && view.outage.is_none()))
         };
