@@ -1,7 +1,7 @@
 # The journal
 
 One file for each decision: the problem and how we knew, the options with their numbers, the choice, and what we
-got wrong. Each was written when the decision was made, and its figures are of the code as it was then.
+got wrong. Each was written when the decision was made, and its figures are of the code as it was then. All reviews and attempts to break a fix were made by language models.
 
 **Ordering**
 

@@ -21,7 +21,7 @@ The first case is now `a_replica_that_lacks_a_withheld_version_pledges_once_it_l
 
 **Cost.** That proof has one more leaf with its path. It is in the answers to marks and to requests for the newest version, in a replica's secrets and seal files, and on the HTTP port, so those formats have changed.
 
-**An attempt to break it,** by another developer, found nothing, and was by reading only. The digest is proven under the same root as the seal's pauses, so a liar cannot name another block.
+**An attempt to break it,** by another model, found nothing, and was by reading only. The digest is proven under the same root as the seal's pauses, so a liar cannot name another block.
 A block counts as listed only if it has been executed on a copy, from the replica's own version on. The pledge keeps that version's serial, and lists the later ones, so none is shown that may have been passed.
 A liar gets one seal for each of its first answers, and each costs at most 512 borrowed blocks.
 

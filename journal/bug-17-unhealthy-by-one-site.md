@@ -15,4 +15,4 @@ catching up only while f + 1 sites, of which one is correct, offer a newer one.
 
 **Cost.** A replica that fetches from one or two sites shows no progress in its status.
 
-**An attempt to break it.** A second developer read the fix, ran nothing new, and found no fault. Two hostile offers count as a third only beside a correct site that is ahead, and the report ends as soon as the replica has that site's version.
+**An attempt to break it.** A second model read the fix, ran nothing new, and found no fault. Two hostile offers count as a third only beside a correct site that is ahead, and the report ends as soon as the replica has that site's version.

@@ -21,6 +21,6 @@ The run still failed, with 4 refusals. The three that it listed were at sites 1 
 
 **Cost.** None that we know of. No format has changed.
 
-**An attempt to break it,** by another developer, found nothing. By reading, such a process never counts as caught up and opens no block journal, so it cannot vote, grant a lease or pledge.
+**An attempt to break it,** by another model, found nothing. By reading, such a process never counts as caught up and opens no block journal, so it cannot vote, grant a lease or pledge.
 A throwaway scene in the simulator took this path in 47 runs of 47, with sites 6 and 7 hostile, and besides with more full disks, power cuts, partitions, or cuts that only the hostile sites bridged.
 The clients asked the candidate itself. It never had a lease, and the checkers found no fault with its 1,296 answers. Its 5,893 refusals were not judged. A disk that was set back, and stolen keys of earlier incarnations, were not played.

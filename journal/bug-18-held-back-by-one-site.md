@@ -15,4 +15,4 @@ In `held-back.py` the site now catches up, and the update is saved in 0.2 s.
 **Cost.** A survey each second while a replica fetches from one or two sites. If only one or two correct sites hold the version, each
 hostile site with a lower number still costs one turn of about 11 s.
 
-**An attempt to break it.** A second developer read the fix, ran nothing new, and found no fault. Two hostile sites cannot make each other give way for ever: a turn gives way only to an earlier one, and the earliest is always counted.
+**An attempt to break it.** A second model read the fix, ran nothing new, and found no fault. Two hostile sites cannot make each other give way for ever: a turn gives way only to an earlier one, and the earliest is always counted.

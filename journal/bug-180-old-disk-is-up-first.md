@@ -12,7 +12,7 @@ Both peers had shown site 7 a mark that it had forgotten.
 
 **Cost.** Those three sites now refuse until a third sound one returns, as they always did if the old disk came up last. No format has changed.
 
-**An attempt to break it,** by another developer and by reading only, found nothing. A hostile peer cannot end the pledges of a sound disk, since it can show only marks that the site flushed before it signed them. A peer that is still loading wakes the check too.
+**An attempt to break it,** by another model and by reading only, found nothing. A hostile peer cannot end the pledges of a sound disk, since it can show only marks that the site flushed before it signed them. A peer that is still loading wakes the check too.
 
 **Tried against the fix, by running.** Seven real processes played the first case in eight orders of starting: the peers 0.3 to 7 s after the old disk or 3.5 s before it, the first of them killed again, and the old disk restarted
 after it was found out. All three sites were asked for the saved name throughout. None denied it, and the disk was found out each time.

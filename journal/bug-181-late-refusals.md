@@ -15,4 +15,4 @@ With each block of updates 250 ms under way, no version was made in the 10 s tha
 `known_bug_181_those_three_stop_the_log_if_blocks_with_updates_take_eight_seconds` shows it: no version is made in two minutes.
 By reading, counting later refusals would also count sites that only lack time, which was bug 143. A vote that says why it gives a view up would tell them apart, but is a change of the protocol.
 
-**An attempt to break it,** by another developer and by reading only, found nothing. A hostile site could already give a view up early, so the longer time gives it nothing new. A refusal still counts only in a view that has failed.
+**An attempt to break it,** by another model and by reading only, found nothing. A hostile site could already give a view up early, so the longer time gives it nothing new. A refusal still counts only in a view that has failed.

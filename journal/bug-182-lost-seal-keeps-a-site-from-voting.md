@@ -12,6 +12,6 @@ It neither voted nor pledged until the new history had reached the height of tha
 
 **Cost.** None that we know of. A finalization of the lost history is still [bug 96](bug-96-replayed-finalization.md).
 
-**An attempt to break it,** by another developer and by reading only, found nothing. A seal is kept only from a first answer, so their number is bounded. Seals of one history always agree, so no leader can have a true one ignored.
+**An attempt to break it,** by another model and by reading only, found nothing. A seal is kept only from a first answer, so their number is bounded. Seals of one history always agree, so no leader can have a true one ignored.
 
 **Tried against the fix, by running.** The unit test was played with two liars, with the liars answering first and late, and with the replica taking the other history before and after they answered. It voted each time.

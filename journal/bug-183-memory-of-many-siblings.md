@@ -17,7 +17,7 @@ By reading, a first version let a block with a false height take its siblings ah
 
 **Cost.** The blocks are sorted twice more whenever they change.
 
-**An attempt to break it,** by another developer and by reading only, found nothing. A block whose parent has lost its copy has all executed again, and that second pass keeps each copy until its last child. So no change is left out of a pledge.
+**An attempt to break it,** by another model and by reading only, found nothing. A block whose parent has lost its copy has all executed again, and that second pass keeps each copy until its last child. So no change is left out of a pledge.
 
-**An attempt on the order of the branches,** by another developer, found nothing either. `no_shape_of_the_branches_keeps_a_change_out_of_the_doubts` grows random trees with false heights and restarts,
+**An attempt on the order of the branches,** by another model, found nothing either. `no_shape_of_the_branches_keeps_a_change_out_of_the_doubts` grows random trees with false heights and restarts,
 and compares the changes with those of a site that keeps every ledger. It passed with 300 trees of 50 blocks, and keeps eight of them. The seal does not move in it.

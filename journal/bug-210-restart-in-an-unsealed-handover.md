@@ -28,7 +28,7 @@ The reading also found [bug 240](bug-240-restart-forgets-a-handover.md).
 
 ## An attempt to break it
 
-Another developer attacked it as two hostile sites with old keys, beside restarts and cuts.
+Another model attacked it as two hostile sites with old keys, beside restarts and cuts.
 
 | Attack | How | Result |
 |---|---|---|

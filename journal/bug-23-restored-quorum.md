@@ -56,7 +56,7 @@ The changed test `unfit_sites_get_their_own_folders_back_or_else_the_others_with
 
 ## A second attempt
 
-Another developer attacked the rest as an operator with two hostile sites, and ran the tests of the finalizations, the loading site, the leap and the warden's note without their fixes. All failed, as they should.
+Another model attacked the rest as an operator with two hostile sites, and ran the tests of the finalizations, the loading site, the leap and the warden's note without their fixes. All failed, as they should.
 Two things did not hold. Both need snapshots from before the sites' own last recoveries, of which nobody keeps marks. Each test plays the peers, and failed without its fix.
 
 - **Two liars made three restored sites vote while two sound sites in reach had more.** The liars said that they had kept every block. With one sound site that made f + 1, so the restored ones did not wait for its version, and were a quorum with the liars.

@@ -13,7 +13,7 @@ Two sites that have missed the update then deny it, although all three list it i
 
 **Cost.** More refusals, where sites that have lost votes doubt a fact and the others do not.
 
-**An attempt to break it,** by another developer, found nothing new.
+**An attempt to break it,** by another model, found nothing new.
 
 - By running the rule alone: `two_liars_gain_nothing_by_saying_that_they_have_lost_votes` has each of seven sites pledge with or without the update and with or without lost votes, abstain or be silent.
   Two liars never have an update denied that three honest sites list, or that some honest site with all its votes lists while no other such site pledges without it.

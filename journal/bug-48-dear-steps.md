@@ -20,4 +20,4 @@ and then fetch them all the same. `a_step_of_9_mb_is_handed_out` and `a_follower
 
 ## An attempt to break it
 
-A second developer read the check of steps for a hostile source, and ran nothing new. A source can send 16 MB of steps that do not apply, or pad a genuine one, and is not made to rest for that. It costs only their decoding, on the follower's thread and once for each poll. Nothing broke.
+A second model read the check of steps for a hostile source, and ran nothing new. A source can send 16 MB of steps that do not apply, or pad a genuine one, and is not made to rest for that. It costs only their decoding, on the follower's thread and once for each poll. Nothing broke.

@@ -26,4 +26,4 @@ since would then count at a site that is cut off, which trades a refusal for a w
 **Test.** `a_site_that_has_missed_a_whole_recovery_counts_the_successors_pledge`, in the simulator. Site 1 is cut off for the whole recovery and can fetch no version. Of the 16 combinations of restarts, 14 failed without the fix, and as many while an absence did not outlast the handover.
 It replaces an expected failure which required that an unknown key count. That such a key must not count is now part of `a_successor_pledges_for_its_site_to_one_that_has_seen_its_ticket`.
 
-Another developer's attempt to break this fix is recorded [with bug 210](bug-210-restart-in-an-unsealed-handover.md#an-attempt-to-break-it).
+Another model's attempt to break this fix is recorded [with bug 210](bug-210-restart-in-an-unsealed-handover.md#an-attempt-to-break-it).

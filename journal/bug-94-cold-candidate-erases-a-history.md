@@ -38,7 +38,7 @@ So is a version that a replica was still storing when it died. The simulator doe
 
 ## An attempt to break it
 
-Another developer broke the exemption for operators in three ways, on real processes: bugs [205](bug-205-cold-order-outlives-its-recovery.md), [206](bug-206-rollback-overtakes-a-cold-recovery.md) and [207](bug-207-warm-candidate-takes-a-cold-order.md).
+Another model broke the exemption for operators in three ways, on real processes: bugs [205](bug-205-cold-order-outlives-its-recovery.md), [206](bug-206-rollback-overtakes-a-cold-recovery.md) and [207](bug-207-warm-candidate-takes-a-cold-order.md).
 The rest was only read, and held:
 
 - The sandbox leaves a thief no call that makes a read fail with an error that counts as the disk's. A seal's lists are bounded, and so is the rate of reports.

@@ -14,7 +14,7 @@ If the restored sites pass that height, their seal disagrees. The height counts 
 
 ## An attempt to break it
 
-Another developer found, by reading, that the height was checked only before the ticket, and only against a seal that could be a second old. Both were then shown on real processes.
+Another model found, by reading, that the height was checked only before the ticket, and only against a seal that could be a second old. Both were then shown on real processes.
 [One rule](bug-94-cold-candidate-erases-a-history.md) now covers every candidate, and the deletion too.
 
 Two ways for a thief to put the height out of reach were only read, and lead nowhere. A seal from before a rescue is lower than the new cluster's, and agrees with it, since heights and pauses are carried over.

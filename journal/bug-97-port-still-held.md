@@ -10,5 +10,5 @@
 
 ## An attempt to break it
 
-Another developer killed a real replica and started it again 89 times, with its warden on one core beside twelve busy loops. In half of the rounds 700 connections waited for the replica,
+Another model killed a real replica and started it again 89 times, with its warden on one core beside twelve busy loops. In half of the rounds 700 connections waited for the replica,
 and in a fifth the warden was paused for 2.1 s just after the kill. Every start worked. That run was not repeated without the fix.

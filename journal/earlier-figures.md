@@ -141,3 +141,26 @@ needs those cores**: on half as many, an earlier commit broke the 2 s even with 
 | `flood` | 468 to 562 | 935 | 99.5% | 253 to 311 | 1,234 | 99.3% |
 | `withhold,flood` | 796 to 1,023 | 1,530 | 99.5% | 263 to 556 | 1,323 | 99.3% |
 | `withhold,slow-fence` | 654 to 1,086 | 1,500 | 99.5% | 349 to 455 | 1,588 | 99.3% |
+
+## Updates under faults and attacks, with small blocks
+
+Times are in ms. The simulator's are the worst that [a searching attacker](searching-attacker.md) found in 41 core-hours, at three commits.
+The machines' are of [one run each](separate-machines.md#between-continents), on seven machines with the delays of `world.csv`, from Washington,
+at 300 updates a second with rolling recovery. Their TCP used BBR, except where CUBIC is named. Their first four rows are of commit cc62793, and the rest of dbf4f22.
+
+| | Simulator, D = 25 | D = 100 | The map | Seven machines on the map |
+|---|--:|--:|--:|--:|
+| No fault, p99 | 180 | 626 | 784 | 783 |
+| The same while names keep coming and going | 203 | 727 | 927 | 954 |
+| Slowest under attack | 791; 873 when idle | 1,940 | 2,651 | 1,839 |
+| The same at a handover | 729 | 2,032 | 2,792 | 1,752 |
+| Slowest with two sites killed | | 923 | 1,515 | 2,259 and 2,375; CUBIC 1,541 |
+| Slowest with two cut off | | | | 1,896 |
+| Slowest with two slow disks | | 1,153 | 1,698 | 2,285 and 1,792 |
+| With 1% packet loss, slowest | | 4,287 | 2,005 | 1,551 |
+| The same with packets of 1,500 bytes, and not 60,000 | | | | 3,238; CUBIC 42,906 |
+
+The machines met only the lab's fixed attacks, and in all rows but the first their registrars kept adding and deleting eight names. The simulator's rows for faults
+are single runs. It charges four delays for every lost packet, and has no [congestion control](congestion-control.md), which can delay a block for longer than the slack.
+**On that map, whose longest delay is 164 ms, the 2 s hold with no fault. With two sites down they held with CUBIC and not with BBR. They did not always hold with two slow disks,
+and in the simulator not under the worst attack.**

@@ -1,6 +1,6 @@
 # The independent check
 
-The developers' tests share the developers' reading of the promises. `crates/check` was written from the promises and
+Tests that are written with the code share its reading of the promises. `crates/check` was written from the promises and
 the documents, without reading the implementation. [docs/promises.md](../docs/promises.md) says what it checks. This page has
 its runs on one machine, and [another](separate-machines.md) those on seven.
 
@@ -207,7 +207,7 @@ The slowest update with at most f faulty took 1.3 s.
 Beside [the Larkspur runs](larkspur.md) of 97828c6, 0e4d0d8 and cb05c7b the check passed, each time with about 11,950 updates and
 304,000 honest answers. The slowest updates took 425, 635 and 446 ms.
 
-## The developers' runs
+## Runs during development
 
 Seven sites and 50 updates a second unless stated. None broke P1, P2 or P3, apart from the control and the check's own mistake 1.
 

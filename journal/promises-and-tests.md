@@ -5,7 +5,7 @@ It was given up because it went out of date with each renamed test. [The list of
 
 Read from the README, SECURITY.md and this folder. *Local* is `septet-check run`, *disasters*
 is the same with `--disasters`, *scenes* with `--scene`, and *machines* is the run on seven machines. Where this check says nothing, the last column names a test of the
-developers'. Those were matched by name, and not read.
+other crates'. Those were matched by name, and not read.
 
 | Where | Promise | Checked here | Else by |
 |---|---|---|---|

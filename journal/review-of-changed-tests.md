@@ -115,7 +115,7 @@ A second reviewer, who wrote none of those changes, read these and ran them. The
 
 ## The tests that changed with the finalizations and the loading site
 
-A developer who did not write those changes ([bug 23](bug-23-restored-quorum.md), [24](bug-24-three-old-disks.md), [48](bug-48-dear-steps.md) and [71](bug-71-dark-after-a-restored-quorum.md)) read them, and saw each successor fail without its fix.
+A model that did not write those changes ([bug 23](bug-23-restored-quorum.md), [24](bug-24-three-old-disks.md), [48](bug-48-dear-steps.md) and [71](bug-71-dark-after-a-restored-quorum.md)) read them, and saw each successor fail without its fix.
 
 | Gone | Successor | Verdict |
 |---|---|---|

@@ -460,7 +460,7 @@ func judge(arguments []string) {
 				} else if !a.NoEDNS {
 					expect("time: signed data is served, and no SERVFAIL ("+kind+")", a.Sent, a.Rcode == 0 || a.Rcode == 3, tell)
 				} else {
-					expect("brief: signed data is served without EDNS too", a.Sent, a.Rcode == 0 || a.Rcode == 3, tell)
+					expect("goal: signed data is served without EDNS too", a.Sent, a.Rcode == 0 || a.Rcode == 3, tell)
 				}
 				self := false
 				for _, f := range faults {
@@ -511,7 +511,7 @@ func judge(arguments []string) {
 					expect("safe: an unmarked answer includes what another has shown", a.Sent, newest >= s.seen.before(a.Sent), tell)
 				}
 			} else if a.Server != secondary && count <= 2 && !a.NoDO {
-				expect("brief: a marked answer that validates includes every saved update", a.Sent, newest >= s.saved.before(a.Sent), tell)
+				expect("goal: a marked answer that validates includes every saved update", a.Sent, newest >= s.saved.before(a.Sent), tell)
 			}
 			if a.Server <= freshGuard && count <= 2 {
 				expect("rule 1: within two faults every answer includes every saved update ("+kind+")", a.Sent, newest >= s.saved.before(a.Sent), tell)
@@ -616,7 +616,7 @@ func judge(arguments []string) {
 			expect("safe: three unmarked matching serials never fall", sent, int64(m.serial) >= matchedUnmarked.before(sent), tell)
 		}
 		if count, _ := faulty(sent, got, true); got != never && count <= 2 {
-			expect("brief: three matching serials never fall ("+map[bool]string{true: "SOA of a denial", false: "SOA answer, marked too"}[m.trailer]+")",
+			expect("goal: three matching serials never fall ("+map[bool]string{true: "SOA of a denial", false: "SOA answer, marked too"}[m.trailer]+")",
 				sent, int64(m.serial) >= matched.before(sent), tell)
 		}
 	}
