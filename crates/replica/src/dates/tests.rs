@@ -139,6 +139,19 @@ fn after_a_stall_that_the_date_hides_a_site_proposes_and_votes_only_for_blocks_t
     }
 }
 
+/// The replica saw the last block of `log` so long ago. After a stall it takes and makes only idle blocks.
+fn expect_stall_known(replica: &Replica, log: &Log, stall_ms: u64) {
+    replica.dates.witness();
+    replica.dates.witnessed.lock().1 -= stall_ms;
+
+    let time_ms = replica.node.date_ms();
+    let block = Block { leader: 1, time_ms, sign_more: true, ..Block::default() };
+    assert_eq!(replica.dates.accepts_date(&block, log.time_ms), stall_ms == 0);
+    let mut own = Block { leader: replica.node.site, ..block };
+    assert!(replica.dates.stamp(&mut own, log.time_ms));
+    assert_eq!(own.is_idle(), stall_ms > 0);
+}
+
 /// The same at a site that has never led, and that saw the last block an hour ago or just now.
 #[test]
 fn a_site_that_has_not_led_yet_knows_of_a_stall_that_it_has_witnessed() {
@@ -151,15 +164,7 @@ fn a_site_that_has_not_led_yet_knows_of_a_stall_that_it_has_witnessed() {
             log.append(|it| (it.leader, it.sign_more) = (leader, true));
         }
         replica.follower.tip.head.set(Head::of(log.state()));
-        replica.dates.witness();
-        replica.dates.witnessed.lock().1 -= stall_ms;
-
-        let time_ms = replica.node.date_ms();
-        let block = Block { leader: 1, time_ms, sign_more: true, ..Block::default() };
-        assert_eq!(replica.dates.accepts_date(&block, log.time_ms), stall_ms == 0);
-        let mut own = Block { leader: replica.node.site, ..block };
-        assert!(replica.dates.stamp(&mut own, log.time_ms));
-        assert_eq!(own.is_idle(), stall_ms > 0);
+        expect_stall_known(&replica, &log, stall_ms);
     }
 }
 
@@ -214,15 +219,7 @@ fn a_site_knows_of_a_stall_that_begins_before_a_power_cut_is_believed() {
         }
         replica.follower.tip.head.set(Head::of(log.state()));
         replica.dates.boot_id.get_or_init(|| 1);
-        replica.dates.witness();
-        replica.dates.witnessed.lock().1 -= stall_ms;
-
-        let time_ms = replica.node.date_ms();
-        let block = Block { leader: 1, time_ms, sign_more: true, ..Block::default() };
-        assert_eq!(replica.dates.accepts_date(&block, log.time_ms), stall_ms == 0);
-        let mut own = Block { leader: replica.node.site, ..block };
-        assert!(replica.dates.stamp(&mut own, log.time_ms));
-        assert_eq!(own.is_idle(), stall_ms > 0);
+        expect_stall_known(&replica, &log, stall_ms);
     }
 }
 

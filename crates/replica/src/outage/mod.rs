@@ -3,8 +3,10 @@
 //! [`septet_protocol::outage`] has the Rule by which pledges are counted.
 
 mod doubts;
+mod state;
 #[cfg(test)]
 mod tests;
 mod watch;
 
-pub use watch::{OutageState, Watcher};
+pub use state::OutageState;
+pub use watch::Watcher;

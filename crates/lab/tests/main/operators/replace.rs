@@ -4,6 +4,8 @@ use super::*;
 use septet_ledger::ProblemKind;
 
 const RUNBOOK: &str = include_str!("../../../../../docs/runbooks/replace-a-site.md");
+const REACHED: &str = "peer_listen = \"127.0.9.1\"";
+const UNREACHED: &str = "peer_listen = \"127.0.9.99\"";
 
 /// Steps 1 and 2 as far as the proposal. Gives the new machine's shell, and its DNS address.
 fn propose(shell: &Shell, site: Site, ports: &Ports) -> (Shell, SocketAddr) {
@@ -31,11 +33,25 @@ pub fn submit() -> String {
 pub fn move_in(new: &Shell, site: Site) -> Running {
     new.succeed(&step(RUNBOOK, "site replace"));
     let warden = new.spawn(&(step(RUNBOOK, "site run") + " --refresh off"));
-    let log = || fs::read_to_string(new.folder.join(format!("new-{site}/site.log")));
-    wait_until("the new machine is in force", || {
-        log().is_ok_and(|it| it.contains("recovery: done"))
-    });
+    wait_until("the new machine is in force", || log_of_new(new, site).contains("recovery: done"));
     warden
+}
+
+fn log_of_new(new: &Shell, site: Site) -> String {
+    fs::read_to_string(new.folder.join(format!("new-{site}/site.log"))).unwrap_or_default()
+}
+
+/// Steps 3 and 4 for site 1, on a machine that can dial out and that nobody reaches. It stays a candidate.
+fn start_behind_a_firewall(new: &Shell) -> Running {
+    new.succeed(&submit());
+    new.succeed(&step(RUNBOOK, "site replace"));
+    move_peer_ports(new, REACHED, UNREACHED);
+    new.spawn(&(step(RUNBOOK, "site run") + " --refresh off"))
+}
+
+fn move_peer_ports(new: &Shell, from: &str, to: &str) {
+    let file = new.folder.join("new-1/site.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace(from, to)).unwrap();
 }
 
 #[test]
@@ -151,22 +167,15 @@ fn a_machine_takes_over_only_once_its_peers_reach_it_and_status_then_follows_it(
     let cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
     let (shell, ports) = (Shell::of(&cluster), Ports::reserve().unwrap());
     let new = approved(&shell, 1, &ports);
-    new.succeed(&submit());
-    new.succeed(&step(RUNBOOK, "site replace"));
-    let file = new.folder.join("new-1/site.toml");
-    let sound = fs::read_to_string(&file).unwrap();
-    // As behind a firewall that lets it dial out, and nobody in.
-    let closed = sound.replace("peer_listen = \"127.0.9.1\"", "peer_listen = \"127.0.9.99\"");
-    fs::write(&file, closed).unwrap();
-    let warden = new.spawn(&(step(RUNBOOK, "site run") + " --refresh off"));
-    let log = || fs::read_to_string(new.folder.join("new-1/site.log")).unwrap_or_default();
+    let warden = start_behind_a_firewall(&new);
+    let log = || log_of_new(&new, 1);
     wait_until("it has decided", || {
         log().contains("too few sites reach") || log().contains("ticket signed")
     });
     assert!(!log().contains("ticket signed"), "{}", log());
 
     drop(warden);
-    fs::write(&file, sound).unwrap();
+    move_peer_ports(&new, UNREACHED, REACHED);
     let _warden = move_in(&new, 1);
     let follows = || {
         let screen = shell.run("status --cluster cluster.json").1;
@@ -183,15 +192,8 @@ fn a_running_machine_erases_its_period_keys_when_its_order_is_cancelled() {
     let cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
     let (shell, ports) = (Shell::of(&cluster), Ports::reserve().unwrap());
     let new = approved(&shell, 1, &ports);
-    new.succeed(&submit());
-    new.succeed(&step(RUNBOOK, "site replace"));
-    // No peer reaches it, so that it stays a candidate.
-    let file = new.folder.join("new-1/site.toml");
-    let sound = fs::read_to_string(&file).unwrap();
-    let closed = sound.replace("peer_listen = \"127.0.9.1\"", "peer_listen = \"127.0.9.99\"");
-    fs::write(&file, closed).unwrap();
-    let _warden = new.spawn(&(step(RUNBOOK, "site run") + " --refresh off"));
-    let log = || fs::read_to_string(new.folder.join("new-1/site.log")).unwrap_or_default();
+    let _warden = start_behind_a_firewall(&new);
+    let log = || log_of_new(&new, 1);
     wait_until("it follows the log", || log().contains("too few sites reach"));
     let list = |folder| fs::read_dir(folder).into_iter().flatten().flatten();
     let has_keys = || {
