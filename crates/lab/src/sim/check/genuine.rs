@@ -106,6 +106,7 @@ impl Genuine {
         let counts = counts_in(version, !world.stop.has_begun.get())?;
         let added = counts.iter().map(|count| usize::from(*count)).sum::<usize>();
         let added = added + workload::contested_names_in(zone);
+        world.progress.registry.borrow_mut().serves(height, zone)?;
         let added = added + crate::sim::registry::leaves_in(zone).count();
         ensure!(zone.len() == self.imported_leaves + added, "height {height} has stray names");
         let this = (claim, counts);

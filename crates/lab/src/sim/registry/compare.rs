@@ -11,6 +11,8 @@ use septet_ledger::{State, undelegated};
 use septet_zone::{Delegation, Leaf, Name, Record, Trie, rdata_text, trie::Key};
 use std::{collections::BTreeSet, sync::LazyLock};
 
+pub type Sentences = BTreeSet<String>;
+
 static LEAVES: LazyLock<Vec<Key>> = LazyLock::new(|| {
     NAMES.iter().flat_map(|name| [nsec3_hash(name), nsec3_hash(&host(name))]).collect()
 });
@@ -28,7 +30,14 @@ pub fn compare(model: &Model, state: &State) -> Result<()> {
     Ok(())
 }
 
-fn of_model(model: &Model) -> BTreeSet<String> {
+/// Those of the model's sentences that the zone shows, without the books.
+pub fn served_by(model: &Model) -> Sentences {
+    let in_dns = model.domains.iter().filter(|(_, it)| it.is_in_dns());
+    let owners = in_dns.map(|(name, it)| format!("{name} belongs to r{}", it.owner));
+    of_model(model).into_iter().filter(|it| it.starts_with("served")).chain(owners).collect()
+}
+
+fn of_model(model: &Model) -> Sentences {
     let mut all =
         BTreeSet::from_iter(model.reserved.iter().map(|name| format!("{name} is reserved")));
     for (name, it) in &model.domains {
@@ -49,13 +58,14 @@ fn of_model(model: &Model) -> BTreeSet<String> {
     all
 }
 
-fn of_state(state: &State) -> Option<BTreeSet<String>> {
-    let sentence = |place, it: &Record| {
-        let data = if it.rtype == Rtype::DS { it.rdata[1].to_string() } else { rdata_text(it) };
-        format!("{place}: {}. {data}", it.name)
-    };
-    let mut all = BTreeSet::new();
-    for leaf in leaves_in(&state.zone) {
+fn sentence(place: &str, it: &Record) -> String {
+    let data = if it.rtype == Rtype::DS { it.rdata[1].to_string() } else { rdata_text(it) };
+    format!("{place}: {}. {data}", it.name)
+}
+
+pub fn of_zone(zone: &Trie) -> Sentences {
+    let mut all = Sentences::new();
+    for leaf in leaves_in(zone) {
         let Delegation { owner, records } = Delegation::decode(leaf);
         all.extend(records.iter().map(|record| sentence("served", record)));
         all.extend(
@@ -64,6 +74,11 @@ fn of_state(state: &State) -> Option<BTreeSet<String>> {
                 .then(|| format!("{}. belongs to r{}", records[0].name, owner.0)),
         );
     }
+    all
+}
+
+fn of_state(state: &State) -> Option<Sentences> {
+    let mut all = of_zone(&state.zone);
     let (proof, root) = (undelegated::prove(&state.books), state.books.root());
     for it in undelegated::proven_by(&proof, &root)? {
         all.insert(format!("{}. belongs to r{}", it.name, it.owner.0));

@@ -2,10 +2,11 @@
 //! brake. Each verdict, each state and the answers that follow are held against a model of the rules.
 
 mod compare;
+mod course;
 mod model;
 mod step;
 
-pub(super) use compare::leaves_in;
+pub(super) use {compare::leaves_in, course::Course};
 
 use super::{
     Outcome, Plot, Promise, Violation, clients, doubt, faults, script::Script, world::World,
@@ -57,12 +58,16 @@ async fn work(world: &World, is_over: &Cell<bool>) -> Result<(), Violation> {
     let (mut model, mut dice) = (Model::default(), dice(world.seed, b'k', 0));
     for number in (0..).take_while(|number| *number < MIN_STEPS || !is_over.get()) {
         let step = Step::draw(&mut dice, &model, number);
+        let mut next = model.clone();
+        next.take(&step);
+        world.progress.registry.borrow_mut().begins(&next);
         let (site, version, is_done) = match step.message(number, world.time.date()) {
             Message::Update(update) => send(world, update).await,
             Message::Order(action) => order(world, *action, number).await,
         };
         tracing::info!(?step, is_done, "a step of the registry's work is decided");
         Promise::Genuine.at(site, check(&mut model, &step, is_done, &version))?;
+        world.progress.registry.borrow_mut().is_decided_by(version.height());
         let name = match &step {
             Step::Update { changes, .. } => changes[0].0,
             Step::Names(_, names) => names[0],
