@@ -44,6 +44,9 @@ pub struct Fault {
     /// they are only impaired.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replaced_unix_ms: Vec<(u8, i64)>,
+    /// Those of the sites at which the warden started a candidate meanwhile. It may answer, but cannot vote.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub candidates: Vec<u8>,
     /// Whether the sites have 10 s after it to save updates again, as promised after a disaster.
     #[serde(default)]
     pub disaster: bool,
@@ -67,6 +70,7 @@ impl Fault {
             from_unix_ms: now_ms,
             to_unix_ms: now_ms,
             replaced_unix_ms: Vec::new(),
+            candidates: Vec::new(),
             disaster: false,
             date_step_s: 0,
             staged: Vec::new(),
@@ -299,13 +303,15 @@ impl Injector<'_> {
         let mut watch = None;
         let outcome = self.noted(means.verb(), Effect::Down, victims, |this| {
             this.sites.take_down(victims, means)?;
-            if let Means::Pause = means {
-                watch = Some(this.sites.watch_paused(victims)?);
+            if let Means::Pause | Means::Kill = means {
+                let of = |file| this.sites.watch(victims, file);
+                watch = Some((of("replica.pid")?, of("candidate.pid")?));
             }
             meanwhile(this)
         });
-        if let (Some(watch), Some(fault)) = (watch, self.done.last_mut()) {
-            fault.replaced_unix_ms = watch.end();
+        if let (Some((replicas, candidates)), Some(fault)) = (watch, self.done.last_mut()) {
+            fault.replaced_unix_ms = replicas.end();
+            fault.candidates = candidates.end().into_iter().map(|it| it.0).collect();
         }
         outcome.and(self.sites.bring_back(victims, means))
     }
@@ -443,5 +449,6 @@ mod tests {
         outcome.unwrap();
         let replaced = &injector.done[0].replaced_unix_ms;
         assert!(matches!(replaced[..], [(5, at_ms)] if at_ms >= not_before_ms), "{replaced:?}");
+        assert_eq!(injector.done[0].candidates, [3]);
     }
 }

@@ -34,13 +34,14 @@ pub struct Sites {
     septet: PathBuf,
     replicas: Vec<Replica>,
     mirrors: Vec<Replica>,
-    paused: Vec<(u8, Pid)>,
+    /// The processes that have been paused or killed, until their sites are brought back.
+    struck: Vec<(u8, Pid)>,
 }
 
 impl Sites {
     pub fn of(dir: &Path, septet: &Path) -> Result<Self> {
         let Cluster { replicas, mirrors, .. } = Cluster::read(&dir.join("cluster.json"))?;
-        Ok(Self { dir: dir.into(), septet: septet.into(), replicas, mirrors, paused: Vec::new() })
+        Ok(Self { dir: dir.into(), septet: septet.into(), replicas, mirrors, struck: Vec::new() })
     }
 
     pub fn ids(&self) -> Vec<u8> {
@@ -59,9 +60,7 @@ impl Sites {
             let pids = files.iter().filter_map(|file| read_pid(file));
             let hit: Vec<_> = pids.filter(|&pid| kill(pid, signal).is_ok()).collect();
             ensure!(!hit.is_empty(), "site {site} has no replica, though nobody ended it");
-            if let Means::Pause = means {
-                self.paused.extend(hit.into_iter().map(|pid| (site, pid)));
-            }
+            self.struck.extend(hit.into_iter().map(|pid| (site, pid)));
         }
         Ok(())
     }
@@ -79,14 +78,17 @@ impl Sites {
         Ok(hit)
     }
 
-    pub fn watch_paused(&self, sites: &[u8]) -> Result<Watch> {
-        let files = sites.iter().map(|&site| Ok((site, self.path(site, |it| &it.pid_file)?)));
-        Ok(Watch::begin(files.collect::<Result<_>>()?, self.paused.clone()))
+    pub fn watch(&self, sites: &[u8], pid_file: &str) -> Result<Watch> {
+        let files = sites
+            .iter()
+            .map(|&site| Ok((site, self.path(site, |it| &it.pid_file)?.with_file_name(pid_file))));
+        Ok(Watch::begin(files.collect::<Result<_>>()?, self.struck.clone()))
     }
 
     pub fn bring_back(&mut self, sites: &[u8], means: Means) -> Result<()> {
+        let struck = Vec::from_iter(self.struck.extract_if(.., |(site, _)| sites.contains(site)));
         let Means::Pause = means else { return self.for_each(sites, &["start"]) };
-        for (_, pid) in self.paused.extract_if(.., |(site, _)| sites.contains(site)) {
+        for (_, pid) in struck {
             // Its warden may have replaced it meanwhile.
             let _ = kill(pid, Signal::SIGCONT);
         }

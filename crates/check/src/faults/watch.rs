@@ -1,4 +1,4 @@
-//! Notices that a paused site runs again. Its warden is not paused, and may replace the replica.
+//! Notices that a paused or killed site runs again. Its warden is not struck, and may replace the replica.
 //!
 //! The warden is left to do so, since the cluster must bear that too. Every doubt makes the site
 //! count as down for longer.
@@ -22,13 +22,13 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// Watches each site's `replica.pid` for a process that exists and is not one of the paused.
-    pub fn begin(mut pid_files: Vec<(u8, PathBuf)>, paused: Vec<(u8, Pid)>) -> Self {
+    /// Watches each site's file for a process that exists and is not one of the `struck`.
+    pub fn begin(mut pid_files: Vec<(u8, PathBuf)>, struck: Vec<(u8, Pid)>) -> Self {
         let (watching, ended) = mpsc::channel();
         let thread = thread::spawn(move || {
             let runs = |(site, file): &mut (u8, PathBuf)| {
                 read_pid(file)
-                    .is_some_and(|pid| !paused.contains(&(*site, pid)) && kill(pid, None).is_ok())
+                    .is_some_and(|pid| !struck.contains(&(*site, pid)) && kill(pid, None).is_ok())
             };
             let (mut replaced, mut goes_on) = (Vec::new(), true);
             while goes_on {

@@ -149,13 +149,18 @@ impl<'a> Windows<'a> {
 
     /// Whether this replica may find more than f sites absent at some time in this stretch. A
     /// hostile site can be absent at will, and one that has withdrawn is absent from its cluster.
+    /// A site is absent for itself only where a candidate answers while its replica is down.
     pub fn may_miss_more_than_f(&self, site: u8, from_us: Micros, to_us: Micros) -> bool {
         let hides = |it: &Window, other: u8| match it.fault.effect {
             Effect::CutOff => {
                 let is_felt = it.from_us <= to_us && from_us < it.to_us + SETTLING;
                 is_felt && it.fault.sites.contains(&site) != it.fault.sites.contains(&other)
             }
-            Effect::Down | Effect::Impaired | Effect::DiskFailing if other == site => false,
+            Effect::Down | Effect::Impaired | Effect::DiskFailing
+                if other == site && !it.fault.candidates.contains(&site) =>
+            {
+                false
+            }
             _ => it.fault.sites.contains(&other) && it.silences(from_us, to_us),
         };
         let peers = self.sites.iter().map(|id| id + site / FOUNDING * FOUNDING);

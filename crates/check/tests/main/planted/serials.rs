@@ -104,6 +104,19 @@ fn an_older_soa_is_allowed_only_while_more_than_f_sites_are_absent() {
 }
 
 #[test]
+fn a_candidate_counts_its_own_replica_among_the_absent_and_no_more() {
+    let is_caught = |down: &[u8], candidate, to_s| {
+        let mut replay = Replay::of_denial().marked().with(Effect::Down, down, -9, to_s);
+        replay.case.faults[0].candidates = vec![candidate];
+        replay.breaks(Check::SiteSerials)
+    };
+    assert!(!is_caught(&[1, 2, 7], 7, 9));
+    assert!(
+        is_caught(&[1, 2, 7], 1, 9) && is_caught(&[1, 7], 7, 9) && is_caught(&[1, 2, 7], 7, -6)
+    );
+}
+
+#[test]
 fn three_sites_may_never_agree_on_an_older_serial() {
     let plain = Replay::of(|it, _| it == Question::Plain);
     for replay in [Replay::of_denial().marked(), Replay::of_soa().marked(), plain] {
