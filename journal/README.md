@@ -419,4 +419,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bugs 381, 384, 385 and 388](bug-381-tsig.md): what stock clients were told, and AXFR at a guard.
 - [Bug 469](bug-469-an-outage-keeps-its-version.md): a replica kept the version of its last outage in memory.
 - [Bugs 465 to 468](bug-465-keys-in-a-rescue.md): a rescue took a rollover back, and could not deal a P-256 key near its signatures' expiry.
-- [Bugs 491 and 492](bug-491-found-and-not-fixed.md): three small faults that are still open.
+- [Bug 491](bug-491-found-and-not-fixed.md): two small faults that are still open.
+- [Bug 492](bug-492-guard-with-one-socket.md): a guard with one socket lost queries.

@@ -178,9 +178,9 @@ impl Guard {
             rollbacks,
             passed_soa,
         });
-        let Sockets { mut udp, tcp, .. } = Sockets::bind(&[listen], 1)?;
+        let Sockets { udp, tcp, .. } = Sockets::bind(&[listen], workers)?;
         let (address, stop) = (tcp[0].local_addr()?, watch::Sender::new(()));
-        let (port, count) = (Arc::new(udp::Port::new(udp.remove(0))), workers.max(1));
+        let (count, port) = (udp.len(), Arc::new(udp::Port::new(udp)));
         let mut workers = Vec::new();
         while workers.len() < count {
             let mut runtime = tokio::runtime::Builder::new_current_thread();
@@ -189,7 +189,7 @@ impl Guard {
             let inside = runtime.enter();
             worker.connect();
             runtime.spawn(tcp::serve(worker.clone(), tcp[0].try_clone()?, tcp::capacity(count))?);
-            runtime.spawn(port.clone().serve(worker.clone(), workers.is_empty())?);
+            runtime.spawn(port.clone().serve(worker.clone(), workers.len())?);
             drop(inside);
             let mut stopped = stop.subscribe();
             thread::Builder::new().name(format!("guard-{}", workers.len())).spawn(move || {

@@ -3,6 +3,8 @@
 //! A system call or a TLS record costs as much as checking a proof, so queries should share them. As at
 //! a replica, one worker, the *lead*, takes all queries while it can keep up, and lingers when it is busy.
 //! The others help when they are called. See `journal/guard-speed.md`.
+//!
+//! The kernel limits each socket's buffer, so there is a socket for each worker. Any worker reads them all.
 
 use super::{
     Sender,
@@ -15,12 +17,15 @@ use domain::base::{
 };
 use septet_server::{BATCH, Inbox, Next, Pace, Peer, send, uptime};
 use septet_zone::answer::{Query, Transport};
-use std::{cell::Cell, io, net::UdpSocket, os::fd::AsFd, sync::Arc, thread, time::Duration};
+use std::{
+    cell::Cell, future::poll_fn, io, net::UdpSocket, os::fd::AsFd, sync::Arc, task::Poll, thread,
+    time::Duration,
+};
 use tokio::{
     io::Interest,
     net::UdpSocket as Watched,
     sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 /// For each worker. A datagram takes one place, and one more for each KiB.
@@ -30,6 +35,11 @@ const PLACES: usize = 8_192;
 const PLACES_FOR_UPDATES: usize = 16_384;
 /// It delays an answer by up to twice this, which is little beside a round trip to the sites.
 const LINGER: Duration = Duration::from_micros(500);
+/// A lead that is held up cannot call for help. So one helper reads this often without a call.
+const DEPUTY_CHECK: Duration = Duration::from_millis(16);
+/// The numbers of those two among the workers.
+const LEAD: usize = 0;
+const DEPUTY: usize = 1;
 /// After the system has run out of something.
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -46,37 +56,40 @@ pub(super) fn linger() {
 
 /// What all workers share.
 pub(super) struct Port {
-    socket: UdpSocket,
+    /// They have the same address, so any of them can send any reply.
+    sockets: Vec<UdpSocket>,
     call: Notify,
 }
 
 impl Port {
-    pub fn new(socket: UdpSocket) -> Self {
-        Self { socket, call: Notify::new() }
+    pub fn new(sockets: Vec<UdpSocket>) -> Self {
+        Self { sockets, call: Notify::new() }
     }
 
     /// Call it inside the worker's runtime.
     pub fn serve(
         self: Arc<Self>,
         worker: Arc<Worker>,
-        is_lead: bool,
+        number: usize,
     ) -> io::Result<impl Future<Output = ()>> {
-        self.socket.set_nonblocking(true)?;
-        let watch = || Watched::from_std(self.socket.try_clone()?);
-        let watched = is_lead.then(watch).transpose()?;
-        Ok(self.receive(worker, watched))
+        let watch = |socket: &UdpSocket| {
+            socket.set_nonblocking(true)?;
+            Watched::from_std(socket.try_clone()?)
+        };
+        let watched = self.sockets.iter().filter(|_| number == LEAD).map(watch);
+        let watched = watched.collect::<io::Result<_>>()?;
+        Ok(self.receive(worker, number, watched))
     }
 
-    async fn receive(self: Arc<Self>, worker: Arc<Worker>, watched: Option<Watched>) {
+    async fn receive(self: Arc<Self>, worker: Arc<Worker>, number: usize, watched: Vec<Watched>) {
         let places = [PLACES, PLACES_FOR_UPDATES].map(|it| Arc::new(Semaphore::new(it)));
         let (replies, unsent) = mpsc::unbounded_channel();
-        tokio::spawn(self.clone().send_in_batches(unsent));
+        tokio::spawn(self.clone().send_in_batches(number, unsent));
         let desk = Arc::new(Desk { worker, places, replies });
-        let mut pace = Pace::thrifty(if watched.is_some() { LINGER } else { Duration::ZERO });
-        let mut inbox = Inbox::default();
+        let mut pace = Pace::thrifty(if number == LEAD { LINGER } else { Duration::ZERO });
+        let (mut inbox, mut turn) = (Inbox::default(), number);
         loop {
-            inbox.clear();
-            if inbox.receive(self.socket.as_fd()).is_err() {
+            if self.gather(&mut inbox, &mut turn).is_err() {
                 sleep(PAUSE).await;
                 continue;
             }
@@ -84,7 +97,7 @@ impl Port {
                 if !desk.begin(*peer, message) {
                     let refusal =
                         Query::parse(message).map(|it| failure(&it, OptRcode::SERVFAIL, None));
-                    send(&self.socket, refusal.as_deref().map(|it| (peer, it)));
+                    send(&self.sockets[number], refusal.as_deref().map(|it| (peer, it)));
                 }
             }
             let next = pace.after(inbox.datagrams().len(), uptime());
@@ -93,28 +106,52 @@ impl Port {
                 Next::Linger(length) => NEXT_LINGER.set(length),
                 Next::Read | Next::Wait => {}
             }
-            match (next, &watched) {
+            match (next, number) {
                 (Next::Read | Next::Call, _) => tokio::task::yield_now().await,
-                (_, Some(socket)) => next_arrival(socket).await,
-                (_, None) => self.call.notified().await,
+                (_, LEAD) => next_arrival(&watched).await,
+                (_, DEPUTY) => _ = timeout(DEPUTY_CHECK, self.call.notified()).await,
+                _ => self.call.notified().await,
             }
         }
     }
 
-    async fn send_in_batches(self: Arc<Self>, mut unsent: mpsc::UnboundedReceiver<Unsent>) {
+    /// Each batch starts behind where the last one ended, so that no flood starves a socket.
+    fn gather(&self, inbox: &mut Inbox, turn: &mut usize) -> io::Result<()> {
+        inbox.clear();
+        for _ in &self.sockets {
+            *turn = (*turn + 1) % self.sockets.len();
+            inbox.receive(self.sockets[*turn].as_fd())?;
+            if inbox.is_full() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn send_in_batches(
+        self: Arc<Self>,
+        number: usize,
+        mut unsent: mpsc::UnboundedReceiver<Unsent>,
+    ) {
         let mut batch = Vec::new();
         while unsent.recv_many(&mut batch, BATCH).await > 0 {
-            send(&self.socket, batch.iter().map(|(peer, reply, _)| (peer, &reply[..])));
+            send(&self.sockets[number], batch.iter().map(|(peer, reply, _)| (peer, &reply[..])));
             batch.clear();
         }
     }
 }
 
-/// Waits for a datagram at a socket that has just been emptied.
-async fn next_arrival(socket: &Watched) {
-    let _the_read_reports_it = socket.readable().await;
-    let forget_readiness = || Err::<(), _>(io::ErrorKind::WouldBlock.into());
-    let _ = socket.try_io(Interest::READABLE, forget_readiness);
+/// Waits for a datagram at any of the sockets, which have just been emptied.
+fn next_arrival(sockets: &[Watched]) -> impl Future<Output = ()> {
+    poll_fn(move |context| {
+        let mut outcome = Poll::Pending;
+        for socket in sockets.iter().filter(|it| it.poll_recv_ready(context).is_ready()) {
+            let forget_readiness = || Err::<(), _>(io::ErrorKind::WouldBlock.into());
+            let _ = socket.try_io(Interest::READABLE, forget_readiness);
+            outcome = Poll::Ready(());
+        }
+        outcome
+    })
 }
 
 type Unsent = (Peer, Vec<u8>, OwnedSemaphorePermit);

@@ -1,18 +1,63 @@
 //! A guard by itself, with no site in reach.
 
-use crate::harness::{Machine, Ports, dig, wait_for};
+use crate::harness::{Machine, Ports, dig, signal, stop_all_threads, wait_for};
+use nix::sys::signal::Signal;
+use septet_server::Sockets;
 use serde_json::json;
-use std::net::TcpStream;
+use std::{
+    iter,
+    net::{SocketAddr, TcpStream, UdpSocket},
+    time::Duration,
+};
 
-#[test]
-fn silent_connections_at_a_guards_metrics_port_take_no_descriptors_from_its_clients() {
+/// For the root's NS, which a guard refuses without asking any site.
+const QUERY: &[u8] = b"\0\0\0\0\0\x01\0\0\0\0\0\0\0\0\x02\0\x01";
+
+fn machine_with_cluster_file() -> (Machine, Ports) {
     let (machine, ports) = (Machine::new(), Ports::claim());
-    let (port, metrics) = (ports.base + 98, ports.base + 99);
     let site = |id| json!({ "id": id, "host": "127.0.0.1", "dns_port": ports.base + 1 + id, "http_port": ports.base + 10 + id });
     let dnskey = "quill. 3600 IN DNSKEY 257 3 15 6kpsY+KcUgq+9VB7Ey7F+ZVHdq6+vnuSQh7qaRRG0iw=";
     let replicas = [1, 2, 3, 4].map(site);
     let cluster = json!({ "origin": "quill.", "dnskey": dnskey, "replicas": replicas });
     machine.write("cluster.json", &cluster.to_string());
+    (machine, ports)
+}
+
+/// How many queries this kernel keeps in one socket of a server.
+fn room_of_one_socket() -> usize {
+    let socket = Sockets::bind(&[([127, 0, 0, 1], 0).into()], 1).unwrap().udp.remove(0);
+    let (client, address) = (UdpSocket::bind("127.0.0.1:0").unwrap(), socket.local_addr().unwrap());
+    (0..40_000).for_each(|_| _ = client.send_to(QUERY, address).unwrap());
+    socket.set_nonblocking(true).unwrap();
+    iter::from_fn(|| socket.recv(&mut [0]).ok()).count()
+}
+
+/// Bug 492. The kernel shares the clients out at random. Any socket gets a quarter, and has room for half.
+#[test]
+fn a_guard_that_is_held_up_keeps_more_queries_than_one_socket_can() {
+    const CLIENTS: usize = 400;
+    let (machine, ports) = machine_with_cluster_file();
+    let address = SocketAddr::from(([127, 0, 0, 1], ports.base + 98));
+    let guard =
+        machine.spawn(&format!("guard --cluster cluster.json --workers 4 --listen {address}"));
+    wait_for("the guard", || guard.stdout().starts_with("ready").then_some(()));
+    let clients = [(); CLIENTS].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let each = (2 * room_of_one_socket() / CLIENTS).max(1);
+    let senders = || clients.iter().cycle().take(CLIENTS * each);
+
+    stop_all_threads(guard.pid());
+    senders().for_each(|client| _ = client.send_to(QUERY, address).unwrap());
+    signal(guard.pid(), Signal::SIGCONT);
+    for client in senders() {
+        client.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        client.recv(&mut [0]).expect("a query was lost");
+    }
+}
+
+#[test]
+fn silent_connections_at_a_guards_metrics_port_take_no_descriptors_from_its_clients() {
+    let (machine, ports) = machine_with_cluster_file();
+    let (port, metrics) = (ports.base + 98, ports.base + 99);
     let line = format!(
         "guard --cluster cluster.json --workers 1 --listen 127.0.0.1:{port} \
          --metrics 127.0.0.1:{metrics}"
