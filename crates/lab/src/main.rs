@@ -1,9 +1,9 @@
 //! The `septet-lab` executable.
 
 use anyhow::Result;
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 use septet_lab::{bench, sim, stranger, up};
-use std::process::ExitCode;
+use std::{path::PathBuf, process::ExitCode};
 
 /// Septet under load, faults and delay.
 #[derive(Parser)]
@@ -49,6 +49,9 @@ enum Command {
     /// As `septet mirror`. `up` runs its mirrors through this
     #[command(subcommand, hide = true)]
     Mirror(septet::mirror::Command),
+    /// Write a manual page for each command into a folder
+    #[command(hide = true)]
+    Manuals { dir: PathBuf },
     /// Run a replica. Only its warden does this
     #[command(hide = true)]
     Replica(up::ReplicaOptions),
@@ -93,6 +96,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Stranger(options) => stranger::run(options)?,
         Command::Attack(orders) => stranger::attack::run(orders)?,
         Command::Client => bench::client::serve()?,
+        Command::Manuals { dir } => septet::help::write_manuals(Command::command(), &dir)?,
         Command::Sim(options) => {
             if !sim::run(*options)? {
                 return Ok(ExitCode::FAILURE);

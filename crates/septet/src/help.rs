@@ -1,6 +1,7 @@
-//! Ends each command's `--help` with its lines from examples.txt.
+//! Ends each command's `--help` with its lines from examples.txt, and makes manual pages of it.
 
 use clap::Command;
+use std::{fs, io, path::Path};
 
 /// Command lines, each of which a test parses.
 pub const EXAMPLES: &str = include_str!("examples.txt");
@@ -9,6 +10,20 @@ pub const EXAMPLES: &str = include_str!("examples.txt");
 pub fn with_examples(root: Command) -> Command {
     let all: Vec<_> = EXAMPLES.lines().collect();
     root.mut_subcommands(|command| add(command, &all, 1))
+}
+
+/// Writes a manual page for `root` and each of its subcommands into `dir`.
+pub fn write_manuals(root: Command, dir: &Path) -> io::Result<()> {
+    fs::create_dir_all(dir)?;
+    let mut root = root.disable_help_subcommand(true);
+    root.build();
+    let mut commands = vec![&root];
+    while let Some(command) = commands.pop() {
+        commands.extend(command.get_subcommands().filter(|it| !it.is_hide_set()));
+        let page = clap_mangen::Man::new(command.clone());
+        page.source(concat!("Septet ", env!("CARGO_PKG_VERSION"))).generate_to(dir)?;
+    }
+    Ok(())
 }
 
 /// `parents` are the examples of its parent, whose name is the last of their first `depth` words.

@@ -14,13 +14,17 @@ use std::{
     sync::Arc,
 };
 
+const WHERE_TO_BEGIN: &str = "To try it on this machine: septet up
+
+Messages refer to the manual as docs/. The Debian package has it in /usr/share/doc/septet.";
+
 /// A DNSSEC name server run by seven sites, any two of which may be hostile.
 #[derive(Parser)]
-#[command(name = "septet", version, after_help = "To try it on this machine: septet up")]
+#[command(name = "septet", version, after_help = WHERE_TO_BEGIN)]
 enum Command {
     /// Run a whole cluster on this machine, in the foreground
     Up(up::Options),
-    /// Send an nsupdate script from standard input, and print the receipts
+    /// Send an nsupdate script from standard input, and print each outcome
     Update(update::Options),
     /// Make the cluster match a zone file, with one update for each name that differs
     Sync(sync::Options),
@@ -50,7 +54,7 @@ enum Command {
     Rescue(rescue::Command),
     /// Show who changed a name, and when
     History(history::Options),
-    /// Write the founding document of a cluster, from public files
+    /// Write the genesis file, which defines a new cluster, from public files
     Genesis(genesis::Options),
     /// Write cluster.json for clients, once the sites have made the zone key
     ClusterFile(cluster_file::Options),
@@ -102,8 +106,7 @@ fn run(command: Command) -> Result<ExitCode> {
             io::stdout().write_all(&script)?;
         }
         Command::Manuals { dir } => {
-            std::fs::create_dir_all(&dir)?;
-            clap_mangen::generate_to(help::with_examples(Command::command()), dir)?;
+            help::write_manuals(help::with_examples(Command::command()), &dir)?;
         }
         Command::Replica(options) => replica::run(options, Arc::new(Honest))?,
     }
