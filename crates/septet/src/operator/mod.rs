@@ -10,6 +10,7 @@ mod propose;
 mod raise_level;
 mod rollover;
 mod submit;
+mod window;
 mod words;
 
 pub(crate) use endorse::read_approvals;

@@ -3,6 +3,7 @@
 use super::{
     order::{Order, ask_each, names_in},
     propose, raise_level,
+    window::{MAX_PARTS, Window},
 };
 use crate::{
     process::{now_s, say},
@@ -23,8 +24,6 @@ use std::{
 
 /// How long it looks for an earlier decision on an order whose approvals no longer suffice.
 const EARLIER_DECISION_TIMEOUT: Duration = Duration::from_secs(2);
-/// Consensus runs ahead of execution, so an update may have to wait for all parts that have been sent.
-const PARTS_AT_ONCE: usize = 2;
 const IS_UNKNOWN: &str = "unknown: too few sites show a decision; submitting it again is safe";
 
 /// A decision, and the sites that have shown it.
@@ -53,8 +52,9 @@ pub(super) fn run(
     let timeout = if approved.is_ok() { timeout } else { EARLIER_DECISION_TIMEOUT };
     let deadline = || Instant::now().checked_add(timeout);
     deadline().context("--timeout is too long")?;
-    let outcomes = ask_each("submitting the parts", &order.parts, PARTS_AT_ONCE, |part| {
-        septet_client::operators::submit(&sites, key, part, deadline()?)
+    let window = Window::new(cluster.genesis.settings.delays.longest());
+    let outcomes = ask_each("submitting the parts", &order.parts, MAX_PARTS, |part| {
+        window.pass(|| septet_client::operators::submit(&sites, key, part, deadline()?))
     })?;
     let (status, words) = match &outcomes[..] {
         [Some((Ok(()), by))] => (SAVED, format!("done: sealed, and saved at sites {}", list(by))),
