@@ -105,6 +105,8 @@ pub enum ExportError {
 enum Failure {
     #[error(transparent)]
     Http(#[from] ureq::Error),
+    #[error("it does not export to this address: add that to export_to in its site.toml")]
+    Forbidden,
     #[error(transparent)]
     Read(#[from] io::Error),
     #[error("its seal is not signed with the cluster file's dnskey")]
@@ -277,7 +279,10 @@ impl Fetcher<'_> {
         least_height: u64,
         turn: Duration,
     ) -> Result<Fetched, Failure> {
-        let mut body = BufReader::new(self.ask(replica, turn)?);
+        let mut body = match self.ask(replica, turn) {
+            Err(ureq::Error::StatusCode(403)) => return Err(Failure::Forbidden),
+            reply => BufReader::new(reply?),
+        };
         let (seal, books) = <(Seal, Hash)>::deserialize_reader(&mut body)?;
         if !seal.verify(self.origin, &self.key) {
             return Err(Failure::BadSeal);

@@ -12,7 +12,7 @@ use septet_ledger::{SiteCard, handover::MIN_SEGMENTED_BYTES};
 use std::{
     io::ErrorKind,
     net::{SocketAddr, TcpListener, UdpSocket},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     thread,
 };
 
@@ -77,7 +77,9 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
     let to_lock = if is_copied { crate::memory_bytes(config)? } else { 0 };
     warnings.extend(crate::obstacle_to_segments(&gaps, to_lock).map(String::from));
     warnings.extend(gaps.into_iter().map(|gap| gap.warning().to_owned()));
-    warnings.extend(crate::sandbox::limits::gap().map(String::from));
+    // Only the folder's owner can run the site, whoever runs this check.
+    let owner = folder.path().metadata()?.uid();
+    warnings.extend(crate::sandbox::limits::gap(owner.into()).map(String::from));
     if [0, 1].into_iter().flat_map(|number| handout.peer_ports(number)).any(is_ephemeral) {
         let advice = "keep the peer ports out of net.ipv4.ip_local_port_range";
         warnings.push(format!("a replica can take its successor's ports: {advice}"));

@@ -26,6 +26,9 @@ use std::{
 };
 use tracing::{Level, warn};
 
+/// Where septet.service keeps its site.
+const SERVICE_DIR: &str = "/var/lib/septet";
+
 /// What can be done to a site.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -43,7 +46,7 @@ pub enum Command {
     /// Check a site's settings, keys and machine. It may be running
     Check {
         /// The site's folder
-        #[arg(long)]
+        #[arg(long, default_value = SERVICE_DIR)]
         dir: PathBuf,
     },
     /// Run a site in the foreground: its warden, which runs its replica
@@ -105,9 +108,9 @@ pub struct RunOptions {
 pub struct Target {
     /// The site's number
     id: Site,
-    /// The site's folder, or that of `septet up`
-    #[arg(long, default_value = crate::up::DEFAULT_DIR)]
-    dir: PathBuf,
+    /// The site's folder, or that of `septet up` [default: septet-cluster if that exists, or else /var/lib/septet]
+    #[arg(long)]
+    dir: Option<PathBuf>,
 }
 
 /// Runs the command.
@@ -127,7 +130,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Recover { target, erase_fork: true, .. } => ask(&target, Request::EraseFork),
         Command::Recover { target, cold, .. } => {
             if cold {
-                forks::ensure_covered(&find(target.id, &target.dir)?)?;
+                forks::ensure_covered(&target.find()?)?;
             }
             ask(&target, Request::Recover { cold })
         }
@@ -172,12 +175,13 @@ fn run_warden(options: RunOptions) -> Result<()> {
     septet_warden::run(folder, options, log).with_context(|| format!("site {id}"))
 }
 
-fn ask(&Target { id, ref dir }: &Target, request: Request) -> Result<()> {
+fn ask(target: &Target, request: Request) -> Result<()> {
+    let id = target.id;
     let mut progress = None;
     let mut show = |what: &str, done| {
         progress.get_or_insert_with(Progress::new).show(&format!("site {id}: {what}"), done);
     };
-    let report = request.send(&find(id, dir)?, &mut show).with_context(|| format!("site {id}"))?;
+    let report = request.send(&target.find()?, &mut show).with_context(|| format!("site {id}"))?;
     drop(progress);
     match (report, request) {
         (Some(report), _) => say(format_args!("site {id}: {report}")),
@@ -189,11 +193,17 @@ fn ask(&Target { id, ref dir }: &Target, request: Request) -> Result<()> {
     Ok(())
 }
 
-fn find(id: Site, dir: &Path) -> Result<Folder> {
-    let candidates = [Folder::new(dir), crate::up::site_folder(dir, id)];
-    let folder = candidates.into_iter().find(Folder::holds_site);
-    let folder = folder.with_context(|| format!("{} holds no site {id}", dir.display()))?;
-    let found = Config::load_or_last_good(&folder)?.id;
-    ensure!(found == id, "{} holds site {found}, not site {id}", folder.path().display());
-    Ok(folder)
+impl Target {
+    fn find(&self) -> Result<Folder> {
+        let trial = Path::new(crate::up::DEFAULT_DIR);
+        let usual = if trial.exists() { trial } else { Path::new(SERVICE_DIR) };
+        let (id, dir) = (self.id, self.dir.as_deref().unwrap_or(usual));
+        let candidates = [Folder::new(dir), crate::up::site_folder(dir, id)];
+        let folder = candidates.into_iter().find(Folder::holds_site).with_context(|| {
+            format!("{} holds no site {id} that this user can read: check --dir", dir.display())
+        })?;
+        let found = Config::load_or_last_good(&folder)?.id;
+        ensure!(found == id, "{} holds site {found}, not site {id}", folder.path().display());
+        Ok(folder)
+    }
 }

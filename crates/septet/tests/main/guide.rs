@@ -161,6 +161,8 @@ fn the_package_has_the_units_alerts_manuals_completions_and_licences() {
         ("usr/share/septet/alerts.yml", "SeptetSiteNotRecovered"),
         ("usr/share/man/man1/septet-site-join.1", "founding.tar"),
         ("usr/share/bash-completion/completions/septet", "--bundle"),
+        ("usr/share/man/man1/septet-lab-demo.1", "Unbound"),
+        ("usr/share/doc/septet/journal/README.md", "decision"),
         ("usr/share/doc/septet/copyright", "curve25519-dalek"),
     ] {
         assert!(machine.read(path).contains(text), "{path}");
@@ -195,6 +197,13 @@ fn seven_empty_machines_come_to_a_ds_record_and_are_upgraded() {
         assert!(about.contains(&uid) && about.contains(NET_BIND_SERVICE_ONLY), "{about}");
     }
     assert!(resolver.run("dig @127.0.0.7 acme.quill. NS").contains("ns.example.net."));
+
+    // Advice in messages and in the manual gives these commands without --dir.
+    let checked = sites[0].run("septet site confirm-disk 1; septet site check 2>&1");
+    let is_run_by_root = env::var(SERVICE_UID).unwrap() == "0";
+    assert_eq!(checked.contains("other than root"), is_run_by_root, "{checked}");
+    let refused = founder.run("septet export --cluster cluster.json 2>&1 || true");
+    assert!(refused.contains("export_to"), "{refused}");
 }
 
 #[test]

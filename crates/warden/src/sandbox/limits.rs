@@ -11,7 +11,7 @@ use nix::{
         resource::{Resource, getrlimit, setrlimit},
         sysinfo::sysinfo,
     },
-    unistd::{getppid, getuid},
+    unistd::{Uid, getppid, getuid},
 };
 use std::{
     fs,
@@ -71,10 +71,9 @@ pub fn can_lock(bytes: u64) -> bool {
         || getrlimit(Resource::RLIMIT_MEMLOCK).is_ok_and(|(soft, _)| soft >= bytes)
 }
 
-/// What an operator should know, if the kernel would not enforce one of the limits.
-pub fn gap() -> Option<&'static str> {
-    getuid()
-        .is_root()
+/// What an operator should know, if the kernel would not enforce one of the limits on `user`.
+pub fn gap(user: Uid) -> Option<&'static str> {
+    user.is_root()
         .then_some("a replica can take all threads: run the site as a user other than root")
 }
 
