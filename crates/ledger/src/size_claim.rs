@@ -31,6 +31,11 @@ impl SizeClaim {
         Self { site, bytes, signature, roster: RosterProof::of(version) }
     }
 
+    /// Its roster, which is yet to be verified.
+    pub fn into_roster(self) -> RosterProof {
+        self.roster
+    }
+
     /// The greatest size that `claims` prove, wherever they came from.
     pub fn proven(cluster: &Cluster, claims: &[Self]) -> Option<u64> {
         let mut by_roster = BTreeMap::<Hash, BTreeMap<Site, u64>>::new();

@@ -359,6 +359,7 @@ impl Replica {
 
     fn succession(&self) -> Succession {
         Succession {
+            is_new: self.is_new,
             node: self.node.clone(),
             chain: self.chain.clone(),
             peers: self.follower.peers.clone(),

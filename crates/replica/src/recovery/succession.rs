@@ -1,6 +1,7 @@
 //! A replica's side of a recovery (DESIGN.md, section 6): it tells its warden where it stands in
 //! the roster, and takes its ticket to the peers.
 
+use super::numbers::proof_that_number_is_taken;
 use crate::{outage::Watcher, publish::Freshness, secrets::Keyring, vote_gate::VoteGate};
 use commonware_runtime::Clock;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -27,6 +28,8 @@ const READY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The stages that it reports on.
 pub struct Succession {
+    /// It had no ticket when its process began.
+    pub is_new: bool,
     pub node: Arc<Node>,
     pub chain: Arc<Chain>,
     pub peers: Arc<Peers>,
@@ -113,6 +116,15 @@ impl Succession {
                 ctx.sleep(PROGRESS_INTERVAL).await;
             }
         };
+        let misnumbered = async {
+            commonware_macros::select! {
+                _ = self.chain.caught_up.until(|caught_up| *caught_up || !self.is_new) => {},
+                proof = proof_that_number_is_taken(&ctx, &self.node, &self.peers, &self.transfers) => {
+                    let proof = septet_protocol::encode(&proof).into();
+                    report(Report::Standing(self.node.identity, proof));
+                },
+            }
+        };
         let standing = Watched::new(None);
         let established = async {
             self.freshness.start_confirmed().await;
@@ -137,6 +149,7 @@ impl Succession {
             forked_unloaded,
             history,
             progress,
+            misnumbered,
             roster,
             established
         );
@@ -168,7 +181,8 @@ impl Succession {
         self.watcher.wait_for_absences(ctx).await;
         report(Report::Loaded);
         caught_up().await;
-        let (mut height, mut asked_with) = (0, None);
+        // The store may still be on its way through older rosters, whose numbers would mislead the warden.
+        let (mut height, mut asked_with) = (self.chain.sealed.height().saturating_sub(1), None);
         let mut siblings: Vec<(Member, bool)> = Vec::new();
         let keys = self.keyring.first_keys(self.node.incarnation);
         loop {
@@ -182,11 +196,7 @@ impl Succession {
             height = version.height();
             let (affairs, site_key) = (&version.state().affairs, self.node.card().site_key);
             let proof = || septet_protocol::encode(&RosterProof::of(&version)).into();
-            let standing = Standing::of(
-                &affairs.roster,
-                &site_key,
-                (self.node.incarnation, self.node.identity),
-            );
+            let standing = self.standing_in(&version);
             if told.get() != Some(standing) {
                 report(Report::Standing(self.node.identity, proof()));
                 told.set(Some(standing));
@@ -214,6 +224,8 @@ impl Succession {
                 && !self.peers.is_forked()
                 && self.is_reachable(ctx, affairs).await
                 && self.is_close_behind(ctx).await
+                // What it has stored meanwhile may show that its number is taken.
+                && self.chain.stored.get().is_some_and(|now| self.standing_in(&now) == standing)
             {
                 let (cluster, identity) = (&self.node.cluster.id, self.keyring.identity());
                 report(history_of(&version));
@@ -279,6 +291,11 @@ impl Succession {
             }
             told = version.state().affairs.delays.clone();
         }
+    }
+
+    fn standing_in(&self, version: &Version) -> Standing {
+        let own = (self.node.incarnation, self.node.identity);
+        Standing::of(&version.state().affairs.roster, &self.node.card().site_key, own)
     }
 
     fn is_known(&self, affairs: &Affairs) -> bool {

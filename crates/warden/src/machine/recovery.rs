@@ -349,6 +349,7 @@ impl Machine {
         self.recovery.iter_mut().for_each(|recovery| recovery.named = Some(named));
         // The roster has other keys under its number, and those were lost with an earlier disk.
         if reporter == named {
+            warn!("a candidate is given up for another: the log already has incarnation {named}");
             return self.replace_active(named);
         }
         if self.candidate.is_some_and(|new| new.replica.number == named) {
