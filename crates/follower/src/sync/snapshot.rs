@@ -40,6 +40,10 @@ use std::{
 
 /// One connection carries at most its send buffer in a round trip, about 13 MB/s at 230 ms.
 const CONNECTIONS_PER_SOURCE: usize = 3;
+/// A far source that has [proved fast](Window::is_wide) gets one for each so much of its round trip.
+/// A narrow link must not get them, since each needs a reply within [`part_limit`].
+const ROUND_TRIP_PER_CONNECTION: Duration = Duration::from_millis(25);
+const MAX_CONNECTIONS_PER_SOURCE: usize = 8;
 const PART_LIMIT: Duration = Duration::from_secs(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// Even an idle zone is sealed several times in this.
@@ -246,21 +250,27 @@ impl Fetcher {
 
         let mut work = Work::new(std::mem::take(tries), &summary, faults);
         work.sources.extend(offers.iter().map(|offer| (offer.0.site, 0)));
-        let work = Watched::new(work);
-        let job =
-            Arc::new(Job { transfers: transfers.clone(), above, height, common_height, work });
+        let (work, fast) = (Watched::new(work), Watched::default());
+        let job = Arc::new(Job {
+            transfers: transfers.clone(),
+            above,
+            height,
+            common_height,
+            work,
+            fast,
+        });
         let started = ctx.current();
-        let spawn = |(source, is_spare)| {
+        let spawn = |(source, index)| {
             let job = job.clone();
             ctx.child("fetch")
                 .dedicated()
-                .spawn(move |ctx| async move { job.draw_on(&ctx, source, is_spare).await })
+                .spawn(move |ctx| async move { job.draw_on(&ctx, source, index).await })
         };
         let twins = offers
             .iter()
-            .flat_map(|offer| (1..CONNECTIONS_PER_SOURCE).map(|_| (offer.0.twin(), true)));
+            .flat_map(|(it, _)| (1..job.most_connections(it.site)).map(|index| (it.twin(), index)));
         let twins: Vec<_> = twins.collect();
-        let firsts = offers.into_iter().map(|(source, _)| (source, false));
+        let firsts = offers.into_iter().map(|(source, _)| (source, 0));
         let workers: Vec<_> = firsts.chain(twins).map(spawn).collect();
         let limit = part_limit(transfers) * (2 << earlier_turns.min(MAX_DOUBLINGS));
         let cut_short = async {
@@ -310,9 +320,20 @@ struct Job {
     /// The highest that f + 1 sites have offered.
     common_height: u64,
     work: Watched<Work>,
+    /// The sources that have filled a wide window.
+    fast: Watched<BTreeSet<Site>>,
 }
 
 impl Job {
+    fn round_trip(&self, site: Site) -> Duration {
+        self.transfers.node.timing.delays.round_trip(self.transfers.node.site, site)
+    }
+
+    fn most_connections(&self, site: Site) -> usize {
+        let needed = self.round_trip(site).div_duration_f64(ROUND_TRIP_PER_CONNECTION) as usize;
+        needed.clamp(CONNECTIONS_PER_SOURCE, MAX_CONNECTIONS_PER_SOURCE)
+    }
+
     /// Returns when the version is here or no source is left. Sources that may all be hostile
     /// could drip for ever, so they have only `limit`. Gives what `cut_short` does, if that is first.
     async fn oversee<T, Kept: Future<Output = ()>>(
@@ -351,9 +372,7 @@ impl Job {
     /// One that stalls or drips has lost its work to the others, mostly before any limit ran out.
     fn name_the_slow(&self) {
         let sent = self.work.with(|work| work.sources.clone());
-        let delays = &self.transfers.node.timing.delays;
-        let round_trip =
-            |site| delays.round_trip(self.transfers.node.site, site).as_millis().max(1) as u64;
+        let round_trip = |site| self.round_trip(site).as_millis().max(1) as u64;
         for (&site, &chunks) in &sent {
             let outdoes = |(other, more): &(&Site, &u64)| {
                 let (own, others) = (round_trip(site), round_trip(**other));
@@ -368,12 +387,13 @@ impl Job {
 
     /// A source that has no place for a spare connection is not dropped for that: the replica that
     /// this one replaces has the same share there.
-    async fn draw_on(&self, ctx: &impl Runtime, mut source: Source<impl Runtime>, is_spare: bool) {
+    async fn draw_on(&self, ctx: &impl Runtime, mut source: Source<impl Runtime>, index: usize) {
+        let site = source.site;
         self.transfers.allowance.give_way();
-        if is_spare && source.ask(Request::Hold, part_limit(&self.transfers)).await.is_err() {
+        self.fast.until(|fast| index < CONNECTIONS_PER_SOURCE || fast.contains(&site)).await;
+        if index > 0 && source.ask(Request::Hold, part_limit(&self.transfers)).await.is_err() {
             return;
         }
-        let site = source.site;
         if let Err(error) = self.fetch_parts(ctx, &mut source).await
             && self.work.update(|work| work.drop_source(site))
         {
@@ -418,6 +438,9 @@ impl Job {
             let (since, limit) = (ctx.current(), part_limit(&self.transfers));
             let reply = source.ask_ahead(requests.make_contiguous(), limit).await?;
             window.note_reply(since, ctx.current());
+            if window.is_wide() && !self.fast.with(|fast| fast.contains(&site)) {
+                self.fast.update(|fast| fast.insert(site));
+            }
             let (order, own) = orders.pop_front().expect("it has waited for an order");
             let sent_bytes = requests.pop_front().map_or(0, |request| 8 * digests(&request));
             answered = order.number;

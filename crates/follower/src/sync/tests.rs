@@ -238,6 +238,25 @@ fn long_links_are_kept_full_and_little_is_fetched_twice_while_two_sources_fade()
 }
 
 #[test]
+fn a_fast_source_that_is_known_to_be_far_gets_more_connections() {
+    let all = versions();
+    let [near, far] = [Duration::ZERO, FAR_ROUND_TRIP / 2].map(|one_way| {
+        let all = all.clone();
+        Runner::timed(Duration::from_secs(120)).start(|ctx| async move {
+            let transfers = stage(&ctx, &all, &[(1, 1, Play::Far)]).await;
+            let mut timing = *transfers.node.timing;
+            (timing.delays, timing.table_height) = (septet_ledger::Delays::uniform(one_way), 1);
+            transfers.node.timing.follow(&timing);
+            let (mut fetcher, mut tries, began) =
+                (Fetcher::default(), Default::default(), ctx.current());
+            fetcher.newer_than(&ctx, &transfers, 0, &mut tries, |_| async {}).await.unwrap();
+            ctx.current().duration_since(began).unwrap()
+        })
+    });
+    assert!(far + 2 * FAR_ROUND_TRIP < near, "{far:?} against {near:?}");
+}
+
+#[test]
 fn a_higher_version_of_another_history_is_not_fetched() {
     let [own, other] = septet_ledger::testing::two_histories(3000);
     Runner::timed(Duration::from_secs(60)).start(|ctx| async move {

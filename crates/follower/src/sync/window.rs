@@ -25,6 +25,11 @@ impl Window {
         self.replied_at.len() + 1
     }
 
+    /// Whether replies come so fast that the connection's buffers may be what limits them.
+    pub fn is_wide(&self) -> bool {
+        self.size() >= MAX_REQUESTS / 2
+    }
+
     pub fn note_reply(&mut self, waited_since: SystemTime, now: SystemTime) {
         let waited = now.duration_since(waited_since).unwrap_or_default();
         let horizon = 2 * *self.round_trip.get_or_insert(waited) + SLACK;
