@@ -14,6 +14,7 @@ use super::{
 };
 use crate::sync::History;
 use commonware_runtime::{Blob, Storage};
+use rayon::prelude::*;
 use septet_ledger::{Cluster, RecentSoas, State, Step, UnknownLevel, Unsound, Version};
 use septet_protocol::served;
 use septet_server::Serials;
@@ -21,7 +22,7 @@ use septet_zone::{
     Seal,
     trie::{Changes, Trie},
 };
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, mem::take, sync::Arc};
 
 /// Steps are merged up to this many changes and applied at once, on several cores.
 /// Each change holds some 3 kB twice meanwhile, and the allocator gives little of that back.
@@ -215,6 +216,8 @@ struct Replay<'a> {
     soas: RecentSoas,
     /// The newest state on the way that verified.
     verified: Option<Found>,
+    /// The state before that, and the changes between them. They are freed beside the next changes.
+    outdated: (Option<Found>, [Changes; 2]),
     gaps: usize,
     /// Whether this release can read every genuine state on the way.
     level: Result<(), UnknownLevel>,
@@ -233,6 +236,7 @@ impl<'a> Replay<'a> {
             changes,
             soas,
             verified: None,
+            outdated: Default::default(),
             gaps: 0,
             level: Ok(()),
         };
@@ -265,8 +269,9 @@ impl<'a> Replay<'a> {
 
     async fn read_to_next_gap(&mut self, segment: &mut Segment<impl Blob>) -> anyhow::Result<()> {
         while let Some(records) = segment.file.read(FROM_DISK).await? {
-            for (offset, record) in records {
-                let Some((step, is_leap)) = leap::decode(&record) else { continue };
+            let steps: Vec<_> = records.par_iter().map(|it| leap::decode(&it.1)).collect();
+            for ((offset, record), step) in records.into_iter().zip(steps) {
+                let Some((step, is_leap)) = step else { continue };
                 segment.height = segment.height.max(step.seal.claim.height);
                 if step.after > self.height && self.gaps < MAX_GAPS {
                     (segment.file.offset, segment.next_after) = (offset, Some(step.after));
@@ -312,11 +317,12 @@ impl<'a> Replay<'a> {
 
     /// Applies the merged steps, and keeps the result if it verifies.
     fn verify(&mut self) -> Result<(), Unsound> {
-        for (trie, changes) in self.tries.iter_mut().zip(&mut self.changes) {
-            *trie = trie.apply(&std::mem::take(changes));
-        }
+        let (changes, outdated) = (take(&mut self.changes), take(&mut self.outdated));
+        let apply = |table: usize| self.tries[table].apply(&changes[table]);
+        let (tries, ()) = rayon::join(|| rayon::join(|| apply(0), || apply(1)), || drop(outdated));
+        self.tries = tries.into();
         let (cluster, tries) = (self.loader.cluster, self.tries.clone());
-        self.verified = Some(match self.seal.clone() {
+        let found = match self.seal.clone() {
             Some(seal) => {
                 let version = Version::verify(cluster, tries, seal);
                 if let Err(Unsound::Level(unknown)) = version {
@@ -325,7 +331,8 @@ impl<'a> Replay<'a> {
                 Found::Sealed(version?.after_soas(&self.soas).into())
             }
             None => Found::Genesis(State::at_start(cluster, tries)?),
-        });
+        };
+        self.outdated = (self.verified.replace(found), changes);
         Ok(())
     }
 
