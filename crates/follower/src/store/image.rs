@@ -4,13 +4,14 @@
 use super::{
     pace::Pace,
     prune::{self, StoredFile},
-    records::{Reader, Writer},
+    records::{Batch, Reader, Writer},
     room::Room,
     segments::{Layout, Listing, Segments},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use commonware_runtime::{Blob, Clock, ReadOptions, Storage};
+use commonware_runtime::{Blob, Clock, ReadOptions, Storage, WriteOptions};
+use futures::future::join;
 use rayon::{
     iter::Either::{Left, Right},
     prelude::*,
@@ -49,12 +50,14 @@ pub struct Sealed {
     seal: Seal,
     soas: RecentSoas,
     charter: Charter,
+    /// Segments will take the image's place, so it is kept out of the page cache, which they need.
+    is_interim: bool,
 }
 
 impl Sealed {
-    pub fn of(version: &Version) -> Self {
+    pub fn of(version: &Version, is_interim: bool) -> Self {
         let (summary, soas) = (version.summary(), version.state().recent_soas.clone());
-        Self { seal: summary.seal, soas, charter: summary.charter }
+        Self { seal: summary.seal, soas, charter: summary.charter, is_interim }
     }
 }
 
@@ -92,23 +95,33 @@ async fn fill(
     let listing =
         sealed.as_ref().map(|it| Listing { charter: it.charter.clone(), names: layout.names() });
     let listing = listing.filter(|it| !it.names.is_empty()).map(Record::Segments);
-    let (mut batch, mut batch_bytes) = (Vec::from_iter(listing.as_ref().map(encode)), 0);
-    for record in contents(tries, layout) {
-        let record = encode(&record);
-        batch_bytes += record.len();
-        batch.push(record);
-        if batch_bytes >= FLUSH_BYTES {
-            // The site's other replica may be writing an image too.
-            room.check(batch_bytes as u64)?;
-            pace.step(clock, file.append(&std::mem::take(&mut batch))).await?;
-            batch_bytes = 0;
-        }
+    let is_interim = sealed.as_ref().is_some_and(|it| it.is_interim);
+    let how = if is_interim { WriteOptions::DONT_CACHE } else { WriteOptions::default() };
+    let (seal, soas) = sealed.map(|it| (it.seal, Record::Soas(it.soas))).unzip();
+    let mut records = listing.into_iter().chain(contents(tries, layout)).chain(soas);
+    let mut batch = filled(Batch::default(), &mut records)?;
+    while batch.size_bytes() >= FLUSH_BYTES {
+        // The site's other replica may be writing an image too.
+        room.check(batch.size_bytes() as u64)?;
+        // Another thread does the write, and this one makes the next batch meanwhile.
+        let next =
+            async { filled(Batch::with_capacity(FLUSH_BYTES + 2 * CHUNK_BYTES), &mut records) };
+        let (written, next) = pace.step(clock, join(file.append_batch(batch, how), next)).await;
+        batch = written.and(next)?;
     }
-    let (seal, soas) = sealed.map(|it| (it.seal, it.soas)).unzip();
-    batch.extend(soas.map(|soas| encode(&Record::Soas(soas))));
     // The end is written apart, so that it cannot reach the disk before the rest.
-    file.append(&batch).await?;
+    file.append_batch(batch, how).await?;
     file.append([&encode(&Record::End(seal))]).await
+}
+
+/// Adds `records` until the batch has [`FLUSH_BYTES`], or none is left.
+fn filled(mut batch: Batch, records: &mut impl Iterator<Item = Record>) -> anyhow::Result<Batch> {
+    while batch.size_bytes() < FLUSH_BYTES
+        && let Some(record) = records.next()
+    {
+        batch.push(&encode(&record))?;
+    }
+    Ok(batch)
 }
 
 fn contents<'a>(

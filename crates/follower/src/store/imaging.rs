@@ -143,11 +143,12 @@ impl<E: Runtime> Store<E> {
         version: Option<&Version>,
         pace: Pace,
     ) -> Handle<anyhow::Result<Next>> {
-        let (files, room, sealed) =
-            (self.files.clone(), self.room.clone(), version.map(Sealed::of));
+        let (files, room) = (self.files.clone(), self.room.clone());
         let (segments, max_bytes) =
             (version.and(self.segments.clone()), self.limits.zone_segment_bytes);
         let usable = version.and_then(|version| self.segments_for(version)).cloned();
+        let is_interim = usable.is_some() && tries[0].segments().is_empty();
+        let sealed = version.map(|version| Sealed::of(version, is_interim));
         self.ctx.child("image").dedicated().spawn(move |ctx| async move {
             let zone = &tries[0];
             let layout = match usable.map(|it| it.durable(zone)).transpose()?.unwrap_or_default() {

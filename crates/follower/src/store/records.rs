@@ -51,6 +51,27 @@ pub async fn open<S: Storage>(
     opened.map(|(blob, size, _)| (blob, size))
 }
 
+/// Records as they lie in a file.
+#[derive(Default)]
+pub(super) struct Batch(Vec<u8>);
+
+impl Batch {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self(Vec::with_capacity(bytes))
+    }
+
+    pub fn push(&mut self, record: &[u8]) -> anyhow::Result<()> {
+        self.0.put_u32(record.len().try_into().context("a record is over 4 GB")?);
+        self.0.put_slice(&checksum(record));
+        self.0.put_slice(record);
+        Ok(())
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.0.len()
+    }
+}
+
 /// A new file, open for appending.
 pub struct Writer<B> {
     blob: B,
@@ -84,14 +105,19 @@ impl<B: Blob> Writer<B> {
         &mut self,
         records: impl IntoIterator<Item = &Bytes>,
     ) -> anyhow::Result<()> {
-        let mut buffer = Vec::new();
-        for record in records {
-            buffer.put_u32(record.len().try_into().context("a record is over 4 GB")?);
-            buffer.put_slice(&checksum(record));
-            buffer.put_slice(record);
-        }
+        let mut batch = Batch::default();
+        records.into_iter().try_for_each(|record| batch.push(record))?;
+        self.append_batch(batch, WriteOptions::default()).await
+    }
+
+    /// As [`Self::append`].
+    pub(super) async fn append_batch(
+        &mut self,
+        Batch(buffer): Batch,
+        how: WriteOptions,
+    ) -> anyhow::Result<()> {
         let end = self.size + buffer.len() as u64;
-        match self.blob.write_at(self.size, buffer, WriteOptions::SYNC).await {
+        match self.blob.write_at(self.size, buffer, how | WriteOptions::SYNC).await {
             Err(error @ Error::BlobSyncFailed(..)) if !is_for_lack_of_room(&error) => {
                 return Err(error).context(format!("cannot flush {}", self.name));
             }

@@ -4,6 +4,7 @@
 //! They can also do both with `RWF_DSYNC`, but tools that watch or fail flushes look for `fdatasync`.
 
 use commonware_runtime::{Blob, Error, Handle, IoBufs, IoBufsMut, ReadOptions, WriteOptions};
+use rustix::fs::{Advice, fadvise};
 use std::{
     fs::File,
     os::unix::fs::FileExt as _,
@@ -65,11 +66,19 @@ impl<B: Blob> Blob for Flushing<B> {
         bufs: impl Into<IoBufs> + Send,
         options: WriteOptions,
     ) -> Result<(), Error> {
-        let Some(direct) = self.direct.clone().filter(|_| options == WriteOptions::SYNC) else {
+        let Some(direct) = self.direct.clone().filter(|_| options.contains(WriteOptions::SYNC))
+        else {
             return self.inner.write_at(offset, bufs, options).await;
         };
         let bytes = bufs.into().coalesce();
-        let work = move || direct.write_and_flush(offset, bytes.as_ref());
+        let work = move || {
+            let outcome = direct.write_and_flush(offset, bytes.as_ref());
+            if options.contains(WriteOptions::DONT_CACHE) {
+                // For the whole file, since the kernel keeps a large page that reaches beyond the range.
+                let _only_advice = fadvise(&direct.file, 0, None, Advice::DontNeed);
+            }
+            outcome
+        };
         tokio::task::spawn_blocking(work).await.map_err(|_| Error::WriteFailed)?
     }
 

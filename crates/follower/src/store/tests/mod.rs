@@ -287,7 +287,7 @@ fn what_a_crash_leaves_half_freed_does_no_harm() {
             &ctx,
             tries,
             &Layout::whole(tries[0]),
-            Some(image::Sealed::of(&second.0)),
+            Some(image::Sealed::of(&second.0, false)),
             &Pace::hurried(),
             &Room::unknown(),
         )
@@ -356,7 +356,7 @@ fn a_sound_image_is_not_deleted_for_a_newer_one_that_does_not_verify() {
             &ctx,
             tries.each_ref(),
             &Layout::whole(&tries[0]),
-            Some(image::Sealed::of(newest)),
+            Some(image::Sealed::of(newest, false)),
             &Pace::hurried(),
             &Room::unknown(),
         )
