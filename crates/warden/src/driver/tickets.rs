@@ -9,6 +9,8 @@ pub(super) struct TicketWatch {
     /// By number: the identity for which it signed. Where an earlier run has left no note, it may
     /// have signed for any.
     signed: BTreeMap<u64, Option<[u8; 32]>>,
+    /// The number in the first ticket of this run.
+    first_signed: Option<u64>,
     /// The highest number that it saw on the log while it knew of no incarnation of its own.
     forgotten: u64,
     /// The number in the first foreign ticket. Only a restart of the warden clears it.
@@ -29,6 +31,7 @@ impl TicketWatch {
         let ticketed = found.filter(|(_, note)| note.as_ref().is_none_or(|it| !it.is_empty()));
         Self {
             signed: ticketed.map(|(n, note)| (n, note.and_then(|it| it.try_into().ok()))).collect(),
+            first_signed: None,
             forgotten: 0,
             foreign: None,
             is_current: false,
@@ -38,6 +41,7 @@ impl TicketWatch {
     }
 
     pub fn on_signed(&mut self, member: &Member, active: u64) {
+        self.first_signed.get_or_insert(member.incarnation);
         self.signed.retain(|number, _| *number > active);
         self.signed.insert(member.incarnation, Some(member.identity));
     }
@@ -68,8 +72,10 @@ impl TicketWatch {
         self.is_current = true;
     }
 
-    pub fn on_handover(&mut self) {
-        (self.alleged, self.is_current) = (None, true);
+    /// An incarnation from before this run may have shown the roster of a restored disk.
+    pub fn on_handover(&mut self, number: u64) {
+        self.alleged = None;
+        self.is_current |= self.first_signed.is_some_and(|first| first <= number);
     }
 
     pub fn problem(&self) -> Option<Problem> {
@@ -98,7 +104,7 @@ mod tests {
         [member(7, 1), member(8, 2)].iter().for_each(|logged| watch.on_logged(logged, true, 1));
         assert_eq!(watch.problem(), None);
         watch.on_logged(&member(8, 3), true, 1);
-        watch.on_handover();
+        watch.on_handover(8);
         assert!(watch.problem().is_some());
     }
 
@@ -106,6 +112,7 @@ mod tests {
     fn a_disk_that_has_gone_back_is_not_called_a_theft_and_hides_no_later_one() {
         let mut watch = TicketWatch::new([(1, None)].into_iter());
         let kind = |watch: &TicketWatch| watch.problem().map(|problem| problem.kind);
+        watch.on_handover(1);
         watch.on_logged(&member(2, 1), true, 1);
         watch.on_established();
         watch.on_logged(&member(2, 1), true, 1);
