@@ -401,6 +401,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 450](bug-450-two-leaders-down-at-the-peak.md): with two sites killed, the map did not carry 10,000 updates a second.
 - [Bug 451](bug-451-pinned-version.md): a peer's connection kept an old version in memory.
 - [Bug 452](bug-452-steps-of-four-seconds.md): a short absence under heavy load cost a long transfer.
+- [Bugs 453, 530 and 531](bug-530-second-ticket-for-one-number.md): a warden that had lost its count fetched the zone twice, signed a void ticket, or raised a false alarm.
 - [Bug 434](bug-434-denials-on-a-full-disk.md): a site with a full disk refused denials for 3 s.
 - [Bug 490](bug-490-replica-outlives-its-warden.md): a replica that was paused as it started outlived its warden.
 - [Bug 470](bug-470-transfers-after-a-rollback.md): a mirror could transfer versions that a rollback had lost.
