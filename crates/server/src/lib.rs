@@ -177,6 +177,7 @@ pub fn serve_with(
         edge,
         rush: Default::default(),
         loans: Default::default(),
+        output_loans: Default::default(),
         traffic: reactor.traffic.clone(),
         tls,
         phase: phase.subscribe(),

@@ -27,6 +27,15 @@ impl Default for Loans {
     }
 }
 
+/// One connection's part of that memory, until it is dropped.
+pub type Loan = OwnedSemaphorePermit;
+
+impl Loans {
+    pub fn borrow(&self) -> Option<Loan> {
+        self.0.clone().try_acquire_owned().ok()
+    }
+}
+
 /// An update whose wait is over, and what its [`Place::turn`] has said.
 type Released<T> = (T, Place, bool);
 
@@ -34,7 +43,7 @@ pub struct HeldBack<T> {
     /// Each with its bytes.
     turns: FuturesUnordered<BoxFuture<'static, (usize, Released<T>)>>,
     bytes: usize,
-    loan: Option<OwnedSemaphorePermit>,
+    loan: Option<Loan>,
 }
 
 impl<T: Send + 'static> HeldBack<T> {
@@ -60,7 +69,7 @@ impl<T: Send + 'static> HeldBack<T> {
         self.turns.push(turn.boxed());
         self.bytes += bytes;
         if self.bytes >= OWN_BYTES && self.loan.is_none() {
-            self.loan = loans.and_then(|it| it.0.clone().try_acquire_owned().ok());
+            self.loan = loans.and_then(Loans::borrow);
         }
     }
 

@@ -22,7 +22,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 
 use self::held::HeldBack;
-pub use self::held::Loans;
+pub use self::held::{Loan, Loans};
 use crate::listener::{end_turn, end_turn_if_long, end_turn_in_rush};
 use crate::lobby::Lobby;
 use crate::rush::{Rush, ThrottleState};

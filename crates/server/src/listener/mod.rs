@@ -15,7 +15,7 @@ mod turns;
 
 use std::future::poll_fn;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::task::Poll;
 use std::time::Duration;
@@ -61,6 +61,7 @@ pub struct Slot {
     turns: Arc<Turns>,
     activity: Mutex<Activity>,
     undecided_updates: AtomicUsize,
+    has_brought_update: AtomicBool,
 }
 
 #[derive(Clone, Copy)]
@@ -119,6 +120,7 @@ impl Listener {
             turns: self.turns.clone(),
             activity: Activity { is_transferring: false, last_used: Instant::now() }.into(),
             undecided_updates: AtomicUsize::new(0),
+            has_brought_update: AtomicBool::new(false),
         });
         let task = self.tasks.spawn(self.turns.run(slot.source, is_listed, serve(slot.clone())));
         self.slots.insert(slot, task);
@@ -159,12 +161,18 @@ impl Slot {
     /// The connection is the first to bring an update that a registrar has signed.
     pub(crate) fn update_taken(&self) {
         self.undecided_updates.fetch_add(1, Relaxed);
+        self.has_brought_update.store(true, Relaxed);
         self.turns.credit(self.source);
     }
 
     /// That update has its verdict.
     pub(crate) fn update_decided(&self) {
         self.undecided_updates.fetch_sub(1, Relaxed);
+    }
+
+    /// Whether it has ever been the first to bring one.
+    pub(crate) fn has_brought_update(&self) -> bool {
+        self.has_brought_update.load(Relaxed)
     }
 
     pub(crate) fn has_undecided_update(&self) -> bool {

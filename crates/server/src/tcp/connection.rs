@@ -8,13 +8,14 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, BufMut, BytesMut};
+use bytes::{Buf, BytesMut};
 use septet_zone::answer::{TCP_REPLY_BYTES, Transport};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Service;
+use super::output::Output;
 use crate::front::Incoming;
 use crate::intake::{self, Intake};
 use crate::listener::end_turn_if_long;
@@ -24,10 +25,6 @@ use crate::{Response, Slot, View, Wait, uptime};
 
 /// Room made for each read.
 pub const READ_BYTES: usize = 4 << 10;
-/// With this much unsent, nothing more is read or answered until the client takes some.
-const PAUSE_OUTPUT_BYTES: usize = 32 << 10;
-/// Verdicts go on arriving during such a pause. A client that leaves this much unread is dropped.
-const MAX_OUTPUT_BYTES: usize = 1 << 20;
 /// A connection has this part again of the memory for waiting queries, for when strangers have
 /// filled what all share. By default that is about 50 queries, or 13,000 at a listed address.
 const RESERVE_DIVISOR: usize = 2_048;
@@ -90,7 +87,7 @@ async fn converse(
         let (is_owed, has_output) = (state.is_owed(), state.output.is_pending());
         state.is_spent |= state.spent_at.take_if(|at| *at <= Instant::now()).is_some();
         let wanted_bytes = state.wanted_bytes(phase);
-        if state.output.bytes.len() > MAX_OUTPUT_BYTES {
+        if state.output.has_overflowed() {
             return Ok(());
         }
         let is_transferring = state.transfer.is_some();
@@ -127,7 +124,7 @@ async fn converse(
                 }
             }
             1.. = verdicts.recv_many(&mut replies, VERDICTS_PER_WRITE) => {
-                state.put_verdicts(&mut replies);
+                state.put_verdicts(&mut replies, slot);
             }
             Ok(()) = published.changed(), if has_waiting => state.review(),
             Ok(()) = phases.changed() => {}
@@ -346,49 +343,14 @@ impl<'a> Connection<'a> {
         }
     }
 
-    fn put_verdicts(&mut self, replies: &mut Vec<Vec<u8>>) {
+    fn put_verdicts(&mut self, replies: &mut Vec<Vec<u8>>, slot: &Slot) {
         self.waiting_updates -= replies.len();
         self.spent_at = self.intake.spent_at();
         self.last_progress = Instant::now();
         self.last_used = self.last_progress;
-        self.output.bytes.reserve(replies.iter().map(|reply| 2 + reply.len()).sum());
-        replies.drain(..).for_each(|reply| self.output.put(&reply));
-    }
-}
-
-/// Replies that the client's socket has not taken yet.
-#[derive(Default)]
-struct Output {
-    bytes: BytesMut,
-    /// TLS may be holding some back.
-    unflushed: bool,
-}
-
-impl Output {
-    fn is_pending(&self) -> bool {
-        self.unflushed
-    }
-
-    fn is_full(&self) -> bool {
-        self.bytes.len() >= PAUSE_OUTPUT_BYTES
-    }
-
-    fn put(&mut self, message: &[u8]) {
-        self.bytes.put_u16(message.len() as u16);
-        self.bytes.put_slice(message);
-        self.unflushed = true;
-    }
-
-    /// Makes some progress, and loses nothing if it is cancelled.
-    async fn write_to(&mut self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        if !self.bytes.is_empty() {
-            let written = writer.write(&self.bytes).await?;
-            self.bytes.advance(written);
-            return Ok(());
-        }
-        writer.flush().await?;
-        *self = Output::default();
-        Ok(())
+        let lender = slot.has_brought_update().then_some(&self.service.output_loans);
+        self.output.put_verdicts(replies, lender);
+        replies.clear();
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod connection;
 mod opening;
+mod output;
 mod reactor;
 
 use std::net::IpAddr;
@@ -32,6 +33,7 @@ pub struct Service {
     pub seats: Seats,
     pub rush: Rush,
     pub loans: Loans,
+    pub output_loans: Loans,
     pub traffic: Arc<reactor::Traffic>,
     pub edge: Option<Arc<dyn Edge>>,
     pub tls: ServerKey,

@@ -29,6 +29,13 @@ pub struct Submitted {
 }
 
 impl Submitted {
+    /// Acknowledges it with as many bytes as a signed verdict has.
+    pub fn acknowledge(self) {
+        let option = Some((65_302, vec![0; 400]));
+        let verdict = Verdict { rcode: Rcode::NOERROR, reason: None, option };
+        self.verdict.send(verdict).expect("the server waits for the verdict");
+    }
+
     pub fn decide(self, rcode: Rcode) {
         let reason = (rcode != Rcode::NOERROR).then(|| (18, "not yours".to_string()));
         self.verdict

@@ -112,6 +112,22 @@ fn a_client_that_does_not_read_is_paused_and_loses_nothing() {
     });
 }
 
+/// Bug 520.
+#[test]
+fn a_registrars_updates_are_read_while_megabytes_of_its_verdicts_wait_for_a_long_path() {
+    const UPDATES: u16 = 7_000;
+    let server = Fixture::new(patient());
+    let client = Tcp::to(server.address);
+    for first in (0..UPDATES).step_by(1_000) {
+        (first..first + 1_000).for_each(|id| client.send(&with_edns(update(id))));
+        (0..1_000).for_each(|_| server.next_update().acknowledge());
+    }
+    let replies = Vec::from_iter((0..UPDATES).map(|_| client.receive()));
+    assert!(replies.iter().all(|reply| reply.len() > 400));
+    let ids = BTreeSet::from_iter(replies.iter().map(|reply| id_and_rcode(reply).0));
+    assert_eq!(ids, (0..UPDATES).collect());
+}
+
 #[test]
 fn an_idle_connection_is_closed_unless_it_awaits_a_verdict() {
     let server = Fixture::new(Limits { tcp_idle: Duration::from_secs(2), ..patient() });

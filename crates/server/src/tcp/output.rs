@@ -1,0 +1,70 @@
+//! The replies of one connection that its socket has not taken yet.
+//!
+//! A block brings a large registrar megabytes of verdicts at once, and a long path takes them only over
+//! a round trip or more. Its next updates must be read meanwhile, or this site could neither propose
+//! them nor vote on their outline. So a registrar's connection may borrow memory for its verdicts.
+
+use std::io;
+
+use bytes::{Buf, BufMut, BytesMut};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+
+use crate::intake::{Loan, Loans};
+
+/// With this much unsent, nothing more is read or answered until the client takes some.
+const PAUSE_BYTES: usize = 32 << 10;
+const PAUSE_BYTES_WITH_LOAN: usize = 4 << 20;
+/// Verdicts go on arriving during such a pause. A client that leaves this much unread is dropped.
+const MAX_BYTES: usize = 1 << 20;
+/// The signed verdicts on all ordinary updates that one connection may have open.
+const MAX_BYTES_WITH_LOAN: usize = 8 << 20;
+
+#[derive(Default)]
+pub struct Output {
+    bytes: BytesMut,
+    /// TLS may be holding some back.
+    unflushed: bool,
+    /// It ends when all is sent.
+    loan: Option<Loan>,
+}
+
+impl Output {
+    pub fn is_pending(&self) -> bool {
+        self.unflushed
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes.len() >= if self.loan.is_some() { PAUSE_BYTES_WITH_LOAN } else { PAUSE_BYTES }
+    }
+
+    pub fn has_overflowed(&self) -> bool {
+        self.bytes.len() > if self.loan.is_some() { MAX_BYTES_WITH_LOAN } else { MAX_BYTES }
+    }
+
+    pub fn put(&mut self, message: &[u8]) {
+        self.bytes.put_u16(message.len() as u16);
+        self.bytes.put_slice(message);
+        self.unflushed = true;
+    }
+
+    /// Borrows from `lender` if it needs to.
+    pub fn put_verdicts(&mut self, replies: &[Vec<u8>], lender: Option<&Loans>) {
+        self.bytes.reserve(replies.iter().map(|reply| 2 + reply.len()).sum());
+        replies.iter().for_each(|reply| self.put(reply));
+        if self.loan.is_none() && self.is_full() {
+            self.loan = lender.and_then(Loans::borrow);
+        }
+    }
+
+    /// Makes some progress, and loses nothing if it is cancelled.
+    pub async fn write_to(&mut self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        if !self.bytes.is_empty() {
+            let written = writer.write(&self.bytes).await?;
+            self.bytes.advance(written);
+            return Ok(());
+        }
+        writer.flush().await?;
+        *self = Output::default();
+        Ok(())
+    }
+}
