@@ -34,6 +34,8 @@ const EXPIRY_MARGIN: Duration = Duration::from_secs(20);
 /// A site that has signed is asked again within this time. Its next incarnation may answer by then,
 /// with the key that the roster now wants, or it may have a newer seal to show.
 const SIGN_AGAIN: Duration = Duration::from_millis(750);
+/// But not before this, since the signatures of far sites come up to a round trip after its own.
+const SIGNATURES_APART: Duration = Duration::from_millis(375);
 
 /// Connections to all replicas of a cluster. Clones share them, and may have thousands of
 /// updates in flight. Each replica has its own queue, so one that stalls holds up no other.
@@ -179,7 +181,7 @@ impl Client {
                         // The others need no room to say the same.
                         is_decided = true;
                         are_full.drain(..).for_each(pause);
-                        have_signed.push(from);
+                        have_signed.push((from, Instant::now() + SIGNATURES_APART));
                     } else if is_busy == Some(true) && !is_decided {
                         are_full.push(from);
                         // Rule: hostile sites alone cannot slow the client down.
@@ -196,11 +198,12 @@ impl Client {
                 }
                 () = &mut timer => {
                     let now = Some(Instant::now()).filter(|now| *now < deadline)?;
-                    have_signed.drain(..).for_each(send);
+                    have_signed.extract_if(.., |(_, due)| *due <= now).for_each(|(to, _)| send(to));
                     if retry.is_none() {
                         are_full.drain(..).for_each(send);
                     }
-                    timer.as_mut().reset(deadline.min(now + SIGN_AGAIN));
+                    let pause = if have_signed.is_empty() { SIGN_AGAIN } else { SIGNATURES_APART };
+                    timer.as_mut().reset(deadline.min(now + pause));
                 }
                 Some(next) = OptionFuture::from(retry.as_mut()) => {
                     (permit, retry) = (Some(next), None);
