@@ -4,7 +4,11 @@ use crate::{Capacity, Gravity, Notice, Site, operators::Mandate, update::Request
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_zone::{Name, trie::Hash};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io::{BufWriter, Write},
+    sync::Arc,
+};
 
 /// One entry of the log. Voters hold its updates to the [`BlockLimits`]. Otherwise its contents are
 /// claims, and execution checks each of them.
@@ -103,7 +107,13 @@ impl Block {
 
     /// What votes name.
     pub fn digest(&self) -> Hash {
-        crate::digest("septet 1 block", self)
+        // BLAKE3 uses all its lanes only if it is given many kilobytes at once.
+        let hasher = blake3::Hasher::new_derive_key("septet 1 block");
+        let mut buffered = BufWriter::with_capacity(self.update_bytes().min(128 << 10), hasher);
+        self.serialize(&mut buffered)
+            .and_then(|()| buffered.flush())
+            .expect("a hasher takes any input");
+        buffered.get_ref().finalize().into()
     }
 
     /// Whether it carries nothing that would have to be signed.

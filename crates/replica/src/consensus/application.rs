@@ -34,7 +34,12 @@ use septet_follower::{
 use septet_ledger::{Block, Flaw};
 use septet_protocol::timing::MAX_OVERRUN_IF_DATES_DIFFER;
 use septet_zone::trie::Hash;
-use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashSet},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 use tokio::sync::oneshot;
 
 /// A replica stops voting when ordering has run this far ahead of its seals, which bounds the
@@ -229,7 +234,7 @@ impl<E: Runtime> Inner<E> {
             return self.follow_up();
         }
         let voter = self.clone();
-        self.ctx.child("review").spawn(move |ctx| async move {
+        self.ctx.child("review").shared(true).spawn(move |ctx| async move {
             ctx.sleep(outline::VOTE_FIRST).await;
             voter.follow_up();
         });
@@ -262,16 +267,12 @@ impl<E: Runtime> Inner<E> {
     /// What a child of `parent` may leave out. Rule: every genuine update in a block that wins
     /// votes gets an outcome. A block that is dropped or void is nobody's ancestor, so its updates
     /// are proposed again at once.
-    fn proposed(&self, parent: Hash) -> BTreeSet<Fingerprint> {
-        let mut proposed = Vec::new();
+    fn proposed(&self, parent: Hash) -> HashSet<Fingerprint> {
+        let mut proposed = Vec::<Fingerprint>::new();
         for held in self.ancestors(parent, self.mempool.settled_height()) {
             proposed.extend(held.fingerprints.iter().chain(&held.notices));
         }
-        // Sorting numbers is several times as fast, and leaves the set nothing to sort.
-        proposed.sort_unstable_by_key(|it: &Fingerprint| {
-            it.first_chunk().copied().map(u64::from_be_bytes)
-        });
-        BTreeSet::from_iter(proposed)
+        HashSet::from_iter(proposed)
     }
 
     /// Judges the block's place and time, and the limits on its updates. All else that it carries

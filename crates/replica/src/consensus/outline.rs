@@ -56,7 +56,8 @@ pub async fn fill(
         pause += pause / 4;
     }
     let block = Some(Block { updates, ..outline.rest.clone() }).filter(Block::is_within_limits)?;
-    Some(Held::new(Arc::new(block))).filter(|held| held.digest == outline.digest)
+    let held = Held::with_fingerprints(Arc::new(block), outline.updates.clone());
+    (held.digest == outline.digest).then_some(held)
 }
 
 #[cfg(test)]

@@ -125,7 +125,7 @@ impl Mempool {
     pub(super) fn admit_gossip(&self, updates: &[Bytes]) {
         let is_new = |bytes: &&Bytes| {
             let fingerprint = fingerprint(bytes);
-            self.pool.with(|pool| !pool.arrival_of.contains_key(&fingerprint))
+            self.pool.with(|pool| !pool.index.contains_key(&fingerprint))
         };
         let mut new = updates.iter().filter(is_new).cloned().peekable();
         while new.peek().is_some() {

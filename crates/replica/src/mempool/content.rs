@@ -13,7 +13,7 @@ use bytes::Bytes;
 use rand::{Rng, RngExt};
 use septet_ledger::{Block, BlockLimits, Capacity, Decided, Flaw, Site, State, update::Request};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, HashSet},
     sync::Arc,
     time::Duration,
 };
@@ -48,7 +48,7 @@ impl Mempool {
     pub fn fill(
         &self,
         block: &mut Block,
-        proposed: &BTreeSet<Fingerprint>,
+        proposed: &HashSet<Fingerprint>,
         parent_time_ms: u64,
         own_us: u32,
     ) -> u64 {
@@ -116,8 +116,9 @@ impl Mempool {
     /// Those of these updates that are here.
     pub fn bytes_of(&self, updates: &[Fingerprint]) -> Vec<Option<Bytes>> {
         self.try_check_waiting();
-        let (_, known) = self.find_all(updates);
-        known.into_iter().map(|update| Some(update?.request().bytes().clone())).collect()
+        self.pool.with(|Pool { index, .. }| {
+            updates.iter().map(|it| Some(index.get(it)?.update.request().bytes().clone())).collect()
+        })
     }
 
     /// What a block that has won votes costs a replica at most.
@@ -146,10 +147,10 @@ impl Mempool {
 
     /// The updates of a block that may win votes need not be passed on before `until_ms`.
     pub fn note_proposal(&self, held: &Held, until_ms: u64) {
-        self.pool.with(|Pool { arrival_of, pending, .. }| {
-            for arrival in held.fingerprints.iter().filter_map(|update| arrival_of.get(update)) {
+        self.pool.with(|Pool { index, pending, .. }| {
+            for known in held.fingerprints.iter().filter_map(|update| index.get(update)) {
                 pending
-                    .entry(*arrival)
+                    .entry(known.arrival)
                     .and_modify(|it| it.gossip_at_ms = it.gossip_at_ms.max(until_ms));
             }
         });
@@ -161,14 +162,14 @@ impl Mempool {
     pub fn review(
         &self,
         held: &Held,
-        proposed: &BTreeSet<Fingerprint>,
+        proposed: &HashSet<Fingerprint>,
         (now_ms, grace): (u64, Duration),
     ) -> Proposal {
         // It would not vote for what it misses.
         if self.is_out_of_memory() {
             return Proposal::default();
         }
-        let included = BTreeSet::from_iter(&held.fingerprints);
+        let included = HashSet::from_iter(&held.fingerprints);
         let signers = Signers::of(&self.node, &self.chain);
         let updates_us = self.cost_us(held).saturating_sub(held.block.batch_cost_us());
         // A leader whose block is not light may have run out of room.
@@ -183,8 +184,8 @@ impl Pool {
     /// first that the leader must have had says since when, and the rest matter only for censorship.
     pub(super) fn review(
         &mut self,
-        (included, is_light): (&BTreeSet<&Fingerprint>, bool),
-        proposed: &BTreeSet<Fingerprint>,
+        (included, is_light): (&HashSet<&Fingerprint>, bool),
+        proposed: &HashSet<Fingerprint>,
         signers: Signers,
         (now_ms, grace): (u64, Duration),
     ) -> Proposal {
@@ -222,7 +223,7 @@ impl Pool {
     /// The updates for a block.
     pub(super) fn choose(
         &mut self,
-        proposed: &BTreeSet<Fingerprint>,
+        proposed: &HashSet<Fingerprint>,
         signers: Signers,
         mut limits: BlockLimits,
     ) -> Vec<Bytes> {
@@ -283,11 +284,11 @@ impl Pool {
 
     /// Rule: only genuine work counts, which is what has an outcome or waits here for one. So no
     /// forgery or replay in a hostile leader's block takes room from the blocks after it.
-    fn in_flight(&mut self, proposed: &BTreeSet<Fingerprint>, signers: Signers) -> InFlight {
+    fn in_flight(&mut self, proposed: &HashSet<Fingerprint>, signers: Signers) -> InFlight {
         let are_behind = self.are_behind(signers);
-        let waiting = proposed.iter().filter_map(|f| self.pending.get(self.arrival_of.get(f)?));
+        let waiting = proposed.iter().filter_map(|f| self.index.get(f));
         let unexecuted = waiting.filter(|pending| !pending.is_decided);
-        let unexecuted = unexecuted.map(|it| (it.owner, it.update.request().cost_us()));
+        let unexecuted = unexecuted.map(|it| (it.owner, it.cost_us));
         let executed = being_signed(&self.decided, signers).flat_map(|block| &block.updates);
         let executed = executed.map(|update| (update.owner.0, work_left_us(update)));
         self.window.measure(unexecuted.chain(executed), signers, are_behind)

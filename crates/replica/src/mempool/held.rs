@@ -27,6 +27,11 @@ pub struct Held {
 impl Held {
     pub fn new(block: Arc<Block>) -> Arc<Self> {
         let fingerprints = acknowledgment::digests(block.updates.iter());
+        Self::with_fingerprints(block, fingerprints)
+    }
+
+    /// For a caller that has found the updates by their `fingerprints`.
+    pub fn with_fingerprints(block: Arc<Block>, fingerprints: Vec<Fingerprint>) -> Arc<Self> {
         let notices = block.notices.iter().map(notice_fingerprint).collect();
         let (digest, (kept_at, finalized_at, cost_us)) = (block.digest(), Default::default());
         let bytes = borsh::object_length(&block).unwrap_or(Block::MAX_BYTES);

@@ -178,7 +178,10 @@ impl Mempool {
     /// When clients handed these updates in, for those that they handed in here.
     pub fn asked_at(&self, updates: &[Fingerprint]) -> Vec<Duration> {
         self.pool.with(|pool| {
-            updates.iter().filter_map(|f| pool.pending[pool.arrival_of.get(f)?].asked_at).collect()
+            updates
+                .iter()
+                .filter_map(|f| pool.pending[&pool.index.get(f)?.arrival].asked_at)
+                .collect()
         })
     }
 

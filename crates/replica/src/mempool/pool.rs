@@ -39,7 +39,7 @@ pub struct Pool {
     /// In order of arrival.
     pub pending: BTreeMap<u64, Pending>,
     /// Never iterated, since its order would differ between two runs of one seed.
-    pub arrival_of: HashMap<Fingerprint, u64>,
+    pub index: HashMap<Fingerprint, Indexed>,
     /// One update may be here under several signatures.
     pub(super) by_id: BTreeSet<(UpdateId, u64)>,
     /// By height: the blocks that are executed and not yet exposed.
@@ -61,12 +61,21 @@ pub struct Pool {
     pub mandates: Vec<Mandate>,
 }
 
+/// What the thread that votes needs of each update in a block. It is kept in the index, since a search
+/// among the pending ones misses the cache several times.
+pub struct Indexed {
+    pub arrival: u64,
+    pub update: Verified,
+    pub owner: u32,
+    pub cost_us: u32,
+    /// It has an outcome, which is not yet exposed, and has left the fair queue.
+    pub is_decided: bool,
+}
+
 pub struct Pending {
     pub update: Verified,
     pub fingerprint: Fingerprint,
     pub owner: u32,
-    /// It has an outcome, which is not yet exposed, and has left the fair queue.
-    pub is_decided: bool,
     pub waiters: Vec<Waiter>,
     /// It is not passed on before this time, since it has just been, or was in a block.
     pub gossip_at_ms: u64,
@@ -109,18 +118,8 @@ pub(super) struct Unchecked {
 impl Pending {
     /// One for which no client waits.
     pub fn new(update: Verified, fingerprint: Fingerprint, owner: u32) -> Self {
-        let (is_decided, waiters, gossip_at_ms, seen_ms, told_ms, asked_at) = Default::default();
-        Self {
-            update,
-            fingerprint,
-            owner,
-            is_decided,
-            waiters,
-            gossip_at_ms,
-            seen_ms,
-            told_ms,
-            asked_at,
-        }
+        let (waiters, gossip_at_ms, seen_ms, told_ms, asked_at) = Default::default();
+        Self { update, fingerprint, owner, waiters, gossip_at_ms, seen_ms, told_ms, asked_at }
     }
 
     /// What each of its senders is to be told.
@@ -131,7 +130,7 @@ impl Pending {
 
 impl Pool {
     pub fn find(&self, fingerprint: &Fingerprint) -> Option<Verified> {
-        Some(self.pending[self.arrival_of.get(fingerprint)?].update.clone())
+        Some(self.index.get(fingerprint)?.update.clone())
     }
 
     /// Takes the `waiter` too, unless there is an answer for it.
@@ -157,14 +156,14 @@ impl Pool {
         waiter: &mut Option<Waiter>,
         now: Duration,
     ) -> Result<(), Answer> {
-        let arrival = match self.arrival_of.get(&new.fingerprint) {
-            Some(arrival) => *arrival,
-            None => self.insert(new, now)?,
+        let (arrival, is_decided) = match self.index.get(&new.fingerprint) {
+            Some(known) => (known.arrival, known.is_decided),
+            None => (self.insert(new, now)?, false),
         };
         if let (Some(waiter), Some(pending)) = (waiter.take(), self.pending.get_mut(&arrival)) {
             let is_first = pending.asked_at.is_none();
             pending.asked_at.get_or_insert(waiter.asked_at);
-            if pending.told_ms.is_none() && !pending.is_decided {
+            if pending.told_ms.is_none() && !is_decided {
                 self.gossiped.note_sender(pending.owner, arrival, waiter.wants_signature);
             }
             if pending.waiters.is_empty() {
@@ -190,8 +189,11 @@ impl Pool {
         let request = new.update.request();
         self.pending_bytes += request.bytes().len();
         self.arrivals += 1;
-        self.queue.push(new.owner, self.arrivals, request.cost_us(), now);
-        self.arrival_of.insert(new.fingerprint, self.arrivals);
+        let (arrival, owner, cost_us) = (self.arrivals, new.owner, request.cost_us());
+        self.queue.push(owner, arrival, cost_us, now);
+        let indexed =
+            Indexed { arrival, update: new.update.clone(), owner, cost_us, is_decided: false };
+        self.index.insert(new.fingerprint, indexed);
         self.by_id.insert((request.id(), self.arrivals));
         self.pending.insert(self.arrivals, new);
         Ok(self.arrivals)
@@ -209,7 +211,8 @@ impl Pool {
                 }
                 self.queue.remove(owner.0, arrival);
                 self.gossiped.forget(owner.0, arrival);
-                self.pending.entry(arrival).and_modify(|pending| pending.is_decided = true);
+                let fingerprint = self.pending[&arrival].fingerprint;
+                self.index.entry(fingerprint).and_modify(|it| it.is_decided = true);
             }
         }
         self.decided
@@ -233,7 +236,7 @@ impl Pool {
 
     pub(super) fn remove(&mut self, arrival: u64) -> Option<Pending> {
         let pending = self.pending.remove(&arrival)?;
-        self.arrival_of.remove(&pending.fingerprint);
+        self.index.remove(&pending.fingerprint);
         self.by_id.remove(&(pending.update.request().id(), arrival));
         self.pending_bytes -= pending.update.request().bytes().len();
         self.queue.remove(pending.owner, arrival);

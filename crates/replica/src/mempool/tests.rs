@@ -17,7 +17,7 @@ use septet_ledger::{
     update::{Refusal, Request, sign},
 };
 use septet_zone::{Owner, Validity};
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 use tokio::sync::oneshot;
 
 const START: Duration = Duration::from_secs(100);
@@ -98,7 +98,7 @@ fn expose(pool: &mut Pool, log: &Log) -> Vec<Answer> {
 
 /// A leader's choice, so long after the updates came, when nothing has been sealed.
 fn choose(pool: &mut Pool, log: &Log, ancestors: &[Bytes], after_ms: u64) -> Vec<Bytes> {
-    let proposed: BTreeSet<_> = ancestors.iter().map(|update| fingerprint(update)).collect();
+    let proposed: HashSet<_> = ancestors.iter().map(|update| fingerprint(update)).collect();
     let now = START + Duration::from_millis(after_ms);
     let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now };
     pool.choose(&proposed, signers, BlockLimits::at(log.time_ms))
@@ -190,8 +190,8 @@ fn after_hostile_turns_one_block_takes_each_registrars_share_of_what_waited() {
     let junk = waiting.iter().map(forged).chain((0..4_000).map(|id| ordinary(&log, 9, id)));
     let block = choose(&mut pool, &log, &junk.collect::<Vec<_>>(), 400);
     let share = (Block::MAX_SIGNER_COST_US / request(&waiting[0]).cost_us()) as usize;
-    let due: BTreeSet<_> = waiting[..share].iter().chain(&waiting[2_500..]).collect();
-    assert!(BTreeSet::from_iter(&block) == due, "it has {} of {}", block.len(), due.len());
+    let due: HashSet<_> = waiting[..share].iter().chain(&waiting[2_500..]).collect();
+    assert!(HashSet::from_iter(&block) == due, "it has {} of {}", block.len(), due.len());
     assert_eq!(check(&log, block.clone()), Ok(()));
 
     // The next block goes on from there. If this one is dropped or void, it begins anew.
@@ -222,7 +222,7 @@ fn on_a_slow_machine_a_backlog_gets_the_spare_time_and_holds_up_nobody() {
         wait_from(&mut pool, 2, &small, now);
         let sealed_height = sealed_at.iter().filter(|at| **at <= now).count() as u64 - 1;
         let signers = Signers { sealed_height, usual_time: USUAL_TIME, now };
-        let block = pool.choose(&BTreeSet::new(), signers, BlockLimits::at(log.time_ms));
+        let block = pool.choose(&HashSet::new(), signers, BlockLimits::at(log.time_ms));
         assert!(block.contains(&small));
 
         let decided = Vec::from_iter(block.iter().map(|update| {
@@ -379,7 +379,7 @@ fn hostile_leaders_that_keep_the_window_full_keep_no_small_update_out() {
     let now = START + Duration::from_millis(400);
     let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now };
     let limits = BlockLimits::at(log.time_ms).beside(Block::MAX_COST_US / 2);
-    assert!(pool.choose(&BTreeSet::new(), signers, limits).is_empty());
+    assert!(pool.choose(&HashSet::new(), signers, limits).is_empty());
 }
 
 #[test]
@@ -553,7 +553,7 @@ fn an_order_that_takes_the_date_back_passes_all_others() {
     }
     let (back, mut block) =
         (order(Action::TakeDateBack { not_before_s: 0, odometer_s: 0 }, 0), Block::default());
-    mempool.fill(&mut block, &BTreeSet::new(), 0, 0);
+    mempool.fill(&mut block, &HashSet::new(), 0, 0);
     assert_eq!(block.mandates[0], back);
 }
 
@@ -966,7 +966,7 @@ fn each_update_of_a_batch_gets_its_own_answer_and_a_block_needs_no_tick_to_take_
     assert_eq!(mempool.pending(), 0);
 
     let mut block = Block::default();
-    mempool.fill(&mut block, &BTreeSet::new(), log.time_ms, 0);
+    mempool.fill(&mut block, &HashSet::new(), log.time_ms, 0);
     assert!(!block.updates.is_empty() && genuine.starts_with(&block.updates));
     let rcodes = replies.iter_mut().map(|it| Some(it.try_recv().ok()?.verdict.rcode.to_int()));
     assert_eq!(Vec::from_iter(rcodes), [&[Some(9), None].repeat(9)[..], &[Some(0)]].concat());

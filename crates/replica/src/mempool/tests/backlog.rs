@@ -29,7 +29,7 @@ fn backlog(log: &Log, each: u32) -> Pool {
 }
 
 fn censors_with_an_empty_block(pool: &mut Pool) -> bool {
-    pool.review((&BTreeSet::new(), true), &BTreeSet::new(), LATER, (3_000, USUAL_TIME)).censors
+    pool.review((&HashSet::new(), true), &HashSet::new(), LATER, (3_000, USUAL_TIME)).censors
 }
 
 #[test]
