@@ -4,11 +4,30 @@
 //! and the next block's round 1 would wait behind all else that it does.
 
 use septet_follower::runtime::Runtime;
+use std::sync::LazyLock;
 use tokio::sync::{mpsc, oneshot};
 
 /// Work on fewer updates, signatures or changes takes under a millisecond, and is not worth waking
 /// another thread twice.
 pub const MIN_ENTRIES: usize = 64;
+
+/// Assembling fewer entries is not spread over threads.
+const MIN_SPREAD_ENTRIES: usize = 1_024;
+const MAX_ASSEMBLING_THREADS: usize = 4;
+
+/// Runs the assembly of so many `entries`. The process's common pool will not do for that: its threads were
+/// given a low priority while this replica was a candidate, and no thread can take that back.
+pub fn spread<T: Send>(entries: usize, assemble: impl FnOnce() -> T + Send) -> T {
+    static POOL: LazyLock<Option<rayon::ThreadPool>> = LazyLock::new(|| {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(cores.min(MAX_ASSEMBLING_THREADS));
+        pool.thread_name(|number| format!("assemble-{number}")).build().ok()
+    });
+    match (entries >= MIN_SPREAD_ENTRIES).then(|| POOL.as_ref()).flatten() {
+        Some(pool) => pool.install(assemble),
+        None => assemble(),
+    }
+}
 
 /// The way to one thread, which ends when this is dropped. The pipeline's own bound on versions
 /// limits what it is given.
@@ -40,5 +59,17 @@ impl Helper {
         if entries >= MIN_ENTRIES {
             drop(self.run(move || drop(garbage)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rayon::prelude::*;
+
+    #[test]
+    fn no_part_of_a_large_assembly_runs_in_the_common_pool() {
+        let name = |_| std::thread::current().name().unwrap_or_default().to_owned();
+        let names: Vec<_> = super::spread(5_000, || (0..64).into_par_iter().map(name).collect());
+        assert!(names.iter().all(|name| name.starts_with("assemble-")), "{names:?}");
     }
 }

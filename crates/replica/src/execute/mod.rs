@@ -307,7 +307,11 @@ impl<E: Runtime> Pipeline<E> {
         {
             if entries_of(executed) >= MIN_ENTRIES {
                 let (before, executed) = (self.signed.clone(), executed.clone());
-                let unsealed = self.assembler.run(move || before.assemble(&executed, &signatures));
+                let unsealed = self.assembler.run(move || {
+                    helper::spread(entries_of(&executed), || {
+                        before.assemble(&executed, &signatures)
+                    })
+                });
                 let finished =
                     async move { Some(Finished::Assembly(Box::new(unsealed.await.ok()?))) };
                 self.batches.push(finished.boxed());
