@@ -65,8 +65,11 @@ impl LeaderMonitor {
         Self { timing, me, faults, ended, proposal, records }
     }
 
+    /// A large block's review has a thread of its own, and may end after the next block's.
     pub fn proposed(&mut self, turn: Turn, proposal: Proposal) {
-        self.proposal = (turn, proposal);
+        if turn >= self.proposal.0 {
+            self.proposal = (turn, proposal);
+        }
     }
 
     pub fn turn_ended(&mut self, turn: Turn, leader: Site, has_block: bool, now_ms: u64) {
