@@ -180,6 +180,7 @@ impl<E: Runtime> Consensus<E> {
         let file_bytes = self.segment_bytes.min(crate::votes::journal::FILE_BYTES);
         let journal = VoteJournal::open(self.ctx.child("votes"), epoch, file_bytes, on_flushed);
         let mut journal = journal.await?;
+        self.gate.witnessed.lag.note_opened(epoch);
         let head = self.chain.head.clone();
         journal.may_defer = Box::new(move || head.with(|head| head.affairs.open.is_none()));
         let waiter = Arc::new((self.gate.clone(), self.ctx.child("witness")));

@@ -84,12 +84,12 @@ impl Witness {
     fn with_file(file: WitnessFile, write_interval: Duration) -> Self {
         let mut record = file.recall();
         let mut known = Some(record.clone());
-        let copy = record.clone();
+        let (copy, mut written) = (record.clone(), known.clone());
         let rewrite = move |file: &WitnessFile| file.check_place().and_then(|()| file.write(&copy));
         if record != Record::default() && file.in_time(rewrite).is_err() {
-            record = record.without_confirmations();
+            (record, written) = (record.without_confirmations(), None);
         }
-        let witness = Self(Arc::new(Mutex::new(State { record, ..State::default() })));
+        let witness = Self(Arc::new(Mutex::new(State { record, written, ..State::default() })));
         let shared = Arc::downgrade(&witness.0);
         let writer = thread::spawn(move || {
             while let Some(witness) = shared.upgrade().map(Self) {

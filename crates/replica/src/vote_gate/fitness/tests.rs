@@ -880,6 +880,31 @@ fn a_replica_that_has_lost_votes_gives_no_pledge_before_it_has_every_peers_versi
     });
 }
 
+/// It and four others were restored to snapshots from a standstill, just after they had saved an update.
+/// Their witnesses have their first votes, and no later version. Sites 1 and 2 stand in view 9.
+#[test]
+fn a_replica_that_its_witness_has_found_out_pledges_only_beside_a_site_that_got_as_far() {
+    let [old, new] = &versions();
+    for (view, fetched, pledges) in [(10, old, false), (9, old, true), (10, new, true)] {
+        with_replica(|ctx, replica, keyring| async move {
+            let peers = stand_still(&ctx, &replica).await;
+            peers[2..].iter().for_each(|peer| peer.gate.rejoining.lock().is_waiting = true);
+            replica.follower.stored.set(Some(old.clone()));
+            replica.gate.note_watermark(septet_ledger::Watermark {
+                identity: replica.node.identity,
+                round: (0, view),
+                stored: SealedPauses::of(old),
+                disk: septet_ledger::DiskState::Confirmed,
+            });
+            replica.gate.compare_with_witness(&ctx, Mark::default()).await.unwrap();
+            replica.follower.tip.sealed.set(Some(fetched.clone()));
+            assert!(start(&ctx, &replica, &keyring).await.is_none());
+            let abstains = replica.gate.rejoining().may_lack_more_than(|_| false);
+            assert_eq!(!abstains, pledges, "with a witness of view {view}");
+        });
+    }
+}
+
 /// It and sites 1 to 4 were restored to incarnations whose marks nobody keeps, and site 5 is sound.
 /// Beside fewer sites it is an outage like any other.
 #[test]

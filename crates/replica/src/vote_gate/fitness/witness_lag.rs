@@ -1,7 +1,8 @@
 //! Holds a vote back while the site's witness on disk would vouch for an old snapshot (journal/witness.md).
 //!
 //! The witness accepts every copy of the disk from the moment at which the round in its file was first
-//! flushed. In a busy cluster that is at most half a second ago, and after a standstill it is long ago.
+//! flushed. In a busy cluster that is at most half a second ago, and after a standstill or a restart it is
+//! long ago.
 //!
 //! Rule: a vote is sent only if the file has its round, or one that was first flushed under a second ago.
 //! A witness that fails, or keeps a vote waiting for too long, counts as none until it has caught up.
@@ -28,7 +29,7 @@ struct State {
     written: Option<Round>,
     /// When it kept a vote waiting for too long, unless it has had its rest and caught up since.
     given_up_at: Option<Duration>,
-    /// When each round of the last second was first flushed. The latest is always kept.
+    /// The rounds of the last second, each with the time until which it is recent. The latest is always kept.
     flushes: VecDeque<(Round, Duration)>,
     /// A vote has begun to wait, and the warden has not been told.
     is_urgent: bool,
@@ -38,7 +39,7 @@ impl State {
     fn lags(&self, now: Duration) -> bool {
         let is_written = |it: &&(Round, Duration)| self.written.is_none_or(|round| it.0 <= round);
         self.flushes.back().is_some_and(|latest| !is_written(&latest))
-            && self.flushes.iter().rfind(is_written).is_none_or(|it| now >= it.1 + MAX_LAG)
+            && self.flushes.iter().rfind(is_written).is_none_or(|it| now >= it.1)
     }
 }
 
@@ -47,9 +48,17 @@ impl WitnessLag {
     pub fn note_flush(&self, round: Round, now: Duration) {
         self.0.with(|State { flushes, .. }| {
             if flushes.back().is_none_or(|latest| latest.0 < round) {
-                while flushes.pop_front_if(|it| now >= it.1 + MAX_LAG).is_some() {}
-                flushes.push_back((round, now));
+                while flushes.pop_front_if(|it| now >= it.1).is_some() {}
+                flushes.push_back((round, now + MAX_LAG));
             }
+        });
+    }
+
+    /// The journal of `epoch` has been opened, which flushes what an earlier run has left in it. That is
+    /// not recent, since each snapshot of the stopped site has it too.
+    pub fn note_opened(&self, epoch: u64) {
+        self.0.with(|State { flushes, .. }| {
+            flushes.iter_mut().filter(|it| it.0.0 == epoch).for_each(|it| it.1 = Duration::ZERO);
         });
     }
 
@@ -119,6 +128,19 @@ mod tests {
             assert!(is_sent_at_once(&lag, &ctx, 12, 60_100));
             lag.note_written(None, ms(60_200));
             assert!(is_sent_at_once(&lag, &ctx, 13, 90_000));
+        });
+    }
+
+    #[test]
+    fn the_first_vote_after_a_restart_waits_and_that_of_a_new_epoch_does_not() {
+        deterministic::Runner::default().start(|ctx| async move {
+            let lag = at_view_nine();
+            lag.note_opened(0);
+            assert!(!is_sent_at_once(&lag, &ctx, 10, 500), "the file vouches for an old disk");
+            lag.note_written(Some((0, 10)), ms(510));
+            lag.note_opened(1);
+            lag.note_flush((1, 1), ms(600));
+            assert!(lag.admit_vote(&ctx, ms(600)).now_or_never().is_some());
         });
     }
 
