@@ -10,7 +10,7 @@ use crate::{
 };
 use domain::base::iana::Rtype;
 use septet_zone::{
-    Name, Owner, Place,
+    Name, Owner, Place, Record,
     answer::is_within,
     marks::{Holder, Holds, Marks},
     names,
@@ -58,7 +58,10 @@ impl Office<'_> {
         name: &Name,
         leaves: &mut usize,
     ) -> Result<Option<Change>, NameObjection> {
-        let old = Registration::read(self.books, self.zone, name).filter(Registration::has_ns);
+        // Among the records of a name of the registry's may be those of a delegation below it.
+        let is_cut = |it: &Record| it.rtype == Rtype::NS && it.name == *name;
+        let old = Registration::read(self.books, self.zone, name);
+        let old = old.filter(|old| old.records.iter().any(is_cut));
         let old = old.ok_or(NameObjection::NoSuchDelegation)?;
         let holds = match verb {
             Verb::Hold => old.holds.with(Holder::Operators),

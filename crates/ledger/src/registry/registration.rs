@@ -64,7 +64,7 @@ impl Write {
                 undelegated::rewrite(books, zone, &name, owner, served);
                 undelegated::set_held(books, &name, Some((holds, Delegation { owner, records })));
             }
-            _ if !was_undelegated => {
+            _ if !was_undelegated && after.as_ref().is_none_or(Registration::has_ns) => {
                 let new = after.map(|it| Delegation { owner: it.owner, records: it.records });
                 undelegated::set_delegation(books, zone, &name, new);
             }

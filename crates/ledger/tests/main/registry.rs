@@ -160,6 +160,35 @@ fn no_update_changes_a_locked_name_and_orders_do() {
 }
 
 #[test]
+fn a_locked_name_that_loses_its_name_servers_keeps_its_owner_and_its_glue() {
+    let mut it = Registry::new();
+    it.order(Verb::Lock, &["host", "user"]).unwrap();
+    for (name, rtype) in [("host.quill.", "DS"), ("host.quill.", "NS"), ("user.quill.", "NS")] {
+        set(&mut it.log, name, rtype, &[]).unwrap();
+    }
+    assert_eq!([it.find("user"), it.find("host")], [Place::Absent, Place::EmptyNonTerminal]);
+    assert!(matches!(it.find("ns1.host"), Place::Registry(_)));
+    assert_eq!(it.log.state().delegations(), Some(0));
+    set(&mut it.log, "host.quill.", "NS", &["a."]).unwrap();
+    it.order(Verb::Unlock, &["host", "user"]).unwrap();
+    let again = "yxrrset ns1.host~ A\nadd host~ 60 NS b.\nadd user~ 60 NS b.";
+    assert_eq!([2, 1].map(|key| it.send(key, again)), [Err(Refusal::NotOwner), Ok(())]);
+}
+
+#[test]
+fn a_name_of_the_registrys_above_a_delegation_cannot_be_held() {
+    let mut it = Registry::new();
+    for (name, data) in
+        [("nic.quill.", &["a."][..]), ("nic.quill.", &[]), ("x.nic.quill.", &["a."])]
+    {
+        set(&mut it.log, name, "NS", data).unwrap();
+    }
+    let why = NameObjection::NoSuchDelegation;
+    assert_eq!(it.order(Verb::Hold, &["nic"]), Err(Objection::OfName { index: 0, why }));
+    assert!(matches!(it.find("x.nic"), Place::Delegation { .. }));
+}
+
+#[test]
 fn a_reserved_name_goes_only_to_the_registrar_that_the_operators_choose() {
     let mut it = Registry::new();
     it.set_role("r2", Role::Backend);
