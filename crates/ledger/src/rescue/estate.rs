@@ -6,10 +6,11 @@
 //! certificate holds all saved updates, and perhaps a few whose senders were told "unknown".
 
 use crate::{
-    Affairs, Block, Cluster, Finalized, Ledger, Period, Progress, Roster, State, Version, books,
+    Affairs, Block, Cluster, Finalized, Ledger, Level, Period, Progress, Roster, State, Version,
+    books, ticker::Ticker,
 };
 use septet_zone::{
-    Draft, PublicKey, Revision, Validity, ZoneKey,
+    Draft, Name, PublicKey, Revision, Validity, ZoneKey,
     trie::{Changes, Hash, Trie},
 };
 use std::{collections::BTreeMap, sync::Arc};
@@ -159,8 +160,12 @@ impl Estate {
 
 /// `zone` with [`SUCCESSORS_LEAD`] and `step` added to its serial. A founding has a higher step than
 /// any renewal, so that no client sees the serial or the height fall.
-pub(super) fn advanced(origin: &septet_zone::Name, key: &ZoneKey, zone: &Trie, step: u32) -> Trie {
-    raised(origin, key, zone, lead(step))
+pub(super) fn advanced(origin: &Name, key: &ZoneKey, zone: &Trie, step: u32, level: Level) -> Trie {
+    edited(origin, key, zone, |draft| {
+        let all_but_one = lead(step) - 1;
+        let last = Ticker::step(draft.serial().wrapping_add(all_but_one), level);
+        draft.advance_serial(all_but_one + last);
+    })
 }
 
 pub(super) fn lead(step: u32) -> u32 {
@@ -168,16 +173,11 @@ pub(super) fn lead(step: u32) -> u32 {
 }
 
 /// `zone` with its serial higher `by` so much.
-pub(super) fn raised(origin: &septet_zone::Name, key: &ZoneKey, zone: &Trie, by: u32) -> Trie {
+pub(super) fn raised(origin: &Name, key: &ZoneKey, zone: &Trie, by: u32) -> Trie {
     edited(origin, key, zone, |draft| draft.advance_serial(by))
 }
 
-fn edited(
-    origin: &septet_zone::Name,
-    key: &ZoneKey,
-    zone: &Trie,
-    edit: impl FnOnce(&mut Draft),
-) -> Trie {
+fn edited(origin: &Name, key: &ZoneKey, zone: &Trie, edit: impl FnOnce(&mut Draft)) -> Trie {
     let mut draft = Draft::new(origin.clone(), zone.clone());
     edit(&mut draft);
     let unsigned = draft.finish(1, key, Validity { inception: 0, expiration: 0 }, false);

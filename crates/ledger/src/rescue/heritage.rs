@@ -133,13 +133,13 @@ impl Estate {
                 state.affairs.keys.iter().map(|it| InheritedKeys::of(it, period)).collect(),
             ),
         };
-        let in_force = state.affairs.settings(cluster);
+        let (in_force, level) = (state.affairs.settings(cluster), state.progress.level);
         let settings =
             Settings { delays: cluster.genesis.delays_for(&sites, in_force.delays), ..in_force };
         Genesis {
-            format: state.progress.level.0,
+            format: level.0,
             settings,
-            zone_digest: advanced(&cluster.origin, &self.key(), &state.zone, step).root(),
+            zone_digest: advanced(&cluster.origin, &self.key(), &state.zone, step, level).root(),
             sites,
             registrars: Vec::new(),
             operators,
@@ -174,7 +174,8 @@ impl Heritage {
     /// The zone and the books from which `heir` starts, if `estate` is the one that it names.
     pub fn tries(&self, heir: &Cluster, estate: [&Trie; 2]) -> Option<[Trie; 2]> {
         let is_named = Estate::id_of(&self.predecessor, estate) == self.estate;
-        let zone = || advanced(&heir.origin, &self.key(), estate[0], self.step);
+        let level = crate::Level(heir.genesis.format);
+        let zone = || advanced(&heir.origin, &self.key(), estate[0], self.step, level);
         is_named.then(|| [zone(), carried(estate[1])])
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::execution::{add, name, run};
 use septet_ledger::{
-    Block, Summary, Version,
+    Block, Level, Summary, Version,
     rescue::{Estate, Resigning, Tip},
     testing::Log,
 };
@@ -106,6 +106,18 @@ fn a_second_founding_begins_above_the_serials_of_the_first() {
     let (old, firsts) = serials_of_foundings([1, 2, 15, 16, 17, Estate::MAX_STEP]);
     assert!(firsts[..4].windows(2).all(|it| it[1] > it[0] + 16_000_000), "the serial falls");
     assert!(firsts.is_sorted() && firsts.iter().all(|it| (1 << 24..1 << 31).contains(&(it - old))));
+}
+
+/// At level 6 it must agree with the survivors that run commit 9c93cd50.
+#[test]
+fn from_level_7_on_no_founding_begins_with_the_serial_zero() {
+    let (old, [first]) = serials_of_foundings([1]);
+    let firsts = [Level::V6, Level::V7].map(|level| {
+        let mut heir = Log::serving_from(level, old.wrapping_sub(first)).successor();
+        heir.sign_zone();
+        heir.versions.last().unwrap().0.seal().claim.serial
+    });
+    assert_eq!(firsts, [0, 1]);
 }
 
 /// A survivor knows a later cluster by its serial, which must be ahead by less than half the range.
