@@ -142,6 +142,11 @@ impl FromStr for Delays {
                            commas, semicolons or tabs, and with no title above it";
             return Err(invalid(line, problem));
         }
+        let has_decimal_points = !text.contains([';', '\t'])
+            || rows
+                .clone()
+                .flat_map(|row| row.1.into_iter().skip(1))
+                .any(|it| has_decimal_point(&it));
         let mut names = heading.iter().skip(1);
         let row = |(line, cells): (u64, Vec<String>)| {
             let problem = match names.next() {
@@ -156,7 +161,7 @@ impl FromStr for Delays {
                 _ => {
                     match cells[1..]
                         .iter()
-                        .map(|cell| round_trip_ms(cell).ok_or(cell))
+                        .map(|cell| round_trip_ms(cell, has_decimal_points).ok_or(cell))
                         .collect::<Result<Vec<_>, _>>()
                     {
                         Ok(row) if row.iter().all(|ms| *ms <= MAX_ROUND_TRIP_MS) => return Ok(row),
@@ -196,9 +201,16 @@ fn filled_rows(text: &str, separator: u8) -> Vec<(u64, Vec<String>)> {
     rows.filter(|(_, cells)| !cells.is_empty()).collect()
 }
 
-/// A comma is a decimal one, unless it might as well separate thousands.
-fn round_trip_ms(cell: &str) -> Option<u16> {
-    let is_ambiguous = cell.split_once(',').is_some_and(|(_, after)| after.len() == 3);
+/// Whether it has a point that cannot separate the thousands of a round trip.
+fn has_decimal_point(cell: &str) -> bool {
+    let parts = cell.split_once('.');
+    parts.is_some_and(|(before, after)| !["1", "2", "3", "4"].contains(&before) || after.len() != 3)
+}
+
+/// A comma or a point is a decimal one, unless it might as well separate thousands.
+fn round_trip_ms(cell: &str, table_has_decimal_points: bool) -> Option<u16> {
+    let is_ambiguous = cell.split_once(',').is_some_and(|(_, after)| after.len() == 3)
+        || (cell.contains('.') && !table_has_decimal_points);
     let ms: f64 = cell.replace(',', ".").parse().ok()?;
     (ms >= 0.0 && !is_ambiguous).then_some(ms.ceil() as u16)
 }
@@ -250,6 +262,7 @@ mod tests {
         let expected = Delays::from_fn(2, |_, _| 10);
         for text in [
             "site;a;b\na;0;9,2\nb;8;0",
+            "site;a;b\na;0;9.200\nb;1.200;0",
             "sep=;\r\nsite;a;b\na;0;9,2\nb;8;0",
             "\"site\", \"a\", \"b\"\n\"a\", \"0\", \"9.2\"\n'b', '8', '0'",
             "\ta, TX\tb\r\na, TX\t0\t9.2\r\nb\t8\t0\r\n",
@@ -262,6 +275,7 @@ mod tests {
             (",a,b\r\n\r\na,0,4001\r\nb,9,0", "line 3: a round trip"),
             (",a,b\na,0,1", "line 1: the heading names `b`"),
             (";a;b\na;0;1,200\nb;9;0", "line 2: `1,200`"),
+            (";a;b\na;0;1.200\nb;9,5;0", "line 2: `1.200`"),
         ] {
             assert!(text.parse::<Delays>().unwrap_err().0.contains(cause), "{text}");
         }
