@@ -439,6 +439,22 @@ fn a_replica_that_has_released_a_handover_and_stored_nothing_pledges_under_the_n
     assert_eq!((doubts.position.epoch, doubts.roster.clone()), new);
 }
 
+/// The successor pledges only once it has that proof, and its predecessor no longer does.
+#[test]
+#[should_panic(expected = "it cannot prove the handover")]
+fn known_bug_461_a_replica_that_has_released_a_handover_can_prove_it_after_a_power_cut() {
+    let ((log, before), folder) = (handover_of(3), tempfile::tempdir().unwrap());
+    let (block, replica) = (log.blocks.last().unwrap(), run_of_site_7(&log, folder.path()));
+    replica.finalizations.note(finalization(&before, block.block()));
+    assert!(releases(replica, &log, &before, Some(block)));
+    let (epoch, replica) = (block.block().epoch, run_of_site_7(&log, folder.path()));
+    Runner::default().start(|ctx| async move {
+        let replica = start_as(replica, &ctx, &before).await;
+        assert_eq!(stance(&ctx, &replica).await.0.unwrap().position.epoch, epoch + 1);
+        assert!(replica.finalizations.proof(epoch).is_some(), "it cannot prove the handover");
+    });
+}
+
 #[test]
 fn a_replica_that_has_released_a_move_and_stored_nothing_names_the_old_machine() {
     let mut log = Log::serving(1, 0);
