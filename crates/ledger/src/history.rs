@@ -20,6 +20,8 @@ use std::collections::BTreeMap;
 pub const NAMES: u32 = 250_000;
 /// How many changes a page holds.
 pub const CHANGES: usize = 16;
+/// The [`Event::what`] of a name that had no records before.
+pub const CREATED: &str = "created";
 
 /// Who made a change.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -183,7 +185,7 @@ impl History {
                 Author::Operators(id) => format!("the operators ({})", hex::encode(id)),
             };
             let what = match change {
-                Change::Created => "created".into(),
+                Change::Created => CREATED.into(),
                 Change::Changed => "changed".into(),
                 Change::Deleted => "deleted".into(),
                 Change::MovedTo(owner) => format!("moved to {}", name_of(owner)),

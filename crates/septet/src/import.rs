@@ -100,6 +100,7 @@ fn read(
     drop(text); // and with it the progress bar
     let (mut undelegated, mut marked) = (Vec::new(), Vec::new());
     if owners.level >= Level::V7 {
+        owners.check_loadable()?;
         marked = crate::marked::apply_holds(origin, &mut zone, owners)?;
         undelegated = crate::undelegated::find(origin, &zone, owners);
         crate::marked::settle(origin, &zone, owners, &undelegated, &mut marked)?;

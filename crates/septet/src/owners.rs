@@ -7,6 +7,7 @@ use septet_ledger::Level;
 use septet_zone::{
     Imported, Name, Owner,
     frame::{Frame, Incomplete},
+    loadable,
     marks::{self, Marked, Marks, NO_OWNER, RECORD_SEPARATOR},
     nsec3,
     trie::Key,
@@ -53,6 +54,7 @@ struct Source {
 
 struct Listing {
     owner: Owner,
+    line_number: u32,
     /// The line says that the name has this owner even without a delegation.
     is_explicit: bool,
     asked_for: AtomicBool,
@@ -147,6 +149,7 @@ impl Owners {
                     &name,
                     Owner(numbers[&registrar]),
                     has_keyword || marked.marks.holds.any(),
+                    line_number.try_into()?,
                 )
             };
             take_line().with_context(place)?;
@@ -156,9 +159,16 @@ impl Owners {
         Ok(())
     }
 
-    fn list(&mut self, name: &Name, owner: Owner, has_keyword: bool) -> Result<()> {
+    fn list(
+        &mut self,
+        name: &Name,
+        owner: Owner,
+        has_keyword: bool,
+        line_number: u32,
+    ) -> Result<()> {
         let is_explicit = has_keyword || owner == Owner::REGISTRY;
-        let listing = Listing { owner, is_explicit, asked_for: AtomicBool::new(false) };
+        let listing =
+            Listing { owner, line_number, is_explicit, asked_for: AtomicBool::new(false) };
         let listed = self.listed.entry(name.as_slice().into()).or_insert(listing);
         ensure!(listed.owner == owner, "{name} is already listed with another registrar");
         Ok(())
@@ -177,6 +187,11 @@ impl Owners {
     pub fn line_of(&self, name: &Name) -> String {
         let file_name = self.source.as_ref().map_or("", |source| &source.file_name);
         format!("{file_name}:{}", self.marked[name.as_slice()].1)
+    }
+
+    /// The first line that gives `name` an owner.
+    pub fn line_number(&self, name: &Name) -> Option<u32> {
+        Some(self.listed.get(name.as_slice())?.line_number)
     }
 
     /// Has [`Self::take_unused`] offer a name that is no longer delegated.
@@ -240,6 +255,28 @@ impl Owners {
         self.source.iter().try_for_each(|it| it.frame.check().context(it.file_name.clone()))
     }
 
+    /// Fails if the file lists no name, though the zone has some. Leaving the file out would `otherwise`.
+    pub fn check_not_empty(&self, otherwise: &str) -> Result<()> {
+        let is_empty = self.listed.is_empty() && self.marked.is_empty() && self.unlisted() > 0;
+        match self.source.as_ref().filter(|it| is_empty && !it.frame.is_edited()) {
+            Some(Source { file_name, .. }) => bail!(
+                "{file_name}: the owners file is empty. Use a whole copy, or leave out --owners to \
+                 {otherwise}"
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// Fails if other name servers would not load a held name once it is released.
+    ///
+    /// Rule: every backup can be restored. A cluster may have such records from level 6.
+    pub fn check_loadable(&self) -> Result<()> {
+        let is_backup = self.is_export() && self.source.iter().all(|it| !it.frame.is_changed());
+        self.marked().filter(|_| !is_backup).try_for_each(|Marked { name, records, .. }| {
+            loadable::check_counts(records).with_context(|| self.line_of(name))
+        })
+    }
+
     /// Fails if the file lacks a part. `zone` has been imported with it.
     pub fn check_whole(&self, zone: &Imported) -> Result<()> {
         let Some(source) = self.source.as_ref().filter(|it| !it.frame.is_edited()) else {
@@ -247,11 +284,7 @@ impl Owners {
         };
         let (Source { file_name, frame, .. }, unlisted) = (source, self.unlisted());
         frame.check().context(file_name.clone())?;
-        ensure!(
-            !self.listed.is_empty() || !self.marked.is_empty() || unlisted == 0,
-            "{file_name}: the owners file is empty. Use a whole copy, or leave out --owners to give \
-             every delegation to the first registrar"
-        );
+        self.check_not_empty("give every delegation to the first registrar")?;
         let is_old_export = zone.was_sealed
             && source.exported_up_to.is_some()
             && !source.skips_a_name.load(Ordering::Relaxed);

@@ -28,22 +28,28 @@ pub(super) struct Files {
     pub deletes_held: bool,
     /// Each file that ends in the middle of a line, with the name on that line.
     pub open_ends: Vec<(PathBuf, Name)>,
+    /// The zone file and the delegation in which it ends, unless it shows that it is whole.
+    pub last_delegation: Option<(PathBuf, Name)>,
 }
 
 impl Files {
-    pub fn read(origin: &Name, zone: &Path, owners: Option<&Path>) -> Result<Self> {
-        let paths = [Some(zone), owners];
+    pub fn read(origin: &Name, zone_file: &Path, owners: Option<&Path>) -> Result<Self> {
+        let paths = [Some(zone_file), owners];
         // The first registrar gets the names that are not listed, and here stands for "unchanged".
         let owners = Owners::load(owners, origin, vec![String::new()], Strangers::Admit)?;
         owners.check_frame()?;
-        let import::Parts { zone, undelegated, marked } = import::parts_of(zone, origin, &owners)?;
+        let import::Parts { zone, undelegated, marked } =
+            import::parts_of(zone_file, origin, &owners)?;
+        owners.check_not_empty("change no owner")?;
         let ends = paths.into_iter().zip([zone.open_end, owners.open_end.clone()]);
         let open_ends = ends.filter_map(|(path, name)| Some((path?.into(), name?))).collect();
         // Only an export is sure to state all holds.
         let [releases, deletes_held] = [owners.is_export(); 2];
-        let zone = Zone::new(origin, zone.trie, undelegated, marked);
+        let (end, zone) = (zone.unclosed_end, Zone::new(origin, zone.trie, undelegated, marked));
+        let last = end.and_then(|it| it.iter_suffixes().find(|it| !zone.delegation(it).is_empty()));
+        let last_delegation = last.map(|name| (zone_file.into(), name));
         let orphan_hosts = hosts_by_name(zone.draft.leaves());
-        Ok(Self { zone, owners, orphan_hosts, releases, deletes_held, open_ends })
+        Ok(Self { zone, owners, orphan_hosts, releases, deletes_held, open_ends, last_delegation })
     }
 
     /// The name of an owner in [`Self::zone`]. None for the delegations that are not listed.

@@ -4,7 +4,7 @@ use super::{files::Files, plan::Plan};
 use anyhow::{Result, bail, ensure};
 use septet_ledger::{Role, Standing};
 
-const DEFAULT_PERCENT: f64 = 5.0;
+pub(super) const DEFAULT_PERCENT: f64 = 5.0;
 /// A registrar may drop so many of its names in any case, however few it has.
 const FEW_NAMES: u64 = 100;
 

@@ -7,6 +7,7 @@
 mod change;
 mod files;
 mod limits;
+mod lost_tail;
 mod plan;
 mod send;
 #[cfg(test)]
@@ -23,7 +24,7 @@ use files::Files;
 use plan::{Plan, Sender};
 use send::Outcomes;
 use septet_client::{Cluster, Fetched, RegistrarKey, Wanted, operators};
-use septet_ledger::{Level, Role, Standing, Status};
+use septet_ledger::{Level, Role, Standing, Status, history::CREATED};
 use septet_zone::Name;
 use std::{
     collections::{BTreeMap, HashSet},
@@ -31,12 +32,14 @@ use std::{
     process::ExitCode,
     sync::mpsc,
     thread,
-    time::Duration,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 const WANTED: Wanted = Wanted { owners: true, at_once: true };
 /// A warning lists so many names.
 const EXAMPLES: usize = 5;
+/// A name that was created within this time may be newer than the zone file.
+const NEW: Duration = Duration::from_secs(2 * 86_400);
 
 /// What to match, and who sends.
 #[derive(Debug, clap::Args)]
@@ -63,7 +66,8 @@ pub struct Options {
     /// Print each change, and send nothing
     #[arg(long)]
     dry_run: bool,
-    /// Send nothing if more than this share of the zone would change. 100 is no limit [default: 5]
+    /// Send nothing if more than this share of the zone would change. 100 is no limit. Without this
+    /// option the limit is 5, and a sorted file that seems to have lost its end is refused too
     #[arg(long, value_name = "PERCENT", value_parser = limits::parse_percent)]
     max_change: Option<f64>,
     // Lets a zone file end holds. It is off because a database that has not heard of a hold against
@@ -93,6 +97,10 @@ pub fn run(options: Options) -> Result<ExitCode> {
 
     let checked = limits::check_size(&plan, &sender.standing, options.max_change)
         .and_then(|()| limits::check_ends(&plan, &files))
+        .and_then(|()| match options.max_change {
+            None => lost_tail::check(&plan, &files, |name| is_new(&cluster, name)),
+            Some(_) => Ok(()),
+        })
         .and_then(|()| limits::check_brake(&plan, &sender.standing));
     if options.dry_run {
         plan.changes().for_each(say);
@@ -158,6 +166,13 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
     progress.show("comparing", None);
     let (sender, zone) = fetching.join().expect("a panic has ended the process")?;
     Ok((Plan::new(zone, &files, &sender)?, files, sender))
+}
+
+/// False also if the sites do not tell.
+fn is_new(cluster: &Cluster, name: &Name) -> bool {
+    let events = operators::history(cluster, name).into_iter().flat_map(|it| it.events);
+    let mut creations = events.filter(|event| event.what == CREATED);
+    creations.any(|it| UNIX_EPOCH + Duration::from_secs(it.time_s.into()) + NEW > SystemTime::now())
 }
 
 /// Leaves out the `names` that now match the files. The same change may have come from the back end, or

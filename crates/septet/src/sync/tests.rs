@@ -1,5 +1,8 @@
 //! Plans that are carried out by a real ledger.
 
+mod backups;
+mod cuts;
+
 use super::{files::Files, limits, plan::*};
 use domain::base::iana::Rcode;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -11,7 +14,7 @@ use septet_ledger::{
     undelegated,
     update::Request,
 };
-use septet_zone::{Name, Owner, Snapshot};
+use septet_zone::{Name, Owner, Snapshot, Trie};
 use std::time::{Duration, UNIX_EPOCH};
 
 const APEX: &str = "$TTL 60\n@ SOA a. b. 1 1 1 1 1\n@ NS a.\n";
@@ -35,6 +38,10 @@ impl Registry {
     fn new(level: Level, names: &str) -> Self {
         let text = format!("{APEX}{names}");
         let zone = septet_zone::import(&origin(), "", text.as_bytes(), |_| Owner(1)).unwrap().trie;
+        Self::of_zone(level, zone)
+    }
+
+    fn of_zone(level: Level, zone: Trie) -> Self {
         let keys = ["r1.", "r2.", "r3."].map(|it| RegistrarKey::generate(it.parse().unwrap()));
         let mut secrets = Keys::new(1);
         let mut log = Log::of_zone([(); 7].map(|()| secrets.member(1)), secrets, zone, |genesis| {
@@ -305,7 +312,7 @@ fn a_last_line_that_may_be_cut_changes_nothing() {
     for (end, owners, is_taken) in [
         ("12", "host r1", true),
         ("1\n", "host r3\n", true),
-        ("1", "", false),
+        ("1", "host r1\n", false),
         ("12\n", "host r3", false),
     ] {
         let files = files(&format!("{APEX}host NS ns.host\nns.host A 192.0.2.{end}"), Some(owners))
@@ -323,6 +330,7 @@ fn bad_files_are_refused_with_their_lines() {
         (cut(&zone), owners.clone(), "cut short"),
         (zone.clone(), cut(&owners), "cut short"),
         (zone.clone(), "host r1\nuser acme\n".into(), "owners:2: registrar acme has no key"),
+        (zone.clone(), String::new(), "the owners file is empty"),
         (format!("{APEX}a NS"), owners, "zone:4: "),
     ] {
         let plan = files(&zone, Some(&owners))

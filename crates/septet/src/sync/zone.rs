@@ -5,6 +5,7 @@ use rayon::prelude::*;
 use septet_zone::{
     Draft, Leaf, Name, Owner, Place, Record, Trie,
     marks::{Holds, Marked, Marks},
+    nsec3,
     trie::Key,
     undelegated::Undelegated,
 };
@@ -84,6 +85,18 @@ impl Zone {
         let cuts = self.trie.iter().map(|(_, leaf)| Leaf::new(leaf)).filter(Leaf::is_delegation);
         let held = self.marked.values().filter(|it| it.marks.holds.any());
         cuts.map(|leaf| leaf.owner()).chain(held.filter_map(|it| self.owner(&it.name)))
+    }
+
+    /// The delegations in the DNS that have a record of this type, by their hashes from `first` on.
+    pub fn delegations_with(&self, rtype: Rtype, first: &Name) -> impl Iterator<Item = Name> {
+        let start = nsec3::hash(first.as_slice());
+        let before = self.trie.iter().take_while(move |(key, _)| **key < start);
+        let leaves = self.trie.iter_from(&start).chain(before).map(|(_, leaf)| Leaf::new(leaf));
+        let has_type = move |leaf: &Leaf| {
+            leaf.rrset(rtype).is_some() || leaf.glue().any(|glue| glue.rtype == rtype)
+        };
+        let cuts = leaves.filter(Leaf::is_delegation).filter(has_type);
+        cuts.flat_map(|leaf| Name::from_octets(leaf.name().to_vec().into()))
     }
 
     /// The names at which the two zones have other records, or delegations of which `is_moved`.

@@ -83,6 +83,7 @@ pub(super) fn build(
             was_sealed: false,
             is_as_exported: false,
             open_end: None,
+            unclosed_end: None,
             notes: Vec::new(),
         },
         remarks,

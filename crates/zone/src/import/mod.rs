@@ -55,6 +55,8 @@ pub struct Imported {
     pub is_as_exported: bool,
     /// The name of the last record, if no line end or checksum shows that the record is whole.
     pub open_end: Option<Name>,
+    /// The same if the file is unsigned, and no closing line shows that this record was its last.
+    pub unclosed_end: Option<Name>,
     /// What to tell whoever imports it.
     pub notes: Vec<Note>,
 }
@@ -123,7 +125,10 @@ fn build(
         zone.was_sealed && (frame.is_export() || chain.is_signed()) && !frame.is_changed();
 
     let open_entry = (frame.ends_in_mid_line() && !frame.is_closed()).then_some(last_line);
-    zone.open_end = open_entry.and_then(|_| Name::from_octets(last_name.clone().into()).ok());
+    let end = Name::from_octets(last_name.clone().into()).ok();
+    zone.open_end = open_entry.and(end.clone());
+    zone.unclosed_end =
+        end.filter(|_| !chain.is_signed() && !frame.is_closed() && !frame.is_edited());
     let is_signed = chain.is_signed() || open_entry.is_some_and(|line| chain.breaks_off_on(line));
     if gap.is_none() && is_signed && !frame.is_export() && !frame.is_edited() {
         // An export has each name's glue before its NSEC3 record.
