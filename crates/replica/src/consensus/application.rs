@@ -271,6 +271,7 @@ impl<E: Runtime> Inner<E> {
         let mut proposed = Vec::<Fingerprint>::new();
         for held in self.ancestors(parent, self.mempool.settled_height()) {
             proposed.extend(held.fingerprints.iter().chain(&held.notices));
+            proposed.extend(held.block.mandates.iter().map(|it| it.proposal.id()));
         }
         HashSet::from_iter(proposed)
     }

@@ -64,10 +64,12 @@ impl Mempool {
             block.hellos = pool.hellos.values().copied().collect();
             pool.arrivals
         });
-        // While the log is ahead of the date, no block wins votes without such an order.
-        block
-            .mandates
-            .sort_by_cached_key(|it| !self.dates.may_take_date_back(it, self.node.date_ms()));
+        // While the log is ahead of the date, no block wins votes without such an order. One that an
+        // ancestor holds only goes last, since a hostile leader may have spoilt its approvals there.
+        block.mandates.sort_by_cached_key(|it| {
+            let is_for_date = self.dates.may_take_date_back(it, self.node.date_ms());
+            (!is_for_date, proposed.contains(&it.proposal.id()))
+        });
         block.mandates.truncate(Block::MAX_MANDATES);
         let time_ms = self.dates.date_to_propose(parent_time_ms, &block.mandates);
         if !self.is_out_of_memory() {

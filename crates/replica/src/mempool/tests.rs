@@ -557,6 +557,20 @@ fn an_order_that_takes_the_date_back_passes_all_others() {
     assert_eq!(block.mandates[0], back);
 }
 
+#[test]
+fn orders_that_no_ancestor_holds_go_first_and_the_others_fill_the_block() {
+    let (log, mempool, mut block) = (Log::serving(1, 1), mempool(), Block::default());
+    let orders = [0, 1, 2, 3, 4, 5].map(|nonce| {
+        let mut mandate = log.mandate(Action::Freeze);
+        mandate.proposal.nonce[0] = nonce;
+        mempool.order(&mandate);
+        mandate
+    });
+    let proposed = orders[..4].iter().map(|it| it.proposal.id()).collect();
+    mempool.fill(&mut block, &proposed, 0, 0);
+    assert_eq!(block.mandates, [4, 5, 0, 1].map(|k| orders[k].clone()));
+}
+
 fn key_order(log: &Log, key: &ed25519_dalek::SigningKey) -> Mandate {
     let public_key = key.verifying_key().to_bytes();
     let registrar = Registrar { public_key, ..log.cluster.genesis.registrars[0].clone() };
