@@ -105,6 +105,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 
 **Measurements**
 
+- [commands](commands.md): every command timed on a zone of an unusual shape, and a window for long lists.
 - [earlier-figures](earlier-figures.md): the full load, the attacks and the peers, before the large blocks.
 - [benchmark](benchmark.md): what it measures, and how it knows that an answer is right.
 - [baseline](baseline.md): the first whole version.
@@ -422,3 +423,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bugs 465 to 468](bug-465-keys-in-a-rescue.md): a rescue took a rollover back, and could not deal a P-256 key near its signatures' expiry.
 - [Bug 491](bug-491-found-and-not-fixed.md): two small faults that are still open.
 - [Bug 492](bug-492-guard-with-one-socket.md): a guard with one socket lost queries.
+- [Bugs 550 to 552](bug-550-first-deployment.md): a false warning, a wrong default folder and a bare 403 in a first deployment.
