@@ -181,8 +181,8 @@ impl Poller {
             Ok(Reply::Steps(steps, more)) => {
                 // What one port of the site has just said is not undone by the other's silence.
                 self.lacking.with(|sites| sites.retain(|of, asked| *of != site || *asked == after));
-                match self.offer(steps).await {
-                    Ok(is_further) => return is_further && (more || wait),
+                match self.take_backlog(source, steps, more).await {
+                    Ok((is_further, more)) => return is_further && (more || wait),
                     Err(lie) if lie.is::<TooLarge>() => {
                         self.lacking.update(|sites| sites.insert(site, after));
                         ctx.sleep(REST_AFTER_LIE).await;
@@ -200,6 +200,29 @@ impl Poller {
             Err(_) => {}
         }
         false
+    }
+
+    /// Offers `steps`, and then the source's next ones for as long as it has `more` and they are of use.
+    /// Returns whether the last ones were, and whether it has more still.
+    ///
+    /// The next steps travel while these are applied. Otherwise a far replica would gain nothing on a
+    /// log under its heaviest load.
+    async fn take_backlog(
+        &self,
+        source: &mut Source<impl Runtime>,
+        mut steps: Vec<Bytes>,
+        mut more: bool,
+    ) -> anyhow::Result<(bool, bool)> {
+        let is_new = |height: &u64| *height > self.transfers.chain.sealed.height();
+        while more && let Some(after) = steps.last().and_then(height_of).filter(is_new) {
+            let next =
+                source.ask(Request::Steps { after, wait: false }, WAIT_FOR_STEP + STEPS_LIMIT);
+            match join(next, self.offer(steps)).await {
+                (Ok(Reply::Steps(next, has_more)), Ok(true)) => (steps, more) = (next, has_more),
+                (_, is_further) => return Ok((is_further?, true)),
+            }
+        }
+        Ok((self.offer(steps).await?, more))
     }
 
     /// True if the steps got this replica further.
@@ -297,4 +320,9 @@ impl Poller {
             }
         }
     }
+}
+
+/// What the seal of an encoded step alleges.
+fn height_of(step: &Bytes) -> Option<u64> {
+    Some(borsh::from_slice::<Step>(step).ok()?.seal.claim.height)
 }

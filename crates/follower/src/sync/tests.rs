@@ -538,6 +538,35 @@ fn follow_a_false_step(changes: u32) -> (bool, bool) {
 }
 
 #[test]
+fn the_next_step_of_a_backlog_is_asked_for_before_the_pipeline_has_taken_this_one() {
+    let mut log = Log::serving(1, 0);
+    (0..4).for_each(|_| while log.idle(500).is_none() {});
+    let [(own, _), backlog @ ..] = log.versions.last_chunk::<4>().unwrap().clone();
+    let steps = backlog.map(|(_, step)| step);
+    Runner::timed(Duration::from_secs(60)).start(|ctx| async move {
+        let address = own.state().affairs.roster.card(1).unwrap().transfer_address(1);
+        let mut listener = ctx.bind(address).await.unwrap();
+        let (transfers, (pipeline, mut fetched)) =
+            (crate::Follower::for_test(0).transfers, tokio::sync::mpsc::channel(1));
+        transfers.chain.sealed.set(Some(own.clone().into()));
+        let poller = Poller::new(transfers.clone(), Arc::new(Bystander), pipeline, own.state());
+        ctx.child("follow").spawn(|ctx| async move { poller.keep_up(&ctx).await });
+        let (_, mut sink, mut stream) = listener.accept().await.unwrap();
+        for (index, step) in steps.iter().enumerate() {
+            let (_, asked): Envelope = receive(&mut stream, MAX_REQUEST_BYTES).await.unwrap();
+            assert!(matches!(asked, Request::Steps { after, .. } if after == step.after));
+            if index > 0 {
+                let Some(Fetched::Steps(taken, verdict)) = fetched.recv().await else { panic!() };
+                assert_eq!(taken[0].1.height(), step.after);
+                transfers.chain.sealed.set(Some(taken[0].1.clone()));
+                verdict.send(true).unwrap();
+            }
+            send(&mut sink, &Reply::Steps(vec![encode(step)], true)).await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn a_false_step_never_reaches_the_pipeline_and_a_huge_one_is_not_even_tried() {
     assert_eq!([100, 70_000].map(follow_a_false_step), [(false, true), (false, false)]);
 }
