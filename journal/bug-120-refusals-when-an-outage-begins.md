@@ -60,3 +60,11 @@ Knot Resolver was late for 2 to 38 there, against 3 to 15. The table in the manu
 The early questions were once reverted, because the simulator's test `known_bug_22_with_one_percent_loss_a_light_load_is_saved_in_time` failed with them.
 The cause was harmless. The test expected a late update in one of ten seeds, and under the shifted schedules none had one.
 It still holds those ten to all its limits, and now goes on through further seeds until one is late.
+
+## Measured again, with silent sites on the map
+
+All eight cases ran three times on a release build of `f608172a`, and the manual's table now has only those runs. With three sites left and closed ports at 25 ms, BIND failed 22, 20 and 22 of 250 lookups,
+and PowerDNS Recursor 22, 24 and 22. That is what the arithmetic gives: three waits of 0.52 s leave 0.45 s of the 2.0 s of darkness, which is 9% of the 5 s. So nothing but one of the options above would change it.
+
+Beside silent sites, PowerDNS Recursor gave no SERVFAIL, but in 4 of 12 runs 54 to 96 of its replies took over 5 s. In the other eight none did. It waits 1.5 s for each silent server, so it probably
+depends on whether it happens to prefer those. That was not checked, nor how it fares when stock servers fall silent.

@@ -19,3 +19,6 @@ One helper now also reads every 16 ms without a call.
 
 **What it does not change.** In a lasting overload every guard loses what it cannot check, and more room only makes the rest later. `peers/builds --ask guard --updates 300` offered 60,000 a second
 for 4 s to two workers on a busy machine. With one socket the guard lost 29 and 33%, at a median of 0.2 s. That of `9c93cd50` lost 46 and 40%, at 0.5 to 0.6 s.
+
+**In a short overload,** of 30,000 a second for 2 s, the guard with one socket lost 0, 35 and 17%, and the mended one 1.8, 0.4 and 1.5%, in runs that took turns. In another sitting, at 35,000 for 3 s,
+the machine's other load hid any difference: 25, 17 and 18% against 46, 32 and 5%. At 20,000 a second both gave 20,000 to 21,000 answers per CPU-second.

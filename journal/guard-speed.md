@@ -55,3 +55,26 @@ The other half has no entry over 6%.
 
 **Not built.** A cache of verified leaves, confirmed by digests alone, would spare the proof for a name that is asked again. The benchmark's uneven names would gain much. A guard
 stands behind a resolver that keeps each referral for hours, and would gain nothing.
+
+## A third round, which gained nothing worth having
+
+On a quiet EPYC of 32 cores, `peers/builds --ask guard --workers 4` gave these thousands of answers per CPU-second, just before [bug 492](bug-492-guard-with-one-socket.md) was fixed:
+
+| Offered a second | 20,000 | 35,000 | 70,000 | 120,000 |
+|---|--:|--:|--:|--:|
+| No updates | 31 | 40 | 43 | 42 |
+| 300 updates a second | 31 | 35 | 36 | 37 |
+
+On the busy machine, at 25,000 a second with updates, the kernel took 33% of the time, hashing 10%, allocation 6%, and copying and comparing 6%. If only the kernel, hashing and decryption remained, a guard would give a little over twice as much.
+In its own dearest function, at 3%, most samples lay just after loads of a query's state. So the rest looks like cache misses, and would shrink only if a query had less state than a task, three replies and a parsed proof.
+
+`experiments/guard-speed/knobs.patch` tried what is cheap. These are the medians of nine runs in turn, at 25,000 a second with no updates, on the busy machine:
+
+| | Answers per CPU-second | Median, ms |
+|---|--:|--:|
+| As it is | 23,600 | 5.3 |
+| A worker that is behind reads three batches before it asks the sites | 24,500 | 7.7 |
+| That, and it lingers for 1 ms | 24,600 | 8.1 |
+| It hedges after 30 ms, where it did after 5 | 23,800 | 5.1 |
+
+Larger batches were expected to give 9%, and gave 4% for 2.5 ms of delay. Later hedging gave 7% in three runs with updates, but would add 25 ms to a query beside a site that has just failed. None is in use.

@@ -12,9 +12,10 @@ up to 16 KB for each leaf. An hour at 300 updates a second would be a second zon
 The rebuilt version is checked against its seal, and then the replica's own code makes the IXFR from the two versions. So a successor need not trust the log that it takes over.
 
 At 300 updates a second the log grew by 168 KB a second, or 600 MB an hour (`experiments/mirrors/run primaries`, over 80 s). So the default of 1,500 MB should hold over two hours.
-The time to rebuild a version of that age was not measured.
+An hour's updates, 1,080,000, were also sent in seven minutes, to 50,000 delegations. They made 5,634 serials, fewer than an hour would. The mirror grew by 1.1 GB, the larger zone included.
+It then gave `dig` an IXFR from the first serial: 488 MB in 18 s, for which it took 210 MB more.
 
-That run also showed what the tests had missed: a successor threw away all that it had inherited when it recorded its own first version.
+The first run also showed what the tests had missed: a successor threw away all that it had inherited when it recorded its own first version.
 
 Two gaps showed while this was designed:
 

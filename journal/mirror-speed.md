@@ -44,8 +44,39 @@ At 20,000 a second a referral took 0.35 ms at a replica and 1.3 ms at a mirror, 
 | A mirror | 0.89, 0.92, 1.15 | 3.6, 4.5, 12.7 | 25,700, 26,000, 22,900 |
 | With the patch, on a later commit | 0.80, 0.84, 0.82 | 3.1, 2.8, 2.9 | 23,000, 21,800, 22,300 |
 
-It costs about a tenth more CPU time and still adds over 1 ms, so it is not in use. It deserves another try on a quiet machine.
+It costs about a tenth more CPU time and still adds over 1 ms, so it is not in use.
 With it, and with replicas and mirrors replaced every 14 s under 300 updates a second, seven mirrors lost and refused none of 840,000 queries.
+
+On a quiet EPYC of 32 cores, `peers/builds --updates 300` then tried `linger_us = 0`, which leaves out all the sleep that the patch shortens:
+
+| | At 20,000 a second: answers per CPU-second | Median and p99, ms | At 120,000 | Median and p99, ms |
+|---|--:|--:|--:|--:|
+| A replica | 21,000 | 0.32, 2.6 | 69,000 | 0.47, 3.1 |
+| A mirror | 41,000 | 0.91, 3.7 | 101,000 | 2.3, 6.3 |
+| A mirror that never lingers | 34,000 | 0.77, 3.65 | 101,000 | 1.8, 5.6 |
+
+So lingering is not what makes the tail, and the patch stays out.
+
+At 120,000 a second the delay has another cause. The lead answers all that one reply covers before it reads again, so the next ask leaves only then, and the lead is idle until its reply.
+The nearer the lead is to saturation, the more queries gather in each such cycle. `experiments/mirrors/ask-while-answering.patch` reads and asks after each batch. Medians of five runs in turn, on the busy machine with no updates:
+
+| | At 50,000 a second: answers per CPU-second | Median and p99, ms | At 100,000 | Median and p99, ms |
+|---|--:|--:|--:|--:|
+| As it is | 73,500 | 1.6, 4.0 | 90,500 | 4.4, 13 |
+| With that patch | 69,000 | 1.1, 3.7 | 80,600 | 2.1, 16 |
+
+It halves the median at the higher rate. But it costs 6 to 11% of the answers per CPU-second, makes the replica answer more asks, and these runs show no gain in the p99. Mirrors are there for
+capacity, and 2 ms is little beside a resolver's round trip, so it is not in use. No test was run with it.
+
+## Has the replica become slower?
+
+A mirror gives 1.8 times a replica's answers per CPU-second, which looked like a regression of the replica. It is none: the replica's time includes ordering and signing the updates.
+Release builds in turn on the busy machine, with `peers/builds --ask replica --updates 300`, in thousands:
+
+| Offered a second | `9c93cd50` | `f608172a` |
+|--:|--:|--:|
+| 30,000 | 27, 27, 25 | 30, 28, 28 |
+| 120,000 | 69, 69, 67 | 73, 69, 70 |
 
 ## A hundred mirrors
 
