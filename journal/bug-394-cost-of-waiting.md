@@ -42,3 +42,7 @@ answer. Dropping due queries by their age would lose replies on a stalled machin
 In adjacent runs the site gave 231,000 answers a second without updates and 191,000 with them, or 83%. Another pair gave 66%. So the change is too small to show there.
 About 7 of the 17 points are the updates' own work on the same two cores, and 8 are the first look at each query. Reaching 90% on two cores would take
 parking queries unseen, which would make referrals wait with the denials.
+
+**The roofline.** In a calmer sitting, a release build of `f608172a` gave 263,000, 257,000 and 284,000 answers a second without updates, and 250,000, 236,000 and 221,000 with them, or 88%.
+Two pairs at a load of 100 gave 77 and 79%. In the calm one, `perf` put the query threads at 93% of the two cores without updates, and at 85% with them. So even if waiting were free, a site on two cores would give 91%.
+Waiting itself costs about 4 points. More cores would spread the updates' share, which was not measured.
