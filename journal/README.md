@@ -421,6 +421,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bugs 381, 384, 385 and 388](bug-381-tsig.md): what stock clients were told, and AXFR at a guard.
 - [Bug 469](bug-469-an-outage-keeps-its-version.md): a replica kept the version of its last outage in memory.
 - [Bugs 465 to 468](bug-465-keys-in-a-rescue.md): a rescue took a rollover back, and could not deal a P-256 key near its signatures' expiry.
-- [Bug 491](bug-491-found-and-not-fixed.md): two small faults that are still open.
+- [Bugs 491, 500 and 512 to 515](bug-491-backups-open-whole.md): two orders spoiled the zone and its backup, and smaller faults of input files.
+- [Bugs 510 and 511](bug-510-snapshot-before-a-restart.md): a snapshot from before a restart got past the witness.
 - [Bug 492](bug-492-guard-with-one-socket.md): a guard with one socket lost queries.
 - [Bugs 550 to 552](bug-550-first-deployment.md): a false warning, a wrong default folder and a bare 403 in a first deployment.
