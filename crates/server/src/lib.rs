@@ -68,6 +68,7 @@ pub use crate::stop::{Grace, Server};
 use crate::stop::{Phase, UntilClosing};
 pub use crate::sys::{
     BATCH, Inbox, Peer, adopt, bequeath, is_clock_synchronized, kill_with_parent, send,
+    start_with_receive_buffer,
 };
 pub use crate::udp::{Next, Pace};
 pub use crate::verdict::{

@@ -7,7 +7,7 @@
 #![allow(unsafe_code)]
 
 use std::net::{IpAddr, UdpSocket};
-use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::{Mutex, PoisonError};
@@ -261,4 +261,24 @@ pub fn is_clock_synchronized() -> bool {
         (libc::adjtimex(&raw mut clock), clock)
     };
     state >= 0 && clock.maxerror < UNKNOWN_ERROR_US
+}
+
+/// Has a TCP socket that is not yet connected, or those that it accepts, begin with a receive buffer of
+/// `bytes`, as far as `net.core.rmem_max` allows. The kernel may still enlarge it. Before Linux 5.14 it
+/// could not, so there this fails and changes nothing.
+pub fn start_with_receive_buffer(socket: &impl AsFd, bytes: usize) -> io::Result<()> {
+    const SO_BUF_LOCK: c_int = 72;
+    let unlock = || {
+        let (descriptor, locks) = (socket.as_fd().as_raw_fd(), c_int::default());
+        let (value, length) = ((&raw const locks).cast(), size_of_val(&locks) as libc::socklen_t);
+        // SAFETY: the call reads only that integer.
+        match unsafe { libc::setsockopt(descriptor, libc::SOL_SOCKET, SO_BUF_LOCK, value, length) }
+        {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    };
+    unlock()?;
+    socket2::SockRef::from(socket).set_recv_buffer_size(bytes)?;
+    unlock()
 }

@@ -38,7 +38,7 @@ use std::{
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
-    net::{TcpStream, tcp},
+    net::{TcpSocket, TcpStream, tcp},
     sync::mpsc,
     time::timeout,
 };
@@ -56,6 +56,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel would send a lost SYN again only after a second. This is RFC 8305's delay.
 const CONNECT_AGAIN: Duration = Duration::from_millis(250);
 const READ_BUFFER_BYTES: usize = 64 << 10;
+/// TCP widens its receive window only as it is used. The first large block on a long link would so take
+/// several round trips, and its view would time out. The kernel adds as much again for its bookkeeping.
+const FIRST_WINDOW_BYTES: usize = 2 << 20;
 
 /// Its thread hears of all events at the transfer port's connections.
 static TRANSFER_REACTOR: LazyLock<io::Result<tokio::runtime::Runtime>> = LazyLock::new(|| {
@@ -114,6 +117,9 @@ impl PeerPorts {
         };
         let mut idle = self.idle.lock();
         let socket = idle.get(&address).ok_or(io::ErrorKind::AddrInUse)?;
+        if is_for_links {
+            let _best_effort = septet_server::start_with_receive_buffer(socket, FIRST_WINDOW_BYTES);
+        }
         socket.listen(BACKLOG)?;
         let gate = Gate {
             is_expected: self.is_expected.clone(),
@@ -202,6 +208,12 @@ impl runtime::Listener for Listener {
     fn local_addr(&self) -> io::Result<SocketAddr> {
         Ok(self.address)
     }
+}
+
+async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let _best_effort = septet_server::start_with_receive_buffer(&socket, FIRST_WINDOW_BYTES);
+    socket.connect(address).await
 }
 
 /// Begins another `attempt` every [`CONNECT_AGAIN`], until one has ended. The earlier ones go on, as
@@ -323,7 +335,7 @@ impl<E: Send + Sync + 'static> runtime::Network for OnPeerPorts<E> {
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
-        let connected = timeout(CONNECT_TIMEOUT, first_of(|| TcpStream::connect(address))).await;
+        let connected = timeout(CONNECT_TIMEOUT, first_of(|| connect(address))).await;
         let connection =
             connected.map_err(|_| Error::Timeout)?.map_err(|_| Error::ConnectionFailed)?;
         let reset = connection.as_fd().try_clone_to_owned().ok().map(|it| Arc::new(Reset(it)));
@@ -419,6 +431,21 @@ mod tests {
         for other_end in [accepted, dialled] {
             let is_reset = timeout(DEAD_CONNECTION, other_end.ready(tokio::io::Interest::ERROR));
             assert!(is_reset.await.is_ok());
+        }
+    }
+
+    #[tokio::test]
+    async fn both_ends_of_a_link_begin_with_the_receive_buffer_that_the_kernel_grants() {
+        let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let ports = PeerPorts::bind(address.ip(), &[address.port()]).unwrap();
+        let mut listener = ports.listen(address).unwrap();
+        let dialled = connect(address).await.unwrap();
+        let (accepted, _) = listener.admitted.recv().await.unwrap();
+
+        let probe = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        let _old_kernel = septet_server::start_with_receive_buffer(&probe, FIRST_WINDOW_BYTES);
+        for end in [&*socket2::SockRef::from(&dialled), &accepted] {
+            assert!(end.recv_buffer_size().unwrap() >= probe.recv_buffer_size().unwrap());
         }
     }
 
