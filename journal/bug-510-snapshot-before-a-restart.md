@@ -34,3 +34,12 @@ so a witness can show lost votes and no lost version. The five then pledged besi
 **What remains.** All five sites that have an update are restored, so it is lost in any case. If the other two went down within the last second of voting, they pass for sites that got as far, and the answers deny the update in place of refusing.
 After the fix that happened in 2 of the 4 runs in which all seven had been stopped together and five were restored. The other 12 runs refused, among them all 8 with one restored site.
 A reviewing model added that one hostile site can claim any view. Only a witness that each vote waits for would close both.
+
+## Attempts to break the fixes
+
+These were made by the model that wrote them, on real processes, each with no wait between the update and the fault. None gave a wrong answer.
+
+- Five restored sites beside two sound ones served the update, in both runs. So the new Rule did not darken that outage.
+- Six runs restored one site whose only witness was its running warden, and nine more restored one to four sites in other ways. All refused.
+- Twice, the power failed everywhere just after an update, and a rescue was made by one site that had it and two that had missed it. The new cluster had the update.
+  Four lost sites that then returned, with no survivor left to tell them, refused from their first answer on.
