@@ -106,7 +106,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 **Measurements**
 
 - [commands](commands.md): every command timed on a zone of an unusual shape, and a window for long lists.
-- [earlier-figures](earlier-figures.md): the full load, the attacks and the peers, before the large blocks.
+- [targets](targets.md): each target of the first release, as met or missed, and each promise that can still be broken.
+- [earlier-figures](earlier-figures.md): the full load, the attacks and the peers, on older code.
 - [benchmark](benchmark.md): what it measures, and how it knows that an answer is right.
 - [baseline](baseline.md): the first whole version.
 - [update-path-measured](update-path-measured.md): the rewritten update path on real processes, and why large updates weigh more.

@@ -45,7 +45,7 @@ With a small window that was reached only now and then, which we take for the ca
 
 ## As built
 
-A second such machine ran the chosen rules, once each ([the options](../docs/performance.md#updates)). No referral was refused. Nothing older ran beside them.
+A second such machine ran the chosen rules, once each ([the options](earlier-figures.md#updates)). No referral was refused. Nothing older ran beside them.
 
 | Offered | Names | Registrars | Seconds | Saved a second | From proposal to acknowledgment, ms | Referrals' p99, ms | Usual times again after, s |
 |--:|--:|--:|--:|--:|--:|--:|--:|

@@ -1,6 +1,6 @@
-# Figures from before the large blocks
+# Earlier figures
 
-These stood in the manual until the update path had changed too much. [docs/performance.md](../docs/performance.md) has the present ones.
+These stood in the manual until the code had changed too much. [docs/performance.md](../docs/performance.md) has the present ones.
 
 ## A registry's full load
 
@@ -34,7 +34,7 @@ The whole twenty minutes ran once at `46861b7`, on 26 cores of another machine, 
 | A replica's peak memory | 2.14 GB | 2.1 GB: **missed** |
 | From nothing to a signed zone | 109 s | 300 s |
 
-## Earlier figures
+## Before those
 
 None of these was measured again after those fixes. Where they count marked answers, a site would now refuse.
 
@@ -164,3 +164,75 @@ The machines met only the lab's fixed attacks, and in all rows but the first the
 are single runs. It charges four delays for every lost packet, and has no [congestion control](congestion-control.md), which can delay a block for longer than the slack.
 **On that map, whose longest delay is 164 ms, the 2 s hold with no fault. With two sites down they held with CUBIC and not with BBR. They did not always hold with two slow disks,
 and in the simulator not under the worst attack.**
+
+## With large blocks, before the first release
+
+### Updates
+
+These are three alternating runs of each commit, with new seeds, on 32 virtual cores of an EPYC without AVX-512 IFMA. It ran nothing but the seven sites and the load.
+*Before* is `9c93cd50`, and *now* is `9de60ba4`. The CPU time is that of all seven replicas.
+
+    septet-lab bench --registrars 400 --seconds 10 OPTIONS
+
+| Options | Updates' p99, ms: before | Now | CPU, s: before | Now |
+|---|--:|--:|--:|--:|
+| `--size 20000 --updates 300 --qps 100` | 31, 26, 25 | 26, 23, 25 | 72, 64, 64 | 44, 43, 44 |
+| `--size 50000 --updates 3000 --qps 100` | 109, 105, 99 | 100, 94, 90 | 99, 92, 88 | 63, 61, 59 |
+| `--size 20000 --updates 300 --delay-ms 25` | 177, 179, 178 | 172, 171, 172 | 31, 30, 30 | 25, 23, 24 |
+
+Every update was saved, and no query was lost or answered wrongly. Offered 18,000 a second for 15 s on 500,000 names, that machine saved 14,100 to 15,100 a second.
+
+**In an overload**, on a like machine shortly before `88234a40`, with one run each. A probe asked for referrals meanwhile, and no answer was wrong.
+
+    septet-lab bench --refresh off --qps 10 OPTIONS
+
+| Options | Saved a second, in the second half | Referrals' p99, ms |
+|---|--:|--:|
+| `--size 1000000 --registrars 400 --seconds 60 --updates 18000` | 13,100 | 4 |
+| `--size 50000 --registrars 100 --seconds 8 --updates 26000` | 15,200 | 118 |
+| `--size 50000 --registrars 100 --seconds 12 --updates 40000` | 12,400 | 10 |
+| `--size 100000 --registrars 400 --seconds 8 --updates 45000` | 15,000 | 115 |
+| `--size 50000 --registrars 100 --seconds 12 --updates 95000` | 9,100 | 43 |
+
+**Between continents**, with the lab's delays and no real TCP over distance, at `4daf2342` on a like machine:
+
+    septet-lab bench --registrars 400 --size 200000 --qps 100 --updates 10000 --delays deploy/world.csv --seconds 15 --kill-at 7 --kill-at 7
+
+| Two sites are killed at 10,000 updates a second | Three runs |
+|---|--:|
+| Updates' p99, ms | 1,072, 1,096, 1,108 |
+| The slowest, ms | 1,212, 1,220, 1,270 |
+| Updates unsaved or missing; wrong answers | none |
+| Queries lost, % | 0.045, 0.101, 0.011 |
+
+### A registry's full load
+
+Four minutes of 4 million delegations, 120,000 queries a second at each site, and 300 updates a second, all on 32 cores of an EPYC without IFMA.
+Two sites are hostile, every replica is replaced twice, and one is killed. Each commit ran once, and the host took more time from the first.
+
+    septet-lab larkspur --seconds 240 --scale 1
+
+| | `9c93cd50` | `dc4adf3e` | Aim |
+|---|--:|--:|---|
+| Updates' median, ms | 28 | 19 | |
+| Their p99, ms | 97 | 125 | 50: **missed** |
+| The same after the first 30 s | 87 | 62 | |
+| Updates unsaved; wrong answers | none | none | none |
+| Queries lost, % | 0.008 | 0.021 | under 0.1 |
+| Queries' p99, ms | 59 | 37 | |
+| Idle cores | 7.0 | 9.2 | 8 |
+
+Three more runs shortly before `dc4adf3e` had a p99 of 97, 110 and 161 ms. [One cause of the tail](larkspur.md#where-the-tail-of-a-four-minute-run-comes-from) has been removed since, and the run was not repeated.
+
+### Guards and mirrors
+
+These are from a busy EPYC, where a bare UDP echo gave only 70,000 to 130,000 answers per CPU-second. The journal has the methods for [guards](guard-speed.md) and [mirrors](mirror-speed.md).
+
+| | Measured | Aim |
+|---|---|---|
+| A guard's answers per CPU-second, at 20,000 and at 35,000 a second | 25,000 and 30,000, with a median of 3 to 4 ms | 50,000: **missed** |
+| A mirror's, at 30,000 a second and 300 updates a second | 51,000: 1.8 times a replica's, 1.3 times Knot's and 1.4 times NSD's | 90% of a replica's. Twice Knot's: **missed** |
+| What a mirror adds to a referral, at 20,000 a second | 0.6 to 1 ms at the median, and 2 to 11 ms at the p99 | under 1 ms: **missed** |
+| The cores of a replica with 100 mirrors that get no queries | 1.1 to 1.3, against 0.6 with none | under 2 |
+| The updates' p99 with those mirrors on the same machine | 45 to 156 ms, against 38 to 137 | within 10%: not shown |
+| A flooded site's answers on the map, with updates against without | 83% | 90%: **missed** |

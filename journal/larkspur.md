@@ -81,3 +81,18 @@ The guess had been that writing segments in the background was to blame. It was 
 
 A warden takes its first turn one period after its start at the latest, so that no replica can put it off by hiding the first seal. After a first signing of
 90 s, only site 1 had its slot before that moment. Now each site whose slot would come too late takes the same share of the time that is left.
+
+## The first eleven seconds
+
+That was not enough. Two runs at `209cf19c`, on a like machine, had a p99 of 164 and 186 ms, and lost 0.67 and 0.13% of the queries. After the first 30 s their p99 was 85 and 68 ms.
+`experiments/figures/larkspur` showed what the machine did in each second.
+
+| | The first 11 s | The mean of the run |
+|---|--:|--:|
+| Updates' median, ms | 100 to 180 | 20 |
+| Written, MB a second | 280 to 530 | 110 to 120 |
+| Cores that waited for the disk | 2.5 to 4.5 | 0.4 |
+| Cores that wrote segments | up to 2.2 | 0.2 |
+
+So the guess about segments had been right after all, for the start. After the first signing the journal is over its limit, so all seven sites wrote their first segments with no rests, to one disk, and votes waited behind them.
+Also, the signing takes about 100 s of this run's period of 120 s. The first turns were thus squeezed into the 20 s that were left, and five or more candidates loaded the zone at once.
