@@ -14,7 +14,10 @@
 
 use crate::Settings;
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_zone::{Draft, trie::Key};
+use septet_zone::{
+    Draft,
+    trie::{Key, Prefix},
+};
 
 /// Leaves in one batch of the first signing or of an urgent renewal: about a fifth of a CPU-second.
 const BATCH_LEAVES: usize = 2048;
@@ -72,6 +75,11 @@ impl Renewal {
     /// Whether leaders should set [`Block::sign_more`](crate::Block::sign_more).
     pub fn wants_batches(&self) -> bool {
         !self.whole || self.urgent.is_some()
+    }
+
+    /// Whether the first signing has passed every name under `prefix`.
+    pub fn has_signed(&self, prefix: Prefix) -> bool {
+        self.whole || (prefix.first() < self.cursor && !prefix.contains(&self.cursor))
     }
 
     /// Marks the next batch of the first signing.

@@ -56,11 +56,11 @@ impl<E: Runtime> Store<E> {
     pub(super) fn segments_if_due(&mut self, node: &Node, stored: Reader<Option<Arc<Version>>>) {
         let (None, Next::Segments(occasion)) = (&self.imaging, self.next) else { return };
         // A candidate leaves the disk and the memory to the replica that it is to replace.
-        let is_in_force =
-            |it: &Arc<Version>| it.seal().claim.whole && node.is_in(&it.state().affairs.roster);
+        let is_in_force = |it: &Arc<Version>| node.is_in(&it.state().affairs.roster);
         let Some(version) = stored.get().filter(is_in_force) else { return };
         let Some(segments) = self.segments_for(&version).cloned() else { return };
-        if node.uptime_ms() >= self.next_glance_ms {
+        let is_glance_due = node.uptime_ms() >= self.next_glance_ms;
+        if is_glance_due {
             self.next_glance_ms = node.uptime_ms() + GLANCE_INTERVAL_MS;
             let (used, present) = (version.state().zone.segments(), segments.files.glance());
             if present.is_some_and(|names| used.iter().any(|it| !names.contains(&it.name()))) {
@@ -68,7 +68,11 @@ impl<E: Runtime> Store<E> {
                 self.is_damaged = true;
             }
         }
-        if occasion == Occasion::Grown && !self.is_damaged && !self.has_grown(&version) {
+        let is_due = match version.seal().claim.whole {
+            true => occasion == Occasion::Loaded || self.is_damaged || self.has_grown(&version),
+            false => is_glance_due,
+        };
+        if !is_due {
             return;
         }
         let pace = Pace::restful();
@@ -81,9 +85,10 @@ impl<E: Runtime> Store<E> {
             room: self.room.clone(),
             pace: pace.clone(),
         };
+        let later = if version.seal().claim.whole { Occasion::Grown } else { occasion };
         let run = move |ctx| async move {
             let wants_image = round.run(&ctx, occasion).await?;
-            Ok(if wants_image { Next::Image } else { Next::Segments(Occasion::Grown) })
+            Ok(if wants_image { Next::Image } else { Next::Segments(later) })
         };
         self.imaging = Some((self.ctx.child("segments").dedicated().spawn(run), pace));
         self.next = Next::Image;

@@ -62,11 +62,15 @@ pub struct Round {
 
 impl Round {
     /// Returns whether an image should follow.
+    ///
+    /// During the first signing it writes the parts that are signed, and no image follows. Otherwise all
+    /// sites would write the whole zone just as they begin to serve.
     pub async fn run(self, clock: &impl Clock, occasion: Occasion) -> anyhow::Result<bool> {
         let Some(version) = self.stored.get() else { return Ok(false) };
         let zone = &version.state().zone;
         let (zone_bytes, books_bytes) = (zone.size_bytes(), version.state().books.size_bytes());
         let layout = Layout::of(zone, Prefix::ALL, self.segments.durable(zone)?, self.max_bytes);
+        let renewal = version.state().progress.renewal;
         drop(version);
         let mut changed = layout.changed_bytes();
         if occasion == Occasion::Loaded && changed * 1000 <= zone_bytes * TOLERATED_PER_MILLE {
@@ -76,6 +80,7 @@ impl Round {
         // Without their segments, which would stay mapped.
         let bare = |part: Part| (part.segment.is_some(), Part { segment: None, ..part });
         let mut parts = Vec::from_iter(layout.0.into_iter().map(bare));
+        parts.retain(|(_, part)| renewal.has_signed(part.prefix));
         parts.sort_by_key(|(_, part)| Reverse((part.changed_bytes << 16) / part.size_bytes.max(1)));
         let at_once = changed.div_ceil(self.bytes_per_writer).clamp(1, MAX_WRITERS) as usize;
         for group in parts.chunk_by(|a, b| !a.0 && !b.0).flat_map(|it| it.chunks(at_once)) {
@@ -83,7 +88,8 @@ impl Round {
             let (has_segment, size_bytes) = (group[0].0, sum(|part| part.size_bytes));
             let left = changed - sum(|part| part.changed_bytes);
             let has_room = self.room.check(size_bytes + left + books_bytes).is_ok();
-            let is_enough = changed * 1000 <= zone_bytes * GOAL_PER_MILLE || written >= most;
+            let is_enough =
+                changed * 1000 <= zone_bytes * GOAL_PER_MILLE || written >= most || !renewal.whole;
             if (has_segment && is_enough) || !has_room || self.pace.is_stopped() {
                 break;
             }
@@ -97,7 +103,7 @@ impl Round {
             }
         }
         tracing::debug!(written, changed, zone_bytes, books_bytes, "wrote segments");
-        Ok(written > 0 || occasion == Occasion::Grown)
+        Ok(renewal.whole && (written > 0 || occasion == Occasion::Grown))
     }
 
     fn write_each(&self, group: &[(bool, Part)]) -> anyhow::Result<()> {

@@ -58,24 +58,27 @@ impl SegmentFiles for Files {
     }
 }
 
+fn round(segments: &Arc<Segments>, log: &Log, version: &Version) -> Round {
+    Round {
+        segments: segments.clone(),
+        cluster: log.cluster.clone(),
+        stored: runtime::Writer::new(Some(version.clone().into())).reader(),
+        max_bytes: LIMITS.zone_segment_bytes,
+        bytes_per_writer: 1 << 10,
+        room: Room::unknown(),
+        pace: Pace::hurried(),
+    }
+}
+
 /// Stores the first whole version in segments, and the last as an image that builds on them.
 fn predecessor(folder: &Path, log: &Log) -> Files {
     let files = Files::default();
     let segments = Segments::new(files.clone());
     runner(folder).start(|ctx| async move {
         let mut versions = log.versions.iter().map(|it| &it.0).filter(|it| it.seal().claim.whole);
-        let stored = runtime::Writer::new(versions.next().cloned().map(Arc::new));
         let mut store = reopen(&ctx, log).await.0;
         (store.segments, store.limits) = (Some(segments.clone()), LIMITS);
-        let round = Round {
-            segments,
-            cluster: log.cluster.clone(),
-            stored: stored.reader(),
-            max_bytes: LIMITS.zone_segment_bytes,
-            bytes_per_writer: 1 << 10,
-            room: Room::unknown(),
-            pace: Pace::hurried(),
-        };
+        let round = round(&segments, log, versions.next().unwrap());
         assert!(round.run(&ctx, Occasion::Loaded).await.unwrap());
         store.replace(versions.next_back().unwrap()).await.unwrap();
     });
@@ -106,6 +109,24 @@ fn large_log(level: Level) -> Log {
         log.idle(1_000);
     }
     log
+}
+
+#[test]
+fn the_first_signing_writes_each_part_once_as_soon_as_it_is_signed() {
+    let (log, files) = (Log::serving(1, 4_500), Files::default());
+    let segments = Segments::new(files.clone());
+    commonware_runtime::deterministic::Runner::default().start(|ctx| async move {
+        let mut written_before = 0;
+        for (version, _) in &log.versions {
+            written_before = files.0.lock().written;
+            let round = Round { max_bytes: 32 << 10, ..round(&segments, &log, version) };
+            assert_eq!(round.run(&ctx, Occasion::Grown).await.unwrap(), version.seal().claim.whole);
+        }
+        let (zone, written) = (&log.state().zone, files.0.lock().written);
+        assert_eq!(Trie::from_segments(zone.segments()).root(), zone.root());
+        assert_eq!(written, zone.segments().len() as u64);
+        assert!(written_before > written * 3 / 4, "{written_before} of {written}");
+    });
 }
 
 #[test]
