@@ -26,6 +26,8 @@ const IXFR_PATIENCE: Duration = Duration::from_secs(4);
 /// NSD 4.6 can take one of two transfers in one second for failed, and then fetches the whole zone. The
 /// date keeps them apart also if they come from two primaries (`journal/mirror-primaries.md`).
 const IXFR_OFFSET: Duration = Duration::from_millis(50);
+/// An AXFR logs its progress after each so many records, which take 5 s or more.
+const PROGRESS_RECORDS: u64 = 10_000_000;
 
 pub struct Plan {
     /// The serial that the secondary has. Unless its version is found, it gets the whole zone.
@@ -111,7 +113,14 @@ impl Transfer {
         let new = Records::new(&to.snapshot)?;
         let soa = |version: &Records| [version.soa().clone()].into_iter();
         let Some(from) = self.plan.from.and_then(|it| self.plan.history.find(it, to)) else {
-            self.messages.send(new.transfer(), sender)?;
+            let (client, mut records) = (self.client, 0_u64);
+            let counted = new.transfer().inspect(|_| {
+                records += 1;
+                if records.is_multiple_of(PROGRESS_RECORDS) {
+                    tracing::info!(%client, records, "AXFR under way");
+                }
+            });
+            self.messages.send(counted, sender)?;
             tracing::info!(client = %self.client, serial = to.serial(), "AXFR sent");
             return Some(Event::Axfr);
         };
