@@ -43,7 +43,8 @@ const CONNECTIONS_PER_SOURCE: usize = 3;
 /// A far source that has [proved fast](Window::is_wide) gets one for each so much of its round trip.
 /// A narrow link must not get them, since each needs a reply within [`part_limit`].
 const ROUND_TRIP_PER_CONNECTION: Duration = Duration::from_millis(25);
-const MAX_CONNECTIONS_PER_SOURCE: usize = 8;
+/// They share the site's places at the source with all other connections of its two replicas.
+const MAX_CONNECTIONS_PER_SOURCE: usize = 6;
 const PART_LIMIT: Duration = Duration::from_secs(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// Even an idle zone is sealed several times in this.

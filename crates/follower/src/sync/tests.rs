@@ -243,17 +243,27 @@ fn a_fast_source_that_is_known_to_be_far_gets_more_connections() {
     let [near, far] = [Duration::ZERO, FAR_ROUND_TRIP / 2].map(|one_way| {
         let all = all.clone();
         Runner::timed(Duration::from_secs(120)).start(|ctx| async move {
-            let transfers = stage(&ctx, &all, &[(1, 1, Play::Far)]).await;
+            let (transfers, calls) = (stage(&ctx, &all, &[]).await, Polls::default());
+            let address = all[0].state().affairs.roster.card(1).unwrap().transfer_address(1);
+            let (mut listener, noted) = (ctx.bind(address).await.unwrap(), calls.clone());
+            ctx.child("port").spawn(move |ctx| async move {
+                while let Ok((_, sink, stream)) = listener.accept().await {
+                    noted.update(|calls| calls.push(ctx.current()));
+                    let version = all[2].clone();
+                    ctx.child("call")
+                        .spawn(|ctx| converse(ctx, Play::Far, version, (sink, stream)));
+                }
+            });
             let mut timing = *transfers.node.timing;
             (timing.delays, timing.table_height) = (septet_ledger::Delays::uniform(one_way), 1);
             transfers.node.timing.follow(&timing);
-            let (mut fetcher, mut tries, began) =
-                (Fetcher::default(), Default::default(), ctx.current());
+            let (mut fetcher, mut tries) = (Fetcher::default(), Default::default());
             fetcher.newer_than(&ctx, &transfers, 0, &mut tries, |_| async {}).await.unwrap();
-            ctx.current().duration_since(began).unwrap()
+            calls.get().len()
         })
     });
-    assert!(far + 2 * FAR_ROUND_TRIP < near, "{far:?} against {near:?}");
+    // Both counts include the calls that look for other sources.
+    assert_eq!(far, near + 3);
 }
 
 #[test]

@@ -29,7 +29,7 @@ use std::{
 };
 
 /// For each site at an address: two incarnations, each following and fetching.
-const CONNECTIONS_PER_SITE: usize = 34;
+const CONNECTIONS_PER_SITE: usize = 24;
 /// What each site at an address may have of the server's thread. Chunks are made
 /// elsewhere, so they count only as a request.
 const BYTES_PER_SITE_S: u64 = 16 << 20;
@@ -42,7 +42,6 @@ const IDLE: Duration = Duration::from_secs(10);
 const STRANGERS_TIME: Duration = Duration::from_secs(3);
 /// The peer ports let in fewer within that time, unless their addresses are listed.
 const MAX_STRANGERS: usize = 256;
-const CONNECTIONS_PER_STRANGER: usize = 24;
 /// For how long one thread serves parts, before the hold on the history is renewed.
 const PARTS_STRETCH: Duration = Duration::from_millis(HOLD_MS / 4);
 
@@ -177,7 +176,7 @@ impl Server {
         let mut strangers = self.strangers.lock();
         strangers.retain(|it| it.strong_count() > 0);
         let there = strangers.iter().filter_map(Weak::upgrade).filter(|it| **it == from).count();
-        let has_room = there < CONNECTIONS_PER_STRANGER && strangers.len() < MAX_STRANGERS;
+        let has_room = there < CONNECTIONS_PER_SITE && strangers.len() < MAX_STRANGERS;
         has_room.then(|| Arc::new(from)).inspect(|place| strangers.push(Arc::downgrade(place)))
     }
 
