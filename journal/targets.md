@@ -85,7 +85,9 @@ Each figure links to its method. *One machine* has 32 cores without AVX-512 IFMA
 | Algorithm 13 costs at most 1.5 times the CPU at 3,000 a second | Met | [1.15][updates] |
 | The 2 s hold with it wherever they do with 15 | **Missed** on ten cores | [2.08 s against 1.61](p256-speed.md) |
 | A rollover of 4 million names: p99 within twice the usual, and memory within 30% | Not measured | [With a million: 1.8 times, and 27% at one replica of four](zone-keys.md#a-rollover-under-load). The others took more, from a bug that has been fixed since |
-| Roles, holds, locks, the brake, ZONEMD and lasting counters | Met | [Holds](holds-and-the-brake.md), [ZONEMD](zonemd.md), [counters](lasting-counters.md) |
+| Roles, holds, locks, the brake and lasting counters | Met | [Holds](holds-and-the-brake.md), [counters](lasting-counters.md) |
+| ldns and Knot accept the ZONEMD | Met in part | [They accept the digest](zonemd.md). The record is unsigned, so checks that also want its signature fail |
+| `sync` does no harm with a file that was cut short | Met for exports and sorted files | [A cut of under 5% of an unsorted file can pass](../docs/sync.md) |
 | `sync` changes 2% of 4 million names in a minute | Met from a zone file, **missed** from an export | [41 and 69 s](../docs/sync.md#how-long-it-takes) |
 
 ## Right answers
@@ -93,7 +95,7 @@ Each figure links to its method. *One machine* has 32 cores without AVX-512 IFMA
 | Target | Result | Figure |
 |---|---|---|
 | A site without a lease refuses within 2 s what another proves stale | Met | [Bug 370](bug-370-stale-leftovers.md) |
-| One old disk never makes a wrong answer | Met | [Bug 372](bug-372-one-old-disk.md), and [510](bug-510-snapshot-before-a-restart.md), which a later check found |
+| One old disk never makes a wrong answer | Met, with one exception | [Bug 372](bug-372-one-old-disk.md), and [510](bug-510-snapshot-before-a-restart.md), which a later check found. The exception is a witness that has missed votes ([402](witness.md#votes-that-wait)) |
 | A site with a sound witness never votes or answers from an old disk | Met, with two limits | [Bug 373](bug-373-three-restored-sites.md). 402 and 511 are [below](#promises-that-can-still-be-broken) |
 | A second founding starts from the newest version, and units wait for the clock | Met | [Bug 366](bug-366-second-founding.md), [bug 27](bug-27-expired-takes-effect.md) |
 | A backup or signed zone file that is cut short is refused | Met for backups | [Some cuts of other files cannot be seen](bug-374-cut-files.md) |
