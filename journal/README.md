@@ -112,6 +112,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [baseline](baseline.md): the first whole version.
 - [update-path-measured](update-path-measured.md): the rewritten update path on real processes, and why large updates weigh more.
 - [update-speed](update-speed.md), [query-speed](query-speed.md), [recovery-speed](recovery-speed.md).
+- [cold-recovery](cold-recovery.md): faster fetching, storing and restarting of a large zone, and segments during the first signing.
 - [long-links](long-links.md): a window of requests, so that a transfer fills a link between continents.
 - [query-crew](query-crew.md): fewer, fuller query threads, and what the kernel keeps.
 - [mirror-speed](mirror-speed.md): what a mirror costs under updates, and why it is not twice as cheap as Knot.

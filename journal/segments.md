@@ -64,6 +64,13 @@ Two such processes take 1.13 times the memory of one. Proofs are slower since a 
 Asked for 10,000 updates a second at 1 million names, the cluster saved 3,341 with segments and 3,034 without, so that rate was not reached either way.
 A site then wrote about twice as much with segments, and its peak was 1.05 GB against 1.24.
 
+**What a day writes.** Four sites had 0.86 GB and 300 updates a second for 200 s, and one was recovered every 40 s. It wrote 8.3 kB of segments and 0.9 kB of journal for each update.
+Each recovery wrote 2.8 to 3.4% of the zone, and the books. Those had 28 MB, which makes 6 to 7% of so small a zone, and do not grow with it. Scaled to 20 million names and 10 updates a second,
+that is 30 GB of images and 7 GB of segments a day, and by estimate 2 GB for renewals: 0.04 TB. No whole day was run.
+
+**Against `9c93cd50`,** in alternating runs of release builds, replicas with segments gave 44,400 and 44,300 answers per CPU-second, and the old ones 44,000 and 41,400:
+`septet-lab bench --sites 4 --size 1250000 --qps 60000 --updates 300 --seconds 12 --refresh off`.
+
 The aimed search ran every second case of its two new scenarios, 1,554 runs, and none failed.
 
 ## What went wrong

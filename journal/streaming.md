@@ -29,3 +29,6 @@ The others streamed already, apart from the owners file of an export, which was 
 | An AXFR, at the site | no more than before it | 4.4 s |
 
 An export of 4 million names took 1,593 MB. It holds the zone once, since it writes nothing before all of it is verified.
+
+With 2.5 million delegations and an owners file, `genesis` and `site join` each took 970 MB, which is 1.22 times the signed zone. Of a zone of 942 MB, `export --owners` took 1.32 times as much, `export --zonemd` 1.41 times, and an AXFR nothing.
+The commands showed their progress. An AXFR showed none at the site, and now logs a line for each ten million records.

@@ -55,11 +55,11 @@ Each figure links to its method. *One machine* has 32 cores without AVX-512 IFMA
 |---|---|---|
 | Peak memory in a warm recovery: 1.25 times the usual | Met | [1.11][seven] |
 | It writes under 5% of the zone | Met | [1 to 4%][seven] |
-| 0.05 TB written in a day, at 10 updates a second | Not measured | [0.04 TB by calculation](segments.md) |
+| 0.05 TB written in a day, at 10 updates a second | Met by extrapolation | [0.04 TB, from 200 s on 2.7 million names](segments.md#figures) |
 | A warm recovery in 20 s | Met, except after an overload | [9 to 18 s, and 27 to 45 s then][seven] |
 | From a restart to the first answer in 8 s | **Missed** | [9 s, and 31 s after a peak][seven] |
 | A cold recovery in 30 s, with two sources lying | **Missed** | [105 s][seven], in Sydney |
-| 0.9 of the answers per CPU-second | Met at 1.25 million names | [0.99](segments.md) |
+| 0.9 of the answers per CPU-second | Met at 1.25 million names | [1.01 and 1.07 times those of `9c93cd50`](segments.md#figures) |
 | 15 flushes a second when idle | **Missed** | [37](block-cost.md) |
 | Imports, exports and transfers take little more memory than the zone | Met | [1.2 to 1.4 times, and nothing for a transfer](streaming.md) |
 | The whole job at once: the map, full query load, two hostile sites and 10,000 updates a second | **Missed** | [5,000 a second were all saved, and 63% of 10,000][seven] |
