@@ -123,6 +123,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 **Checks**
 
 - [seven-machines](seven-machines.md): 10,000 updates a second between continents, 20 million names and mirrors, on separate machines.
+- [the-peak](the-peak.md): what helped the whole job at 10,000 updates a second, and what did not. Bugs 454 and 522.
 - [independent-check](independent-check.md) and [separate-machines](separate-machines.md): every run, failures too.
 - [starvation](starvation.md): attacks on the 2 s, three quick fixes, and what still worked.
 - [congestion-control](congestion-control.md): between continents BBR delays blocks, and CUBIC stalls when packets are lost.
@@ -425,5 +426,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bugs 465 to 468](bug-465-keys-in-a-rescue.md): a rescue took a rollover back, and could not deal a P-256 key near its signatures' expiry.
 - [Bugs 491, 500 and 512 to 515](bug-491-backups-open-whole.md): two orders spoiled the zone and its backup, and smaller faults of input files.
 - [Bugs 510 and 511](bug-510-snapshot-before-a-restart.md): a snapshot from before a restart got past the witness.
+- [Bugs 520 and 521](bug-520-verdicts-stop-a-far-registrar.md): far sites closed the connection of a large registrar.
 - [Bug 492](bug-492-guard-with-one-socket.md): a guard with one socket lost queries.
 - [Bugs 550 to 552](bug-550-first-deployment.md): a false warning, a wrong default folder and a bare 403 in a first deployment.
