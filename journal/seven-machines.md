@@ -11,7 +11,7 @@ One machine of 32 cores left these open, since seven sites and their load need m
 4. What stops one site at 100 million names? That takes one machine with 64 GiB.
 5. Do mirrors' answers grow with their number, to 5 million a second? That takes a machine for each 400,000 or so.
 
-[docs/performance.md](../docs/performance.md#seven-machines) has the last figures and the method. Four clusters were used, for 141 core-hours. Every figure is from one run.
+[docs/performance.md](../docs/performance.md#seven-machines) has the method, and the figures of [later runs](the-peak.md). Four clusters were used, for 141 core-hours. Every figure is from one run.
 
 ## The lab's part
 
@@ -56,7 +56,7 @@ A route's `initcwnd` and `initrwnd`, with a larger `tcp_rmem`, should do the sam
 ## One key
 
 One key moved 5,800 names a second before the changes, and 6,450 after. The mover keeps 12,000 updates open. At the sites one took 1.1 s, of which 0.6 s was waiting for a block.
-Washington's blocks had the key's whole share, and far leaders' often had none of its updates. **We did not find out why.** With the lab's delays on one machine far leaders take their share, the registrar's rate and window do not bind, and 7,900 a second are moved.
+Washington's blocks had the key's whole share, and far leaders' often had none of its updates. **We did not find out why** [until later](bug-520-verdicts-stop-a-far-registrar.md). With the lab's delays on one machine far leaders take their share, the registrar's rate and window do not bind, and 7,900 a second are moved.
 
 ## The most in one region
 

@@ -8,11 +8,11 @@ Each figure links to its method. *One machine* has 32 cores without AVX-512 IFMA
 | Target | Result | Figure |
 |---|---|---|
 | The map, 10,000 a second for a minute, p99 under 1 s | Met with the lab's delays | [890 and 875 ms][map] |
-| The same over real TCP | **Missed** | [1.2 to 1.7 s][seven] |
+| The same over real TCP | Met with large packets | [942 and 957 ms][seven]. With packets of 1,500 bytes the first seconds take up to 2.5 s |
 | Two sites are killed at that peak: all within 2 s | Met with the lab's delays | [1.22 s][map] |
-| The same over real TCP | **Missed** | [2.1 to 6.8 s][seven] |
+| The same over real TCP | **Missed** in one run of two | [1.75 and 2.05 s][seven], with large packets |
 | One key moves a million names at 10,000 a second, others' p99 under 1 s | Met with the lab's delays | [11,100 a second, 756 ms][map], in one run |
-| The same over real TCP | **Missed** | [6,450 a second][seven] |
+| The same over real TCP | Met with large packets | [10,700 a second, 826 ms][seven], in one run |
 | 10,000 racing attempts a second, 100 ms apart: every verdict within 2 s | Met, as far as measured | [All got one, and other updates took at most 0.72 s][map]. The attempts were not timed singly |
 | The same in the promise check's `stampede` | **Missed** | [2% were late](bug-455-stampede.md), on ten cores |
 | No delay, a million names: 18,000 a second without IFMA, p99 under 250 ms | **Missed** | [10,000 with 151 ms, and 11,500 at most][peak] |
@@ -56,13 +56,13 @@ Each figure links to its method. *One machine* has 32 cores without AVX-512 IFMA
 | Peak memory in a warm recovery: 1.25 times the usual | Met | [1.11][seven] |
 | It writes under 5% of the zone | Met | [1 to 4%][seven] |
 | 0.05 TB written in a day, at 10 updates a second | Met by extrapolation | [0.04 TB, from 200 s on 2.7 million names](segments.md#figures) |
-| A warm recovery in 20 s | Met, except after an overload | [9 to 18 s, and 27 to 45 s then][seven] |
-| From a restart to the first answer in 8 s | **Missed** | [9 s, and 31 s after a peak][seven] |
-| A cold recovery in 30 s, with two sources lying | **Missed** | [105 s][seven], in Sydney |
+| A warm recovery in 20 s | Met, except around a peak | [8 to 18 s, and 15 to 44 s then][seven] |
+| From a restart to the first answer in 8 s | Met, except after a peak | [4 s, and 18 s then][seven] |
+| A cold recovery in 30 s, with two sources lying | **Missed** | [53 s][seven], in Sydney |
 | 0.9 of the answers per CPU-second | Met at 1.25 million names | [1.01 and 1.07 times those of `9c93cd50`](segments.md#figures) |
 | 15 flushes a second when idle | **Missed** | [37](block-cost.md) |
 | Imports, exports and transfers take little more memory than the zone | Met | [1.2 to 1.4 times, and nothing for a transfer](streaming.md) |
-| The whole job at once: the map, full query load, two hostile sites and 10,000 updates a second | **Missed** | [5,000 a second were all saved, and 63% of 10,000][seven] |
+| The whole job at once: the map, full query load, two hostile sites and 10,000 updates a second | **Missed** | [All were saved in three runs, but the slowest took 2.3 to 2.4 s][seven] |
 | One site with 100 million names, or as many as the disk holds | Met in part | [A store of 56 million](../docs/sizing.md), and [what would stop 160](segments.md#what-would-stop-160-million-names) |
 
 ## Mirrors and guards

@@ -100,3 +100,22 @@ The code is in [experiments/peak](../experiments/peak). `switches.patch` goes on
   That Rule bounds what hostile leaders can cost, so it stays. Once both were benched, the p99 was 1.2 to 1.4 s in three runs.
 - **Recoveries wait.** On full cores a candidate did not catch up while the peak lasted. Without the queries it took 15 s.
 - Frankfurt signs a false acknowledgment for each update, which takes a core. It so falls seconds behind, and is in effect silent too.
+
+## Ordinary faults
+
+Pauses and cuts kept every update within 1.81 s, so what remained of [bug 125](bug-125-late-handover-as-far-sites-return.md) was a lack of cores. Three things were found, and not mended.
+
+- **A returning site is slow to serve.** At 3,000 updates a second, near sites refused for 5 to 7 s after a fault of 15 s, and Tokyo and Sydney for 10 to 12 s. At 300 it was under 2 s.
+  Tokyo's counters show that it executed the blocks that it had missed. Taking sealed steps should be quicker.
+- **A sound replica stood still for 1.7 s,** in Sao Paulo, 11 s after its handover and while Tokyo and Sydney were cut off. It was writing segments, and its machine was nearly idle. Its status page still answered. We suspect the host's disk, and have no evidence.
+  The audit of that run outlasted the time that we had given it, so there are no times for its updates. The second run is in the table.
+- **With 1% loss at 3,000 a second,** the first three seconds' updates took up to 4.3 s, and later ones up to 2.3 s. Sixteen views failed, and Tokyo was benched.
+
+## At 21 million names
+
+These hosts were quicker than the first ones: the job took 5.4 to 6.2 cores of an honest site's machine. The queries could not be made elsewhere, since a tunnel takes about a core for 25,000 packets a second.
+
+- The updates over 2 s came in the first 20 s, before both hostile leaders were benched, and once during London's recovery. Only hostile sites' turns fell wholly into the other two runs' load.
+- A candidate at a hostile site took 61 to 94 s, since it caught up only after the peak.
+- The cold recovery fetched 7.2 GB in 33 s, stored them in 7, caught up in 6, and handed over in 5. The site's memory rose from 8.7 to 18.5 GB.
+- The start with an empty folder fetched once, in 22 s. It was meant to have 300 updates a second, but the load was not ready in time.
