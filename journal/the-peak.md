@@ -88,7 +88,7 @@ The code is in [experiments/peak](../experiments/peak). `switches.patch` goes on
 | And all four, twice | 1.9, 2.5 | 5.9, over 10 | 0, 4% |
 
 - **Priority for the thread that votes** was the first guess. Without a privilege it can only be had by lowering the others', which then lose to the queries. Signing took 440 ms in place of 280.
-- **Timeouts by load** cut the failed views of honest leaders from 11 to 1. But we taught the lab's slow leader to use that time too, and its turn then took 560 to 740 ms in place of 350 to 440.
+- **Timeouts by load** cut the failed views of honest leaders from 11 to 1 in the first row's run, and by less in the others. But we taught the lab's slow leader to use that time too, and its turn then took 560 to 740 ms in place of 350 to 440.
 - **Timeouts by the accepted block** (`time-by-block.patch`) give a censor nothing: 50 µs for each update, up to two delays, and only beyond 100 ms. A reviewing model found no fault in it, and it takes half a second off a peak on new links.
   In the job the slowest took 3.9, 2.7 and 3.9 s with it, and 4.5, 2.9 and 2.7 without. It would add up to 0.66 s to what two hostile leaders can cost on the map, so it was left out. Take it if sudden peaks matter more than that.
 - **Later forwarding** saved up to a tenth of the bytes, and lets a hostile leader make the next one look slow.
@@ -115,7 +115,9 @@ Pauses and cuts kept every update within 1.81 s, so what remained of [bug 125](b
 
 These hosts were quicker than the first ones: the job took 5.4 to 6.2 cores of an honest site's machine. The queries could not be made elsewhere, since a tunnel takes about a core for 25,000 packets a second.
 
-- The updates over 2 s came in the first 20 s, before both hostile leaders were benched, and once during London's recovery. Only hostile sites' turns fell wholly into the other two runs' load.
+- **Much of the gain over the earlier 63% is the hosts'.** A release build of `f608172a`, which has none of these changes, ran the job once on the same machines, and saved every update too.
+  Its median was 1,067 ms, its p99 2,897 and its slowest 3,512, against at most 959, 2,065 and 2,372. Dallas was still benched from an earlier test when it began, and recovered during it.
+- The updates over 2 s came in the first 20 s, before both hostile leaders were benched, and once during London's recovery. In the other two runs an honest site was recovering for only about 4 s of the load.
 - A candidate at a hostile site took 61 to 94 s, since it caught up only after the peak.
 - The cold recovery fetched 7.2 GB in 33 s, stored them in 7, caught up in 6, and handed over in 5. The site's memory rose from 8.7 to 18.5 GB.
 - The start with an empty folder fetched once, in 22 s. It was meant to have 300 updates a second, but the load was not ready in time.
