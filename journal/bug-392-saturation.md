@@ -76,3 +76,8 @@ Neither was looked into. In the first row replicas and load took 27 of the 32 co
 - A large first update has no place before the rounds. About 150 keys that each keep one update of 2 ms due could keep it waiting.
 - The start of a flood still lets 20,000 updates in, which a small machine needs seconds for (`known_bug_392_...`).
 - At five times its best the load generator takes 4 to 6 of the 32 cores.
+
+## One false acknowledgment ends the client's back-off
+
+Once any site has signed a verdict, the client takes the update as decided, and no longer counts the others' "busy" replies (`is_decided` in `client.rs`).
+A hostile site can thus keep a client from slowing down in an overload. Verdicts still take three sites. This was found by reading, and has neither a fix nor a test.
