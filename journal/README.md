@@ -154,7 +154,9 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [runbook-scenes](runbook-scenes.md): judging every serial, scenes in which absent sites return during a runbook, and every run of them.
 - [review-of-tests-since-9c93cd5](review-of-tests-since-9c93cd5.md): whether the tests that changed with witnesses, older SOAs and the split of the replica are as strict as before.
 - [stricter-check](stricter-check.md): four gaps in the judge, bugs 430 to 436, and runs with ticks, mirrors and segments.
-- [new-scenes](new-scenes.md): the check of rollovers, orders, holds and sync, bugs 475 and 476, and the latest whole check.
+- [new-scenes](new-scenes.md): the check of rollovers, orders, holds and sync, bugs 475 and 476, and a check that collapsed.
+- [starved-check](starved-check.md): why it collapsed, and what its repetition found.
+- [last-check](last-check.md): the check of 0.1.0, with its failures, and bugs 501 and 502.
 - [promises-and-tests](promises-and-tests.md): which test once stood for which promise.
 - [promise-check](promise-check.md): every promise, checked again on real processes after the fixes below.
 - [promise-check-0f9596c](promise-check-0f9596c.md): the whole check before that one.

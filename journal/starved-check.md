@@ -64,5 +64,5 @@ Each was alone on ten cores. From 7211 on, simulator seeds ran beneath at idle p
 | Commit | Passed | Failed |
 |---|---|---|
 | f608172a | The scenes `second-founding`, `orders`, `restore` of three and five, `reboot` twice, `rescue-in-place` and `cancelled-rollover`. Hostile signers with algorithm 13. 6,000 updates a second on the map, and 1,000 with segments. 46 power cuts. `replace`, `rollback`, `thief`, `robbery`, `clocks`, and `orders` once it was mended | 10,000 a second on the map (7209): a quarter were late, by up to 1.6 s, with the cores full. `stampede` (7206): 3 of 216,956 attempts and 76 answers were late, 15 queries refused and 4 lost. `split`\* (7215): 5 updates and 591 answers were late as outages ended. `stock`\*: Unbound gave no answer once. `forgers`\*: 2 later refusals. `many`\*: its judge took two sites that were cut off from five for five that were gone. `power`\*, `liars`\*, `rescue`\* |
-| 6c9e1475 | All ordinary faults. 1,000 a second with segments. 23 power cuts with segments. `full-disk`, `registrars`, `stranger`, `race`, `world` | `flooders`\* and `one-way`\*: 2 and 82 later refusals in outages. `many`\* |
-| f33bbf6e | Five kills of all four replicas during the first signing of 400,000 names | |
+| 6c9e1475 | All ordinary faults. 1,000 a second with segments. 23 power cuts with segments. `full-disk`, `registrars`, `stranger`, `race`, `world` | `flooders`\* and `one-way`\*: 2 and 82 later refusals in outages. `many`\*. `large`: 4 refusals |
+| f33bbf6e | Five kills of all four replicas during the first signing of 400,000 names. `restore`, `upgrade` | `five-old`, where the log stops. `large` (7253): 48 refusals, most at a site that had returned 5 s earlier |

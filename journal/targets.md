@@ -14,7 +14,7 @@ Each figure links to its method. *One machine* has 32 cores without AVX-512 IFMA
 | One key moves a million names at 10,000 a second, others' p99 under 1 s | Met with the lab's delays | [11,100 a second, 756 ms][map], in one run |
 | The same over real TCP | Met with large packets | [10,700 a second, 826 ms][seven], in one run |
 | 10,000 racing attempts a second, 100 ms apart: every verdict within 2 s | Met, as far as measured | [All got one, and other updates took at most 0.72 s][map]. The attempts were not timed singly |
-| The same in the promise check's `stampede` | **Missed** | [2% were late](bug-455-stampede.md), on ten cores |
+| The same in the promise check's `stampede` | **Missed** | [0.3% were late](last-check.md#the-second-check), on eleven cores |
 | No delay, a million names: 18,000 a second without IFMA, p99 under 250 ms | **Missed** | [10,000 with 151 ms, and 11,500 at most][peak] |
 | 30,000 with IFMA | Not measured | The quiet machine had none |
 | Seven machines of 8 cores: 50,000 a second | **Missed** | [13,500][seven] |
@@ -110,7 +110,7 @@ Each figure links to its method. *One machine* has 32 cores without AVX-512 IFMA
 | A clean release build takes a third less CPU | **Missed** | [19% less](#the-build), and twice as long on the clock |
 | One crate's tests in a minute after an edit | Not measured | |
 | `./test` in 12 minutes | **Missed** | [21 minutes](build-time.md) |
-| An independent check of the final code, with 10,000 new seeds and the fuzzers | **Missed** in the number of seeds | [The runs and their failures](promise-check.md) |
+| An independent check of the final code, with 10,000 new seeds and the fuzzers | **Missed** in the number of seeds | [1,267 seeds, the runs and their failures](last-check.md) |
 | A README under 1,200 words, and a threat model of about 1,500 | Met | 1,130 and 1,420 |
 | Half the 53 commands and 35 files for four sites | Met | [26 and 16](shorter-deployment.md), and 8 lines of text |
 | A licence, a changelog and a Debian package | Met | [A first deployment from it](bug-550-first-deployment.md) |
