@@ -96,3 +96,8 @@ That was not enough. Two runs at `209cf19c`, on a like machine, had a p99 of 164
 
 So the guess about segments had been right after all, for the start. After the first signing the journal is over its limit, so all seven sites wrote their first segments with no rests, to one disk, and votes waited behind them.
 Also, the signing takes about 100 s of this run's period of 120 s. The first turns were thus squeezed into the 20 s that were left, and five or more candidates loaded the zone at once.
+
+Segments are now written during the first signing. Three runs of `f33bbf6e` had a p99 of 92, 71 and 69 ms, and lost 0.3% of the queries, none and none. The host held the cores back for 159, 4 and 3 s in all,
+and for 66 and 21 s in the two runs before, which flatters the gain. But the wait for the disk at the start has gone in all three, and a replica's peak memory fell from about 3,000 MiB to 1,850.
+
+The slowest seconds are now the first two, those in which the hostile leaders' terms end (61 and 182), and that of the kill. In the first run the signing was slower, and the first recoveries still overlapped.

@@ -7,9 +7,9 @@ Each figure links to its method. *One machine* has 32 cores without AVX-512 IFMA
 
 | Target | Result | Figure |
 |---|---|---|
-| The map, 10,000 a second for a minute, p99 under 1 s | Met with the lab's delays | [890 and 875 ms][map] |
+| The map, 10,000 a second for a minute, p99 under 1 s | **Missed** in one run of four, with the lab's delays | [890, 875, 4,088 and 965 ms][map]. The last two are of the released code, on busy hosts |
 | The same over real TCP | Met with large packets | [942 and 957 ms][seven]. With packets of 1,500 bytes the first seconds take up to 2.5 s |
-| Two sites are killed at that peak: all within 2 s | Met with the lab's delays | [1.22 s][map] |
+| Two sites are killed at that peak: all within 2 s | Met with the lab's delays | [1.25 s][map] |
 | The same over real TCP | **Missed** in one run of two | [1.75 and 2.05 s][seven], with large packets |
 | One key moves a million names at 10,000 a second, others' p99 under 1 s | Met with the lab's delays | [11,100 a second, 756 ms][map], in one run |
 | The same over real TCP | Met with large packets | [10,700 a second, 826 ms][seven], in one run |
@@ -18,17 +18,17 @@ Each figure links to its method. *One machine* has 32 cores without AVX-512 IFMA
 | No delay, a million names: 18,000 a second without IFMA, p99 under 250 ms | **Missed** | [10,000 with 151 ms, and 11,500 at most][peak] |
 | 30,000 with IFMA | Not measured | The quiet machine had none |
 | Seven machines of 8 cores: 50,000 a second | **Missed** | [13,500][seven] |
-| A third of the CPU at 3,000 a second | **Missed** | [0.64][updates] |
+| A third of the CPU at 3,000 a second | **Missed** | [0.64](#in-turn-with-9c93cd50) |
 | 90 µs an update in large blocks, with IFMA | **Missed** | [158 to 172 µs](client-threads.md) |
-| At 300 a second: half the CPU, and a p99 of 20 ms | **Missed** | [0.64, and 23 ms][updates] |
+| At 300 a second: half the CPU, and a p99 of 20 ms | **Missed** | [0.64, and 23 ms](#in-turn-with-9c93cd50) |
 | A p99 of 165 ms at 25 ms one way | **Missed** | [172 ms][updates] |
 | A p99 of 720 ms on the map with no fault | Met at 300 a second | [684 ms, and 760 at 3,000 a second][map] |
-| The full load: p99 of 50 ms | **Missed** | [164 and 186 ms][full] |
-| The full load: under 0.1% of queries lost, and 8 cores idle | **Missed** | [0.67 and 0.13%; 7.7 and 8.3 cores][full] |
+| The full load: p99 of 50 ms | **Missed** | [92, 71 and 69 ms][full] |
+| The full load: under 0.1% of queries lost, and 8 cores idle | **Missed** in one run of three | [None lost and 9.1 idle; on a busy host 0.3% and 7.9][full] |
 | Offered twice and five times its best, it saves 90% of that | **Missed** | [Just under 90%, and 74%](#overload-and-floods) |
 | Meanwhile referrals' p99 is under 10 ms, and times are usual 3 s later | **Missed** | [150 and 33 ms; 7 and 10 s](#overload-and-floods) |
 | A script of 10,000 updates in 5 s | Met | [0.9 s][updates], with `--parallel` |
-| Half the CPU for the first signing | **Missed** | [0.63][updates], loading included |
+| Half the CPU for the first signing | **Missed** | [0.63](#in-turn-with-9c93cd50), loading included |
 | Bounded memory for ten minutes at these rates | Met in part | [Execution alone at the full rate, and a cluster at 4,000 a second](memory-for-updates.md) |
 | Two designs for larger blocks, a new bound for hostile leaders, and a table for sizing | Met | [Sizes](block-size.md), [outlines](block-outlines.md), [the bound](../docs/latency.md#the-size-of-a-block), [sizing](../docs/sizing.md) |
 
@@ -111,7 +111,7 @@ Each figure links to its method. *One machine* has 32 cores without AVX-512 IFMA
 | One crate's tests in a minute after an edit | Not measured | |
 | `./test` in 12 minutes | **Missed** | [21 minutes](build-time.md) |
 | An independent check of the final code, with 10,000 new seeds and the fuzzers | **Missed** in the number of seeds | [1,267 seeds, the runs and their failures](last-check.md) |
-| A README under 1,200 words, and a threat model of about 1,500 | Met | 1,130 and 1,420 |
+| A README under 1,200 words, and a threat model of about 1,500 | Met | 1,174 and 1,420 |
 | Half the 53 commands and 35 files for four sites | Met | [26 and 16](shorter-deployment.md), and 8 lines of text |
 | A licence, a changelog and a Debian package | Met | [A first deployment from it](bug-550-first-deployment.md) |
 | Each command timed on an untuned zone, and the worst gap mended | Met | [Long orders on the map, from 560 names a second to 1,500](commands.md) |
@@ -147,11 +147,23 @@ The numbers are those of [the open bugs](../docs/bugs.md) and [the limits](../do
 
 ## Runs that are recorded only here
 
-All were on the quiet machine of [docs/performance.md](../docs/performance.md), at `6c9e1475`.
+All were on machines like that of [docs/performance.md](../docs/performance.md).
+
+### In turn with 9c93cd50
+
+`f608172a` and `9c93cd50` ran alternately on one machine, and the ratios above are from these runs. [The released code's runs][updates] fell in minutes in which the host was busy, and took 11%, 9% and 13% more CPU.
+It also writes segments during the first signing, which `f608172a` did afterwards. One more run each of `300` and `3000`, on another machine and undisturbed, had a p99 of 24 and 99 ms and took 46 and 63 s of CPU.
+Whether those 7 to 8% are due to the code or to that machine is not known.
+
+| Case | p99, ms | At `9c93cd50` | CPU, s | At `9c93cd50` |
+|---|--:|--:|--:|--:|
+| `300` | 23, 23, 23 | 27, 28, 28 | 44, 41, 43 | 69, 65, 67 |
+| `3000` | 93, 90, 100 | 104, 100, 101 | 59, 57, 59 | 94, 88, 91 |
+| `signing` | | | 213, 201, 215 | 352, 321, 330 |
 
 ### Overload and floods
 
-`septet-lab bench --size 50000 --registrars 100 --qps 10 --refresh off --seconds 12` ran once at each rate. A probe sent 700 queries a second, and one more registrar sent updates in turn.
+`septet-lab bench --size 50000 --registrars 100 --qps 10 --refresh off --seconds 12` ran once at each rate, at `6c9e1475`. A probe sent 700 queries a second, and one more registrar sent updates in turn.
 The best that this machine saved in a short run was 14,570 a second. The load's senders go on trying for 10 s after it ends.
 
 | Offered | Saved a second | Referrals' p99, ms | Referrals refused | That registrar's slowest update, s | Usual times again after, s |
@@ -165,7 +177,7 @@ The ratio of the means is 90.2%. None of the probe's queries was refused.
 ### The build
 
 `cargo build --release --locked --bin septet --bin septet-lab` took 1,529 CPU-seconds and 366 s on the clock. That of `9c93cd50` ran beside it, and took 1,887 and 186.
-The code has grown since [30% were gained](build-time.md).
+Alone, the released code took 1,389 and 322. The code has grown since [30% were gained](build-time.md).
 
 [updates]: ../docs/performance.md#updates
 [map]: ../docs/performance.md#between-continents
