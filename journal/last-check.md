@@ -63,7 +63,7 @@ None lost an update or gave a wrong answer. `septet-lab sim --seed N` repeats ea
 | 35810001016 | f608172a | The story waited for a hostile site to renew its signatures. That site called through a gateway and answered no call back, which by the code locks it out. The story is unchanged |
 | 35810001019 | f608172a | A sum overflowed in the simulated attacker, which is fixed |
 
-Bugs 501 and 502 also show at f608172a. Neither is diagnosed or has a test, and it is not known whether those clusters would have recovered later.
+Bugs 501 and 502 also show at f608172a. Neither is diagnosed, their tests only replay the seeds, and it is not known whether those clusters would have recovered later.
 
 ## The fuzzers
 
