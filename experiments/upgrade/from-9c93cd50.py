@@ -122,7 +122,7 @@ def try_to_go_back():
     began, before = time.time(), files()
     restart([7], OLD)
     time.sleep(15)
-    report("the old release at site 7, at level 7", began)
+    report("the old release at site 7, at level 8", began)
     assert before and before <= files() and answered[PORT + 7][-1] < began + 2
     restart([7], NEW)
     wait_until_all_serve()
@@ -154,13 +154,13 @@ def main():
     wait_until_all_serve()
 
     began = time.time()
-    must(NEW, "operator", "propose", *GENESIS, "raise-level", 7)
+    must(NEW, "operator", "propose", *GENESIS, "raise-level", 8)
     for key in glob.glob("c/operators/*.secret")[:2]:
         must(NEW, "operator", "approve", "proposal.json", *GENESIS, "--key", key, "--yes")
     must(NEW, "operator", "submit", "proposal.json", *GENESIS, *CLUSTER)
     must(NEW, "site", "recover", 1, "--dir", "c")
     time.sleep(3)
-    report("raise-level 7, and a recovery", began)
+    report("raise-level 8, and a recovery", began)
     must(OLD, "status", *CLUSTER)
     try_to_go_back()
 

@@ -38,8 +38,10 @@ impl Level {
     pub const V6: Self = Self(6);
     /// That of release 0.1.
     pub const V7: Self = Self(7);
+    /// That of the release after 0.1.0.
+    pub const V8: Self = Self(8);
     /// The highest that this release knows. New clusters begin at it.
-    pub const NEWEST: Self = Self::V7;
+    pub const NEWEST: Self = Self::V8;
 
     /// Writes the end of a [`Progress`](crate::Progress), which has no level at level 6.
     ///

@@ -44,7 +44,7 @@ pub fn play(stage: &mut Stage) -> Result<()> {
     sleep(WATCH);
 
     let without = if is_late { format!("--without {}", absent[0]) } else { String::new() };
-    stage.fleet.run(0, &format!("operator propose --out level.json raise-level 7 {without}"))?;
+    stage.fleet.run(0, &format!("operator propose --out level.json raise-level 8 {without}"))?;
     stage.approve("level.json", 0)?;
     stage.fleet.run(0, "operator submit level.json")?;
     reach(stage, Step::RaiseLevel)?;

@@ -16,7 +16,7 @@ fn assert_whole(machine: &Machine, fixture: &str) {
     }
 }
 
-/// The sites go on at level 6, rise to level 7, and start again at that.
+/// The sites go on at level 6, rise to level 8, and start again at that.
 fn upgrade(fixture: &str, incarnation_of_site_1: u64) {
     let (_ports, machine) = (take_ports(), unpack(fixture));
     let register = |name: &str| {
@@ -36,14 +36,14 @@ fn upgrade(fixture: &str, incarnation_of_site_1: u64) {
     assert_eq!([1, 2, 3].map(|index| &before["replicas"][index]["incarnation"]), [2, 1, 1]);
     assert_eq!(machine.shell("grep -E 'damaged|not to be believed' c/*/site.log || true"), "");
 
-    machine.fail("operator propose --genesis c/genesis.json raise-level 8", "not know level 8");
+    machine.fail("operator propose --genesis c/genesis.json raise-level 9", "not know level 9");
     raise_level(&machine);
     up.stop(Signal::SIGTERM);
     let _up = resume(&machine);
     machine.succeed("site recover 3 --dir c --cold");
     register("after.quill.");
     assert_whole(&machine, fixture);
-    assert_eq!(status(&machine, "")["level"], 7);
+    assert_eq!(status(&machine, "")["level"], 8);
 }
 
 #[test]

@@ -55,12 +55,12 @@ fn approve(machine: &Machine, file: &str) {
 }
 
 fn raise_level(machine: &Machine) {
-    machine.succeed("operator propose --genesis c/genesis.json raise-level 7");
+    machine.succeed("operator propose --genesis c/genesis.json raise-level 8");
     approve(machine, "proposal.json");
     machine
         .succeed("operator submit proposal.json --genesis c/genesis.json --cluster c/cluster.json");
     wait_for("the warning to end", || {
-        Some(status(machine, "")).filter(|it| it["health"] == "ok" && it["level"] == 7)
+        Some(status(machine, "")).filter(|it| it["health"] == "ok" && it["level"] == 8)
     });
 }
 
