@@ -2,8 +2,8 @@
 //!
 //! One record a line, with absolute names. The apex comes first, then the other names in the
 //! order of the NSEC3 chain. Common types are written in their own notation, and the rest in the
-//! generic one of RFC 3597, which every reader must accept. Two comment lines, the
-//! [`frame`](crate::frame), let the import tell whether a copy is whole.
+//! generic one of RFC 3597, which every reader must accept. Comment lines, the
+//! [`frame`](crate::frame), let the import tell whether a copy is whole, and of which version.
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Write as _};
@@ -16,7 +16,7 @@ use base64::prelude::BASE64_STANDARD;
 use domain::base::iana::Rtype;
 use rayon::prelude::*;
 
-use crate::frame::{OPENING, Sum};
+use crate::frame::{OPENING, Sum, VERSION, Version};
 use crate::marks::{Marked, NO_OWNER, RECORD_SEPARATOR};
 use crate::undelegated::{self, Undelegated};
 use crate::{Leaf, Owner, Record, Records, Snapshot, nsec3};
@@ -41,7 +41,7 @@ pub fn export_with_progress(
     let apex = records.of_leaf(trie.get(&apex_key).expect("it has the SOA"));
     let others = trie.iter().filter(|(key, _)| **key != apex_key).map(|(_, value)| value);
     let progress = |done| progress(done as f64 / trie.len() as f64);
-    write_file(apex, others, |value| records.of_leaf(value), out, progress)
+    write_file(snapshot, apex, others, |value| records.of_leaf(value), out, progress)
 }
 
 pub(crate) fn records_of(snapshot: &Snapshot) -> io::Result<Records<'_>> {
@@ -49,9 +49,14 @@ pub(crate) fn records_of(snapshot: &Snapshot) -> io::Result<Records<'_>> {
     Records::new(snapshot).ok_or_else(no_soa)
 }
 
+fn opening_lines(snapshot: &Snapshot) -> String {
+    format!("{OPENING}\n{VERSION} {}\n", Version::from(&snapshot.seal().claim))
+}
+
 /// Writes the `apex`, which begins with the SOA, and the `records` of each of the `others`. Tells
 /// `progress` how many of those are done.
 pub(crate) fn write_file<T: Sync>(
+    snapshot: &Snapshot,
     apex: Vec<Record>,
     others: impl Iterator<Item = T>,
     records: impl Fn(&T) -> Vec<Record> + Sync,
@@ -60,7 +65,9 @@ pub(crate) fn write_file<T: Sync>(
 ) -> io::Result<()> {
     // The first line is the SOA, where scripts look for the serial. By itself it is no zone.
     let ((apex_text, mut total), mut done) = (lines(apex.into_iter())?, 0);
-    out.write_all(apex_text.replacen('\n', &format!("\n{OPENING}\n"), 1).as_bytes())?;
+    out.write_all(
+        apex_text.replacen('\n', &format!("\n{}", opening_lines(snapshot)), 1).as_bytes(),
+    )?;
     let make = |piece: &[T]| (lines(piece.iter().flat_map(&records)), piece.len());
     in_pieces(others, make, |(lines, count)| {
         let (text, sum) = lines?;
@@ -109,7 +116,7 @@ pub fn export_owners<'a>(
 ) -> io::Result<()> {
     let leaves = snapshot.trie().iter().map(|(_, value)| Leaf::new(value));
     let (mut line, mut total) = (String::new(), Sum::default());
-    writeln!(out, "{OPENING}")?;
+    out.write_all(opening_lines(snapshot).as_bytes())?;
     let cuts = leaves.filter(Leaf::is_delegation).map(|leaf| (leaf.name(), leaf.owner(), true));
     let others = undelegated.iter().map(|it| (it.name.as_slice(), it.owner, false));
     let mut write = |name: &[u8], words: &[&str], marked: Option<&Marked>| {

@@ -1,7 +1,8 @@
-//! The two comment lines that show whether an exported file is whole.
+//! The comment lines that show whether an exported file is whole, and of which version it is.
 //!
 //! ```text
 //! ; septet export: this file is whole only if it has the closing line
+//! ; septet version: height=812 serial=2027010144 time_ms=1798773754000 root=<hex>
 //! ...
 //! ; septet export ends: 1204 records, checksum 0000025a9c3e11f7
 //! ```
@@ -12,12 +13,15 @@
 //!
 //! Knot's zone files and the transfers that dig prints also show where they start and end.
 
-use std::ops::AddAssign;
+use std::{fmt, ops::AddAssign, str::FromStr};
+
+use crate::{Claim, trie::Hash};
 
 /// Stands before any line at which the file could pass for a whole one.
 pub(crate) const OPENING: &str =
     "; septet export: this file is whole only if it has the closing line";
 const CLOSING: &str = "; septet export ends:";
+pub(crate) const VERSION: &str = "; septet version:";
 /// With this last line a person vouches for a file. A copy that is cut short loses it.
 const EDITED: &str = "; septet: edited";
 /// Knot frames its zone files too, and writes all signatures after all other records.
@@ -40,6 +44,51 @@ pub fn check_line_ends(line: &[u8]) -> Result<(), &'static str> {
     match !line.ends_with(b"\n") && line.trim_ascii().contains(&b'\r') {
         true => Err("the lines end in carriage returns alone: save the file with LF or CRLF"),
         false => Ok(()),
+    }
+}
+
+/// Which sealed version an export shows. The fields are those of its [`Claim`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Version {
+    /// The block that made it.
+    pub height: u64,
+    /// The serial of its SOA.
+    pub serial: u32,
+    /// The block's time, since 1970.
+    pub time_ms: u64,
+    /// It tells versions of one height apart, in two clusters or on both sides of a rollback.
+    pub root: Hash,
+}
+
+impl From<&Claim> for Version {
+    fn from(&Claim { height, serial, time_ms, root, .. }: &Claim) -> Self {
+        Self { height, serial, time_ms, root }
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { height, serial, time_ms, root } = self;
+        write!(f, "height={height} serial={serial} time_ms={time_ms} root={}", hex::encode(root))
+    }
+}
+
+impl FromStr for Version {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let mut words = text.split_whitespace();
+            let mut value = |name: &str| words.next()?.strip_prefix(name);
+            let version = Self {
+                height: value("height=")?.parse().ok()?,
+                serial: value("serial=")?.parse().ok()?,
+                time_ms: value("time_ms=")?.parse().ok()?,
+                root: hex::FromHex::from_hex(value("root=")?).ok()?,
+            };
+            words.next().is_none().then_some(version)
+        };
+        parse().ok_or("a version reads `height=N serial=N time_ms=N root=HEX`")
     }
 }
 
@@ -80,6 +129,9 @@ pub struct Frame {
     has_soa: bool,
     is_edited: bool,
     ends_in_mid_line: bool,
+    version: Option<Version>,
+    /// A version line is garbled, or differs from an earlier one.
+    has_bad_version: bool,
 }
 
 impl Frame {
@@ -94,6 +146,11 @@ impl Frame {
             Some(b';') if starts(CLOSING) => {
                 self.was_whole = line == self.sum.closing_line().as_bytes();
                 self.closing_line = Some(line.into());
+            }
+            Some(b';') if starts(VERSION) => {
+                let version = String::from_utf8_lossy(&line[VERSION.len()..]).parse().ok();
+                self.version = self.version.or(version);
+                self.has_bad_version |= version.is_none() || version != self.version;
             }
             Some(b';') if starts(EDITED) => self.is_edited = true,
             Some(b';') if starts(KNOT_OPENING) || opens_transfer(line) => {
@@ -127,6 +184,11 @@ impl Frame {
         self.is_edited || self.closing_line.as_ref().is_some_and(differs)
     }
 
+    /// The version that it names. Exports of release 0.1.0 and earlier name none.
+    pub fn version(&self) -> Option<Version> {
+        self.version
+    }
+
     /// Whether the file has said that it is an export.
     pub fn is_export(&self) -> bool {
         self.is_opened || self.closing_line.is_some()
@@ -146,7 +208,11 @@ impl Frame {
     pub fn check(&self) -> Result<(), Incomplete> {
         let found = self.sum.closing_line();
         match &self.closing_line {
-            _ if self.is_edited || self.was_whole => Ok(()),
+            _ if self.is_edited => Ok(()),
+            _ if self.has_bad_version => {
+                Err(Incomplete("its version line is damaged, or it has two that differ".into()))
+            }
+            _ if self.was_whole => Ok(()),
             Some(line) if *line != found.as_bytes() => Err(Incomplete(format!(
                 "it holds{}, and its closing line says{}",
                 &found[CLOSING.len()..],

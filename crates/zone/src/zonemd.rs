@@ -52,7 +52,9 @@ pub fn export_with_zonemd(
     let mut apex = sorted(&parts.next().expect("the apex is the first name"));
     apex.push(Record { rtype: Rtype::ZONEMD, rdata, ..records.soa().clone() });
     apex.sort_by_key(|record| (record.rtype != Rtype::SOA, record.rtype));
-    write_file(apex, parts, sorted, out, |done| progress(0.5 + done as f64 / count as f64 / 2.0))
+    write_file(snapshot, apex, parts, sorted, out, |done| {
+        progress(0.5 + done as f64 / count as f64 / 2.0)
+    })
 }
 
 /// A name's labels below the origin, from the top down. Such lists compare as names do.

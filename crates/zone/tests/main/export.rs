@@ -6,6 +6,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use septet_zone::frame::{Frame, Version};
 use septet_zone::testing::LocalSigner;
 use septet_zone::{Draft, Name, Snapshot, Trie, Validity};
 
@@ -55,6 +56,32 @@ fn an_export_verifies_and_a_forged_one_does_not() {
     assert_verifies("quill.", &text);
     for forged in [text.replace("12345 13 2", "12346 13 2"), text.replace("height=1", "height=2")] {
         assert!(verdicts("quill.", &forged).iter().all(|verdict| !verdict.status.success()));
+    }
+}
+
+#[test]
+fn every_file_of_an_export_names_its_version() {
+    let zone = signer().sign_zone(&origin(), VARIED);
+    let seal = signer().seal(&origin(), &zone, 812);
+    let version = Version::from(&seal.claim);
+    let snapshot = Snapshot::new(origin(), signer().key(), zone, seal);
+    let mut files = [const { Vec::new() }; 3];
+    septet_zone::export(&snapshot, &mut files[0]).unwrap();
+    septet_zone::export_with_zonemd(&snapshot, &mut files[1], |_| {}).unwrap();
+    septet_zone::export_owners(&snapshot, &[], &[], |_| "r1", &mut files[2]).unwrap();
+    let read = |text: &str| {
+        let mut frame = Frame::default();
+        text.split_inclusive('\n').for_each(|line| frame.take_line(line.as_bytes()));
+        frame.check().ok().map(|()| frame.version())
+    };
+    for text in files.map(|it| String::from_utf8(it).unwrap()) {
+        let (line, other) =
+            (format!("; septet version: {version}\n"), Version { height: 9, ..version });
+        assert_eq!(read(&text), Some(Some(version)));
+        assert_eq!(read(&text.replace('\n', "\r\n")), Some(Some(version)));
+        assert_eq!(read(&text.replace(&line, "")), Some(None), "as release 0.1.0 wrote it");
+        assert_eq!(read(&text.replace("version: height", "version: weight")), None);
+        assert_eq!(read(&format!("{text}; septet version: {other}\n")), None);
     }
 }
 
