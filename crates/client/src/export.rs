@@ -3,12 +3,9 @@
 //! The sites take turns. Each goes on from what the others have delivered, so neither a handover nor a
 //! liar that sends slowly costs more than a turn.
 
-use crate::{Cluster, ReplicaEntry, http, status, trust::Vouched};
+use crate::{Cluster, ReplicaEntry, current::Present, http, status};
 use borsh::BorshDeserialize;
-use septet_ledger::{
-    Account, Level, undelegated,
-    update::acknowledgment::{Acknowledgment, Finding, fence_digest},
-};
+use septet_ledger::{Account, Level, PausesProof, SealedPauses, undelegated};
 use septet_zone::{
     Leaf, Name, Owner, Revision, Seal, Snapshot, ZoneKey,
     key::DnskeyError,
@@ -22,7 +19,6 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, HashSet},
     io::{self, BufReader, Read, Write},
-    thread,
     time::{Duration, Instant},
 };
 
@@ -34,10 +30,8 @@ const LONGEST_TURN: Duration = Duration::from_secs(640);
 const MAX_ROUNDS: u32 = 100;
 /// While the zone stands still, a summary of this size says all that matters. It fits into a URL.
 const BRIEF_SUMMARY_BYTES: usize = 1 << 10;
-const MAX_FENCE_BYTES: u64 = 8 << 10;
-/// The sites are asked for their fences so often, since their keys may be changing just then.
-const FENCE_TRIES: u32 = 3;
-const FENCE_PAUSE: Duration = Duration::from_millis(200);
+/// A site that has held a request for so long was waiting for the serial to tick.
+const HELD: Duration = Duration::from_secs(1);
 /// Room for some 50,000 registrars.
 const MAX_ACCOUNTS_BYTES: u64 = 64 << 20;
 /// Room for some six million held names, or five times as many that are locked or reserved.
@@ -50,7 +44,8 @@ pub use septet_ledger::update::REGISTRY_AS_OWNER;
 pub struct Exported {
     /// The zone matches it.
     pub seal: Seal,
-    /// By the signatures of f + 1 sites, it has every update that was saved before the export began.
+    /// By the signatures of f + 1 sites, it is of the cluster's present history, and has every update
+    /// that was saved before the export began.
     pub is_fresh: bool,
 }
 
@@ -119,6 +114,8 @@ enum Failure {
     NoOwners,
     #[error("its seal is old, of height {0}")]
     Behind(u64),
+    #[error("it has another history than the sites that serve: see docs/runbooks/rollback.md")]
+    OtherHistory,
     #[error("its zone has changed since its serial rose")]
     NotExact,
 }
@@ -149,60 +146,47 @@ pub fn fetch(
     progress: impl FnMut(f64) + Send + 'static,
 ) -> Result<Fetched, ExportError> {
     let key = cluster.zone_key()?;
-    let saved_height = saved_height(cluster, key);
-    let (origin, download, revisions) =
-        (&cluster.origin, Download::with_progress(progress), HashSet::new());
-    let fetcher = Fetcher {
-        origin,
-        key,
-        wants_owners: wanted.owners,
-        has_undelegated: true,
-        wants_exact: !wanted.at_once,
-        path: if wanted.at_once { "/newest-zone" } else { "/zone" },
-        download,
-        revisions,
-    };
-    let zone = fetcher.newest(cluster, saved_height.unwrap_or(0))?;
-    let is_fresh = saved_height.is_some_and(|it| it <= zone.snapshot.seal().claim.height);
-    Ok(Fetched { is_fresh, ..zone })
+    Ok(fetch_since(cluster, Present::ask(cluster, key).as_ref(), 0, wanted, progress)?.0)
 }
 
-/// A height that covers all saved updates. Stored heights do not show it, since an update is
-/// acknowledged before it is sealed. Of f + 1 fences that keys of one roster have signed together
-/// with a new nonce, one is an honest site's, and is not from before now.
-fn saved_height(cluster: &Cluster, zone_key: ZoneKey) -> Option<u64> {
-    let nonce = rand::random();
-    let verified = |(replica, reply): (&ReplicaEntry, Option<Option<(u64, String)>>)| {
-        let (height, signed) = reply??;
-        let signed: Acknowledgment = borsh::from_slice(&hex::decode(signed).ok()?).ok()?;
-        let roster = Vouched::new(signed.roster, &cluster.origin, &zone_key)?;
-        let update = fence_digest(nonce, height);
-        let finding = Finding { zone_key, update, rcode: 0, extended_error: 0 };
-        roster.has_signed(replica.id, &finding, &signed.signature).then_some((roster, height))
+/// As [`fetch`], of a version that is current by `present`, and at `least_height` or above, if one can
+/// be had. It comes with a later seal of its source, which shows its history.
+pub(crate) fn fetch_since(
+    cluster: &Cluster,
+    present: Option<&Present>,
+    least_height: u64,
+    wanted: Wanted,
+    progress: impl FnMut(f64) + Send + 'static,
+) -> Result<Traced, ExportError> {
+    let fetcher = Fetcher {
+        origin: &cluster.origin,
+        key: cluster.zone_key()?,
+        present,
+        wants_current: present.is_some(),
+        wants_owners: wanted.owners,
+        wants_exact: !wanted.at_once,
+        path: if wanted.at_once { "/newest-zone" } else { "/zone" },
+        tick_wait: Duration::ZERO,
+        download: Download::with_progress(progress),
+        revisions: HashSet::new(),
     };
-    (0..FENCE_TRIES).find_map(|tries| {
-        thread::sleep(tries * FENCE_PAUSE);
-        let replies = http::ask_all(cluster, &format!("/fence/{nonce}"), MAX_FENCE_BYTES);
-        let mut fences = Vec::from_iter(cluster.replicas.iter().zip(replies).filter_map(verified));
-        fences.sort_by_key(|(_, height)| *height);
-        let vouched_for = |(roster, _): &(Vouched, u64)| {
-            let keys = &roster.sealed.voting_keys;
-            let mut alike = fences.iter().filter(|(other, _)| other.sealed.voting_keys == *keys);
-            alike.nth(roster.threshold() - 1).map(|(_, height)| *height)
-        };
-        fences.iter().filter_map(vouched_for).min()
-    })
+    fetcher.newest(cluster, least_height)
 }
+
+pub(crate) type Traced = (Fetched, Option<SealedPauses>);
 
 struct Fetcher<'a> {
     origin: &'a Name,
     key: ZoneKey,
+    present: Option<&'a Present>,
+    /// False once no site has given a version that `present` vouches for.
+    wants_current: bool,
     wants_owners: bool,
-    /// False at level 6, which has no such names, and whose sites may send no proof of that.
-    has_undelegated: bool,
     /// False once f + 1 sites, or all that answer, lack one: the cluster has stopped between two ticks.
     wants_exact: bool,
     path: &'static str,
+    /// How long a site may send nothing because it waits for the serial to tick.
+    tick_wait: Duration,
     download: Download,
     /// Of the versions that it has begun to read.
     revisions: HashSet<Revision>,
@@ -210,11 +194,13 @@ struct Fetcher<'a> {
 
 impl Fetcher<'_> {
     /// Goes on for as long as a round brings anything, or longer turns might, up to [`MAX_ROUNDS`].
-    fn newest(mut self, cluster: &Cluster, saved_height: u64) -> Result<Fetched, ExportError> {
+    fn newest(mut self, cluster: &Cluster, least_height: u64) -> Result<Traced, ExportError> {
         let reports = status(cluster);
-        let count =
-            |is_old| reports.iter().flatten().filter(|it| (it.level < Level::V7) == is_old).count();
-        self.has_undelegated = count(false) >= count(true).min(cluster.threshold());
+        let mut periods = Vec::from_iter(reports.iter().flatten().map(|it| it.serial_period_ms));
+        periods.sort_by_key(|&it| Reverse(it));
+        let period_ms = periods.iter().take(cluster.threshold()).min().filter(|_| self.wants_exact);
+        self.tick_wait = Duration::from_millis(period_ms.map_or(0, |&it| it.into()));
+        let ticks_by = Instant::now() + 2 * self.tick_wait;
         let heights = reports.into_iter().map(|status| status.map(|status| status.height));
         let mut sources: Vec<_> = heights.zip(&cluster.replicas).collect();
         sources.sort_by_key(|(height, _)| Reverse(*height));
@@ -222,11 +208,12 @@ impl Fetcher<'_> {
         // A liar can claim any height and then hand out an old version, truly sealed. The height
         // that f+1 sites claim has been reached by an honest one, so what is older is a last resort.
         let stored = sources.get(cluster.threshold() - 1).and_then(|(height, _)| *height);
-        let (mut floor, mut turn) = (stored.unwrap_or(0).max(saved_height), FIRST_TURN);
+        let stored = stored.filter(|_| !self.wants_current).unwrap_or(0);
+        let (mut floor, mut turn) = (stored.max(least_height), FIRST_TURN);
         let mut failures = Vec::new();
         for _ in 0..MAX_ROUNDS {
             failures.clear();
-            let (mut last_resort, mut inexact) = (None, 0);
+            let (mut last_resort, mut inexact, mut awaits_tick) = (None, 0, false);
             let (received_bytes, mut needs_time) = (self.download.received_bytes(), false);
             for (_, replica) in &sources {
                 let began = Instant::now();
@@ -242,6 +229,8 @@ impl Fetcher<'_> {
                     }
                 }
                 needs_time |= began.elapsed() >= turn && turn < LONGEST_TURN;
+                // A long period outlasts the replicas, so each may be replaced while it waits.
+                awaits_tick |= began.elapsed() >= HELD && Instant::now() < ticks_by;
                 self.wants_exact &= inexact < cluster.threshold();
             }
             if self.download.received_bytes() > received_bytes || needs_time {
@@ -249,8 +238,8 @@ impl Fetcher<'_> {
             } else if inexact > 0 {
                 self.wants_exact = false;
             } else if let Some(height) = last_resort {
-                floor = height;
-            } else {
+                (floor, self.wants_current) = (height, false);
+            } else if !awaits_tick {
                 break;
             }
         }
@@ -258,19 +247,31 @@ impl Fetcher<'_> {
     }
 
     /// All that is kept of the reply will have been checked, so only its time is limited.
-    fn ask(&self, replica: &ReplicaEntry, turn: Duration) -> Result<Box<dyn Read>, ureq::Error> {
-        let get = |path: &str| http::get(replica, path, turn, u64::MAX);
+    fn ask(
+        &self,
+        replica: &ReplicaEntry,
+        turn: Duration,
+    ) -> Result<impl Read + use<>, ureq::Error> {
+        let agent = http::patient_agent(turn, self.tick_wait);
+        let url = http::url(replica, self.path);
         let is_brief = self.revisions.len() <= 1 && turn == FIRST_TURN;
         let max_bytes = if is_brief { BRIEF_SUMMARY_BYTES } else { Summary::MAX_BYTES };
-        Ok(match self.download.summary(max_bytes) {
-            None => Box::new(get(self.path)?),
+        let reply = match self.download.summary(max_bytes) {
+            None => agent.get(url).call(),
             Some(has) if is_brief => {
-                Box::new(get(&format!("{}?{}", self.path, hex::encode(has.as_bytes())))?)
+                agent.get(format!("{url}?{}", hex::encode(has.as_bytes()))).call()
             }
-            Some(has) => {
-                Box::new(http::post(replica, (self.path, has.as_bytes()), turn, u64::MAX)?)
-            }
-        })
+            Some(has) => agent.post(url).send(has.as_bytes()),
+        };
+        Ok(reply?.into_body().into_reader())
+    }
+
+    /// The newest seal of a site that has offered the version at `height`, and the level under that
+    /// seal. The version's is no higher.
+    fn later_seal(&self, replica: &ReplicaEntry, height: u64) -> Option<(SealedPauses, Level)> {
+        let proof: PausesProof = http::ask_encoded(replica, "/seal")?;
+        let level = proof.level().filter(|_| proof.claimed_height() >= height)?;
+        Some((proof.verify(self.origin, &self.key)?, level))
     }
 
     fn fetch(
@@ -278,7 +279,7 @@ impl Fetcher<'_> {
         replica: &ReplicaEntry,
         least_height: u64,
         turn: Duration,
-    ) -> Result<Fetched, Failure> {
+    ) -> Result<Traced, Failure> {
         let mut body = match self.ask(replica, turn) {
             Err(ureq::Error::StatusCode(403)) => return Err(Failure::Forbidden),
             reply => BufReader::new(reply?),
@@ -288,7 +289,13 @@ impl Fetcher<'_> {
             return Err(Failure::BadSeal);
         } else if !seal.claim.whole {
             return Err(Failure::NotWhole);
-        } else if seal.claim.height < least_height {
+        }
+        let (later, level) = self.later_seal(replica, seal.claim.height).unzip();
+        let both = self.present.zip(later.as_ref());
+        let is_fresh = both.is_some_and(|(present, later)| present.vouches_for(&seal.claim, later));
+        if both.is_some_and(|(present, later)| !present.agrees_with(later)) {
+            return Err(Failure::OtherHistory);
+        } else if seal.claim.height < least_height || (self.wants_current && !is_fresh) {
             return Err(Failure::Behind(seal.claim.height));
         } else if self.wants_exact && !seal.claim.is_exact() {
             return Err(Failure::NotExact);
@@ -302,16 +309,15 @@ impl Fetcher<'_> {
         let mut signers = BTreeMap::new();
         if self.wants_owners {
             let mut body = body.take(MAX_ACCOUNTS_BYTES);
-            for _ in 0..u32::deserialize_reader(&mut body)? {
-                let entry = ProvenLeaf::deserialize_reader(&mut body)?;
-                let account = Account::proven_by(&entry, &books).ok_or(Failure::NoOwners)?;
+            let entries = Vec::<ProvenLeaf>::deserialize_reader(&mut body)?;
+            for account in Account::all_proven_by(&entries, &books).ok_or(Failure::NoOwners)? {
                 signers.extend(account.registrar.sig0_name.parse().map(|it| (it, account.owner)));
                 names.insert(account.owner, account.registrar.name);
             }
             body.set_limit(MAX_UNDELEGATED_BYTES);
-            let proof = Excerpt::deserialize_reader(&mut body);
-            if proof.is_ok() || self.has_undelegated {
-                let proof = proof?;
+            // Level 6 has no such names, and its sites may send no proof of that.
+            if level != Some(Level::V6) {
+                let proof = Excerpt::deserialize_reader(&mut body)?;
                 undelegated = undelegated::proven_by(&proof, &books).ok_or(Failure::NoOwners)?;
                 marked = undelegated::marked_by(&proof, &books).ok_or(Failure::NoOwners)?;
             }
@@ -324,6 +330,6 @@ impl Fetcher<'_> {
             }
         }
         let snapshot = Snapshot::new(self.origin.clone(), self.key, zone, seal);
-        Ok(Fetched { snapshot, is_fresh: false, registrars: names, signers, undelegated, marked })
+        Ok((Fetched { snapshot, is_fresh, registrars: names, signers, undelegated, marked }, later))
     }
 }

@@ -1,10 +1,12 @@
 //! Asking the replicas' HTTP ports.
 
 use crate::{Cluster, ReplicaEntry, trust::Vouched};
+use borsh::BorshDeserialize;
 use septet_ledger::{
     PausesProof, SealedPauses, Site, Status,
     update::acknowledgment::{Finding, SealedRoster, newest_digest},
 };
+use septet_zone::ZoneKey;
 use serde::de::DeserializeOwned;
 use std::{io::Read, thread, time::Duration};
 
@@ -23,7 +25,7 @@ pub fn status(cluster: &Cluster) -> Vec<Option<Status>> {
 
 /// What one replica says of itself, if it answers within three seconds.
 pub fn status_of(replica: &ReplicaEntry) -> Option<Status> {
-    serde_json::from_reader(get(replica, "/status", REQUEST_TIMEOUT, MAX_STATUS_BYTES).ok()?).ok()
+    ask(replica, "/status", MAX_STATUS_BYTES)
 }
 
 /// The newest seal of each replica that shows a genuine one. It asks as [`status`] does.
@@ -33,18 +35,39 @@ pub fn status_of(replica: &ReplicaEntry) -> Option<Status> {
 pub fn seals(cluster: &Cluster) -> Vec<(Site, SealedPauses)> {
     let Ok(key) = cluster.zone_key() else { return Vec::new() };
     let nonce = rand::random();
-    let verified = |(replica, reply): (&ReplicaEntry, Option<String>)| {
-        let (proof, signature, voting_keys): (PausesProof, _, _) =
-            borsh::from_slice(&hex::decode(reply?).ok()?).ok()?;
-        let sealed = proof.verify(&cluster.origin, &key)?;
-        let roster = SealedRoster { seal: sealed.seal.clone(), voting_keys };
-        let update = newest_digest(nonce, &sealed.seal);
-        let finding = Finding { zone_key: key, update, rcode: 0, extended_error: 0 };
-        let roster = Vouched::new(roster, &cluster.origin, &key)?;
-        roster.has_signed(replica.id, &finding, &signature).then_some((replica.id, sealed))
-    };
-    let replies = ask_all(cluster, &format!("/seal?{nonce}"), MAX_STATUS_BYTES);
-    cluster.replicas.iter().zip(replies).filter_map(verified).collect()
+    let ask = |it: &ReplicaEntry| Some((it.id, newest_seal(cluster, key, it, nonce)?.0));
+    at_all(cluster, ask).into_iter().flatten().collect()
+}
+
+/// One site's part of [`seals`], with the roster of that seal.
+pub(crate) fn newest_seal(
+    cluster: &Cluster,
+    key: ZoneKey,
+    replica: &ReplicaEntry,
+    nonce: u64,
+) -> Option<(SealedPauses, Vouched)> {
+    let (proof, signature, voting_keys): (PausesProof, _, _) =
+        ask_encoded(replica, &format!("/seal?{nonce}"))?;
+    let sealed = proof.verify(&cluster.origin, &key)?;
+    let roster = SealedRoster { seal: sealed.seal.clone(), voting_keys };
+    let update = newest_digest(nonce, &sealed.seal);
+    let finding = Finding { zone_key: key, update, rcode: 0, extended_error: 0 };
+    let roster = Vouched::new(roster, &cluster.origin, &key)?;
+    roster.has_signed(replica.id, &finding, &signature).then_some((sealed, roster))
+}
+
+/// The JSON at `path`, if it comes within three seconds.
+pub(crate) fn ask<T: DeserializeOwned>(
+    replica: &ReplicaEntry,
+    path: &str,
+    max_bytes: u64,
+) -> Option<T> {
+    serde_json::from_slice(&read(replica, path, max_bytes)?).ok()
+}
+
+/// The same for a string that holds borsh in hexadecimal.
+pub(crate) fn ask_encoded<T: BorshDeserialize>(replica: &ReplicaEntry, path: &str) -> Option<T> {
+    borsh::from_slice(&hex::decode(ask::<String>(replica, path, MAX_STATUS_BYTES)?).ok()?).ok()
 }
 
 /// The JSON at `path` of each replica, as [`status`] gives it.
@@ -59,11 +82,20 @@ pub(crate) fn ask_all<T: DeserializeOwned + Send>(
 
 /// The body at `path` of each replica that answers. Asks all at once.
 pub(crate) fn get_all(cluster: &Cluster, path: &str, max_bytes: u64) -> Vec<Option<Vec<u8>>> {
-    let ask = |replica| {
-        let mut body = Vec::new();
-        get(replica, path, REQUEST_TIMEOUT, max_bytes).ok()?.read_to_end(&mut body).ok()?;
-        Some(body)
-    };
+    at_all(cluster, |replica| read(replica, path, max_bytes))
+}
+
+fn read(replica: &ReplicaEntry, path: &str, max_bytes: u64) -> Option<Vec<u8>> {
+    let mut body = Vec::new();
+    get(replica, path, REQUEST_TIMEOUT, max_bytes).ok()?.read_to_end(&mut body).ok()?;
+    Some(body)
+}
+
+/// Calls `ask` for all replicas at once, and gives the results in their order.
+pub(crate) fn at_all<T: Send>(
+    cluster: &Cluster,
+    ask: impl Fn(&ReplicaEntry) -> Option<T> + Sync,
+) -> Vec<Option<T>> {
     thread::scope(|scope| {
         let threads: Vec<_> =
             cluster.replicas.iter().map(|replica| scope.spawn(|| ask(replica))).collect();
@@ -82,29 +114,23 @@ pub(crate) fn get(
     Ok(response.into_body().into_with_config().limit(max_bytes).reader())
 }
 
-/// The same, in reply to `body`.
-pub(crate) fn post(
-    replica: &ReplicaEntry,
-    (path, body): (&str, &[u8]),
-    timeout: Duration,
-    max_bytes: u64,
-) -> Result<impl Read + use<>, ureq::Error> {
-    let response = agent(timeout).post(url(replica, path)).send(body)?;
-    Ok(response.into_body().into_with_config().limit(max_bytes).reader())
-}
-
 pub(crate) fn url(replica: &ReplicaEntry, path: &str) -> String {
     format!("http://{}{path}", replica.http_address())
 }
 
 pub(crate) fn agent(timeout: Duration) -> ureq::Agent {
+    patient_agent(timeout, Duration::ZERO)
+}
+
+/// One for a reply that may begin only after a `wait`.
+pub(crate) fn patient_agent(timeout: Duration, wait: Duration) -> ureq::Agent {
     // Neither a proxy from the environment nor a hostile replica's redirect may send us elsewhere.
     let config = ureq::Agent::config_builder()
         .proxy(None)
         .max_redirects(0)
         .timeout_connect(Some(CONNECT_TIMEOUT))
-        .timeout_per_read(Some(READ_TIMEOUT))
-        .timeout_global(Some(timeout))
+        .timeout_per_read(Some(READ_TIMEOUT + wait))
+        .timeout_global(Some(timeout + wait))
         .build();
     config.new_agent()
 }

@@ -30,6 +30,7 @@
 mod client;
 mod cluster;
 mod congestion;
+mod current;
 mod export;
 mod floor;
 pub mod guard;

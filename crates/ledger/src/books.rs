@@ -110,6 +110,18 @@ impl Account {
             .then(|| borsh::from_slice(&entry.value).ok())?
     }
 
+    /// As [`Self::proven_by`] for each of `entries`, if those are all accounts, in order.
+    pub fn all_proven_by(entries: &[ProvenLeaf], books_root: &Hash) -> Option<Vec<Self>> {
+        let accounts =
+            entries.iter().map(|it| Self::proven_by(it, books_root)).collect::<Option<_>>()?;
+        entries.is_sorted_by(|a, b| a.key < b.key).then_some(())?;
+        let alone = Trie::from_sorted(entries.iter().map(|it| (it.key, &it.value)));
+        let has_no_others = |first: &ProvenLeaf| {
+            alone.prove(&first.key).is_some_and(|it| it.below(8) == first.path.below(8))
+        };
+        entries.first().is_none_or(has_no_others).then_some(accounts)
+    }
+
     /// Whether `request` is valid at a date that the log had before its key. It may have been
     /// refused then, so neither this key nor a later one can take it.
     pub fn postdates(&self, request: &Request) -> bool {

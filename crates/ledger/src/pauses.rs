@@ -166,6 +166,11 @@ impl PausesProof {
         Some(clock.validity(time_ms, settings) != self.seal.claim.validity)
     }
 
+    /// The level of its version, if it is genuine.
+    pub fn level(&self) -> Option<crate::Level> {
+        Some(self.progress()?.level)
+    }
+
     /// Where the log stands in its version, if it is genuine.
     pub(crate) fn progress(&self) -> Option<Progress> {
         let ProvenLeaf { value, path, .. } = &self.progress;

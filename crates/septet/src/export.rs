@@ -3,22 +3,35 @@
 use crate::{
     process::{log_to_stderr, note},
     progress::Progress,
+    staging::Staging,
 };
 use anyhow::{Context, Result};
-use septet_client::{Cluster, Wanted};
+use septet_client::{Cluster, Fetched, Wanted};
 use std::{
     fs::File,
     io::{self, BufWriter, IsTerminal},
-    path::PathBuf,
+    os::fd::AsFd,
+    path::{Path, PathBuf},
+    process::ExitCode,
 };
 
-/// Which cluster to ask.
+/// The files in the folder of a backup.
+const ZONE: &str = "zone";
+const OWNERS: &str = "owners";
+/// What ends the name of an export that is not proven to be current, and its exit status.
+const UNPROVEN: &str = "unproven";
+const UNPROVEN_STATUS: u8 = 2;
+
+/// Which cluster to ask, and where to write.
 #[derive(Debug, clap::Args)]
 pub struct Options {
     /// The cluster's cluster.json
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
-    /// Also write who holds each delegation, as `genesis --owners` reads it. A backup needs both
+    /// Write DIR/zone and DIR/owners, and print nothing. The last backup in DIR is replaced in one step
+    #[arg(long, value_name = "DIR", conflicts_with = "owners")]
+    backup: Option<PathBuf>,
+    /// Also write who holds each delegation, as `genesis --owners` reads it
     #[arg(long, value_name = "FILE")]
     owners: Option<PathBuf>,
     // Lets others check a published copy, and `diff` compare two. It is off because it takes about
@@ -30,40 +43,86 @@ pub struct Options {
 }
 
 /// Runs the command.
-pub fn run(options: Options) -> Result<()> {
+///
+/// Rule: only a whole and current version takes the place of an earlier export.
+pub fn run(options: Options) -> Result<ExitCode> {
     log_to_stderr();
-    let cluster = Cluster::load(&options.cluster)?;
-    let mut progress = Progress::new();
+    let Options { cluster, backup, owners, zonemd } = options;
+    let cluster = Cluster::load(&cluster)?;
+    if let Some(folder) = &backup {
+        let fit = Staging::beside(folder).and_then(|it| it.check_holds_only(&[ZONE, OWNERS]));
+        fit.with_context(|| cannot_write(folder))?;
+    }
+    let (is_backup, path, mut progress) = (backup.is_some(), backup.or(owners), Progress::new());
     let show = move |done| progress.show("fetching the zone", Some(done));
-    let exported = septet_client::fetch(
-        &cluster,
-        Wanted { owners: options.owners.is_some(), at_once: false },
-        show,
-    )?;
+    let wanted = Wanted { owners: path.is_some(), at_once: false };
+    let zone = septet_client::fetch(&cluster, wanted, show)?;
 
-    let out = BufWriter::with_capacity(1 << 20, io::stdout());
-    let mut progress = (!io::stdout().is_terminal()).then(Progress::new);
-    let show =
-        move |done| progress.iter_mut().for_each(|it| it.show("writing the zone", Some(done)));
-    let written = match options.zonemd {
-        true => septet_zone::export_with_zonemd(&exported.snapshot, out, show),
-        false => septet_zone::export_with_progress(&exported.snapshot, out, show),
-    };
-    written.context("cannot write the zone")?;
-    if !exported.snapshot.seal().claim.is_exact() {
+    let path = if zone.is_fresh { path } else { path.as_deref().map(unproven).transpose()? };
+    if !is_backup {
+        print_zone(&zone, zonemd).context("cannot write the zone")?;
+    }
+    if let Some(path) = &path {
+        let owners = |file: &File| zone.write_owners(BufWriter::new(file));
+        let written = if is_backup {
+            let records = |file: &File| write_zone(&zone, zonemd, file);
+            Staging::beside(path)
+                .and_then(|it| it.replace_folder([(ZONE, &records), (OWNERS, &owners)]))
+        } else if is_stream(path) {
+            File::create(path).and_then(|it| owners(&it))
+        } else {
+            Staging::beside(path).and_then(|it| it.replace_file(&owners))
+        };
+        written.with_context(|| cannot_write(path))?;
+    }
+    if !zone.snapshot.seal().claim.is_exact() {
         note(
             "warning: the cluster has stopped between two ticks of its serial, so this zone has \
              changes that other copies with the same serial lack",
         );
     }
-    if !exported.is_fresh {
-        note(
-            "warning: too few sites vouch that this version is the newest, so it may lack saved updates",
-        );
+    if zone.is_fresh {
+        return Ok(ExitCode::SUCCESS);
     }
-    // Only now, so that an export that fails leaves the file of the last backup alone.
-    options.owners.map_or(Ok(()), |path| {
-        let written = File::create(&path).and_then(|it| exported.write_owners(BufWriter::new(it)));
-        written.with_context(|| format!("cannot write {}", path.display()))
+    let place = path.map_or(String::new(), |it| format!(". See {}", it.display()));
+    note(format_args!(
+        "warning: too few sites vouch that this version is the newest, so it may lack saved \
+         updates{place}"
+    ));
+    Ok(UNPROVEN_STATUS.into())
+}
+
+fn cannot_write(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}
+
+/// Whether it is a pipe or a device, which holds no earlier export.
+fn is_stream(path: &Path) -> bool {
+    path.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir())
+}
+
+fn unproven(path: &Path) -> io::Result<PathBuf> {
+    Ok(match path.file_name() {
+        _ if is_stream(path) => path.into(),
+        Some(_) => path.with_added_extension(UNPROVEN),
+        None => path.canonicalize()?.with_added_extension(UNPROVEN),
     })
+}
+
+/// A file behind standard output is flushed, since some disks report only then that they are full.
+fn print_zone(zone: &Fetched, zonemd: bool) -> io::Result<()> {
+    let out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    write_zone(zone, zonemd, &out)?;
+    if out.metadata()?.is_file() { out.sync_all() } else { Ok(()) }
+}
+
+fn write_zone(zone: &Fetched, zonemd: bool, file: &File) -> io::Result<()> {
+    let out = BufWriter::with_capacity(1 << 20, file);
+    let mut progress = (!file.is_terminal()).then(Progress::new);
+    let show =
+        move |done| progress.iter_mut().for_each(|it| it.show("writing the zone", Some(done)));
+    match zonemd {
+        true => septet_zone::export_with_zonemd(&zone.snapshot, out, show),
+        false => septet_zone::export_with_progress(&zone.snapshot, out, show),
+    }
 }

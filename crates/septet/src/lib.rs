@@ -27,6 +27,7 @@ mod rollback;
 mod roster;
 mod scout;
 pub mod site;
+mod staging;
 pub mod status;
 pub mod sync;
 mod text;

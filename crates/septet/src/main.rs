@@ -33,7 +33,7 @@ enum Command {
     Receipt(receipt::Command),
     /// Serve the zone to a local resolver or nsupdate, trusting no single replica
     Guard(guard::Options),
-    /// Print the signed zone, checked against its seal
+    /// Print or back up the signed zone, checked against its seal. Exit status: 0 current, 1 failed, 2 not proven current
     Export(export::Options),
     /// Show the whole cluster, and what to do next. Exit status: 0 ok, 1 warning, 2 critical, 3 unknown
     Status(status::Options),
@@ -89,7 +89,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Sync(options) => return sync::run(options),
         Command::Receipt(command) => receipt::run(command)?,
         Command::Guard(options) => guard::run(options)?,
-        Command::Export(options) => export::run(options)?,
+        Command::Export(options) => return export::run(options),
         Command::Status(options) => return status::run(options),
         Command::Site(command) => site::run(command)?,
         Command::Mirror(command) => mirror::run(command)?,

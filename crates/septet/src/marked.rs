@@ -243,6 +243,20 @@ mod tests {
         assert_eq!((zone_again.lines().count(), again), (zone.lines().count(), exported));
     }
 
+    /// Bug 629.
+    #[test]
+    fn a_held_name_with_any_byte_survives_a_backup() {
+        let (mut zone, mut owners) = (ZONE.to_owned(), String::new());
+        let bytes = (0..=255u8).filter(|it| !it.is_ascii_uppercase());
+        for name in bytes.clone().map(|it| format!("\\{it:03}x\\{it:03}")) {
+            zone += &format!("{name} NS {name}.{name}\n{name}.{name} A 192.0.2.1\n");
+            owners += &format!("{name} r2 held locked\nr{name} - reserved\n");
+        }
+        let [zone, exported] = backup(&zone, &owners);
+        assert_eq!(exported.matches(" held=").count(), bytes.count());
+        assert_eq!(backup(&zone, &exported)[1], exported);
+    }
+
     #[test]
     fn marks_that_cannot_hold_are_refused_with_their_line() {
         for (line, expected) in [

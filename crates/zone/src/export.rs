@@ -156,6 +156,13 @@ fn owners_line(
     out.write_char('\n')
 }
 
+/// A name in wire form as [`export`] writes it, with no byte that is special in a zone file or an owners file.
+pub(crate) fn name_text(mut name: &[u8]) -> String {
+    let mut text = String::new();
+    write_name(&mut text, &mut name).expect("it is a whole name");
+    text
+}
+
 /// The record's data as [`export`] writes it, with every name in full.
 pub fn rdata_text(record: &Record) -> String {
     let mut text = String::new();

@@ -204,5 +204,5 @@ fn parse_record(origin: &Name, cut: &Name, text: &str) -> Result<Record, String>
     if !belongs {
         return Err(fail(&"a held name has only its own NS and DS records, and glue"));
     }
-    import::typed_record(origin, &name, ttl, rtype, &data.join(" ")).map_err(|why| fail(&why))
+    import::held_record(origin, &name, ttl, rtype, &data.join(" ")).map_err(|why| fail(&why))
 }

@@ -1,12 +1,14 @@
 //! Status and export, from replicas that may lie.
 
 use super::*;
-use septet_client::{ExportError, export, status};
+use septet_client::{ExportError, Wanted, export, fetch, status};
 use septet_ledger::{
-    Status,
-    update::acknowledgment::{Acknowledgment, Finding, fence_digest},
+    Account, Level, Pauses, Progress, Registrar, Status, undelegated,
+    update::acknowledgment::{Acknowledgment, Finding, SealedRoster, fence_digest, newest_digest},
 };
-use septet_zone::{Seal, Trie, Validity, testing::LocalSigner, trie::Summary};
+use septet_zone::{
+    Claim, Owner, Seal, Trie, Validity, proof::ProvenLeaf, testing::LocalSigner, trie::Summary,
+};
 use std::{
     io::{BufRead, BufReader, Read, Write},
     net::TcpListener,
@@ -35,9 +37,83 @@ fn image((seal, zone): (Seal, Trie)) -> Vec<u8> {
     image
 }
 
+/// A version with books and a roster, as it takes to prove one current.
+#[derive(Clone, Copy)]
+struct Sealed {
+    height: u64,
+    time_ms: u64,
+    /// The length of the pause before the second block, which tells histories apart.
+    pause_ms: u64,
+    incarnation: u8,
+    level: Level,
+}
+
+impl Sealed {
+    fn at(height: u64) -> Self {
+        Self { height, time_ms: 9_000 + height, pause_ms: 9_000, incarnation: 1, level: Level::V7 }
+    }
+
+    fn books(self) -> Trie {
+        let mut pauses = Pauses::default();
+        pauses.note(2, self.pause_ms);
+        let progress = borsh::to_vec(&Progress { level: self.level, ..Default::default() });
+        let account = |number: u8| {
+            let name = format!("r{number}");
+            let account = Account {
+                owner: Owner(number.into()),
+                registrar: Registrar { sig0_name: format!("{name}."), name, public_key: [0; 32] },
+                dates_before_key: Default::default(),
+                earlier_keys: Vec::new(),
+                suspended: false,
+            };
+            let key = std::array::from_fn(|at| if at == 0 { 0x50 } else { number });
+            (key, borsh::to_vec(&account))
+        };
+        let pauses = (Pauses::KEY, borsh::to_vec(&pauses));
+        let all = [([0; 20], progress), account(1), account(2), account(3), pauses];
+        Trie::from_sorted(all.map(|(key, value)| (key, value.unwrap())))
+    }
+
+    fn roster(self) -> SealedRoster {
+        let (seal, zone) = version(self.height);
+        let root = septet_zone::seal::root(&zone.root(), &self.books().root());
+        signing::seal(&[self.incarnation; 4], Claim { root, time_ms: self.time_ms, ..seal.claim })
+    }
+
+    /// The reply to `/zone`, with the accounts whose bits are in `shown`, and the proof that ends it.
+    fn image_parts(self, shown: u8) -> [Vec<u8>; 2] {
+        let books = self.books();
+        let mut image = borsh::to_vec(&(self.roster().seal, books.root())).unwrap();
+        version(self.height).1.write_to(&mut image).unwrap();
+        let accounts = books.iter().filter(|(key, _)| key[0] == 0x50 && shown >> key[1] & 1 == 1);
+        let accounts = Vec::from_iter(accounts.filter_map(|(key, _)| ProvenLeaf::of(&books, key)));
+        borsh::to_writer(&mut image, &accounts).unwrap();
+        [image, borsh::to_vec(&undelegated::prove(&books)).unwrap()]
+    }
+
+    fn image(self) -> Vec<u8> {
+        self.image_parts(u8::MAX).concat()
+    }
+
+    /// The reply of `site` to `/seal`.
+    fn shown_by(self, site: u8, nonce: Option<u64>) -> String {
+        let (books, SealedRoster { seal, voting_keys }) = (self.books(), self.roster());
+        let entries = [Pauses::KEY, [0; 20]].map(|key| ProvenLeaf::of(&books, &key).unwrap());
+        let roots = [version(self.height).1.root(), books.root()];
+        let mut reply = borsh::to_vec(&(&seal, roots, entries)).unwrap();
+        if let Some(nonce) = nonce {
+            let (zone_key, update) = (signing::zone_key(), newest_digest(nonce, &seal));
+            let finding = Finding { zone_key, update, rcode: 0, extended_error: 0 };
+            let signature = finding.sign(site, &signing::identity(site, self.incarnation));
+            borsh::to_writer(&mut reply, &(signature, voting_keys)).unwrap();
+        }
+        format!("\"{}\"", hex::encode(reply))
+    }
+}
+
 /// Starts a replica that claims a height and hands out an image, and returns its port.
 fn replica(height: u64, image: Vec<u8>) -> u16 {
-    fenced_replica(height, |_| "null".into(), image)
+    serve(height, move |_| image.clone())
 }
 
 /// What `site` replies to a nonce, with the key of this `incarnation`, if it has a `fence`.
@@ -51,24 +127,31 @@ fn signed_fence(site: u8, incarnation: u8, fence: Option<u64>, nonce: u64) -> St
     serde_json::to_string(&fence.map(sign)).unwrap()
 }
 
-/// The same for one that answers a nonce with a `fence`.
+/// Site `id`, which answers a nonce with a `fence` and the seal from `before`. It then hands out `image`,
+/// and shows the seal from `after`.
 fn fenced_replica(
-    height: u64,
+    (id, height): (u8, u64),
     fence: impl Fn(u64) -> String + Send + 'static,
-    image: Vec<u8>,
+    (before, image, after): (Sealed, Vec<u8>, Sealed),
 ) -> u16 {
-    serve(height, fence, move |_| image.clone())
+    let seal = move |nonce: Option<u64>| nonce.map_or(after, |_| before).shown_by(id, nonce);
+    serve_all(Status { height, ..Status::default() }, fence, seal, move |_| image.clone())
 }
 
-/// The same for one whose `image` depends on what the client has.
-fn serve(
-    height: u64,
+/// One that vouches for nothing, and whose `image` depends on what the client has.
+fn serve(height: u64, image: impl Fn(Option<Summary>) -> Vec<u8> + Send + 'static) -> u16 {
+    serve_all(Status { height, ..Status::default() }, |_| "null".into(), |_| "null".into(), image)
+}
+
+fn serve_all(
+    status: Status,
     fence: impl Fn(u64) -> String + Send + 'static,
+    seal: impl Fn(Option<u64>) -> String + Send + 'static,
     image: impl Fn(Option<Summary>) -> Vec<u8> + Send + 'static,
 ) -> u16 {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let port = listener.local_addr().unwrap().port();
-    let status = serde_json::to_vec(&Status { height, ..Status::default() }).unwrap();
+    let status = serde_json::to_vec(&status).unwrap();
     std::thread::spawn(move || {
         for stream in listener.incoming().flatten() {
             let mut reader = BufReader::new(&stream);
@@ -79,10 +162,13 @@ fn serve(
             reader.read_exact(&mut request).unwrap();
             let path = head[0].split(' ').nth(1).unwrap();
             let (path, query) = path.split_once('?').unwrap_or((path, ""));
-            request.extend(hex::decode(query).unwrap());
             let body = match path.strip_prefix("/fence/") {
                 Some(nonce) => fence(nonce.parse().unwrap()).into_bytes(),
-                None if path == "/zone" => image(Summary::from_bytes(request)),
+                None if path == "/seal" => seal(query.parse().ok()).into_bytes(),
+                None if path == "/zone" => {
+                    request.extend(hex::decode(query).unwrap());
+                    image(Summary::from_bytes(request))
+                }
                 None => status.clone(),
             };
             let head = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", body.len());
@@ -142,8 +228,9 @@ fn export_has_an_update_that_is_saved_and_not_yet_sealed_or_says_that_it_may_not
         export(&cluster, Vec::new()).map(|it| (it.seal.claim.height, it.is_fresh)).unwrap()
     };
     let signing = |id, fence| move |nonce| signed_fence(id, 1, fence, nonce);
-    let site = |id, fence, serves| fenced_replica(5, signing(id, fence), image(version(serves)));
-    let liar = |fence| fenced_replica(99, signing(1, Some(fence)), image(version(5)));
+    let serving = |height| (Sealed::at(5), Sealed::at(height).image(), Sealed::at(height));
+    let site = |id, fence, serves| fenced_replica((id, 5), signing(id, fence), serving(serves));
+    let liar = |fence| fenced_replica((1, 99), signing(1, Some(fence)), serving(5));
     for fence in [0, 99] {
         assert_eq!(
             exported([liar(fence), site(2, None, 5), site(3, Some(6), 6), site(4, Some(6), 6)]),
@@ -157,18 +244,72 @@ fn export_has_an_update_that_is_saved_and_not_yet_sealed_or_says_that_it_may_not
 /// It answers for every site, with version 5 and all that it can have to show for that.
 #[test]
 fn someone_on_the_path_cannot_pass_an_old_version_off_as_the_newest() {
-    let is_fresh = |fence: fn(u8, u64) -> String| {
-        let site = |id| fenced_replica(5, move |nonce| fence(id, nonce), image(version(5)));
+    let is_fresh_with = |incarnation: fn(u8) -> u8, fence: fn(u8, u64) -> String| {
+        let site = |id| {
+            let before = Sealed { incarnation: incarnation(id), ..Sealed::at(4) };
+            let shown = (before, Sealed::at(5).image(), Sealed::at(5));
+            fenced_replica((id, 5), move |nonce| fence(id, nonce), shown)
+        };
         export(&cluster([1, 2, 3, 4].map(site)), Vec::new()).unwrap().is_fresh
     };
+    let is_fresh = |fence| is_fresh_with(|_| 1, fence);
     assert!(is_fresh(|site, nonce| signed_fence(site, 1, Some(5), nonce)), "with all keys it can");
     assert!(!is_fresh(|_, _| "5".into()), "with no signature");
     assert!(!is_fresh(|site, _| signed_fence(site, 1, Some(5), 0)), "with recorded replies");
     assert!(!is_fresh(|_, nonce| signed_fence(1, 1, Some(5), nonce)), "with one site's key");
     assert!(
-        !is_fresh(|site, nonce| signed_fence(site, site, Some(5), nonce)),
+        !is_fresh_with(|site| site, |site, nonce| signed_fence(site, site, Some(5), nonce)),
         "with one of each period"
     );
+}
+
+/// A site with a lease, which has stored `version` and hands out `image`.
+fn serving(id: u8, version: Sealed, image: Vec<u8>) -> u16 {
+    let fence = move |nonce| signed_fence(id, 1, Some(version.height), nonce);
+    fenced_replica((id, version.height), fence, (version, image, version))
+}
+
+/// Bug 632. The first site is forked, or lies: it then shows a later seal of the present history.
+#[test]
+fn a_history_that_a_rollback_has_lost_is_not_taken_for_the_present_one() {
+    let (lost, present) = (Sealed { time_ms: 50, pause_ms: 1, ..Sealed::at(50) }, Sealed::at(5));
+    for after in [lost, Sealed::at(50), Sealed::at(51)] {
+        let first = fenced_replica((1, 50), |_| "null".into(), (lost, lost.image(), after));
+        let [second, third] = [2, 3].map(|id| serving(id, present, present.image()));
+        let exported = export(&cluster([first, second, third, DEAD]), Vec::new()).unwrap();
+        assert_eq!((exported.seal.claim.height, exported.is_fresh), (5, true));
+    }
+}
+
+/// Bugs 630 and 635. No status names a level, which means level 6.
+#[test]
+fn neither_the_proof_of_held_names_nor_an_account_can_be_left_out() {
+    let is_taken = |level, shown, proof_bytes: usize| {
+        let version = Sealed { level, ..Sealed::at(5) };
+        let [mut image, proof] = version.image_parts(shown);
+        image.extend(proof.iter().take(proof_bytes));
+        let sites = [1, 2, 3, 4].map(|id| serving(id, version, image.clone()));
+        fetch(&cluster(sites), Wanted { owners: true, at_once: false }, |_| {}).is_ok()
+    };
+    assert!(is_taken(Level::V7, 0b1110, usize::MAX) && is_taken(Level::V6, 0b1110, 0));
+    assert!(!is_taken(Level::V7, 0b1110, 0) && !is_taken(Level::V7, 0b1110, 9));
+    for shown in [0b0010, 0b0110, 0b1010] {
+        assert!(!is_taken(Level::V7, shown, usize::MAX), "{shown:b}");
+    }
+}
+
+/// Bug 634. The site's first replica is replaced while it waits.
+#[test]
+fn an_export_waits_for_a_tick_of_the_serial_that_is_far_off() {
+    let requests = AtomicU64::new(0);
+    let at_tick = move |_| {
+        let is_first = requests.fetch_add(1, Relaxed) == 0;
+        std::thread::sleep(std::time::Duration::from_secs(if is_first { 1 } else { 16 }));
+        if is_first { Vec::new() } else { image(version(5)) }
+    };
+    let status = Status { serial_period_ms: 60_000, ..Status::default() };
+    let site = serve_all(status, |_| "null".into(), |_| "null".into(), at_tick);
+    assert_eq!(exported([site, DEAD, DEAD, DEAD]).unwrap(), 5);
 }
 
 /// Each reply is of a new version, in which some of all parts have changed, and ends after 400 kB.
@@ -198,7 +339,7 @@ fn an_export_ends_though_every_download_breaks_off_and_the_zone_keeps_changing()
             image.truncate(400_000);
             image
         };
-        serve(0, |_| "null".into(), image)
+        serve(0, image)
     };
     let mut text = Vec::new();
     let seal = export(&cluster([(); 4].map(site)), &mut text).unwrap().seal;
@@ -224,7 +365,7 @@ fn a_liar_that_sends_one_genuine_chunk_again_and_again_does_not_keep_the_export_
         ..200 => reply.clone(),
         _ => Vec::new(),
     };
-    assert!(exported([serve(9, |_| "null".into(), again), DEAD, DEAD, DEAD]).is_err());
+    assert!(exported([serve(9, again), DEAD, DEAD, DEAD]).is_err());
     assert!(turns.load(Relaxed) < 200, "it went on for as long as the liar did");
 }
 

@@ -4,6 +4,7 @@ mod boot;
 mod confinement;
 mod crowding;
 mod deploy;
+mod export;
 mod formats;
 mod guard;
 mod guide;

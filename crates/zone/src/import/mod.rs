@@ -187,7 +187,7 @@ pub fn record(
     rtype: Rtype,
     data: &str,
 ) -> Result<Record, Reason> {
-    read_record(origin, name, ttl, rtype, data, Mnemonics::Refuse)
+    read_record(origin, (name, &name.fmt_with_dot()), ttl, rtype, data, Mnemonics::Refuse)
 }
 
 /// As [`record`], for what a person has typed: `data` is read and judged as that of a zone file is.
@@ -198,14 +198,29 @@ pub fn typed_record(
     rtype: Rtype,
     data: &str,
 ) -> Result<Record, Reason> {
-    let record = read_record(origin, name, ttl, rtype, data, Mnemonics::Read)?;
+    let record =
+        read_record(origin, (name, &name.fmt_with_dot()), ttl, rtype, data, Mnemonics::Read)?;
+    loadable::check_data(rtype, &record.rdata)?;
+    Ok(record)
+}
+
+/// As [`typed_record`], for a held name. Unlike that of an order, its `name` may have any bytes.
+pub(crate) fn held_record(
+    origin: &Name,
+    name: &Name,
+    ttl: u32,
+    rtype: Rtype,
+    data: &str,
+) -> Result<Record, Reason> {
+    let text = crate::export::name_text(name.as_slice());
+    let record = read_record(origin, (name, &text), ttl, rtype, data, Mnemonics::Read)?;
     loadable::check_data(rtype, &record.rdata)?;
     Ok(record)
 }
 
 fn read_record(
     origin: &Name,
-    name: &Name,
+    (name, name_text): (&Name, &dyn std::fmt::Display),
     ttl: u32,
     rtype: Rtype,
     data: &str,
@@ -214,7 +229,7 @@ fn read_record(
     if data.contains(['\n', '\r']) {
         return Err(Reason::syntax("a record's data must be on one line"));
     }
-    let line = format!("$ORIGIN .\n{} {ttl} IN {rtype} {data}\n", name.fmt_with_dot());
+    let line = format!("$ORIGIN .\n{name_text} {ttl} IN {rtype} {data}\n");
     let mut contents = reader::read(origin, line.as_bytes(), mnemonics).map_err(|it| it.reason)?;
     let table = contents.table.of_last_owner();
     let run = table.sorted_runs().pop().ok_or(Reason::Type(rtype))?;

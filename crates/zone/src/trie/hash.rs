@@ -59,6 +59,11 @@ impl Path {
         (self.siblings.len() == prefix.bits()).then(|| climb(hash, &prefix.first(), &self.siblings))
     }
 
+    /// The hashes that cover all other entries whose keys share the first `bits` with this one.
+    pub fn below(&self, bits: usize) -> &[Hash] {
+        self.siblings.get(bits..).unwrap_or_default()
+    }
+
     /// As [`Self::root`], for an entry whose hash is known.
     pub(crate) fn root_above(&self, key: &Key, leaf_hash: Hash) -> Hash {
         climb(leaf_hash, key, &self.siblings)

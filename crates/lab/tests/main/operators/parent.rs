@@ -84,7 +84,7 @@ fn after_a_theft_a_new_cluster_is_founded_from_an_export_and_both_validate_as_on
     old.save("r2", &add("owned"));
     Shell::of(&old).succeed(&step(&MOVE.replace("\n       ", "\n    "), "export"));
     let [zone, owners] =
-        ["quill.zone", "quill.owners"].map(|it| fs::read_to_string(old.dir().join(it)).unwrap());
+        ["quill/zone", "quill/owners"].map(|it| fs::read_to_string(old.dir().join(it)).unwrap());
     let new = builder.zone_text("quill.", &zone).owners_text(&owners).start();
     let [old_key, new_key] = [&old, &new].map(p256_key);
     publish(&Shell::of(&old), &new_key);

@@ -1,0 +1,88 @@
+//! Whether a sealed version is *current*: of the history that the cluster goes on with, and with every
+//! update that was saved before the sites were asked. Exports, `sync` and a guard's transfers share this test.
+//!
+//! A height alone does not show it, since a history that a rollback has lost may be the higher one.
+//! So f + 1 sites with a lease, which a forked site lacks, each show a fence and their newest seal.
+//!
+//! Rule: a version is current if, for each of f + 1 such sites, it covers the fence, and lies between
+//! that seal and a later one of the same history, by height and by date. The version's own
+//! [pauses](SealedPauses) would say the same without dates, but no site sends them with the zone.
+
+use crate::{Cluster, ReplicaEntry, http};
+use septet_ledger::{
+    SealedPauses,
+    update::acknowledgment::{Acknowledgment, Finding, fence_digest},
+};
+use septet_zone::{Claim, ZoneKey};
+use std::{thread, time::Duration};
+
+const MAX_FENCE_BYTES: u64 = 8 << 10;
+/// The sites are asked so often, since their keys or leases may be changing just then.
+const TRIES: u32 = 5;
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// What one site has signed together with a new nonce, under its key in the roster of `newest`.
+struct Statement {
+    /// It covers all saved updates. The seal may not, since an update is acknowledged before it is sealed.
+    fence: u64,
+    newest: SealedPauses,
+    /// f + 1, by that roster.
+    threshold: usize,
+}
+
+/// The statements of at least f + 1 sites of one roster, so that one is an honest site's.
+pub(crate) struct Present(Vec<Statement>);
+
+impl Present {
+    /// None if too few sites have a lease, or are in reach. Blocks.
+    pub fn ask(cluster: &Cluster, key: ZoneKey) -> Option<Self> {
+        let (nonce, roster) = (rand::random(), |it: &Statement| it.newest.seal.claim.roster);
+        (0..TRIES).find_map(|tries| {
+            thread::sleep(tries * PAUSE);
+            let replies = http::at_all(cluster, |site| Statement::ask(cluster, key, site, nonce));
+            let mut all = Vec::from_iter(replies.into_iter().flatten());
+            let is_shared = |it: &&Statement| {
+                all.iter().filter(|other| roster(other) == roster(it)).count() >= it.threshold
+            };
+            let shared = roster(all.iter().filter(is_shared).max_by_key(|it| it.newest.height())?);
+            all.retain(|it| roster(it) == shared);
+            Some(Self(all))
+        })
+    }
+
+    /// False if `sealed` is of another history.
+    pub fn agrees_with(&self, sealed: &SealedPauses) -> bool {
+        self.is_said_by_enough(|it| it.newest.agrees_with(sealed))
+    }
+
+    /// Whether `version` is current. `later` is any seal that its source has shown afterwards.
+    pub fn vouches_for(&self, version: &Claim, later: &SealedPauses) -> bool {
+        may_precede(version, &later.seal.claim)
+            && self.is_said_by_enough(|Statement { fence, newest, .. }| {
+                *fence <= version.height
+                    && may_precede(&newest.seal.claim, version)
+                    && newest.agrees_with(later)
+            })
+    }
+
+    fn is_said_by_enough(&self, says: impl Fn(&Statement) -> bool) -> bool {
+        self.0.iter().filter(|it| says(it)).count() >= self.0[0].threshold
+    }
+}
+
+fn may_precede(first: &Claim, second: &Claim) -> bool {
+    first == second || (first.height < second.height && first.time_ms <= second.time_ms)
+}
+
+impl Statement {
+    fn ask(cluster: &Cluster, zone_key: ZoneKey, site: &ReplicaEntry, nonce: u64) -> Option<Self> {
+        let (fence, signed): (u64, String) =
+            http::ask(site, &format!("/fence/{nonce}"), MAX_FENCE_BYTES)?;
+        let signed: Acknowledgment = borsh::from_slice(&hex::decode(signed).ok()?).ok()?;
+        let (newest, roster) = http::newest_seal(cluster, zone_key, site, nonce)?;
+        let update = fence_digest(nonce, fence);
+        let finding = Finding { zone_key, update, rcode: 0, extended_error: 0 };
+        let is_signed = roster.has_signed(site.id, &finding, &signed.signature);
+        is_signed.then(|| Self { fence, newest, threshold: roster.threshold() })
+    }
+}
