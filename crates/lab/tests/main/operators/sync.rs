@@ -16,7 +16,9 @@ fn yesterdays_export_undoes_a_sync_with_a_file_that_was_cut_short() {
         shell.succeed(&step(RUNBOOK, "export"));
         let is_data = |line: &&str| ["\tNS\t", "\tDS\t", "\tA"].iter().any(|it| line.contains(it));
         let zone = read("yesterday.zone");
-        (String::from_iter(zone.split_inclusive('\n').filter(is_data)), read("yesterday.owners"))
+        let owners = read("yesterday.owners");
+        let owners = owners.split_inclusive('\n').filter(|it| !it.starts_with("; septet version:"));
+        (String::from_iter(zone.split_inclusive('\n').filter(is_data)), String::from_iter(owners))
     };
     order(&shell, "set-role r3 backend");
     let before = export();
