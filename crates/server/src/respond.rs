@@ -17,6 +17,8 @@
 //! A query that would only be sent to TCP is sent there at once, or it would wait twice.
 
 use std::cell::Cell;
+use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use domain::base::Header;
@@ -138,6 +140,20 @@ impl View {
                 None if is_new && self.overflows(out) => Response::Reply(out.truncated()),
                 None => Response::Wait,
             },
+        }
+    }
+
+    /// Steps 1 and 3 for a request that reads the whole zone. Gives a sealed version that has all that
+    /// was saved before the request arrived, or none if the request is to be refused.
+    pub(crate) fn whole_zone(&self, wait: &mut Wait, now: Duration) -> Poll<Option<&Arc<Served>>> {
+        wait.needs_seal = true;
+        if wait.arrived <= self.lease_until {
+            wait.need.get_or_insert(self.fenced);
+        }
+        match self.exposed.as_ref().filter(|it| wait.need.is_some_and(|need| it.height() >= need)) {
+            _ if self.cut_off => Poll::Ready(None),
+            None if !self.gives_up(wait, now) => Poll::Pending,
+            fresh => Poll::Ready(fresh),
         }
     }
 

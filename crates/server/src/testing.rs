@@ -33,7 +33,7 @@ impl Socketless {
         let length = match self.0.respond(view, incoming, &mut Wait::new(now), now, &mut buffer) {
             (_, Some(transfer)) => {
                 let exposed = crate::Exposed::default();
-                exposed.publish(view.clone());
+                exposed.publish(View { wait_limit: Duration::ZERO, ..view.clone() });
                 let mut messages = transfer.without_delay().start(exposed);
                 return std::iter::from_fn(|| messages.blocking_recv()).collect();
             }

@@ -90,11 +90,10 @@ impl Front {
     ) -> (Response, Option<Box<Transfer>>) {
         let mut transfer = None;
         let response = self.around(incoming, now, buffer, |out| {
-            let is_transfer = matches!(out.query.qtype(), Rtype::AXFR | Rtype::IXFR);
-            if !(out.query.has_tsig() || (is_transfer && out.query.kind() == Kind::Question)) {
+            if !is_for_primary(out.query) {
                 return view.decide(out, wait, now);
             }
-            match self.primary.decide(view, incoming, out) {
+            match self.primary.decide(view, incoming, out, wait, now) {
                 Decision::Respond(response) => response,
                 Decision::Transfer(granted) => {
                     let Incoming { message, client, transport, .. } = incoming;
@@ -121,7 +120,14 @@ impl Front {
         now: Duration,
         buffer: &mut [u8],
     ) -> Option<usize> {
-        match self.around(incoming, now, buffer, |out| Response::Reply(view.unvouched(out, now))) {
+        let response = match Query::parse(incoming.message).is_some_and(|it| is_for_primary(&it)) {
+            // The empty view refuses it, under its TSIG.
+            true => self.respond(&View::default(), incoming, &mut Wait::new(now), now, buffer).0,
+            false => {
+                self.around(incoming, now, buffer, |out| Response::Reply(view.unvouched(out, now)))
+            }
+        };
+        match response {
             Response::Reply(length) => Some(length),
             _ => None,
         }
@@ -196,6 +202,12 @@ impl Front {
         counts::response(transport, client, length, rcode);
         Response::Reply(length)
     }
+}
+
+#[inline]
+fn is_for_primary(query: &Query) -> bool {
+    let is_transfer = matches!(query.qtype(), Rtype::AXFR | Rtype::IXFR);
+    query.has_tsig() || (is_transfer && query.kind() == Kind::Question)
 }
 
 /// Encoded EDNS options.

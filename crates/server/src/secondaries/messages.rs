@@ -63,7 +63,9 @@ impl Messages {
     }
 
     /// The reply that has only the SOA.
-    pub(super) fn soa(mut self, snapshot: &Snapshot, query: &Query) -> Option<Vec<u8>> {
+    pub(super) fn soa(&mut self, snapshot: &Snapshot) -> Option<Vec<u8>> {
+        let request = self.request.clone();
+        let query = Query::parse(request.as_slice())?;
         let (records, claim) = (Records::new(snapshot)?, snapshot.seal().claim);
         if query.wants_version() && claim.is_exact() {
             let labels = snapshot.origin().label_count() as u8 - 1;

@@ -1,7 +1,7 @@
 //! Being the primary of stock secondaries: who may have the zone, and which version they get.
 //!
-//! Transfers and whatever is signed with TSIG end here. They are served from the exposed version
-//! without waiting for a lease: a secondary is outside the promises (`docs/secondaries.md`).
+//! Transfers and whatever is signed with TSIG end here. Rule: a transfer is an answer. Like the SOA by
+//! which a secondary decides on one, it needs a lease that covers its request.
 
 mod history;
 mod journal;
@@ -14,6 +14,8 @@ mod transfer;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
 
 use domain::base::iana::{Class, ExtendedErrorCode, OptRcode, Rcode, Rtype};
 use domain::base::{Message, Serial};
@@ -34,7 +36,7 @@ use crate::front::Incoming;
 use crate::respond::Out;
 use crate::settings::{Secondaries, TsigKey, invalid};
 use crate::tsig::{self, Key, Signer};
-use crate::{Response, View};
+use crate::{Response, View, Wait};
 
 pub enum Decision {
     Respond(Response),
@@ -69,6 +71,8 @@ pub struct Primary {
     pub targets: Vec<Target>,
     pub history: Arc<History>,
     running: Arc<Semaphore>,
+    /// As many places again, for the AXFRs that run or wait for a tick.
+    axfrs: Arc<Semaphore>,
 }
 
 impl Primary {
@@ -89,13 +93,21 @@ impl Primary {
             targets: targets.collect::<io::Result<_>>()?,
             keys,
             history: History::new(settings.ixfr_leaves, serials).into(),
+            axfrs: Arc::new(Semaphore::new(settings.max_transfers.into())),
             running: Arc::new(Semaphore::new(settings.max_transfers.into())),
         })
     }
 
     /// For any message with a TSIG, and for a well-formed query that asks for a transfer.
     #[cold]
-    pub fn decide(&self, view: &View, incoming: Incoming, out: &mut Out) -> Decision {
+    pub fn decide(
+        &self,
+        view: &View,
+        incoming: Incoming,
+        out: &mut Out,
+        wait: &mut Wait,
+        now: Duration,
+    ) -> Decision {
         let query = out.query;
         let signer = match tsig::check(&self.keys, incoming.message, query) {
             Ok(authentic) => authentic.map(|it| it.signer),
@@ -116,12 +128,13 @@ impl Primary {
             Kind::Error(rcode) => failure(rcode, None),
             Kind::Question => {
                 let messages = |signer| Messages::new(incoming.message, out.options, signer);
-                match self.grant(view, incoming, query, signer.as_ref()) {
+                match self.grant(view, incoming, query, signer.as_ref(), wait, now) {
+                    Ok(Grant::Wait) => return Decision::Respond(Response::Wait),
                     Ok(Grant::Transfer(plan)) => {
                         let (messages, client) = (messages(signer), incoming.client);
                         return Decision::Transfer(Box::new(Transfer { plan, messages, client }));
                     }
-                    Ok(Grant::Soa(snapshot)) => messages(None).soa(snapshot, query),
+                    Ok(Grant::Soa(snapshot)) => messages(None).soa(snapshot),
                     Err(Refusal(rcode, code, text)) => messages(None).refusal(rcode, code, text),
                 }
             }
@@ -139,6 +152,8 @@ impl Primary {
         incoming: Incoming,
         query: &Query,
         key: Option<&Signer>,
+        wait: &mut Wait,
+        now: Duration,
     ) -> Result<Grant<'a>, Refusal> {
         let entry = 1 + self.entry_for(incoming.client, key).ok_or(PROHIBITED)?;
         // A site that is cut off must not tell a secondary that its copy is still good.
@@ -147,34 +162,29 @@ impl Primary {
         if query.name() != served.snapshot.origin().as_slice() || query.qclass() != Class::IN {
             return Err(OTHER_ZONE);
         }
-        let soa = || Ok(Grant::Soa(&served.snapshot));
         let is_udp = incoming.transport == Transport::Udp;
-        let from = match query.qtype() {
-            Rtype::SOA => return soa(),
+        let (from, axfr_place) = match query.qtype() {
+            Rtype::SOA => (None, None),
             Rtype::AXFR if is_udp => return Err(NEEDS_TCP),
-            Rtype::AXFR => None,
-            Rtype::IXFR => {
-                let theirs = serial_of(incoming.message).ok_or(NO_SERIAL)?;
-                // The SOA alone says "nothing new", or over UDP "use TCP" (RFC 1995 §2).
-                if is_udp || theirs >= Serial(served.snapshot.seal().claim.serial) {
-                    return soa();
-                }
-                Some(theirs.into_int())
-            }
+            Rtype::AXFR => (None, Some(self.axfrs.clone().try_acquire_owned().map_err(|_| BUSY)?)),
+            Rtype::IXFR => (Some(serial_of(incoming.message).ok_or(NO_SERIAL)?), None),
             _ => return Err(OTHER_TYPE),
         };
-        let place = self.running.clone().try_acquire_owned().map_err(|_| BUSY)?;
-        let (min_height, history) =
-            (view.newest().unwrap_or(served).height(), self.history.clone());
-        let is_incremental = query.qtype() == Rtype::IXFR;
+        // To an IXFR over UDP, the SOA alone says "nothing new" or "use TCP" (RFC 1995 §2).
+        if is_udp || query.qtype() == Rtype::SOA {
+            return match view.whole_zone(wait, now) {
+                Poll::Ready(fresh) => Ok(Grant::Soa(&fresh.ok_or(NOT_READY)?.snapshot)),
+                Poll::Pending => Ok(Grant::Wait),
+            };
+        }
         Ok(Grant::Transfer(transfer::Plan {
             from,
             entry,
-            min_height,
-            is_incremental,
-            history,
+            wait: *wait,
+            awaits_its_second: from.is_some(),
+            history: self.history.clone(),
             places: self.running.clone(),
-            place: (!is_incremental).then_some(place),
+            _axfr_place: axfr_place,
         }))
     }
 
@@ -188,6 +198,7 @@ impl Primary {
 }
 
 enum Grant<'a> {
+    Wait,
     Soa(&'a Snapshot),
     Transfer(transfer::Plan),
 }

@@ -2,26 +2,32 @@
 //! has a thread of its own, so that it delays no vote or answer.
 //!
 //! Rule: a transfer gives an exact version, so that one serial names one zone at all secondaries. It
-//! waits for one that has all that this site had published when it was asked.
+//! waits for one that has all that was saved before it was asked for.
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::task::Poll;
+use std::time::{Duration, UNIX_EPOCH};
 
+use domain::base::Serial;
 use septet_zone::Records;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::messages::Messages;
 use super::roll::{self, LastTransfer};
-use super::{History, NOT_READY, Refusal};
+use super::{BUSY, History, NOT_READY, Refusal};
 use crate::counts::{self, Event};
-use crate::{Exposed, Served};
+use crate::room::TICK;
+use crate::{Exposed, Served, View, Wait, uptime};
 
 /// How far the thread runs ahead of the connection.
 const QUEUED_MESSAGES: usize = 8;
 /// After this an IXFR makes do with the last tick. Knot hangs up after 5 s, and a secondary that is
 /// notified always asks just after a tick, so with a long serial period it would never get anything.
 const IXFR_PATIENCE: Duration = Duration::from_secs(4);
+/// A transfer waits for a place until that time is up, and at least for this long.
+const PLACE_PATIENCE: Duration = Duration::from_millis(500);
 /// An IXFR begins this long after the next full second, which allows for a secondary's slow clock.
 /// NSD 4.6 can take one of two transfers in one second for failed, and then fetches the whole zone. The
 /// date keeps them apart also if they come from two primaries (`journal/mirror-primaries.md`).
@@ -31,37 +37,66 @@ const PROGRESS_RECORDS: u64 = 10_000_000;
 
 pub struct Plan {
     /// The serial that the secondary has. Unless its version is found, it gets the whole zone.
-    pub from: Option<u32>,
+    pub from: Option<Serial>,
     /// See [`LastTransfer::entry`].
     pub entry: usize,
-    /// The least height of the version that it is to get.
-    pub min_height: u64,
-    pub is_incremental: bool,
+    pub wait: Wait,
+    /// See [`IXFR_OFFSET`].
+    pub awaits_its_second: bool,
     pub history: Arc<History>,
-    /// The places for transfers that run at once, and its own. An IXFR takes that when its second begins.
+    /// For the transfers that run at once. Rule: none is held during a wait.
     pub places: Arc<Semaphore>,
-    pub place: Option<OwnedSemaphorePermit>,
+    pub _axfr_place: Option<OwnedSemaphorePermit>,
+}
+
+/// What a secondary is sent.
+enum Due {
+    /// The SOA alone says "nothing new" (RFC 1995 §2).
+    Soa(Arc<Served>),
+    Zone(Arc<Served>, OwnedSemaphorePermit),
 }
 
 impl Plan {
-    /// None if the site is cut off first.
-    async fn wait_for_version(&mut self, exposed: &Exposed) -> Option<Arc<Served>> {
-        let (mut views, began) = (exposed.subscribe(), Instant::now());
-        if self.place.is_none() {
+    /// Every wait here has a limit, but that of an AXFR for the next tick.
+    async fn wait_for_turn(&mut self, exposed: &Exposed) -> Result<Due, Refusal> {
+        let late_at = Instant::now() + IXFR_PATIENCE;
+        exposed.demand().inspect(|demand| demand.raise(uptime()));
+        let fresh = first_of(exposed, |view| view.whole_zone(&mut self.wait, uptime())).await?;
+        if self.from.is_some_and(|theirs| theirs >= Serial(fresh.serial())) {
+            return Ok(Due::Soa(fresh));
+        }
+        let min_height = fresh.height();
+        drop(fresh);
+        if self.awaits_its_second {
             let passed = Duration::new(0, UNIX_EPOCH.elapsed().unwrap_or_default().subsec_nanos());
-            tokio::time::sleep(Duration::from_secs(1) - passed + IXFR_OFFSET).await;
-            self.place = self.places.clone().acquire_owned().await.ok();
+            sleep(Duration::from_secs(1) - passed + IXFR_OFFSET).await;
         }
-        loop {
-            let view = exposed.view();
-            let is_late = self.is_incremental && began.elapsed() >= IXFR_PATIENCE;
-            match view.exact().filter(|it| is_late || it.height() >= self.min_height) {
-                Some(exact) => return Some(self.history.pin(exact)),
-                None if view.cut_off => return None,
-                // Each renewal of the lease is a new view.
-                None => views.changed().await.ok()?,
+        let is_fresh = |version: &Arc<Served>| version.height() >= min_height;
+        let exact = first_of(exposed, |view| match view.exact() {
+            Some(exact) if is_fresh(exact) => Poll::Ready(Some(exact)),
+            _ if view.cut_off => Poll::Ready(None),
+            last_tick if self.from.is_some() && Instant::now() >= late_at => {
+                Poll::Ready(last_tick.filter(|_| view.exposed.as_ref().is_some_and(is_fresh)))
             }
+            _ => Poll::Pending,
+        });
+        let (exact, place) = (exact.await?, self.places.clone().acquire_owned());
+        let place = timeout_at(late_at.max(Instant::now() + PLACE_PATIENCE), place).await;
+        Ok(Due::Zone(exact, place.ok().and_then(Result::ok).ok_or(BUSY)?))
+    }
+}
+
+/// The first version that `choose` takes from a view. It is asked again as time passes.
+async fn first_of(
+    exposed: &Exposed,
+    mut choose: impl FnMut(&View) -> Poll<Option<&Arc<Served>>>,
+) -> Result<Arc<Served>, Refusal> {
+    let mut views = exposed.subscribe();
+    loop {
+        if let Poll::Ready(chosen) = choose(&exposed.view()) {
+            return chosen.cloned().ok_or(NOT_READY);
         }
+        let _ = timeout(TICK, views.changed()).await;
     }
 }
 
@@ -72,11 +107,10 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    /// An IXFR that does not wait for its second, if there is a place for it.
+    /// An IXFR that does not wait for its second.
     #[cfg(feature = "testing")]
     pub fn without_delay(mut self) -> Self {
-        let Plan { place, places, .. } = &mut self.plan;
-        *place = place.take().or_else(|| places.clone().try_acquire_owned().ok());
+        self.plan.awaits_its_second = false;
         self
     }
 
@@ -84,35 +118,42 @@ impl Transfer {
     pub fn start(mut self, exposed: Exposed) -> mpsc::Receiver<Vec<u8>> {
         let (sender, receiver) = mpsc::channel(QUEUED_MESSAGES);
         tokio::spawn(async move {
-            let to = tokio::select! {
-                to = self.plan.wait_for_version(&exposed) => to,
+            let due = tokio::select! {
+                due = self.plan.wait_for_turn(&exposed) => due,
                 () = sender.closed() => return,
             };
-            let Some(to) = to else {
-                let Refusal(rcode, code, text) = NOT_READY;
-                return drop(
-                    self.messages.refusal(rcode, code, text).map(|it| sender.try_send(it)),
-                );
-            };
-            let (client, serial) = (self.client, to.serial());
-            tokio::task::spawn_blocking(move || match self.run(&to, &sender) {
-                Some(event) => {
-                    counts::event(event);
-                    roll::note(
-                        client,
-                        LastTransfer { entry: self.plan.entry, serial, at: crate::uptime() },
-                    );
+            let reply = match due {
+                Ok(Due::Zone(to, place)) => {
+                    return drop(tokio::task::spawn_blocking(move || {
+                        self.run_and_report(to, &sender);
+                        drop(place);
+                    }));
                 }
-                None => tracing::warn!(%client, serial, "a secondary's transfer was not completed"),
-            });
+                Ok(Due::Soa(version)) => self.messages.soa(&version.snapshot),
+                Err(Refusal(rcode, code, text)) => self.messages.refusal(rcode, code, text),
+            };
+            drop(self);
+            reply.into_iter().for_each(|it| drop(sender.try_send(it)));
         });
         receiver
+    }
+
+    fn run_and_report(mut self, to: Arc<Served>, sender: &mpsc::Sender<Vec<u8>>) {
+        let (client, serial) = (self.client, to.serial());
+        let to = self.plan.history.pin(&to);
+        match self.run(&to, sender) {
+            Some(event) => {
+                counts::event(event);
+                roll::note(client, LastTransfer { entry: self.plan.entry, serial, at: uptime() });
+            }
+            None => tracing::warn!(%client, serial, "a secondary's transfer was not completed"),
+        }
     }
 
     fn run(&mut self, to: &Served, sender: &mpsc::Sender<Vec<u8>>) -> Option<Event> {
         let new = Records::new(&to.snapshot)?;
         let soa = |version: &Records| [version.soa().clone()].into_iter();
-        let Some(from) = self.plan.from.and_then(|it| self.plan.history.find(it, to)) else {
+        let Some(from) = self.plan.from.and_then(|it| self.plan.history.find(it.into(), to)) else {
             let (client, mut records) = (self.client, 0_u64);
             let counted = new.transfer().inspect(|_| {
                 records += 1;

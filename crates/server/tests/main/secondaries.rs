@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use domain::base::iana::{Rcode, Rtype};
 use domain::base::{Message, MessageBuilder, ParsedName};
 use domain::rdata::{AllRecordData, tsig::Time48};
 use domain::tsig::{Algorithm, ClientTransaction, Key};
 use septet_server::settings::{Allow, Notify, Secondaries, Secret, TsigKey};
-use septet_server::{Journal, Options, Serials, Served, Settings, View};
+use septet_server::{Exposed, Journal, Options, Serials, Served, Settings, View, uptime};
 use septet_zone::proof::ProvenLeaf;
 use septet_zone::testing::LocalSigner;
 use septet_zone::{Name, Pending, Snapshot, Validity};
@@ -177,19 +178,24 @@ fn each_refusal_gives_its_reason() {
     assert_eq!(refusal(&Tcp::to(fixture.address)), (Rcode::SERVFAIL, 14));
 }
 
-#[test]
-fn a_signed_query_whose_id_a_forwarder_changed_is_answered_under_the_new_id() {
+/// Its id was changed after it was signed.
+fn signed_soa_query() -> (Secondaries, Vec<u8>, ClientTransaction<Key>) {
     let secret = Secret("AAAAAAAAAAAAAAAAAAAAAA==".into());
     let keys = vec![TsigKey { name: "k".into(), algorithm: "hmac-sha256".into(), secret }];
-    let fixture = serving(Secondaries { keys, ..Secondaries::default() });
     let key = Key::new(Algorithm::Sha256, &[0; 16], "k".parse().unwrap(), None, None).unwrap();
     let mut query = MessageBuilder::new_vec().question();
     query.push(("quill.".parse::<Name>().unwrap(), Rtype::SOA)).unwrap();
     let mut query = query.additional();
     let signed = ClientTransaction::request(key, &mut query, Time48::now()).unwrap();
     query.header_mut().set_id(7);
+    (Secondaries { keys, ..Secondaries::default() }, query.finish(), signed)
+}
 
-    let reply = Tcp::to(fixture.address).ask(&query.finish());
+#[test]
+fn a_signed_query_whose_id_a_forwarder_changed_is_answered_under_the_new_id() {
+    let (secondaries, query, signed) = signed_soa_query();
+    let fixture = serving(secondaries);
+    let reply = Tcp::to(fixture.address).ask(&query);
     assert_eq!(id_and_rcode(&reply), (7, Rcode::NOERROR));
     signed.answer(&mut Message::from_octets(reply).unwrap(), Time48::now()).unwrap();
 }
@@ -303,4 +309,72 @@ fn no_ixfr_comes_in_the_second_of_the_transfer_before_it_even_from_another_prima
         runs(&tcp, records(&tcp.ask(&ixfr(1))), 4);
         assert!(second() > before);
     }
+}
+
+/// An AXFR, an IXFR from the serial that is served and from an older one, and a signed query for the SOA.
+fn all_requests() -> (Secondaries, [Vec<u8>; 4]) {
+    let (secondaries, query, _) = signed_soa_query();
+    (secondaries, [axfr(), ixfr(1), ixfr(0), query])
+}
+
+#[test]
+fn a_secondary_gets_nothing_from_a_view_whose_lease_ran_out_before_it_asked() {
+    let (secondaries, requests) = all_requests();
+    let fixture = serving(secondaries);
+    let (lease_until, wait_limit) = (uptime(), Duration::from_millis(50));
+    fixture.exposed.publish(View { lease_until, wait_limit, ..version(1, 1) });
+    for request in &requests {
+        assert_eq!(id_and_rcode(&Tcp::to(fixture.address).ask(request)).1, Rcode::SERVFAIL);
+    }
+    for request in &requests[1..] {
+        assert_eq!(id_and_rcode(&Udp::to(fixture.address).ask(request)).1, Rcode::SERVFAIL);
+    }
+}
+
+#[test]
+fn a_mirror_asks_its_replica_and_gives_a_secondary_all_that_was_fenced_by_then() {
+    let (secondaries, requests) = all_requests();
+    let settings = Settings { secondaries, ..Settings::default() };
+    let options = Options { settings, limits: patient(), ..Options::default() };
+    let fixture = Fixture::showing(Exposed::on_demand(), options, bind_in_order());
+    let [old, new] = [1, 2].map(|it| View { wait_limit: PATIENCE, ..version(it, it.into()) });
+    for request in requests {
+        let (tcp, lease_until) = (Tcp::to(fixture.address), uptime());
+        fixture.exposed.publish(View { lease_until, ..old.clone() });
+        tcp.send(&request);
+        wait_until("it asks", || fixture.exposed.demand().unwrap().latest() > lease_until);
+        fixture.exposed.publish(View { fenced: 2, ..old.clone() });
+        std::thread::sleep(Duration::from_millis(50));
+        fixture.exposed.publish(new.clone());
+        let soa = records(&tcp.receive()).remove(0);
+        assert!(soa.ends_with(" 2 1 1 1 1"), "{soa}");
+    }
+}
+
+fn between_ticks(serial: u32, height: u64) -> View {
+    let pending = Pending { versions: 1.try_into().unwrap(), since_height: height - 1 };
+    version_with(serial, height, Some(pending))
+}
+
+#[test]
+fn an_ixfr_is_refused_in_time_by_a_site_that_has_not_seen_the_last_tick() {
+    let fixture = serving(Secondaries::default());
+    fixture.exposed.publish(between_ticks(2, 3));
+    assert_eq!(id_and_rcode(&Tcp::to(fixture.address).ask(&ixfr(1))).1, Rcode::SERVFAIL);
+}
+
+#[test]
+fn an_ixfr_that_finds_no_place_is_refused_in_time() {
+    let fixture = serving(Secondaries { max_transfers: 0, ..Secondaries::default() });
+    assert_eq!(id_and_rcode(&Tcp::to(fixture.address).ask(&ixfr(0))).1, Rcode::SERVFAIL);
+}
+
+#[test]
+fn an_axfr_that_waits_for_the_tick_takes_no_place_from_an_ixfr() {
+    let fixture = serving(Secondaries { max_transfers: 1, ..Secondaries::default() });
+    fixture.exposed.publish(View { last_exact: version(2, 2).exposed, ..between_ticks(2, 3) });
+    let waiting = Tcp::to(fixture.address);
+    waiting.send(&axfr());
+    std::thread::sleep(Duration::from_millis(200));
+    assert_eq!(id_and_rcode(&Tcp::to(fixture.address).ask(&ixfr(1))).1, Rcode::NOERROR);
 }
