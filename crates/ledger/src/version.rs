@@ -315,7 +315,13 @@ impl Version {
         }
         let last_exact = before.and_then(Self::last_exact);
         let last_exact = last_exact.filter(|it| it.seal.claim.serial == self.seal.claim.serial);
-        Self { last_exact: last_exact.cloned(), ..Arc::unwrap_or_clone(self) }.into()
+        let moved = |it: &Arc<Self>| match it.state.zone.moved() {
+            Some(zone) => {
+                Arc::new(Self { state: State { zone, ..it.state.clone() }, ..Self::clone(it) })
+            }
+            None => it.clone(),
+        };
+        Self { last_exact: last_exact.map(moved), ..Arc::unwrap_or_clone(self) }.into()
     }
 
     /// The zone that its serial names, which is what transfers and exports give. That is this version

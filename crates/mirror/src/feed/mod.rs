@@ -253,6 +253,10 @@ async fn send_first(
 ) -> Result<Stamp> {
     let mut message = ToMirror::Offer(Header::of(version, true).into());
     loop {
+        anyhow::ensure!(
+            !version.snapshot.trie().is_over_budget(),
+            "it keeps too many old segments"
+        );
         budget.send(ctx, sender, vec![encode(&message)]).await?;
         budget.spend(ctx, PART_REQUEST_BYTES).await;
         message = match link::receive(receiver).await? {

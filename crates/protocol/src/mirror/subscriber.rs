@@ -133,8 +133,9 @@ impl Subscriber {
         for (&id, version) in &named.0 {
             if !self.held.0.contains_key(&id) {
                 deltas.push(Delta { from: self.held.nearest(id), to: (id, version.clone()) });
-                self.held.add(version, id.is_sealed);
             }
+            // One that it has already may lie in segments that have been replaced since.
+            self.held.add(version, id.is_sealed);
         }
         self.held.trim(&Vec::from_iter(named.0.keys().copied()));
         deltas

@@ -284,7 +284,7 @@ async fn zone(
     let (sender, mut pieces) = mpsc::channel(2);
     tokio::task::spawn_blocking(move || {
         // The reader sees a failure as a short body.
-        let out = BufWriter::with_capacity(EXPORT_BUFFER_BYTES, Pipe(sender));
+        let out = BufWriter::with_capacity(EXPORT_BUFFER_BYTES, Pipe(sender, version.clone()));
         let _ = match uri.path() {
             "/state" => write_state(&version, out),
             _ => write_zone(&version, has, out),
@@ -340,10 +340,13 @@ fn write_state(version: &Version, mut out: impl Write) -> io::Result<()> {
     out.flush()
 }
 
-struct Pipe(mpsc::Sender<io::Result<Bytes>>);
+struct Pipe(mpsc::Sender<io::Result<Bytes>>, Arc<Version>);
 
 impl Write for Pipe {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.1.state().zone.is_over_budget() {
+            return Err(io::Error::other("it keeps too many old segments"));
+        }
         let sent = self.0.send_timeout(Ok(Bytes::copy_from_slice(bytes)), EXPORT_STALL);
         tokio::runtime::Handle::current().block_on(sent).map_err(|_| io::ErrorKind::BrokenPipe)?;
         Ok(bytes.len())

@@ -3,66 +3,116 @@
 //! Many versions have the same serial and differ in their seals, and an IXFR must delete exactly
 //! the seal that the secondary has. So one stands for its serial: the first to have had it, or
 //! failing that the first given out.
+//!
+//! Rule: they are kept as the leaves that have changed since. A whole version would also keep every
+//! segment that it lies in, on the disk too.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use bytes::Bytes;
+use septet_zone::trie::Changes;
+
 use super::Serials;
+use super::journal::Entry;
 use crate::Served;
 
 const MAX_VERSIONS: usize = 64;
 
+/// All of it is too slow for a thread that answers.
 pub struct History {
-    /// The oldest first.
-    versions: Mutex<VecDeque<Arc<Served>>>,
+    given: Mutex<Given>,
     max_leaves: usize,
     serials: Arc<Serials>,
 }
 
+#[derive(Default)]
+struct Given {
+    /// The version that was seen last, unless none is kept.
+    head: Option<Arc<Served>>,
+    /// The oldest first, each with the changes that lead to it from the next, or from the head.
+    versions: VecDeque<(Entry, Changes)>,
+}
+
+impl Given {
+    fn position(&self, serial: u32) -> Option<usize> {
+        self.versions.iter().position(|(entry, _)| entry.seal.claim.serial == serial)
+    }
+
+    fn rebuild(&self, serial: u32) -> Option<Arc<Served>> {
+        let (at, mut undo) = (self.position(serial)?, Changes::new());
+        self.versions.range(at..).rev().for_each(|(_, changes)| undo.extend(changes.clone()));
+        self.versions[at].0.rebuild(self.head.as_ref()?, &undo)
+    }
+
+    /// Makes `new` the head, and forgets the oldest versions until the rest have at most `max_leaves`.
+    fn follow(&mut self, new: &Arc<Served>, max_leaves: usize) {
+        if let (Some(head), Some((_, undo))) = (self.head.take(), self.versions.back_mut()) {
+            for (key, [old, now]) in head.snapshot.trie().diff(new.snapshot.trie()) {
+                let kept = undo.entry(*key).or_insert_with(|| old.map(Bytes::copy_from_slice));
+                if kept.as_deref() == now {
+                    undo.remove(key);
+                } else if undo.len() > max_leaves {
+                    break;
+                }
+            }
+        }
+        while self.versions.iter().map(|(_, undo)| undo.len()).sum::<usize>() > max_leaves {
+            self.versions.pop_front();
+        }
+        self.head = (!self.versions.is_empty()).then(|| new.clone());
+    }
+}
+
 impl History {
     pub fn new(max_leaves: usize, serials: Arc<Serials>) -> History {
-        History { versions: Mutex::default(), max_leaves, serials }
+        History { given: Mutex::default(), max_leaves, serials }
     }
 
     /// The version from which an IXFR leads `to` one that has been [pinned](Self::pin).
     pub fn find(&self, serial: u32, to: &Served) -> Option<Arc<Served>> {
-        let given = self.versions().iter().find(|kept| kept.serial() == serial).cloned();
+        let given = self.given().rebuild(serial);
         given.or_else(|| self.serials.find(serial, to))
     }
 
     /// The version to give out for the serial of `exposed`.
-    pub fn pin(&self, exposed: &Arc<Served>) -> Arc<Served> {
-        let mut versions = self.versions();
-        versions.retain(|kept| self.serials.are_of_one_history(kept, exposed));
-        if let Some(kept) = versions.iter().find(|kept| kept.serial() == exposed.serial()) {
-            return kept.clone();
-        }
-        if versions.len() == MAX_VERSIONS {
-            versions.pop_front();
-        }
+    pub fn pin(&self, exposed: Arc<Served>) -> Arc<Served> {
+        let (mut given, serial) = (self.given_up_to(&exposed), exposed.serial());
         // After a rollback, a serial may have stood for another zone.
         let has_its_zone =
             |it: &Arc<Served>| it.snapshot.trie().root() == exposed.snapshot.trie().root();
-        let first = self.serials.find(exposed.serial(), exposed).filter(has_its_zone);
+        if given.position(serial).is_some() {
+            match given.rebuild(serial).filter(has_its_zone) {
+                Some(kept) => return kept,
+                None => given.versions.clear(),
+            }
+        }
+        if given.versions.len() == MAX_VERSIONS {
+            given.versions.pop_front();
+        }
+        let first = self.serials.find(serial, &exposed).filter(has_its_zone);
         let first = first.unwrap_or_else(|| exposed.clone());
-        versions.push_back(first.clone());
+        given.versions.push_back((Entry::new(&first, &first), Changes::new()));
+        given.head = Some(exposed);
         first
     }
 
-    /// A kept version costs the memory of all that has changed since. This forgets those that
-    /// cost too much, and is too slow for a thread that answers.
-    pub fn trim(&self, exposed: &Served) {
-        let oldest = || self.versions().front().cloned();
-        while let Some(oldest) = oldest() {
-            let mut changed = oldest.snapshot.trie().diff(exposed.snapshot.trie());
-            if changed.nth(self.max_leaves).is_none() {
-                return;
-            }
-            self.versions().retain(|kept| !Arc::ptr_eq(kept, &oldest));
-        }
+    /// Lets go of the version that it has seen last, and of all that costs too much.
+    pub fn trim(&self, exposed: &Arc<Served>) {
+        drop(self.given_up_to(exposed));
+        self.serials.trim(exposed);
     }
 
-    fn versions(&self) -> MutexGuard<'_, VecDeque<Arc<Served>>> {
-        self.versions.lock().unwrap_or_else(PoisonError::into_inner)
+    fn given_up_to(&self, new: &Arc<Served>) -> MutexGuard<'_, Given> {
+        let mut given = self.given();
+        if given.head.as_ref().is_some_and(|head| !self.serials.are_of_one_history(head, new)) {
+            given.versions.clear();
+        }
+        given.follow(new, self.max_leaves);
+        given
+    }
+
+    fn given(&self) -> MutexGuard<'_, Given> {
+        self.given.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

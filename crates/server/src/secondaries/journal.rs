@@ -53,8 +53,8 @@ struct Log {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Entry {
-    seal: Seal,
+pub(super) struct Entry {
+    pub seal: Seal,
     books_root: Hash,
     pauses: Option<ProvenLeaf>,
     /// Encoded [`Changes`], which lead here from the version of the next entry.
@@ -62,7 +62,7 @@ struct Entry {
 }
 
 impl Entry {
-    fn new(version: &Served, next: &Served) -> Entry {
+    pub fn new(version: &Served, next: &Served) -> Entry {
         let changed = version.snapshot.trie().diff(next.snapshot.trie());
         let undo = Changes::from_iter(
             changed.map(|(key, [old, _])| (*key, old.map(Bytes::copy_from_slice))),
@@ -77,7 +77,7 @@ impl Entry {
     }
 
     /// Its version, if `undo` leads there from `later`.
-    fn rebuild(&self, later: &Served, undo: &Changes) -> Option<Arc<Served>> {
+    pub fn rebuild(&self, later: &Served, undo: &Changes) -> Option<Arc<Served>> {
         let (Entry { seal, books_root, pauses, .. }, later) = (self, &later.snapshot);
         let (zone, origin, key) = (later.trie().apply(undo), later.origin(), later.key());
         let is_sound = seal.claim.whole

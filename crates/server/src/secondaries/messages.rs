@@ -47,10 +47,24 @@ impl Messages {
         records: impl Iterator<Item = Record>,
         sender: &mpsc::Sender<Vec<u8>>,
     ) -> Option<()> {
+        self.send_from(&[], records, sender)
+    }
+
+    /// The same for records of these `versions`. It gives up if one of them costs too much to keep.
+    pub(super) fn send_from(
+        &mut self,
+        versions: &[&Snapshot],
+        records: impl Iterator<Item = Record>,
+        sender: &mpsc::Sender<Vec<u8>>,
+    ) -> Option<()> {
         let (mut records, started) = (records.peekable(), Instant::now());
         let (mut sent_bytes, mut log_after) = (0, LOG_INTERVAL);
         while records.peek().is_some() {
             let message = self.next(&mut records).filter(|_| started.elapsed() < TIME_LIMIT)?;
+            if versions.iter().any(|it| it.trie().is_over_budget()) {
+                tracing::warn!("a slow zone transfer is ended: it keeps too many old segments");
+                return None;
+            }
             sent_bytes += message.len();
             sender.blocking_send(message).ok()?;
             if started.elapsed() > log_after {

@@ -24,7 +24,7 @@ const NOTIFY_PAUSE: Duration = Duration::from_secs(1);
 const REPLY_LIMIT: Duration = Duration::from_secs(2);
 /// For one serial (RFC 1996 §3.6).
 const MAX_ATTEMPTS: u32 = 5;
-const TRIM_PAUSE: Duration = Duration::from_secs(5);
+const TRIM_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Target {
     pub to: SocketAddr,

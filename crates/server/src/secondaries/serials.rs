@@ -6,6 +6,8 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use septet_zone::Snapshot;
+
 use super::journal::Journal;
 use crate::Served;
 use crate::settings::Secondaries;
@@ -71,6 +73,37 @@ impl Serials {
         {
             recent.leaves -= recent.firsts.pop_front().map_or(0, |(_, leaves)| leaves);
         }
+    }
+
+    /// Lets go of replaced segments. With a serial period, versions are kept for far longer than [`KEPT_MS`].
+    pub(crate) fn trim(&self, exposed: &Served) {
+        let now_ms = exposed.snapshot.seal().claim.time_ms;
+        let is_old = |it: &&Arc<Served>| !self.wants(it.snapshot.seal().claim.time_ms, now_ms);
+        let old = Vec::from_iter(
+            self.recent().firsts.iter().map(|it| &it.0).take(2).filter(is_old).cloned(),
+        );
+        for old in old {
+            let Served { snapshot, books_root, roster, pauses } = &*old;
+            let Some(zone) = snapshot.trie().moved() else { continue };
+            let snapshot = Snapshot::new(
+                snapshot.origin().clone(),
+                *snapshot.key(),
+                zone,
+                snapshot.seal().clone(),
+            );
+            let (books_root, roster, pauses) = (*books_root, roster.clone(), pauses.clone());
+            if let Some(kept) = self.recent().firsts.iter_mut().find(|it| Arc::ptr_eq(&it.0, &old))
+            {
+                kept.0 = Arc::new(Served { snapshot, books_root, roster, pauses });
+            }
+        }
+        // Each is freed outside the lock, for which the next version waits.
+        let pop = || {
+            let mut recent = self.recent();
+            let first = recent.firsts.pop_front_if(|it| it.0.snapshot.trie().is_over_budget());
+            first.inspect(|(_, leaves)| recent.leaves -= leaves)
+        };
+        std::iter::from_fn(pop).for_each(drop);
     }
 
     /// Only a mirror's process can outlive a rollback.

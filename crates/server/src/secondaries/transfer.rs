@@ -140,7 +140,7 @@ impl Transfer {
 
     fn run_and_report(mut self, to: Arc<Served>, sender: &mpsc::Sender<Vec<u8>>) {
         let (client, serial) = (self.client, to.serial());
-        let to = self.plan.history.pin(&to);
+        let to = self.plan.history.pin(to);
         match self.run(&to, sender) {
             Some(event) => {
                 counts::event(event);
@@ -161,7 +161,7 @@ impl Transfer {
                     tracing::info!(%client, records, "AXFR under way");
                 }
             });
-            self.messages.send(counted, sender)?;
+            self.messages.send_from(&[&to.snapshot], counted, sender)?;
             tracing::info!(client = %self.client, serial = to.serial(), "AXFR sent");
             return Some(Event::Axfr);
         };
@@ -169,7 +169,11 @@ impl Transfer {
         let old = Records::new(&from.snapshot)?;
         let deleted = soa(&old).chain(old.missing_from(&new));
         let added = soa(&new).chain(new.missing_from(&old));
-        self.messages.send(soa(&new).chain(deleted).chain(added).chain(soa(&new)), sender)?;
+        self.messages.send_from(
+            &[&from.snapshot, &to.snapshot],
+            soa(&new).chain(deleted).chain(added).chain(soa(&new)),
+            sender,
+        )?;
         Some(Event::Ixfr)
     }
 }

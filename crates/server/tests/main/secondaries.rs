@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use domain::base::iana::{Rcode, Rtype};
 use domain::base::{Message, MessageBuilder, ParsedName};
 use domain::rdata::{AllRecordData, tsig::Time48};
@@ -12,6 +13,7 @@ use septet_server::settings::{Allow, Notify, Secondaries, Secret, TsigKey};
 use septet_server::{Exposed, Journal, Options, Serials, Served, Settings, View, uptime};
 use septet_zone::proof::ProvenLeaf;
 use septet_zone::testing::LocalSigner;
+use septet_zone::trie::{Prefix, Segment};
 use septet_zone::{Name, Pending, Snapshot, Validity};
 
 use crate::fixture::*;
@@ -377,4 +379,55 @@ fn an_axfr_that_waits_for_the_tick_takes_no_place_from_an_ixfr() {
     waiting.send(&axfr());
     std::thread::sleep(Duration::from_millis(200));
     assert_eq!(id_and_rcode(&Tcp::to(fixture.address).ask(&ixfr(1))).1, Rcode::NOERROR);
+}
+
+/// `next` as a version of the same trie as `before`, and the bytes of the new segment that it lies in.
+fn rewritten(before: &View, next: &View) -> (View, Bytes) {
+    let [before, next] = [before, next].map(|it| &it.exposed.as_ref().unwrap().snapshot);
+    let changes = before.trie().diff(next.trie());
+    let changes = changes.map(|(key, [_, new])| (*key, new.map(Bytes::copy_from_slice)));
+    let (zone, mut bytes) = (before.trie().apply(&changes.collect()), Vec::new());
+    zone.write_segment(Prefix::ALL, &mut bytes);
+    let bytes = Bytes::from(bytes);
+    zone.add_segment(Segment::decode(0, Prefix::ALL, bytes.clone()).unwrap().into());
+    let (origin, seal) = (next.origin().clone(), next.seal().clone());
+    let snapshot = Snapshot::new(origin, *next.key(), zone.moved().unwrap(), seal);
+    (View::settled(Served { snapshot, books_root: [0; 32], roster: vec![], pauses: None }), bytes)
+}
+
+#[test]
+fn the_versions_that_secondaries_were_given_keep_no_replaced_segment() {
+    let fixture = serving(Secondaries::default());
+    let (tcp, mut view) = (Tcp::to(fixture.address), version(1, 1));
+    let [first, second, last] = [2, 3, 4].map(|serial| {
+        let segment;
+        (view, segment) = rewritten(&view, &version(serial, serial.into()));
+        fixture.exposed.publish(view.clone());
+        (whole(&tcp, &axfr()), segment)
+    });
+    wait_until("they are freed", || first.1.is_unique() && second.1.is_unique());
+    let [deleted, added] = runs(&tcp, records(&tcp.ask(&ixfr(2))), 4).try_into().unwrap();
+    assert!(deleted.is_subset(&first.0) && &(&first.0 - &deleted) | &added == last.0);
+}
+
+#[test]
+fn of_two_readers_that_each_keep_a_whole_replaced_zone_the_older_must_give_up() {
+    let mut views = vec![version(1, 1)];
+    let mut over_budget = |serial: u32| {
+        views.push(rewritten(views.last().unwrap(), &version(serial, serial.into())).0);
+        let zones = views[1..].iter().map(|it| it.exposed.as_ref().unwrap().snapshot.trie());
+        Vec::from_iter(zones.map(|it| it.is_over_budget()))
+    };
+    assert_eq!(over_budget(2), [false]);
+    assert_eq!(over_budget(3), [false, false]);
+    assert_eq!(over_budget(4), [true, false, false]);
+}
+
+/// The pauses of both histories are the same, as after a rollback to a young snapshot.
+#[test]
+fn a_serial_that_has_come_to_name_another_zone_is_transferred_anew() {
+    let (fixture, new) = (serving(Secondaries::default()), version_in(1, 1, 2, None));
+    whole(&Tcp::to(fixture.address), &axfr());
+    fixture.exposed.publish(new.clone());
+    assert!(Some(whole(&Tcp::to(fixture.address), &axfr())) == patched(None, &new, None));
 }

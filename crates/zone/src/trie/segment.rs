@@ -10,7 +10,8 @@
 //! That is also why a segment stores no hashes.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use bytes::Bytes;
 
@@ -32,7 +33,8 @@ pub struct Segment {
     name: u64,
     prefix: Prefix,
     entries: Trie,
-    is_decoded: bool,
+    /// Of one that was decoded. It lasts while any version has entries in it.
+    mapping: Option<Weak<Mapping>>,
 }
 
 impl Segment {
@@ -53,17 +55,17 @@ impl Segment {
         }
         let mut branches = FREE_BRANCHES + MAX_BRANCH_RATIO * length / size_of::<Branch>();
         let entries = Trie::of(Tree::of(assemble(&buckets, 0, &mut branches)?, 0));
-        Some(Segment { name, prefix, entries, is_decoded: true })
+        Some(Segment { name, prefix, entries, mapping: Some(Arc::downgrade(&mapping)) })
     }
 
     /// Stands for one that was written from `trie`, and takes no memory besides that version's.
     pub fn written_from(name: u64, prefix: Prefix, trie: &Trie) -> Segment {
-        Segment { name, prefix, entries: trie.only(prefix), is_decoded: false }
+        Segment { name, prefix, entries: trie.only(prefix), mapping: None }
     }
 
     /// Whether it was made by [`Self::decode`].
     pub fn is_decoded(&self) -> bool {
-        self.is_decoded
+        self.mapping.is_some()
     }
 
     /// What its maker calls it.
@@ -112,6 +114,29 @@ struct Listed {
     count: u64,
     /// By the count before each was added.
     segments: BTreeMap<u64, Arc<Segment>>,
+    retired: Vec<Retired>,
+}
+
+/// A segment that is no longer listed. Old versions may still keep it in memory, and on the disk.
+struct Retired {
+    /// The count before it was added, and when it was taken off.
+    listed: Range<u64>,
+    bytes: u64,
+    mapping: Weak<Mapping>,
+}
+
+impl Listed {
+    /// Freeing what it returns takes a while, and the next version waits for the lock.
+    #[must_use]
+    fn retire(&mut self, is_old: impl Fn(&Segment) -> bool) -> Vec<(u64, Arc<Segment>)> {
+        let old = Vec::from_iter(self.segments.extract_if(.., |_, it| is_old(it)));
+        self.retired.retain(|it| it.mapping.strong_count() > 0);
+        self.retired.extend(old.iter().filter_map(|(number, it)| {
+            let (listed, bytes) = (*number..self.count, it.entries.size_bytes());
+            Some(Retired { listed, bytes, mapping: it.mapping.clone()? })
+        }));
+        old
+    }
 }
 
 impl Catalog {
@@ -144,7 +169,7 @@ impl Trie {
     pub fn from_segments(segments: Vec<Arc<Segment>>) -> Trie {
         let graft = |tree: Tree, it: &Arc<Segment>| tree.graft(0, it.prefix, &it.entries.tree);
         let (tree, count) = (segments.iter().fold(Tree::default(), graft), segments.len() as u64);
-        let listed = Listed { count, segments: (0..).zip(segments).collect() };
+        let listed = Listed { count, segments: (0..).zip(segments).collect(), retired: Vec::new() };
         Trie { tree, catalog: Arc::new(Catalog(listed.into())), moves: count }
     }
 
@@ -155,24 +180,41 @@ impl Trie {
     pub fn add_segment(&self, segment: Arc<Segment>) {
         let (mut listed, new) = (self.catalog.lock(), segment.prefix);
         let overlaps = |old: Prefix| old.contains(&new.first()) || new.contains(&old.first());
-        let old = Vec::from_iter(listed.segments.extract_if(.., |_, old| overlaps(old.prefix)));
+        let old = listed.retire(|old| overlaps(old.prefix));
         let number = listed.count;
         listed.segments.insert(number, segment);
         listed.count += 1;
-        // Freeing them takes a while, and the next version waits for the lock.
         drop(listed);
         drop(old);
     }
 
     /// Forgets segments. Entries stay where they are.
     pub fn retain_segments(&self, is_kept: impl Fn(&Segment) -> bool) {
-        let old = Vec::from_iter(self.catalog.lock().segments.extract_if(.., |_, it| !is_kept(it)));
+        let old = self.catalog.lock().retire(|it| !is_kept(it));
         drop(old);
     }
 
     /// The segments of this trie and all its versions. Each may be older or newer than this one.
     pub fn segments(&self) -> Vec<Arc<Segment>> {
         self.catalog.lock().segments.values().cloned().collect()
+    }
+
+    /// Whether whoever keeps this old version for a reader must give it up.
+    ///
+    /// Rule: all old versions together keep replaced segments of at most 1¼ times the zone's size. The
+    /// oldest goes first. A version alone is never over that budget, so the slowest reader can finish.
+    pub fn is_over_budget(&self) -> bool {
+        let listed = self.catalog.lock();
+        let is_kept = |it: &&Retired| it.listed.end >= self.moves && it.mapping.strong_count() > 0;
+        let kept = listed.retired.iter().filter(is_kept);
+        kept.clone().any(|it| it.listed.start >= self.moves)
+            && kept.map(|it| it.bytes).sum::<u64>() > self.size_bytes() / 4 * 5
+    }
+
+    /// The same entries, if there are new segments to move them into. Whoever keeps a version for
+    /// long takes this in its place, and so keeps only what has changed, and no replaced segment.
+    pub fn moved(&self) -> Option<Trie> {
+        Some(self.moved_into_new_segments()).filter(|it| it.moves != self.moves)
     }
 
     /// The same entries, moved into the segments that were added since the last time.

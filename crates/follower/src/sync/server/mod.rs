@@ -3,6 +3,8 @@
 //! Rule: whatever else comes from its address, a site can learn the newest seal. The scout of an
 //! overdue recovery depends on that, and calls from the address of the replica that is to go.
 
+mod pins;
+
 use super::{
     Allowance, Control, Envelope, History, MAX_REQUEST_BYTES, Reply, Request,
     gateways::{self, Gateways},
@@ -19,6 +21,7 @@ use commonware_macros::select;
 use commonware_runtime::{Listener, Sink, Stream};
 use commonware_utils::sync::Mutex;
 use futures::StreamExt as _;
+use pins::{Pin, Pins};
 use septet_ledger::{Unwelcome, Version};
 use septet_protocol::Identity;
 use std::{
@@ -66,13 +69,18 @@ pub struct Server {
 struct Share {
     places: Arc<Mutex<Places>>,
     bytes: Arc<Allowance>,
+    pins: Arc<Pins>,
 }
 
 impl Share {
     fn of(sites: usize) -> Self {
         let bytes = Arc::<Allowance>::default();
         bytes.limit((sites as u64 * BYTES_PER_SITE_S).try_into().ok(), || {});
-        Self { places: Arc::new(Mutex::new(Places::new(sites * CONNECTIONS_PER_SITE))), bytes }
+        Self {
+            places: Arc::new(Mutex::new(Places::new(sites * CONNECTIONS_PER_SITE))),
+            bytes,
+            pins: Pins::for_sites(sites).into(),
+        }
     }
 }
 
@@ -158,14 +166,14 @@ impl Server {
     async fn attend_site(
         self: &Arc<Self>,
         ctx: &impl Runtime,
-        Share { places, bytes }: Share,
+        Share { places, bytes, pins }: Share,
         mut sink: impl Sink,
         stream: impl Stream,
     ) -> anyhow::Result<()> {
         let place = places.lock().take(ctx.current());
         match place {
             Some(place) => select! {
-                ended = self.clone().converse(ctx, bytes, sink, stream) => ended,
+                ended = self.clone().converse(ctx, bytes, pins, sink, stream) => ended,
                 _ = place => Err(anyhow::anyhow!("another has taken its place")),
             },
             None => self.turn_away(&mut sink).await,
@@ -199,9 +207,7 @@ impl Server {
             | Request::Size
             | Request::Identify
             | Request::Address { .. }
-            | Request::Seals(_) => {
-                self.reply(ctx, request, &mut None).await.unwrap_or(Reply::Lacking)
-            }
+            | Request::Seals(_) => self.reply(ctx, request, None).await.unwrap_or(Reply::Lacking),
             _ => Reply::Stranger(from),
         };
         let reply = self.transfers.node.hooks.transfer(reply).context("no reply")?;
@@ -252,11 +258,20 @@ impl Server {
         self: Arc<Self>,
         ctx: &impl Runtime,
         allowance: Arc<Allowance>,
+        pins: Arc<Pins>,
         sink: impl Sink,
         stream: impl Stream,
     ) -> anyhow::Result<()> {
-        let mut talk =
-            Conversation { server: self, allowance, sink, stream, pinned: None, is_new: true };
+        let mut talk = Conversation {
+            server: self,
+            allowance,
+            sink,
+            stream,
+            pins,
+            offered: None,
+            pinned: None,
+            is_new: true,
+        };
         let mut request = within(ctx, IDLE, talk.receive()).await?;
         loop {
             while !talk.pin_for(&request) {
@@ -278,18 +293,12 @@ impl Server {
         &self,
         ctx: &impl Runtime,
         request: Request,
-        pinned: &mut Option<Arc<Version>>,
+        pinned: Option<&Version>,
     ) -> Option<Reply> {
         let sealed = &self.transfers.chain.sealed;
         match request {
-            Request::Newest => {
-                let newest = sealed.get()?;
-                *pinned = self.history.version(newest.height());
-                Reply::newest(&newest)
-            }
+            Request::Newest => Reply::newest(&*sealed.get()?),
             Request::Steps { after, wait } => {
-                // A peer may follow steps on one connection for good, and then fetches no parts.
-                *pinned = None;
                 if wait {
                     select! {
                         _ = sealed.after(after) => {},
@@ -333,12 +342,12 @@ impl Server {
     async fn part(
         &self,
         ctx: &impl Runtime,
-        pinned: &Option<Arc<Version>>,
+        pinned: Option<&Version>,
         height: u64,
         place: Place,
         digests: Option<&[u64]>,
     ) -> Option<Reply> {
-        let version = pinned.as_ref().filter(|version| version.height() == height)?;
+        let version = pinned.filter(|version| version.height() == height)?;
         let reply = super::part(version, place, digests, self.chunk_bytes);
         if let Reply::Chunk(chunk) | Reply::Patch(_, chunk) = &reply {
             self.transfers.allowance.spend(ctx, chunk.len()).await;
@@ -366,7 +375,10 @@ struct Conversation<Out, In> {
     allowance: Arc<Allowance>,
     sink: Out,
     stream: In,
-    pinned: Option<Arc<Version>>,
+    pins: Arc<Pins>,
+    /// The version that it has shown as the newest, and until when it keeps that for a fetch to begin.
+    offered: Option<(Arc<Version>, SystemTime)>,
+    pinned: Option<Arc<Pin>>,
     /// Nothing has been answered on it yet.
     is_new: bool,
 }
@@ -381,15 +393,19 @@ impl<Out: Sink, In: Stream> Conversation<Out, In> {
     }
 
     fn has_pinned_for(&self, request: &Request) -> bool {
-        let pinned = self.pinned.as_ref().map(|version| version.height());
-        pinned.is_some() && request.part_of() == pinned
+        self.pinned.as_deref().is_some_and(|Pin(version)| {
+            request.part_of() == Some(version.height()) && !version.state().zone.is_over_budget()
+        })
     }
 
     /// If `request` is for a part of a version that is at hand, keeps that and the steps after it.
     fn pin_for(&mut self, request: &Request) -> bool {
         let Some(height) = request.part_of() else { return false };
         if !self.has_pinned_for(request) {
-            self.pinned = self.server.history.version(height);
+            let version = self.server.history.version(height);
+            let version = version.filter(|it| !it.state().zone.is_over_budget());
+            (self.offered, self.pinned) = (None, None);
+            self.pinned = version.and_then(|it| self.pins.pin(it));
         }
         self.pinned.as_ref().inspect(|_| self.server.history.hold()).is_some()
     }
@@ -398,7 +414,15 @@ impl<Out: Sink, In: Stream> Conversation<Out, In> {
     async fn answer(&mut self, ctx: &impl Runtime, request: Request) -> anyhow::Result<Request> {
         // It would have got this much without a place.
         let is_free = std::mem::take(&mut self.is_new) && matches!(request, Request::Newest);
-        let reply = self.server.reply(ctx, request, &mut self.pinned).await;
+        // A peer may follow steps on one connection for good, and then fetches no parts.
+        let moves_on = matches!(request, Request::Newest | Request::Steps { .. });
+        self.offered.take_if(|(_, until)| moves_on || *until <= ctx.current());
+        self.pinned.take_if(|pin| moves_on || pin.0.state().zone.is_over_budget());
+        let reply = self.server.reply(ctx, request, self.pinned.as_ref().map(|it| &*it.0)).await;
+        if let Some(Reply::Newest(summary, _)) = &reply {
+            let version = self.server.history.version(summary.seal.claim.height);
+            self.offered = version.map(|it| (it, ctx.current() + IDLE));
+        }
         let (reply, conduct) = (reply.unwrap_or(Reply::Lacking), &self.server.transfers.node.hooks);
         let steps = if let Reply::Steps(steps, _) = &reply { &steps[..] } else { &[] };
         let doubts = if let Reply::Pledge(answer) = &reply { answer.size_bytes() } else { 0 };

@@ -9,6 +9,8 @@ use commonware_runtime::{
 };
 use futures::FutureExt as _;
 use septet_ledger::{Site, testing::Log};
+use septet_protocol::Table;
+use septet_zone::trie::Prefix;
 
 type Context = deterministic::Context;
 
@@ -362,4 +364,24 @@ fn a_site_names_an_address_only_while_the_incarnation_that_told_it_so_is_in_forc
             assert!(!is_named_in_a_minute().await, "the accomplice keeps getting the zone");
         });
     }
+}
+
+#[test]
+fn a_peer_keeps_only_a_few_versions_in_memory_however_many_connections_it_has() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let ((server, source), mut log) = (serve(&ctx).await, Log::serving(1, 0));
+        let mut kept = Vec::new();
+        for _ in 0..8 {
+            log.idle(100_000);
+            let (version, mut source) =
+                (Arc::new(log.versions.last().unwrap().0.clone()), source.twin());
+            server.history.push_version(&version);
+            let (height, table, prefix) = (version.height(), Table::Zone, Prefix::ALL);
+            source.ask(Request::Part { height, table, prefix }, LIMIT).await.unwrap();
+            kept.push((Arc::downgrade(&version), source));
+        }
+        server.history.clear();
+        kept.retain(|(version, _)| version.strong_count() > 0);
+        assert_eq!(kept.len(), pins::VERSIONS_PER_SITE);
+    });
 }
