@@ -46,10 +46,14 @@ pub(crate) const DECISIONS: Key = key(0x70);
 pub(crate) const FROZEN: Key = key(0x78);
 /// Present once the cluster has had a serial period.
 pub(crate) const TICKER: Key = key(0x7a);
+/// Present from level 8 on.
+pub(crate) const MENDED: Key = key(0x7b);
 pub(crate) const UNDELEGATED: Key = key(0x7c);
 /// The records of held names. One proof covers these and the entries before them.
 pub(crate) const HELD: Key = key(0x7d);
 pub(crate) const HOST_USERS: Key = key(0x7e);
+/// From level 8 on, for each name that has held names below it, how many.
+pub(crate) const HELD_BELOW: Key = key(0x7f);
 pub(crate) const HISTORY: Key = key(0x80);
 pub(crate) const HISTORY_QUEUE: Key = key(0x88);
 pub(crate) const HISTORY_PAGES: Key = key(0x90);
@@ -139,6 +143,8 @@ pub(crate) fn accounts<'a>(
 /// What became of an update. It is remembered until the update's signature expires.
 pub type Outcome = Result<(), Refusal>;
 
+/// The result may have 256 octets, or a capital that an escape spells. From level 8 on,
+/// [`Action::check_form`](crate::operators::Action::check_form) has refused those that do harm.
 pub(crate) fn parse_name(text: &str) -> Option<Name> {
     text.to_ascii_lowercase().parse().ok()
 }
@@ -147,10 +153,9 @@ pub(crate) fn parse_name(text: &str) -> Option<Name> {
 pub fn account_key(signer: &Name) -> Key {
     static SIGNER: Purpose = Purpose::new("septet 1 signer");
     // As borsh encodes it, behind its length.
-    let (name, mut encoded) = (signer.as_slice(), [0; 4 + 255]);
-    encoded[0] = name.len() as u8;
-    encoded[4..].iter_mut().zip(name).for_each(|(to, from)| *to = from.to_ascii_lowercase());
-    let hash = SIGNER.hash(&encoded[..4 + name.len()]);
+    let mut encoded = [&(signer.len() as u32).to_le_bytes(), signer.as_slice()].concat();
+    encoded[4..].make_ascii_lowercase();
+    let hash = SIGNER.hash(&encoded);
     let mut key = REGISTRARS;
     key[1..].copy_from_slice(&hash[..19]);
     key

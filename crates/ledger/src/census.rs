@@ -50,7 +50,7 @@ pub(crate) fn count(
     let (origin, cut) = (zone.origin().as_slice(), cut.as_slice());
     let old = zone.leaf(cut).filter(Leaf::is_delegation);
     if old.is_some() != new.is_some() {
-        let count = if new.is_some() { count + 1 } else { count - 1 };
+        let count = if new.is_some() { count + 1 } else { count.saturating_sub(1) };
         books.put(DELEGATIONS, Some(books::encode(&count)));
     }
     let records = new.iter().flat_map(|it| &it.records).filter(|it| it.rtype == Rtype::NS);
@@ -76,7 +76,11 @@ pub(crate) fn is_sibling(host: &[u8], cut: &[u8], origin: &[u8]) -> bool {
 
 /// True if that changes what [`is_used`] says.
 fn add_users(books: &mut Overlay, host: &[u8], change: i32) -> bool {
-    let key = books::name_key(HOST_USERS, host);
+    add(books, books::name_key(HOST_USERS, host), change)
+}
+
+/// Changes a count that has no entry while it is zero. True if it was or becomes zero.
+pub(crate) fn add(books: &mut Overlay, key: Key, change: i32) -> bool {
     let before = books.get(&key).map_or(0, books::decode::<u32>);
     let after = before.saturating_add_signed(change);
     books.put(key, (after > 0).then(|| books::encode(&after)));

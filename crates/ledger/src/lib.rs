@@ -20,6 +20,7 @@ pub mod handover;
 pub mod history;
 pub mod keys;
 mod level;
+mod mend;
 mod mirrors;
 mod notice;
 mod open_resharing;

@@ -4,17 +4,23 @@
 //! Rule: only its owner can delegate a name without a delegation, and nobody a name above it or above
 //! a reserved one. So each name above those has an entry too, which only counts.
 
-use crate::{books, census};
+use crate::{Level, books, census};
 use borsh::{BorshDeserialize, BorshSerialize};
 use domain::base::iana::Rtype;
 use septet_zone::{
     Delegation, Draft, Leaf, Name, Owner, Place, Record,
     leaf::Glue,
     marks::{Holds, Marked, Marks},
+    names::suffixes,
     trie::{Excerpt, Hash, Key, Overlay, Prefix, Trie},
     undelegated::{Attached, Undelegated, above_orphan_glue},
 };
 use std::collections::BTreeSet;
+
+/// A name of the registry's lists no more hosts than this, which no delegation has room for.
+const MAX_REGISTRY_HOSTS: usize = 8192;
+/// RFC 1035 section 2.3.4.
+const MAX_NAME_BYTES: usize = 255;
 
 /// What the books have for one name. Names are in wire form and lower case.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -24,6 +30,9 @@ pub(crate) struct Entry {
     pub owner: Option<Owner>,
     /// The names at or below it that have records, but for those that had them before it got this
     /// entry by losing its own. Only a pass over the whole zone could find those.
+    ///
+    /// Rule: from level 8 on it has only those that could become this name's glue: see
+    /// [`Self::should_list`]. Every update below the name reads this list.
     pub hosts: BTreeSet<Vec<u8>>,
     /// How many names below it are reserved, or have an owner and no delegation.
     pub below: u32,
@@ -69,16 +78,39 @@ impl Entry {
         }
     }
 
-    /// Whether [`Self::hosts`] leaves nothing out. Only then can the name be delegated.
-    pub fn lists_all(&self, zone: &Draft) -> bool {
-        let hosts = Vec::from_iter(
-            self.hosts.iter().chain(self.owner.map(|_| &self.name)).map(|it| to_name(it)),
-        );
-        let names = hosts.iter().flat_map(Name::iter_suffixes);
-        let names = BTreeSet::from_iter(names.filter(|it| it.len() >= self.name.len()));
-        let leaves = Vec::from_iter(names.iter().filter_map(|it| zone.leaf(it.as_slice())));
+    /// Whether a delegation of this name would take in all that lies below it. `level` 7 overlooks
+    /// the records that lie between the name and a listed host.
+    pub fn is_delegable(&self, zone: &Draft, level: Level) -> bool {
+        self.below == 0 && self.lists_all(zone, level)
+    }
+
+    /// Whether [`Self::hosts`] leaves nothing out.
+    pub fn lists_all(&self, zone: &Draft, level: Level) -> bool {
+        let leaves =
+            Vec::from_iter(self.ways_to_hosts().into_iter().filter_map(|it| zone.leaf(it)));
         let children: usize = leaves.iter().map(|leaf| leaf.children() as usize).sum();
+        let is_known = |it: &Leaf| it.is_empty_non_terminal() || self.hosts.contains(it.name());
         children == leaves.len().saturating_sub(1)
+            && (level < Level::V8 || leaves.iter().all(is_known))
+    }
+
+    /// The name, its hosts, and the names between them.
+    fn ways_to_hosts(&self) -> BTreeSet<&[u8]> {
+        let hosts = self.hosts.iter().chain(self.owner.map(|_| &self.name));
+        hosts.flat_map(|host| suffixes(host).take_while(|it| it.len() >= self.name.len())).collect()
+    }
+
+    /// Whether `host` has records, and is neither a delegation nor in a lower name that has an owner.
+    fn should_list(&self, books: &Overlay, zone: &Draft, host: &[u8]) -> bool {
+        let mut lower = suffixes(host).take_while(|it| it.len() > self.name.len());
+        zone.leaf(host).is_some_and(|it| !it.is_empty_non_terminal() && !it.is_delegation())
+            && (self.below == 0 || lower.all(|it| Self::read(books, it).owner.is_none()))
+    }
+
+    /// A registrar's name gains no hosts, and its owner must be able to name each.
+    fn max_hosts(&self) -> usize {
+        let is_open = self.owner == Some(Owner::REGISTRY) && !self.marks.holds.any();
+        if is_open { MAX_REGISTRY_HOSTS } else { usize::MAX }
     }
 
     /// The records of its hosts.
@@ -90,6 +122,11 @@ impl Entry {
         };
         self.hosts.iter().flat_map(records).collect()
     }
+}
+
+/// Whether the books are kept as level 8 has it.
+pub(crate) fn is_mended(books: &Overlay) -> bool {
+    books.get(&books::MENDED).is_some()
 }
 
 /// `name`, and the names between it and the apex.
@@ -121,10 +158,36 @@ pub(crate) fn held<'a>(books: &'a Overlay, name: &[u8]) -> Option<&'a [u8]> {
 }
 
 /// Keeps the holds and the delegation of a name that is out of the DNS, or with none forgets them.
-pub(crate) fn set_held(books: &mut Overlay, name: &Name, held: Option<(Holds, Delegation)>) {
+pub(crate) fn set_held(
+    books: &mut Overlay,
+    name: &Name,
+    origin: &Name,
+    held: Option<(Holds, Delegation)>,
+) {
+    let rise = i32::from(held.is_some()) - i32::from(self::held(books, name.as_slice()).is_some());
+    if rise != 0 && is_mended(books) {
+        count_held(books, name, origin, rise);
+    }
     let (holds, delegation) = held.unzip();
     Entry::change(books, name, |entry| entry.marks.holds = holds.unwrap_or_default());
     books.put(books::name_key(books::HELD, name.as_slice()), delegation.map(|it| it.encode(name)));
+}
+
+fn count_held(books: &mut Overlay, name: &Name, origin: &Name, rise: i32) {
+    for above in upwards(name, origin).skip(1) {
+        census::add(books, books::name_key(books::HELD_BELOW, above.as_slice()), rise);
+    }
+}
+
+/// Whether a name below `name` is held. Below level 8 that is not known, and this is false.
+pub(crate) fn has_held_below(books: &Overlay, name: &[u8]) -> bool {
+    books.get(&books::name_key(books::HELD_BELOW, name)).is_some()
+}
+
+/// Whether the zone serves the addresses of `host`, if that lies in a held name.
+pub(crate) fn is_served(books: &Overlay, zone: &Draft, host: &[u8]) -> bool {
+    census::is_used(books, host)
+        || census::servers(zone.apex()).any(|server| server == host) && is_mended(books)
 }
 
 /// The delegation of the held name that `host` is at or below.
@@ -151,30 +214,39 @@ pub(crate) fn set_delegation(
 ) {
     let hosts = census::count(books, zone, cut, new.as_ref());
     zone.set_delegation(cut, new);
-    for host in hosts {
-        let Some(held) = held_above(books, &host, zone.origin()) else { continue };
-        let (name, is_served) = (to_name(&host), census::is_used(books, &host));
-        let glue = Leaf::new(held).glue().filter(|glue| is_served && glue.name == host);
-        let record = |Glue { rtype, ttl, rdata, .. }| Record {
-            name: name.clone(),
-            rtype,
-            ttl,
-            rdata: rdata.to_vec().into(),
-        };
-        zone.set_records(&name, glue.map(record).collect());
-        note_host(books, zone, &name);
-    }
+    hosts.iter().for_each(|host| serve_held_glue(books, zone, host));
+}
+
+/// If `host` lies in a held name, puts its addresses into the zone or takes them out.
+pub(crate) fn serve_held_glue(books: &mut Overlay, zone: &mut Draft, host: &[u8]) {
+    let Some(held) = held_above(books, host, zone.origin()) else { return };
+    let (name, is_served) = (to_name(host), is_served(books, zone, host));
+    let glue = Leaf::new(held).glue().filter(|glue| is_served && glue.name == host);
+    let record = |Glue { rtype, ttl, rdata, .. }| Record {
+        name: name.clone(),
+        rtype,
+        ttl,
+        rdata: rdata.to_vec().into(),
+    };
+    zone.set_records(&name, glue.map(record).collect());
+    note_host(books, zone, &name);
 }
 
 /// Brings the lists of hosts up to date, after `host` has got or lost records.
 pub(crate) fn note_host(books: &mut Overlay, zone: &Draft, host: &Name) {
-    let has_records = zone.leaf(host.as_slice()).is_some_and(|it| !it.is_empty_non_terminal());
+    let is_mended = is_mended(books);
+    let leaf = zone.leaf(host.as_slice()).filter(|it| !(is_mended && it.is_delegation()));
+    let has_records = leaf.is_some_and(|it| !it.is_empty_non_terminal());
     for name in upwards(host, zone.origin()) {
         if Entry::read(books, name.as_slice()).owner.is_some() {
             Entry::change(books, &name, |entry| {
                 entry.hosts.remove(host.as_slice());
-                entry.hosts.extend(has_records.then(|| host.as_slice().into()));
+                let has_room = !is_mended || entry.hosts.len() < entry.max_hosts();
+                entry.hosts.extend((has_records && has_room).then(|| host.as_slice().into()));
             });
+            if is_mended {
+                break;
+            }
         }
     }
 }
@@ -207,7 +279,9 @@ pub(crate) fn rewrite(
         }
         glue = Some(BTreeSet::from_iter(records.into_iter().map(|record| record.name)));
     }
-    hosts.iter().chain(glue.iter().flatten()).for_each(|host| note_host(books, zone, host));
+    if !is_mended(books) {
+        hosts.iter().chain(glue.iter().flatten()).for_each(|host| note_host(books, zone, host));
+    }
     add(books, zone.origin(), glue.map(|hosts| Undelegated { name: name.clone(), owner, hosts }));
 }
 
@@ -228,7 +302,12 @@ pub(crate) fn take_from_import(books: &mut Overlay, zone: &mut Draft) {
                 let Marked { name, marks, records } = Marked::decode(&leaf);
                 let owner = Entry::read(books, name.as_slice()).owner;
                 if let Some(owner) = owner.filter(|_| marks.holds.any()) {
-                    set_held(books, &name, Some((marks.holds, Delegation { owner, records })));
+                    set_held(
+                        books,
+                        &name,
+                        zone.origin(),
+                        Some((marks.holds, Delegation { owner, records })),
+                    );
                 }
                 set_marks(books, &name, zone.origin(), marks);
             }
@@ -240,6 +319,43 @@ pub(crate) fn take_from_import(books: &mut Overlay, zone: &mut Draft) {
 /// registry's, so the names are too. This reads the whole zone, once in a cluster's life.
 pub(crate) fn adopt_orphan_glue(books: &mut Overlay, zone: &Draft) {
     add(books, zone.origin(), above_orphan_glue(|| zone.leaves(), Owner::REGISTRY));
+}
+
+/// Brings the entries of level 7 to level 8. Gives the hosts that their lists have overlooked.
+pub(crate) fn mend_entries(books: &mut Overlay, zone: &Draft) -> Vec<Vec<u8>> {
+    let (before, origin, mut overlooked) = (books.clone(), zone.origin(), Vec::new());
+    let all = before.iter_from(&books::UNDELEGATED);
+    for (key, value) in all.take_while(|(key, _)| key[0] == books::UNDELEGATED[0]) {
+        let mut entry: Entry = books::decode(value);
+        if entry.name.len() > MAX_NAME_BYTES {
+            books.put(*key, None);
+            for above in suffixes(&entry.name).skip(1).take_while(|it| it.len() > origin.len()) {
+                Entry::change(books, &to_name(above), |it| it.below = it.below.saturating_sub(1));
+            }
+            continue;
+        }
+        if entry.marks.holds.any() {
+            count_held(books, &to_name(&entry.name), origin, 1);
+        }
+        let hosts = entry.hosts.iter().filter(|host| entry.should_list(books, zone, host));
+        let hosts = BTreeSet::from_iter(hosts.take(entry.max_hosts()).cloned());
+        if hosts != entry.hosts {
+            Entry::change(books, &to_name(&entry.name), |it| it.hosts = hosts.clone());
+            entry.hosts = hosts;
+        }
+        let unlisted = entry.ways_to_hosts().into_iter().filter(|it| !entry.hosts.contains(*it));
+        overlooked.extend(unlisted.filter(|it| entry.should_list(books, zone, it)).map(Vec::from));
+    }
+    overlooked
+}
+
+/// Serves and lists `host` as it would be had it never been overlooked.
+pub(crate) fn mend_host(books: &mut Overlay, zone: &mut Draft, host: &[u8]) {
+    let name = to_name(host);
+    if name.ends_with(zone.origin()) && !matches!(zone.find(&name), Place::Delegation { .. }) {
+        serve_held_glue(books, zone, host);
+        note_host(books, zone, &name);
+    }
 }
 
 fn prefix() -> Prefix {
@@ -273,5 +389,8 @@ pub fn marked_by(proof: &Excerpt, books_root: &Hash) -> Option<Vec<Marked>> {
 
 fn entries(excerpt: &Trie) -> impl Iterator<Item = Entry> {
     let entries = excerpt.iter().take_while(|(key, _)| key[0] == books::UNDELEGATED[0]);
-    entries.map(|(_, value)| books::decode(value))
+    // Level 7 can reserve a text of 256 octets, which is no name and so restricts none.
+    entries
+        .map(|(_, value)| books::decode::<Entry>(value))
+        .filter(|it| it.name.len() <= MAX_NAME_BYTES)
 }

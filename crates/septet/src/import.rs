@@ -6,7 +6,7 @@ use indicatif::HumanCount;
 use septet_ledger::Level;
 use septet_server::text_file;
 use septet_zone::{
-    ImportError, Imported, Name,
+    Imported, Name,
     import::{Note, import_with_flaw},
     marks::{Marked, Marks},
     undelegated::Undelegated,
@@ -15,7 +15,6 @@ use std::{
     fs::File,
     io::{BufRead, BufReader, Read},
     path::Path,
-    str::FromStr,
     time::Instant,
 };
 
@@ -23,7 +22,9 @@ const BUFFER_BYTES: usize = 1 << 20;
 
 /// Parses a domain name, with or without its final dot.
 pub(crate) fn parse_name(text: &str) -> Result<Name> {
-    Name::from_str(&text.to_ascii_lowercase()).with_context(|| format!("{text} is not a name"))
+    septet_zone::names::parse(&text.to_ascii_lowercase())
+        .map_err(anyhow::Error::msg)
+        .with_context(|| format!("{text} is not a name"))
 }
 
 /// What to do about files that are incomplete, or a zone that other name servers would not load.
@@ -94,17 +95,19 @@ fn read(
     name: &str,
     origin: &Name,
     owners: &Owners,
-) -> Result<(Parts, Option<ImportError>)> {
+) -> Result<(Parts, Option<anyhow::Error>)> {
     check_is_text(&mut text, name)?;
     let (mut zone, flaw) = import_with_flaw(origin, name, &mut text, |cut| owners.owner_of(cut))?;
     drop(text); // and with it the progress bar
     let (mut undelegated, mut marked) = (Vec::new(), Vec::new());
     if owners.level >= Level::V7 {
-        owners.check_loadable()?;
+        crate::marked::check_records(owners)?;
         marked = crate::marked::apply_holds(origin, &mut zone, owners)?;
         undelegated = crate::undelegated::find(origin, &zone, owners);
         crate::marked::settle(origin, &zone, owners, &undelegated, &mut marked)?;
     }
+    let flaw = flaw.map(anyhow::Error::from);
+    let flaw = flaw.or_else(|| crate::marked::check_servers(origin, &zone, owners, &marked).err());
     Ok((Parts { zone, undelegated, marked }, flaw))
 }
 
@@ -120,7 +123,7 @@ pub(crate) fn from_text(
     let (Parts { mut zone, undelegated, marked }, flaw) = read(text, name, origin, owners)?;
     zone.trie = septet_zone::undelegated::attach(&zone.trie, &undelegated);
     zone.trie = septet_zone::marks::attach(&zone.trie, &marked);
-    match (flaw.map(anyhow::Error::from).or_else(|| owners.check_whole(&zone).err()), flaws) {
+    match (flaw.or_else(|| owners.check_whole(&zone).err()), flaws) {
         (Some(flaw), Flaws::Refuse) => return Err(flaw),
         (Some(flaw), Flaws::Warn) => note(format_args!("warning: {flaw:#}")),
         (None, _) => {}

@@ -4,11 +4,41 @@ use crate::owners::Owners;
 use anyhow::{Context, Result, bail, ensure};
 use domain::base::iana::Rtype;
 use septet_zone::{
-    Draft, Imported, Name, Owner, Place, Record,
+    Draft, Imported, Name, Owner, Place, Record, loadable,
     marks::Marked,
+    rules,
     undelegated::{Undelegated, hosts_by_name},
 };
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+/// Fails if the import would not take a held name's records in the zone file.
+///
+/// Rule: every backup can be restored. A cluster may have such records from a lower level.
+pub(crate) fn check_records(owners: &Owners) -> Result<()> {
+    for Marked { name, records, .. } in owners.marked().filter(|_| !owners.is_as_exported()) {
+        rules::check_size(true, rules::parts(records)).with_context(|| owners.line_of(name))?;
+        loadable::check_counts(records).with_context(|| owners.line_of(name))?;
+    }
+    Ok(())
+}
+
+/// Fails if one of the zone's own name servers lies in a held name, unless a backup has it so.
+pub(crate) fn check_servers(
+    origin: &Name,
+    zone: &Imported,
+    owners: &Owners,
+    marked: &[Marked],
+) -> Result<()> {
+    let draft = Draft::new(origin.clone(), zone.trie.clone());
+    for Marked { name, marks, .. } in marked.iter().filter(|_| !owners.is_as_exported()) {
+        ensure!(
+            !(marks.holds.any() && rules::covers_name_server(&draft, name.as_slice())),
+            "{}: the name cannot be held, since one of the zone's own name servers lies in it",
+            owners.line_of(name)
+        );
+    }
+    Ok(())
+}
 
 /// Takes the held names out of `zone`, but for the glue that others use. Gives all marked names, each
 /// held one with its records.
@@ -255,6 +285,12 @@ mod tests {
         let [zone, exported] = backup(&zone, &owners);
         assert_eq!(exported.matches(" held=").count(), bytes.count());
         assert_eq!(backup(&zone, &exported)[1], exported);
+    }
+
+    #[test]
+    fn the_name_of_the_zones_own_server_cannot_be_held() {
+        let error = import(&format!("{ZONE}@ NS ns1.host\n"), "host r1 held\n").unwrap_err();
+        assert!(error.contains("owners:1: the name cannot be held"), "{error}");
     }
 
     #[test]

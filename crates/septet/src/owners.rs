@@ -7,7 +7,6 @@ use septet_ledger::Level;
 use septet_zone::{
     Imported, Name, Owner,
     frame::{Frame, Incomplete},
-    loadable,
     marks::{self, Marked, Marks, NO_OWNER, RECORD_SEPARATOR},
     nsec3,
     trie::Key,
@@ -18,7 +17,6 @@ use std::{
     fs::File,
     io::BufRead,
     path::Path,
-    str::FromStr,
     sync::atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
@@ -267,14 +265,9 @@ impl Owners {
         }
     }
 
-    /// Fails if other name servers would not load a held name once it is released.
-    ///
-    /// Rule: every backup can be restored. A cluster may have such records from level 6.
-    pub fn check_loadable(&self) -> Result<()> {
-        let is_backup = self.is_export() && self.source.iter().all(|it| !it.frame.is_changed());
-        self.marked().filter(|_| !is_backup).try_for_each(|Marked { name, records, .. }| {
-            loadable::check_counts(records).with_context(|| self.line_of(name))
-        })
+    /// Whether it is an export that shows no sign of an edit.
+    pub fn is_as_exported(&self) -> bool {
+        self.is_export() && self.source.iter().all(|it| !it.frame.is_changed())
     }
 
     /// Fails if the file lacks a part. `zone` has been imported with it.
@@ -322,7 +315,7 @@ fn parse_line(line: &str, origin: &Name) -> Result<Option<(Marked, String, bool)
     for word in more.iter().filter(|word| **word != KEYWORD) {
         marks.take_word(word).map_err(anyhow::Error::msg)?;
     }
-    let parse = |text: &str| Name::from_str(text).with_context(|| format!("{text} is not a name"));
+    let parse = crate::import::parse_name;
     let mut name = parse(text)?;
     if !name.ends_with(origin) {
         ensure!(!text.ends_with('.'), "{text} lies outside the zone {}", origin.fmt_with_dot());

@@ -35,8 +35,8 @@ pub(crate) fn parse_name(text: &str) -> Result<String> {
     let name = text.trim_end_matches('.').to_ascii_lowercase();
     let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
     ensure!(
-        !name.is_empty() && name.chars().all(is_plain) && name.parse::<Name>().is_ok(),
-        "{text} cannot name a registrar: use a host name, such as r1 or acme.example"
+        !name.is_empty() && name.chars().all(is_plain) && septet_zone::names::parse(&name).is_ok(),
+        "{text} cannot name a registrar: use a host name of up to 253 characters, such as r1 or acme.example"
     );
     Ok(name)
 }

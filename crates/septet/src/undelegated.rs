@@ -1,6 +1,7 @@
 //! Which names of an import have an owner and no delegation.
 
 use crate::owners::Owners;
+use septet_ledger::Level;
 use septet_zone::{
     Draft, Imported, Name, Owner, Place, names,
     seal::SEAL_LABEL,
@@ -17,6 +18,8 @@ pub(crate) fn find(origin: &Name, zone: &Imported, owners: &Owners) -> Vec<Undel
     let mut unlisted = above_orphan_glue(|| draft.leaves(), default_owner);
     let has_orphan_glue: BTreeSet<&Name> = unlisted.iter().map(|it| &it.name).collect();
 
+    // Level 7 can give a registrar a name that has other records than addresses below it.
+    let is_backup = owners.level >= Level::V8 && owners.is_as_exported() && zone.is_as_exported;
     let mut found = owners.take_unused(|name, owner, is_explicit| {
         names::check(&name.as_slice()[..name.len() - origin.len()], origin.len()).ok()?;
         let hosts = match (draft.find(&name), hosts.get(&name)) {
@@ -26,11 +29,11 @@ pub(crate) fn find(origin: &Name, zone: &Imported, owners: &Owners) -> Vec<Undel
             (_, Some(hosts)) => hosts.clone(),
             (Place::Absent, None) => BTreeSet::new(),
             (Place::Registry(_) | Place::EmptyNonTerminal, None)
-                if owner == Owner::REGISTRY
+                if (owner == Owner::REGISTRY || is_backup)
                     && name != *origin
                     && !name.as_slice().starts_with(SEAL_LABEL) =>
             {
-                hosts_within(&draft, &name)
+                hosts_within(&draft, &name, owners.level)
             }
             _ => return None,
         };
@@ -44,13 +47,15 @@ pub(crate) fn find(origin: &Name, zone: &Imported, owners: &Owners) -> Vec<Undel
     found
 }
 
-/// The names at or below `top` that have records of any type.
-fn hosts_within(zone: &Draft, top: &Name) -> BTreeSet<Name> {
+/// The names at or below `top` that have records of any type, but for delegations. A genesis
+/// of format 7 has fixed a list with those too.
+fn hosts_within(zone: &Draft, top: &Name, level: Level) -> BTreeSet<Name> {
     if zone.leaf(top.as_slice()).is_some_and(|leaf| leaf.children() == 0) {
         return [top.clone()].into();
     }
     let leaves = zone
         .leaves()
+        .filter(|it| level < Level::V8 || !it.is_delegation())
         .filter(|it| it.name().ends_with(top.as_slice()) && !it.is_empty_non_terminal());
     let names = leaves.flat_map(|leaf| Name::from_octets(leaf.name().to_vec().into()));
     names.filter(|name| name.ends_with(top)).collect()

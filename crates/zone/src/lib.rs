@@ -23,6 +23,7 @@ pub mod proof;
 mod public_key;
 mod records;
 mod revision;
+pub mod rules;
 pub mod seal;
 mod signed_serial;
 #[cfg(feature = "testing")]

@@ -14,8 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use domain::base::iana::Rtype;
 
-use crate::draft::is_address;
-use crate::{Delegation, Name, Node, Owner, Record, Trie, import, proof, undelegated};
+use crate::{Delegation, Name, Node, Owner, Record, Trie, import, rules, undelegated};
 
 /// Stands for the registrar of a reserved name that has none.
 pub const NO_OWNER: &str = "-";
@@ -175,16 +174,12 @@ pub fn attach(zone: &Trie, names: &[Marked]) -> Trie {
 }
 
 /// Reads the records of the held name `cut`, from after the first [`RECORD_SEPARATOR`] of its line.
-/// They must make a delegation that an import would take.
+/// They must make a delegation, whose size is not judged here.
 pub fn parse_records(origin: &Name, cut: &Name, text: &str) -> Result<Vec<Record>, String> {
     let records = text.split(RECORD_SEPARATOR).map(|text| parse_record(origin, cut, text.trim()));
     let records = records.collect::<Result<Vec<_>, _>>()?;
     if !records.iter().any(|record| record.rtype == Rtype::NS) {
         return Err("the records of a held name must include its NS records".into());
-    }
-    let parts = || records.iter().map(|it| (it.name.as_slice(), it.rtype, &it.rdata[..]));
-    if proof::check_size(true, parts()).is_err() {
-        proof::check_large_delegation(parts()).map_err(|why| why.to_string())?;
     }
     Ok(records)
 }
@@ -194,14 +189,10 @@ fn parse_record(origin: &Name, cut: &Name, text: &str) -> Result<Record, String>
     let [name, ttl, rtype, ref data @ ..] = text.split_whitespace().collect::<Vec<_>>()[..] else {
         return Err(fail(&"expected a record's name, TTL, type and data"));
     };
-    let name: Name = name.parse().map_err(|why| fail(&why))?;
+    let name = crate::names::parse(name).map_err(|why| fail(&why))?;
     let ttl = ttl.parse().map_err(|_| fail(&"expected a TTL in seconds"))?;
     let rtype = rtype.parse().map_err(|_| fail(&"expected a record type"))?;
-    let belongs = match rtype {
-        Rtype::NS | Rtype::DS => name == *cut,
-        _ => is_address(rtype) && name.ends_with(cut),
-    };
-    if !belongs {
+    if !(name.ends_with(cut) && rules::fits_delegation(rtype, name == *cut)) {
         return Err(fail(&"a held name has only its own NS and DS records, and glue"));
     }
     import::held_record(origin, &name, ttl, rtype, &data.join(" ")).map_err(|why| fail(&why))

@@ -2,6 +2,8 @@
 //!
 //! The import, the operators' orders and registrars' updates all go through [`check`].
 
+use crate::Name;
+
 /// The longest owner name in wire form. NSD 4.6.1 crashes when it puts `*.` before a longer one.
 pub const MAX_OWNER_BYTES: usize = 253;
 
@@ -20,6 +22,20 @@ pub enum UnsafeName {
         "a name has at most {MAX_OWNER_BYTES} octets in wire form: longer ones crash secondaries"
     )]
     TooLong,
+}
+
+/// Reads a name, with or without its final dot. The library's own parser takes one octet too many.
+pub fn parse(text: &str) -> Result<Name, String> {
+    let name = text.parse::<Name>().map_err(|why| why.to_string())?;
+    Name::from_octets(name.into_octets()).map_err(|why| why.to_string())
+}
+
+/// A `name` in wire form, and each name above it up to the root.
+#[inline]
+pub fn suffixes(name: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::successors(Some(name), |name| {
+        (name[0] > 0).then(|| &name[1 + usize::from(name[0])..])
+    })
 }
 
 /// Checks an owner name. `labels` are its labels below the origin, in wire form and lower case.

@@ -9,6 +9,7 @@ use crate::{
     Affairs, Block, Cluster, Finalized, Level, Pauses, Period, Progress, Quota, Roster, State,
     books, census, history,
     keys::{KeyNumber, ZoneKeys},
+    mend,
     operators::{Mandate, Office},
     outcomes,
     reckoning::MAX_JITTER_MS,
@@ -367,6 +368,10 @@ impl Ledger {
         if next_level >= Level::V7 {
             Quota::write_default(&mut self.books);
             census::take_once(&mut self.books, &self.zone);
+        }
+        if next_level >= Level::V8 && mend::once(&mut self.books, &mut self.zone) {
+            // At level 7 an order can delete the record that names the cluster key.
+            self.affairs.zone_keys().expect("the key is made").publish(&mut self.zone, &key);
         }
         self.progress.level = next_level;
         Some(Executed {

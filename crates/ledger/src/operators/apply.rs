@@ -45,6 +45,9 @@ impl Office<'_> {
     }
 
     pub(super) fn act(&mut self, mandate: &Mandate) -> Decision {
+        if self.progress.level >= Level::V8 {
+            mandate.proposal.action.check_form(self.zone.origin())?;
+        }
         if let Action::IfUnchanged { prior, order } = &mandate.proposal.action {
             Objection::Changed.unless(self.prior(order).as_ref() == Some(prior))?;
         }

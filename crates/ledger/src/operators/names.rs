@@ -2,7 +2,7 @@
 
 use super::{Decision, Mandate, NameObjection, Objection, Office, Verb, records::is_address};
 use crate::{
-    Usage, books, census,
+    Level, Usage, books,
     history::Change,
     registry::registration::{Registration, Write},
     undelegated::{self, Entry},
@@ -13,7 +13,7 @@ use septet_zone::{
     Name, Owner, Place, Record,
     answer::is_within,
     marks::{Holder, Holds, Marks},
-    names,
+    names, rules,
 };
 
 /// The glue of the names that one order holds or releases may take so many leaves, each of which
@@ -71,9 +71,12 @@ impl Office<'_> {
         if holds == old.holds {
             return Ok(None);
         }
-        if holds.any() && census::servers(self.zone.apex()).any(|it| is_within(it, name.as_slice()))
-        {
+        if holds.any() && rules::covers_name_server(self.zone, name.as_slice()) {
             return Err(NameObjection::CoversNameServer);
+        }
+        let (level, entry) = (self.progress.level, Entry::read(self.books, name.as_slice()));
+        if level >= Level::V8 && !holds.any() && !entry.is_delegable(self.zone, level) {
+            return Err(NameObjection::NotDelegable);
         }
         let (origin, is_first) = (self.zone.origin().as_slice(), *leaves == 0);
         let hosts = old
@@ -131,8 +134,8 @@ impl Office<'_> {
             self.replace(name, &old, new);
             return Ok(Change::MovedTo(owner));
         }
-        let is_delegable =
-            entry.below == 0 && entry.lists_all(self.zone) && old.records.iter().all(is_address);
+        let is_delegable = entry.is_delegable(self.zone, self.progress.level)
+            && old.records.iter().all(is_address);
         if !is_delegable && owner != Owner::REGISTRY {
             return Err(NameObjection::NotDelegable);
         }
@@ -161,7 +164,7 @@ impl Office<'_> {
         let records = entry.records(self.zone);
         // Nobody can register a name such as `co`. This opens it for new names below it.
         let is_above_others = records.iter().all(|record| record.name != *name)
-            && !(entry.lists_all(self.zone) && records.iter().all(is_address));
+            && !(entry.lists_all(self.zone, self.progress.level) && records.iter().all(is_address));
         let is_empty = (records.is_empty() || is_above_others) && !entry.marks.holds.any();
         if entry.owner.is_none() || !is_empty {
             return Err(NameObjection::NotUndelegated);

@@ -4,7 +4,10 @@
 //! It also gives what the order would replace. That goes into [`Action::IfUnchanged`], since up to a
 //! week may pass before the order is submitted.
 
-use super::{Action, Decision, Mandate, Objection, Office, Proposal, Verb, is_key, records::Rrset};
+use super::{
+    Action, Decision, Mandate, NameObjection, Objection, Office, Proposal, Verb, is_key,
+    records::Rrset,
+};
 use crate::{
     Cluster, Delays, DeletionLimit, Level, Progress, Quota, Role, SerialPeriod, SiteCard, State,
     ticker::Ticker,
@@ -12,7 +15,8 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize, de::EnumExt, io};
 use domain::base::iana::Rtype;
 use septet_zone::{
-    Draft, Name, Owner, Record,
+    Draft, Name, Owner, Record, names,
+    seal::SEAL_LABEL,
     trie::{Hash, Overlay},
 };
 use serde::{Deserialize, Serialize};
@@ -85,10 +89,10 @@ impl Preview {
     /// Tries `action` on a copy of `state`, as if it had all its approvals.
     pub fn of(cluster: &Cluster, state: &State, action: Action) -> Self {
         let mut preview = Self::at(state.progress.level, cluster, state, action.clone());
-        // Level 6 would sign what other servers cannot load.
-        if preview.level < Level::V7 && matches!(action, Action::SetRecords { .. }) {
-            preview.decision =
-                preview.decision.and(Self::at(Level::V7, cluster, state, action).decision);
+        // Rule: what the newest level refuses is not proposed at a lower one, which would do harm.
+        if preview.level < Level::NEWEST && !matches!(action.plain(), Action::RaiseLevel { .. }) {
+            let newest = |()| Self::at(Level::NEWEST, cluster, state, action).decision;
+            preview.decision = preview.decision.and_then(newest);
         }
         preview
     }
@@ -132,20 +136,31 @@ impl Action {
 
     /// Refuses a name, key or record that no state of the zone `origin` would take.
     pub fn check_form(&self, origin: &Name) -> Decision {
-        Objection::Invalid.unless(match self {
-            Self::AddRegistrar(new) | Self::ChangeKey(new) => is_key(&new.public_key),
+        let is_name = |text: &str| names::parse(text).is_ok();
+        Objection::Invalid.unless(match self.plain() {
+            Self::AddRegistrar(new) => is_key(&new.public_key) && is_name(&new.sig0_name),
+            Self::ChangeKey(new) => is_key(&new.public_key),
             Self::ChangeOperator(new) => is_key(&new.public_key),
             Self::ChangeAdministrator { public_key, .. } => is_key(public_key),
             Self::ReplaceSite(card) => is_key(&card.site_key) && is_key(&card.administrator),
             Self::Move { delegation: name, .. } | Self::Disown { name } => {
+                // These two do not fold a capital that an escape spells.
+                let is_folded = |it: Name| !it.as_slice().iter().any(u8::is_ascii_uppercase);
                 Verb::name(name, origin).is_ok()
+                    && names::parse(&name.to_ascii_lowercase()).is_ok_and(is_folded)
             }
             Self::ForNames { names, .. } => {
-                (1..=Verb::MAX_NAMES).contains(&names.len())
-                    && names.iter().all(|name| Verb::name(name, origin).is_ok())
+                Objection::Invalid.unless((1..=Verb::MAX_NAMES).contains(&names.len()))?;
+                return names.iter().zip(0..).try_for_each(|(name, index)| {
+                    Objection::OfName { index, why: NameObjection::Invalid }
+                        .unless(is_name(name) && Verb::name(name, origin).is_ok())
+                });
             }
             Self::SetRecords { name, rtype, ttl, data } => {
-                Rrset::read(origin, name, rtype, *ttl, data).is_ok()
+                let seal = [SEAL_LABEL, origin.as_slice()].concat();
+                is_name(name)
+                    && Rrset::read(origin, name, rtype, *ttl, data)
+                        .is_ok_and(|it| !it.name.as_slice().eq_ignore_ascii_case(&seal))
             }
             _ => true,
         })

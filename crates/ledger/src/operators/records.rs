@@ -9,10 +9,10 @@ use crate::{
     update::records_bytes,
 };
 use domain::base::{ToName, iana::Rtype};
-use septet_zone::{Delegation, Name, Owner, Place, Record, import, loadable, nsec3, proof};
-
-/// Keeps every answer within one message.
-const MAX_BYTES_AT_NAME: usize = 32 << 10;
+use septet_zone::{
+    Delegation, Name, Owner, Place, Record, import, loadable, nsec3, proof,
+    rules::{self, parts},
+};
 
 /// The RRset in an order.
 pub(super) struct Rrset {
@@ -61,18 +61,10 @@ impl Office<'_> {
         let kept = old.iter().filter(|record| !new.replaces(record));
         let records: Vec<Record> = kept.chain(&new.records).cloned().collect();
         let level = self.progress.level;
-        // An imported delegation may have more glue than fits. It can be changed, and gains none.
-        let stays_large = || {
-            let [before, after] =
-                [&old, &records].map(|it| it.iter().filter(|it| is_address(it)).count());
-            level >= Level::V7
-                && is_cut
-                && !fits(is_cut, &old)
-                && after <= before
-                && proof::check_large_delegation(parts(&records)).is_ok()
-        };
-        Objection::TooManyRecords
-            .unless(fits(is_cut, &records) || data.is_empty() || stays_large())?;
+        Objection::TooManyRecords.unless(match level >= Level::V8 {
+            true => rules::check_change(is_cut, parts(&old), parts(&records)).is_ok(),
+            false => data.is_empty() || fits_below_level_8(is_cut, [&old, &records], level),
+        })?;
 
         if is_cut {
             check_delegation(&leaf, &records, level)?;
@@ -101,6 +93,11 @@ impl Office<'_> {
                 Some((_, old)) => office.replace(&leaf, &old, Registration { records, ..old }),
                 None => office.write_and_keep(&leaf, is_cut, records),
             })?;
+            if level >= Level::V8 && leaf == *self.zone.origin() {
+                let servers = old.iter().filter(|it| it.rtype == Rtype::NS);
+                servers
+                    .for_each(|it| undelegated::serve_held_glue(self.books, self.zone, &it.rdata));
+            }
         }
         Ok((leaf, change))
     }
@@ -109,8 +106,10 @@ impl Office<'_> {
     pub(super) fn place_of(&self, new: &Rrset) -> Result<(Name, bool, Vec<Record>), Objection> {
         let (name, is_ns) = (new.name.clone(), new.rtype == Rtype::NS);
         if let Some((cut, Registration { owner, records, .. })) = self.held_or_locked(&name) {
-            let is_locked = Entry::read(self.books, cut.as_slice()).marks.is_locked;
-            Objection::NotTheRegistrys.unless(is_locked || owner == Owner::REGISTRY)?;
+            let (entry, level) = (Entry::read(self.books, cut.as_slice()), self.progress.level);
+            Objection::NotTheRegistrys.unless(entry.marks.is_locked || owner == Owner::REGISTRY)?;
+            Objection::NotDelegable
+                .unless(level < Level::V8 || entry.is_delegable(self.zone, level))?;
             return Ok((cut, true, records));
         }
         let mut owners =
@@ -124,7 +123,7 @@ impl Office<'_> {
             }
             _ if is_ns && entry.below > 0 => return Err(Objection::NotDelegable),
             _ if is_ns && entry.owner.is_some() => {
-                Objection::NotDelegable.unless(entry.lists_all(self.zone))?;
+                Objection::NotDelegable.unless(entry.lists_all(self.zone, self.progress.level))?;
                 (name, true, entry.records(self.zone))
             }
             Place::Registry(records) => (name, false, records),
@@ -177,12 +176,22 @@ impl Office<'_> {
     }
 }
 
-fn parts(records: &[Record]) -> impl Iterator<Item = (&[u8], Rtype, &[u8])> {
-    records.iter().map(|it| (it.name.as_slice(), it.rtype, &it.rdata[..]))
-}
-
-fn fits(is_cut: bool, records: &[Record]) -> bool {
-    records_bytes(records) <= MAX_BYTES_AT_NAME && proof::check_size(is_cut, parts(records)).is_ok()
+fn fits_below_level_8(is_cut: bool, [old, new]: [&[Record]; 2], level: Level) -> bool {
+    const MAX_BYTES_AT_NAME: usize = 32 << 10;
+    let fits = |records| {
+        records_bytes(records) <= MAX_BYTES_AT_NAME
+            && proof::check_size(is_cut, parts(records)).is_ok()
+    };
+    // An imported delegation may have more glue than fits. It can be changed, and gains none.
+    let stays_large = || {
+        let [before, after] = [old, new].map(|it| it.iter().filter(|it| is_address(it)).count());
+        level >= Level::V7
+            && is_cut
+            && !fits(old)
+            && after <= before
+            && proof::check_large_delegation(parts(new)).is_ok()
+    };
+    fits(new) || stays_large()
 }
 
 pub(super) fn is_address(record: &Record) -> bool {
@@ -190,10 +199,7 @@ pub(super) fn is_address(record: &Record) -> bool {
 }
 
 fn check_delegation(cut: &Name, records: &[Record], level: Level) -> Result<(), Objection> {
-    let belongs = |record: &Record| match record.rtype {
-        Rtype::NS | Rtype::DS => record.name == *cut,
-        _ => is_address(record),
-    };
+    let belongs = |it: &Record| rules::fits_delegation(it.rtype, it.name == *cut);
     Objection::BadShape.unless(match records.iter().any(|record| record.rtype == Rtype::NS) {
         true => records.iter().all(belongs),
         false => records.iter().all(|record| level >= Level::V7 && is_address(record)),

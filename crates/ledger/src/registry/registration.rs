@@ -4,10 +4,7 @@
 //! delegation](crate::undelegated), whose orphan glue is the part of its glue that others use. So
 //! signing, answers, proofs and transfers need not know of holds.
 
-use crate::{
-    census,
-    undelegated::{self, Entry},
-};
+use crate::undelegated::{self, Entry};
 use domain::base::iana::Rtype;
 use septet_zone::{Delegation, Draft, Name, Owner, Place, Record, marks::Holds, trie::Overlay};
 
@@ -54,15 +51,21 @@ impl Write {
     pub fn apply(self, books: &mut Overlay, zone: &mut Draft) {
         let Self { name, after, was_undelegated } = self;
         if was_undelegated {
-            undelegated::set_held(books, &name, None);
+            undelegated::set_held(books, &name, zone.origin(), None);
         }
         match after {
             Some(Registration { owner, holds, records }) if holds.any() => {
                 let glue = records.iter().filter(|it| matches!(it.rtype, Rtype::A | Rtype::AAAA));
-                let served = glue.filter(|it| census::is_used(books, it.name.as_slice()));
+                let served =
+                    glue.filter(|it| undelegated::is_served(books, zone, it.name.as_slice()));
                 let served = served.cloned().collect();
                 undelegated::rewrite(books, zone, &name, owner, served);
-                undelegated::set_held(books, &name, Some((holds, Delegation { owner, records })));
+                undelegated::set_held(
+                    books,
+                    &name,
+                    zone.origin(),
+                    Some((holds, Delegation { owner, records })),
+                );
             }
             _ if !was_undelegated && after.as_ref().is_none_or(Registration::has_ns) => {
                 let new = after.map(|it| Delegation { owner: it.owner, records: it.records });

@@ -3,18 +3,11 @@
 //! every replica then hashes, stores and sends all of it.
 
 use super::{limits::ORDINARY_DELEGATION_BYTES, view::below};
-use septet_zone::Record;
+use septet_zone::{Record, rules::record_bytes};
 use std::collections::BTreeSet;
 
 /// A leaf's link, signature and place in the trie.
 const LEAF_BYTES: usize = 200;
-/// Type, class, TTL and length.
-const RECORD_FIELD_BYTES: usize = 10;
-
-/// The size of a record in a message without compression.
-pub(super) fn record_bytes(name: &[u8], rdata: &[u8]) -> usize {
-    name.len() + RECORD_FIELD_BYTES + rdata.len()
-}
 
 pub(crate) fn records_bytes(records: &[Record]) -> usize {
     records.iter().map(|record| record_bytes(record.name.as_slice(), &record.rdata)).sum()

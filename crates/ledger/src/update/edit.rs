@@ -54,6 +54,12 @@ impl Edit<'_> {
         })
     }
 
+    /// Whether the zone's records of `host` change, given that it is served while the name is held.
+    pub fn changes_held_host(&self, host: &[u8]) -> bool {
+        let differs = |rtype| self.before.rrset(host, rtype) != self.after.rrset(host, rtype);
+        self.marks.holds.any() != self.holds.any() || differs(Rtype::A) || differs(Rtype::AAAA)
+    }
+
     /// 1 if a delegation leaves the DNS, and -1 if one enters it.
     pub fn net_deletions(&self) -> i64 {
         let [before, after] = self.has_ns();

@@ -31,10 +31,12 @@ pub const MAX_TTL_S: u32 = 7 * 86_400;
 /// at no further cost. Whatever lies beyond comes out of a token bucket of its registrar's.
 pub const ORDINARY_DELEGATION_BYTES: usize = 1024;
 
-/// What each name of a held delegation's glue takes from that bucket, whenever the delegation is held,
-/// changed or released, or another begins or ceases to use it.
-/// Such a name may need a leaf and three signatures.
+/// What each name of a held delegation's glue takes from that bucket, when it enters the zone, changes
+/// there or leaves it. Such a name may need a leaf and three signatures.
 pub const HELD_GLUE_BYTES: usize = 512;
+
+/// What it takes if it stays in the zone as it is, while its delegation changes.
+pub const UNCHANGED_HELD_GLUE_BYTES: usize = 16;
 
 /// The size of that bucket, and the most for one update: 15 of the largest delegations.
 pub const REWRITE_BURST_BYTES: u64 = 256 * 1024;

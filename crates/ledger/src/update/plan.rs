@@ -82,8 +82,9 @@ fn edits<'a>(
 ) -> Result<Vec<Edit<'a>>, Refusal> {
     prerequisites::check(update.prerequisites(), sender, zone)?;
     let edits = changes::edits(update.changes(), sender, zone)?;
-    policy::check(&edits, sender.holder(), zone)?;
+    policy::check(&edits, sender, zone)?;
     edits.iter().for_each(|edit| zone.count_rewriting(edit));
+    zone.count_own_held_glue(&edits, sender.level);
     zone.count_held_glue(&edits);
     Ok(edits)
 }

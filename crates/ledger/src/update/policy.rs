@@ -1,35 +1,46 @@
 //! What the delegations that an update changes must look like afterwards.
 //!
 //! Only what is new is held to the limits. So an imported delegation that breaks one can still be
-//! shrunk, deleted, or changed in its other RRsets.
+//! changed, shrunk or deleted.
 
 use super::{
     Refusal,
+    directive::Authority,
     edit::Edit,
     limits::{MAX_DS, MAX_GLUE, MAX_NAMES, MAX_NS, MAX_TTL_S},
     records::{Record, Records},
     view::{View, below, is_within},
 };
+use crate::Level;
 use domain::base::iana::Rtype;
-use septet_zone::{Owner, key::ds_digest_bytes, marks::Holder, names, proof};
+use septet_zone::{
+    Owner,
+    key::ds_digest_bytes,
+    loadable,
+    marks::Holder,
+    names, proof,
+    rules::{self, Part},
+};
 use std::collections::BTreeSet;
 
-/// `rank` is that of the sender's holds.
-pub(super) fn check(edits: &[Edit], rank: Holder, zone: &View) -> Result<(), Refusal> {
+pub(super) fn check(edits: &[Edit], sender: Authority, zone: &View) -> Result<(), Refusal> {
     let origin = zone.origin();
     let mut names = BTreeSet::new();
     for edit in edits {
         names.extend(below(edit.cut, origin));
         Refusal::TooManyNames.unless(names.len() <= MAX_NAMES)?;
 
-        // Whoever controls the address of one of the zone's name servers draws the zone's
-        // queries. This holds for an imported delegation too, whatever the owners file says.
-        let covers_one = zone.name_servers().any(|server| is_within(server, edit.cut));
-        Refusal::CoversNameServer.unless(!covers_one)?;
+        // This holds for an imported delegation too, whatever the owners file says.
+        Refusal::CoversNameServer.unless(!rules::covers_name_server(zone.draft, edit.cut))?;
 
         check_shape(edit)?;
-        check_marks(edit, rank)?;
-        check_counts(edit)?;
+        check_marks(edit, sender.holder())?;
+        check_counts(edit, sender.level)?;
+        check_size(edit, sender.level)?;
+        let had_owner = edit.is_undelegated || edit.marks.holds.any();
+        if sender.level >= Level::V8 && had_owner && edit.has_ns()[1] {
+            Refusal::AboveOtherNames.unless(zone.is_delegable(edit.cut, sender.level))?;
+        }
         for record in edit.after.iter() {
             check_record(record, &edit.before, origin)?;
         }
@@ -39,7 +50,7 @@ pub(super) fn check(edits: &[Edit], rank: Holder, zone: &View) -> Result<(), Ref
 
 fn check_shape(Edit { cut, before, after, is_undelegated, .. }: &Edit) -> Result<(), Refusal> {
     let mut below_cut = after.iter().filter(|record| record.name != *cut);
-    Refusal::Nested.unless(below_cut.all(|it| matches!(it.rtype, Rtype::A | Rtype::AAAA)))?;
+    Refusal::Nested.unless(below_cut.all(|it| rules::fits_delegation(it.rtype, false)))?;
     // Orphan glue is signed, so it may change and shrink, and gains no hosts.
     let is_orphan_glue = |it: &Record| {
         *is_undelegated && matches!(it.rtype, Rtype::A | Rtype::AAAA) && before.has_name(it.name)
@@ -48,6 +59,7 @@ fn check_shape(Edit { cut, before, after, is_undelegated, .. }: &Edit) -> Result
         .unless(after.iter().all(is_orphan_glue) || !after.rrset(cut, Rtype::NS).is_empty())
 }
 
+/// `rank` is that of the sender's holds.
 fn check_marks(edit: &Edit, rank: Holder) -> Result<(), Refusal> {
     // Rule: whoever cannot release a name cannot delete it, since it could then create it anew. Nor can
     // it add a host, which it could bring into the DNS by using it for another delegation.
@@ -69,22 +81,35 @@ fn check_marks(edit: &Edit, rank: Holder) -> Result<(), Refusal> {
     Ok(())
 }
 
-fn check_counts(edit: &Edit) -> Result<(), Refusal> {
+fn check_counts(edit: &Edit, level: Level) -> Result<(), Refusal> {
     let fits = |rtypes: &[Rtype], limit: usize| {
         let records = || edit.after.iter().filter(|record| rtypes.contains(&record.rtype));
         records().count() <= limit || records().all(|record| edit.before.contains(record))
     };
+    let addresses = [Rtype::A, Rtype::AAAA];
+    // An imported hoster with more glue than that can still renumber its hosts.
+    let had = edit.before.iter().filter(|it| level >= Level::V8 && addresses.contains(&it.rtype));
     Refusal::TooManyNs.unless(fits(&[Rtype::NS], MAX_NS))?;
     Refusal::TooManyDs.unless(fits(&[Rtype::DS], MAX_DS))?;
-    Refusal::TooMuchGlue.unless(fits(&[Rtype::A, Rtype::AAAA], MAX_GLUE))?;
-    // Only one that was imported beyond those counts can come to this.
+    Refusal::TooMuchGlue.unless(fits(&addresses, MAX_GLUE.max(had.count())))
+}
+
+/// Only a delegation with imported records beyond the counts can fail this.
+fn check_size(edit: &Edit, level: Level) -> Result<(), Refusal> {
+    if level >= Level::V8 {
+        let grows = |it: &[Record]| it.len() > edit.before.rrset(it[0].name, it[0].rtype).len();
+        let is_loadable = |it: &[Record]| it.len() <= loadable::MAX_RRSET_RECORDS || !grows(it);
+        Refusal::TooMuchGlue.unless(edit.after.rrsets().all(is_loadable))?;
+        return rules::check_change(true, parts(&edit.before), parts(&edit.after))
+            .or(Err(Refusal::Unprovable));
+    }
     let fits_whole = |records| proof::check_size(true, parts(records)).is_ok();
     let stays_large =
         || !fits_whole(&edit.before) && proof::check_large_delegation(parts(&edit.after)).is_ok();
     Refusal::Unprovable.unless(fits_whole(&edit.after) || stays_large())
 }
 
-fn parts<'a>(records: &Records<'a>) -> impl Iterator<Item = (&'a [u8], Rtype, &'a [u8])> {
+fn parts<'a>(records: &Records<'a>) -> impl Iterator<Item = Part<'a>> + Clone {
     records.iter().map(|record| (record.name, record.rtype, record.rdata))
 }
 

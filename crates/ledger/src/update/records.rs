@@ -2,10 +2,9 @@
 //!
 //! Names and RDATA are borrowed from the zone and from the update, in wire form and lower case.
 
-use super::allowance::record_bytes;
 use bytes::Bytes;
 use domain::base::iana::Rtype;
-use septet_zone::{Leaf, Name};
+use septet_zone::{Leaf, Name, rules::record_bytes};
 use std::ops::Range;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -57,7 +56,7 @@ impl<'a> Records<'a> {
         self.iter().map(|record| record_bytes(record.name, record.rdata)).sum()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Record<'a>> {
+    pub fn iter(&self) -> impl Iterator<Item = &Record<'a>> + Clone {
         self.0.iter()
     }
 

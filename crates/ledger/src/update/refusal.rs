@@ -96,7 +96,7 @@ pub enum Refusal {
     NameLikeHash = 47,
     #[error("{}", UnsafeName::TooLong)]
     NameTooLong = 48,
-    #[error("the delegation would be too large for guards: delete some of its imported records")]
+    #[error("the delegation would be too large: delete some of its imported records")]
     Unprovable = 49,
 
     // The operators' doing.

@@ -7,15 +7,18 @@
 use super::{
     allowance::{excess_bytes, glue_leaves},
     edit::Edit,
-    limits::HELD_GLUE_BYTES,
+    limits::{HELD_GLUE_BYTES, UNCHANGED_HELD_GLUE_BYTES},
     records::Records,
 };
 use crate::{
-    census,
+    Level, census,
     undelegated::{self, Entry},
 };
-use septet_zone::{Draft, Leaf, Owner, marks::Marks, seal::SEAL_LABEL, trie::Overlay};
+use septet_zone::{
+    Draft, Leaf, Owner, marks::Marks, names::suffixes, seal::SEAL_LABEL, trie::Overlay,
+};
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
 };
@@ -32,7 +35,7 @@ pub(super) enum Standing<'a> {
     Undelegated { top: &'a [u8], owner: Owner },
     /// The apex, or at or below another name that is the registry's.
     Registry,
-    /// At or below a reserved name that is not in the zone.
+    /// At or below a reserved name that is not in the zone, and has no held name below it.
     Reserved,
     /// Nobody's, but with other names below it.
     AboveOthers,
@@ -64,7 +67,7 @@ impl<'a> Found<'a> {
 }
 
 pub(super) struct View<'a> {
-    draft: &'a Draft,
+    pub draft: &'a Draft,
     pub books: &'a Overlay,
     seen: BTreeMap<&'a [u8], Found<'a>>,
     /// What the update may still read and write beyond the ordinary size of each delegation. Once it is
@@ -79,11 +82,6 @@ impl<'a> View<'a> {
 
     pub fn origin(&self) -> &'a [u8] {
         self.draft.origin().as_slice()
-    }
-
-    /// The names of the zone's own name servers.
-    pub fn name_servers(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        census::servers(self.draft.apex())
     }
 
     /// Whether nothing has changed the zone since its serial rose, in this block or before it.
@@ -125,14 +123,38 @@ impl<'a> View<'a> {
     pub fn count_rewriting(&mut self, edit: &Edit) {
         let Edit { cut, before, after, .. } = edit;
         self.rewrite_bytes -= (excess_bytes(after.bytes()) - excess_bytes(before.bytes())).max(0);
-        let sides = [(&**before, edit.marks.holds), (after, edit.holds)];
-        let held = sides.iter().filter(|(_, holds)| holds.any()).flat_map(|it| it.0.iter());
-        self.rewrite_bytes -= (glue_leaves(cut, held.map(|it| it.name)) * HELD_GLUE_BYTES) as i64;
         if before.is_empty() != after.is_empty() || edit.marks.holds.any() != edit.holds.any() {
             let neighbours = below(cut, self.origin()).map(|name| self.draft.neighbour(name));
             let own = neighbours.filter(|(owner, _)| *owner == edit.owner);
             self.rewrite_bytes -= own.map(|(_, bytes)| excess_bytes(bytes)).sum::<i64>();
         }
+    }
+
+    /// Counts the glue of those `edits` whose names are held, before or after.
+    ///
+    /// Level 7 counts all of it in full, so that no update can touch a held name with many hosts.
+    pub fn count_own_held_glue(&mut self, edits: &[Edit], level: Level) {
+        let servers =
+            LazyCell::new(|| BTreeSet::from_iter(edits.iter().flat_map(Edit::changed_servers)));
+        for edit in edits.iter().filter(|it| it.marks.holds.any() || it.holds.any()) {
+            let sides = [(&*edit.before, edit.marks.holds), (&edit.after, edit.holds)];
+            let held = sides.iter().filter(|(_, holds)| holds.any()).flat_map(|it| it.0.iter());
+            let (mut hosts, mut bytes) = (BTreeSet::from_iter(held.map(|it| it.name)), 0);
+            if level >= Level::V8 {
+                hosts.retain(|it| {
+                    servers.contains(it) || undelegated::is_served(self.books, self.draft, it)
+                });
+                bytes = glue_leaves(edit.cut, hosts.iter().copied()) * UNCHANGED_HELD_GLUE_BYTES;
+                hosts.retain(|host| edit.changes_held_host(host));
+            }
+            self.rewrite_bytes -=
+                bytes.max(glue_leaves(edit.cut, hosts.into_iter()) * HELD_GLUE_BYTES) as i64;
+        }
+    }
+
+    /// Whether a delegation of `name`, which has an owner and is not in the DNS, would hide nothing.
+    pub fn is_delegable(&self, name: &[u8], level: Level) -> bool {
+        Entry::read(self.books, name).is_delegable(self.draft, level)
     }
 
     /// Counts the glue of held names that `edits` may bring into the zone, or take out of it.
@@ -167,7 +189,7 @@ impl<'a> View<'a> {
                 Some(leaf) if leaf.is_delegation() => {
                     (Standing::Delegated { cut: name, owner: leaf.owner() }, Records::of([leaf]))
                 }
-                _ => outside_delegations(self.draft, name, leaf, &entry),
+                _ => outside_delegations(self.draft, self.books, name, leaf, &entry),
             };
             // The apex is the registry's, and its size is no registrar's doing.
             if name != self.draft.origin().as_slice() {
@@ -182,6 +204,7 @@ impl<'a> View<'a> {
 /// Whose a name without a delegation is, by its `leaf` in the zone and its `entry` in the books.
 fn outside_delegations<'a>(
     draft: &'a Draft,
+    books: &Overlay,
     name: &'a [u8],
     leaf: Option<Leaf<'a>>,
     entry: &Entry,
@@ -195,18 +218,13 @@ fn outside_delegations<'a>(
         // Its registrar could delegate over another's name, so it is left to the operators.
         (Some(_), _) => Standing::Registry,
         (None, Some(leaf)) if !leaf.is_empty_non_terminal() => Standing::Registry,
-        (None, None) if entry.marks.is_reserved => Standing::Reserved,
+        (None, None) if entry.marks.is_reserved && !undelegated::has_held_below(books, name) => {
+            Standing::Reserved
+        }
         (None, None) if entry.below == 0 => Standing::Free,
         (None, _) => Standing::AboveOthers,
     };
     (standing, Records::of(leaf))
-}
-
-/// `name`, and each name above it up to the root.
-fn suffixes(name: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::successors(Some(name), |name| {
-        (name[0] > 0).then(|| &name[1 + usize::from(name[0])..])
-    })
 }
 
 /// Whether `name` is at or below `top`.

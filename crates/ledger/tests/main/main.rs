@@ -18,6 +18,7 @@ mod renewal;
 mod replacement;
 mod rescue;
 mod resharing;
+mod rules;
 mod schedule;
 mod tickets;
 mod ticks;

@@ -278,14 +278,21 @@ fn the_signatures_that_deep_glue_can_cost_are_bounded() {
     let glue = |top| {
         String::from_iter((0..50).map(|k| format!("{top} NS a.\n{} A 192.0.2.1\n", deep(top, k))))
     };
-    let mut it = Registry::of(Level::NEWEST, &(glue("x") + &glue("y")));
-    assert_eq!(it.send(1, "hold x~"), Err(Refusal::TooMuchRewriting));
+    let mut old = Registry::of(Level::V7, &glue("x"));
+    assert_eq!(old.send(1, "hold x~"), Err(Refusal::TooMuchRewriting));
+    // Only glue that others use is signed.
+    let users_of_y = String::from_iter((0..6).map(|k| format!("u NS {}\n", deep("y", k))));
+    let mut it = Registry::of(Level::NEWEST, &(glue("x") + &glue("y") + &users_of_y));
+    let users = Vec::from_iter((0..13).map(|k| format!("add z~ 1 NS {}~", deep("x", k))));
+    for lines in ["hold y~".into(), users.join("\n") + "\nhold x~"] {
+        assert_eq!(it.send(1, &lines), Err(Refusal::TooMuchRewriting));
+        it.log.idle(1_000);
+    }
     assert_eq!(
         it.order(Verb::Hold, &["x", "y"]),
         Err(Objection::OfName { index: 1, why: NameObjection::TooMuchGlue })
     );
     it.order(Verb::Hold, &["x"]).unwrap();
-    let users = Vec::from_iter((0..13).map(|k| format!("add z~ 1 NS {}~", deep("x", k))));
     assert_eq!(it.send(2, &users.join("\n")), Err(Refusal::TooMuchRewriting));
 }
 

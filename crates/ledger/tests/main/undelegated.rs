@@ -176,8 +176,9 @@ fn no_order_signs_what_other_servers_would_not_load() {
 fn random_orders_and_updates_keep_the_zone_and_the_owners_consistent() {
     const NAMES: [&str; 5] =
         ["a.quill.", "b.a.quill.", "c.a.quill.", "d.b.a.quill.", "e.d.b.a.quill."];
-    for seed in 0..8 {
-        let (mut log, mut rng) = (Log::serving(seed, 0), Xoshiro256PlusPlus::seed_from_u64(seed));
+    for (level, seed) in (0..8).flat_map(|seed| [(Level::V7, seed), (Level::V8, seed)]) {
+        let (mut log, mut rng) =
+            (Log::serving_at(level, seed, 0), Xoshiro256PlusPlus::seed_from_u64(seed));
         // Each name that got its entry by losing its records, with each host that it then had.
         let mut unlisted = Vec::new();
         for _ in 0..250 {
@@ -207,6 +208,13 @@ fn random_orders_and_updates_keep_the_zone_and_the_owners_consistent() {
                 let hosts = NAMES.iter().filter(|it| find(log, it) != Place::Absent);
                 unlisted.extend(hosts.map(|host| (name(at), name(host))));
             }
+            if level >= Level::V8 && step == 12 && !has_entry(&after, &name(at)) {
+                // The names above a disowned one do not take over its hosts.
+                for host in before.iter().filter(|it| it.name == name(at)).flat_map(|it| &it.hosts)
+                {
+                    unlisted.extend(after.iter().map(|top| (top.name.clone(), host.clone())));
+                }
+            }
             unlisted.retain(|(top, _)| has_entry(&after, top));
             check_leaves(log, &after, &unlisted);
         }
@@ -223,7 +231,13 @@ fn check_leaves(log: &Log, undelegated: &[Undelegated], unlisted: &[(Name, Name)
         assert_eq!(leaf.children() as usize, children, "{name}");
         assert!(if children == 0 { !leaf.is_empty_non_terminal() } else { !leaf.is_delegation() });
         assert!(leaf.is_delegation() || leaf.rrsets().all(|it| it.signature().is_some()));
-        for above in undelegated.iter().filter(|it| name.ends_with(&it.name)) {
+        let mut lists = Vec::from_iter(undelegated.iter().filter(|it| name.ends_with(&it.name)));
+        if log.state().progress.level >= Level::V8 {
+            lists.sort_by_key(|it| std::cmp::Reverse(it.name.len()));
+            let others = lists.split_off(lists.len().min(usize::from(!leaf.is_delegation())));
+            assert!(others.iter().all(|it| !it.hosts.contains(name)), "{name}");
+        }
+        for above in lists {
             let is_older = above.owner == Owner::REGISTRY
                 && unlisted.contains(&(above.name.clone(), name.clone()));
             assert!(

@@ -5,7 +5,7 @@ use std::cmp::Ordering::Equal;
 use std::mem;
 
 use bytes::Bytes;
-use domain::base::iana::Rtype;
+use domain::base::{ToName, iana::Rtype};
 
 use crate::leaf::{Rrset, edit};
 use crate::trie::Key;
@@ -21,8 +21,7 @@ pub(crate) fn is_address(rtype: Rtype) -> bool {
 pub(crate) fn lower_case(name: &Name) -> Name {
     // No label's length is as high as the code of a letter.
     match name.as_slice().iter().any(u8::is_ascii_uppercase) {
-        true => Name::from_octets(name.as_slice().to_ascii_lowercase().into())
-            .expect("case does not change the shape of a name"),
+        true => name.to_canonical_name(),
         false => name.clone(),
     }
 }

@@ -10,6 +10,7 @@
 
 mod content;
 mod keys;
+mod mend;
 mod unsigned;
 
 use std::collections::BTreeSet;
@@ -23,6 +24,7 @@ pub(crate) use self::content::{
 };
 use self::content::{records_of, unsigned_node};
 pub(crate) use self::keys::CLUSTER_KEY_PREFIX;
+pub use self::mend::Mended;
 use self::unsigned::Signing;
 pub use self::unsigned::{Unsigned, differences, touched};
 use crate::leaf::{Signer, edit};
@@ -355,9 +357,10 @@ impl Draft {
     fn remove_from_ancestors(&mut self, name: &Name) {
         for ancestor in name.iter_suffixes().skip(1) {
             let key = key_of(&ancestor);
-            let mut value = self.value(&key).expect("every ancestor of a leaf has a leaf").to_vec();
+            // Nothing counts a leaf that has lain below a delegation: see `mend`.
+            let Some(mut value) = self.value(&key).map(<[u8]>::to_vec) else { break };
             let leaf = Leaf::new(&value);
-            let children = leaf.children() - 1;
+            let Some(children) = leaf.children().checked_sub(1) else { break };
             let stays = children > 0 || !leaf.is_empty_non_terminal();
             edit::set_children(&mut value, children);
             self.edit(key, stays.then_some(value));

@@ -10,15 +10,10 @@ use rayon::prelude::*;
 use super::links::Unlinked;
 use super::table::{Row, Run, Table, Tables, labels, push_reversed};
 use super::{Fault, Imported, Lines, Reason};
-use crate::draft::{is_address, node_with, soa_serial};
-use crate::proof::{check_large_delegation, check_size};
+use crate::draft::{node_with, soa_serial};
 use crate::seal::SEAL_LABEL;
-use crate::{Name, Owner, Record, loadable, nsec3};
+use crate::{Name, Owner, Record, loadable, nsec3, rules};
 
-/// For all records of one leaf, uncompressed. An update may read and rewrite twice as much.
-const MAX_RECORDS_BYTES: usize = 120_000;
-/// Type, class, TTL and length.
-const RECORD_HEADER_BYTES: usize = 10;
 /// Fewer are not worth waking another thread for.
 const TASK_LEAVES: usize = 256;
 
@@ -48,6 +43,10 @@ pub(super) struct Remarks {
     pub lowered_ttls: Option<Lines>,
     /// The first name that has more records than other servers would load.
     pub unloadable: Option<Fault>,
+    /// The first name that breaks [`rules::check_size`].
+    pub too_large: Option<Fault>,
+    /// The records that a delegation hides. They are left out.
+    pub hidden: Vec<Fault>,
 }
 
 pub(super) fn build(
@@ -148,8 +147,13 @@ impl Builder<'_> {
             let path = table.path(run);
             let run_name = if path == plan.path { name.clone() } else { self.name(path) };
             for Row { line, rtype, ttl, rdata } in table.rows(run) {
-                check_place(rtype, plan.is_cut.then_some(&name), path == plan.path)
-                    .map_err(|reason| reason.at(line))?;
+                match check_place(rtype, plan.is_cut.then_some(&name), path == plan.path) {
+                    Err(hidden @ Reason::Occluded { .. }) => {
+                        self.remarks().hidden.push(hidden.at(line));
+                        continue;
+                    }
+                    verdict => verdict.map_err(|reason| reason.at(line))?,
+                }
                 let rdata = Bytes::copy_from_slice(rdata);
                 records.push(Record { name: run_name.clone(), rtype, ttl, rdata });
                 lines.push(line);
@@ -168,16 +172,8 @@ impl Builder<'_> {
         node.children = plan.children;
         node.is_seal = plan.path == SEAL_LABEL;
 
-        let provable = match check_size(plan.is_cut, node.parts()) {
-            Err(_) if !node.glue.is_empty() => check_large_delegation(node.parts()),
-            verdict => verdict,
-        };
-        provable.map_err(|why| Reason::from(why).at(first_line))?;
-        let sizes =
-            node.parts().map(|(name, _, rdata)| name.len() + RECORD_HEADER_BYTES + rdata.len());
-        if sizes.sum::<usize>() > MAX_RECORDS_BYTES {
-            let what = "the data of this name, glue included,";
-            return Err(Reason::Oversized { what, max_bytes: MAX_RECORDS_BYTES }.at(first_line));
+        if let Err(why) = rules::check_size(plan.is_cut, node.parts()) {
+            Reason::from(why).at(first_line).keep_if_first(&mut self.remarks().too_large);
         }
         self.leaves.push(&node.key(), &node.encode());
         Ok(())
@@ -224,7 +220,7 @@ fn check_place(rtype: Rtype, cut: Option<&Name>, at_leaf: bool) -> Result<(), Re
     match cut {
         None if rtype == Rtype::DS => Err(Reason::DsWithoutNs),
         None => Ok(()),
-        Some(_) if is_address(rtype) || at_leaf && matches!(rtype, Rtype::NS | Rtype::DS) => Ok(()),
+        Some(_) if rules::fits_delegation(rtype, at_leaf) => Ok(()),
         Some(cut) => Err(Reason::Occluded { rtype, cut: cut.fmt_with_dot().to_string() }),
     }
 }

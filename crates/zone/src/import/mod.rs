@@ -34,7 +34,7 @@ use crate::draft::lower_case;
 use crate::frame::Incomplete;
 use crate::loadable::{self, Unloadable};
 use crate::names::UnsafeName;
-use crate::proof::Unprovable;
+use crate::rules::TooLarge;
 use crate::trie::Trie;
 use crate::{Draft, Name, Owner, Record};
 
@@ -148,12 +148,24 @@ fn build(
         let line = contents.server_lines[server.as_slice()];
         Reason::from(Unloadable::NoAddress(server)).at(line)
     });
-    let mut unloadable = contents.unloadable.or(remarks.unloadable).or(lame);
-    // Rule: every backup can be restored. A cluster at level 6 may hold such records.
-    let is_backup =
-        || zone.is_as_exported && contents.signatures.cover(&draft, &leaves, frame.is_export());
-    if let Some(Fault { line, reason }) = unloadable.take_if(|_| is_backup()) {
-        zone.notes.push(Note::Unloadable { line, why: reason.to_string() });
+    let (mut unloadable, mut hidden) =
+        (contents.unloadable.or(remarks.unloadable).or(lame), remarks.hidden);
+    hidden.sort_by_key(|fault| fault.line);
+    let is_flawed = unloadable.is_some() || remarks.too_large.is_some() || !hidden.is_empty();
+    // Rule: every backup can be restored. A cluster may hold such records from a lower level.
+    if is_flawed
+        && zone.is_as_exported
+        && contents.signatures.cover(&draft, &leaves, frame.is_export())
+    {
+        let kept = unloadable.take().into_iter().chain(remarks.too_large);
+        zone.notes
+            .extend(kept.map(|it| Note::Unloadable { line: it.line, why: it.reason.to_string() }));
+        zone.notes.extend(
+            hidden.iter().map(|it| Note::Hidden { line: it.line, why: it.reason.to_string() }),
+        );
+    } else if let Some(fault) = hidden.into_iter().chain(remarks.too_large).min_by_key(|it| it.line)
+    {
+        return Err(gap.unwrap_or(fault));
     }
     Ok((zone, gap.or(unloadable)))
 }
@@ -274,7 +286,7 @@ pub enum Reason {
     #[error("{what} is larger than the {max_bytes} bytes allowed")]
     Oversized { what: &'static str, max_bytes: usize },
     #[error(transparent)]
-    Unprovable(#[from] Unprovable),
+    TooLarge(#[from] TooLarge),
     #[error(transparent)]
     Unloadable(#[from] Unloadable),
     #[error(transparent)]

@@ -30,6 +30,11 @@ pub enum Note {
         line: u64,
         why: String,
     },
+    /// A record of an export that lies below a delegation.
+    Hidden {
+        line: u64,
+        why: String,
+    },
     MissingGlue {
         names: usize,
         first: String,
@@ -97,6 +102,9 @@ impl Display for Note {
             ),
             Self::Unloadable { line, why } => {
                 write!(f, "warning: line {line} of this export is kept, and should be corrected: {why}")
+            }
+            Self::Hidden { line, why } => {
+                write!(f, "warning: line {line} of this export is dropped: {why}")
             }
             Self::Duplicates(lines) => write!(f, "dropped duplicate records: {lines}"),
             Self::LoweredTtls(lines) => {

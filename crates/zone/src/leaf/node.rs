@@ -136,7 +136,7 @@ impl Node {
     }
 
     /// The name, type and data of each record, glue included.
-    pub(crate) fn parts(&self) -> impl Iterator<Item = (&[u8], Rtype, &[u8])> {
+    pub(crate) fn parts(&self) -> impl Iterator<Item = (&[u8], Rtype, &[u8])> + Clone {
         let own = self.rrsets.iter().flat_map(|set| set.rdatas.iter().map(|it| (set.rtype, it)));
         let own = own.map(|(rtype, rdata)| (self.name.as_slice(), rtype, &rdata[..]));
         own.chain(self.glue.iter().map(|it| (it.name.as_slice(), it.rtype, &it.rdata[..])))

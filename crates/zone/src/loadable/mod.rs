@@ -17,8 +17,9 @@ use domain::base::iana::Rtype;
 use crate::draft::is_address;
 use crate::{Draft, Name, Place, Record};
 
-/// BIND's default `max-records-per-type` and `max-types-per-name`.
-const MAX_RRSET_RECORDS: usize = 100;
+/// BIND's default `max-records-per-type`.
+pub const MAX_RRSET_RECORDS: usize = 100;
+/// BIND's default `max-types-per-name`.
 const MAX_RRSETS_AT_NAME: usize = 100;
 /// BIND counts the signatures of each type as an RRset, and signing adds three types to the apex.
 const MAX_TYPES_AT_NAME: usize = MAX_RRSETS_AT_NAME / 2 - 3;

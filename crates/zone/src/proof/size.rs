@@ -35,7 +35,7 @@ const TYPE_BYTES: usize = 120;
      {max_bytes}: remove some"
 )]
 pub struct Unprovable {
-    bytes: usize,
+    pub(crate) bytes: usize,
     max_bytes: usize,
 }
 

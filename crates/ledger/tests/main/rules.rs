@@ -1,0 +1,221 @@
+//! What level 8 refuses or repairs, beside what level 7 does with the same blocks.
+
+use crate::{
+    execution::{exists, name},
+    operators::{order, set},
+    registry::Registry,
+};
+use septet_ledger::{
+    Level, Registrar,
+    operators::{Action, Decision, Objection, Preview, Verb},
+    testing::{Log, operator_key},
+    undelegated,
+    update::Refusal,
+};
+use septet_zone::{Draft, Leaf};
+
+fn raise(log: &mut Log) {
+    order(log, Action::RaiseLevel { level: Level::V8, without: Vec::new() }).unwrap();
+}
+
+fn preview(log: &Log, action: &Action) -> Decision {
+    Preview::of(&log.cluster, log.state(), action.clone()).decision
+}
+
+fn give(name: &str, to: &str) -> Action {
+    Action::Move { delegation: name.into(), to: Some(to.into()) }
+}
+
+fn delete(name: &str, rtype: &str) -> Action {
+    Action::SetRecords { name: name.into(), rtype: rtype.into(), ttl: 0, data: Vec::new() }
+}
+
+#[test]
+fn a_signer_of_256_octets_stops_no_level_and_is_proposed_at_none() {
+    let sig0_name = format!("{0}.{0}.{0}.{1}.c.", "a".repeat(63), "b".repeat(60));
+    let public_key = operator_key(1).verifying_key().to_bytes();
+    let add = Action::AddRegistrar(Registrar { name: "long".into(), sig0_name, public_key });
+    for level in [Level::V6, Level::V7, Level::V8] {
+        let mut log = Log::serving_at(level, 1, 0);
+        assert_eq!(preview(&log, &add), Err(Objection::Invalid));
+        assert_eq!(order(&mut log, add.clone()).is_ok(), level < Level::V8);
+    }
+}
+
+/// The list of `lab` has `a.ns.lab`, and lacks `ns.lab`.
+fn with_overlooked_host(level: Level) -> Registry {
+    let mut it = Registry::of(level, "lab A 192.0.2.1\nns.lab A 192.0.2.2\nink NS a.\n");
+    set(&mut it.log, "lab.quill.", "A", &[]).unwrap();
+    set(&mut it.log, "a.ns.lab.quill.", "A", &["192.0.2.3"]).unwrap();
+    assert_eq!(preview(&it.log, &give("lab.quill.", "r2")), Err(Objection::NotDelegable));
+    it
+}
+
+fn with_hidden_host() -> Registry {
+    let mut it = with_overlooked_host(Level::V7);
+    order(&mut it.log, give("lab.quill.", "r2")).unwrap();
+    it.send(2, "add lab~ 60 NS ns.lab~\nadd ns.lab~ 60 A 192.0.2.2").unwrap();
+    assert!(exists(&it.log, "ns.lab"));
+    it
+}
+
+fn leaves(it: &Registry) -> Vec<(Vec<u8>, u32)> {
+    let leaves = it.log.state().zone.iter().map(|(_, value)| Leaf::new(value));
+    leaves.map(|leaf| (leaf.name().into(), leaf.children())).collect()
+}
+
+#[test]
+fn no_name_is_delegated_over_a_record_that_its_list_overlooks() {
+    let mut it = with_overlooked_host(Level::V8);
+    assert_eq!(order(&mut it.log, give("lab.quill.", "r2")), Err(Objection::NotDelegable));
+    assert_eq!(set(&mut it.log, "lab.quill.", "NS", &["a."]), Err(Objection::NotDelegable));
+
+    let mut it = with_overlooked_host(Level::V7);
+    order(&mut it.log, give("lab.quill.", "r2")).unwrap();
+    raise(&mut it.log);
+    it.send(2, "yxrrset ns.lab~ A\nadd lab~ 60 NS ns.lab~").unwrap();
+    assert_eq!(leaves(&it), leaves(&Registry::of(Level::V8, "lab NS a.\nink NS a.\n")));
+}
+
+#[test]
+fn level_7_executes_the_blocks_that_remove_a_hidden_record() {
+    let mut it = with_hidden_host();
+    it.send(1, "add ink~ 60 NS ns.lab~").unwrap();
+    it.send(2, "hold lab~").unwrap();
+    it.send(1, "delete ink~ NS ns.lab~").unwrap();
+    assert_eq!(leaves(&it), leaves(&Registry::of(Level::V7, "ink NS a.\n")));
+
+    let mut it = with_hidden_host();
+    order(&mut it.log, delete("ns.lab.quill.", "A")).unwrap();
+    assert_eq!(leaves(&it), leaves(&Registry::of(Level::V7, "lab NS a.\nink NS a.\n")));
+}
+
+#[test]
+fn the_step_to_level_8_removes_hidden_records_and_links_the_rest_again() {
+    for (updates, sound) in [
+        (&[][..], "lab NS a.\n"),
+        (&[(2, "hold lab~")], ""),
+        (&[(1, "add ink~ 60 NS ns.lab~"), (2, "hold lab~")], "ns.lab A 192.0.2.2\n"),
+        (&[(2, "delete lab~\ndelete ns.lab~\ndelete a.ns.lab~")], "ns.lab A 192.0.2.2\n"),
+    ] {
+        let mut it = with_hidden_host();
+        updates.iter().for_each(|(registrar, lines)| it.send(*registrar, lines).unwrap());
+        raise(&mut it.log);
+        let sound = Registry::of(Level::V8, &format!("ink NS a.\n{sound}"));
+        assert_eq!(leaves(&it), leaves(&sound), "{updates:?}");
+    }
+}
+
+#[test]
+fn no_order_deletes_the_record_of_the_cluster_key_and_level_8_restores_it() {
+    let is_named =
+        |log: &Log| Draft::new(name("quill."), log.state().zone.clone()).has_later_keys();
+    let mut log = Log::serving_at(Level::V7, 1, 0);
+    order(&mut log, Action::RollKey { algorithm: None }).unwrap();
+    log.idle(5_000);
+    log.finish_resharing();
+    (0..9).for_each(|_| drop(log.idle(2_000)));
+    assert!(is_named(&log));
+    for seal in ["_seal.quill.", "_\\083eal.quill."] {
+        assert_eq!(preview(&log, &delete(seal, "TXT")), Err(Objection::Invalid));
+    }
+    order(&mut log, delete("_seal.quill.", "TXT")).unwrap();
+    assert!(!is_named(&log));
+    raise(&mut log);
+    assert_eq!(order(&mut log, delete("_seal.quill.", "TXT")), Err(Objection::Invalid));
+    assert!(is_named(&log));
+}
+
+#[test]
+fn no_delegation_grows_beyond_what_an_import_takes() {
+    // With its NS this has 119,995 bytes.
+    let hosts = String::from_iter((0..4_137).map(|k| format!("h{k:04}.d A 192.0.2.1\n")));
+    let ds = |tag| format!("add d~ 60 DS {tag} 15 1 {}", "01".repeat(20));
+    let mut it = Registry::of(Level::V7, &format!("d NS a.\n{hosts}"));
+    it.send(1, &ds(1)).unwrap();
+    it.send(1, &ds(2)).unwrap();
+    raise(&mut it.log);
+    let mut send = |lines: &str| {
+        it.log.idle(1_000);
+        it.send(1, lines)
+    };
+    assert_eq!(send(&ds(3)), Err(Refusal::Unprovable));
+    send("delete d~ NS\nadd d~ 60 NS b.").unwrap();
+    send("delete h0000.d~").unwrap();
+    send("delete d~ DS").unwrap();
+    assert_eq!(send(&ds(3)), Err(Refusal::Unprovable));
+    it.order(Verb::Lock, &["d"]).unwrap();
+    let ds = format!("1 15 1 {}", "01".repeat(20));
+    assert_eq!(set(&mut it.log, "d.quill.", "DS", &[&ds]), Err(Objection::TooManyRecords));
+}
+
+#[test]
+fn an_apex_that_the_import_takes_can_be_changed() {
+    let text = format!("\"{}\" ", "x".repeat(199)).repeat(22);
+    for (level, decision) in [(Level::V7, Err(Objection::TooManyRecords)), (Level::V8, Ok(()))] {
+        let mut it = Registry::of(level, &format!("@ NS b.\n@ TXT {text}\n"));
+        assert_eq!(set(&mut it.log, "quill.", "NS", &["c."]), decision);
+    }
+}
+
+#[test]
+fn a_held_name_with_many_hosts_can_be_shrunk_and_released() {
+    let hosts = String::from_iter((0..600).map(|k| format!("h{k}.d A 192.0.2.1\n")));
+    let mut it = Registry::of(Level::V7, &format!("d NS a.\nuser NS h1.d\n{hosts}"));
+    assert_eq!(it.send(1, "hold d~"), Err(Refusal::TooMuchRewriting));
+    raise(&mut it.log);
+    it.log.idle(1_000);
+    let renumber = "delete h8.d~\nadd h8.d~ 60 A 192.0.2.8";
+    for lines in ["hold d~", "delete h9.d~", "release d~", renumber] {
+        it.send(1, lines).unwrap();
+    }
+    let gather = (100..201).map(|k| format!("delete h{k}.d~\nadd h0.d~ 60 A 192.0.2.{k}"));
+    for lines in ["add h9.d~ 60 A 192.0.2.9", &Vec::from_iter(gather).join("\n")] {
+        assert_eq!(it.send(1, lines), Err(Refusal::TooMuchGlue));
+    }
+}
+
+#[test]
+fn a_name_of_the_registrys_lists_none_of_the_registered_names_below_it() {
+    let hosts = |it: &Registry| {
+        let books = &it.log.state().books;
+        let all = undelegated::proven_by(&undelegated::prove(books), &books.root()).unwrap();
+        all.iter().find(|it| it.name == name("co.quill.")).unwrap().hosts.len()
+    };
+    let text = "co TXT t\na.co NS ns.b.co\nb.co NS a.\nns.b.co A 192.0.2.1\n";
+    let mut it = Registry::of(Level::V7, text);
+    set(&mut it.log, "co.quill.", "TXT", &[]).unwrap();
+    set(&mut it.log, "www.co.quill.", "A", &["192.0.2.1"]).unwrap();
+    let churn = |it: &mut Registry| {
+        for lines in ["hold a.co~", "hold b.co~", "release a.co~"] {
+            it.send(1, lines).unwrap();
+        }
+        hosts(it)
+    };
+    assert_eq!(churn(&mut it), 3);
+    raise(&mut it.log);
+    assert_eq!([hosts(&it), churn(&mut it)], [1, 1]);
+}
+
+#[test]
+fn a_hold_does_not_close_a_reserved_suffix_and_a_reservation_does_not_open_one() {
+    let mut it = Registry::of(Level::V7, "a.co NS a.\n");
+    it.order(Verb::Reserve, &["co", "gov.co"]).unwrap();
+    it.send(1, "hold a.co~").unwrap();
+    assert_eq!(it.send(2, "add b.co~ 60 NS a."), Err(Refusal::Reserved));
+    raise(&mut it.log);
+    it.send(2, "add b.co~ 60 NS a.\nhold b.co~").unwrap();
+    it.send(1, "delete a.co~").unwrap();
+    it.send(2, "add c.co~ 60 NS a.").unwrap();
+    it.send(2, "delete b.co~\ndelete c.co~").unwrap();
+    assert_eq!(it.send(2, "add d.co~ 60 NS a."), Err(Refusal::Reserved));
+}
+
+#[test]
+fn a_move_with_an_escaped_capital_is_refused() {
+    let mut it = Registry::of(Level::V7, "ink NS a.\n");
+    assert_eq!(preview(&it.log, &give("\\073nk.quill.", "r2")), Err(Objection::Invalid));
+    raise(&mut it.log);
+    assert_eq!(order(&mut it.log, give("\\073nk.quill.", "r2")), Err(Objection::Invalid));
+    assert_eq!(it.log.state().delegations(), Some(1));
+}
