@@ -9,7 +9,10 @@
 //!
 //! **Rule:** a release stops at a level that it does not know, and erases nothing.
 
-use crate::{Block, Cluster, Roster, operators::Action};
+use crate::{
+    Block, Cluster, Roster,
+    operators::{Action, Mandate},
+};
 use borsh::{
     BorshDeserialize, BorshSerialize,
     io::{self, Read, Write},
@@ -75,9 +78,13 @@ impl Cluster {
     /// Whether `block` has an order, approved by the operators in `roster`, for a level that this
     /// release does not know. A replica does not execute it, and so stores nothing that it cannot read.
     pub fn is_outgrown_by(&self, block: &Block, roster: &Roster) -> bool {
-        block.mandates.iter().any(|mandate| {
+        self.unknown_raises(block).any(|mandate| mandate.check_approvals(self, roster).is_ok())
+    }
+
+    /// The orders in `block` for a level that this release does not know, whoever has approved them.
+    pub fn unknown_raises<'a>(&self, block: &'a Block) -> impl Iterator<Item = &'a Mandate> {
+        block.mandates.iter().filter(|mandate| {
             matches!(mandate.proposal.action, Action::RaiseLevel { level, .. } if level > self.max_level)
-                && mandate.check_approvals(self, roster).is_ok()
         })
     }
 }

@@ -12,6 +12,7 @@ mod census;
 mod charter;
 mod clock;
 mod cluster;
+pub mod contained;
 mod delays;
 mod encoded;
 mod execute;

@@ -75,7 +75,9 @@ fn abort_on_panic() {
         note(format_args!("error: {problem} (a bug in Septet: please report it)"));
         // A warden's log is not its standard error.
         tracing::error!(target: "septet::panic", "{problem}");
-        process::abort();
+        if !septet_ledger::contained::is_running() {
+            process::abort();
+        }
     }));
 }
 

@@ -227,6 +227,16 @@ impl Ledger {
         self.books.rebase(signed.books.clone(), signed.height());
     }
 
+    /// As [`Cluster::is_outgrown_by`], for the next block. An earlier order in that block may have
+    /// changed who approves.
+    pub fn is_outgrown_by(&self, finalized: &Finalized) -> bool {
+        let block = finalized.block();
+        let level = || self.rehearse(block, finalized.digest, |_| None).progress().level;
+        self.cluster.is_outgrown_by(block, &self.affairs.roster)
+            || self.cluster.unknown_raises(block).next().is_some()
+                && self.cluster.knows(level()).is_err()
+    }
+
     /// Executes the next block. `checked` is called with the index of each update, and may spare
     /// the check of its signature.
     ///

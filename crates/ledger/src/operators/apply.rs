@@ -6,6 +6,7 @@ use crate::{
     history::{self, Author, Change},
     keys::{KeyObjection, ZoneKeys},
     outcomes,
+    registry::brake,
     ticker::Ticker,
 };
 use bytes::Bytes;
@@ -86,6 +87,15 @@ impl Office<'_> {
                 let owner = account.map(|account| account.owner);
                 self.books.put(DeletionLimit::key(owner), Some(books::encode(deletions)));
                 quota.iter().for_each(|quota| quota.write(self.books, owner));
+                if self.progress.level >= Level::V8 {
+                    for account in Vec::from_iter(self.accounts()) {
+                        brake::forget_refusal_unless_on(
+                            self.books,
+                            account.owner,
+                            self.progress.clock.steady_ms,
+                        );
+                    }
+                }
             }
             Action::SetQuota { registrar, quota } => {
                 let account = registrar.as_ref().map(|name| self.account(name)).transpose()?;

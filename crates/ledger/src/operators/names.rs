@@ -43,6 +43,11 @@ impl Office<'_> {
                         office.reserve(&name, *verb == Verb::Reserve)
                     }
                     Verb::Move { .. } => office.move_name(&name, to).map(Some),
+                    Verb::Disown
+                        if office.progress.level >= Level::V8 && office.is_nobodys(&name) =>
+                    {
+                        Ok(None)
+                    }
                     Verb::Disown => office.disown(&name).map(Some),
                 };
                 change.map_err(object)?.into_iter().for_each(|it| office.note(author, &name, it));
@@ -157,6 +162,11 @@ impl Office<'_> {
         }
         undelegated::set_owner(self.books, name, self.zone.origin(), Some(owner));
         Ok(Change::MovedTo(owner))
+    }
+
+    fn is_nobodys(&self, name: &Name) -> bool {
+        matches!(self.zone.find(name), Place::Absent | Place::EmptyNonTerminal)
+            && !undelegated::is_covered(self.books, name, self.zone.origin())
     }
 
     pub(super) fn disown(&mut self, name: &Name) -> Result<Change, NameObjection> {

@@ -185,7 +185,12 @@ impl Office<'_> {
                 Prior::Records { ttl, count, digest: crate::digest("septet 1 rrset", &data) }
             }
             Action::Move { delegation: name, .. } | Action::Disown { name } => {
-                Prior::Owner(self.name_of(self.owner_of(name)?))
+                match self.owner_of(name) {
+                    None if self.progress.level >= Level::V8 => {
+                        self.prior_owners(std::slice::from_ref(name))
+                    }
+                    owner => Prior::Owner(self.name_of(owner?)),
+                }
             }
             Action::ForNames { verb: Verb::Move { .. } | Verb::Disown, names } => {
                 self.prior_owners(names.get(..Verb::MAX_NAMES).unwrap_or(names))

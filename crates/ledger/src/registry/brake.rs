@@ -151,6 +151,14 @@ pub(crate) fn is_on<'a>(
     })
 }
 
+/// For after a change of limits. Otherwise the old limit would bring back the old refusal.
+pub(crate) fn forget_refusal_unless_on(books: &mut Overlay, owner: Owner, steady_ms: u64) {
+    let key = books::owner_key(BRAKE_REFUSALS, owner);
+    if books.get(&key).is_some() && !is_on(|key| books.get(key), owner, steady_ms) {
+        books.put(key, None);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

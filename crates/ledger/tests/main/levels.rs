@@ -2,11 +2,12 @@
 
 use crate::operators::order;
 use septet_ledger::{
-    Cluster, Level, OtherRelease, Progress, Protocols, UnknownLevel, Unsound, Unwelcome, Version,
+    Cluster, Ledger, Level, OtherRelease, Progress, Protocols, UnknownLevel, Unsound, Unwelcome,
+    Version,
     handover::StoredSeal,
-    operators::{Action, Objection, Void},
+    operators::{Action, Objection, Operator, Void},
     rescue::Estate,
-    testing::Log,
+    testing::{Log, operator_key},
 };
 
 fn raise(level: u32) -> Action {
@@ -70,6 +71,23 @@ fn no_site_votes_for_a_level_that_it_does_not_know_or_reads_a_state_of_one() {
     assert_eq!(StoredSeal::of(version).unwrap().level(cluster), Some(next));
     seal.signature[0] ^= 1;
     assert_eq!(Version::verify(cluster, tries, seal).err(), Some(Unsound::Seal));
+}
+
+#[test]
+fn a_raise_is_seen_behind_a_change_of_its_approver_in_the_same_block() {
+    let mut log = Log::serving(1, 1);
+    let (ledger, key) = (Ledger::new(log.cluster.clone(), log.state()), operator_key(9));
+    let old = log.affairs().roster.operators[2].clone();
+    let new = Operator { public_key: key.verifying_key().to_bytes(), ..old };
+    let mut orders =
+        [Action::ChangeOperator(new), raise(Level::NEWEST.0 + 1)].map(|it| log.mandate(it));
+    orders[1].approvals.clear();
+    orders[1].approve(&operator_key(1));
+    orders.iter_mut().for_each(|it| it.approve(&key));
+    log.append(|block| block.mandates.extend(orders));
+    let last = log.blocks.last().unwrap();
+    assert!(!log.cluster.is_outgrown_by(last.block(), &ledger.affairs().roster));
+    assert!(ledger.is_outgrown_by(last));
 }
 
 #[test]

@@ -219,3 +219,40 @@ fn a_move_with_an_escaped_capital_is_refused() {
     assert_eq!(order(&mut it.log, give("\\073nk.quill.", "r2")), Err(Objection::Invalid));
     assert_eq!(it.log.state().delegations(), Some(1));
 }
+
+#[test]
+fn a_checked_move_of_a_reserved_name_is_refused_once_the_name_has_an_owner() {
+    let (mut it, action) = (Registry::of(Level::V8, ""), give("vip.quill.", "r1"));
+    it.order(Verb::Reserve, &["vip"]).unwrap();
+    let prior = Preview::of(&it.log.cluster, it.log.state(), action.clone()).prior.unwrap();
+    let checked = Action::IfUnchanged { prior, order: action.into() };
+    order(&mut it.log, checked.clone()).unwrap();
+    assert_eq!(order(&mut it.log, checked), Err(Objection::Changed));
+}
+
+#[test]
+fn a_list_that_is_given_to_nobody_may_be_repeated() {
+    let mut it = Registry::of(Level::V8, "a TXT t\nd NS a.\n");
+    set(&mut it.log, "a.quill.", "TXT", &[]).unwrap();
+    assert_eq!(
+        ["a", "a", "d"].map(|name| it.order(Verb::Disown, &[name]).is_ok()),
+        [true, true, false]
+    );
+}
+
+#[test]
+fn an_old_limit_does_not_bring_back_the_brakes_warning() {
+    let mut it = Registry::of(Level::V8, "d NS a.\n");
+    let limit = |count| Action::SetBrake {
+        registrar: None,
+        deletions: septet_ledger::DeletionLimit::PerHour(count),
+        quota: None,
+    };
+    order(&mut it.log, limit(0)).unwrap();
+    assert_eq!(it.send(1, "delete d~"), Err(Refusal::Braked));
+    let warnings = [0, 9, 0].map(|count| {
+        order(&mut it.log, limit(count)).unwrap();
+        it.log.state().braked().len()
+    });
+    assert_eq!(warnings, [1, 0, 0]);
+}

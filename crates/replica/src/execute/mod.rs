@@ -174,7 +174,7 @@ impl<E: Runtime> Pipeline<E> {
     /// Runs round 1, which is safe for any input, beside the votes that finalize the block.
     fn rehearse(&mut self, held: Arc<Held>) -> anyhow::Result<()> {
         let Stages { node, mempool, .. } = &self.stages;
-        if node.cluster.is_outgrown_by(&held.block, &self.ledger.affairs().roster) {
+        if node.cluster.unknown_raises(&held.block).next().is_some() {
             return Ok(());
         }
         let parent = self.speculations.of(&held.block.parent);
@@ -228,7 +228,7 @@ impl<E: Runtime> Pipeline<E> {
             tracing::debug!(height = block.height, "a finalized block is passed over: {why}");
             return Ok(());
         }
-        if node.cluster.is_outgrown_by(block, &self.ledger.affairs().roster) {
+        if self.ledger.is_outgrown_by(finalized) {
             tracing::warn!(
                 height = block.height,
                 "a block orders a level that this release does not know"

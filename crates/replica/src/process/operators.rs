@@ -12,7 +12,7 @@ use axum::{
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use septet_ledger::{
-    RosterProof, Standing,
+    RosterProof, Standing, contained,
     history::History,
     keys::KeysProof,
     operators::{Action, Mandate, Preview, SealedDecision},
@@ -37,6 +37,7 @@ struct Desk {
 
 type Failure = (StatusCode, &'static str);
 const BUSY: Failure = (StatusCode::TOO_MANY_REQUESTS, "busy with strangers: see export_to\n");
+const FAILED: Failure = (StatusCode::INTERNAL_SERVER_ERROR, "the preview failed: see site.log\n");
 const NOT_READY: Failure = (StatusCode::SERVICE_UNAVAILABLE, "not serving: see /status\n");
 
 pub fn routes(replica: Arc<Replica>, export_to: Vec<IpAddr>) -> Router {
@@ -91,12 +92,12 @@ async fn preview(
     }
     let exposed = desk.replica.mempool.exposed().ok_or(NOT_READY)?;
     let began = Instant::now();
-    let preview = Preview::of(&desk.replica.node.cluster, &exposed, action);
+    let preview = contained::run(|| Preview::of(&desk.replica.node.cluster, &exposed, action));
     if is_stranger {
         // Its cost depends on the order and the zone, and must stay within that 1% too.
         *desk.next_stranger.lock() += 100 * began.elapsed();
     }
-    Ok(encode(&preview))
+    Ok(encode(&preview.ok_or(FAILED)?))
 }
 
 async fn roster(State(desk): State<Arc<Desk>>) -> Result<Bytes, Failure> {

@@ -270,6 +270,7 @@ fn condition(prior: &Prior) -> String {
         Prior::Quota(Quota { growth_mib, outcomes }) => {
             format!("the quota is still {growth_mib} MiB and {outcomes} outcomes")
         }
+        Prior::Owners { most, .. } if most.is_empty() => "there is still no owner".into(),
         Prior::Owners { most, .. } => {
             let share = |(owner, count): &(Option<String>, u32)| {
                 format!("{} has {count}", owner.as_deref().unwrap_or("the registry"))

@@ -147,7 +147,14 @@ impl Model {
         require(has_ns || (after.ds.is_none() && !after.has_glue))?;
         require(match self.domains.get(name) {
             None => {
-                let blocks = |top: &&str| *top == name || is_below(name, top) && !self.exists(top);
+                let is_open = |top: &str| {
+                    self.exists(top)
+                        || self
+                            .domains
+                            .iter()
+                            .any(|(it, domain)| is_below(it, top) && !domain.holds.is_empty())
+                };
+                let blocks = |top: &&str| *top == name || is_below(name, top) && !is_open(top);
                 !has_ns
                     || !(self.is_inside_another(name)
                         || self.is_taken_below(name)
@@ -188,7 +195,10 @@ impl Model {
                 )?;
                 self.domains.entry(name).or_default().owner = to.as_ref()?[1..].parse().ok()?;
             }
-            Verb::Disown => require(self.domains.remove(name)?.servers.is_empty())?,
+            Verb::Disown => require(match self.domains.remove(name) {
+                Some(it) => it.servers.is_empty(),
+                None => !self.is_inside_another(name),
+            })?,
         }
         Some(())
     }
