@@ -47,12 +47,15 @@ pub struct Options {
     /// Pass on marked data though too few sites know of an outage. It may lack saved updates
     #[arg(long)]
     serve_stale: bool,
-    /// A registrar's K*.private file, to sign the updates of any client on loopback
+    /// A registrar's K*.private file, to sign the updates of clients that have --tsig-key
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
-    /// Sign only those updates that bear this TSIG key, from any address, and allow AXFR with it
+    /// Sign those updates that bear this TSIG key, from any address, and allow AXFR with it
     #[arg(long, value_name = "FILE", requires = "key")]
     tsig_key: Option<PathBuf>,
+    /// Sign updates without a TSIG, from loopback. Every user of this machine can then act as the registrar
+    #[arg(long, requires = "key", conflicts_with = "tsig_key")]
+    plain_updates: bool,
     /// Serve /metrics here, with each site's lies
     #[arg(long, value_name = "ADDR:PORT")]
     metrics: Option<SocketAddr>,
@@ -76,6 +79,11 @@ pub fn run(options: Options) -> Result<()> {
     if let Some(outcome) = options.rollback.accept(&rollbacks) {
         tracing::warn!("{outcome}");
     }
+    if options.key.is_some() && options.tsig_key.is_none() && !options.plain_updates {
+        tracing::warn!(
+            "--key signs nothing without --tsig-key or --plain-updates: see docs/guard.md"
+        );
+    }
     let config = Config {
         cluster,
         rollbacks,
@@ -88,6 +96,7 @@ pub fn run(options: Options) -> Result<()> {
         workers: options.workers.map_or(cores.min(DEFAULT_MAX_WORKERS), NonZeroUsize::get),
         key: options.key.map(RegistrarKey::load).transpose()?,
         tsig_key: options.tsig_key.map(TsigKey::load).transpose()?,
+        plain_updates: options.plain_updates,
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(serve(config, options.metrics))

@@ -10,7 +10,7 @@
 
 use super::inquiry::Finding;
 use crate::{RollbackDetector, state_files, trust::Trust};
-use septet_zone::{SignedSerial, answer::Shows};
+use septet_zone::{Claim, SignedSerial, answer::Shows};
 use std::{
     fs::{self, File},
     os::unix::fs::FileExt,
@@ -78,16 +78,22 @@ impl PassedSoa {
     /// To be called once the floor covers `finding`, and before that goes out.
     pub fn note(&self, finding: &Finding, trust: &Trust) {
         let Finding { proof, withholds_serial, .. } = finding;
-        let claim = &proof.seal().claim;
+        if !withholds_serial && proof.shows() != Shows::Leaves {
+            self.note_serial(&proof.seal().claim, || proof.leaf(&trust.origin));
+        }
+    }
+
+    /// The same for whatever shows the serial of `claim`. `apex` gives that leaf, if it is at hand.
+    pub fn note_serial<'a>(&self, claim: &Claim, apex: impl FnOnce() -> Option<&'a [u8]>) {
         let is_newer = || claim.height > self.height.load(SeqCst);
-        if *withholds_serial || proof.shows() == Shows::Leaves || !is_newer() {
+        if !is_newer() {
             return;
         }
         self.complete_floor();
         let mut newest = self.newest();
         if is_newer() {
             let same = newest.filter(|it| it.serial == claim.serial);
-            *newest = proof.leaf(&trust.origin).and_then(SignedSerial::of).or(same);
+            *newest = apex().and_then(SignedSerial::of).or(same);
             self.height.store(claim.height, SeqCst);
         }
     }

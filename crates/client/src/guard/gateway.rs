@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{Client, Cluster, Outcome, RegistrarKey, SignedUpdate};
 use bytes::Bytes;
-use domain::base::iana::Rcode;
+use domain::base::iana::{ExtendedErrorCode, Rcode};
 use septet_ledger::update::{Refusal, growth_claim};
 use septet_server::{Claim, tsig::Authentic};
 use septet_zone::Name;
@@ -27,8 +27,29 @@ const PATIENCE: Duration = Duration::from_secs(8);
 /// For the updates that wait in one lane, as [`size_kib`] counts them.
 pub(super) const LANE_KIB: usize = 2_048;
 
-/// A reply's code and the text of its Extended DNS Error.
-pub(super) type Verdict = (Rcode, Option<String>);
+/// A reply's code and its Extended DNS Error.
+#[derive(Clone)]
+pub(super) struct Verdict {
+    pub rcode: Rcode,
+    pub reason: Option<(ExtendedErrorCode, String)>,
+}
+
+impl Verdict {
+    fn new(rcode: Rcode, text: impl Into<String>) -> Self {
+        Self { rcode, reason: Some((ExtendedErrorCode::OTHER, text.into())) }
+    }
+
+    pub fn unknown(text: impl Into<String>) -> Self {
+        Self::new(Rcode::SERVFAIL, text)
+    }
+}
+
+impl From<Refusal> for Verdict {
+    fn from(refusal: Refusal) -> Self {
+        let reason = Some((refusal.extended_error().into(), refusal.to_string()));
+        Self { rcode: refusal.rcode(), reason }
+    }
+}
 
 /// Takes the bytes that are left in an update's quota, if the sites tell that with its outcome.
 pub(super) type Room = OnceLock<i64>;
@@ -38,7 +59,7 @@ pub(super) struct Gateway {
     pub relayed: Relay,
     origin: Name,
     key: Option<RegistrarKey>,
-    requires_tsig: bool,
+    signs_plain: bool,
     errands: Mutex<Errands>,
 }
 
@@ -54,14 +75,14 @@ impl Gateway {
     pub fn new(
         cluster: &Cluster,
         key: Option<RegistrarKey>,
-        requires_tsig: bool,
+        signs_plain: bool,
         signed: Signed,
     ) -> Self {
         let client = Client::new(cluster).unordered();
         let (own, relayed) =
             (Lane::new(client.sibling(cluster), LANE_KIB), Relay::new(cluster, client));
         let (origin, errands) = (cluster.origin.clone(), Errands::new(signed).into());
-        Self { own, relayed, origin, key, requires_tsig, errands }
+        Self { own, relayed, origin, key, signs_plain, errands }
     }
 
     /// None if `message` can take nothing of any quota.
@@ -85,7 +106,7 @@ impl Gateway {
             Err(Refusal::Unsigned) => {
                 self.sign_and_submit(message, tsig, from, deadline, room).await
             }
-            Err(refusal) => (refusal.rcode(), Some(refusal.to_string())),
+            Err(refusal) => refusal.into(),
         }
     }
 
@@ -100,15 +121,17 @@ impl Gateway {
         let Some(key) = &self.key else { return refused("this guard has no key: see --key") };
         // Linux drops what comes over a link from 127.0.0.0/8 or ::1, but not from ::ffff:127.0.0.1.
         // The sockets take one address family each, so no true client has such an address.
-        if tsig.is_none() && (self.requires_tsig || !from.address.ip().is_loopback()) {
-            return refused("sign the update with TSIG or SIG(0)");
+        if tsig.is_none() && !(self.signs_plain && from.address.ip().is_loopback()) {
+            return refused(
+                "sign the update with SIG(0), or with TSIG: see the guard's --tsig-key",
+            );
         }
         let errand = match self.errands().find_or_sign(message, tsig, from, (&self.origin, key)) {
             Ok(errand) => errand,
             Err(verdict) => return verdict,
         };
         let verdict = self.run(&errand, deadline, room).await;
-        if verdict.0 != Rcode::SERVFAIL {
+        if verdict.rcode != Rcode::SERVFAIL {
             self.errands().note_told(message, from, &errand);
         }
         verdict
@@ -117,7 +140,7 @@ impl Gateway {
     /// Copies wait for the one that is under way, so they take no room from other updates.
     async fn run(&self, errand: &Errand, deadline: Instant, room: &Room) -> Verdict {
         let submit = async || match self.own.submit(&errand.update, deadline, room).await {
-            unknown @ (Rcode::SERVFAIL, _) => Err(unknown),
+            unknown @ Verdict { rcode: Rcode::SERVFAIL, .. } => Err(unknown),
             verdict => Ok(verdict),
         };
         errand.settled.get_or_try_init(submit).await.cloned().unwrap_or_else(|unknown| unknown)
@@ -138,17 +161,21 @@ impl Lane {
             return busy();
         };
         let (outcome, receipt) = self.client.submit_for_receipt(update, deadline).await;
+        let code = receipt.as_ref().map_or(0, |it| it.extended_error);
         let _only_once = receipt.and_then(|it| it.room_bytes()).map(|bytes| room.set(bytes));
         match outcome {
-            Outcome::Saved { .. } => (Rcode::NOERROR, None),
-            Outcome::Refused { rcode, reason, .. } => (rcode, reason),
+            Outcome::Saved { .. } => Verdict { rcode: Rcode::NOERROR, reason: None },
+            Outcome::Refused { rcode, reason, .. } => {
+                let reason = reason.or((code != 0).then(String::new));
+                Verdict { rcode, reason: reason.map(|text| (code.into(), text)) }
+            }
             Outcome::Unknown { until, reason } => {
                 let has_expired = until <= std::time::SystemTime::now();
                 let reason = reason.or(has_expired.then(|| "expired: check the clocks".into()));
                 let until = humantime::format_rfc3339_seconds(until);
                 let reason = reason.map_or(String::new(), |reason| format!(" ({reason})"));
                 let text = format!("outcome unknown: the log takes it in until {until}{reason}");
-                (Rcode::SERVFAIL, Some(text))
+                Verdict::unknown(text)
             }
         }
     }
@@ -160,17 +187,16 @@ pub(super) fn size_kib(update: &SignedUpdate) -> usize {
 }
 
 pub(super) fn busy() -> Verdict {
-    (Rcode::SERVFAIL, Some(septet_server::BUSY.into()))
+    Verdict::unknown(septet_server::BUSY)
 }
 
 fn refused(reason: &str) -> Verdict {
-    (Rcode::REFUSED, Some(reason.into()))
+    Verdict::new(Rcode::REFUSED, reason)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use septet_zone::answer::Transport;
 
     /// No ordinary socket sends from such an address, so this calls the gateway itself.
     #[tokio::test]
@@ -186,7 +212,7 @@ mod tests {
             registrars,
         };
         let key = RegistrarKey::generate("r1.".parse().unwrap());
-        let gateway = Gateway::new(&cluster, Some(key), false, Signed::default());
+        let gateway = Gateway::new(&cluster, Some(key), true, Signed::default());
         let update = b"\0\0\x28\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x06\0\x01";
         for (address, is_local) in [
             ("127.0.0.1:1", true),
@@ -195,8 +221,12 @@ mod tests {
             ("[::127.0.0.1]:1", false),
             ("192.0.2.1:1", false),
         ] {
-            let from = Sender { address: address.parse().unwrap(), transport: Transport::Udp };
-            let (rcode, _) = gateway.pass_on(update, None, from, &Room::new()).await;
+            let from = Sender {
+                address: address.parse().unwrap(),
+                connection: None,
+                earliest_arrival: septet_server::uptime(),
+            };
+            let Verdict { rcode, .. } = gateway.pass_on(update, None, from, &Room::new()).await;
             assert_eq!(rcode != Rcode::REFUSED, is_local, "{address}");
         }
     }

@@ -325,7 +325,7 @@ impl<'a> QuorumRead<'a> {
         let proof = self.low_proofs.swap_remove(index);
         let serial_height = height(&proof);
         let (withholds_serial, height) =
-            (proof.shows() == Shows::Denial, self.exposed_by_enough(height(&proof), roster));
+            (proof.shows() == Shows::Denial, self.sites.exposed_by_enough(height(&proof), roster));
         Some(Finding {
             proof,
             marked: true,
@@ -352,7 +352,7 @@ impl<'a> QuorumRead<'a> {
 
     fn count_exposed(&self, proof: &Proven, roster: &Vouched, of: fn(&Source) -> Words) -> usize {
         let has_exposed = |&site: &Site| {
-            self.claimed_height(site, roster) >= height(proof)
+            self.sites.claimed_height(site, roster) >= height(proof)
                 || self.speakers(roster).any(|it| it.site == site && of(it).finds_exposed(proof))
         };
         self.sites.numbers().filter(has_exposed).count()
@@ -366,7 +366,7 @@ impl<'a> QuorumRead<'a> {
             && is_borne_out(|source| source.any)
             && !is_borne_out(|source| source.sure);
         // An answer with no serial is just as much that of the witnesses' earlier version.
-        let exposed = self.exposed_by_enough(height(&proof), roster);
+        let exposed = self.sites.exposed_by_enough(height(&proof), roster);
         let serial_height = self.first_with_zone_of(&proof);
         let has_witnesses = marked || self.needed > 1;
         let tick = proof.seal().claim.pending.map(|pending| pending.since_height);
@@ -393,18 +393,6 @@ impl<'a> QuorumRead<'a> {
         let claims = self.proofs.iter().map(|(other, _)| &other.seal().claim);
         let alike = claims.filter(|claim| claim.revision() == proof.seal().claim.revision());
         alike.map(|claim| claim.height).fold(height(proof), u64::min)
-    }
-
-    /// The highest version up to `limit` that f+1 sites claim to have exposed.
-    fn exposed_by_enough(&self, limit: u64, roster: &Vouched) -> u64 {
-        let claims = self.sites.numbers().map(|site| self.claimed_height(site, roster));
-        let mut heights = Vec::from_iter(claims);
-        heights.sort_unstable();
-        heights.into_iter().nth_back(self.threshold - 1).unwrap_or(0).min(limit)
-    }
-
-    fn claimed_height(&self, site: Site, roster: &Vouched) -> u64 {
-        roster.key(site).map_or(0, |key| self.sites.height(site, key.as_bytes()))
     }
 
     /// The sites whose replies are outstanding.

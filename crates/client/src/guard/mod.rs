@@ -4,6 +4,7 @@
 //! when it has heard enough. `hearing` checks each reply, and `sites` keeps the score. `gateway`
 //! passes updates on. `docs/guard.md` states what all this guarantees.
 
+mod arrival;
 mod denials;
 mod ear;
 mod errands;
@@ -52,7 +53,7 @@ pub enum Mode {
     /// The word of f+1 sites. The answer then includes every saved update.
     Fresh,
     /// The word of one site, for a version that f+1 sites have found new enough within this time.
-    /// Its seal must be no older than that, or than [`RECENT`].
+    /// It counts as [`RECENT`] at most.
     Nearest(Duration),
 }
 
@@ -70,17 +71,28 @@ pub struct Config {
     pub workers: usize,
     /// Signs the updates of local clients.
     pub key: Option<RegistrarKey>,
-    /// What those clients must sign with. Without it, they must be on loopback.
+    /// What those clients must sign with.
     pub tsig_key: Option<TsigKey>,
+    /// Without that, whether it signs for any client on loopback, and so for every user of the machine.
+    pub plain_updates: bool,
     /// Remembers the newest seal. The guard saves it each second, and when it is dropped.
     pub rollbacks: RollbackDetector,
 }
 
-/// Where a message came from.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+/// Where a message came from, and when.
+#[derive(Clone, Copy)]
 struct Sender {
     address: SocketAddr,
-    transport: Transport,
+    /// None over UDP. An address does not identify a connection, since the next may have the same port.
+    connection: Option<u64>,
+    /// See [`arrival`].
+    earliest_arrival: Duration,
+}
+
+impl Sender {
+    fn transport(&self) -> Transport {
+        self.connection.map_or(Transport::Udp, |_| Transport::Tcp)
+    }
 }
 
 /// What the workers share.
@@ -149,8 +161,17 @@ impl Drop for Guard {
 impl Guard {
     /// Queries run on threads of their own, and updates on the caller's tokio runtime.
     pub fn start(config: Config) -> io::Result<Self> {
-        let Config { cluster, listen, mode, serve_stale, workers, key, tsig_key, rollbacks } =
-            config;
+        let Config {
+            cluster,
+            listen,
+            mode,
+            serve_stale,
+            workers,
+            key,
+            tsig_key,
+            plain_updates,
+            rollbacks,
+        } = config;
         let no_key = |error| io::Error::other(format!("the cluster file's dnskey: {error}"));
         let trust = Trust::new(cluster.origin.clone(), cluster.zone_key().map_err(no_key)?);
         let unread = |fault: &crate::FileError| {
@@ -171,13 +192,14 @@ impl Guard {
             query_wait: Duration::from_millis(cluster.query_wait_ms.unwrap_or(0)),
             verifier: Verifier::new(trust.origin.clone(), trust.key),
             sites: Sites::new(&cluster),
-            gateway: Gateway::new(&cluster, key, tsig_key.is_some(), signed),
+            gateway: Gateway::new(&cluster, key, plain_updates && tsig_key.is_none(), signed),
             tsig_key: tsig_key.unwrap_or_default(),
             transfers: transfer::Transfers::new(&cluster),
             trust,
             rollbacks,
             passed_soa,
         });
+        let opened = septet_server::uptime();
         let Sockets { udp, tcp, .. } = Sockets::bind(&[listen], workers)?;
         let (address, stop) = (tcp[0].local_addr()?, watch::Sender::new(()));
         let (count, port) = (udp.len(), Arc::new(udp::Port::new(udp)));
@@ -185,7 +207,7 @@ impl Guard {
         while workers.len() < count {
             let mut runtime = tokio::runtime::Builder::new_current_thread();
             let runtime = runtime.enable_all().on_thread_park(udp::linger).build()?;
-            let worker = Arc::new(Worker::new(core.clone()));
+            let worker = Arc::new(Worker::new(core.clone(), opened));
             let inside = runtime.enter();
             worker.connect();
             runtime.spawn(tcp::serve(worker.clone(), tcp[0].try_clone()?, tcp::capacity(count))?);

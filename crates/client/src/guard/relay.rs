@@ -131,7 +131,7 @@ impl Relay {
         let is_ahead = lead(&request) > CLOCK_SLACK;
         let source = match self.signers.author(&request).filter(|_| !is_ahead) {
             Some(key) => Source::Registrar(key),
-            None => Source::Address(septet_server::source_of(from.address.ip()), from.transport),
+            None => Source::Address(septet_server::source_of(from.address.ip()), from.transport()),
         };
         let queue = match source.transport() {
             _ if is_ahead => &self.dated_ahead,
@@ -150,10 +150,12 @@ impl Relay {
             Some(lane) => lane.submit(update, deadline, room).await,
             None => self.submit_in_turn(update, source, queue, deadline, room).await,
         };
-        self.note(source, verdict.0);
+        self.note(source, verdict.rcode);
         match verdict {
             // Also if it has waited behind others of its kind, and no site has seen it.
-            (Rcode::SERVFAIL, _) if is_far_ahead => (Rcode::SERVFAIL, Some(NOT_VALID_YET.into())),
+            Verdict { rcode: Rcode::SERVFAIL, .. } if is_far_ahead => {
+                Verdict::unknown(NOT_VALID_YET)
+            }
             verdict => verdict,
         }
     }
@@ -177,7 +179,7 @@ impl Relay {
         let Ok(_turn) = timeout_at(deadline, queue.turns.acquire()).await else { return busy() };
         let verdict = queue.lane.submit(update, deadline, room).await;
         // The next in its line must find the source familiar.
-        self.note(source, verdict.0);
+        self.note(source, verdict.rcode);
         verdict
     }
 

@@ -1,7 +1,7 @@
 //! What the guard knows of each site: how far it has come, and how it has behaved.
 
 use super::relay::lock;
-use crate::Cluster;
+use crate::{Cluster, trust::Vouched};
 use septet_ledger::Site;
 use septet_server::uptime;
 use septet_zone::proof::VotingKey;
@@ -117,6 +117,18 @@ impl Sites {
     pub fn height(&self, site: Site, voting_key: &VotingKey) -> u64 {
         let (claimed_under, height) = *lock(&self.record(site).height);
         if claimed_under == *voting_key { height } else { 0 }
+    }
+
+    /// The same, under its key in `roster`.
+    pub fn claimed_height(&self, site: Site, roster: &Vouched) -> u64 {
+        roster.key(site).map_or(0, |key| self.height(site, key.as_bytes()))
+    }
+
+    /// The highest version up to `limit` that f+1 sites claim to have exposed.
+    pub fn exposed_by_enough(&self, limit: u64, roster: &Vouched) -> u64 {
+        let mut heights = Vec::from_iter(self.numbers().map(|it| self.claimed_height(it, roster)));
+        heights.sort_unstable();
+        heights.into_iter().nth_back(roster.threshold() - 1).unwrap_or(0).min(limit)
     }
 
     /// The last claim and not the highest, so that a boast ends with the process that made it.

@@ -1,11 +1,12 @@
 //! The guard's TCP service. Each message gets a task, and their number is bounded.
 //! A [`Listener`] shares the TCP port among its clients, as it does at a replica.
 
-use super::{Sender, errands::AMBIGUOUS, gateway::Room, worker::Worker};
+use super::{Sender, arrival::Backlog, errands::AMBIGUOUS, gateway::Room, worker::Worker};
 use domain::base::iana::Rcode;
 use futures::{StreamExt, future::OptionFuture, stream};
-use septet_server::{BEHIND_UNKNOWN, Capacity, Entrance, Limits, Listener, Place, Sequencer, Slot};
-use septet_zone::answer::Transport;
+use septet_server::{
+    BEHIND_UNKNOWN, Capacity, Entrance, Limits, Listener, Place, Sequencer, Slot, uptime,
+};
 use std::{io, net, sync::Arc, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
@@ -47,8 +48,9 @@ async fn accept(worker: Arc<Worker>, mut listener: Listener) {
     loop {
         let (stream, address) = listener.accept().await;
         let (worker, spare) = (worker.clone(), spare.clone());
+        let earliest_arrival = worker.heartbeat.earliest_arrival();
+        let from = Sender { address, connection: Some(rand::random()), earliest_arrival };
         listener.spawn(address.ip(), false, |slot| async move {
-            let from = Sender { address, transport: Transport::Tcp };
             let _clients_business = converse(&worker, stream, from, &slot, &spare).await;
         });
     }
@@ -64,23 +66,28 @@ async fn converse(
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let ((mut reader, mut writer), own) = (stream.into_split(), &Arc::new(Semaphore::new(1)));
-    let messages = stream::unfold(BufReader::new(&mut reader), move |mut reader| async move {
+    let input = (BufReader::new(&mut reader), Backlog::new(from.earliest_arrival));
+    let messages = stream::unfold(input, move |(mut reader, mut backlog)| async move {
         let read = async {
             let mut message = vec![0; reader.read_u16().await?.into()];
             reader.read_exact(&mut message).await.map(|_| message)
         };
         let message = timeout(TCP_IDLE, read).await.ok()?.ok()?;
+        let earliest_arrival = backlog.earliest_arrival(2 + message.len() as u64, || {
+            let (now, unread) = (uptime(), rustix::io::ioctl_fionread(reader.get_ref().as_ref()));
+            (now, unread.map_or(u64::MAX, |bytes| bytes + reader.buffer().len() as u64))
+        });
         slot.set_activity(Instant::now(), false);
         let place = tokio::select! {
             biased;
             place = own.clone().acquire_owned() => place,
             place = spare.clone().acquire_owned() => place,
         };
-        Some(((message, place), reader))
+        Some(((message, Sender { earliest_arrival, ..from }, place), (reader, backlog)))
     });
     let ((messages, reading), sequencer) =
         (stream::abortable(messages), Sequencer::of_connection());
-    let respond = |(message, place): (Vec<u8>, _)| {
+    let respond = |(message, from, place): (Vec<u8>, _, _)| {
         let in_order = sequencer.enter(&message, worker.claim(&message));
         let is_late_copy = !in_order.is_last();
         async move {

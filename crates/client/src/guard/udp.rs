@@ -16,7 +16,7 @@ use domain::base::{
     iana::{Opcode, OptRcode},
 };
 use septet_server::{BATCH, Inbox, Next, Pace, Peer, send, uptime};
-use septet_zone::answer::{Query, Transport};
+use septet_zone::answer::Query;
 use std::{
     cell::Cell, future::poll_fn, io, net::UdpSocket, os::fd::AsFd, sync::Arc, task::Poll, thread,
     time::Duration,
@@ -176,10 +176,13 @@ impl Desk {
             return false;
         };
         let (desk, message) = (self.clone(), message.to_vec());
+        let sender = Sender {
+            address: (peer.ip(), peer.port()).into(),
+            connection: None,
+            earliest_arrival: self.worker.heartbeat.earliest_arrival(),
+        };
         // The runtime would move a future of this size several times.
         tokio::spawn(Box::pin(async move {
-            let sender =
-                Sender { address: (peer.ip(), peer.port()).into(), transport: Transport::Udp };
             if let Some(reply) = desk.worker.respond(&message, sender, &Room::new(), None).await {
                 let _ = desk.replies.send((peer, reply, place));
             }

@@ -2,8 +2,9 @@
 
 use super::{
     Core, Excuse, Mode, Sender,
+    arrival::Heartbeat,
     ear::Ear,
-    gateway::Room,
+    gateway::{Room, Verdict},
     hearing::VerifiedReply,
     inquiry::{Finding, QuorumRead},
     line::{Line, Rank},
@@ -65,19 +66,22 @@ pub(super) struct Worker {
     /// A site may have come into reach.
     probed: Notify,
     /// Held while the floor is flushed, so that many answers wait for one flush.
-    flushing: Mutex<()>,
+    flushing: Arc<Mutex<()>>,
+    pub heartbeat: Heartbeat,
     answers: [AtomicU64; Answered::ALL.len()],
 }
 
 impl Worker {
-    pub fn new(core: Arc<Core>) -> Self {
+    pub fn new(core: Arc<Core>, sockets_opened: Duration) -> Self {
         let lines = core.sites.numbers().map(Line::new).collect();
         let (probed, flushing, answers) = Default::default();
-        Self { core, lines, probed, flushing, answers }
+        Self { core, lines, probed, flushing, heartbeat: Heartbeat::new(sockets_opened), answers }
     }
 
-    /// Starts the tasks that keep its connections.
+    /// Starts the tasks that keep its connections, and its heartbeat.
     pub fn connect(self: &Arc<Self>) {
+        let worker = self.clone();
+        tokio::spawn(async move { worker.heartbeat.run().await });
         for site in self.core.sites.numbers() {
             let worker = self.clone();
             tokio::spawn(async move { worker.line(site).run(&worker.core, &worker.probed).await });
@@ -113,7 +117,7 @@ impl Worker {
         let (core, query) = (&*self.core, Query::parse(message)?);
         (self.asks_for_zone(&query) && core.rollbacks.rollback().is_none()).then_some(())?;
         let signed = tsig::check(&core.tsig_key.0, message, &query).ok()??;
-        Some(core.transfers.start(message, signed, core.rollbacks.exposed_floor.height()))
+        Some(self.core.clone().transfer(message, signed))
     }
 
     fn asks_for_zone(&self, query: &Query) -> bool {
@@ -130,7 +134,7 @@ impl Worker {
         room: &Room,
         obstacle: Option<&str>,
     ) -> Option<Vec<u8>> {
-        let transport = from.transport;
+        let transport = from.transport();
         let query = &Query::parse(message)?;
         let signed = match tsig::check(&self.core.tsig_key.0, message, query) {
             Ok(signed) => signed.map(Box::new),
@@ -162,10 +166,10 @@ impl Worker {
             Kind::Error(rcode) => failure(query, rcode, None),
             Kind::Update if query.has_later_edns() => failure(query, OptRcode::BADVERS, None),
             Kind::Update => {
-                let (rcode, reason) =
+                let Verdict { rcode, reason } =
                     Box::pin(self.core.gateway.pass_on(message, signed.as_deref(), from, room))
                         .await;
-                let reason = reason.as_deref().map(|text| (ExtendedErrorCode::OTHER, text));
+                let reason = reason.as_ref().map(|(code, text)| (*code, &text[..]));
                 failure(query, rcode.into(), reason)
             }
         };
@@ -192,14 +196,17 @@ impl Worker {
         let trusts_one_site = core.mode != Mode::Fresh || core.serve_stale;
         let is_needed =
             finding.marked || (trusts_one_site && finding.proof.shows() != Shows::Leaves);
-        let is_due = || is_needed && core.rollbacks.floor.flushed() < finding.height;
-        if is_due() {
-            let _turn = Box::pin(self.flushing.lock()).await;
-            if is_due() {
-                let core = core.clone();
-                // The thread that saves the seals reports a failure.
-                let _ = spawn_blocking(move || core.rollbacks.floor.flush()).await;
-            }
+        if is_needed && core.rollbacks.floor.flushed() < finding.height {
+            let (core, flushing, height) = (core.clone(), self.flushing.clone(), finding.height);
+            // In a task of its own, since nothing polls this one while its client takes no replies.
+            let flush = tokio::spawn(async move {
+                let _turn = flushing.lock().await;
+                if core.rollbacks.floor.flushed() < height {
+                    // The thread that saves the seals reports a failure.
+                    let _ = spawn_blocking(move || core.rollbacks.floor.flush()).await;
+                }
+            });
+            let _ = flush.await;
         }
     }
 

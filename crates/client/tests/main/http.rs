@@ -7,7 +7,8 @@ use septet_ledger::{
     update::acknowledgment::{Acknowledgment, Finding, SealedRoster, fence_digest, newest_digest},
 };
 use septet_zone::{
-    Claim, Owner, Seal, Trie, Validity, proof::ProvenLeaf, testing::LocalSigner, trie::Summary,
+    Claim, Owner, Pending, Seal, Trie, Validity, proof::ProvenLeaf, testing::LocalSigner,
+    trie::Summary,
 };
 use std::{
     io::{BufRead, BufReader, Read, Write},
@@ -39,18 +40,30 @@ fn image((seal, zone): (Seal, Trie)) -> Vec<u8> {
 
 /// A version with books and a roster, as it takes to prove one current.
 #[derive(Clone, Copy)]
-struct Sealed {
+pub struct Sealed {
     height: u64,
     time_ms: u64,
     /// The length of the pause before the second block, which tells histories apart.
     pause_ms: u64,
     incarnation: u8,
     level: Level,
+    pending: Option<Pending>,
 }
 
 impl Sealed {
-    fn at(height: u64) -> Self {
-        Self { height, time_ms: 9_000 + height, pause_ms: 9_000, incarnation: 1, level: Level::V7 }
+    pub fn at(height: u64) -> Self {
+        Self {
+            height,
+            time_ms: 9_000 + height,
+            pause_ms: 9_000,
+            incarnation: 1,
+            level: Level::V7,
+            pending: None,
+        }
+    }
+
+    pub fn between_ticks(self) -> Self {
+        Self { pending: Some(Pending { versions: 1.try_into().unwrap(), since_height: 1 }), ..self }
     }
 
     fn books(self) -> Trie {
@@ -77,7 +90,10 @@ impl Sealed {
     fn roster(self) -> SealedRoster {
         let (seal, zone) = version(self.height);
         let root = septet_zone::seal::root(&zone.root(), &self.books().root());
-        signing::seal(&[self.incarnation; 4], Claim { root, time_ms: self.time_ms, ..seal.claim })
+        signing::seal(
+            &[self.incarnation; 4],
+            Claim { root, time_ms: self.time_ms, pending: self.pending, ..seal.claim },
+        )
     }
 
     /// The reply to `/zone`, with the accounts whose bits are in `shown`, and the proof that ends it.
@@ -91,7 +107,7 @@ impl Sealed {
         [image, borsh::to_vec(&undelegated::prove(&books)).unwrap()]
     }
 
-    fn image(self) -> Vec<u8> {
+    pub fn image(self) -> Vec<u8> {
         self.image_parts(u8::MAX).concat()
     }
 
@@ -264,9 +280,14 @@ fn someone_on_the_path_cannot_pass_an_old_version_off_as_the_newest() {
 }
 
 /// A site with a lease, which has stored `version` and hands out `image`.
-fn serving(id: u8, version: Sealed, image: Vec<u8>) -> u16 {
+pub fn serving(id: u8, version: Sealed, image: Vec<u8>) -> u16 {
+    serving_by(id, version, move || image.clone())
+}
+
+pub fn serving_by(id: u8, version: Sealed, image: impl Fn() -> Vec<u8> + Send + 'static) -> u16 {
     let fence = move |nonce| signed_fence(id, 1, Some(version.height), nonce);
-    fenced_replica((id, version.height), fence, (version, image, version))
+    let status = Status { height: version.height, ..Status::default() };
+    serve_all(status, fence, move |nonce| version.shown_by(id, nonce), move |_| image())
 }
 
 /// Bug 632. The first site is forked, or lies: it then shows a later seal of the present history.

@@ -84,8 +84,9 @@ fn stock_nsupdate_goes_through_unsigned_with_tsig_and_with_sig0() {
     };
     let (right, wrong) =
         (tsig_key("right.key", &"A".repeat(44)), tsig_key("wrong.key", &"B".repeat(44)));
-    let open = keyed_guard(&cluster, &[]);
+    let open = keyed_guard(&cluster, &["--plain-updates"]);
     let strict = keyed_guard(&cluster, &["--tsig-key", right.to_str().unwrap()]);
+    let default = keyed_guard(&cluster, &[]);
     let keyless = Guard::start(&cluster, &["--mode", "nearest"]).unwrap();
     let sig0 = cluster.key_file("r2");
     let cases = [
@@ -93,6 +94,7 @@ fn stock_nsupdate_goes_through_unsigned_with_tsig_and_with_sig0() {
         ("tsig", &strict, Some(&right), true),
         ("sig0", &keyless, Some(&sig0), true),
         ("no-key", &keyless, None, false),
+        ("not-asked-for", &default, None, false),
         ("no-tsig", &strict, None, false),
         ("wrong-tsig", &strict, Some(&wrong), false),
         ("unknown-tsig", &open, Some(&right), false),
@@ -122,7 +124,7 @@ fn stock_nsupdate_goes_through_unsigned_with_tsig_and_with_sig0() {
 #[test]
 fn a_retransmission_is_not_a_second_update() {
     let cluster = cluster();
-    let guard = keyed_guard(&cluster, &[]);
+    let guard = keyed_guard(&cluster, &["--plain-updates"]);
     let mut update = vec![0x12, 0x34, 0x28, 0, 0, 1, 0, 0, 0, 1, 0, 0];
     dns::push_question(&mut update, "quill.", Rtype::SOA);
     dns::push_question(&mut update, "once.quill.", Rtype::NS);
@@ -147,7 +149,7 @@ fn a_retransmission_is_not_a_second_update() {
 #[test]
 fn unbound_validates_behind_it_and_it_outlives_the_quorum() {
     let cluster = cluster();
-    let guard = keyed_guard(&cluster, &[]);
+    let guard = keyed_guard(&cluster, &["--plain-updates"]);
     let unbound = Unbound::start(&cluster.description().dnskey, &[guard.address()], "");
     let ds = format!("update add ink.quill. 300 DS 1 15 2 {}", "ab".repeat(32));
     cluster.save("r1", &format!("update add ink.quill. 300 NS ns.example.\n{ds}"));
@@ -178,7 +180,7 @@ fn unbound_validates_behind_it_and_it_outlives_the_quorum() {
 #[test]
 fn it_follows_the_roster_while_sites_are_replaced() {
     let cluster = cluster();
-    let guard = keyed_guard(&cluster, &[]);
+    let guard = keyed_guard(&cluster, &["--plain-updates"]);
     for site in cluster.sites() {
         let mut recover = cluster.site_command("recover", site);
         thread::scope(|scope| {

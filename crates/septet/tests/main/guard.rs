@@ -2,12 +2,14 @@
 
 use crate::harness::{Machine, Ports, dig, signal, stop_all_threads, wait_for};
 use nix::sys::signal::Signal;
+use septet_client::{DEFAULT_LIFETIME, RegistrarKey};
 use septet_server::Sockets;
 use serde_json::json;
 use std::{
+    io::{Read, Write},
     iter,
     net::{SocketAddr, TcpStream, UdpSocket},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 /// For the root's NS, which a guard refuses without asking any site.
@@ -69,5 +71,33 @@ fn silent_connections_at_a_guards_metrics_port_take_no_descriptors_from_its_clie
     for _ in 0..3 {
         let reply = dig("127.0.0.1", port, "+tcp +time=20 elsewhere. NS");
         assert!(reply.contains("status: "), "{reply}");
+    }
+}
+
+/// Bug 668. With no site in reach, the reply says until when the update could be saved.
+#[test]
+fn a_paused_guard_dates_a_plain_update_by_its_arrival() {
+    const UPDATE: &[u8] =
+        b"\x28\0\0\x01\0\0\0\0\0\x01\x05quill\0\0\x06\0\x01\0\0\x29\x04\xd0\0\0\0\0\0\0";
+    let (machine, ports) = machine_with_cluster_file();
+    let address = SocketAddr::from(([127, 0, 0, 1], ports.base + 98));
+    let key = RegistrarKey::generate("r1.".parse().unwrap()).save(machine.path("")).unwrap();
+    let options = format!("--listen {address} --plain-updates --key {}", key.display());
+    let guard = machine.spawn(&format!("guard --cluster cluster.json {options}"));
+    wait_for("the guard", || guard.stdout().starts_with("ready").then_some(()));
+
+    stop_all_threads(guard.pid());
+    let (udp, mut tcp) =
+        (UdpSocket::bind("127.0.0.1:0").unwrap(), TcpStream::connect(address).unwrap());
+    udp.send_to(&[&[0, 1], UPDATE].concat(), address).unwrap();
+    tcp.write_all(&[&[0, 2 + UPDATE.len() as u8, 0, 2], UPDATE].concat()).unwrap();
+    let latest = SystemTime::now() + DEFAULT_LIFETIME + Duration::from_secs(1);
+    std::thread::sleep(Duration::from_secs(6));
+    signal(guard.pid(), Signal::SIGCONT);
+    let mut replies = [[0; 512]; 2];
+    assert!(udp.recv(&mut replies[0]).unwrap() > 0 && tcp.read(&mut replies[1]).unwrap() > 0);
+    for reply in replies.iter().map(|it| String::from_utf8_lossy(it)) {
+        let (_, until) = reply.split_once("takes it in until ").expect(&reply);
+        assert!(humantime::parse_rfc3339(&until[..20]).unwrap() <= latest, "{until}");
     }
 }

@@ -6,6 +6,7 @@ mod rollback;
 mod stage;
 mod strangers;
 mod ticks;
+mod transfer;
 mod tsig;
 mod updates;
 
@@ -225,9 +226,13 @@ async fn nearest_bounds_the_age_of_the_seal() {
     let stage = Stage::new(&[1, 2, 3]);
     let guard = stage.guard(NEAREST, &[1, 2, 3]).await;
     assert_eq!(ink(&guard).await, Fresh(10));
-    let old = leased(version_with(11, 11, &FIRST, |claim| claim.time_ms = now_ms() - 21_000));
-    (1..=3).for_each(|site| stage.show(site, old.clone()));
-    assert_eq!(ink(&guard).await, Marked(11));
+    // Bug 682. The word of three sites bounds what an answer lacks, even if its seal is older than that.
+    for (height, age_ms, expected) in [(11, 21_000, Fresh(11)), (12, 31_000, Marked(12))] {
+        let old = version_with(height, height, &FIRST, |claim| claim.time_ms = now_ms() - age_ms);
+        let old = leased(old);
+        (1..=3).for_each(|site| stage.show(site, old.clone()));
+        assert_eq!(ink(&guard).await, expected);
+    }
     assert_nobody_accused(&guard);
 }
 

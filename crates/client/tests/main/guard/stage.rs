@@ -236,7 +236,17 @@ pub fn in_memory(stage: &Stage) -> RollbackDetector {
 pub fn config(ports: Vec<u16>, mode: Mode) -> Config {
     let (cluster, listen) = (cluster(ports), ([127, 0, 0, 1], 0).into());
     let (key, tsig_key, rollbacks) = (None, None, RollbackDetector::in_memory(&cluster));
-    Config { cluster, listen, mode, serve_stale: false, workers: 1, key, tsig_key, rollbacks }
+    Config {
+        cluster,
+        listen,
+        mode,
+        serve_stale: false,
+        workers: 1,
+        key,
+        tsig_key,
+        plain_updates: true,
+        rollbacks,
+    }
 }
 
 pub async fn until(what: &str, mut condition: impl AsyncFnMut() -> bool) {
