@@ -27,6 +27,7 @@
 //! # Ok(()) }
 //! ```
 
+mod changes;
 mod client;
 mod cluster;
 mod congestion;
@@ -51,6 +52,7 @@ mod trust;
 mod update;
 mod window;
 
+pub use changes::{last_changes, recent_changes};
 pub use client::Client;
 pub use cluster::{Cluster, MirrorEntry, RegistrarEntry, ReplicaEntry};
 pub use export::{

@@ -5,13 +5,14 @@
 //! name has a page, and a place in a queue that says which page goes when there are too many. So
 //! its size is bounded whatever the rate of updates, and a busy name pushes no other out.
 
-use crate::{State, books};
+use crate::{State, Version, books};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
-    Name, Owner,
+    Claim, Name, Owner, Seal, ZoneKey,
     marks::{Holder, Holds},
-    nsec3,
-    trie::{Key, Overlay},
+    nsec3, seal,
+    stamp::Stamp,
+    trie::{Excerpt, Hash, Key, Overlay, Prefix, Trie},
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -21,7 +22,7 @@ pub const NAMES: u32 = 250_000;
 /// How many changes a page holds.
 pub const CHANGES: usize = 16;
 /// The [`Event::what`] of a name that had no records before.
-pub const CREATED: &str = "created";
+const CREATED: &str = "created";
 
 /// Who made a change.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -210,10 +211,69 @@ impl History {
     }
 }
 
+/// The totals and all pages of a sealed version, from which none can be left out.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct LastChangesProof {
+    seal: Seal,
+    roots: [Hash; 2],
+    excerpts: [Excerpt; 2],
+}
+
+fn prefixes() -> [Prefix; 2] {
+    [books::HISTORY, books::HISTORY_PAGES].map(|key| Prefix::new(&key, 8))
+}
+
+impl LastChangesProof {
+    /// That of `version`.
+    pub fn of(version: &Version) -> Self {
+        let State { zone, books, .. } = version.state();
+        let excerpts = prefixes().map(|prefix| Excerpt::of(books, prefix));
+        Self { seal: version.seal().clone(), roots: [zone.root(), books.root()], excerpts }
+    }
+
+    /// None if it is false.
+    pub fn verify(&self, origin: &Name, key: &ZoneKey) -> Option<LastChanges> {
+        let (Self { seal, roots: [zone, root], excerpts }, claim) = (self, self.seal.claim);
+        (seal.verify(origin, key) && seal::root(zone, root) == claim.root).then_some(())?;
+        let [totals, pages] = [0, 1].map(|at| excerpts[at].verify(root, prefixes()[at]));
+        let (totals, cluster) = (Totals::read(totals?.get(&books::HISTORY)), *key.0.first_chunk()?);
+        Some(LastChanges { claim, cluster, totals, pages: pages? })
+    }
+}
+
+/// When each name was last changed, as a seal proves it.
+pub struct LastChanges {
+    /// That of the seal.
+    pub claim: Claim,
+    cluster: [u8; 8],
+    totals: Totals,
+    pages: Trie,
+}
+
+impl LastChanges {
+    /// The point that the history has reached.
+    pub fn stamp(&self) -> Stamp {
+        Stamp { cluster: self.cluster, changes: self.totals.changes, time_ms: self.claim.time_ms }
+    }
+
+    /// Whether `name` has changed after the first `changes`, or after the second of `time_ms`.
+    /// Without a count, that second is after it too. None if the history does not reach back so far.
+    pub fn has_changed(&self, name: &Name, changes: Option<u64>, time_ms: u64) -> Option<bool> {
+        let time_s = time_ms / 1000;
+        let Some(page) = self.pages.get(&page_key(name)).map(books::decode::<Page>) else {
+            // So few changes cannot have pushed a later page out.
+            let are_few = |count| self.totals.changes.saturating_sub(count) <= NAMES.into();
+            let end_s = time_s + u64::from(changes.is_some_and(are_few));
+            return (u64::from(self.totals.since_s) <= end_s).then_some(false);
+        };
+        let last_s = u64::from(page.entries.last()?.0);
+        Some(changes.map_or(last_s >= time_s, |count| page.place >= count || last_s > time_s))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use septet_zone::Trie;
 
     #[test]
     fn the_name_that_has_been_quiet_longest_goes_first_and_a_busy_one_does_not_grow() {

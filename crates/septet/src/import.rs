@@ -49,6 +49,9 @@ pub(crate) fn check_is_text(text: &mut impl BufRead, name: &str) -> Result<()> {
         | [b'P', b'K', 3, ..] => {
             bail!("{name} is compressed: unpack it first")
         }
+        [0, 0, 0, ..] => bail!(
+            "{name} is no text. If it is in BIND's raw format, convert it with `named-compilezone -f raw`"
+        ),
         [0, 1..=255, 0, ..] | [1..=255, 0, 1..=255, ..] => {
             bail!("{name} is in UTF-16 without a byte order mark: save it in UTF-8")
         }
@@ -63,7 +66,15 @@ pub(crate) fn from_file(
     owners: &Owners,
     flaws: Flaws,
 ) -> Result<Imported> {
-    from_text(open(path)?, &path.display().to_string(), origin, owners, flaws)
+    let zone = from_text(open(path)?, &path.display().to_string(), origin, owners, flaws)?;
+    for (frame, file) in [(Some(&zone.frame), "zone"), (owners.frame(), "owners")] {
+        if matches!(flaws, Flaws::Refuse) && frame.is_some_and(|it| !it.is_proven_whole()) {
+            note(format_args!(
+                "no count or checksum shows that the {file} file is whole: compare these numbers with your own"
+            ));
+        }
+    }
+    Ok(zone)
 }
 
 fn open(path: &Path) -> Result<impl BufRead> {
@@ -82,11 +93,11 @@ pub(crate) struct Parts {
 
 /// Reads `path` for a cluster that has its key already, and so says nothing of earlier signers.
 pub(crate) fn parts_of(path: &Path, origin: &Name, owners: &Owners) -> Result<Parts> {
-    let (parts, flaw) = read(open(path)?, &path.display().to_string(), origin, owners)?;
+    let (mut parts, flaw) = read(open(path)?, &path.display().to_string(), origin, owners)?;
     flaw.map_or(Ok(()), Err)?;
     let is_usual =
-        |it: &&Note| matches!(it, Note::Dropped(_) | Note::NewKey | Note::OrphanGlue { .. });
-    parts.zone.notes.iter().filter(|it| !is_usual(it)).for_each(note);
+        |it: &Note| matches!(it, Note::Dropped(_) | Note::NewKey | Note::OrphanGlue { .. });
+    parts.zone.notes.retain(|it| !is_usual(it));
     Ok(parts)
 }
 
@@ -99,6 +110,7 @@ fn read(
     check_is_text(&mut text, name)?;
     let (mut zone, flaw) = import_with_flaw(origin, name, &mut text, |cut| owners.owner_of(cut))?;
     drop(text); // and with it the progress bar
+    owners.check_version(&zone)?;
     let (mut undelegated, mut marked) = (Vec::new(), Vec::new());
     if owners.level >= Level::V7 {
         crate::marked::check_records(owners)?;

@@ -28,6 +28,7 @@ mod roster;
 mod scout;
 pub mod site;
 mod staging;
+pub mod stamp;
 pub mod status;
 pub mod sync;
 mod text;

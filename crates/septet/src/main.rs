@@ -4,7 +4,7 @@ use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use septet::{
     cluster_file, export, genesis, guard, help, history, mirror, operator, process, receipt,
-    registrar, replica, rescue, site, status, sync, up, update, wait_for_clock,
+    registrar, replica, rescue, site, stamp, status, sync, up, update, wait_for_clock,
 };
 use septet_follower::Honest;
 use std::{
@@ -28,6 +28,8 @@ enum Command {
     Update(update::Options),
     /// Make the cluster match a zone file, with one update for each name that differs
     Sync(sync::Options),
+    /// Print the line that starts a file for `sync`, before its data is read
+    Stamp(stamp::Options),
     /// Check a receipt of `update`, offline
     #[command(subcommand)]
     Receipt(receipt::Command),
@@ -87,6 +89,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Up(options) => up::run(options, &|_, _| Ok(Vec::new()), &|| Ok(()))?,
         Command::Update(options) => return update::run(options),
         Command::Sync(options) => return sync::run(options),
+        Command::Stamp(options) => stamp::run(options)?,
         Command::Receipt(command) => receipt::run(command)?,
         Command::Guard(options) => guard::run(options)?,
         Command::Export(options) => return export::run(options),

@@ -54,6 +54,11 @@ pub(crate) fn apply_holds(
     }
     let mut draft = Draft::new(origin.clone(), zone.trie.clone());
     let hosts = hosts_by_name(draft.leaves());
+    let is_bare = |it: &Marked| {
+        it.records.is_empty()
+            && !draft.leaf(it.name.as_slice()).is_some_and(|it| it.is_delegation())
+    };
+    held.retain(|it| !(owners.admits_bare_holds && is_bare(it)));
     for it in &mut held {
         zone.delegations -=
             u64::from(withdraw(&mut draft, it, &hosts).with_context(|| owners.line_of(&it.name))?);

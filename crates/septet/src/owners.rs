@@ -6,8 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use septet_ledger::Level;
 use septet_zone::{
     Imported, Name, Owner,
-    frame::{Frame, Incomplete},
-    marks::{self, Marked, Marks, NO_OWNER, RECORD_SEPARATOR},
+    frame::{Frame, Incomplete, Version},
+    marks::{self, Holds, Marked, Marks, NO_OWNER, RECORD_SEPARATOR},
     nsec3,
     trie::Key,
     undelegated::KEYWORD,
@@ -15,17 +15,18 @@ use septet_zone::{
 use std::{
     collections::{BTreeMap, HashMap},
     fs::File,
-    io::BufRead,
+    io::{BufRead, Read},
     path::Path,
     sync::atomic::{AtomicBool, AtomicU64, Ordering},
 };
+
+/// Far more than the records of the largest held name take.
+const MAX_LINE_BYTES: usize = 32 << 20;
 
 /// Who owns what. A name that is not listed belongs to the first registrar.
 pub(crate) struct Owners {
     /// In the order of their numbers, from 1.
     registrars: Vec<String>,
-    /// Those that only the file names, each with the place of its first line.
-    strangers: Vec<(String, String)>,
     /// By name in lower case and wire form.
     listed: HashMap<Box<[u8]>, Listing>,
     /// The same for names that are held, locked or reserved, each with the number of its line.
@@ -37,6 +38,8 @@ pub(crate) struct Owners {
     unlisted: AtomicU64,
     /// That at which the cluster begins. Below level 7 only a delegation has an owner.
     pub level: Level,
+    /// A name may be held whose records are in neither file, since a running cluster has them.
+    pub admits_bare_holds: bool,
 }
 
 /// What shows whether the file is whole.
@@ -50,12 +53,16 @@ struct Source {
     skips_a_name: AtomicBool,
 }
 
+#[derive(Default)]
 struct Listing {
     owner: Owner,
     line_number: u32,
     /// The line says that the name has this owner even without a delegation.
     is_explicit: bool,
+    /// It says so with [`KEYWORD`], and with no hold.
+    is_undelegated: bool,
     asked_for: AtomicBool,
+    is_in_zone_file: AtomicBool,
 }
 
 /// What to do about a registrar that only the owners file names.
@@ -74,13 +81,13 @@ impl Owners {
     ) -> Result<Self> {
         let mut owners = Self {
             registrars,
-            strangers: Vec::new(),
             listed: HashMap::new(),
             marked: BTreeMap::new(),
             source: None,
             open_end: None,
             unlisted: AtomicU64::new(0),
             level: Level::NEWEST,
+            admits_bare_holds: false,
         };
         if let Some(path) = file {
             let file =
@@ -105,12 +112,19 @@ impl Owners {
         for line_number in 1u64.. {
             let place = || format!("{file_name}:{line_number}");
             bytes.clear();
-            if text.read_until(b'\n', &mut bytes).with_context(place)? == 0 {
+            if text
+                .by_ref()
+                .take(MAX_LINE_BYTES as u64 + 1)
+                .read_until(b'\n', &mut bytes)
+                .with_context(place)?
+                == 0
+            {
                 break;
             }
             frame.take_line(&bytes);
             let mut take_line = || {
                 septet_zone::frame::check_line_ends(&bytes).map_err(anyhow::Error::msg)?;
+                ensure!(bytes.len() <= MAX_LINE_BYTES, "the line has over {MAX_LINE_BYTES} bytes");
                 if frame.ends_in_mid_line() {
                     frame.check()?;
                 }
@@ -120,14 +134,7 @@ impl Owners {
                 };
                 let name = marked.name.clone();
                 self.open_end = frame.ends_in_mid_line().then(|| name.clone());
-                if marked.marks.any() {
-                    let earlier =
-                        self.marked.insert(name.as_slice().into(), (marked.clone(), line_number));
-                    ensure!(
-                        earlier.is_none_or(|it| it.0 == marked),
-                        "{name} is already listed with other marks"
-                    );
-                }
+                let is_held = self.mark(&marked, line_number)?.holds.any();
                 if registrar == NO_OWNER && marked.marks.any() {
                     let is_only_reserved =
                         marked.marks == Marks { is_reserved: true, ..Marks::default() };
@@ -138,17 +145,17 @@ impl Owners {
                     Some(nsec3::hash(name.as_slice())).filter(|hash| *hash > last)
                 });
                 if !numbers.contains_key(&registrar) {
-                    ensure!(strangers == Strangers::Admit, "registrar {registrar} has no key");
                     self.registrars.push(crate::registrar::parse_name(&registrar)?);
-                    self.strangers.push((registrar.clone(), place()));
+                    ensure!(strangers == Strangers::Admit, "registrar {registrar} has no key");
                     numbers.insert(registrar.clone(), self.registrars.len() as u32);
                 }
-                self.list(
-                    &name,
-                    Owner(numbers[&registrar]),
-                    has_keyword || marked.marks.holds.any(),
-                    line_number.try_into()?,
-                )
+                let (owner, line_number) = (Owner(numbers[&registrar]), line_number.try_into()?);
+                let first = Listing { owner, line_number, ..Listing::default() };
+                let listing = self.listed.entry(name.as_slice().into()).or_insert(first);
+                ensure!(listing.owner == owner, "{name} is already listed with another registrar");
+                listing.is_explicit |= has_keyword || is_held || owner == Owner::REGISTRY;
+                listing.is_undelegated = (listing.is_undelegated || has_keyword) && !is_held;
+                Ok(())
             };
             take_line().with_context(place)?;
         }
@@ -157,19 +164,26 @@ impl Owners {
         Ok(())
     }
 
-    fn list(
-        &mut self,
-        name: &Name,
-        owner: Owner,
-        has_keyword: bool,
-        line_number: u32,
-    ) -> Result<()> {
-        let is_explicit = has_keyword || owner == Owner::REGISTRY;
-        let listing =
-            Listing { owner, line_number, is_explicit, asked_for: AtomicBool::new(false) };
-        let listed = self.listed.entry(name.as_slice().into()).or_insert(listing);
-        ensure!(listed.owner == owner, "{name} is already listed with another registrar");
-        Ok(())
+    /// Adds what one line says to the name's earlier lines. Gives all its marks.
+    fn mark(&mut self, new: &Marked, line_number: u64) -> Result<Marks> {
+        let Marked { name, marks, records } = new;
+        let Some((known, _)) = self.marked.get_mut(name.as_slice()) else {
+            if marks.any() {
+                self.marked.insert(name.as_slice().into(), (new.clone(), line_number));
+            }
+            return Ok(*marks);
+        };
+        if known.records.is_empty() {
+            known.records.clone_from(records);
+        }
+        ensure!(
+            records.is_empty() || known.records == *records,
+            "{name} is already listed with other records"
+        );
+        known.marks.holds = marks.holds.iter().fold(known.marks.holds, Holds::with);
+        known.marks.is_locked |= marks.is_locked;
+        known.marks.is_reserved |= marks.is_reserved;
+        Ok(known.marks)
     }
 
     pub fn registrars(&self) -> &[String] {
@@ -187,9 +201,20 @@ impl Owners {
         format!("{file_name}:{}", self.marked[name.as_slice()].1)
     }
 
-    /// The first line that gives `name` an owner.
-    pub fn line_number(&self, name: &Name) -> Option<u32> {
-        Some(self.listed.get(name.as_slice())?.line_number)
+    /// Unlike [`Self::owner_of`], this does not take `name` for a delegation.
+    pub fn listed(&self, name: &Name) -> Option<Owner> {
+        Some(self.listed.get(name.as_slice())?.owner)
+    }
+
+    /// The first line of each name that the import has had no use for, or that is delegated though it
+    /// is listed as undelegated.
+    pub fn unfit_lines(&self) -> HashMap<Name, u32> {
+        let unfit = self.listed.iter().filter(|(_, it)| {
+            !it.asked_for.load(Ordering::Relaxed)
+                || it.is_undelegated && it.is_in_zone_file.load(Ordering::Relaxed)
+        });
+        let name = |wire: &[u8]| Name::from_octets(wire.to_vec().into()).ok();
+        unfit.filter_map(|(wire, it)| Some((name(wire)?, it.line_number))).collect()
     }
 
     /// Has [`Self::take_unused`] offer a name that is no longer delegated.
@@ -208,6 +233,7 @@ impl Owners {
             return Owner(1);
         };
         listing.asked_for.store(true, Ordering::Relaxed);
+        listing.is_in_zone_file.store(true, Ordering::Relaxed);
         listing.owner
     }
 
@@ -236,12 +262,8 @@ impl Owners {
         self.source.is_some()
     }
 
-    /// For a file that was loaded before it was known which registrars have a key.
-    pub fn check_registrars(&self, has_key: impl Fn(&str) -> bool) -> Result<()> {
-        match self.strangers.iter().find(|(registrar, _)| !has_key(registrar)) {
-            Some((registrar, place)) => bail!("{place}: registrar {registrar} has no key"),
-            None => Ok(()),
-        }
+    pub fn frame(&self) -> Option<&Frame> {
+        Some(&self.source.as_ref()?.frame)
     }
 
     pub fn is_export(&self) -> bool {
@@ -270,6 +292,26 @@ impl Owners {
         self.is_export() && self.source.iter().all(|it| !it.frame.is_changed())
     }
 
+    /// Fails if this file and the `zone` file are of two exports. An edit does not excuse that.
+    pub fn check_version(&self, zone: &Imported) -> Result<()> {
+        let Some(Source { file_name, frame, .. }) = &self.source else { return Ok(()) };
+        let [own, other] = [frame, &zone.frame].map(Frame::version);
+        let are_exports = own.is_some() && other.is_some()
+            || frame.is_export()
+                && !frame.is_changed()
+                && zone.frame.is_export()
+                && zone.is_as_exported;
+        let shown = |it: Option<Version>| it.map_or("no version".into(), |it| format!("`{it}`"));
+        ensure!(
+            own == other || !are_exports,
+            "{file_name} and the zone file are of different exports: it names {}, and the zone file \
+             {}. Use both files of one export",
+            shown(own),
+            shown(other)
+        );
+        Ok(())
+    }
+
     /// Fails if the file lacks a part. `zone` has been imported with it.
     pub fn check_whole(&self, zone: &Imported) -> Result<()> {
         let Some(source) = self.source.as_ref().filter(|it| !it.frame.is_edited()) else {
@@ -281,7 +323,12 @@ impl Owners {
         let is_old_export = zone.was_sealed
             && source.exported_up_to.is_some()
             && !source.skips_a_name.load(Ordering::Relaxed);
-        let evidence = match (unlisted, self.unused()) {
+        // An export says of each name whether it is delegated, unless it is the registry's.
+        let disagrees = |it: &&Listing| match it.is_in_zone_file.load(Ordering::Relaxed) {
+            true => it.is_undelegated,
+            false => !it.is_explicit,
+        };
+        let evidence = match (unlisted, self.listed.values().filter(disagrees).count()) {
             _ if !frame.is_export() && !is_old_export => return Ok(()),
             _ if frame.is_export()
                 && (frame.is_changed() || zone.was_sealed && !zone.is_as_exported) =>
@@ -291,13 +338,15 @@ impl Owners {
             (1.., _) => {
                 format!("it is from an export, and lacks {unlisted} of the zone's delegations")
             }
-            (0, unused @ 1..) => {
-                format!("it is from an export, and the zone file lacks {unused} of its delegations")
+            (0, others @ 1..) => {
+                format!(
+                    "it is from an export, and the zone file lacks or adds the delegations of {others} of its names"
+                )
             }
             _ if frame.ends_in_mid_line() => "it has no newline after its last registrar".into(),
             _ => return Ok(()),
         };
-        Err(Incomplete(evidence)).context(file_name.clone())
+        Err(Incomplete::Gap(evidence)).context(file_name.clone())
     }
 }
 
@@ -309,8 +358,16 @@ fn parse_line(line: &str, origin: &Name) -> Result<Option<(Marked, String, bool)
     let (text, registrar, more) = match words[..] {
         [] if records.is_none() => return Ok(None),
         [name, registrar, ref more @ ..] => (name, registrar, more),
-        _ => bail!("expected a name and a registrar"),
+        _ => bail!("expected a name and a registrar, with a space or a tab between them"),
     };
+    // An export writes any other byte as \DDD.
+    let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_/.\\".contains(c);
+    let mut after_backslash = [false].into_iter().chain(text.chars().map(|c| c == '\\'));
+    ensure!(
+        text.chars().all(|c| after_backslash.next() == Some(true) || is_plain(c)),
+        "`{}` is not a name: use letters, digits and hyphens, and only spaces or tabs between the words",
+        text.escape_default()
+    );
     let mut marks = Marks::default();
     for word in more.iter().filter(|word| **word != KEYWORD) {
         marks.take_word(word).map_err(anyhow::Error::msg)?;
@@ -402,7 +459,7 @@ mod tests {
             ("a r1\nb acme", "owners:2: registrar acme has no key"),
             ("a r1\na.quill. r2", "owners:2: a.quill is already listed with another registrar"),
             ("a.example. r1", "owners:1: a.example. lies outside the zone quill."),
-            ("a", "owners:1: expected a name and a registrar"),
+            ("a", "owners:1: expected a name and a registrar, with a space or a tab between them"),
         ] {
             assert_eq!(read(text, Strangers::Refuse).err().as_deref(), Some(expected));
         }

@@ -11,10 +11,14 @@
 //! space around it. So it survives other line ends and `sort`. It finds accidents, and is no
 //! defence against forgery. Zone files and owners files have the same frame.
 //!
-//! Knot's zone files and the transfers that dig prints also show where they start and end.
+//! Rule: only a count or a checksum proves a file whole, never the place or the order of its lines.
+//! dig and Knot count what they write, and a script can end its file with
+//! `; septet: end of 1206 lines`. Any other file may have lost its end.
 
 use std::{fmt, ops::AddAssign, str::FromStr};
 
+use crate::dump::Dump;
+use crate::stamp::{STAMP, Stamp};
 use crate::{Claim, trie::Hash};
 
 /// Stands before any line at which the file could pass for a whole one.
@@ -22,22 +26,28 @@ pub(crate) const OPENING: &str =
     "; septet export: this file is whole only if it has the closing line";
 const CLOSING: &str = "; septet export ends:";
 pub(crate) const VERSION: &str = "; septet version:";
-/// With this last line a person vouches for a file. A copy that is cut short loses it.
+/// With this last line a person has a file read as if it had no frame and no signatures.
 const EDITED: &str = "; septet: edited";
-/// Knot frames its zone files too, and writes all signatures after all other records.
-const KNOT_OPENING: &str = ";; Zone dump (Knot DNS";
-const KNOT_CLOSING: &str = ";; Written ";
-/// This line repeats dig's arguments.
-const DIG_OPENING: &str = "; <<>> DiG ";
-const DIG_CLOSING: &str = ";; XFR size:";
+/// Goes on with the number of all other lines.
+const END: &str = "; septet: end of ";
+
+/// The shell command that closes a file, for messages.
+pub const HOW_TO_CLOSE: &str = r#"echo "; septet: end of $(wc -l < FILE) lines" >> FILE"#;
 
 /// A file of which a part is missing, with the evidence.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "the file is cut short or was changed: {0}. Use a whole copy. If you edited it on purpose, or \
-     know that it is whole, add this as its last line: `{EDITED}`"
-)]
-pub struct Incomplete(pub String);
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum Incomplete {
+    #[error(
+        "the file is cut short or was changed: {0}. Use a whole copy. If you edited it on purpose, \
+         or know that it is whole, add this as its last line: `{EDITED}`"
+    )]
+    Gap(String),
+    #[error(
+        "the file is cut short: its comments tell of a transfer that broke off. Transfer it again"
+    )]
+    BrokenTransfer,
+}
 
 /// Explains a `line` that is really many, because carriage returns alone end them.
 pub fn check_line_ends(line: &[u8]) -> Result<(), &'static str> {
@@ -120,68 +130,98 @@ impl AddAssign for Sum {
 #[derive(Default)]
 pub struct Frame {
     sum: Sum,
-    is_opened: bool,
+    /// How many lines have their line end.
+    lines: u64,
+    /// How many records stand before the opening line.
+    opened_at: Option<u64>,
     closing_line: Option<Vec<u8>>,
     /// The closing line matched the lines before it, so any after it were appended.
     was_whole: bool,
-    is_opened_by_others: bool,
-    is_closed_by_others: bool,
-    has_soa: bool,
+    /// The records lie between the opening line and the closing one, where no sorting leaves them.
+    is_closed_in_place: bool,
+    /// What the [`END`] line says, and whether just so many lines stand before it.
+    end: Option<(u64, bool)>,
+    has_records_after_end: bool,
+    dump: Dump,
     is_edited: bool,
     ends_in_mid_line: bool,
     version: Option<Version>,
     /// A version line is garbled, or differs from an earlier one.
     has_bad_version: bool,
+    stamp: Option<Stamp>,
 }
 
 impl Frame {
     /// Takes the next line, with its line end.
     pub fn take_line(&mut self, whole_line: &[u8]) {
-        let line = whole_line.trim_ascii();
-        let starts = |with: &str| line.starts_with(with.as_bytes());
-        self.ends_in_mid_line = !whole_line.ends_with(b"\n") && !starts(";");
+        let (line, is_ended) = (whole_line.trim_ascii(), whole_line.ends_with(b"\n"));
         match line.first() {
             None | Some(b'#') => {}
-            Some(b';') if starts(OPENING) => (self.is_opened, self.was_whole) = (true, false),
-            Some(b';') if starts(CLOSING) => {
-                self.was_whole = line == self.sum.closing_line().as_bytes();
-                self.closing_line = Some(line.into());
-            }
-            Some(b';') if starts(VERSION) => {
-                let version = String::from_utf8_lossy(&line[VERSION.len()..]).parse().ok();
-                self.version = self.version.or(version);
-                self.has_bad_version |= version.is_none() || version != self.version;
-            }
-            Some(b';') if starts(EDITED) => self.is_edited = true,
-            Some(b';') if starts(KNOT_OPENING) || opens_transfer(line) => {
-                self.is_opened_by_others = true
-            }
-            Some(b';') if starts(KNOT_CLOSING) || starts(DIG_CLOSING) => {
-                self.is_closed_by_others = true
-            }
-            Some(b';') => {}
+            Some(b';') => self.take_comment(&String::from_utf8_lossy(line)),
             Some(_) => {
                 self.sum += Sum::of_line(line);
-                self.is_edited = false;
+                self.ends_in_mid_line = !is_ended;
+                (self.is_edited, self.has_records_after_end) = (false, true);
             }
+        }
+        self.lines += u64::from(is_ended);
+    }
+
+    fn take_comment(&mut self, line: &str) {
+        let count = || line.strip_prefix(END)?.strip_suffix(" lines")?.trim().parse().ok();
+        if line.starts_with(OPENING) {
+            self.opened_at = Some(self.sum.records);
+            (self.was_whole, self.is_closed_in_place) = (false, false);
+        } else if line.starts_with(CLOSING) {
+            self.was_whole = line == self.sum.closing_line();
+            self.is_closed_in_place = self.opened_at == Some(1) && self.sum.records > 1;
+            self.closing_line = Some(line.into());
+        } else if let Some(text) = line.strip_prefix(VERSION) {
+            let version = text.parse().ok();
+            self.version = self.version.or(version);
+            self.has_bad_version |= version.is_none() || version != self.version;
+        } else if let Some(text) = line.strip_prefix(STAMP) {
+            let stamps = self.stamp.into_iter().chain(Stamp::parse(text));
+            self.stamp = stamps.min_by_key(|it| (it.time_ms, it.changes));
+        } else if let Some(count) = count() {
+            (self.end, self.has_records_after_end) = (Some((count, count == self.lines)), false);
+        } else if line.starts_with(EDITED) {
+            self.is_edited = true;
+        } else {
+            self.dump.take_comment(line);
         }
     }
 
-    /// Takes note of an SOA record. The second one ends a transfer (RFC 5936 section 2.2).
-    pub(crate) fn take_soa(&mut self) {
-        self.is_closed_by_others |= self.has_soa && self.is_opened_by_others;
-        self.has_soa = true;
+    /// Takes note of a zone file's next record.
+    pub(crate) fn take_record(&mut self, is_soa: bool, is_at_apex: bool) {
+        self.dump.take_record(is_soa, is_at_apex);
     }
 
-    /// Whether it has the mark that its writer puts at the end. Other lines may still be missing.
-    pub(crate) fn is_closed(&self) -> bool {
-        self.closing_line.is_some() || self.is_closed_by_others
+    /// Whether it is an export that has its end, though lines before that may have been taken out.
+    pub(crate) fn is_closed_in_place(&self) -> bool {
+        self.is_closed_in_place
+    }
+
+    fn matches_checksum(&self) -> bool {
+        self.closing_line.as_deref() == Some(self.sum.closing_line().as_bytes())
+    }
+
+    /// Whether it has the lines that its [`END`] line has counted, in any order.
+    fn matches_count(&self) -> bool {
+        self.end.is_some_and(|(count, was_whole)| {
+            was_whole && !self.has_records_after_end || Some(count) == self.lines.checked_sub(1)
+        })
+    }
+
+    /// Whether the file proves that it has lost nothing.
+    pub fn is_proven_whole(&self) -> bool {
+        let is_counted = self.matches_count() || self.dump.is_all_there();
+        self.matches_checksum() || is_counted && !self.ends_in_mid_line
     }
 
     /// Whether it says that it was edited, or differs from its checksum.
     pub fn is_changed(&self) -> bool {
-        let differs = |line: &Vec<u8>| *line != self.sum.closing_line().as_bytes();
-        self.is_edited || self.closing_line.as_ref().is_some_and(differs)
+        self.is_edited || self.closing_line.is_some() && !self.matches_checksum()
     }
 
     /// The version that it names. Exports of release 0.1.0 and earlier name none.
@@ -189,9 +229,14 @@ impl Frame {
         self.version
     }
 
+    /// The oldest stamp that it has.
+    pub fn stamp(&self) -> Option<Stamp> {
+        self.stamp
+    }
+
     /// Whether the file has said that it is an export.
     pub fn is_export(&self) -> bool {
-        self.is_opened || self.closing_line.is_some()
+        self.opened_at.is_some() || self.closing_line.is_some()
     }
 
     /// Whether a person vouches for the lines so far. Nothing that they lack is then a fault.
@@ -199,41 +244,44 @@ impl Frame {
         self.is_edited
     }
 
-    /// Whether the last line so far has no line end, and is no comment.
+    /// Whether the last line so far has no line end, is no comment, and may be cut.
     pub fn ends_in_mid_line(&self) -> bool {
-        self.ends_in_mid_line
+        self.ends_in_mid_line && !self.matches_checksum() && !self.dump.ends_as_a_transfer()
     }
 
-    /// Judges the file at its end. One that has no frame passes.
+    /// Fails if the file shows, at its end, that it lacks a part. One that shows nothing passes.
     pub fn check(&self) -> Result<(), Incomplete> {
-        let found = self.sum.closing_line();
+        if self.dump.has_broken_off() {
+            return Err(Incomplete::BrokenTransfer);
+        }
+        let gap = self.export_gap().or_else(|| self.count_gap()).or_else(|| self.dump.gap());
+        gap.filter(|_| !self.is_edited).map_or(Ok(()), |evidence| Err(Incomplete::Gap(evidence)))
+    }
+
+    fn export_gap(&self) -> Option<String> {
         match &self.closing_line {
-            _ if self.is_edited => Ok(()),
             _ if self.has_bad_version => {
-                Err(Incomplete("its version line is damaged, or it has two that differ".into()))
+                Some("its version line is damaged, or it has two that differ".into())
             }
-            _ if self.was_whole => Ok(()),
-            Some(line) if *line != found.as_bytes() => Err(Incomplete(format!(
+            _ if self.was_whole || self.matches_checksum() => None,
+            Some(line) => Some(format!(
                 "it holds{}, and its closing line says{}",
-                &found[CLOSING.len()..],
+                &self.sum.closing_line()[CLOSING.len()..],
                 line[CLOSING.len()..line.len().min(100)].escape_ascii()
-            ))),
-            None if self.is_opened_by_others && !self.is_closed_by_others => Err(Incomplete(
-                "it starts as the output of Knot or dig, and lacks their closing lines".into(),
             )),
-            None if self.is_opened => {
-                Err(Incomplete("it starts as an export, and lacks the closing line".into()))
+            None => {
+                self.opened_at.map(|_| "it starts as an export, and lacks the closing line".into())
             }
-            _ => Ok(()),
         }
     }
-}
 
-/// Whether `line` starts a transfer whose end dig was not told to leave out.
-fn opens_transfer(line: &[u8]) -> bool {
-    let Some(arguments) = line.strip_prefix(DIG_OPENING.as_bytes()) else { return false };
-    let has = |word: &str| {
-        arguments.split(u8::is_ascii_whitespace).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
-    };
-    has("axfr") && !(has("+onesoa") && (has("+noall") || has("+nostats")))
+    fn count_gap(&self) -> Option<String> {
+        if self.dump.is_all_there() && self.ends_in_mid_line {
+            return Some(
+                "it has no newline after the last record that its writer has counted".into(),
+            );
+        }
+        let (count, _) = self.end.filter(|(_, was_whole)| !was_whole && !self.matches_count())?;
+        Some(format!("its closing line says {count} lines, and it has {}", self.lines.max(1) - 1))
+    }
 }

@@ -9,6 +9,7 @@
 
 pub mod answer;
 pub mod draft;
+mod dump;
 mod export;
 mod fact;
 pub mod frame;
@@ -26,6 +27,7 @@ mod revision;
 pub mod rules;
 pub mod seal;
 mod signed_serial;
+pub mod stamp;
 #[cfg(feature = "testing")]
 pub mod testing;
 pub mod trie;

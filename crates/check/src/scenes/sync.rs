@@ -14,7 +14,7 @@ use super::{Stage, Step};
 pub const NAMES: u16 = 4000;
 const APEX: &str = "quill. 3600 IN SOA ns.example. h.example. 1 1800 900 604800 900\n\
                     quill. 3600 IN NS ns.example.\n";
-const SYNC: &str = "sync --cluster cluster.json --key registrars/Kr2.*.private --zone wanted.zone --max-change 100";
+const SYNC: &str = "sync --cluster cluster.json --key registrars/Kr2.*.private --zone wanted.zone --max-change 100 --undo-later-changes";
 
 pub fn take(stage: &mut Stage, step: Step) -> Result<()> {
     let value = |number: u16| match step {
@@ -23,7 +23,9 @@ pub fn take(stage: &mut Stage, step: Step) -> Result<()> {
         _ => number.is_multiple_of(2).then_some(3),
     };
     let lines = (0..NAMES).filter_map(|it| Some(records(it, value(it)?).concat()));
-    fs::write(stage.fleet.dir.join("wanted.zone"), APEX.to_owned() + &String::from_iter(lines))?;
+    let text = APEX.to_owned() + &String::from_iter(lines);
+    let end = format!("; septet: end of {} lines\n", text.lines().count());
+    fs::write(stage.fleet.dir.join("wanted.zone"), text + &end)?;
     let staged = Vec::from_iter((0..NAMES).map(|it| (it, value(it).map(u64::from))));
     stage.change(&format!("sync for {step:?}"), &staged, run_until_done)
 }

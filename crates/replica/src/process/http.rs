@@ -114,6 +114,7 @@ pub async fn serve(
         .route("/zone", get(zone).post(zone))
         .route("/newest-zone", get(zone).post(zone))
         .route("/state", get(zone))
+        .route("/changes", get(zone))
         .with_state(port.clone())
         .merge(operators)
         .merge(page);
@@ -287,6 +288,7 @@ async fn zone(
         let out = BufWriter::with_capacity(EXPORT_BUFFER_BYTES, Pipe(sender, version.clone()));
         let _ = match uri.path() {
             "/state" => write_state(&version, out),
+            "/changes" => write_changes(&version, out),
             _ => write_zone(&version, has, out),
         };
         drop(turn);
@@ -330,6 +332,11 @@ fn write_zone(version: &Version, has: Option<Summary>, mut out: impl Write) -> i
     }
     out.write_all(&encode(&state.prove_accounts()))?;
     out.write_all(&encode(&septet_ledger::undelegated::prove(&state.books)))?;
+    out.flush()
+}
+
+fn write_changes(version: &Version, mut out: impl Write) -> io::Result<()> {
+    out.write_all(&encode(&septet_ledger::history::LastChangesProof::of(version)))?;
     out.flush()
 }
 

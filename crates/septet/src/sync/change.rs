@@ -3,12 +3,18 @@
 //! Rule: the update requires the name to be as it was read. So it overwrites no later change, and a
 //! copy that is still on its way when `sync` runs again cannot take effect a second time.
 
-use super::zone::Domain;
+use super::zone::{Domain, is_glue, sorted};
 use domain::base::iana::Rtype;
 use septet_client::Update;
 use septet_ledger::update::limits::MAX_GLUE;
 use septet_zone::{Name, Record, rdata_text};
-use std::{collections::BTreeSet, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+/// So many records fit into one update, however long their names are.
+const FEW_RECORDS: usize = 16;
 
 pub(super) struct Change {
     pub name: Name,
@@ -51,10 +57,66 @@ impl Change {
         i64::from(self.old.is_in_dns()) - i64::from(self.new.is_in_dns())
     }
 
+    /// A record that only gets another TTL is not among them.
+    pub fn removed_records(&self) -> impl Iterator<Item = &Record> {
+        let key = |it: &Record| (it.name.clone(), it.rtype, it.rdata.clone());
+        let added = BTreeSet::from_iter(lacking(&self.new, &self.old).map(key));
+        lacking(&self.old, &self.new).filter(move |it| !added.contains(&key(it)))
+    }
+
+    /// The one update that makes the change, if that `fits` into a message. Otherwise several, of
+    /// which each is to be sent when the one before is saved.
+    pub fn updates(
+        &self,
+        origin: &Name,
+        has_roles: bool,
+        fits: &impl Fn(&Update) -> bool,
+    ) -> Vec<Update> {
+        let whole = self.update(origin, has_roles, true);
+        if self.old.records.len() + self.new.records.len() <= FEW_RECORDS || fits(&whole) {
+            return vec![whole];
+        }
+        let brief = self.update(origin, has_roles, false);
+        match self.halves().filter(|_| !fits(&brief)) {
+            Some(halves) => {
+                halves.iter().flat_map(|it| it.updates(origin, has_roles, fits)).collect()
+            }
+            None => vec![brief],
+        }
+    }
+
+    /// Two changes that make this one. The hosts that lose addresses come first, then the name
+    /// itself, and then the other hosts, so that no state between has too much glue.
+    fn halves(&self) -> Option<[Self; 2]> {
+        let Self { name, old, new } = self;
+        let part = |it: &Record| is_glue(it).then(|| it.name.clone());
+        let mut growth = BTreeMap::from([(None, 0)]);
+        for (records, sign) in [(lacking(old, new), -1), (lacking(new, old), 1)] {
+            records
+                .filter(|it| is_glue(it))
+                .for_each(|it| *growth.entry(part(it)).or_insert(0) += sign);
+        }
+        let mut parts = Vec::from_iter(growth);
+        // A name without NS records would become free with its last host.
+        parts.sort_by_key(|(_, growth)| if old.has_ns() { *growth } else { 0 });
+        let first = BTreeSet::from_iter(parts.drain(..parts.len() / 2).map(|it| it.0));
+        let changed = new.records.iter().filter(|it| first.contains(&part(it)));
+        let kept = old.records.iter().filter(|it| !first.contains(&part(it)));
+        let status = if first.contains(&None) && !new.owner.is_empty() { new } else { old };
+        let between =
+            Domain { records: sorted(changed.chain(kept).cloned().collect()), ..status.clone() };
+        // The sites would refuse a later part, and leave the name half changed.
+        let is_too_much = new.records.iter().filter(|it| is_glue(it)).count() > MAX_GLUE
+            && lacking(new, old).any(is_glue);
+        let halves = [(old.clone(), between.clone()), (between, new.clone())];
+        (!first.is_empty() && !is_too_much)
+            .then(|| halves.map(|(old, new)| Self { name: name.clone(), old, new }))
+    }
+
     /// Owners and holds can be required only of a cluster that `has_roles`.
-    pub fn update(&self, origin: &Name, has_roles: bool) -> Update {
+    fn update(&self, origin: &Name, has_roles: bool, requires_all_glue: bool) -> Update {
         let (Self { name, old, new }, mut update) = (self, Update::new(origin));
-        self.require_old_records(&mut update);
+        self.require_old_records(&mut update, requires_all_glue);
         if has_roles && !old.owner.is_empty() {
             update.require_owner(name, &old.owner).require_held(name, old.holds.any());
         }
@@ -64,13 +126,7 @@ impl Change {
                 update.delete_name(&at_name[0].name);
             }
         } else {
-            // A record that only gets another TTL is just added again.
-            let stays = |it: &Record| {
-                new.records.iter().any(|new| {
-                    (new.rtype, &new.rdata, &new.name) == (it.rtype, &it.rdata, &it.name)
-                })
-            };
-            for record in lacking(old, new).filter(|it| !stays(it)) {
+            for record in self.removed_records() {
                 update.delete(record);
             }
             for record in lacking(new, old) {
@@ -89,15 +145,15 @@ impl Change {
         update
     }
 
-    fn require_old_records(&self, update: &mut Update) {
+    fn require_old_records(&self, update: &mut Update, requires_all_glue: bool) {
         let Self { name, old, new } = self;
         if old.owner.is_empty() {
             update.require_no_name(name);
             return;
         }
-        let is_glue = |it: &&Record| matches!(it.rtype, Rtype::A | Rtype::AAAA);
+        let is_glue = |it: &&Record| is_glue(it);
         // An imported delegation can have more glue than fits into an update.
-        let fits = old.records.iter().filter(is_glue).count() <= MAX_GLUE;
+        let fits = requires_all_glue && old.records.iter().filter(is_glue).count() <= MAX_GLUE;
         let touched =
             lacking(old, new).filter(|_| !new.records.is_empty()).chain(lacking(new, old));
         let hosts = old.records.iter().filter(|_| fits).chain(touched).filter(is_glue);

@@ -1,19 +1,23 @@
 //! What the zone file and the owners file ask for.
 
-use super::zone::{Domain, Zone, sorted};
+use super::{
+    age::Age,
+    plan::{Obstacle, first_of},
+    zone::{Domain, Zone, is_glue, sorted},
+};
 use crate::{
     import,
     owners::{Owners, Strangers},
 };
 use anyhow::Result;
-use domain::base::iana::Rtype;
 use septet_zone::{
     Name, Owner,
+    import::Note,
     marks::{Holder, Holds},
     undelegated::hosts_by_name,
 };
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     path::{Path, PathBuf},
 };
 
@@ -22,34 +26,57 @@ pub(super) struct Files {
     pub owners: Owners,
     /// The hosts at and below each name that has only addresses there.
     pub orphan_hosts: BTreeMap<Name, BTreeSet<Name>>,
-    /// A held name that the zone file delegates is to be released.
+    /// See [`Zone::absent_servers`].
+    pub absent_servers: HashSet<Name>,
+    /// The zone file comes from a cluster, and so has all glue that is to be served.
+    pub was_sealed: bool,
+    /// A hold that the files lack is to be lifted.
     pub releases: bool,
     /// A held name that neither file has is to be deleted.
     pub deletes_held: bool,
     /// Each file that ends in the middle of a line, with the name on that line.
     pub open_ends: Vec<(PathBuf, Name)>,
-    /// The zone file and the delegation in which it ends, unless it shows that it is whole.
-    pub last_delegation: Option<(PathBuf, Name)>,
+    /// A file that does not prove that it is whole.
+    pub unproven: Option<PathBuf>,
+    /// That of each file.
+    pub ages: Vec<Age>,
+    pub notes: Vec<Note>,
 }
 
 impl Files {
     pub fn read(origin: &Name, zone_file: &Path, owners: Option<&Path>) -> Result<Self> {
-        let paths = [Some(zone_file), owners];
+        let paths = || [zone_file].into_iter().chain(owners).map(PathBuf::from);
         // The first registrar gets the names that are not listed, and here stands for "unchanged".
-        let owners = Owners::load(owners, origin, vec![String::new()], Strangers::Admit)?;
+        let mut owners = Owners::load(owners, origin, vec![String::new()], Strangers::Admit)?;
+        owners.admits_bare_holds = true;
         owners.check_frame()?;
         let import::Parts { zone, undelegated, marked } =
             import::parts_of(zone_file, origin, &owners)?;
         owners.check_not_empty("change no owner")?;
-        let ends = paths.into_iter().zip([zone.open_end, owners.open_end.clone()]);
-        let open_ends = ends.filter_map(|(path, name)| Some((path?.into(), name?))).collect();
+        if zone.was_sealed {
+            owners.check_whole(&zone)?;
+        }
+        let frames = || [&zone.frame].into_iter().chain(owners.frame());
+        let unproven = paths().zip(frames()).find(|it| !it.1.is_proven_whole()).map(|it| it.0);
+        let ages = frames().map(Age::of).collect();
+        let ends = paths().zip([zone.open_end, owners.open_end.clone()]);
+        let open_ends = ends.filter_map(|(path, name)| Some((path, name?))).collect();
         // Only an export is sure to state all holds.
-        let [releases, deletes_held] = [owners.is_export(); 2];
-        let (end, zone) = (zone.unclosed_end, Zone::new(origin, zone.trie, undelegated, marked));
-        let last = end.and_then(|it| it.iter_suffixes().find(|it| !zone.delegation(it).is_empty()));
-        let last_delegation = last.map(|name| (zone_file.into(), name));
-        let orphan_hosts = hosts_by_name(zone.draft.leaves());
-        Ok(Self { zone, owners, orphan_hosts, releases, deletes_held, open_ends, last_delegation })
+        let ([releases, deletes_held], was_sealed) = ([owners.is_export(); 2], zone.was_sealed);
+        let (notes, zone) = (zone.notes, Zone::new(origin, zone.trie, undelegated, marked));
+        Ok(Self {
+            orphan_hosts: hosts_by_name(zone.draft.leaves()),
+            absent_servers: zone.absent_servers(),
+            zone,
+            owners,
+            was_sealed,
+            releases,
+            deletes_held,
+            open_ends,
+            unproven,
+            ages,
+            notes,
+        })
     }
 
     /// The name of an owner in [`Self::zone`]. None for the delegations that are not listed.
@@ -61,39 +88,78 @@ impl Files {
         }
     }
 
+    /// The registrar with which the owners file lists `name`.
+    pub fn listed(&self, name: &Name) -> Option<&str> {
+        self.registrar(self.owners.listed(name)?)
+    }
+
+    /// Whether an export says that `name` has an owner, and no NS records, not even on hold.
+    fn has_only_glue(&self, name: &Name) -> bool {
+        self.owners.is_export()
+            && self.listed(name).is_some()
+            && self.zone.undelegated.contains_key(name)
+            && !self.zone.marks(name).holds.any()
+    }
+
     /// What `name` should be, which is now `old`. `sender` gets a new name that is not listed, and a
     /// hold that the files only imply is that of `holder`.
     pub fn wish(&self, name: &Name, old: &Domain, sender: &str, holder: Holder) -> Domain {
         let unlisted = if old.owner.is_empty() { sender } else { &old.owner };
-        let listed = self.registrar(self.owners.owner_of(name));
+        let listed = self.listed(name);
         let owner = listed.unwrap_or(unlisted).to_owned();
         let (records, holds) = (self.zone.delegation(name), self.zone.marks(name).holds);
         if !records.is_empty() {
             return Domain { owner, records, holds };
         }
 
-        let glue = self.zone.orphan_glue(self.orphan_hosts.get(name));
+        let mut glue = self.zone.orphan_glue(self.orphan_hosts.get(name));
         if !old.has_ns() {
             return match old.owner.is_empty() || (glue.is_empty() && !old.records.is_empty()) {
                 true => Domain::default(),
                 false => Domain { owner, records: glue, holds: Holds::NONE },
             };
         }
-        // A zone file lacks every held name, and shows at most the glue that others use.
+        glue.retain(|record| {
+            let mut lower = record.name.iter_suffixes().take_while(|it| it != name);
+            !lower.any(|it| self.zone.undelegated.contains_key(&it))
+        });
+        // A zone file lacks every held name, and shows at most the glue that others use. A
+        // registrar's file need not show those users.
         let stays_registered = holds.any()
             || (old.holds.any() && (listed.is_some() || !self.deletes_held))
             || self.zone.undelegated.contains_key(name)
-            || !glue.is_empty()
-                && name.iter_suffixes().any(|it| self.zone.undelegated.contains_key(&it));
+            || !glue.is_empty();
         if !stays_registered {
             return Domain::default();
         }
         let holds = [holds, old.holds].into_iter().find(|it| it.any());
-        let mut records = old.records.clone();
-        records.retain(|it| {
-            matches!(it.rtype, Rtype::NS | Rtype::DS) || glue.iter().all(|new| new.name != it.name)
-        });
-        let records = sorted([records, glue].concat());
+        let is_stated = |host: &Name| {
+            self.has_only_glue(name)
+                || self.was_sealed && self.absent_servers.contains(host)
+                || glue.iter().any(|new| new.name == *host)
+        };
+        let kept = old.records.iter().filter(|it| !is_glue(it) || !is_stated(&it.name));
+        let records = sorted(kept.chain(&glue).cloned().collect());
         Domain { owner, records, holds: holds.unwrap_or(Holds::NONE.with(holder)) }
+    }
+
+    /// How the [wish](Self::wish), which is all that an update can do, falls short of the files.
+    pub fn shortfall(&self, name: &Name, wish: &Domain) -> Option<Obstacle> {
+        let is_of_registrar = |it: &str| it != septet_client::REGISTRY_AS_OWNER;
+        let is_registered =
+            self.listed(name).is_some_and(is_of_registrar) && self.zone.owner(name).is_some();
+        let is_left_over = self.owners.is_export()
+            && self.listed(name).is_none()
+            && !wish.owner.is_empty()
+            && is_of_registrar(&wish.owner);
+        let is_served = |it| is_glue(it) && self.absent_servers.contains(&it.name);
+        let obstacles = [
+            (is_registered && wish.owner.is_empty(), Obstacle::NoServers),
+            (self.zone.marks(name).holds.any() && !wish.has_ns(), Obstacle::NoServers),
+            (self.has_only_glue(name) && wish.has_ns(), Obstacle::KeepsServers),
+            (is_left_over && wish.records.is_empty(), Obstacle::KeepsOwner),
+            (wish.holds.any() && wish.records.iter().any(is_served), Obstacle::KeepsGlue),
+        ];
+        first_of(obstacles)
     }
 }

@@ -1,13 +1,14 @@
 //! `septet sync`: makes the cluster match a zone file and an owners file.
 //!
 //! It fetches the cluster's `zone` while it reads the `files`. The `plan` has one `change` for each
-//! name that differs. If that is within the `limits`, `send` makes an update of each. Nothing is kept
+//! name that differs, and has not changed since the files' `age`.
+//! If that is within the `limits`, `send` makes an update of each. Nothing is kept
 //! between runs, so after any failure it is simply run again.
 
+mod age;
 mod change;
 mod files;
 mod limits;
-mod lost_tail;
 mod plan;
 mod send;
 #[cfg(test)]
@@ -17,14 +18,16 @@ mod zone;
 use crate::{
     process::{log_to_stderr, note, say},
     progress::Progress,
+    stamp::NO_PROOF,
     update::{REFUSED, SAVED, UNKNOWN},
 };
+use age::Later;
 use anyhow::{Context, Result, bail, ensure};
 use files::Files;
-use plan::{Plan, Sender};
+use plan::{Obstacle, Plan, Sender};
 use send::Outcomes;
 use septet_client::{Cluster, Fetched, RegistrarKey, Wanted, operators};
-use septet_ledger::{Level, Role, Standing, Status, history::CREATED};
+use septet_ledger::{Level, Role, Standing, Status};
 use septet_zone::Name;
 use std::{
     collections::{BTreeMap, HashSet},
@@ -32,14 +35,14 @@ use std::{
     process::ExitCode,
     sync::mpsc,
     thread,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::Duration,
 };
 
 const WANTED: Wanted = Wanted { owners: true, at_once: true };
 /// A warning lists so many names.
 const EXAMPLES: usize = 5;
-/// A name that was created within this time may be newer than the zone file.
-const NEW: Duration = Duration::from_secs(2 * 86_400);
+/// The exit status if all names that still differ may have changed since the files were written.
+const CHANGED_LATER: u8 = 3;
 
 /// What to match, and who sends.
 #[derive(Debug, clap::Args)]
@@ -48,6 +51,7 @@ Exit status:
   0  the names now match the files, or with --dry-run they can be made to
   1  some do not, and each has its line; or nothing was sent
   2  the outcome of an update is unknown
+  3  all match but those that may have changed since the files' data was read, which are listed
 
 It is always safe to run it again.")]
 pub struct Options {
@@ -66,10 +70,17 @@ pub struct Options {
     /// Print each change, and send nothing
     #[arg(long)]
     dry_run: bool,
-    /// Send nothing if more than this share of the zone would change. 100 is no limit. Without this
-    /// option the limit is 5, and a sorted file that seems to have lost its end is refused too
+    /// Send nothing if more than this share of the zone would change. The default is 5, and 100 is
+    /// no limit
     #[arg(long, value_name = "PERCENT", value_parser = limits::parse_percent)]
     max_change: Option<f64>,
+    /// Just so many records and holds are to be removed. Files that prove that they are whole do not
+    /// need this
+    #[arg(long, value_name = "COUNT")]
+    removals: Option<usize>,
+    /// Also change the names that have changed since the files' data was read, and so undo saved updates
+    #[arg(long)]
+    undo_later_changes: bool,
     // Lets a zone file end holds. It is off because a database that has not heard of a hold against
     // abuse would undo it each night. Turn it on if all holds come from there. See journal/sync.md.
     /// Release the held names that the zone file delegates
@@ -97,10 +108,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
 
     let checked = limits::check_size(&plan, &sender.standing, options.max_change)
         .and_then(|()| limits::check_ends(&plan, &files))
-        .and_then(|()| match options.max_change {
-            None => lost_tail::check(&plan, &files, |name| is_new(&cluster, name)),
-            Some(_) => Ok(()),
-        })
+        .and_then(|()| limits::check_removals(&plan, &files, options.removals))
         .and_then(|()| limits::check_brake(&plan, &sender.standing));
     if options.dry_run {
         plan.changes().for_each(say);
@@ -110,19 +118,18 @@ pub fn run(options: Options) -> Result<ExitCode> {
     }
     say(summary(&plan));
     checked.context("nothing was sent")?;
-    let (count, skipped) = (plan.changes().count(), plan.skipped.len());
+    let count = plan.changes().count();
+    let mut obstacles = Vec::from_iter(plan.skipped.iter().map(|it| it.1));
     if options.dry_run || count == 0 {
-        return Ok(if skipped == 0 { SAVED } else { REFUSED }.into());
+        return Ok(status(&obstacles).into());
     }
 
     let Outcomes { saved, overtaken, refused, unknown } =
         send::send(&cluster, (key, sender.has_roles), plan.rounds, timeout)?;
     let different = still_different(&overtaken, &cluster, &files, &sender);
     for name in &different {
-        say(format_args!(
-            "skipped {}: it has changed since the zone was read",
-            name.fmt_with_dot()
-        ));
+        say(format_args!("skipped {}: {}", name.fmt_with_dot(), Obstacle::ChangedLater));
+        obstacles.push(Obstacle::ChangedLater);
     }
     let needless = overtaken.len() - different.len();
     let others = counted([
@@ -133,8 +140,17 @@ pub fn run(options: Options) -> Result<ExitCode> {
         ("not sent".into(), count - saved - overtaken.len() - refused - unknown),
     ]);
     say([vec![format!("{saved} of {count} updates saved")], others].concat().join(", "));
-    let status = if saved + needless == count && skipped == 0 { SAVED } else { REFUSED };
+    let status = if saved + overtaken.len() == count { status(&obstacles) } else { REFUSED };
     Ok(if unknown > 0 { UNKNOWN } else { status }.into())
+}
+
+/// The exit status of a run that has left only the names with these `obstacles`.
+fn status(obstacles: &[Obstacle]) -> u8 {
+    match obstacles {
+        [] => SAVED,
+        _ if obstacles.iter().all(|it| it.is_of_age()) => CHANGED_LATER,
+        _ => REFUSED,
+    }
 }
 
 fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Plan, Files, Sender)> {
@@ -158,6 +174,7 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
         Ok((sender(&own, &zone, told, &signer, dry_run)?, zone))
     });
     let mut files = Files::read(&cluster.origin, &options.zone, options.owners.as_deref())?;
+    files.notes.iter().for_each(note);
     files.releases |= options.release;
     files.deletes_held |= options.delete_held;
     let mut progress = Progress::new();
@@ -165,14 +182,17 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
     fractions.into_iter().for_each(|done| progress.show("fetching the zone", Some(done)));
     progress.show("comparing", None);
     let (sender, zone) = fetching.join().expect("a panic has ended the process")?;
-    Ok((Plan::new(zone, &files, &sender)?, files, sender))
-}
-
-/// False also if the sites do not tell.
-fn is_new(cluster: &Cluster, name: &Name) -> bool {
-    let events = operators::history(cluster, name).into_iter().flat_map(|it| it.events);
-    let mut creations = events.filter(|event| event.what == CREATED);
-    creations.any(|it| UNIX_EPOCH + Duration::from_secs(it.time_s.into()) + NEW > SystemTime::now())
+    let claim = zone.snapshot.seal().claim;
+    let later = match options.undo_later_changes || files.ages.iter().all(|it| it.is_of(&claim)) {
+        true => None,
+        false => {
+            let changes = septet_client::last_changes(cluster, &claim).with_context(|| {
+                format!("{NO_PROOF}. If no update has been sent since the files' data was read, add --undo-later-changes")
+            })?;
+            Some(Later::new(changes, &files.ages)?)
+        }
+    };
+    Ok((Plan::new(zone, &files, &sender, later.as_ref()), files, sender))
 }
 
 /// Leaves out the `names` that now match the files. The same change may have come from the back end, or
@@ -182,7 +202,7 @@ fn still_different(names: &[Name], cluster: &Cluster, files: &Files, sender: &Se
         let mut progress = Progress::new();
         let show = move |done| progress.show("fetching the zone again", Some(done));
         let zone = septet_client::fetch(cluster, WANTED, show).ok().filter(|it| it.is_fresh)?;
-        Plan::new(zone, files, sender).ok()
+        Some(Plan::new(zone, files, sender, None))
     };
     let Some(plan) = names.first().and_then(|_| look_again()) else { return names.into() };
     let left = plan.changes().map(|it| &it.name).chain(plan.skipped.iter().map(|it| &it.0));

@@ -1,11 +1,11 @@
 //! Compares the cluster's zone with the files, and finds what one key can do about the differences.
 
 use super::{
+    age::Later,
     change::{Change, Kind},
     files::Files,
     zone::{Domain, Zone, sorted},
 };
-use anyhow::Result;
 use domain::base::iana::Rtype;
 use rayon::prelude::*;
 use septet_client::{Fetched, REGISTRY_AS_OWNER};
@@ -38,10 +38,55 @@ pub(super) enum Obstacle {
     Reserved,
     #[error("this key cannot set or lift its hold")]
     HoldOutranks,
-    #[error("it is on hold, and the zone file delegates it: add --release to release it")]
+    #[error("it has a hold that the files lack: add --release to lift that")]
     Held,
     #[error("it would have to go on hold, and the cluster is below level 7")]
     NoHolds,
+    #[error("its registrar in the owners file has no key")]
+    NoKey,
+    #[error("it is new, and the owners file neither lists it nor proves that it is whole")]
+    Unlisted,
+    #[error(
+        "line {0} of the owners file does not fit the zone file. A name is either delegated there, \
+         or has `undelegated` or `held` on its line"
+    )]
+    Line(u32),
+    #[error("it has no NS records, and without any no update can register or hold a name")]
+    NoServers,
+    #[error(
+        "in the export it has no NS records. An update can only put it on hold, so delete or correct \
+         those before it is released"
+    )]
+    KeepsServers,
+    #[error("it has an owner and no records, so freeing it takes the operators' order")]
+    KeepsOwner,
+    #[error(
+        "it is on hold, and glue of it that others use is served, though the zone file lacks that"
+    )]
+    KeepsGlue,
+    #[error(
+        "the zone file has other records for it, outside all delegations, so this takes the operators' order"
+    )]
+    OutsideDelegations,
+    #[error("its lock or reservation differs, so this takes the operators' order")]
+    OtherMarks,
+    #[error("it has changed since the files' data was read")]
+    ChangedLater,
+    #[error(
+        "it may have changed since the files' data was read: begin each with the line of `septet stamp`"
+    )]
+    NoStamp,
+    #[error(
+        "it may have changed since the files' data was read: the cluster's history does not reach back so far"
+    )]
+    Forgotten,
+}
+
+impl Obstacle {
+    /// Whether newer files would remove it.
+    pub fn is_of_age(self) -> bool {
+        matches!(self, Self::ChangedLater | Self::NoStamp | Self::Forgotten)
+    }
 }
 
 #[derive(Default)]
@@ -52,9 +97,9 @@ pub(super) struct Plan {
     pub skipped: Vec<(Name, Obstacle)>,
     /// How many names differ in ways that are none of this key's business.
     pub out_of_scope: usize,
-    /// Where the registry's own records differ.
+    /// Where the registry's own records differ, unless the name is `skipped` for that.
     pub registry_names: Vec<Name>,
-    /// Where the owners file has another lock or reservation than the cluster.
+    /// Where the owners file has another lock or reservation than the cluster. The same holds.
     pub other_marks: Vec<Name>,
     /// The cluster's delegations, held ones too, and those of the sender among them.
     pub delegations: usize,
@@ -62,9 +107,9 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    pub fn new(cluster: Fetched, files: &Files, sender: &Sender) -> Result<Self> {
+    /// Leaves alone what has changed `later` than the files, if that is given.
+    pub fn new(cluster: Fetched, files: &Files, sender: &Sender, later: Option<&Later>) -> Self {
         let Fetched { snapshot, registrars, undelegated, marked, .. } = cluster;
-        files.owners.check_registrars(|name| registrars.values().any(|it| it == name))?;
         let zone = Zone::new(snapshot.origin(), snapshot.trie().clone(), undelegated, marked);
         let (mut plan, mut changes) = (Self::default(), Vec::new());
         let own = registrars.iter().find(|it| *it.1 == sender.standing.registrar).map(|it| *it.0);
@@ -75,7 +120,28 @@ impl Plan {
 
         let is_moved = |old, new| files.registrar(new).is_some_and(|it| it != registrars[&old]);
         let (sides, mut names) = ([&zone, &files.zone], zone.differences(&files.zone, is_moved));
-        plan.registry_names = names.iter().filter(|it| is_registrys(it, sides)).cloned().collect();
+        let is_backend = sender.standing.role == Role::Backend;
+        for name in names.iter().filter(|it| is_registrys(it, sides)) {
+            // Every zone file has to have an apex, and may leave the registry's other records out.
+            let is_stated = name != zone.draft.origin()
+                && matches!(files.zone.draft.find(name), Place::Registry(_));
+            let above = name.iter_suffixes().find_map(|it| files.zone.undelegated.get(&it));
+            if is_stated
+                && (is_backend || above.is_some_and(|it| sender.minds(files.registrar(it.owner))))
+            {
+                let of_age = later.and_then(|it| {
+                    name.iter_suffixes().find_map(|name| {
+                        it.obstacle(&name).filter(|_| name != *zone.draft.origin())
+                    })
+                });
+                plan.skipped.push((name.clone(), of_age.unwrap_or(Obstacle::OutsideDelegations)));
+            } else {
+                plan.registry_names.push(name.clone());
+            }
+        }
+        let unfit_lines = files.owners.unfit_lines();
+        let has_key: HashSet<&str> = registrars.values().map(String::as_str).chain([""]).collect();
+        names.extend(unfit_lines.keys().cloned());
         names.extend(
             sides.iter().flat_map(|it| it.undelegated.keys().chain(it.marked.keys())).cloned(),
         );
@@ -84,25 +150,52 @@ impl Plan {
         for name in names {
             let [marks, wanted] = sides.map(|it| it.marks(&name));
             let is_stated = files.owners.is_export() || wanted.is_locked || wanted.is_reserved;
-            if is_stated && (Marks { holds: marks.holds, ..wanted }) != marks {
+            let has_other_marks = is_stated && (Marks { holds: marks.holds, ..wanted }) != marks;
+            if has_other_marks && !is_backend {
                 plan.other_marks.push(name.clone());
             }
             let old = domain(&zone, &registrars, &name);
             let wish = files.wish(&name, &old, &sender.standing.registrar, sender.holder());
             let new = sender.part_of(&old, &wish);
             plan.out_of_scope += usize::from(new != wish);
+
+            let is_unfit = wish.owner.is_empty() || wish.is_in_dns();
+            let line = unfit_lines.get(&name).filter(|_| is_unfit).map(|it| Obstacle::Line(*it));
+            let owner = files.listed(&name).or(Some(&*wish.owner).filter(|it| !it.is_empty()));
+            let rest = files.shortfall(&name, &wish).or(line).filter(|_| sender.minds(owner));
+            let rest = rest
+                .or((is_backend && new != wish && !wish.owner.is_empty())
+                    .then_some(Obstacle::OfRegistry))
+                .or((is_backend && has_other_marks).then_some(Obstacle::OtherMarks));
+            if old == new && rest.is_none() {
+                continue;
+            }
+
             let change = Change { name, old, new };
-            let is_taken = change.kind() == Kind::Create && has_registry_data(&zone, &change.name);
-            match is_taken
-                .then_some(Obstacle::OfRegistry)
-                .or(sender.obstacle(&change, marks, files))
-            {
-                _ if change.old == change.new => {}
-                Some(obstacle) => plan.skipped.push((change.name, obstacle)),
-                None => changes.push(change),
+            let Change { name, old, new } = &change;
+            let is_unlisted = old.owner.is_empty()
+                && files.listed(name).is_none()
+                && files.owners.frame().is_some_and(|it| !it.is_proven_whole());
+            let obstacles = [
+                (
+                    change.kind() == Kind::Create && has_registry_data(&zone, name),
+                    Obstacle::OfRegistry,
+                ),
+                (!has_key.contains(&*new.owner), Obstacle::NoKey),
+                (rest == Some(Obstacle::NoServers), Obstacle::NoServers),
+                (is_unlisted, Obstacle::Unlisted),
+            ];
+            let obstacle = first_of(obstacles).or(sender.obstacle(&change, marks, files));
+            // The history has an order for a host under the host's name.
+            let hosts = old.records.iter().chain(&new.records).map(|it| &it.name);
+            let of_age = [name].into_iter().chain(hosts).find_map(|it| later?.obstacle(it));
+            let obstacle = of_age.or(obstacle.filter(|_| old != new));
+            plan.skipped.extend(obstacle.or(rest).map(|it| (name.clone(), it)));
+            if obstacle.is_none() && old != new {
+                changes.push(change);
             }
         }
-        Ok(Self { rounds: in_rounds(changes), ..plan })
+        Self { rounds: in_rounds(changes), ..plan }
     }
 
     pub fn changes(&self) -> impl Iterator<Item = &Change> {
@@ -114,6 +207,11 @@ impl Plan {
         let first: i64 = self.rounds[0].iter().map(Change::net_deletions).sum();
         first.max(self.changes().map(Change::net_deletions).sum()).unsigned_abs()
     }
+}
+
+/// The first that applies.
+pub(super) fn first_of(obstacles: impl IntoIterator<Item = (bool, Obstacle)>) -> Option<Obstacle> {
+    obstacles.into_iter().find_map(|(applies, obstacle)| applies.then_some(obstacle))
 }
 
 /// Whether `name` is neither delegated in the files, nor part of a name that updates can change.
@@ -172,6 +270,15 @@ impl Sender {
         if self.standing.role == Role::Backend { Holder::Backend } else { Holder::Registrar }
     }
 
+    /// Whether the names of this `owner` are this key's business. With none, they go to its registrar.
+    fn minds(&self, owner: Option<&str>) -> bool {
+        match self.standing.role {
+            Role::Backend => true,
+            Role::Registrar => owner.is_none_or(|it| it == self.standing.registrar),
+            Role::DsOnly => false,
+        }
+    }
+
     /// As much of the way from `old` to the `wish` as this key is meant to go.
     fn part_of(&self, old: &Domain, wish: &Domain) -> Domain {
         let is_own = |it: &Domain| it.owner == self.standing.registrar;
@@ -198,6 +305,7 @@ impl Sender {
         };
         let outranks =
             |holder| holder > self.holder() && old.holds.has(holder) != new.holds.has(holder);
+        let lifts_a_hold = old.holds.iter().any(|it| !new.holds.has(it));
         let obstacles = [
             (old.owner == REGISTRY_AS_OWNER && !new.has_ns(), Obstacle::OfRegistry),
             (is_anothers(old), Obstacle::OfAnother),
@@ -205,9 +313,9 @@ impl Sender {
             (marks.is_locked, Obstacle::Locked),
             (marks.is_reserved && change.kind() == Kind::Create, Obstacle::Reserved),
             (old.holds.iter().chain(new.holds.iter()).any(outranks), Obstacle::HoldOutranks),
-            (change.kind() == Kind::Release && !files.releases, Obstacle::Held),
+            (lifts_a_hold && change.kind() != Kind::Delete && !files.releases, Obstacle::Held),
             (new.holds.any() && !self.has_roles, Obstacle::NoHolds),
         ];
-        obstacles.into_iter().find_map(|(applies, obstacle)| applies.then_some(obstacle))
+        first_of(obstacles)
     }
 }

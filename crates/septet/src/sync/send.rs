@@ -4,10 +4,13 @@ use super::change::Change;
 use crate::{process::say, progress::Progress};
 use anyhow::Result;
 use domain::base::iana::Rcode;
-use septet_client::{Cluster, Finished, Outcome, Pipeline, RegistrarKey};
-use septet_ledger::update::Refusal;
+use septet_client::{Cluster, DEFAULT_LIFETIME, Finished, Outcome, Pipeline, RegistrarKey, Update};
+use septet_ledger::update::{Refusal, Request};
 use septet_zone::Name;
-use std::time::Duration;
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 use tokio::sync::mpsc;
 
 /// The codes of a prerequisite that has failed (RFC 2136 section 3.2).
@@ -32,6 +35,8 @@ pub(super) fn send(
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let _inside = runtime.enter();
+    // Its signatures are as long as those of the real key.
+    let dummy = Arc::new(RegistrarKey::generate(key.name().clone()));
     let pipeline = Pipeline::parallel(cluster, key, timeout);
     crate::update::stop_on_signal(pipeline.clone())?;
     let (mut outcomes, mut progress) = (Outcomes::default(), Progress::new());
@@ -39,14 +44,17 @@ pub(super) fn send(
     for round in rounds {
         // The pipeline's window bounds it.
         let (sender, mut tasks) = mpsc::unbounded_channel();
-        let (feeding, origin) = (pipeline.clone(), cluster.origin.clone());
+        let (feeding, origin, key) = (pipeline.clone(), cluster.origin.clone(), dummy.clone());
         tokio::spawn(async move {
             for change in round {
+                let mut updates = change.updates(&origin, has_roles, &|it| fits(it, &origin, &key));
+                let first = updates.remove(0);
                 tokio::select! {
                     biased;
                     () = feeding.stopped() => break,
-                    sending = feeding.push(change.update(&origin, has_roles)) => {
-                        let _has_failed = sender.send((change.name, tokio::spawn(sending)));
+                    sending = feeding.push(first) => {
+                        let all = in_turn(sending, updates, feeding.clone());
+                        let _has_failed = sender.send((change.name, tokio::spawn(all)));
                     }
                 }
             }
@@ -64,6 +72,28 @@ pub(super) fn send(
         }
     }
     Ok(outcomes)
+}
+
+/// Whether `update` is within the limits of one message.
+pub(super) fn fits(update: &Update, origin: &Name, key: &RegistrarKey) -> bool {
+    let signed = update.sign(key, SystemTime::now(), DEFAULT_LIFETIME);
+    Request::parse(signed.bytes().clone(), origin).is_ok()
+}
+
+/// Sends each of the `rest` when the update before it is saved. Gives the last outcome.
+async fn in_turn(
+    first: impl Future<Output = Finished>,
+    rest: Vec<Update>,
+    pipeline: Pipeline,
+) -> Finished {
+    let mut finished = first.await;
+    for update in rest {
+        if !matches!(finished.outcome, Some(Outcome::Saved { .. })) {
+            break;
+        }
+        finished = pipeline.push(update).await.await;
+    }
+    finished
 }
 
 /// Whether the following updates would be refused for the same reason.

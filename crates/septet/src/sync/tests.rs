@@ -2,8 +2,10 @@
 
 mod backups;
 mod cuts;
+mod later;
+mod mending;
 
-use super::{files::Files, limits, plan::*};
+use super::{files::Files, limits, plan::*, send};
 use domain::base::iana::Rcode;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use septet_client::{DEFAULT_LIFETIME, Fetched, RegistrarKey, Update, script};
@@ -110,7 +112,7 @@ impl Registry {
     }
 
     fn plan_for(&self, key: usize, files: &Files) -> Plan {
-        Plan::new(self.fetch(), files, &self.sender(key)).unwrap()
+        Plan::new(self.fetch(), files, &self.sender(key), None)
     }
 
     fn send(&mut self, key: usize, updates: &[Update]) -> Vec<Outcome> {
@@ -131,7 +133,16 @@ impl Registry {
 
     fn carry_out(&mut self, key: usize, plan: &Plan) -> Vec<Outcome> {
         let has_roles = self.sender(key).has_roles;
-        self.send(key, &Vec::from_iter(plan.changes().map(|it| it.update(&origin(), has_roles))))
+        let fits = |it: &Update| send::fits(it, &origin(), &self.keys[key]);
+        let all = Vec::from_iter(plan.changes().map(|it| it.updates(&origin(), has_roles, &fits)));
+        let mut outcomes = self.send(key, &Vec::from_iter(all.iter().map(|it| it[0].clone())));
+        for (outcome, updates) in outcomes.iter_mut().zip(all) {
+            for update in updates.chunks(1).skip(1) {
+                self.log.time_ms += 1_000;
+                *outcome = outcome.and_then(|()| self.send(key, update)[0]);
+            }
+        }
+        outcomes
     }
 
     /// Gives the first line of each change, and checks that a second run has nothing to do.
@@ -145,11 +156,29 @@ impl Registry {
             assert_eq!(outcome, Ok(()), "{change}");
         }
         assert_eq!(self.plan_for(key, &files).changes().next().map(|it| it.to_string()), None);
-        plan.changes().map(|it| format!("{} {}", it.kind(), it.name.first())).collect()
+        changes(&plan)
     }
 }
 
+fn changes(plan: &Plan) -> Vec<String> {
+    plan.changes().map(|it| format!("{} {}", it.kind(), it.name.first())).collect()
+}
+
+fn skipped(plan: &Plan) -> Vec<(String, Obstacle)> {
+    plan.skipped.iter().map(|(name, obstacle)| (name.first().to_string(), *obstacle)).collect()
+}
+
+/// With the closing line of docs/sync.md.
+fn closed(text: &str) -> String {
+    let lines = Vec::from_iter(text.lines().map(|line| format!("{line}\n")));
+    format!("{}; septet: end of {} lines\n", lines.concat(), lines.len())
+}
+
 fn files(zone: &str, owners: Option<&str>) -> anyhow::Result<Files> {
+    files_as_given(&closed(zone), owners.map(closed).as_deref())
+}
+
+fn files_as_given(zone: &str, owners: Option<&str>) -> anyhow::Result<Files> {
     let folder = tempfile::tempdir()?;
     let write = |name: &str, text| {
         std::fs::write(folder.path().join(name), text).map(|()| folder.path().join(name))
@@ -315,8 +344,11 @@ fn a_last_line_that_may_be_cut_changes_nothing() {
         ("1", "host r1\n", false),
         ("12\n", "host r3", false),
     ] {
-        let files = files(&format!("{APEX}host NS ns.host\nns.host A 192.0.2.{end}"), Some(owners))
-            .unwrap();
+        let files = files_as_given(
+            &format!("{APEX}host NS ns.host\nns.host A 192.0.2.{end}"),
+            Some(owners),
+        )
+        .unwrap();
         assert_eq!(limits::check_ends(&it.plan_for(BACKEND, &files), &files).is_ok(), is_taken);
     }
 }
@@ -329,12 +361,11 @@ fn bad_files_are_refused_with_their_lines() {
     for (zone, owners, complaint) in [
         (cut(&zone), owners.clone(), "cut short"),
         (zone.clone(), cut(&owners), "cut short"),
-        (zone.clone(), "host r1\nuser acme\n".into(), "owners:2: registrar acme has no key"),
+        (zone.clone(), "host r1\nhost r2\n".into(), "owners:2: host.quill is already listed"),
         (zone.clone(), String::new(), "the owners file is empty"),
         (format!("{APEX}a NS"), owners, "zone:4: "),
     ] {
-        let plan = files(&zone, Some(&owners))
-            .and_then(|files| Plan::new(it.fetch(), &files, &it.sender(BACKEND)));
-        assert!(format!("{:#}", plan.err().unwrap()).contains(complaint), "{complaint}");
+        let files = files_as_given(&zone, Some(&owners));
+        assert!(format!("{:#}", files.err().unwrap()).contains(complaint), "{complaint}");
     }
 }

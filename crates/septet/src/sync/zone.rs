@@ -5,11 +5,10 @@ use rayon::prelude::*;
 use septet_zone::{
     Draft, Leaf, Name, Owner, Place, Record, Trie,
     marks::{Holds, Marked, Marks},
-    nsec3,
     trie::Key,
     undelegated::Undelegated,
 };
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 /// What an update can change of one name.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -87,16 +86,19 @@ impl Zone {
         cuts.map(|leaf| leaf.owner()).chain(held.filter_map(|it| self.owner(&it.name)))
     }
 
-    /// The delegations in the DNS that have a record of this type, by their hashes from `first` on.
-    pub fn delegations_with(&self, rtype: Rtype, first: &Name) -> impl Iterator<Item = Name> {
-        let start = nsec3::hash(first.as_slice());
-        let before = self.trie.iter().take_while(move |(key, _)| **key < start);
-        let leaves = self.trie.iter_from(&start).chain(before).map(|(_, leaf)| Leaf::new(leaf));
-        let has_type = move |leaf: &Leaf| {
-            leaf.rrset(rtype).is_some() || leaf.glue().any(|glue| glue.rtype == rtype)
+    /// The name servers in use that lie in the zone, in no delegation, and have no records.
+    pub fn absent_servers(&self) -> HashSet<Name> {
+        let servers = self.draft.leaves().flat_map(|leaf| {
+            let all = leaf.rrset(Rtype::NS).into_iter().flat_map(|it| it.rdatas());
+            all.filter(|it| it.ends_with(self.draft.origin().as_slice()))
+                .filter(move |it| leaf.glue().all(|glue| glue.name != *it))
+        });
+        let names = HashSet::<&[u8]>::from_iter(servers).into_iter();
+        let is_absent = |name: &Name| {
+            name.ends_with(self.draft.origin())
+                && matches!(self.draft.find(name), Place::Absent | Place::EmptyNonTerminal)
         };
-        let cuts = leaves.filter(Leaf::is_delegation).filter(has_type);
-        cuts.flat_map(|leaf| Name::from_octets(leaf.name().to_vec().into()))
+        names.flat_map(|it| Name::from_octets(it.to_vec().into())).filter(is_absent).collect()
     }
 
     /// The names at which the two zones have other records, or delegations of which `is_moved`.
@@ -150,6 +152,10 @@ fn content(leaf: Leaf<'_>) -> impl Iterator<Item = (&[u8], Rtype, u32, [&[u8]; 2
         })
     });
     own.chain(leaf.glue().map(|it| (it.name, it.rtype, it.ttl, [it.rdata, &[]])))
+}
+
+pub(super) fn is_glue(record: &Record) -> bool {
+    matches!(record.rtype, Rtype::A | Rtype::AAAA)
 }
 
 pub(super) fn sorted(mut records: Vec<Record>) -> Vec<Record> {

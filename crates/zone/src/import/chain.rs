@@ -83,14 +83,11 @@ pub(super) struct Chain {
     pub has_opt_out: bool,
     /// Whether a record that is kept stands after a link. If not, a cut takes the chain first.
     pub is_among_records: bool,
-    /// Whether the last record is one that is kept.
-    pub ends_before_the_file: bool,
 }
 
 impl Chain {
     /// Takes note of a record that is dropped. Its `name` is in wire form and lower case.
     pub fn take(&mut self, name: &[u8], rtype: Rtype, data: &mut Tokens, line: u64) {
-        self.ends_before_the_file = false;
         let taken = match rtype {
             Rtype::RRSIG => self.take_signature(name, data, line),
             Rtype::NSEC | Rtype::NSEC3 => self.take_link(name, rtype, data, line),
@@ -106,7 +103,6 @@ impl Chain {
 
     pub fn take_kept_record(&mut self) {
         self.is_among_records |= !self.links.is_empty();
-        self.ends_before_the_file = true;
     }
 
     /// Whether the record on `line` is a part of a signature or a link, which may be the first.
@@ -270,5 +266,5 @@ pub(super) fn check_last_glue(leaves: &[&[u8]], last_name: &[u8], line: u64) -> 
 }
 
 fn gap(evidence: String, line: u64) -> Fault {
-    Reason::from(Incomplete(evidence)).at(line)
+    Reason::from(Incomplete::Gap(evidence)).at(line)
 }

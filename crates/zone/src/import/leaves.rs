@@ -82,7 +82,7 @@ pub(super) fn build(
             was_sealed: false,
             is_as_exported: false,
             open_end: None,
-            unclosed_end: None,
+            frame: Default::default(),
             notes: Vec::new(),
         },
         remarks,

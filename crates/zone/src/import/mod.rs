@@ -31,7 +31,7 @@ use self::reader::{Contents, Mnemonics};
 use self::scan::{FileName, Tokens};
 pub(crate) use self::table::labels;
 use crate::draft::lower_case;
-use crate::frame::Incomplete;
+use crate::frame::{Frame, Incomplete};
 use crate::loadable::{self, Unloadable};
 use crate::names::UnsafeName;
 use crate::rules::TooLarge;
@@ -55,8 +55,8 @@ pub struct Imported {
     pub is_as_exported: bool,
     /// The name of the last record, if no line end or checksum shows that the record is whole.
     pub open_end: Option<Name>,
-    /// The same if the file is unsigned, and no closing line shows that this record was its last.
-    pub unclosed_end: Option<Name>,
+    /// What its comment lines show.
+    pub frame: Frame,
     /// What to tell whoever imports it.
     pub notes: Vec<Note>,
 }
@@ -106,11 +106,14 @@ fn build(
     let Contents { table, frame, chain, dropped, last_line, .. } = contents;
     let last_name = [&table.last_owner, origin.as_slice()].concat();
     // No accident takes every signature and leaves the end.
-    let is_stripped = frame.is_closed() && !dropped.contains_key(&Rtype::RRSIG);
+    let is_stripped = frame.is_closed_in_place() && !dropped.contains_key(&Rtype::RRSIG);
     let gap = frame.check().err().filter(|_| !is_stripped);
     let mut gap = gap.map(|why| Reason::from(why).at(last_line));
     let built = leaves::build(origin, table, owner_of);
-    let (mut zone, remarks) = built.map_err(|fault| gap.take().unwrap_or(fault))?;
+    let (mut zone, remarks) = built.map_err(|fault| match fault.reason {
+        Reason::SecondSoa { .. } => fault,
+        _ => gap.take().unwrap_or(fault),
+    })?;
     let leaves = Vec::from_iter(zone.trie.iter().map(|(_, value)| value));
     let draft = Draft::new(origin.clone(), zone.trie.clone());
 
@@ -124,18 +127,12 @@ fn build(
     zone.is_as_exported =
         zone.was_sealed && (frame.is_export() || chain.is_signed()) && !frame.is_changed();
 
-    let open_entry = (frame.ends_in_mid_line() && !frame.is_closed()).then_some(last_line);
-    let end = Name::from_octets(last_name.clone().into()).ok();
-    zone.open_end = open_entry.and(end.clone());
-    zone.unclosed_end =
-        end.filter(|_| !chain.is_signed() && !frame.is_closed() && !frame.is_edited());
+    let open_entry = frame.ends_in_mid_line().then_some(last_line);
+    zone.open_end = open_entry.and(Name::from_octets(last_name.clone().into()).ok());
     let is_signed = chain.is_signed() || open_entry.is_some_and(|line| chain.breaks_off_on(line));
     if gap.is_none() && is_signed && !frame.is_export() && !frame.is_edited() {
         // An export has each name's glue before its NSEC3 record.
-        let may_lack_glue = chain.is_among_records && !zone.was_sealed && !frame.is_closed();
-        if chain.ends_before_the_file && !frame.is_closed() && last_name != origin.as_slice() {
-            zone.notes.push(Note::OpenEnd(shown(&last_name)));
-        }
+        let may_lack_glue = chain.is_among_records && !zone.was_sealed && !frame.is_proven_whole();
         match chain.check(&leaves, open_entry) {
             Ok(has_additions) => zone.is_as_exported &= !has_additions,
             Err(fault) => gap = Some(fault),
@@ -167,7 +164,7 @@ fn build(
     {
         return Err(gap.unwrap_or(fault));
     }
-    Ok((zone, gap.or(unloadable)))
+    Ok((Imported { frame, ..zone }, gap.or(unloadable)))
 }
 
 /// The DNSKEY records of `origin` in a zone file, with their lines. A malformed one has no data.

@@ -21,8 +21,6 @@ pub enum Note {
     KeysWithoutSignatures,
     OptOut,
     ChangedExport,
-    /// The name of the last record.
-    OpenEnd(String),
     Duplicates(Lines),
     LoweredTtls(Lines),
     /// The first record of an export that any other file would be refused for.
@@ -94,11 +92,6 @@ impl Display for Note {
             Self::ChangedExport => f.write_str(
                 "warning: this export was appended to or stripped of its signatures, so its \
                  checksum does not cover all of it: check the number of delegations",
-            ),
-            Self::OpenEnd(name) => write!(
-                f,
-                "warning: no signature follows the file's last record, so it cannot show whether \
-                 more followed: check that it should end with {name}"
             ),
             Self::Unloadable { line, why } => {
                 write!(f, "warning: line {line} of this export is kept, and should be corrected: {why}")

@@ -61,7 +61,7 @@ pub(super) fn read(
         last_ttl: None,
         rdata: Vec::new(),
         is_export: false,
-        has_read_soa: false,
+        last_type: None,
         contents: Contents { last_line: 1, ..Contents::default() },
     };
     let mut entries = Entries::new(input);
@@ -85,8 +85,8 @@ struct Reader<'a> {
     last_ttl: Option<u32>,
     rdata: Vec<u8>,
     is_export: bool,
-    /// The last entry was an SOA record.
-    has_read_soa: bool,
+    /// That of the last entry, if it was a record.
+    last_type: Option<Rtype>,
     contents: Contents,
 }
 
@@ -96,13 +96,15 @@ impl Reader<'_> {
             let is_directive = entry.token(0).is_some_and(|token| token.text.starts_with(b"$"));
             match is_directive && !entry.indented {
                 true => self.directive(entry),
+                false if is_tsig(entry) => Ok(()),
                 false => self.record(entry),
             }
             .map_err(|reason| reason.at(entry.line))?;
             self.contents.last_line = entry.line;
             self.is_export = entries.frame.is_export();
-            if std::mem::take(&mut self.has_read_soa) {
-                entries.frame.take_soa();
+            if let Some(rtype) = self.last_type.take() {
+                let is_at_apex = self.owner.as_ref().is_some_and(Vec::is_empty);
+                entries.frame.take_record(rtype == Rtype::SOA, is_at_apex);
             }
         }
         Ok(())
@@ -131,7 +133,7 @@ impl Reader<'_> {
             return Err(Reason::syntax("the first record is indented, and so has no name"));
         };
         let (ttl, rtype) = ttl_and_type(&mut tokens)?;
-        self.last_ttl = ttl.or(self.last_ttl);
+        (self.last_ttl, self.last_type) = (ttl.or(self.last_ttl), Some(rtype));
         let (contents, line) = (&mut self.contents, entry.line);
         if is_leftover(owner, rtype) {
             *contents.dropped.entry(rtype).or_default() += 1;
@@ -164,11 +166,16 @@ impl Reader<'_> {
         if rtype == Rtype::NS && owner.is_empty() {
             contents.server_lines.insert(self.rdata.clone(), line);
         }
-        self.has_read_soa = rtype == Rtype::SOA;
         contents.chain.take_kept_record();
         contents.table.push(owner, Row { line, rtype, ttl, rdata: &self.rdata });
         Ok(())
     }
+}
+
+/// dig prints the TSIG of each message of a transfer among the zone's records.
+fn is_tsig(entry: &Entry) -> bool {
+    let is = |at, word: &[u8]| entry.token(at).is_some_and(|it| it.text.eq_ignore_ascii_case(word));
+    is(2, b"ANY") && is(3, b"TSIG")
 }
 
 fn below_apex(name: FileName, apex: &Name) -> Result<Vec<u8>, Reason> {

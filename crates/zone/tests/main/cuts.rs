@@ -81,7 +81,11 @@ fn another_signers_file_that_is_cut_at_any_byte_is_refused() {
     for signer in bind.iter().chain(&ldns) {
         assert_every_cut_is_refused(&without_comments(&signed_by(signer)));
     }
-    let knots = format!(";; Zone dump (Knot DNS 3.2.6)\n{};; Written 1", zone());
+    let knots = format!(
+        ";; Zone dump (Knot DNS 3.2.6)\n{};; Written {} records",
+        zone(),
+        zone().lines().count()
+    );
     assert_every_cut_is_refused(&knots);
 }
 
@@ -93,16 +97,59 @@ fn a_transfer_that_dig_printed_is_refused_without_its_end() {
     for (words, records) in [("axfr quill.", zone()), ("quill -t AXFR", with_more_glue)] {
         assert_every_cut_is_refused(&format!("{}{records}{soa}", heading(words)));
     }
-    assert_every_cut_is_refused(&(heading("quill axfr +onesoa") + &zone() + ";; XFR size:"));
+    assert_every_cut_is_refused(
+        &(heading("quill axfr +onesoa") + &zone() + ";; XFR size: 13 records"),
+    );
     assert_whole(&(heading("quill axfr +onesoa +noall +answer") + &zone()));
     assert_whole(&(heading("quill any") + &zone()));
+}
+
+/// Bug 622.
+#[test]
+fn a_transfer_that_broke_off_is_refused_however_often_it_was_tried() {
+    let (whole, soa) = (zone(), APEX.lines().next().unwrap());
+    let part = &whole[..whole.find("zz NS").unwrap()];
+    let error = ";; communications error to 192.0.2.1#53: end of file\n";
+    for heading in ["", "\n; <<>> DiG 9.18.49 <<>> @192.0.2.1 quill axfr\n"] {
+        for attempts in [
+            format!("{part}{error}"),
+            format!("{part}{error}{part}{error}"),
+            format!("{part}{error}{soa}\n"),
+            format!("{part}{error}; septet: edited\n"),
+            format!("{part}{part}"),
+        ] {
+            assert!(import(format!("{heading}{attempts}")).is_err(), "{heading}{attempts}");
+        }
+    }
+    let count = part.lines().count();
+    let by_kdig =
+        format!(";; AXFR for quill.\n{part};; Received 9 B (1 messages, {count} records)\n");
+    assert!(import(by_kdig).is_err());
+}
+
+/// Bug 621.
+#[test]
+fn a_closing_line_that_sorting_has_moved_closes_nothing() {
+    let stripped = without_lines(&exported(), &["RRSIG"]);
+    let records = without_comments(&stripped);
+    let count = records.lines().count();
+    for text in [
+        format!(";; Zone dump (Knot DNS)\n{records};; Written {count} records\n"),
+        format!("{records}; septet: end of {count} lines\n"),
+        stripped,
+    ] {
+        let mut lines = Vec::from_iter(text.split_inclusive('\n'));
+        lines.sort_unstable();
+        assert!(import(lines[..lines.len() - 2].concat()).is_err(), "{text}");
+    }
 }
 
 #[test]
 fn a_whole_file_may_end_with_a_delegation_that_has_no_glue() {
     let signer = "echo 'zzz NS a.zzz' >> zone && dnssec-signzone -n 1 -S -z -f signed -o quill.";
-    let knots =
-        format!(";; Zone dump (Knot DNS)\n{};; Written 1", signed_by(&format!("{signer} zone")));
+    let records = without_comments(&signed_by(&format!("{signer} -O full zone")));
+    let count = records.lines().count();
+    let knots = format!(";; Zone dump (Knot DNS)\n{records};; Written {count} records");
     for text in [signed_by(&format!("{signer} -3 - zone")), knots] {
         assert_eq!(import(text).unwrap().delegations, 4);
     }
@@ -185,8 +232,7 @@ fn in_any_order_the_loss_of_a_signed_rrset_a_link_or_a_signature_shows() {
 fn known_bug_374_a_signed_file_that_has_lost_only_a_second_glue_record_is_taken() {
     let cut = signed_by("ldns-signzone -f signed zone $KEY");
     assert!(import(format!("{cut}b.zz.quill. 3600 AAAA 2001:db8::1\n")).is_ok());
-    let notes = import(cut).unwrap().notes;
-    assert!(notes.iter().any(|note| note.to_string().contains("should end with b.zz.quill.")));
+    assert!(!import(cut).unwrap().frame.is_proven_whole());
 }
 
 #[test]

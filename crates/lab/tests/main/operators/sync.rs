@@ -1,12 +1,13 @@
-//! docs/runbooks/undo.md.
+//! docs/sync.md and docs/runbooks/undo.md.
 
 use super::{actions::order, *};
 use septet_lab::zone::Zone;
 
+const MANUAL: &str = include_str!("../../../../../docs/sync.md");
 const RUNBOOK: &str = include_str!("../../../../../docs/runbooks/undo.md");
 
 #[test]
-fn yesterdays_export_undoes_a_sync_with_a_file_that_was_cut_short() {
+fn yesterdays_export_undoes_a_sync_with_the_wrong_file() {
     let zone = Zone { registrars: 2, ..Zone::new(200) };
     let cluster =
         Cluster::builder().sites(4).zone(&zone).registrars(3).args(["--refresh", "off"]).start();
@@ -15,15 +16,16 @@ fn yesterdays_export_undoes_a_sync_with_a_file_that_was_cut_short() {
     let export = || {
         shell.succeed(&step(RUNBOOK, "export"));
         let is_data = |line: &&str| ["\tNS\t", "\tDS\t", "\tA"].iter().any(|it| line.contains(it));
-        let zone = read("yesterday.zone");
-        let owners = read("yesterday.owners");
+        let zone = read("yesterday/zone");
+        let owners = read("yesterday/owners");
         let owners = owners.split_inclusive('\n').filter(|it| !it.starts_with("; septet version:"));
         (String::from_iter(zone.split_inclusive('\n').filter(is_data)), String::from_iter(owners))
     };
     order(&shell, "set-role r3 backend");
     let before = export();
 
-    let apex = "\u{feff}@ 60 SOA a. b. 1 1 1 1 1\r\n@ NS a.\r\nnew NS a.\r\n";
+    let apex =
+        "\u{feff}@ 60 SOA a. b. 1 1 1 1 1\r\n@ NS a.\r\nnew NS a.\r\n; septet: end of 3 lines";
     let as_windows_saves_it = Vec::from_iter(apex.encode_utf16().flat_map(u16::to_le_bytes));
     fs::write(shell.folder.join("short.zone"), as_windows_saves_it).unwrap();
     let mistake = "sync --cluster cluster.json --key $BACKEND --zone short.zone";
@@ -40,4 +42,46 @@ fn yesterdays_export_undoes_a_sync_with_a_file_that_was_cut_short() {
     shell.succeed(&nth_step(RUNBOOK, "sync", 1));
     assert!(shell.succeed(&nth_step(RUNBOOK, "sync", 1)).contains("nothing to change"));
     assert_eq!(export(), before);
+}
+
+/// Bugs 620 and 621.
+#[test]
+fn the_nightly_run_mends_drift_and_keeps_later_updates_and_what_a_failed_dump_lacks() {
+    let zone = Zone { registrars: 1, ..Zone::new(200) };
+    let cluster = Cluster::builder().sites(4).zone(&zone).args(["--refresh", "off"]).start();
+    let shell = Shell::of(&cluster).with("BACKEND", cluster.key_file("r1").display());
+    shell.succeed("export --cluster cluster.json --backup database");
+    let night = |after_dump: &str| {
+        let script = MANUAL.split("\n\n").find(|it| it.contains("septet stamp --cluster")).unwrap();
+        let script = format!(
+            r#"septet() {{ "$0" "$@"; }}
+            add() {{ printf "update add $1.quill. 60 NS a.\nsend\n" | septet update --cluster cluster.json --key $BACKEND >&2; }}
+            dump-zone() {{ grep -P '^[^\t]*\t\d+\tIN\t(SOA|NS|DS|A|AAAA)\t' database/zone; {after_dump}; }}
+            dump-owners() {{ grep -v '^;' database/owners; }}
+            {script}"#
+        );
+        let mut command = Command::new("bash");
+        command.arg("-c").arg(script).arg(executable("septet").unwrap());
+        let output = command.current_dir(&shell.folder).envs(shell.variables.clone()).output();
+        output.map(|it| (it.status.code(), format!("{it:?}"))).unwrap()
+    };
+    let has = |name: &str| cluster.query(1, name, Rtype::NS).rcode == Rcode::NOERROR;
+    for (after_dump, status, names) in [
+        ("add drift; false", 1, [true, false]),
+        ("add late", 3, [false, true]),
+        ("true", 0, [false, false]),
+    ] {
+        let (code, printed) = night(after_dump);
+        assert_eq!(
+            (code, ["drift.quill.", "late.quill."].map(has)),
+            (Some(status), names),
+            "{printed}"
+        );
+        if status == 1 {
+            shell.fail(
+                "sync --cluster cluster.json --key $BACKEND --zone quill.zone --undo-later-changes",
+                "add --removals 1",
+            );
+        }
+    }
 }

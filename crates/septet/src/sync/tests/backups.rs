@@ -51,7 +51,7 @@ fn random_step(it: &mut Registry, rng: &mut StdRng) {
     }
 }
 
-fn restored(zone: &str, owners: &str) -> anyhow::Result<Registry> {
+pub(super) fn restored(zone: &str, owners: &str) -> anyhow::Result<Registry> {
     let file = tempfile::NamedTempFile::new()?;
     std::fs::write(&file, owners)?;
     let registrars = ["r1", "r2", "r3"].map(String::from).into();

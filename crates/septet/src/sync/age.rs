@@ -1,0 +1,71 @@
+//! Which names may have changed since the files' data was read.
+//!
+//! Rule: a name is changed only if a seal proves that the files are newer than its last change. A
+//! file that does not say how old it is may be as old as the cluster.
+
+use super::plan::Obstacle;
+use anyhow::{Result, ensure};
+use septet_ledger::history::LastChanges;
+use septet_zone::{
+    Claim, Name,
+    frame::{Frame, Version},
+    stamp::Stamp,
+};
+
+/// What one file says of its age.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Age {
+    Unknown,
+    Stamped(Stamp),
+    Exported(Version),
+}
+
+impl Age {
+    pub fn of(frame: &Frame) -> Self {
+        match (frame.stamp(), frame.version()) {
+            (Some(stamp), version) if version.is_none_or(|it| stamp.time_ms <= it.time_ms) => {
+                Self::Stamped(stamp)
+            }
+            (_, version) => version.map_or(Self::Unknown, Self::Exported),
+        }
+    }
+
+    /// Whether the file is an export of just this version.
+    pub fn is_of(&self, claim: &Claim) -> bool {
+        *self == Self::Exported(claim.into())
+    }
+}
+
+/// The cluster's changes, and the ages of all files.
+pub(super) struct Later {
+    changes: LastChanges,
+    ages: Vec<Age>,
+}
+
+impl Later {
+    pub fn new(changes: LastChanges, ages: &[Age]) -> Result<Self> {
+        let own = changes.stamp().cluster;
+        ensure!(
+            !ages.iter().any(|age| matches!(age, Age::Stamped(it) if it.cluster != own)),
+            "a file has the stamp of another cluster. Write it again, after a new `septet stamp`"
+        );
+        Ok(Self { changes, ages: ages.into() })
+    }
+
+    /// Why `name` must be left alone, if it must.
+    pub fn obstacle(&self, name: &Name) -> Option<Obstacle> {
+        self.ages.iter().find_map(|age| {
+            let (count, time_ms) = match age {
+                Age::Unknown => (None, 0),
+                Age::Stamped(stamp) => (Some(stamp.changes), stamp.time_ms),
+                Age::Exported(version) => (None, version.time_ms),
+            };
+            match self.changes.has_changed(name, count, time_ms) {
+                Some(false) => None,
+                _ if *age == Age::Unknown => Some(Obstacle::NoStamp),
+                Some(true) => Some(Obstacle::ChangedLater),
+                None => Some(Obstacle::Forgotten),
+            }
+        })
+    }
+}

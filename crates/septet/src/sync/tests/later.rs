@@ -1,0 +1,61 @@
+//! Bug 620: what was saved after the files' data was read stays.
+
+use super::*;
+use crate::sync::age::Later;
+use septet_ledger::history::{LastChanges, LastChangesProof};
+use septet_zone::stamp::Stamp;
+
+const NAMES: &str = "a NS a.\nb NS a.\nc NS a.\nd NS a.\ne NS a.\n";
+
+fn last_changes(it: &Registry) -> LastChanges {
+    let version = &it.log.versions.last().unwrap().0;
+    LastChangesProof::of(version).verify(&origin(), &version.key()).unwrap()
+}
+
+fn plan(it: &Registry, zone: &str, owners: Option<&str>) -> anyhow::Result<Plan> {
+    let files = files(zone, owners)?;
+    let later = Later::new(last_changes(it), &files.ages)?;
+    Ok(Plan::new(it.fetch(), &files, &it.sender(BACKEND), Some(&later)))
+}
+
+#[test]
+fn it_mends_what_changed_before_the_stamp_and_lists_what_changed_after() {
+    let mut it = Registry::new(Level::NEWEST, NAMES);
+    it.script("add a~ 60 NS drift.");
+    let stamp = last_changes(&it).stamp();
+    // The file has `brief`, which is free both at the stamp and now.
+    it.script(&format!("add brief~ 60 NS a.\nadd new~ 60 NS a.\nadd b~ 60 {DS}"));
+    it.script("delete brief~\ndelete c~\ntransfer d~ r3\nhold e~");
+    let (zone, owners) = (format!("{APEX}{NAMES}brief NS a.\nlost NS a.\n"), "d r1\n");
+    let [stamped_zone, stamped_owners] = [&zone, owners].map(|text| format!("{stamp}\n{text}"));
+
+    let found = plan(&it, &stamped_zone, Some(&stamped_owners)).unwrap();
+    assert_eq!(changes(&found), ["change a", "create lost"]);
+    let later = ["b", "brief", "c", "d", "e", "new"].map(|it| (it.into(), Obstacle::ChangedLater));
+    assert_eq!(skipped(&found), later);
+    assert_eq!(crate::sync::status(&later.map(|it| it.1)), 3);
+
+    for (zone, owners) in [(&zone, &stamped_owners[..]), (&stamped_zone, owners)] {
+        let found = plan(&it, zone, Some(owners)).unwrap();
+        assert_eq!(changes(&found), ["create lost"]);
+        assert_eq!(skipped(&found)[0], ("a".into(), Obstacle::NoStamp));
+    }
+    let foreign = Stamp { cluster: [0; 8], ..stamp };
+    assert!(plan(&it, &format!("{foreign}\n{zone}"), None).is_err());
+}
+
+#[test]
+fn so_does_an_export_and_a_stamp_from_before_a_rollback() {
+    let mut it = Registry::new(Level::NEWEST, NAMES);
+    let ([zone, owners], stamp) =
+        (it.export(), Stamp { changes: 100, ..last_changes(&it).stamp() });
+    it.log.time_ms += 1_000;
+    it.script("delete c~");
+    for (zone, owners) in [(zone, Some(&owners[..])), (format!("{stamp}\n{APEX}{NAMES}"), None)] {
+        let found = plan(&it, &zone, owners).unwrap();
+        assert_eq!(
+            (changes(&found), skipped(&found)),
+            (vec![], vec![("c".into(), Obstacle::ChangedLater)])
+        );
+    }
+}

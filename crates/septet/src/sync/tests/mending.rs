@@ -1,0 +1,105 @@
+//! Whatever differs from the files is either mended or reported.
+
+use super::{backups::restored, *};
+
+/// Bug 623.
+#[test]
+fn each_line_of_an_owners_file_is_used_or_reported() {
+    let mut it = Registry::new(Level::NEWEST, "a NS a.\nb NS a.\nc NS a.\nd NS a.\ne NS a.\n");
+    for line in ["a.quill, r3", "\"a\" r3", "a\u{1b} r3"] {
+        let error = format!("{:#}", files(APEX, Some(line)).err().unwrap());
+        assert!(error.contains("owners:1: ") && !error.contains('\u{1b}'), "{error}");
+    }
+    let zone = format!("{APEX}a NS a.\nd NS a.\ne NS a.\n");
+    let owners = "aa r3\na r1 undelegated\nb r1\nc r1\nb r1 undelegated\nc r1 held\nd acme\ne r3\nf r1 held\n";
+    let expected = [
+        ("a", Obstacle::Line(2)),
+        ("aa", Obstacle::Line(1)),
+        ("d", Obstacle::NoKey),
+        ("f", Obstacle::NoServers),
+    ];
+    let plan = it.plan_for(BACKEND, &files(&zone, Some(owners)).unwrap());
+    assert_eq!(skipped(&plan), expected.map(|(name, why)| (name.into(), why)));
+    assert_eq!(it.sync(BACKEND, &zone, Some(owners)), ["transfer e", "hold b", "hold c"]);
+    let plan = it.plan(BACKEND, "a NS a.\nd NS a.\ne NS a.\n", Some("b r1 held\n"));
+    assert_eq!(skipped(&plan), [("b".into(), Obstacle::Held)], "the back end's hold stays");
+}
+
+/// Bug 624.
+#[test]
+fn the_files_of_two_exports_are_refused() {
+    let as_of_0_1_0 = |text: &String| {
+        String::from_iter(text.split_inclusive('\n').filter(|it| !it.contains("septet version")))
+    };
+    for (step, shows_without_versions) in
+        [("transfer a~ r3", false), ("hold host~", true), ("hold a~", true), ("delete a~", true)]
+    {
+        let mut it = Registry::new(Level::NEWEST, &format!("{HOSTED}a NS a.\n"));
+        let first = it.export();
+        it.script(step);
+        let second = it.export();
+        for (zone, owners) in [(&first[0], &second[1]), (&second[0], &first[1])] {
+            let mut pairs =
+                vec![(zone.clone(), owners.clone()), (zone.clone(), as_of_0_1_0(owners))];
+            pairs.extend(shows_without_versions.then(|| (as_of_0_1_0(zone), as_of_0_1_0(owners))));
+            for (zone, owners) in pairs {
+                assert!(files_as_given(&zone, Some(&owners)).is_err(), "{step}: {owners}");
+                assert!(restored(&zone, &owners).is_err(), "{step}: {owners}");
+            }
+        }
+    }
+}
+
+/// Bug 625.
+#[test]
+fn new_names_do_not_make_up_for_the_loss_of_half_a_registrars_own() {
+    let names = |word, count| String::from_iter((0..count).map(|k| format!("{word}{k} NS a.\n")));
+    let it = Registry::new(Level::NEWEST, &names("own", 120));
+    let plan = Plan { delegations: 10_000, ..it.plan(REGISTRAR, &names("other", 110), None) };
+    let error = limits::check_size(&plan, &it.sender(REGISTRAR).standing, None).unwrap_err();
+    assert!(error.to_string().contains("r1 would lose 120 of its 120"));
+}
+
+/// Bug 626.
+#[test]
+fn a_name_of_which_a_registrars_file_has_only_glue_is_held() {
+    let mut it = Registry::new(Level::NEWEST, HOSTED);
+    it.script("transfer user~ r3");
+    assert_eq!(it.sync(REGISTRAR, &format!("{APEX}ns.host A 192.0.2.1\n"), None), ["hold host"]);
+}
+
+/// Bug 627.
+#[test]
+fn an_undo_takes_a_thiefs_glue_out_and_reports_what_no_update_can_restore() {
+    let zone = format!("{APEX}bank NS ns1.ink\nbank NS ns2.ink\nns1.ink A 192.0.2.1\n");
+    for (theft, expected) in [
+        ("add ink~ 60 NS ns2.ink~\nadd ns2.ink~ 60 A 203.0.113.66", Obstacle::KeepsServers),
+        ("delete ns1.ink~", Obstacle::NoServers),
+    ] {
+        let mut it = restored(&zone, "ink r1\n").unwrap();
+        let [zone, owners] = it.export();
+        it.script(theft);
+        it.sync(BACKEND, &zone, Some(&owners));
+        assert!(!it.export().concat().contains("203.0.113.66"));
+        let plan = it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap());
+        assert!(skipped(&plan).contains(&("ink".into(), expected)), "{:?}", plan.skipped);
+    }
+}
+
+/// Bug 627.
+#[test]
+fn a_change_that_fits_no_update_is_made_in_several() {
+    let hosts = String::from_iter((0..1200).map(|k| format!("h{k}.hoster A 192.0.2.1\n")));
+    let mut it = Registry::new(Level::NEWEST, &format!("bank NS a.\nhoster NS a.\n{hosts}"));
+    assert_eq!(it.sync(BACKEND, &format!("{APEX}bank NS a.\n"), None), ["delete hoster"]);
+    let ([zone, owners], before) = (it.export(), it.content());
+    for letter in ["x", "y"] {
+        let pad = [&letter.repeat(60)[..]; 3].join(".");
+        let servers = (0..13).map(|k| format!("bank NS {pad}.ns{k}.thief.\n"));
+        let glue = (0..52).map(|k| format!("{pad}.h{k}.bank A 203.0.113.66\n"));
+        let padded = APEX.to_owned() + &String::from_iter(servers.chain(glue));
+        assert_eq!(it.sync(REGISTRAR, &padded, None), ["change bank"]);
+    }
+    it.sync(BACKEND, &zone, Some(&owners));
+    assert_eq!(it.content(), before);
+}
