@@ -258,10 +258,21 @@ impl SignedUpdate {
 
     /// What it may take of its registrar's quota.
     pub(crate) fn claim(&self, origin: &Name) -> Option<Claim> {
-        let (signer, most_bytes) = growth_claim(&self.bytes, origin).ok()?;
         let expiry_s = self.expiry.duration_since(UNIX_EPOCH).ok();
-        Some(Claim { signer, most_bytes, expiry_s: expiry_s.map(|it| it.as_secs() as u32) })
+        Some(Claim {
+            expiry_s: expiry_s.map(|it| it.as_secs() as u32),
+            ..claim_of(&self.bytes, origin)?
+        })
     }
+}
+
+/// What `message` may take of a quota, by this machine's clock.
+pub(crate) fn claim_of(message: &[u8], origin: &Name) -> Option<Claim> {
+    let (signature, most_bytes) = growth_claim(message, origin).ok()?;
+    let (signer, validity) = signature.unzip();
+    let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let is_early = validity.is_some_and(|it| septet_ledger::is_early(it, now_ms));
+    Some(Claim { signer, most_bytes, expiry_s: None, is_early })
 }
 
 fn next_message_id() -> u16 {

@@ -73,7 +73,7 @@ pub use mirrors::{MirrorCard, MirrorStatus, SecondaryStatus, Warrant};
 pub use notice::{Candidacy, Notice, Statement};
 pub use open_resharing::OpenResharing;
 pub use ordered_delays::{DelaysProof, OrderedDelays};
-pub use outcomes::MAX_UPDATE_LIFETIME_S;
+pub use outcomes::{MAX_UPDATE_LIFETIME_S, is_early};
 pub use pauses::{ForkProof, Pauses, PausesProof, SealedPauses};
 pub use period_keys::{KeyQueue, PeriodKeys, UNUSED_PERIOD_KEYS};
 pub use problem::{CannotVote, Problem, ProblemKind};

@@ -15,7 +15,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
-    Owner,
+    Owner, Validity,
     trie::{Key, Overlay},
 };
 use std::collections::BTreeMap;
@@ -154,6 +154,19 @@ pub(crate) fn change_key(books: &mut Overlay, progress: &Progress, owner: Owner,
     });
 }
 
+/// Whether an update with this `validity` can be executed only after `date_ms`.
+pub fn is_early(validity: Validity, date_ms: u64) -> bool {
+    begins_after(validity, date_ms / 1000) || is_too_long_lived(validity, date_ms)
+}
+
+fn begins_after(validity: Validity, date_s: u64) -> bool {
+    u64::from(validity.inception) > date_s + MAX_CLOCK_SKEW_MS / 1000
+}
+
+fn is_too_long_lived(validity: Validity, date_ms: u64) -> bool {
+    u64::from(validity.expiration) > date_ms / 1000 + MAX_UPDATE_LIFETIME_S
+}
+
 impl Request {
     /// Whether its signature is valid at one of these `dates`.
     pub fn is_valid_within(&self, dates: &Spans) -> bool {
@@ -162,7 +175,7 @@ impl Request {
 
     /// Whether its signature outlives [`MAX_UPDATE_LIFETIME_S`] from `date_ms`.
     pub fn is_too_long_lived(&self, date_ms: u64) -> bool {
-        u64::from(self.validity().expiration) > date_ms / 1000 + MAX_UPDATE_LIFETIME_S
+        is_too_long_lived(self.validity(), date_ms)
     }
 }
 
@@ -181,8 +194,7 @@ impl Progress {
     /// Whether `request` seems to be outside its validity. It is neither executed nor refused.
     pub fn doubts_validity_of(&self, request: &Request) -> bool {
         let (validity, date_s) = (request.validity(), self.latest_date_s());
-        u64::from(validity.expiration) < date_s
-            || u64::from(validity.inception) > date_s + MAX_CLOCK_SKEW_MS / 1000
+        u64::from(validity.expiration) < date_s || begins_after(validity, date_s)
     }
 }
 

@@ -20,6 +20,9 @@ pub struct Claim {
     pub most_bytes: i64,
     /// The Unix time after which it cannot take effect, if that is known.
     pub expiry_s: Option<u32>,
+    /// It is signed for a later time, when the room may be any. So it keeps none from others, and
+    /// nor do the updates that wait for it.
+    pub is_early: bool,
 }
 
 /// One update, by its number in the sender's order.

@@ -10,10 +10,10 @@ use super::{
     relay::Relay,
     signed::Signed,
 };
-use crate::{Client, Cluster, Outcome, RegistrarKey, SignedUpdate};
+use crate::{Client, Cluster, Outcome, RegistrarKey, SignedUpdate, update::claim_of};
 use bytes::Bytes;
 use domain::base::iana::{ExtendedErrorCode, Rcode};
-use septet_ledger::update::{Refusal, growth_claim};
+use septet_ledger::update::Refusal;
 use septet_server::{Claim, tsig::Authentic};
 use septet_zone::Name;
 use std::{
@@ -87,9 +87,9 @@ impl Gateway {
 
     /// None if `message` can take nothing of any quota.
     pub fn claim(&self, message: &[u8]) -> Option<Claim> {
-        let (signer, most_bytes) = growth_claim(message, &self.origin).ok()?;
-        let signer = signer.or_else(|| Some(self.key.as_ref()?.name().clone()))?;
-        Some(Claim { signer: Some(signer), most_bytes, expiry_s: None })
+        let claim = claim_of(message, &self.origin)?;
+        let signer = claim.signer.or_else(|| Some(self.key.as_ref()?.name().clone()))?;
+        Some(Claim { signer: Some(signer), ..claim })
     }
 
     pub async fn pass_on(

@@ -175,9 +175,12 @@ impl Request {
     }
 }
 
-/// The signer, if it has a SIG(0), and [`Request::most_growth_bytes`] of an update that may also bear a
+/// The signer and the validity, if it has a SIG(0), and [`Request::most_growth_bytes`] of an update that may also bear a
 /// TSIG, or no signature yet.
-pub fn growth_claim(message: &[u8], origin: &Name) -> Result<(Option<Name>, i64), Refusal> {
+pub fn growth_claim(
+    message: &[u8],
+    origin: &Name,
+) -> Result<(Option<(Name, Validity)>, i64), Refusal> {
     let mut reader = Reader::from_ref(message);
     let counts = read_header(&mut reader)?;
     ParsedName::skip(&mut reader)?;
@@ -190,7 +193,8 @@ pub fn growth_claim(message: &[u8], origin: &Name) -> Result<(Option<Name>, i64)
     for _ in 0..counts.adcount() {
         let start = reader.pos();
         if Fields::after_name(&mut reader)?.rtype == Rtype::SIG {
-            signer = Some(Sig0::parse(&message[start..reader.pos()])?.signer);
+            let sig0 = Sig0::parse(&message[start..reader.pos()])?;
+            signer = Some((sig0.signer, sig0.validity));
             break;
         }
     }

@@ -16,7 +16,7 @@ use super::{
 };
 use bytes::Bytes;
 use septet_ledger::{
-    Account, State,
+    Account, State, is_early,
     update::{Refusal, Request, Verified, acknowledgment},
 };
 use septet_protocol::timing::OUTCOME_WAIT_MS;
@@ -95,6 +95,8 @@ impl Mempool {
         }
         let dated = if exposed.progress.has_surely_expired(&request) {
             Dated::ExpiredAt(request.validity().expiration)
+        } else if is_early(request.validity(), exposed.progress.time_ms) {
+            Dated::Early
         } else if exposed.progress.doubts_validity_of(&request) {
             Dated::InDoubt
         } else {

@@ -86,7 +86,7 @@ impl<T: Send + 'static> HeldBack<T> {
 mod tests {
     use super::*;
     use crate::Sequencer;
-    use crate::sequencer::tests::deleting;
+    use crate::sequencer::tests::{deleting, testing_the_serial};
 
     #[test]
     fn a_small_update_counts_for_all_the_names_that_it_waits_for() {
@@ -94,7 +94,7 @@ mod tests {
         let _open = Vec::from_iter(
             (0..7_000).map(|it| sequencer.enter(&deleting(&[&it.to_string()]), None)),
         );
-        held.push((), 100, sequencer.enter(&deleting(&[""]), None), None);
+        held.push((), 100, sequencer.enter(&testing_the_serial(), None), None);
         assert!(!held.has_room());
     }
 

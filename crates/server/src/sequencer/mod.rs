@@ -66,7 +66,9 @@ pub enum Dated {
     ValidFrom(u32),
     /// It has expired, and no step of the clocks accounts for that.
     ExpiredAt(u32),
-    /// Neither.
+    /// It is signed for a later time.
+    Early,
+    /// None of these.
     InDoubt,
 }
 
@@ -90,6 +92,8 @@ struct Table {
     kept_names: usize,
     /// The expiries and hashes of those among them that have expired.
     expired: BTreeSet<(u32, u64)>,
+    /// The numbers of the open and kept updates that are [early](Claim::is_early), or wait for such a one.
+    early: BTreeSet<u64>,
     /// When an update was first refused for an earlier one, since such a one last came again.
     refused_at: Option<Instant>,
     /// By signer.
@@ -117,6 +121,8 @@ struct Entry {
     expired_s: Option<u32>,
     paths: Vec<Path>,
     earlier: Vec<End>,
+    /// At most so many names were looked at to find those.
+    looked_at: usize,
     end: End,
     claim: Option<(Option<Name>, Ticket)>,
 }
@@ -143,7 +149,7 @@ impl Sequencer {
     /// The same at a site, which knows more.
     pub(crate) fn enter_at_site(&self, message: &[u8], stakes: Stakes) -> Place {
         let Stakes { signer, most_bytes, left_bytes, dated } = stakes;
-        let claim = Claim { signer, most_bytes, expiry_s: None };
+        let claim = Claim { signer, most_bytes, expiry_s: None, is_early: dated == Dated::Early };
         let place = self.enter_knowing(message, Some(claim), Some(left_bytes), dated);
         // It will get no outcome. By ending now, it can give its names up to the very next update.
         let is_in_vain = matches!(dated, Dated::ExpiredAt(_)) && place.turn_now() == Some(true);
@@ -185,14 +191,25 @@ impl Sequencer {
         let number = table.take_kept(message).map_or(arrival, |kept| kept.number);
         let mut earlier =
             Vec::from_iter(paths.iter().flat_map(|it| table.last_overlapping(*it, number)));
-        earlier.sort_unstable_by_key(Arc::as_ptr);
-        earlier.dedup_by_key(|end| Arc::as_ptr(end));
+        earlier.sort_unstable_by_key(|(number, _)| *number);
+        earlier.dedup_by_key(|(number, _)| *number);
+        let is_early = claim.as_ref().is_some_and(|it| it.is_early)
+            || earlier.iter().any(|(number, _)| table.early.contains(number));
+        let looked_at = earlier.capacity();
+        let mut earlier = Vec::from_iter(earlier.into_iter().map(|(_, end)| end));
+        if is_early {
+            table.early.insert(number);
+        }
         table.open.extend(paths.iter().map(|path| ((*path, number), end.clone())));
-        let claim = claim.map(|Claim { signer, most_bytes, expiry_s }| {
+        let claim = claim.and_then(|Claim { signer, most_bytes, expiry_s, .. }| {
             let id = (expiry_s.unwrap_or(u32::MAX), message);
+            if is_early {
+                table.with_account(&signer, |account| account.forget(id));
+                return None;
+            }
             let ticket = Ticket { number: arrival, id, most_bytes };
             earlier.push(table.with_account(&signer, |it| it.enter(&ticket, left_bytes)));
-            (signer, ticket)
+            Some((signer, ticket))
         });
         let entry = Arc::new(Entry {
             table: self.table.clone(),
@@ -202,6 +219,7 @@ impl Sequencer {
             expired_s: if let Dated::ExpiredAt(expiry_s) = dated { Some(expiry_s) } else { None },
             paths,
             earlier,
+            looked_at,
             end,
             claim,
         });
@@ -213,7 +231,7 @@ impl Sequencer {
 impl Table {
     /// The last update before `number` for each name at, above or below `path`. It waits for the
     /// others in turn.
-    fn last_overlapping(&self, path: Path, number: u64) -> impl Iterator<Item = End> {
+    fn last_overlapping(&self, path: Path, number: u64) -> impl Iterator<Item = (u64, End)> {
         let depth = path.iter().take_while(|label| **label != 0).count();
         let name_before =
             move |end| self.open.range((path, 0)..end).next_back().map(|(key, _)| key.0);
@@ -221,7 +239,7 @@ impl Table {
         let below = std::iter::successors(lowest, move |name| name_before((*name, 0)));
         let above = (0..depth).map(move |depth| cut(path, depth, 0));
         let last = move |name| self.open.range((name, 0)..(name, number)).next_back();
-        above.chain(below).filter_map(last).map(|(_, end)| end.clone())
+        above.chain(below).filter_map(last).map(|((_, number), end)| (*number, end.clone()))
     }
 
     /// A stranger can invent signers, so only an account that holds something is kept.
@@ -258,6 +276,7 @@ impl Table {
     }
 
     fn close(&mut self, number: u64, paths: &[Path]) {
+        self.early.remove(&number);
         paths.iter().for_each(|path| drop(self.open.remove(&(*path, number))));
     }
 }
@@ -289,11 +308,10 @@ impl Place {
         Some(true)
     }
 
-    /// The memory that it takes. That also bounds the time that entering took, since the list of
-    /// earlier updates keeps room for one from each name that was looked at.
+    /// The memory that it takes at most. That also bounds the time that entering took.
     pub(crate) fn bytes(&self) -> usize {
         let bytes =
-            |it: &Entry| it.earlier.capacity() * size_of::<End>() + it.paths.len() * NAME_BYTES;
+            |it: &Entry| (it.looked_at + 1) * size_of::<End>() + it.paths.len() * NAME_BYTES;
         self.0.as_deref().map_or(0, bytes)
     }
 

@@ -16,6 +16,9 @@ const HEADER_BYTES: usize = 12;
 pub type Path = [u32; DEPTH];
 
 /// Those of the prerequisites and changes. A stranger may have made `message`.
+///
+/// Rule: a record counts only if some update can change what it is about. None changes anything outside
+/// its zone, or anything at the apex but the SOA's serial.
 pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<Vec<Path>> {
     let u16_at = |at: usize| Some(u16::from_be_bytes(*message.get(at..)?.first_chunk()?));
     let records = usize::from(u16_at(6)?) + usize::from(u16_at(8)?);
@@ -23,16 +26,25 @@ pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<Vec<Path>> {
     (is_update && records <= MAX_RECORDS).then_some(())?;
     let (mut labels, mut steps_left) = (Vec::new(), MAX_STEPS);
     let mut at = read_name(message, HEADER_BYTES, &mut labels, &mut steps_left)? + 4;
-    let zone_labels = labels.len();
+    let zone = Vec::from_iter(labels.iter().map(|it| it.to_ascii_lowercase()));
+    let zone_hash = hasher.hash_one(&zone);
     let (mut paths, mut cuts, mut glue) = (Vec::new(), BTreeSet::new(), Vec::new());
     for index in 0..records {
         at = read_name(message, at, &mut labels, &mut steps_left)?;
         let (rtype, class) = (Rtype::from_int(u16_at(at)?), Class::from_int(u16_at(at + 2)?));
         at += 10 + usize::from(u16_at(at + 8)?);
-        let below_zone = labels.iter().rev().skip(zone_labels);
-        let mut hashes = below_zone.map(|it| hasher.hash_one(it.to_ascii_lowercase()));
+        let is_change = index >= u16_at(6)?.into();
+        let Some(depth) = labels.len().checked_sub(zone.len()) else { continue };
+        let (below_zone, suffix) = labels.split_at(depth);
+        let is_in_zone = suffix.iter().zip(&zone).all(|(a, b)| a.eq_ignore_ascii_case(b));
+        let tests_serial = !is_change && (rtype, class) == (Rtype::SOA, Class::IN);
+        if !is_in_zone || (depth == 0 && !tests_serial) {
+            continue;
+        }
+        let mut hashes =
+            below_zone.iter().rev().map(|it| hasher.hash_one((zone_hash, it.to_ascii_lowercase())));
         let path = std::array::from_fn(|_| hashes.next().map_or(0, |it| (it as u32).max(1)));
-        match (index >= u16_at(6)?.into() && class == Class::IN).then_some(rtype) {
+        match (is_change && class == Class::IN).then_some(rtype) {
             Some(Rtype::NS) => drop(cuts.insert(path)),
             Some(Rtype::A | Rtype::AAAA) => glue.push(path),
             _ => {}

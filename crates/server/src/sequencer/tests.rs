@@ -22,7 +22,7 @@ fn an_update_waits_only_for_names_at_above_or_below_its_own() {
     for (one, other, overlaps) in [
         ("ink", "INK", true),
         ("ink", "ns.ink", true),
-        ("", "ink", true),
+        ("", "ink", false),
         ("e.d.c.b.a", "f.e.d.c.b.a", true),
         ("ink", "pen", false),
         ("ink.co", "pen.co", false),
@@ -88,7 +88,8 @@ fn an_update_that_adds_glue_keeps_its_order_with_all_others_of_its_delegation() 
 
 /// As a guard and the client library do, with a claim of 10 bytes.
 fn claiming(sequencer: &Sequencer, signer: &str, message: &[u8]) -> Place {
-    let claim = Claim { signer: signer.parse().ok(), most_bytes: 10, expiry_s: None };
+    let claim =
+        Claim { signer: signer.parse().ok(), most_bytes: 10, expiry_s: None, is_early: false };
     sequencer.enter(message, Some(claim))
 }
 
@@ -126,7 +127,8 @@ fn an_update_without_an_outcome_keeps_its_claim_and_tells_no_room_when_it_comes_
 #[test]
 fn a_claim_ends_when_its_update_has_expired() {
     let sequencer = Sequencer::default();
-    let claim = Claim { signer: "r1.".parse().ok(), most_bytes: 1_000, expiry_s: Some(1) };
+    let claim =
+        Claim { signer: "r1.".parse().ok(), most_bytes: 1_000, expiry_s: Some(1), is_early: false };
     drop(sequencer.enter(&deleting(&["a"]), Some(claim)));
     let enter = |name| claiming(&sequencer, "r1.", &deleting(&[name]));
     enter("b").leave_with(true, Some(30));
@@ -309,4 +311,56 @@ fn a_name_that_points_at_itself_or_is_cut_short_overlaps_nothing() {
     (0..message.len()).for_each(|end| assert_eq!(paths(&sequencer.hasher, &message[..end]), None));
     message[28] = 23;
     assert_eq!(paths(&sequencer.hasher, &message), None);
+}
+
+/// An update whose only record requires one value of the SOA.
+pub fn testing_the_serial() -> Vec<u8> {
+    let mut message = adding(&[("", Rtype::SOA)]);
+    message.swap(7, 9);
+    message
+}
+
+#[test]
+fn of_all_that_names_the_apex_only_a_test_of_the_serial_overlaps_other_names() {
+    let ink = deleting(&["ink"]);
+    assert!(overlap(&testing_the_serial(), &ink) && overlap(&ink, &testing_the_serial()));
+    let mut apex_exists = deleting(&[""]);
+    apex_exists.swap(7, 9);
+    let mut of_another_zone = deleting(&["", "ink"]);
+    of_another_zone[13] = b'x';
+    let outside = |name: &[u8]| [&ink[..23], name, &ink[ink.len() - 10..]].concat();
+    let [other, below_other] = [outside(b"\x05other\0"), outside(b"\x03ink\x05other\0")];
+    for it in [adding(&[("", Rtype::SOA)]), apex_exists, of_another_zone, other, below_other] {
+        assert!(!overlap(&it, &ink) && !overlap(&ink, &it), "{it:?}");
+    }
+}
+
+#[test]
+fn an_early_update_holds_up_no_other_name_even_near_a_quota() {
+    let sequencer = Sequencer::of_connection();
+    let play = |name: &str, dated| {
+        let stakes = Stakes { signer: "r1.".parse().ok(), most_bytes: 10, left_bytes: 15, dated };
+        let place = sequencer.enter_at_site(&deleting(&[name]), stakes);
+        let may_go = place.turn_now().unwrap();
+        place.leave(may_go && dated != Dated::Early);
+        may_go
+    };
+    let valid = Dated::ValidFrom(1);
+    for other in ["a", "b", "c"] {
+        assert!(play("ink", Dated::Early) && !play("ns.ink", valid));
+        assert!(play("", valid) && play(other, valid), "{other}");
+    }
+    assert!(play("ink", valid) && play("ns.ink", valid));
+    let table = lock(&sequencer.table);
+    assert!(table.early.is_empty() && table.accounts.is_empty());
+}
+
+#[test]
+fn nor_does_it_at_a_guard_that_has_not_learned_the_room() {
+    let sequencer = Sequencer::of_connection();
+    let early =
+        Claim { signer: "r1.".parse().ok(), most_bytes: 10, expiry_s: None, is_early: true };
+    let first = sequencer.enter(&deleting(&["ink"]), Some(early));
+    let second = claiming(&sequencer, "r1.", &deleting(&["pen"]));
+    assert_eq!(turns([&first, &second]), [Some(true); 2]);
 }
