@@ -60,7 +60,7 @@ impl Inquiry {
             self.ask(sites, &it.action)
         })?;
         if previews.contains(&None) {
-            self.warn_unchecked();
+            self.go_on_unchecked()?;
         }
         let check = |(Part { action, places }, preview): (Part, Option<Preview>)| {
             let Some(preview) = preview else { return Ok(action) };
@@ -78,12 +78,16 @@ impl Inquiry {
         (!self.unchecked).then(|| preview(sites, action)).flatten()
     }
 
-    fn warn_unchecked(&self) {
-        note(format_args!(
-            "warning: the sites have not checked this order. It may be refused, and it replaces \
-             whatever is there when it is submitted. To avoid that, {}",
-            if self.unchecked { "leave out --unchecked" } else { ADVICE }
-        ));
+    /// Rule: an order that the sites have not checked is written only if that was asked for.
+    fn go_on_unchecked(&self) -> Result<()> {
+        const RISK: &str = "may be refused, and replaces whatever is there when it is submitted";
+        ensure!(
+            self.unchecked,
+            "too few sites have checked this order: {ADVICE}. With --unchecked it is written all \
+             the same, but it then {RISK}"
+        );
+        note(format_args!("warning: the sites have not checked this order. It {RISK}"));
+        Ok(())
     }
 
     fn action(
@@ -108,7 +112,7 @@ impl Inquiry {
             action = wish.into_action(cluster, &sites)?;
         }
         let Some(preview) = self.ask(&sites, &action) else {
-            self.warn_unchecked();
+            self.go_on_unchecked()?;
             return Ok(action);
         };
         if matches!(action, Action::RollKey { .. }) {
