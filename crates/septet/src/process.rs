@@ -1,5 +1,6 @@
 //! What every process of Septet does first and last, and how it speaks to people.
 
+use crate::text::for_terminal;
 use anyhow::Result;
 use nix::sys::{
     resource::{Resource, setrlimit},
@@ -108,7 +109,7 @@ pub(crate) fn now_s() -> u64 {
 
 /// Prints a result. Unlike `println!`, it does not panic when the reader has gone.
 pub(crate) fn say(text: impl Display) {
-    if let Err(error) = io::stdout().write_all(format!("{text}\n").as_bytes())
+    if let Err(error) = io::stdout().write_all(for_terminal(text).as_bytes())
         && error.kind() != io::ErrorKind::BrokenPipe
     {
         LOST_OUTPUT.get_or_init(|| error);
@@ -117,5 +118,5 @@ pub(crate) fn say(text: impl Display) {
 
 /// Prints progress or advice, on standard error, in one piece.
 pub(crate) fn note(text: impl Display) {
-    let _ = io::stderr().write_all(format!("{text}\n").as_bytes());
+    let _ = io::stderr().write_all(for_terminal(text).as_bytes());
 }

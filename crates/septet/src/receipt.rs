@@ -1,6 +1,9 @@
 //! `septet receipt verify`: checks what `septet update --receipts` kept, with no network.
 
-use crate::{process::say, text::list};
+use crate::{
+    process::say,
+    text::{list, printable},
+};
 use anyhow::{Context, Result};
 use domain::{
     base::{
@@ -38,7 +41,8 @@ pub fn run(Command::Verify { cluster, dnskey, files }: Command) -> Result<()> {
     };
     let key = key.context("cannot read the zone's key")?;
     for file in files {
-        let (receipt, file) = (Receipt::load(&file)?, file.display());
+        let (receipt, file) =
+            (Receipt::load(&file)?, file.display().to_string().replace('\n', "\\n"));
         receipt.verify(&key).with_context(|| format!("{file} proves nothing"))?;
         let outcome = match receipt.rcode {
             Rcode::NOERROR => "saved".into(),
@@ -65,7 +69,8 @@ fn changes(update: &[u8]) -> Vec<String> {
     let Some(records) = message.as_ref().and_then(|message| message.update().ok()) else {
         return vec![malformed()];
     };
-    records.map(|record| record.ok().and_then(change).unwrap_or_else(malformed)).collect()
+    let lines = records.map(|record| record.ok().and_then(change).unwrap_or_else(malformed));
+    lines.map(|line| printable(&line)).collect()
 }
 
 fn change(record: ParsedRecord<&[u8]>) -> Option<String> {
@@ -85,6 +90,13 @@ fn change(record: ParsedRecord<&[u8]>) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_records_data_cannot_add_a_line() {
+        let update = b"\0\0\x28\0\0\x01\0\0\0\x01\0\0\x05quill\0\0\x06\0\x01\
+            \x01a\xc0\x0c\0\x40\0\x01\0\0\0\x3c\0\x0f\0\x01\0\0\x01\0\x08\x07\x1b\nvalid";
+        assert_eq!(changes(update), ["  add a.quill. 60 SVCB 1 . alpn=??valid"]);
+    }
 
     #[test]
     fn data_that_cannot_be_parsed_hides_no_change() {

@@ -63,7 +63,10 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
     let secret_config = config.holds_secrets().then(|| folder.config_file());
     for path in [folder.warden_dir(), folder.secrets_dir()].into_iter().chain(secret_config) {
         if path.metadata().is_ok_and(|about| about.permissions().mode() & 0o077 != 0) {
-            warnings.push(format!("others can read secrets: chmod go= {}", path.display()));
+            warnings.push(format!(
+                "others can read secrets: chmod go= {}",
+                crate::files::quoted(&path)
+            ));
         }
     }
     let tried = thread::scope(|scope| scope.spawn(|| confine(folder, 0, &[], &[])).join());

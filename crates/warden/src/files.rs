@@ -123,9 +123,10 @@ pub(crate) fn check_format(path: &Path, found: Option<impl ToString>, known: u32
 /// Reads a TOML file, whose type has a field for its format.
 pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text = read(path)?;
-    let table: toml::Table = text.parse().with_context(|| malformed(path))?;
+    let discreet = |error| anyhow::Error::msg(crate::toml_error::describe(&error, &text));
+    let table: toml::Table = text.parse().map_err(discreet).with_context(|| malformed(path))?;
     check_format(path, table.get("format"), FORMAT)?;
-    toml::from_str(&text).with_context(|| malformed(path))
+    toml::from_str(&text).map_err(discreet).with_context(|| malformed(path))
 }
 
 /// Reads a JSON file.
@@ -145,6 +146,15 @@ pub fn read_genesis(path: &Path) -> Result<Genesis> {
 
 fn parse_json(path: &Path) -> Result<Value> {
     serde_json::from_str(&read(path)?).with_context(|| malformed(path))
+}
+
+/// `path` as one word of a command that a person is to paste into a shell.
+pub fn quoted(path: &Path) -> String {
+    let text = path.display().to_string();
+    match text.chars().all(|c| c.is_alphanumeric() || "/._+-".contains(c)) {
+        true => text,
+        false => format!("'{}'", text.replace('\'', r"'\''")),
+    }
 }
 
 fn malformed(path: &Path) -> String {

@@ -26,6 +26,7 @@ pub mod systemd;
 pub mod tether;
 pub mod token;
 mod token_bucket;
+mod toml_error;
 mod volumes;
 pub mod witness;
 

@@ -20,7 +20,7 @@ use crate::{
     genesis, paths,
     process::{now_s, say},
     registrar,
-    text::printable,
+    text::{printable, quoted},
 };
 use anyhow::{Result, ensure};
 use order::Order;
@@ -147,7 +147,7 @@ impl Terms {
 
     /// The same for the parts of a list.
     fn propose_all(&self, cluster: &Cluster, actions: Vec<Action>) -> Result<()> {
-        let (out, lifetime_s) = (self.out.display(), self.valid_for.as_secs());
+        let (out, lifetime_s) = (quoted(&self.out), self.valid_for.as_secs());
         paths::ensure_free(&self.out)?;
         ensure!(lifetime_s <= Mandate::MAX_LIFETIME_S, "--valid-for can be a week at most");
         ensure!(lifetime_s > 0, "--valid-for must be a second at least");

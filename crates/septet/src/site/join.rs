@@ -57,7 +57,8 @@ pub(super) fn run(options: Options) -> Result<()> {
     drop(lock);
     if !options.start {
         say(format_args!(
-            "next, if every site shows that fingerprint: septet site run --dir {dir}"
+            "next, if every site shows that fingerprint: septet site run --dir {}",
+            crate::text::quoted(folder.path())
         ));
         return Ok(());
     }

@@ -81,6 +81,6 @@ fn discard_first_incarnation(folder: &Folder, card: &SiteCard) -> Result<()> {
 fn join(folder: &Folder, cluster: &Cluster) -> Result<()> {
     files::write_json(&folder.genesis_file(), &cluster.genesis)?;
     say(genesis::fingerprint(&cluster.genesis));
-    say(format_args!("next: septet site run --dir {}", folder.path().display()));
+    say(format_args!("next: septet site run --dir {}", files::quoted(folder.path())));
     Ok(())
 }

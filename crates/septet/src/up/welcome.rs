@@ -1,6 +1,7 @@
 //! The `ready` line, and commands to try that can be pasted as they are.
 
 use super::dir::Dir;
+use crate::text::quoted;
 use septet_client::Cluster;
 use std::{env, path::Path};
 
@@ -35,12 +36,4 @@ Ctrl-C stops the cluster."
 /// The `septet` command, found the way that this one was.
 fn septet() -> String {
     quoted(&Path::new(&env::args_os().next().unwrap_or_default()).with_file_name("septet"))
-}
-
-fn quoted(path: &Path) -> String {
-    let text = path.display().to_string();
-    match text.chars().all(|c| c.is_alphanumeric() || "/._+-".contains(c)) {
-        true => text,
-        false => format!("'{}'", text.replace('\'', r"'\''")),
-    }
 }

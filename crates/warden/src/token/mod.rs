@@ -96,16 +96,7 @@ impl TokenKey {
     /// `None` if the site has no token.
     pub fn load(folder: &Folder) -> Result<Option<Self>> {
         let path = Self::file(folder);
-        if !path.exists() {
-            return Ok(None);
-        }
-        let malformed = || format!("{} is malformed", path.display());
-        // A parser's full message has several lines, and a problem has one.
-        let brief = |error: toml::de::Error| anyhow!("{}", error.message());
-        let table: toml::Table =
-            files::read(&path)?.parse().map_err(brief).with_context(malformed)?;
-        files::check_format(&path, table.get("format"), files::FORMAT)?;
-        table.try_into().map(Some).map_err(brief).with_context(malformed)
+        path.exists().then(|| files::read_toml(&path)).transpose()
     }
 
     pub fn public(&self) -> [u8; 32] {
@@ -126,7 +117,7 @@ impl TokenKey {
             warnings.push("the site key can be read out of its token: replace the site".into());
         }
         if pin_file.metadata().is_ok_and(|about| about.permissions().mode() & 0o007 != 0) {
-            warnings.push(format!("others can read the PIN: chmod o= {}", pin_file.display()));
+            warnings.push(format!("others can read the PIN: chmod o= {}", files::quoted(pin_file)));
         }
         if folder.site_key_file().exists() {
             let file = folder.site_key_file();
