@@ -200,6 +200,18 @@ mod tests {
     use super::*;
     use septet_ledger::testing::Log;
 
+    #[test]
+    fn no_order_is_written_unchecked_unless_that_is_asked_for() {
+        let cluster = Log::new(1, 0).cluster;
+        let mut sites = roster::sites_at(&cluster, &cluster.genesis.sites);
+        sites.replicas.clear();
+        let is_written = [false, true].map(|unchecked| {
+            let wish = Wish::Suspend { registrar: "r1".into() };
+            Inquiry { cluster: None, unchecked }.action(&cluster, sites.clone(), wish).is_ok()
+        });
+        assert_eq!(is_written, [false, true]);
+    }
+
     /// A person or an older release may have written it, and level 6 would sign it.
     #[test]
     fn an_order_that_other_servers_would_not_load_is_refused_whoever_proposed_it() {

@@ -1,0 +1,21 @@
+# Bug 699: an update that was not valid yet barred its whole connection
+
+**Who found it.** A model that tested the clients, with one TCP connection from each registrar to each site.
+
+**How it showed.** About two updates a second were signed an hour ahead, a few named the apex or another zone, and each was sent again after SERVFAIL. Hundreds of valid updates of other names then got SERVFAIL for 30 s.
+
+**Causes.** An update without an outcome keeps its names and its claim on the quota, and so does each that waits for it ([bug 396](bug-396-behind-an-expired-update.md)). Three things spread that to other names:
+
+1. A record at the apex lay above every name. So did one at the apex of another zone, since only the number of the zone's labels was looked at.
+2. Near a quota, the claims of the early update and of those behind it left no room for later ones.
+3. A guard knows no room before its connection's first outcome. If the first update was early, nothing was known to fit.
+
+**The fix.** A record counts only if some update can change what it is about. At the apex that is only the SOA's serial. An update that is signed for a later time makes no claim, and nor does one that waits for it.
+Skipping every update that is sure to be refused would have been a second copy of the ledger's rules.
+
+**What remains.** An update that requires one value of the SOA does depend on all others. Behind an early one it still bars its connection.
+
+**Cost.** Near a quota, a valid update can now take the room that an earlier one would have had once it became valid.
+
+**Tests.** In `server/src/sequencer/tests.rs`: `of_all_that_names_the_apex_only_a_test_of_the_serial_overlaps_other_names`, `an_early_update_holds_up_no_other_name_even_near_a_quota` and `nor_does_it_at_a_guard_that_has_not_learned_the_room`.
+Two older tests used a deletion at the apex as their update that overlaps all. A test of the serial has taken its place.
