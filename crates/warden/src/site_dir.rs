@@ -412,10 +412,14 @@ impl Folder {
         Ok(found)
     }
 
-    /// A warning for each folder that only has the name of an incarnation's, such as a dated backup.
+    /// Those of the folders that only have the name of an incarnation's, such as a dated backup.
+    pub fn stray_numbers(&self) -> Vec<u64> {
+        self.numbers().into_iter().filter(|number| self.is_stray(*number)).collect()
+    }
+
+    /// A warning for each such folder.
     pub(crate) fn strays(&self) -> Vec<String> {
-        let numbers = self.numbers().into_iter().filter(|number| self.is_stray(*number));
-        let folders = numbers.flat_map(|number| {
+        let folders = self.stray_numbers().into_iter().flat_map(|number| {
             [
                 (self.data_of(number), "move it elsewhere"),
                 (self.secrets_of(number), "no recovery erases its share, so do that yourself"),
@@ -424,7 +428,10 @@ impl Folder {
         let warning = |(dir, advice): (PathBuf, _)| {
             dir.exists().then(|| format!("{} is no incarnation's: {advice}", dir.display()))
         };
-        folders.filter_map(warning).collect()
+        let kept = crate::segments::kept::folders(self).map(|links| {
+            (links, "it has the segments of a renamed folder, so keep or delete it with that")
+        });
+        folders.chain(kept).filter_map(warning).collect()
     }
 
     /// Notes that this data folder is an incarnation's, whatever its replica makes of its stamp.
@@ -447,10 +454,12 @@ impl Folder {
         attribute(&self.secrets_of(number), TICKET_ATTRIBUTE)
     }
 
+    /// Whether the folders with this number are no incarnation's.
+    ///
     /// Folders that were moved aside before a restore may hold the only copy of saved updates. But a
     /// replica can forge its stamp to keep its files from being deleted. So the stamp never counts
     /// for the active number, nor for a folder that a warden has claimed under the name that it has.
-    fn is_stray(&self, number: u64) -> bool {
+    pub(crate) fn is_stray(&self, number: u64) -> bool {
         let stamp = || {
             let (mut options, mut text) = (fs::File::options(), String::new());
             options.read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK);

@@ -212,6 +212,7 @@ impl Warden {
             Ok(_) => {
                 self.mounts.obstacle = None;
                 volumes::note(&self.folder);
+                let _logged = crate::segments::kept::link(&self.folder);
                 self.folder.strays().iter().for_each(|warning| warn!("{warning}"));
             }
             Err(error) => self.mounts.set_obstacle(error),

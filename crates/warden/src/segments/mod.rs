@@ -8,6 +8,7 @@
 //!
 //! Rule: a segment is never shrunk before it is freed, since a process may still have it mapped.
 
+pub(crate) mod kept;
 #[cfg(test)]
 mod tests;
 
@@ -50,6 +51,7 @@ impl Keeper {
         process: u32,
     ) -> io::Result<Self> {
         let links = Links {
+            folder: folder.clone(),
             own: folder.segments_of(incarnation),
             data: folder.data_of(incarnation),
             sources: sources.iter().map(|source| folder.segments_of(*source)).collect(),
@@ -73,6 +75,7 @@ impl Drop for Keeper {
 }
 
 struct Links {
+    folder: Folder,
     own: PathBuf,
     data: PathBuf,
     sources: Vec<PathBuf>,
@@ -95,9 +98,9 @@ impl Links {
                     is_leased: self.lease(opened.insert(file), &mut waits),
                 }),
                 SegmentRequest::List => self.list().map(SegmentReply::Listed),
-                SegmentRequest::Remove(name) => {
-                    fs::remove_file(self.path(name)).map(|()| SegmentReply::Removed)
-                }
+                SegmentRequest::Remove(name) => kept::link(&self.folder)
+                    .and_then(|()| fs::remove_file(self.path(name)))
+                    .map(|()| SegmentReply::Removed),
             };
             let failed = |error: io::Error| {
                 SegmentReply::Failed(error.raw_os_error().unwrap_or(Errno::EIO as i32))
@@ -139,7 +142,8 @@ impl Links {
     fn open(&self, name: u64) -> io::Result<File> {
         let (path, flags) =
             (self.path(name), OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC);
-        let mut others = self.sources.iter().map(|source| source.join(segment_file_name(name)));
+        let sources = self.sources.iter().cloned().chain(kept::folders(&self.folder));
+        let mut others = sources.map(|source| source.join(segment_file_name(name)));
         if !path.try_exists()?
             && let Some(other) = others.find(|other| other.exists())
         {
@@ -205,6 +209,9 @@ pub(crate) fn size_bytes(folder: &Folder, incarnation: u64) -> u64 {
 /// a crash has left of replaced ones. Gives the folders that now hold them, for the caller to free.
 pub(crate) fn set_aside(folder: &Folder, deleted: u64) -> Vec<PathBuf> {
     const ASIDE: &str = "removed-";
+    if kept::link(folder).is_err() {
+        return Vec::new();
+    }
     let active = folder.incarnation().unwrap_or(0);
     let is_orphan = |number: u64| {
         (number == deleted || number < active)

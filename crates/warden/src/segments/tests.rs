@@ -101,3 +101,31 @@ fn links_go_only_with_a_data_folder_that_was_deleted_or_replaced() {
     assert_eq!(set_aside(folder, 4).len(), 2);
     assert_eq!(Vec::from_iter((1..=5).filter(|number| size_bytes(folder, *number) > 0)), [2, 3, 5]);
 }
+
+#[test]
+fn a_renamed_data_folder_finds_its_segments_when_it_is_put_back() {
+    for (aside, is_replaced) in [("20270101", false), ("1.old", false), ("20270101", true)] {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = &Folder::new(dir.path());
+        fs::create_dir(folder.warden_dir()).unwrap();
+        folder.set_incarnation(1).unwrap();
+        let name = Replica::new(folder, 1, &[]).write(BYTES).unwrap();
+        let (own, aside) = (folder.data_of(1), folder.data_dir().join(aside));
+        fs::create_dir(own.join("images")).unwrap();
+        fs::rename(&own, &aside).unwrap();
+        if is_replaced {
+            folder.set_incarnation(3).unwrap();
+            set_aside(folder, 2).iter().for_each(|links| fs::remove_dir_all(links).unwrap());
+        } else {
+            let restored = Replica::new(folder, 1, &[]);
+            let remove = |name| restored.ask(SegmentRequest::Remove(name), &[]).0;
+            assert_eq!(remove(name), SegmentReply::Removed);
+            let later = restored.write(BYTES).unwrap();
+            assert_eq!(remove(later), SegmentReply::Removed);
+            assert!(restored.open(later).is_none(), "later segments would fill the disk");
+        }
+        assert_eq!(size_bytes(folder, 1), 0);
+        fs::rename(aside, own).unwrap();
+        assert!(Replica::new(folder, 1, &[]).open(name).is_some(), "its segment is gone");
+    }
+}
