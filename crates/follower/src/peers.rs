@@ -1,5 +1,6 @@
 //! What a process holds against the other sites: lies, suspicions, and [other histories](crate::sync::forks).
 
+use crate::runtime::Watched;
 use commonware_utils::sync::Mutex;
 use septet_ledger::Site;
 use septet_protocol::Identity;
@@ -10,6 +11,8 @@ use std::collections::BTreeMap;
 pub struct Peers {
     faults: usize,
     forked: Mutex<BTreeMap<Site, Identity>>,
+    /// The sites that have yet to show their history, each with how many links have waited for that.
+    uncompared: Watched<BTreeMap<Site, u64>>,
     lies: Mutex<BTreeMap<Site, u64>>,
     suspicions: Mutex<BTreeMap<Site, u64>>,
     passed_over: Mutex<BTreeMap<Site, u64>>,
@@ -51,6 +54,33 @@ impl Peers {
         if count.is_power_of_two() {
             tracing::warn!(site, lies = *count, "caught a site lying: {what}");
         }
+    }
+
+    /// Any of these `sites` may hold another history, since this process may have been restored.
+    pub fn doubt_histories(&self, sites: impl Iterator<Item = Site>) {
+        self.uncompared.update(|it| sites.for_each(|site| _ = it.entry(site).or_default()));
+    }
+
+    /// Notes that `site` has just shown that it holds no other history.
+    pub fn note_same_history(&self, site: Site) {
+        if self.uncompared.with(|it| it.contains_key(&site)) {
+            self.uncompared.update(|it| it.remove(&site));
+        }
+    }
+
+    /// Waits until the history of `site` is not in doubt.
+    pub async fn until_same_history(&self, site: Site) {
+        if self.uncompared.with(|it| it.contains_key(&site)) {
+            self.uncompared.update(|it| it.get_mut(&site).map(|waits| *waits += 1));
+            self.uncompared.until(|it| !it.contains_key(&site)).await;
+        }
+    }
+
+    /// Returns when somebody next begins [to wait](Self::until_same_history) for `site`.
+    pub fn next_wait_for(&self, site: Site) -> impl Future<Output = ()> {
+        let before = self.uncompared.with(|it| it.get(&site).copied());
+        let is_new = move |waits: &u64| *waits > 0 && Some(*waits) != before;
+        async move { self.uncompared.until(|it| it.get(&site).is_some_and(is_new)).await }
     }
 
     /// Notes which incarnation of `site` has just shown another history, or that none has.

@@ -12,6 +12,7 @@ use crate::net::{
     link_pair::{Aliases, LinkBlocker, Paired},
     metered::Metered,
     negotiation::Negotiating,
+    same_history::SameHistory,
     watchdog::Watchdog,
 };
 use anyhow::Context as _;
@@ -66,7 +67,7 @@ pub fn start<E: Runtime>(
     let (signer, version) = (key, sake::Version::V1);
     let handshake = sake::Sake { signer, synchrony_bound: any, max_handshake_age: any, version };
     let handshake = cups::Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1);
-    let directory = Directory::default();
+    let (handshake, directory) = (SameHistory(handshake, net.clone()), Directory::default());
     let handshake = Watchdog::new(handshake, ctx.child("watchdog"), net.clone(), directory.clone());
     let handshake = Negotiating(handshake, net.node.cluster.protocols);
     let handshake = Metered::new(handshake, ctx.child("metered"), net.clone(), directory.clone());
@@ -290,6 +291,29 @@ mod tests {
                     };
                     assert_eq!(heard, is_heard, "{theirs:?}");
                     assert!(net.peers.lies().is_empty() && net.peers.suspicions().is_empty());
+                }
+            });
+        }
+    }
+
+    #[test]
+    fn nothing_passes_either_way_until_a_restarted_replica_has_compared_histories() {
+        for (restarted, other) in [(0, 2), (1, 1)] {
+            deterministic::Runner::default().start(|ctx| async move {
+                let mut ends = [1, 2].map(|site| links_of(&ctx, site, [7, 7]));
+                let peers = ends[restarted].1.peers.clone();
+                peers.doubt_histories([other].into_iter());
+                for is_compared in [false, true] {
+                    for _ in 0..300 {
+                        ends.iter()
+                            .for_each(|end| end.0.gossip.0.broadcast(&Gossip::Hello([0; 16])));
+                        ctx.sleep(Duration::from_millis(10)).await;
+                    }
+                    for (links, _) in &mut ends {
+                        let heard = futures::FutureExt::now_or_never(links.gossip.1.recv());
+                        assert_eq!(heard.is_some(), is_compared);
+                    }
+                    peers.note_same_history(other);
                 }
             });
         }

@@ -1,8 +1,9 @@
 //! Carries messages between replicas, over authenticated links.
 //!
-//! [`links`] starts them and [`admission`] says who may have one. Each link is a [pair](link_pair) of
-//! connections, which a [`watchdog`] closes when they stall. What a peer may send is bounded for the
-//! whole link ([`budget`], [`metered`]), for each [`lane`], and by its own queue in each [`inbox`].
+//! [`links`] starts them, and [`admission`] and [`same_history`] say who may have one.
+//! Each link is a [pair](link_pair) of connections, which a [`watchdog`] closes when they stall.
+//! What a peer may send is bounded for the whole link ([`budget`], [`metered`]), for each [`lane`],
+//! and by its own queue in each [`inbox`].
 
 mod admission;
 pub mod budget;
@@ -14,6 +15,7 @@ pub mod link_pair;
 pub mod links;
 mod metered;
 mod negotiation;
+mod same_history;
 mod watchdog;
 
 use crate::hooks::VoterHooks;

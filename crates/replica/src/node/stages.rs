@@ -49,6 +49,10 @@ impl Replica {
         let (store, state) = self.follower.load(ctx, &self.folders, known_height).await?;
         tip.head.set(Head::of(&state));
         server.is_loading.set(false);
+        // No other history knows the identity of a new incarnation, so none makes a link to it.
+        if !self.is_new && chain.sealed.height() > 0 {
+            peers.doubt_histories(node.peers());
+        }
 
         let card = node.card();
         let link_address = (*listen, card.link_address(node.incarnation).port()).into();

@@ -3,7 +3,7 @@
 
 use super::{MARK_INTERVAL, Marks};
 use crate::vote_gate::VoteGate;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use septet_follower::{
     runtime::{Runtime, Watched},
     sync::{Source, repeat, snapshot::part_limit},
@@ -38,7 +38,27 @@ pub async fn exchange_marks(ctx: &impl Runtime, gate: &Arc<VoteGate>, marks: &Wa
             ctx.sleep(if is_awaited { gate.node.timing.retry } else { MARK_INTERVAL }).await;
         }
     };
-    join_all(gate.node.peers().map(exchange)).await;
+    let both = |site| join(exchange(site), exchange_for_links(ctx, gate, marks, site));
+    join_all(gate.node.peers().map(both)).await;
+}
+
+/// Asks `site` at once whenever a link waits for its history. The usual call may hang since an outage.
+async fn exchange_for_links(
+    ctx: &impl Runtime,
+    gate: &Arc<VoteGate>,
+    marks: &Watched<Marks>,
+    site: Site,
+) {
+    gate.peers.next_wait_for(site).await;
+    loop {
+        let next = gate.peers.next_wait_for(site);
+        let mut source = Source::new(ctx.child("errand"), gate.transfers.clone(), site);
+        commonware_macros::select! {
+            _ = exchange_mark(&mut source, gate, marks, false) => {},
+            _ = ctx.sleep(gate.node.timing.exchange) => {},
+        }
+        next.await;
+    }
 }
 
 /// Exchanges marks with each peer once, on new connections, since an old one may hold an old answer.
@@ -66,7 +86,11 @@ async fn exchange_mark(
         let request = Request::Mark(marks.with(|marks| marks.for_peer(site)));
         match source.ask(request, part_limit(&gate.transfers)).await {
             Ok(Reply::Mark(answer)) => {
-                gate.peers.note_fork(site, None);
+                // A peer of another history takes a first mark too, if that is from before the fork.
+                if !answer.seal.clone().is_some_and(|seal| gate.chain.is_fork(seal)) {
+                    gate.peers.note_fork(site, None);
+                    gate.peers.note_same_history(site);
+                }
                 return marks.update(|marks| marks.hear(gate, site, *answer, after_leap));
             }
             Ok(Reply::Forked(identity, proof)) => {

@@ -350,6 +350,7 @@ impl<E: Runtime> Fitness<'_, E> {
             let date_ms = gate.node.date_ms();
             if gate.has_leapt_since(gate.vouched_at_ms.get()) {
                 marks.with(|marks| marks.seals.clear());
+                gate.peers.doubt_histories(gate.node.peers());
                 select! {
                     _ = exchange::exchange_marks_after_leap(ctx, gate, marks) => {},
                     _ = ctx.sleep(gate.node.timing.exchange) => {},

@@ -125,6 +125,34 @@ fn f_sites_with_seals_or_marks_of_another_history_do_not_stop_it() {
     });
 }
 
+/// Its first mark is from before the fork, so a peer with the lost history takes that.
+#[test]
+fn a_peer_that_takes_its_mark_and_shows_a_lost_history_gets_no_link() {
+    with_replica(|ctx, replica, keyring| async move {
+        let ([own, lost], peers) =
+            (septet_ledger::testing::two_histories(0), &replica.follower.peers);
+        replica.follower.tip.sealed.set(Some(own.clone()));
+        peers.doubt_histories(1..=2);
+        for (site, version) in [(1, &own), (2, &lost)] {
+            let mark = sign_mark(Mark::default(), 0, &replica.gate, keyring.identity());
+            let (seal, finalizations) = (PausesProof::of(version), Vec::new());
+            let reply =
+                Reply::Mark(Recollection { mark, seal, block_height: 0, finalizations }.into());
+            let card = own.state().affairs.roster.card(site).unwrap();
+            let mut listener = ctx.bind(card.transfer_address(1)).await.unwrap();
+            ctx.child("peer").spawn(move |_| async move {
+                let (_, mut sink, _stream) = listener.accept().await.unwrap();
+                sync::send(&mut sink, &reply).await.unwrap();
+                std::future::pending::<()>().await;
+            });
+        }
+        assert!(start(&ctx, &replica, &keyring).await.is_none());
+        let gets_link =
+            |site| futures::FutureExt::now_or_never(peers.until_same_history(site)).is_some();
+        assert_eq!([1, 2].map(gets_link), [true, false]);
+    });
+}
+
 /// A folder in a file's place gives an error other than "not found", even to root.
 #[test]
 fn a_file_that_cannot_be_read_is_no_loss_but_a_missing_one_is() {
