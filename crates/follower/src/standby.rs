@@ -111,7 +111,7 @@ impl Standby {
 
     /// Whether a site that it knows is at `address`.
     pub fn is_site(&self, address: IpAddr) -> bool {
-        self.follower.transfers.known_sites().iter().any(|card| card.host == address)
+        self.follower.transfers.knows_site_at(address)
     }
 
     /// Completes `status` with what it serves.

@@ -128,6 +128,9 @@ pub struct Options {
     pub tls: tls::ServerKey,
     /// None, except in the lab.
     pub edge: Option<Arc<dyn Edge>>,
+    /// The sites of this cluster and of earlier ones. A [hidden](Settings::hidden) server answers them
+    /// over TCP, since behind a firewall they can learn in no other way that their zone is stale.
+    pub is_site: Option<front::IsSite>,
 }
 
 /// Serves `sockets` with the default [`Options`]. Must be called inside a tokio runtime.
@@ -137,7 +140,7 @@ pub fn serve(sockets: Sockets, exposed: Exposed, updates: Arc<dyn Updates>) -> i
 
 /// As [`serve`], with other options.
 pub fn serve_with(
-    Options { limits, settings, serials, tls, edge }: Options,
+    Options { limits, settings, serials, tls, edge, is_site }: Options,
     sockets: Sockets,
     exposed: Exposed,
     updates: Arc<dyn Updates>,
@@ -147,7 +150,7 @@ pub fn serve_with(
     let seats =
         [sockets.udp.len(), 1].map(|n| Seats::new(limits.waiting_query_bytes.saturating_mul(n)));
 
-    let front = Arc::new(Front::new(&settings, serials)?);
+    let front = Arc::new(Front::new(&settings, serials)?.open_to(is_site));
     let (chores, mut phases) =
         (secondaries::notify::run(front.primary.clone(), exposed.clone()), phase.subscribe());
     tasks.spawn(async move {

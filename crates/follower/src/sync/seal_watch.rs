@@ -23,7 +23,12 @@ use septet_protocol::{
     wire::{Reply, Request},
 };
 use septet_zone::{Name, Revision, Seal, seal::SEAL_LABEL};
-use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 /// From one question to the next, at a port that answers at once.
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
@@ -65,6 +70,15 @@ impl Transfers {
     /// All that it asks.
     pub fn known_sites(&self) -> Vec<SiteCard> {
         [self.counted_sites(), self.predecessors.lock().clone()].concat()
+    }
+
+    /// Whether one of those is at `host`.
+    pub fn knows_site_at(&self, host: IpAddr) -> bool {
+        let is_there = |card: &SiteCard| card.host == host;
+        self.chain.head.with(|head| head.affairs.roster.cards().any(is_there))
+            || [&self.further_sites, &self.predecessors]
+                .iter()
+                .any(|it| it.lock().iter().any(is_there))
     }
 
     /// Those of its roster, and the [further ones](Self::also_ask).

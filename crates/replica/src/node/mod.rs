@@ -291,6 +291,8 @@ impl Replica {
         let (tls, edge) = (self.tls.clone(), self.conduct.edge());
         let serials = self.follower.serials.clone();
         let mut options = septet_server::Options { tls, edge, serials, ..Default::default() };
+        let transfers = self.follower.transfers.clone();
+        options.is_site = Some(Box::new(move |host| transfers.knows_site_at(host)));
         // Each registrar keeps a connection, and all of them may come through one gateway.
         let registrars = self.node.cluster.genesis.registrars.len();
         options.limits.tcp_connections_per_source += registrars.min(MAX_REGISTRAR_CONNECTIONS);

@@ -184,6 +184,7 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                     let (exposed, cluster) = (standby.exposed.clone(), cluster.clone());
                     let (standby, status, feed) = (standby.clone(), status.clone(), feed.clone());
                     tokio::spawn(super::feed::ask_for_warrants(feed.clone()));
+                    let sites = standby.clone();
                     let status = move || {
                         let mut status = standby.status(status.lock().clone());
                         feed.iter().for_each(|it| it.report(&mut status));
@@ -191,7 +192,8 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                     };
                     let port = septet_server::Entrance::of_hatch(hatch)?;
                     tokio::spawn(http::serve_status(port, settings.listed(), cluster, status));
-                    let options = Options { settings, ..Options::default() };
+                    let is_site = Some(Box::new(move |host| sites.is_site(host)) as _);
+                    let options = Options { settings, is_site, ..Options::default() };
                     let updates = Arc::new(NoUpdates(
                         "this site's disk is full, failing or missing, and it takes no updates",
                     ));

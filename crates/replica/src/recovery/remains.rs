@@ -15,8 +15,13 @@ use septet_follower::{
     runtime::{Runtime, runner},
     store::{Journal, Segments, stored_version},
 };
-use septet_ledger::{Block, Cluster, Progress, Roster, Site, Version, rescue::Tip};
-use std::{fs, path::Path, sync::Arc};
+use septet_ledger::{Block, Cluster, Progress, Roster, SealedPauses, Site, Version, rescue::Tip};
+use std::{
+    cmp::Reverse,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 type Entry = Artifact<Scheme, Digest>;
 
@@ -31,17 +36,23 @@ pub struct Remains {
     pub certificates: Vec<Bytes>,
     /// The latest epoch and view in those journals.
     pub last_round: (u64, u64),
+    /// The folders that are left out, since they hold another history.
+    pub rivals: Vec<PathBuf>,
 }
 
 impl Remains {
     /// Reads every incarnation under `data_dir`. None of them may be running.
-    pub fn read(cluster: &Cluster, data_dir: &Path) -> anyhow::Result<Self> {
+    ///
+    /// Rule: the site's history is that of its latest incarnation. An earlier one, or a stray folder
+    /// that only has the name of one, counts only if it agrees with that, however high it is.
+    pub fn read(cluster: &Cluster, data_dir: &Path, strays: &[u64]) -> anyhow::Result<Self> {
         let (mut remains, segments) = (Self::default(), Segments::read_only(data_dir));
-        for incarnation in incarnations(data_dir)? {
+        let mut numbers = incarnations(data_dir)?;
+        numbers.sort_by_key(|number| (strays.contains(number), Reverse(*number)));
+        for incarnation in numbers {
             let folder = data_dir.join(incarnation.to_string());
-            let epochs = numbered(&folder, journal_of(0).trim_end_matches('0'))?;
             runner(&folder)
-                .start(|ctx| remains.add(ctx, cluster, &segments, epochs))
+                .start(|ctx| remains.add(ctx, cluster, &segments, &folder))
                 .with_context(|| format!("cannot read {}", folder.display()))?;
         }
         let height = remains.version.as_ref().map_or(0, |version| version.height());
@@ -54,9 +65,14 @@ impl Remains {
         ctx: impl Runtime,
         cluster: &Cluster,
         segments: &Arc<Segments>,
-        epochs: Vec<u64>,
+        folder: &Path,
     ) -> anyhow::Result<()> {
         if let Some(version) = stored_version(&ctx, cluster, Some(segments)).await? {
+            let history = SealedPauses::of(&version);
+            if self.version.as_ref().is_some_and(|it| !SealedPauses::of(it).agrees_with(&history)) {
+                self.rivals.push(folder.into());
+                return Ok(());
+            }
             let both = self.version.take().into_iter().chain([version]);
             self.version = both.max_by_key(|version| version.height());
         }
@@ -65,7 +81,7 @@ impl Remains {
             self.blocks.last().map(|block| block.height)
         };
         Journal::open(ctx.child("blocks"), "blocks", u64::MAX, keep).await?;
-        for epoch in epochs {
+        for epoch in numbered(folder, journal_of(0).trim_end_matches('0'))? {
             self.add_certificates(ctx.child("votes").with_attribute("epoch", epoch), epoch).await?;
         }
         Ok(())

@@ -72,6 +72,9 @@ pub enum Command {
         /// Give up saved updates that only this site's own testimony holds, if it is left out
         #[arg(long)]
         drop_own: bool,
+        /// If a rollback has left the survivors with two histories: keep this site's, and give the other up
+        #[arg(long, value_name = "ID")]
+        history_of: Option<Site>,
     },
     /// Propose that the survivors sign the estate anew
     ProposeRenewal {
@@ -182,8 +185,8 @@ pub fn run(command: Command) -> Result<()> {
         Command::Examine { at, losses, only_read, .. } => {
             withdraw::examine(&at.dir, (!only_read).then_some(&losses))
         }
-        Command::Settle { at, testimonies, drop_own } => {
-            testimony::settle(&for_step(at)?, &testimonies, drop_own)
+        Command::Settle { at, testimonies, drop_own, history_of } => {
+            testimony::settle(&for_step(at)?, &testimonies, drop_own, history_of)
         }
         Command::ProposeRenewal { at, signers, terms } => {
             renew::propose(&survivor(at)?, signers, &terms)
@@ -207,13 +210,13 @@ fn erase(dir: &Path, successor: &Path) -> Result<()> {
     let Survivor { folder, config, cluster } = &survivor;
     // The share would stay on a volume that is not mounted.
     septet_warden::check_volumes(folder)?;
-    safety::check_successor(cluster, &genesis::load_cluster(successor)?)?;
+    let seal = safety::check_successor(cluster, &genesis::load_cluster(successor)?)?;
     let _lock = (!folder.has_withdrawn()?).then(|| folder.lock()).transpose()?;
     let _owner = AsOwner::of(folder.path())?;
     septet_replica::remains::erase(&folder.secrets_dir())?;
     say(format_args!("site {} holds no part of the zone key any more", config.id));
     if folder.has_withdrawn()? {
-        survivor.set_succeeded()?;
+        survivor.set_succeeded(&seal)?;
         survivor.note_step();
         say("it refuses all queries from now on, since it lacks the new cluster's updates");
     }

@@ -11,6 +11,7 @@ use septet_protocol::{
     Identity, encode,
     wire::{Reply, Request},
 };
+use septet_zone::Seal;
 use std::{
     collections::BTreeSet,
     io::{self, Read, Write},
@@ -120,8 +121,8 @@ pub fn check_time_to_found(expiry_s: u64, lifetime_s: u32, now_s: u64) -> Result
 }
 
 /// Fails unless a quorum of the sites of `successor`, which was founded on what `old` left, show
-/// the whole zone sealed. They then hold the zone key, and every saved update.
-pub fn check_successor(old: &Cluster, successor: &Cluster) -> Result<()> {
+/// the whole zone sealed. They then hold the zone key, and every saved update. Gives one of their seals.
+pub fn check_successor(old: &Cluster, successor: &Cluster) -> Result<Seal> {
     let follows = |new: &&Heritage| {
         // A second founding on one estate also follows the first.
         let is_earlier =
@@ -135,14 +136,15 @@ pub fn check_successor(old: &Cluster, successor: &Cluster) -> Result<()> {
         sites = roster::sites_at(successor, &roster.sites);
     }
     let proofs = septet_client::operators::rosters(&sites, successor).into_iter().flatten();
-    let count = proofs.filter(|proof| proof.summary.seal.claim.whole).count();
+    let mut seals = Vec::from_iter(proofs.map(|it| it.summary.seal).filter(|it| it.claim.whole));
+    let count = seals.len();
     ensure!(
         count >= successor.quorum(),
         "only {count} of the new cluster's sites show a sealed zone, and it takes {}: until then \
          this share may be needed, so nothing was erased",
         successor.quorum()
     );
-    Ok(())
+    Ok(seals.swap_remove(0))
 }
 
 #[cfg(test)]

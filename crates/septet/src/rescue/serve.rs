@@ -15,7 +15,7 @@ use anyhow::Result;
 use ed25519_dalek::SigningKey;
 use septet_follower::{Node, Standby, standby::NOTICE};
 use septet_ledger::{SiteCard, Status, Version};
-use septet_protocol::outage::{Holding, Policy};
+use septet_protocol::outage::{Holding, Policy, Seals};
 use septet_replica::{
     process::{PeerPorts, serve_status, start_standby},
     remains,
@@ -70,7 +70,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
                       copy rescue/version from another signer, or renew again";
         survivor.renewed_version().inspect_err(|error| warn!("{error:#}; {advice}")).ok()
     });
-    let options = Options { settings: config.dns.clone(), ..Options::default() };
+    let mut options = Options { settings: config.dns.clone(), ..Options::default() };
     let tls = options.tls.clone();
     let testified_seal = survivor.testified_seal();
     let hold = |version: Arc<Version>, is_renewed: bool| {
@@ -101,6 +101,8 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let standby = Arc::new(Standby::withdrawn(node, policy, &testified));
     standby.follower.use_cards(card.as_slice());
     standby.follower.transfers.ask_predecessors(predecessors);
+    let sites = standby.clone();
+    options.is_site = Some(Box::new(move |host| sites.is_site(host)));
     start_standby(standby.clone(), ports, config.peer_listen)?;
 
     let mut held = renewed.map_or(hold(testified, false), |version| hold(version, true));
@@ -111,6 +113,8 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         }
     };
     let show = |held: &Held, files: &Files| {
+        let successor = survivor.successors_seal();
+        standby.follower.transfers.hear_seals(Seals { successor, ..Seals::default() });
         tls.set(held.voting_key.clone());
         standby.hold(held.holding(files, config.serve_stale));
     };

@@ -11,7 +11,7 @@ use septet_ledger::{
     Cluster, SiteCard, Version,
     keys::Shares,
     operators::{Action, Mandate, Proposal},
-    rescue::Estate,
+    rescue::{Estate, Predecessors},
 };
 use septet_replica::remains;
 use septet_warden::{Config, Folder, files};
@@ -246,8 +246,13 @@ impl Survivor {
     }
 
     /// Notes that a cluster which was founded on an estate has been seen to serve.
-    pub fn set_succeeded(&self) -> Result<()> {
-        files::write(&self.path(SUCCEEDED), "")
+    pub fn set_succeeded(&self, seal: &Seal) -> Result<()> {
+        files::write(&self.path(SUCCEEDED), borsh::to_vec(seal)?)
+    }
+
+    /// That cluster's seal, for the lost sites that turn up. It has not been verified.
+    pub fn successors_seal(&self) -> Option<Seal> {
+        borsh::from_slice(&std::fs::read(self.path(SUCCEEDED)).ok()?).ok()
     }
 
     /// Also true while the disk cannot tell.
@@ -312,7 +317,9 @@ impl Survivor {
     /// Rule: a new cluster calls the sites of every cluster that has had the key, and may still have
     /// valid signatures. Any of them may return, and has no other way to learn that it is replaced.
     fn sites_to_call(&self) -> Result<Vec<SiteCard>> {
-        let older = self.folder.predecessors().filter(|it| it.expiry_s > now_s());
+        let path = self.folder.predecessors_file();
+        let older = files::exists(&path)?.then(|| files::read_json::<Predecessors>(&path));
+        let older = older.transpose()?.filter(|it| it.expiry_s > now_s());
         let older = older.map(|it| it.sites).unwrap_or_default();
         Ok([self.earlier_sites()?, self.successors()?, older].concat())
     }

@@ -6,14 +6,14 @@ use super::{
 };
 use crate::{
     process::{note, say},
-    text::list,
+    text::{date, list},
 };
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ed25519_dalek::{Signature, VerifyingKey};
 use septet_ledger::{
-    Block, Cluster, Progress, Roster, Site, SiteCard, Summary, Version,
+    Block, Cluster, Progress, Roster, SealedPauses, Site, SiteCard, Summary, Version,
     rescue::{Estate, Tip},
 };
 use septet_replica::remains;
@@ -72,14 +72,49 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    fn new(cluster: &Arc<Cluster>, heard: Vec<(Testimony, Rest, &Path)>) -> Result<Self> {
-        let blocks = heard.iter().flat_map(|(said, ..)| &said.blocks);
-        let blocks = blocks.map(|block| (block.digest(), block.clone())).collect();
-        let certificates = heard.iter().flat_map(|(said, ..)| said.certificates.clone()).collect();
-        let newest = heard.into_iter().max_by_key(|(said, ..)| said.summary.seal.claim.height);
-        let (said, rest, path) = newest.context("there is no testimony")?;
-        let base = Version::verify(cluster, rest.tries()?, said.summary.seal)
-            .with_context(|| format!("the version in {} is not to be believed", path.display()))?;
+    /// Rule: a greater height is newer only within one history. Testimonies of two are refused, unless
+    /// the operators have chosen that of one site. Nothing is then taken from those that disagree.
+    fn new(
+        cluster: &Arc<Cluster>,
+        mut heard: Vec<(Testimony, Rest, &Path)>,
+        history_of: Option<Site>,
+    ) -> Result<Self> {
+        heard.sort_by_key(|(said, ..)| {
+            (Some(said.site) == history_of, said.summary.seal.claim.height)
+        });
+        let (mut blocks, mut certificates) = (BTreeMap::new(), Vec::new());
+        let (mut chosen, mut newest) = (None::<SealedPauses>, None::<(Site, Version)>);
+        for (said, rest, path) in heard.into_iter().rev() {
+            let seal = said.summary.seal;
+            let is_higher = newest.as_ref().is_none_or(|it| seal.claim.height > it.1.height());
+            match rest.tries().and_then(|tries| Ok(Version::verify(cluster, tries, seal)?)) {
+                Err(error) if is_higher => {
+                    bail!("the version in {} is not to be believed: {error:#}", path.display())
+                }
+                // It proves no history, and its blocks and certificates are verified by themselves.
+                Err(_) => {}
+                Ok(version) => {
+                    let history = SealedPauses::of(&version);
+                    if chosen.as_ref().is_some_and(|it| !it.agrees_with(&history)) {
+                        note(format_args!(
+                            "warning: the history of site {} is given up",
+                            said.site
+                        ));
+                        continue;
+                    }
+                    newest.iter().try_for_each(|it| {
+                        check_one_history((it.0, &it.1), (said.site, &version))
+                    })?;
+                    chosen = chosen.or(history_of.map(|_| history));
+                    if is_higher {
+                        newest = Some((said.site, version));
+                    }
+                }
+            }
+            blocks.extend(said.blocks.into_iter().map(|block| (block.digest(), block)));
+            certificates.extend(said.certificates);
+        }
+        let (_, base) = newest.context("there is no testimony")?;
         Ok(Self { cluster: cluster.clone(), base, blocks, certificates })
     }
 
@@ -98,6 +133,23 @@ impl Evidence {
         let mut chain = std::iter::successors(Some(estate.state().progress.digest), parent);
         other.height <= self.base.height() || chain.any(|digest| digest == other.digest)
     }
+}
+
+/// Fails unless one of these two sites' versions can descend from the other.
+fn check_one_history(one: (Site, &Version), other: (Site, &Version)) -> Result<()> {
+    let describe = |(site, version): (Site, &Version)| {
+        let claim = version.seal().claim;
+        format!("site {site} ends with serial {} on {}", claim.serial, date(claim.time_ms / 1000))
+    };
+    ensure!(
+        SealedPauses::of(one.1).agrees_with(&SealedPauses::of(other.1)),
+        "the cluster was rolled back, and these survivors hold two histories: that of {}, and that \
+         of {}. Find out to which the registrars last sent updates, and name a site that holds it \
+         with --history-of, at every survivor",
+        describe(one),
+        describe(other)
+    );
+    Ok(())
 }
 
 /// Checks the signatures of the `authors`, and gives `estate` in a key period of which each has a share.
@@ -127,7 +179,9 @@ fn open<'a>(cluster: &Cluster, path: &'a Path) -> Result<(Testimony, Rest, &'a P
 /// `estate` lacks it. That takes a damaged disk or a lie at one of the sites that were heard.
 fn check_own(survivor: &Survivor, evidence: &Evidence, estate: &Estate) -> Result<()> {
     let (cluster, path) = (&survivor.cluster, survivor.path(TESTIMONY));
-    let mut own = Evidence::new(cluster, vec![open(cluster, &path)?])?;
+    let mut own = Evidence::new(cluster, vec![open(cluster, &path)?], None)?;
+    let [ours, theirs] = [&own.base, &evidence.base].map(SealedPauses::of);
+    ensure!(ours.agrees_with(&theirs), "it holds another history than the others");
     own.blocks.extend(evidence.blocks.clone());
     let (saved, _) = own.settle(|tip| tip.is_final);
     ensure!(
@@ -147,19 +201,27 @@ pub fn own_estate(survivor: &Survivor, base: &Version) -> Result<Estate> {
     Ok(Evidence { cluster, base: base.clone(), blocks, certificates }.settle(|_| true).0)
 }
 
-pub fn settle(survivor: &Survivor, paths: &[PathBuf], drop_own: bool) -> Result<()> {
+pub fn settle(
+    survivor: &Survivor,
+    paths: &[PathBuf],
+    drop_own: bool,
+    history_of: Option<Site>,
+) -> Result<()> {
     let cluster = &survivor.cluster;
     // Other sites wrote these files. No thread has been started yet, so this binds them all.
     let own = [survivor.path(""), survivor.folder.secrets_dir()];
-    for gap in septet_warden::confine_to(&own, paths)? {
+    let predecessors = Some(survivor.folder.predecessors_file()).filter(|it| it.exists());
+    for gap in septet_warden::confine_to(&own, &[paths, predecessors.as_slice()].concat())? {
         note(format_args!("warning: {}", gap.warning()));
     }
     let heard = paths.iter().map(|path| open(cluster, path)).collect::<Result<Vec<_>>>()?;
     let authors = Vec::from_iter(heard.iter().map(|(said, _, path)| (said.site, *path)));
     let sites = Vec::from_iter(BTreeSet::from_iter(authors.iter().map(|(site, _)| *site)));
     ensure!(sites.len() > cluster.faults(), "it takes those of {} sites", cluster.faults() + 1);
+    let is_heard = history_of.is_none_or(|site| sites.contains(&site));
+    ensure!(is_heard, "--history-of must name one of sites {}", list(&sites));
 
-    let evidence = Evidence::new(cluster, heard)?;
+    let evidence = Evidence::new(cluster, heard, history_of)?;
     let (base, (estate, has_gap)) = (&evidence.base, evidence.settle(|_| true));
     let estate = with_authors_shares(estate, base, &authors)?;
     if !sites.contains(&survivor.config.id) {

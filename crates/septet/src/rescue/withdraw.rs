@@ -120,9 +120,15 @@ pub fn examine(dir: &Path, losses: Option<&Losses>) -> Result<()> {
     let survivor = Survivor::before_withdrawal(dir)?;
     let check_disk = losses.map(|_| survivor.disk_check());
     let Survivor { folder, config, cluster } = survivor;
-    let has_withdrawn = folder.has_withdrawn()?;
+    let (has_withdrawn, strays) = (folder.has_withdrawn()?, folder.stray_numbers());
     confine(&folder)?;
-    let remains = Remains::read(&cluster, &folder.data_dir())?;
+    let remains = Remains::read(&cluster, &folder.data_dir(), &strays)?;
+    for rival in &remains.rivals {
+        note(format_args!(
+            "warning: {} is left out, since it holds a history that this site has left in a rollback",
+            rival.display()
+        ));
+    }
     check_disk.map_or(Ok(()), |check| check(&remains))?;
     let Remains { version, blocks, certificates, .. } = remains;
     let version = version.filter(|version| version.seal().claim.whole);

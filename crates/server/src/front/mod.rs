@@ -43,10 +43,14 @@ impl<'a> Incoming<'a> {
     }
 }
 
+/// Says whether a site is at an address.
+pub type IsSite = Box<dyn Fn(IpAddr) -> bool + Send + Sync>;
+
 pub struct Front {
     nsid: Vec<u8>,
     /// The only clients of a hidden server.
     audience: Option<Networks>,
+    is_site: Option<IsSite>,
     cookies: Cookies,
     limiter: Limiter,
     pub primary: Arc<Primary>,
@@ -69,13 +73,20 @@ impl Front {
             return Err(invalid("hidden needs the registrars and guards in priority_clients"));
         }
         let audience = settings.hidden.then(|| settings.listed());
-        Ok(Front { nsid, audience, cookies: Cookies(secret), limiter, primary })
+        Ok(Front { nsid, audience, is_site: None, cookies: Cookies(secret), limiter, primary })
+    }
+
+    /// See [`Options::is_site`](crate::Options::is_site).
+    pub fn open_to(self, is_site: Option<IsSite>) -> Front {
+        Front { is_site, ..self }
     }
 
     /// Whether the server is [hidden](Settings::hidden) from `client`.
     #[inline]
-    pub fn is_hidden_from(&self, client: IpAddr) -> bool {
+    pub fn is_hidden_from(&self, client: IpAddr, transport: Transport) -> bool {
+        let is_site = || self.is_site.as_ref().is_some_and(|it| it(client.to_canonical()));
         self.audience.as_ref().is_some_and(|it| !it.contains(client))
+            && !(transport == Transport::Tcp && is_site())
     }
 
     /// As [`View::respond`]. Over TCP there may be a transfer, which is then the whole reply.
@@ -162,7 +173,7 @@ impl Front {
         buffer: &mut [u8],
         decide: impl FnOnce(&mut Out) -> Response,
     ) -> Response {
-        if self.is_hidden_from(client) {
+        if self.is_hidden_from(client, transport) {
             return Response::Silence;
         }
         let Some(query) = &Query::parse(message) else { return Response::Silence };

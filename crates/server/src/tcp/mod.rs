@@ -56,7 +56,7 @@ impl Service {
 pub async fn run(mut listener: Listener, service: Service) {
     let (mut phase, service) = (service.phase.clone(), Arc::new(service));
     let admit = |listener: &mut Listener, stream: TcpStream, client: IpAddr| {
-        if service.front.is_hidden_from(client) {
+        if service.front.is_hidden_from(client, septet_zone::answer::Transport::Tcp) {
             return;
         }
         let (client, service) = (client.to_canonical(), service.clone());

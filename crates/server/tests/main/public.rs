@@ -140,3 +140,16 @@ fn a_hidden_server_serves_only_its_listed_clients() {
     Tcp::to(fixture.address).expect_closed();
     assert!(Settings { hidden: true, ..Settings::default() }.check().is_err());
 }
+
+#[test]
+fn a_hidden_server_answers_a_site_over_tcp() {
+    let priority_clients = vec!["127.0.0.2/32".parse().unwrap()];
+    let settings = Settings { hidden: true, priority_clients, ..Settings::default() };
+    let mut options = septet_server::Options { settings, ..Default::default() };
+    options.is_site = Some(Box::new(|address| address.is_loopback()));
+    let fixture = Fixture::with(options, crate::fixture::bind_in_order());
+    fixture.exposed.publish(snapshot(1));
+    let site = Tcp::to(fixture.address);
+    site.send(&soa_query(1));
+    assert_eq!(crate::fixture::id_and_rcode(&site.receive()).0, 1);
+}

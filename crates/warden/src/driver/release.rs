@@ -249,7 +249,7 @@ impl Releases {
     /// Rule: no replica reaches a token on the network, which anyone can lock with wrong PINs.
     pub fn calls(&mut self, folder: &Folder) -> Option<BTreeSet<u16>> {
         self.has_token |= TokenKey::file(folder).exists();
-        let known = self.good.cards().chain(&self.good.genesis.sites).flat_map(peer_ports);
+        let known = ports_in(&self.good);
         self.has_token.then(|| known.chain(self.shown_ports.iter().copied()).collect())
     }
 
@@ -258,7 +258,7 @@ impl Releases {
         let proof: RosterProof = borsh::from_slice(proof).context("a malformed roster")?;
         let roster = proof.verify(&self.cluster).context("a replica has shown a forged roster")?;
         let pending = roster.pending.as_ref().map(|pending| &pending.card);
-        self.shown_ports.extend(roster.sites.iter().chain(pending).flat_map(peer_ports));
+        self.shown_ports.extend(roster.sites.iter().chain(pending).flat_map(ports_to_call));
         let is_founder = |card: &SiteCard| roster.tenure(&card.site_key) == Tenure::InForce;
         if self.good.genesis.sites.iter().all(is_founder) {
             return Ok(());
@@ -437,9 +437,16 @@ impl Releases {
     }
 }
 
-fn peer_ports(card: &SiteCard) -> impl Iterator<Item = u16> {
+/// Those of its own cluster, and of the earlier ones, whose sites it must tell to stop.
+fn ports_in(handout: &Handout) -> impl Iterator<Item = u16> {
+    let earlier = handout.predecessors.iter().flat_map(|it| &it.sites);
+    handout.cards().chain(&handout.genesis.sites).chain(earlier).flat_map(ports_to_call)
+}
+
+/// A replica asks for the seal at the DNS port where no other answers.
+fn ports_to_call(card: &SiteCard) -> impl Iterator<Item = u16> {
     let addresses = [0, 1].map(|it| [card.link_address(it), card.transfer_address(it)]);
-    addresses.into_iter().flatten().map(|address| address.port())
+    addresses.into_iter().flatten().map(|address| address.port()).chain([card.dns_port])
 }
 
 fn rejection(kind: ProblemKind, why: &str) -> Problem {
@@ -452,4 +459,27 @@ fn rejection(kind: ProblemKind, why: &str) -> Problem {
 fn last_good_binary(folder: &Folder, config: &Config) -> Result<Binary> {
     let Some(pin) = &config.binary else { return Ok(Binary::Own) };
     Binary::load(Some(pin)).or_else(|_| Binary::load_saved(pin, folder.last_good_binary_file()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use septet_ledger::{rescue::Predecessors, testing::Log};
+
+    #[test]
+    fn a_replica_beside_a_token_may_call_the_sites_of_an_earlier_cluster() {
+        let genesis = Log::new(1, 0).cluster.genesis.clone();
+        let old = SiteCard { peer_port: 700, dns_port: 600, ..genesis.sites[0].clone() };
+        let handout = Handout {
+            config: toml::from_str("id = 1").unwrap(),
+            genesis,
+            zone_key: None,
+            replaced: Vec::new(),
+            pinned_max_level: None,
+            predecessors: Some(Predecessors { sites: vec![old.clone()], expiry_s: 0 }),
+        };
+        let ports = BTreeSet::from_iter(ports_in(&handout));
+        let needed = [old.transfer_address(0).port(), old.transfer_address(1).port(), old.dns_port];
+        assert!(needed.iter().all(|port| ports.contains(port)) && !ports.contains(&old.http_port));
+    }
 }

@@ -625,3 +625,18 @@ fn a_survivor_follows_anothers_dealing_even_just_before_the_signatures_expire() 
     late.succeed(&format!("{deal} --after dealing-3.json"));
     shell.succeed("rescue found dealing-*.json --out new-genesis.json");
 }
+
+#[test]
+fn the_estate_of_a_survivor_that_has_not_dealt_names_the_sites_of_earlier_clusters() {
+    let (cluster, shell) = survivors();
+    let old =
+        septet_ledger::SiteCard { site_key: [0xa7; 32], ..cluster.genesis().sites[0].clone() };
+    let earlier = septet_ledger::rescue::Predecessors { sites: vec![old], expiry_s: u64::MAX };
+    let file = shell.folder.join("site-1/predecessors.json");
+    septet_warden::files::write_json(&file, &earlier).unwrap();
+    shell.at(1).succeed(&settle([1, 2]));
+    let estate = fs::read(shell.folder.join("site-1/rescue/estate")).unwrap();
+    assert!(estate.windows(32).any(|part| part == [0xa7; 32]), "nobody would call them");
+    fs::write(file, "{").unwrap();
+    shell.at(1).fail(&settle([1, 2]), "predecessors.json");
+}

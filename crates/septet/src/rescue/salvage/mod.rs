@@ -97,7 +97,7 @@ pub fn gather(survivor: &Survivor, estate: &Estate, sources: &Sources) -> Result
     let Some((summary, sealed)) = &search.newest else { return asked.map(|()| None) };
     search.tail.blocks.retain(|_, block| block.height > sealed.height());
     bundle::write(&kept, SALVAGE, &(summary, &search.tail), sealed)?;
-    survivor.set_succeeded()?;
+    survivor.set_succeeded(&summary.seal)?;
     asked?;
     safety::check_is_down(&survivor.cluster, &sealed.affairs.roster.sites)?;
 

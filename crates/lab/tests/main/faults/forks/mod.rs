@@ -2,6 +2,7 @@
 
 mod candidates;
 mod orders;
+mod rescues;
 mod restores;
 mod thieves;
 mod unreadable;

@@ -1,0 +1,49 @@
+//! A rescue after a rollback, whose survivors still have the lost history.
+
+use super::*;
+
+/// Runs a step of the rescue at `site`. Gives whether it succeeded, and all that it printed.
+fn rescue(cluster: &Cluster, site: Site, step: &str) -> (bool, String) {
+    let (program, dir) = (cluster.site_command("run", site), cluster.site_dir(site));
+    let mut command = Command::new(program.get_program());
+    command.arg("rescue").args(step.split(' ')).arg("--dir").arg(&dir);
+    let output = command.current_dir(dir.parent().unwrap()).output().unwrap();
+    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[test]
+fn a_rescue_never_takes_a_lost_history_for_being_higher() {
+    let (cluster, _) = restore_after(&[1, 2, 3], |cluster| {
+        (0..150).for_each(|number| add(cluster, &format!("lost{number}.quill.")));
+        cluster.sites().for_each(|site| cluster.stop(site));
+    });
+    shell(&cluster, 1, "mv data.aside/1 data/20270101");
+    (1..=3).for_each(|site| cluster.start(site));
+    add(&cluster, NEWER);
+    wait_until("all have sealed it", || (1..=3).all(|site| holds(&cluster, site, b"\x05newer")));
+    (1..=3).for_each(|site| cluster.stop(site));
+    for (site, lost) in [(1, "3,4"), (2, "3,4"), (4, "1,3")] {
+        let withdraw = format!("withdraw --out t{site} --lost {lost} --for-good");
+        let (is_done, printed) = rescue(&cluster, site, &withdraw);
+        assert!(is_done && printed.contains("20270101 is left out") == (site == 1), "{printed}");
+    }
+    let expect_new_history = |site, settle| {
+        let (is_done, printed) = rescue(&cluster, site, settle);
+        assert!(is_done, "{printed}");
+        let estate = fs::read(cluster.site_dir(site).join("rescue/estate")).unwrap();
+        let has = |label: &[u8]| estate.windows(label.len()).any(|part| part == label);
+        assert!(has(b"\x05newer") && !has(b"\x05saved"), "{printed}");
+    };
+    expect_new_history(1, "settle t1 t2");
+    for (settle, why) in [("settle t2 t4", "two histories"), ("settle t1 t2", "another history")] {
+        let (is_done, printed) = rescue(&cluster, 4, settle);
+        assert!(!is_done && printed.contains(why), "{printed}");
+    }
+    expect_new_history(4, "settle t2 t4 --history-of 2");
+}
+
+fn holds(cluster: &Cluster, site: Site, label: &[u8]) -> bool {
+    let steps = fs::read_dir(cluster.site_dir(site).join("data/1/steps")).unwrap();
+    let mut steps = steps.flatten().flat_map(|file| fs::read(file.path()));
+    steps.any(|bytes| bytes.windows(label.len()).any(|part| part == label))
+}
