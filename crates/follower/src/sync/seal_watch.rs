@@ -255,13 +255,21 @@ async fn ask_dns_port(ctx: &impl Runtime, origin: &Name, address: SocketAddr) ->
     }
 }
 
-/// The inner `None` is for a signed record that is no seal.
 async fn ask_in_class(
     ctx: &impl Runtime,
     origin: &Name,
     address: SocketAddr,
     class: Class,
 ) -> Option<Option<Seal>> {
+    let (mut sink, mut stream) = ctx.dial(address).await.ok()?;
+    sink.send(seal_query(origin, class)?).await.ok()?;
+    let length = stream.recv(2).await.ok()?.get_u16();
+    let reply = stream.recv(length.into()).await.ok()?.coalesce();
+    seal_in(&Message::from_octets(reply.as_ref()).ok()?)
+}
+
+/// The query for a zone's seal, behind its length as TCP carries it.
+pub fn seal_query(origin: &Name, class: Class) -> Option<Vec<u8>> {
     let name = DomainName::from_octets([SEAL_LABEL, origin.as_slice()].concat()).ok()?;
     let mut query = MessageBuilder::new_stream_vec().question();
     query.push((name, Rtype::TXT, class)).ok()?;
@@ -270,12 +278,11 @@ async fn ask_in_class(
         opt.set_dnssec_ok(true);
         Ok(())
     });
-    ask_for_signatures.ok()?;
-    let (mut sink, mut stream) = ctx.dial(address).await.ok()?;
-    sink.send(query.finish().as_stream_slice().to_vec()).await.ok()?;
-    let length = stream.recv(2).await.ok()?.get_u16();
-    let reply = stream.recv(length.into()).await.ok()?.coalesce();
-    let reply = Message::from_octets(reply.as_ref()).ok()?;
+    ask_for_signatures.ok().map(|()| query.finish().as_stream_slice().to_vec())
+}
+
+/// The unverified seal in the reply to that. The inner `None` is for a signed record that is no seal.
+pub fn seal_in(reply: &Message<&[u8]>) -> Option<Option<Seal>> {
     let mut records = reply.answer().ok()?.limit_to::<UnknownRecordData<_>>();
     let (txt, rrsig) = (records.next()?.ok()?, records.next()?.ok()?);
     Some(Seal::parse(txt.data().data(), rrsig.data().data()))

@@ -103,9 +103,8 @@ pub enum Command {
         /// The public file of each of its three operators [default: as before]
         #[arg(long, value_name = "FILE", num_args = 3)]
         operators: Vec<PathBuf>,
-        /// Begin above this serial: the highest that an earlier founding may have shown
-        #[arg(long, value_name = "SERIAL")]
-        above_serial: Option<u32>,
+        #[command(flatten)]
+        unfound: refound::Unfound,
         #[command(flatten)]
         sources: salvage::Sources,
         #[command(flatten)]
@@ -192,8 +191,8 @@ pub fn run(command: Command) -> Result<()> {
             renew::propose(&survivor(at)?, signers, &terms)
         }
         Command::Renew { at, file } => renew::run(&for_step(at)?, &file),
-        Command::ProposeFounding { at, cards, operators, above_serial, sources, terms } => {
-            refound::propose(&at.dir, &cards, &operators, above_serial, &sources, &terms)
+        Command::ProposeFounding { at, cards, operators, unfound, sources, terms } => {
+            refound::propose(&at.dir, &cards, &operators, unfound, &sources, &terms)
         }
         Command::Deal { at, file, out, abandon, after, sources } => {
             refound::deal(&for_step(at)?, &file, &out, abandon, after.as_deref(), &sources)

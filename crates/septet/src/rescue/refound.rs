@@ -65,11 +65,45 @@ fn check_sites(cluster: &Cluster, old: &Roster, sites: &[SiteCard]) -> Result<()
     Ok(())
 }
 
+/// What the operators know of an earlier founding of which nothing is found.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Unfound {
+    /// Begin above this serial: the highest that an earlier founding may have shown
+    #[arg(long, value_name = "SERIAL")]
+    above_serial: Option<u32>,
+    /// Confirms that the cluster which this site has dealt to before has never served, and never will
+    #[arg(long, conflicts_with = "above_serial")]
+    never_served: bool,
+}
+
+impl Unfound {
+    /// Rule: a cluster that was dealt to has served, unless the operators say otherwise. That it is
+    /// silent shows nothing, since it may only be out of reach.
+    fn check(self, survivor: &Survivor) -> Result<()> {
+        if self.above_serial.is_some() {
+            return Ok(());
+        }
+        let advice = "give a folder of any of them with --from. If all are lost, so are its updates: \
+                      name the highest serial that it may have shown with --above-serial";
+        ensure!(
+            !survivor.is_succeeded(),
+            "an earlier founding has served, and none of its sites is in reach: {advice}"
+        );
+        ensure!(
+            self.never_served || !survivor.has_dealt()?,
+            "this site has dealt to another cluster, which may be running out of its reach. Ask that \
+             one's administrators. If it has never served, and never will, add --never-served. If it \
+             has, stop its sites and {advice}"
+        );
+        Ok(())
+    }
+}
+
 pub fn propose(
     dir: &Path,
     cards: &[PathBuf],
     operators: &[PathBuf],
-    above_serial: Option<u32>,
+    unfound: Unfound,
     sources: &Sources,
     terms: &Terms,
 ) -> Result<()> {
@@ -78,12 +112,10 @@ pub fn propose(
     survivor.check_successor_is_down()?;
     let (settled, step) = (survivor.estate()?, survivor.next_step()?);
     let salvaged = salvage::gather(survivor, &settled, sources)?;
-    ensure!(
-        salvaged.is_some() || above_serial.is_some() || !survivor.is_succeeded(),
-        "an earlier founding has served, and none of its sites is in reach: give a folder of any \
-         of them with --from. If all are lost, so are its updates: name the highest serial that it \
-         may have shown with --above-serial"
-    );
+    if salvaged.is_none() {
+        unfound.check(survivor)?;
+    }
+    let above_serial = unfound.above_serial;
     // An earlier dealing may have been told a higher serial than has been salvaged.
     let is_news =
         salvaged.as_ref().is_some_and(|it| it.state().height() > settled.state().height());
@@ -122,6 +154,10 @@ fn estate_for(
                   propose again here";
     let Action::RefoundAbove { estate: id, step, serial, .. } = proposal.action else {
         ensure!(salvaged.is_none(), advice);
+        ensure!(
+            !survivor.has_dealt()? && !survivor.is_succeeded(),
+            "the proposer knows of no earlier founding, and this site does: propose again here"
+        );
         return Ok(settled.clone());
     };
     let estate = salvaged.unwrap_or_else(|| settled.clone()).leading(serial, step);

@@ -471,7 +471,8 @@ mod tests {
         let genesis = Log::new(1, 0).cluster.genesis.clone();
         let old = SiteCard { peer_port: 700, dns_port: 600, ..genesis.sites[0].clone() };
         let handout = Handout {
-            config: toml::from_str("id = 1").unwrap(),
+            config: toml::from_str("id=1\ndns_listen=[]\nhttp_listen='[::]:0'\npeer_listen='::'")
+                .unwrap(),
             genesis,
             zone_key: None,
             replaced: Vec::new(),

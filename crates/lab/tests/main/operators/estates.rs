@@ -586,7 +586,12 @@ fn a_site_that_has_only_dealt_can_deal_another_estate_by_abandoning_the_first() 
     let deal = |testimonies, file: &str| {
         shell.at(1).succeed(&settle(testimonies));
         let propose = "rescue propose-founding --dir $DIR --cards new-*/card.json --out";
-        shell.at(1).succeed(&format!("{propose} {file}"));
+        let mut propose = format!("{propose} {file}");
+        if file == "second.json" {
+            shell.at(1).fail(&propose, "may be running out of its reach");
+            propose += " --never-served";
+        }
+        shell.at(1).succeed(&propose);
         let approve = format!("operator approve {file} --key $KEY");
         ["o1", "o2"].iter().for_each(|operator| shell.approve(&approve, operator));
         shell.approve_for_sites(&approve, &[1, 2]);

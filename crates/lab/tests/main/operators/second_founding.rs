@@ -146,3 +146,56 @@ fn a_later_founding_keeps_what_one_site_or_one_folder_of_a_lost_one_has() {
     let (_, printed) = shell.update("third-cluster.json", &key, &add("kept"));
     assert!(printed.contains("the registry's own"), "{printed}");
 }
+
+/// Sites 3 and 4 are lost, and sites 1 and 2 found a cluster that saves `first.quill.`. No old site runs.
+fn founded_again() -> (Cluster, Founding, Vec<Running>) {
+    let mut cluster = Cluster::builder().zone(&Zone::new(20)).sites(4).no_restart().start();
+    let shell = Shell::of(&cluster);
+    cluster.kill_all();
+    let at_both = |command: &str| [1, 2].map(|site| shell.at(site).succeed(command));
+    at_both("rescue withdraw --dir $DIR --out testimony-$N --for-good --lost 3,4");
+    at_both("rescue settle --dir $DIR testimony-*");
+    let first = Founding::new(&shell, "first");
+    first.approve(&shell.at(1), &step(REFOUND, "rescue propose-founding"));
+    at_both(&step(REFOUND, "rescue deal"));
+    let (wardens, _) = first.serve(1, &cluster.key_file("r1"));
+    (cluster, first, wardens)
+}
+
+/// Has survivor 1 look for the new sites' `ports` where nothing listens, as if a firewall closed them.
+fn close_ports(shell: &Shell, ports: &[&str]) {
+    let path = shell.folder.join("site-1/rescue/used.json");
+    let mut used: serde_json::Value = septet_warden::files::read_json(&path).unwrap();
+    for (card, closed) in used["dealt_to"].as_array_mut().unwrap().iter_mut().zip(1..) {
+        ports.iter().for_each(|port| *card.get_mut(port).unwrap() = closed.into());
+    }
+    septet_warden::files::write_json(&path, &used).unwrap();
+}
+
+#[test]
+fn closed_ports_do_not_show_that_an_earlier_founding_is_lost() {
+    let (_cluster, Founding { shell, _ports, .. }, _wardens) = founded_again();
+    let propose = step(REFOUND, "rescue propose-founding").replace("founding.json", "second.json");
+    close_ports(&shell, &["peer_port", "http_port"]);
+    shell.at(1).fail(&format!("{propose} --above-serial 99"), "dealt to before is running");
+    close_ports(&shell, &["dns_port"]);
+    shell.at(1).fail(&propose, "may be running out of its reach");
+}
+
+#[test]
+fn a_survivor_that_has_erased_its_share_stops_lost_sites_with_the_new_cluster_out_of_reach() {
+    let (cluster, first, mut wardens) = founded_again();
+    first.shell.at(1).succeed("rescue erase --for-good --dir $DIR --genesis first-genesis.json");
+    first.lose(&mut wardens, 0);
+    let _old =
+        [1, 3, 4].map(|site| first.shell.at(site).spawn("site run --dir $DIR --refresh off"));
+    assert!(!denies_first(&cluster, 3), "a lost site denies a saved name");
+}
+
+/// Whether `site`, which has just been started, denies `first.quill.` within five seconds of its first reply.
+fn denies_first(cluster: &Cluster, site: Site) -> bool {
+    cluster.first_reply(site, "first.quill.", Rtype::DS);
+    let reply = || cluster.ask(site, "first.quill.", Rtype::DS).ok();
+    let denial = || reply().filter(|it| it.rcode == Rcode::NXDOMAIN);
+    poll(std::time::Duration::from_secs(5), denial).is_some()
+}

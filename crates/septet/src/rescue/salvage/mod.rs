@@ -4,6 +4,7 @@
 //! given folder holds. The proposer and each dealer look for themselves, and keep the newest that
 //! they have found in `rescue/salvage`.
 
+mod served;
 mod sites;
 
 use super::{
@@ -93,6 +94,7 @@ pub fn gather(survivor: &Survivor, estate: &Estate, sources: &Sources) -> Result
         return asked.map(|()| None);
     }
     search.add_renewals()?;
+    let asked = search.check_dns_ports(&sources.without).and(asked);
     survivor.note_earlier_sites(&search.cards)?;
     let Some((summary, sealed)) = &search.newest else { return asked.map(|()| None) };
     search.tail.blocks.retain(|_, block| block.height > sealed.height());

@@ -1,8 +1,8 @@
 //! Asks the sites that still run. Any of them may lie, and sites of several clusters share a number.
 
-use super::{Rivals, Search};
+use super::{Rivals, Search, served};
 use crate::{process::note, roster};
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use septet_client::ReplicaEntry;
 use septet_ledger::{Status, Summary};
 use std::{cmp::Reverse, collections::BTreeSet, net::SocketAddr};
@@ -49,6 +49,42 @@ impl Search<'_> {
                  --from. If it lies, add --without {address}",
                 site.id,
                 address = site.http_address()
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails if an earlier founding still saves updates, or serves a later version than was found.
+    ///
+    /// Rule: a closed port shows nothing. DNS is the one port that a site's firewall leaves open to all.
+    pub(super) fn check_dns_ports(&self, without: &[SocketAddr]) -> Result<()> {
+        let (cluster, key) = (self.estate.cluster(), self.estate.key());
+        let sites = roster::sites_at(cluster, &self.cards).replicas;
+        let ports = Vec::from_iter(sites.iter().map(ReplicaEntry::dns_address));
+        let served = served::ask(&cluster.origin, &ports)?.into_iter().zip(sites);
+        let mut served = Vec::from_iter(served.filter_map(|(it, site)| Some((it?, site))));
+        served.retain(|(it, _)| {
+            it.seal.claim.height > self.own.height && it.seal.verify(&cluster.origin, &key)
+        });
+        let vouching = served.iter().filter(|it| it.0.is_vouched).map(|it| it.1.dns_address());
+        let vouching = Vec::from_iter(BTreeSet::from_iter(vouching));
+        ensure!(
+            vouching.len() <= cluster.faults(),
+            "the cluster that was dealt to before is running, and a second one would lack what that \
+             goes on to save. One of its sites answers queries at {}",
+            vouching[0]
+        );
+        for (it, site) in served.iter().filter(|it| !without.contains(&it.1.http_address())) {
+            let (height, revision) = (it.seal.claim.height, it.seal.claim.revision());
+            let (serial, pending_versions) = (Some(revision.serial), revision.pending);
+            ensure!(
+                !self.lacks(&Status { height, serial, pending_versions, ..Status::default() }),
+                "site {} serves serial {revision} at {}, and does not hand that version over. Open its \
+                 HTTP port to this machine, or stop it and give its folder with --from. To give those \
+                 updates up, add --without {}",
+                site.id,
+                site.dns_address(),
+                site.http_address()
             );
         }
         Ok(())
