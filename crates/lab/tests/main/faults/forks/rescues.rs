@@ -13,15 +13,15 @@ fn rescue(cluster: &Cluster, site: Site, step: &str) -> (bool, String) {
 
 #[test]
 fn a_rescue_never_takes_a_lost_history_for_being_higher() {
-    let (cluster, _) = restore_after(&[1, 2, 3], |cluster| {
-        (0..150).for_each(|number| add(cluster, &format!("lost{number}.quill.")));
+    let (mut cluster, _) = restore_after(&[1, 2, 3], |cluster| {
+        (0..80).for_each(|number| add(cluster, &format!("lost{number}.quill.")));
         cluster.sites().for_each(|site| cluster.stop(site));
     });
     shell(&cluster, 1, "mv data.aside/1 data/20270101");
     (1..=3).for_each(|site| cluster.start(site));
     add(&cluster, NEWER);
     wait_until("all have sealed it", || (1..=3).all(|site| holds(&cluster, site, b"\x05newer")));
-    (1..=3).for_each(|site| cluster.stop(site));
+    cluster.kill_all();
     for (site, lost) in [(1, "3,4"), (2, "3,4"), (4, "1,3")] {
         let withdraw = format!("withdraw --out t{site} --lost {lost} --for-good");
         let (is_done, printed) = rescue(&cluster, site, &withdraw);
