@@ -164,7 +164,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 
 ## Bugs
 
-One file for each: how it showed, its cause, the fix, its tests and its cost. The [open bugs](../docs/bugs.md) and the [limits](../docs/limits.md) have a page each.
+One file for each: how it showed, its cause, the fix, its tests and its cost. The [open bugs](../README.md#known-issues) and the [limits](../docs/limits.md) have a page each.
 
 - [Bug 1](bug-01-mapped-source.md): one forged datagram had a guard sign any update.
 - [Bug 2](bug-02-tsig-replay.md): a copy of a TSIG update was applied again.

@@ -118,7 +118,7 @@ Each figure links to its method. *One machine* has 32 cores without AVX-512 IFMA
 
 ## Promises that can still be broken
 
-The numbers are those of [the open bugs](../docs/bugs.md) and [the limits](../docs/limits.md), which give each case's exact conditions. [SECURITY.md](../SECURITY.md#the-promises) has the promises.
+The numbers are those of [the open bugs](../README.md#known-issues) and [the limits](../docs/limits.md), which give each case's exact conditions. [SECURITY.md](../SECURITY.md#the-promises) has the promises.
 
 | Promise | What breaks it | Cases |
 |---|---|---|
