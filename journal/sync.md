@@ -30,6 +30,8 @@ In ten alternating pairs of runs on a busy machine the median import took 1.65 s
 
 ## Files that are cut at the end of a line
 
+[Bug 621](bug-621-sync-takes-cut-files.md) has since replaced this guess with a closing line.
+
 An unsigned file that had lost under 5% of its lines deleted those names. Such a file is, byte for byte, a whole file of another zone, so any rule refuses some whole files.
 
 | Option | Verdict |

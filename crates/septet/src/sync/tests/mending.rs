@@ -103,3 +103,20 @@ fn a_change_that_fits_no_update_is_made_in_several() {
     it.sync(BACKEND, &zone, Some(&owners));
     assert_eq!(it.content(), before);
 }
+
+#[test]
+#[should_panic(expected = "the name stays free")]
+fn known_bug_627_an_undo_does_not_restore_a_deleted_name_that_had_only_glue() {
+    let zone = format!("{APEX}bank NS ns1.ink\nns1.ink A 192.0.2.1\n");
+    let mut it = restored(&zone, "ink r1\n").unwrap();
+    let [zone, owners] = it.export();
+    it.script("delete ns1.ink~");
+    it.sync(BACKEND, &zone, Some(&owners));
+    assert!(it.export()[1].contains("ink.quill. r1"), "the name stays free");
+}
+
+#[test]
+#[should_panic(expected = "has the form of an NSEC3 hash")]
+fn known_bug_635_one_name_of_32_letters_stops_the_run() {
+    files(&format!("{APEX}northlakesfireprotectiondistrict NS a.\n"), None).unwrap();
+}
