@@ -431,7 +431,7 @@ fn only_an_open_update_that_comes_to_this_site_alone_may_be_held_back() {
     };
     assert_eq!(
         [dated(5, 9), dated(u32::MAX - 1, u32::MAX)],
-        [Dated::ExpiredAt(9), Dated::InDoubt].map(Some)
+        [Dated::ExpiredAt(9), Dated::Early].map(Some)
     );
 }
 
