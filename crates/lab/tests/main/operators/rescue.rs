@@ -292,6 +292,8 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
         TcpStream::connect(card.transfer_address(1)).is_ok()
     };
     wait_until("three sites have ended", || !(5..=7).any(listens));
+    // The other four count as running until their last leases have ended, within a second.
+    std::thread::sleep(Duration::from_secs(2));
     shell.at(5).succeed(&propose);
     ["o1", "o2"].iter().for_each(|operator| shell.approve(&second(&approve), operator));
     shell.approve_for_sites(&second(&approve), &SURVIVORS);

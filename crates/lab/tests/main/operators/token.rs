@@ -260,7 +260,8 @@ fn a_site_with_a_token_lets_its_replica_call_only_peers_and_follows_one_that_mov
     ["o1", "o2"].iter().for_each(|operator| new.approve(&approve, operator));
     new.approve_for_sites(&approve, &[1, 2, 3]);
     new.succeed(&replace::submit());
-    wait_until("its replica may call the new machine", || calls() == Some(before + 4));
+    // Its four peer ports, and its DNS port.
+    wait_until("its replica may call the new machine", || calls() == Some(before + 5));
     let _warden = replace::move_in(&new, 2);
     cluster.stop(4);
     first.succeed(&step(RUNBOOK, "site recover"));
