@@ -431,3 +431,58 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bugs 520 and 521](bug-520-verdicts-stop-a-far-registrar.md): far sites closed the connection of a large registrar.
 - [Bug 492](bug-492-guard-with-one-socket.md): a guard with one socket lost queries.
 - [Bugs 550 to 552](bug-550-first-deployment.md): a false warning, a wrong default folder and a bare 403 in a first deployment.
+- [Bug 600](bug-600-name-of-256-octets.md): a name of 256 octets aborted every replica.
+- [Bug 601](bug-601-delegation-over-a-record.md): a name was delegated over a record that stayed.
+- [Bug 602](bug-602-unchecked-order.md): `propose` wrote an order that no site had checked.
+- [Bug 603](bug-603-old-versions-fill-the-disk.md): versions that were kept for IXFR filled the disk.
+- [Bug 604](bug-604-one-entry-for-many-names.md): one entry listed every name below `co`.
+- [Bug 605](bug-605-outage-never-ends.md): an outage did not end.
+- [Bug 606](bug-606-deleted-seal-record.md): an order deleted the record at `_seal`.
+- [Bug 607](bug-607-held-name-server.md): the import held the name of the zone's own server.
+- [Bug 608](bug-608-hold-closes-a-suffix.md): a hold closed a reserved suffix.
+- [Bug 609](bug-609-escaped-capital.md): a `move` with an escaped capital spoilt the counts.
+- [Bug 610](bug-610-large-names-cannot-shrink.md): a large apex or held name could not be shrunk.
+- [Bug 620](bug-620-sync-undoes-later-updates.md): `sync` undid updates that were saved after its file was written.
+- [Bug 621](bug-621-sync-takes-cut-files.md): `sync` deleted what a cut file lacked.
+- [Bug 622](bug-622-broken-transfer.md): a transfer that broke off passed as whole.
+- [Bug 623](bug-623-misread-owners.md): an owners file that was cut or misread made `sync` delete names.
+- [Bug 624](bug-624-reading-two-exports.md): the files of two exports were read as one backup.
+- [Bug 625](bug-625-sync-deletes-all-own-names.md): a registrar's `sync` deleted all its names.
+- [Bug 626](bug-626-sync-frees-used-glue.md): a registrar's `sync` freed a name whose glue others used.
+- [Bug 627](bug-627-undo-leaves-a-thiefs-data.md): an undo left a thief's data in place.
+- [Bug 628](bug-628-delegation-outgrows-the-import.md): a delegation grew until no export imported.
+- [Bug 629](bug-629-held-name-with-a-quote.md): one held name with a quote made the backup unreadable.
+- [Bug 630](bug-630-backup-without-holds.md): someone on the path could take all holds, locks and reservations out of a backup.
+- [Bug 631](bug-631-stale-export-with-status-0.md): an export without saved updates exited with 0.
+- [Bug 632](bug-632-export-of-a-lost-history.md): `export`, `sync` and a guard's AXFR took a lost history for the current zone.
+- [Bug 633](bug-633-failed-export-destroys-the-backup.md): a failed export destroyed the last backup.
+- [Bug 634](bug-634-export-with-a-long-serial-period.md): with a long serial period, a healthy cluster could not be exported.
+- [Bug 635](bug-635-one-line-stops-sync.md): one line stopped the whole `sync`.
+- [Bug 640](bug-640-honest-site-stops-the-log.md): a site that ran on through a rollback stopped the log.
+- [Bug 641](bug-641-founding-beside-a-running-one.md): a second founding went ahead while the first ran.
+- [Bug 642](bug-642-rescue-takes-a-lost-history.md): a rescue took a history that a rollback had abandoned.
+- [Bug 643](bug-643-renamed-folder-loses-segments.md): a renamed data folder lost its segments.
+- [Bug 646](bug-646-old-sites-are-not-told.md): three settings kept old sites from learning of their successor.
+- [Bug 648](bug-648-no-export-after-withdrawal.md): no command reads the zone out of sites that have withdrawn (open).
+- [Bug 660](bug-660-outage-shortens-a-wait.md): an outage shortened the wait of `retire-key`.
+- [Bug 663](bug-663-unusable-foreign-key.md): a foreign key failed the whole zone at BIND.
+- [Bug 665](bug-665-transfers-without-a-lease.md): a site transferred a zone that lacked saved updates.
+- [Bug 666](bug-666-slow-sites-count-as-absent.md): slow sites counted as absent.
+- [Bug 667](bug-667-guards-transfer-and-its-serial.md): a guard's serial fell after its AXFR, and one serial had two zones.
+- [Bug 668](bug-668-plain-updates-at-a-guard.md): a guard without TSIG signed for every local user, and signed old updates.
+- [Bug 671](bug-671-secret-in-an-error.md): a typing error published a TSIG secret.
+- [Bug 672](bug-672-text-steers-the-terminal.md): other people's text could steer the terminal.
+- [Bug 680](bug-680-guard-full-of-settled-updates.md): after 100,000 updates an idle guard refused all others.
+- [Bug 681](bug-681-one-client-stalls-a-guard.md): one client of a guard stalled the others.
+- [Bug 682](bug-682-guard-marks-and-drops-codes.md): a guard marked a healthy cluster's answers, and dropped the code of a refusal.
+- [Bug 683](bug-683-transfers-hang.md): transfers hung, or blocked each other.
+- [Bug 697](bug-697-repeated-list-and-old-limit.md): a corrected list was refused, and the brake's warning came back.
+- [Bug 699](bug-699-early-update-bars-others.md): an update that was not valid yet barred its whole connection.
+- [Bug 766](bug-766-guard-goes-back.md): a guard can go back behind what it has shown (open).
+- [Bug 772](bug-772-raise-behind-a-new-operator.md): a raise behind a change of operator aborted a replica that lacked the level.
+- [Bug 850](bug-850-status-misses-stopped-updates.md): the status counted no fault while updates stood still.
+- [Bug 860](bug-860-repeated-nsupdate-is-dropped.md): `nsupdate` got NOERROR for an update that was not applied.
+- [Bug 861](bug-861-serial-falls-in-a-move.md): the serial fell in a move from another signer.
+- [Bug 862](bug-862-receipts-under-the-zones-key.md): `receipt verify --dnskey` rejected true receipts.
+- [Bug 863](bug-863-rollover-with-short-signatures.md): a rollover with short signatures made the zone bogus.
+- [Bug 864](bug-864-history-omits-a-change.md): `septet history` left out a saved change.
