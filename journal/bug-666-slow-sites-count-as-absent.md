@@ -1,11 +1,15 @@
 # Bug 666: slow sites counted as absent
 
-This bug is open, and has no test yet.
+Found by a model that read the time limits of questions for pledges, and then slowed the links of a running cluster. With 600 ms each way, three sites declared an outage while the other four ran. With 300 ms, three survivors answered none of 150 queries.
+The simulator then showed the worse half: beside two hostile sites, a site at 600 ms from the honest ones gave an answer that lacked a saved update.
 
-**Who found it.** A model that tested suspected faults.
+**Cause.** A call and its question had 1 s together, and a timeout dropped the connection. So no site beyond a round trip of 500 ms ever answered. And a pledge counts from when it was asked for, so with long round trips a query's 500 ms ended before a pledge covered it.
 
-**How it showed.** With 600 ms each way and no loss, a site reported an outage. Three survivors that were 300 ms apart answered no query.
+**Fix.** Each round trip has the whole 2 s: the call, a call to the wrong port, and the question (`Source::ask_step_by_step`). While the first question is open, the time to an absence counts from its latest round trip. A site that lets that question fail gains nothing, so closed ports and loading replicas are absent as soon as before.
+In an outage a query may wait for two measured round trips of the sites whose pledges it needs.
 
-**Cause.** The dial and the reply to a question for a pledge have 1 s together.
+Longer pledges would also let slow survivors serve. But giver and holder must agree on the length, which takes a new message, and each pledge would hold updates up for longer.
 
-**Fixes.** A draft gives each round trip its whole time, and lets pledges follow the table in force. It did not go through the full tests, and was not merged.
+**Cost** (B16, D9). A paused site is absent one round trip later. A call that gets no reply is repeated after 2 s, and not after 1 s. Between survivors that are over 250 ms apart, a query can wait for over 500 ms.
+
+**Test.** `two_hostile_sites_feign_no_outage_to_a_site_that_is_only_far_from_the_honest_ones`.

@@ -204,7 +204,10 @@ impl Standby {
             rand_core::Rng::fill_bytes(&mut dice, &mut nonce);
             let question = witness.question(to, epoch, nonce);
             self.with_inquiry(epoch, |it| it.tally.note_question(site, asked_at));
-            let reply = source.ask_either_port(|| Request::Pledge(question), node.timing.silence);
+            let on_step =
+                || self.with_inquiry(epoch, |it| it.tally.note_step(site, node.meter.now()));
+            let reply =
+                source.ask_step_by_step(Request::Pledge(question), node.timing.absence, on_step);
             let answer =
                 if let Ok(Reply::Pledge(answer)) = reply.await { Some(answer) } else { None };
             let successors =

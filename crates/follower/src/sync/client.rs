@@ -1,7 +1,11 @@
 //! The asking side of a connection to one site.
 
 use super::{MAX_REPLY_BYTES, Reply, Request, gateways, transfers::card_in_force};
-use crate::{node::Node, runtime::Runtime, sync::Transfers};
+use crate::{
+    node::Node,
+    runtime::{Runtime, Watched},
+    sync::Transfers,
+};
 use anyhow::{Context as _, bail, ensure};
 use commonware_macros::select;
 use commonware_runtime::{SinkOf, StreamOf};
@@ -18,6 +22,8 @@ pub struct Source<E: Runtime> {
     connection: Option<Connection<E>>,
     /// Asks the site's other port. This replica's roster may be too old to say which is in use.
     other_port: bool,
+    /// Counts the ends of calls and of connections. Each has taken at most one round trip.
+    steps: Arc<Watched<u64>>,
 }
 
 /// A peer has shown a genuine seal of another history.
@@ -38,7 +44,7 @@ struct Connection<E: Runtime> {
 impl<E: Runtime> Source<E> {
     /// It dials when it is first asked, at the port of the incarnation in force.
     pub fn new(ctx: E, transfers: Arc<Transfers>, site: Site) -> Self {
-        Self { site, ctx, transfers, connection: None, other_port: false }
+        Self { site, ctx, transfers, connection: None, other_port: false, steps: Arc::default() }
     }
 
     /// A source that begins at the site's other port, where its candidate listens if it has one.
@@ -71,6 +77,15 @@ impl<E: Runtime> Source<E> {
         limit: Duration,
     ) -> anyhow::Result<Reply> {
         let timeout = self.ctx.sleep(limit);
+        self.ask_until(requests, limit, timeout).await
+    }
+
+    async fn ask_until(
+        &mut self,
+        requests: &[Request],
+        limit: Duration,
+        timeout: impl Future<Output = ()>,
+    ) -> anyhow::Result<Reply> {
         let reply = select! {
             reply = self.exchange(requests) => reply,
             _ = timeout => Err(anyhow::anyhow!("no answer within {limit:?}")),
@@ -97,7 +112,10 @@ impl<E: Runtime> Source<E> {
     async fn exchange(&mut self, requests: &[Request]) -> anyhow::Result<Reply> {
         let was_kept = self.connection.is_some();
         let reply = match self.exchange_once(requests).await {
-            Err(_) if was_kept => self.exchange_once(requests).await,
+            Err(_) if was_kept => {
+                self.steps.update(|count| *count += 1);
+                self.exchange_once(requests).await
+            }
             reply => reply,
         };
         let Ok(Reply::Stranger(address)) = reply else { return reply };
@@ -121,8 +139,9 @@ impl<E: Runtime> Source<E> {
             Some(connection) => connection,
             None => {
                 let address = self.address(self.other_port).context("no such site")?;
-                let (sink, stream) =
-                    self.ctx.dial(self.transfers.node.hooks.route(address)).await?;
+                let call = self.ctx.dial(self.transfers.node.hooks.route(address)).await;
+                self.steps.update(|count| *count += 1);
+                let (sink, stream) = call?;
                 Connection { address, sink, stream, unanswered: 0, links_made: None }
             }
         };
@@ -162,6 +181,37 @@ impl<E: Runtime> Source<E> {
             Err(_) | Ok(Reply::Lacking) => self.ask(request(), limit).await,
             reply => reply,
         }
+    }
+
+    /// As [`Self::ask_either_port`], but each round trip has the whole `limit`: that of a call, of a call
+    /// to the wrong port, and of the request. Until one has run out, `on_step` is told as each next begins.
+    pub async fn ask_step_by_step(
+        &mut self,
+        request: Request,
+        limit: Duration,
+        on_step: impl Fn(),
+    ) -> anyhow::Result<Reply> {
+        let (clock, steps, requests) = (self.ctx.child("steps"), self.steps.clone(), [request]);
+        let (mut is_late, mut reply) = (false, Ok(Reply::Lacking));
+        for _port in 0..2 {
+            let mut seen = steps.get();
+            let timeout = async {
+                loop {
+                    select! {
+                        _ = steps.until(|count| *count != seen) => {},
+                        _ = clock.sleep(limit) => break is_late = true,
+                    }
+                    seen = steps.get();
+                    if !is_late {
+                        on_step();
+                    }
+                }
+            };
+            if matches!(reply, Err(_) | Ok(Reply::Lacking)) {
+                reply = self.ask_until(&requests, limit, timeout).await;
+            }
+        }
+        reply
     }
 
     /// The newest version at this port, checked. One of another history is the error [`Forked`].

@@ -45,45 +45,78 @@ pub fn during_a_cut_of_two(seed: u64) -> Outcome {
     super::play(seed, Plot::Story(|world| Box::pin(tell(world, ONE_LIAR, &[CUT]))), None, None)
 }
 
-async fn tell(world: &World, cast: Cast, silences: &[Duration]) -> Result<(), Violation> {
-    let (victims, liars) = cast;
+/// No packet is lost, but a round trip between the victim and the honest sites takes `ROUND_TRIP_MS`.
+pub fn beside_slow_links<const ROUND_TRIP_MS: u64>(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(tell_slow(world, ROUND_TRIP_MS))), None, None)
+}
+
+async fn tell_slow(world: &World, round_trip_ms: u64) -> Result<(), Violation> {
+    recruit(world, TWO_LIARS).await?;
+    let delay = Duration::from_millis(round_trip_ms / 2);
+    let (end, mut before) = (world.time.now() + 2 * CUT, Vec::new());
+    for (from, to) in (2..=5).flat_map(|other| [(1, other), (other, 1)]) {
+        world.network.link(from, to, |link| {
+            before.push((from, to, link.delay));
+            (link.delay, link.is_exact, link.slow_until) = (delay, true, end + delay);
+        });
+    }
+    feign_until(world, TWO_LIARS, end).await;
+    for (from, to, delay) in before {
+        world.network.link(from, to, |link| link.delay = delay);
+    }
+    world.time.sleep(CUT).await;
+    Ok(())
+}
+
+async fn recruit(world: &World, (victims, liars): Cast) -> Result<(), Violation> {
     clients::wait_until_all_is_well(world).await?;
-    let replica = |site| world.warden(site).replica().expect("it runs").clone();
     for &site in liars {
         take_over(world, site, [Attack::FalseLease].into());
-        replica(site)
-            .tap
-            .lose(Some(Arc::new(move |_, to: Peer, _: &[u8]| victims.contains(&to.site))));
-        replica(site).tap.withholds_versions.store(true, Relaxed);
+        let replica = world.warden(site).replica().expect("it runs").clone();
+        replica.tap.lose(Some(Arc::new(move |_, to: Peer, _: &[u8]| victims.contains(&to.site))));
+        replica.tap.withholds_versions.store(true, Relaxed);
     }
+    Ok(())
+}
+
+async fn tell(world: &World, cast: Cast, silences: &[Duration]) -> Result<(), Violation> {
+    let (victims, liars) = cast;
+    recruit(world, cast).await?;
+    let replica = |site| world.warden(site).replica().expect("it runs").clone();
     for silence in silences {
-        let (end, saved) = (world.time.now() + *silence, world.progress.saved[0].get());
+        let end = world.time.now() + *silence;
         for other in world.sites().filter(|site| !victims.contains(site) && !liars.contains(site)) {
             for (from, to) in victims.iter().flat_map(|it| [(*it, other), (other, *it)]) {
                 world.network.link(from, to, |link| link.cut_until = end);
             }
         }
-        while world.time.now() < end {
-            let version = replica(victims[0]).replica.stored().expect("it has served");
-            let position = Position::of(&version, version.state().progress.epoch);
-            let roster = version.state().affairs.roster.identities();
-            let doubts = Doubts {
-                position,
-                roster,
-                leaving: None,
-                has_lost_votes: false,
-                is_disk_confirmed: true,
-                changes: Vec::new(),
-            };
-            liars.iter().for_each(|site| replica(*site).tap.feign(&doubts));
-            world.time.sleep(LOOK_AGAIN).await;
-        }
-        if world.progress.saved[0].get() > saved {
-            tracing::info!("an update is saved behind the victim's back");
-        }
+        feign_until(world, cast, end).await;
         let has_lease = || replica(victims[0]).replica.status().has_lease;
         world.wait_for("the victim's lease", has_lease).await?;
         world.time.sleep(STALL).await;
     }
     Ok(())
+}
+
+async fn feign_until(world: &World, (victims, liars): Cast, end: Duration) {
+    let replica = |site| world.warden(site).replica().expect("it runs").clone();
+    let saved = world.progress.saved[0].get();
+    while world.time.now() < end {
+        let version = replica(victims[0]).replica.stored().expect("it has served");
+        let position = Position::of(&version, version.state().progress.epoch);
+        let roster = version.state().affairs.roster.identities();
+        let doubts = Doubts {
+            position,
+            roster,
+            leaving: None,
+            has_lost_votes: false,
+            is_disk_confirmed: true,
+            changes: Vec::new(),
+        };
+        liars.iter().for_each(|site| replica(*site).tap.feign(&doubts));
+        world.time.sleep(LOOK_AGAIN).await;
+    }
+    if world.progress.saved[0].get() > saved {
+        tracing::info!("an update is saved behind the victim's back");
+    }
 }

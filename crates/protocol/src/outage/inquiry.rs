@@ -1,7 +1,8 @@
 //! What follows from the words of the sites.
 
 use super::{
-    Change, Conclusion, Doubts, Position, Proven, Superseded, denials::DenialRule, quota::Quota,
+    Change, Conclusion, Doubts, Position, Proven, Superseded, denials::DenialRule,
+    exchange::Exchanges, quota::Quota,
 };
 use crate::{Identity, Timing, leases::with_drift, outage::Policy, served};
 use septet_ledger::{Cluster, Roster, Site, Version};
@@ -94,8 +95,22 @@ pub struct Tally {
     serials: BTreeMap<Site, (u32, Duration)>,
     /// The time for which it has run and asked, and when that was last added to.
     listened: (Duration, Duration),
-    /// For each site that owes an answer: how long this one had listened when it first asked.
-    unanswered: BTreeMap<Site, Duration>,
+    unanswered: BTreeMap<Site, Owed>,
+    exchanges: BTreeMap<Site, Exchanges>,
+}
+
+/// An answer that a site owes. The times say how long the asker had listened by then.
+#[derive(Clone, Copy)]
+struct Owed {
+    first_asked: Duration,
+    /// While that first question is open: when its latest round trip began.
+    last_step: Option<Duration>,
+}
+
+impl Owed {
+    fn since(&self) -> Duration {
+        self.last_step.unwrap_or(self.first_asked)
+    }
 }
 
 impl Tally {
@@ -114,6 +129,7 @@ impl Tally {
             serials,
             listened,
             unanswered,
+            exchanges: BTreeMap::new(),
         }
     }
 
@@ -129,6 +145,7 @@ impl Tally {
             return;
         }
         (self.listened, self.unanswered) = (earlier.listened, earlier.unanswered.clone());
+        self.unanswered.values_mut().for_each(|it| it.first_asked = it.since());
         let at = |site: &Site| usize::from(*site) - 1;
         self.unanswered.retain(|site, _| self.roster[at(site)] == earlier.roster[at(site)]);
     }
@@ -146,7 +163,36 @@ impl Tally {
     /// From now on `site` is asked until it answers.
     pub fn note_question(&mut self, site: Site, now: Duration) {
         self.listen(now);
-        self.unanswered.entry(site).or_insert(self.listened.0);
+        let first_asked = self.listened.0;
+        self.unanswered.entry(site).or_insert(Owed { first_asked, last_step: Some(first_asked) });
+        self.exchanges.entry(site).or_default().ask(now);
+    }
+
+    /// The machine of `site` has taken or refused a call, and the question needs a further round trip.
+    /// Rule: that has the whole time again, unless the site is absent, or has let a question fail.
+    pub fn note_step(&mut self, site: Site, now: Duration) {
+        self.listen(now);
+        if let Some(Owed { last_step: Some(began), .. }) = self.unanswered.get_mut(&site)
+            && self.listened.0 < *began + self.timing.absence
+        {
+            *began = self.listened.0;
+        }
+    }
+
+    fn round_trip(&self, site: Site) -> Duration {
+        self.exchanges
+            .get(&site)
+            .map_or(Duration::ZERO, |it| it.round_trip().min(self.timing.absence))
+    }
+
+    /// How long a query may have to wait for pledges that were asked for after it came: for the open
+    /// questions, and for the next. Only as many of the nearest sites count as an outage needs.
+    fn patience(&self, now: Duration) -> Duration {
+        let pledging = self.recent(now).filter(|it| matches!(it.1, Word::Pledges(..)));
+        let mut round_trips = Vec::from_iter(pledging.map(|it| self.round_trip(it.0)));
+        round_trips.sort_unstable();
+        let needed = Quota::of_outage(self.faults, self.roster.len() - self.absent(), 0).sites;
+        round_trips.get(needed - 1).map_or(Duration::ZERO, |it| 2 * *it)
     }
 
     /// Whether `site` has been asked, and has not answered since.
@@ -160,6 +206,8 @@ impl Tally {
         if !matches!(word, Word::Nothing) {
             self.unanswered.remove(&site);
         }
+        self.unanswered.entry(site).and_modify(|it| it.last_step = None);
+        self.exchanges.entry(site).or_default().end(!self.unanswered.contains_key(&site), now);
         if let Word::Pledges(_, doubts) = &word
             && self.serials.get(&site).is_none_or(|it| it.0 != doubts.position.revision.serial)
         {
@@ -176,7 +224,7 @@ impl Tally {
     }
 
     fn absent(&self) -> usize {
-        let is_absent = |since: &&Duration| self.listened.0 >= **since + self.timing.absence;
+        let is_absent = |it: &&Owed| self.listened.0 >= it.since() + self.timing.absence;
         self.unanswered.values().filter(is_absent).count()
     }
 
@@ -188,7 +236,7 @@ impl Tally {
     /// Whether more than f sites are about to be absent, which it began to ask a moment apart.
     fn awaits_absences(&self) -> bool {
         let soon = self.listened.0 + 2 * self.timing.longest_lease();
-        let is_due = |since: &&Duration| soon >= **since + self.timing.absence;
+        let is_due = |it: &&Owed| soon >= it.since() + self.timing.absence;
         self.absent() <= self.faults
             && self.unanswered.values().filter(is_due).count() > self.faults
     }
@@ -196,7 +244,7 @@ impl Tally {
     /// How long until one more site is absent, unless it answers.
     pub fn until_next_absence(&self, now: Duration) -> Duration {
         let listened = self.listened.0 + now.saturating_sub(self.listened.1);
-        let left = |since: &Duration| (*since + self.timing.absence).saturating_sub(listened);
+        let left = |it: &Owed| (it.since() + self.timing.absence).saturating_sub(listened);
         self.unanswered.values().map(left).filter(|it| !it.is_zero()).min().unwrap_or(Duration::MAX)
     }
 
@@ -207,10 +255,11 @@ impl Tally {
     }
 
     fn recent(&self, now: Duration) -> impl Iterator<Item = (Site, &Word)> {
-        let is_recent = move |(at, word): &(Duration, Word)| {
-            now < *at + self.timing.silence || matches!(word, Word::Pledges(Duration::MAX, _))
+        let is_recent = move |(site, (at, word)): &(&Site, &(Duration, Word))| {
+            now < *at + self.timing.silence.max(self.round_trip(**site) * 3 / 2)
+                || matches!(word, Word::Pledges(Duration::MAX, _))
         };
-        self.words.iter().filter(move |it| is_recent(it.1)).map(|(site, it)| (*site, &it.1))
+        self.words.iter().filter(is_recent).map(|(site, it)| (*site, &it.1))
     }
 
     /// Whether there is no outage, whatever the other sites may say.
@@ -506,7 +555,12 @@ impl Inquiry {
             }
             _ => Outage { until, denials, ..outage.clone() },
         });
-        Conclusion { awaits_pledges: outage.is_some(), outage, superseded: None }
+        Conclusion {
+            awaits_pledges: outage.is_some(),
+            outage,
+            superseded: None,
+            patience: self.tally.patience(now),
+        }
     }
 }
 

@@ -9,6 +9,7 @@
 //! **Rule:** a site serves, marked, each fact that it does not doubt itself, that f + 1 pledges leave
 //! in no doubt, and that all but f of the sites present do. A site is present until it has been asked
 //! in vain for [`Timing::absence`](crate::Timing::absence), whatever else it says and however late.
+//! A call is a round trip of its own, and does not count towards that time.
 //!
 //! With at most f sites that lie or are absent, f + 1 honest pledges are then among those. A site whose disk
 //! has gone back may lack a block, so `quota` says how sites count that know this, or cannot rule it out.
@@ -27,6 +28,7 @@
 
 mod denials;
 mod doubts;
+mod exchange;
 mod inquiry;
 mod lineup;
 mod message;

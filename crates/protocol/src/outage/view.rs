@@ -3,7 +3,7 @@
 use super::Superseded;
 use crate::Timing;
 use septet_server::{Denials, Outage, Served, View};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// What may be served without a lease.
 #[derive(Clone)]
@@ -14,18 +14,21 @@ pub struct Conclusion {
     pub awaits_pledges: bool,
     /// A seal has proven the whole version stale, so not even a guard gets a proof from it.
     pub superseded: Option<Superseded>,
+    /// Queries may wait at least this long, since the pledges that cover them come from afar.
+    pub patience: Duration,
 }
 
 /// That of a site that has yet to ask.
 impl Default for Conclusion {
     fn default() -> Self {
-        Self { outage: None, awaits_pledges: true, superseded: None }
+        Self { awaits_pledges: true, ..Self::REFUSAL }
     }
 }
 
 impl Conclusion {
     /// Every query that no lease covers gets SERVFAIL at once.
-    pub const REFUSAL: Self = Self { outage: None, awaits_pledges: false, superseded: None };
+    pub const REFUSAL: Self =
+        Self { outage: None, awaits_pledges: false, superseded: None, patience: Duration::ZERO };
 
     /// Sets all of `view` that decides a query which no lease covers. `newest` is the site's newest
     /// version, and signatures expire by `expiry_time_s`.
@@ -38,6 +41,7 @@ impl Conclusion {
         view.outage = self.outage.clone();
         view.awaits_pledges = self.awaits_pledges && newest.is_some();
         view.fallback = newest.filter(|_| self.superseded.is_none());
+        view.wait_limit = view.wait_limit.max(self.patience);
         view.newest_seal_s = expiry_time_s;
     }
 

@@ -187,8 +187,9 @@ impl Watcher {
             question.wants_proof = wants_proof;
             let asked_at = self.node.meter.now();
             hearing.inquiry.lock().tally.note_question(site, asked_at);
+            let on_step = || hearing.inquiry.lock().tally.note_step(site, self.node.meter.now());
             let reply = source
-                .ask_either_port(|| Request::Pledge(question), self.node.timing.silence)
+                .ask_step_by_step(Request::Pledge(question), self.node.timing.absence, on_step)
                 .await;
             let answer = match reply {
                 // Its heights and serials are those of another history.
