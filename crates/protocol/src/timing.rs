@@ -2,7 +2,7 @@
 //! the slack. docs/latency.md has the argument that leads from them to [`Timing::bound`].
 
 use septet_ledger::{
-    Cluster, Delays, OrderedDelays, Settings, Site, Version,
+    Cluster, Delays, Level, OrderedDelays, Settings, Site, Version,
     handover::{SERVING_LIMIT, retirement_limit},
 };
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -190,12 +190,32 @@ impl Timing {
         2 * self.delay + self.renewal + self.slack
     }
 
-    /// How long a pledge lasts whose giver has sealed the version at `height`.
+    /// How long a giver keeps to a pledge, if its sealed version has this table and `level`.
     ///
-    /// Rule: no holder counts on more than the giver keeps to, whichever tables they know. The giver
-    /// goes by the peak of that version, and the holder by that of no later one.
-    pub fn pledge(&self, height: u64) -> Duration {
-        if height >= self.table_height { self.peak_lease } else { self.first_lease }
+    /// Rule: that is less than it takes to count as stalled, or each pledge would cause the next.
+    /// Below level 8 a holder may be of release 0.1.0, which counts on the longest table ever.
+    pub fn pledge_kept(&self, level: Level) -> Duration {
+        if level >= Level::V8 {
+            self.longest_lease().max(self.shortest_pledge())
+        } else {
+            self.peak_lease
+        }
+    }
+
+    /// How long a holder counts on a pledge whose giver has sealed the version at `height`. Its own
+    /// version, at `own_height`, has this table.
+    ///
+    /// Rule: no holder counts on more than the giver keeps to, whichever table that one has.
+    pub fn pledge_counted(&self, height: u64, own_height: u64) -> Duration {
+        match (self.table_height..=own_height).contains(&height) {
+            true => self.pledge_kept(Level::NEWEST),
+            false => self.shortest_pledge(),
+        }
+    }
+
+    /// The same under all tables, and below the [`Self::query_wait`] of each.
+    fn shortest_pledge(&self) -> Duration {
+        self.first_lease.min(3 * self.renewal + self.slack)
     }
 
     /// No grant or pledge under this table or an earlier one lasts longer, however it was stretched.

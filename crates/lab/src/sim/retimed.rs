@@ -1,7 +1,7 @@
 //! The operators change the table of delays under load.
 
 use super::{
-    Outcome, Plot, Violation, clients,
+    Outcome, Plot, Promise, Violation, clients,
     faults::{self, Blow},
     machine::Crash,
     rough, workload,
@@ -40,6 +40,35 @@ async fn tell_faults(world: &World) -> Result<(), Violation> {
     blow.partition(&[5, 6, 7], world.time.now() + 5 * SECOND);
     world.time.sleep(5 * SECOND).await;
     clients::wait_until_all_is_well(world).await
+}
+
+/// A table that is far too long is put right, and then three sites are cut off for a while.
+pub fn outage_after_a_long_table(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(tell_long_table(world))), None, None)
+}
+
+async fn tell_long_table(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    // No promise of latency holds under such a table.
+    for (from, to) in world.sites().flat_map(|from| world.sites().map(move |to| (from, to))) {
+        world.network.link(from, to, |link| link.slow_until = world.time.now() + 8 * SECOND);
+    }
+    for one_way_ms in [1_000, 25] {
+        order(world, one_way_ms).await?;
+        wait_for_table(world, one_way_ms).await?;
+    }
+    world.time.sleep(8 * SECOND).await;
+    let mut blow = Blow { world, dice: dice(world.seed, b't', 0) };
+    blow.partition(&[5, 6, 7], world.time.now() + 5 * SECOND);
+    world.time.sleep(12 * SECOND).await;
+    for _ in 0..50 {
+        if world.sites().any(|site| status(world, site).is_in_outage) {
+            let problem = "the outage lasts although all sites are in reach".into();
+            return Err(Violation { promise: Promise::Live, problem });
+        }
+        world.time.sleep(SECOND / 10).await;
+    }
+    Ok(())
 }
 
 fn table(one_way_ms: u64) -> Delays {

@@ -269,6 +269,11 @@ fn all_promises_hold_while_sites_miss_or_forget_a_new_table_of_delays() {
 }
 
 #[test]
+fn an_outage_ends_although_an_earlier_table_of_delays_was_far_too_long() {
+    assert_eq!(sim::retimed::outage_after_a_long_table(0).violation, None);
+}
+
+#[test]
 fn on_the_map_the_order_of_leaders_keeps_the_p99_under_720_ms() {
     let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
     let figures = measure(map, "", Trial::default());

@@ -28,13 +28,14 @@ pub enum Word {
 }
 
 impl Word {
-    /// Adds its length to a pledge that ends when it was asked for.
-    pub fn lasting(self, timing: &Timing) -> Self {
+    /// Adds its length to a pledge that ends when it was asked for. The holder has sealed `own`.
+    pub fn lasting(self, cluster: &Cluster, own: &Version) -> Self {
         match self {
-            Self::Pledges(asked_at, doubts) => Self::Pledges(
-                asked_at.saturating_add(timing.pledge(doubts.position.height)),
-                doubts,
-            ),
+            Self::Pledges(asked_at, doubts) => {
+                let length =
+                    Timing::at(cluster, own).pledge_counted(doubts.position.height, own.height());
+                Self::Pledges(asked_at.saturating_add(length), doubts)
+            }
             other => other,
         }
     }

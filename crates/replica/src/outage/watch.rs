@@ -128,6 +128,10 @@ impl Watcher {
         }
     }
 
+    fn sealed(&self) -> Arc<Version> {
+        self.chain.sealed.get().or(self.chain.stored.get()).expect("it has waited for one")
+    }
+
     /// A predecessor's seal, which may be of a lost history, does not bind one that has taken over.
     fn outage_policy(&self) -> Policy {
         match self.chain.is_in_force() && self.gate.witnessed.disk() == DiskState::Confirmed {
@@ -213,8 +217,9 @@ impl Watcher {
             };
             let successors = hearing.successors.lock().clone().into_iter();
             let successors = Vec::from_iter(successors.filter(|it| it.0 == site).map(|it| it.1));
-            let word =
-                witness.hear(&question, &successors, answer, asked_at).lasting(&self.node.timing);
+            let word = witness
+                .hear(&question, &successors, answer, asked_at)
+                .lasting(&self.node.cluster, &self.sealed());
             let (pause, now) = (word.pause(&self.node.timing), self.node.meter.now());
             let has_answered = !matches!(word, Word::Nothing);
             hearing.inquiry.lock().tally.hear(site, word, now);
@@ -289,8 +294,7 @@ impl Watcher {
         let epoch = hearing.head.progress.epoch;
         let (mut own, first_words_at) = (None, self.node.meter.now() + self.node.timing.exchange);
         loop {
-            let sealed =
-                self.chain.sealed.get().or(self.chain.stored.get()).expect("it has waited for one");
+            let sealed = self.sealed();
             let (executed, began) = (self.chain.head.get(), self.node.meter.now());
             let head = self.outage.beyond(&executed);
             // Rule: a site that hears f + 1 others vouch gives no pledge. It only lags.
@@ -323,7 +327,8 @@ impl Watcher {
             let may_lack_next_epoch =
                 !withheld.is_empty() && head.progress.epoch > executed.progress.epoch;
             let may_pledge = !may_lack_next_epoch && self.may_pledge(&head, lists);
-            let length = Timing::at(&self.node.cluster, &sealed).pledge(sealed.height());
+            let length =
+                Timing::at(&self.node.cluster, &sealed).pledge_kept(sealed.state().progress.level);
             let offer = own.filter(|_| missing.is_none() && may_pledge).map(|own| Offer {
                 height: executed.progress.height,
                 length,
