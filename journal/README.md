@@ -462,8 +462,11 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 641](bug-641-founding-beside-a-running-one.md): a second founding went ahead while the first ran.
 - [Bug 642](bug-642-rescue-takes-a-lost-history.md): a rescue took a history that a rollback had abandoned.
 - [Bug 643](bug-643-renamed-folder-loses-segments.md): a renamed data folder lost its segments.
+- [Bug 645](bug-645-rescue-after-deleted-data.md): the rescue after deleted data folders was refused, or lacked saved updates.
 - [Bug 646](bug-646-old-sites-are-not-told.md): three settings kept old sites from learning of their successor.
 - [Bug 648](bug-648-no-export-after-withdrawal.md): no command reads the zone out of sites that have withdrawn (open).
+- [Bug 649](bug-649-rescue-without-a-site-key.md): a dead token kept a survivor out of the rescue.
+- [Bugs 755, 771 and 366](bug-755-rescue-loses-updates-in-silence.md): a rescue lost saved updates in silence, or could not use a sound site's.
 - [Bug 660](bug-660-outage-shortens-a-wait.md): an outage shortened the wait of `retire-key`.
 - [Bug 663](bug-663-unusable-foreign-key.md): a foreign key failed the whole zone at BIND.
 - [Bug 665](bug-665-transfers-without-a-lease.md): a site transferred a zone that lacked saved updates.

@@ -487,7 +487,10 @@ impl<E: Runtime> Reporter for Voter<E> {
                 timer.view_finalized(round.view().get());
                 self.0.finalizations.note(finalization);
             }
-            Activity::Notarization(votes) => self.0.view_ended(votes.round(), true),
+            Activity::Notarization(votes) => {
+                self.0.view_ended(votes.round(), true);
+                self.0.finalizations.note_notarization(votes);
+            }
             Activity::Certification(votes) => timer.view_ended(votes.view().get(), true),
             Activity::Nullification(votes) => {
                 self.0.view_ended(votes.round(), false);

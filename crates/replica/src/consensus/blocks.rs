@@ -238,6 +238,14 @@ impl Blocks {
         })
     }
 
+    /// All that it keeps above `height`.
+    pub fn kept_above(&self, height: u64) -> Vec<Arc<Block>> {
+        self.shelf.with(|shelf| {
+            let kept = shelf.kept.values().map(|(held, _)| held.block.clone());
+            kept.filter(|block| block.height > height).collect()
+        })
+    }
+
     /// Waits until a kept block is on disk, or a stored version has made it needless.
     pub async fn written(&self, digest: &Hash) {
         self.shelf.until(|shelf| shelf.kept.get(digest).is_none_or(|kept| kept.1)).await;

@@ -8,15 +8,16 @@
 //! up with its peers' versions, in memory.
 //!
 //! Meanwhile it serves transfers. If the files of all sites were deleted, that is how their
-//! successors get the zone back onto a disk.
+//! successors get the zone back onto a disk. Transfers carry only what is sealed, so such a replica
+//! first stores its later blocks beside its secrets.
 
 use super::Replica;
-use crate::{unfit::Unfit, vote_gate::disk::PROBE_INTERVAL};
+use crate::{recovery::remains::LogEnd, unfit::Unfit, vote_gate::disk::PROBE_INTERVAL};
 use commonware_macros::select;
 use commonware_runtime::Handle;
 use septet_follower::{runtime::Runtime, store};
 use septet_ledger::{CannotVote, ProblemKind};
-use septet_protocol::{outage::Conclusion, served};
+use septet_protocol::{encode, outage::Conclusion, served};
 use std::sync::Arc;
 
 impl Replica {
@@ -27,7 +28,7 @@ impl Replica {
         ctx: &impl Runtime,
         failure: &anyhow::Error,
     ) {
-        let (mut transfers, mut following) = (None, None);
+        let (mut transfers, mut following, mut has_kept_log_end) = (None, None, false);
         if !failure.is::<Unfit>() {
             self.gate.end_check();
         }
@@ -44,6 +45,9 @@ impl Replica {
         loop {
             self.publish_without_lease();
             let has_lost_files = self.chain.stored.get().is_some() && store::is_gone(ctx).await;
+            if has_lost_files && !std::mem::replace(&mut has_kept_log_end, true) {
+                self.keep_log_end();
+            }
             let has_no_room_to_start =
                 self.chain.stored.get().is_none() && failure.is::<store::NoRoom>();
             let (fault, kind, text) = if has_lost_files && self.chain.is_in_force() {
@@ -68,6 +72,21 @@ impl Replica {
             transfers.get_or_insert_with(|| self.serve_transfers(ctx));
             following.get_or_insert_with(|| self.follow_in_memory(ctx));
             ctx.sleep(PROBE_INTERVAL).await;
+        }
+    }
+
+    /// If this fails, a rescue finds that the site has lost votes, and says so.
+    fn keep_log_end(&self) {
+        let Some((blocks, _)) = self.watcher.blocks.get() else { return };
+        let after_height = self.chain.stored.height();
+        let end = LogEnd {
+            after_height,
+            last_round: self.gate.journaled_view.get(),
+            blocks: blocks.kept_above(after_height),
+            certificates: self.finalizations.last_certificates(),
+        };
+        if let Err(error) = self.keyring.keep_log_end(&encode(&end)) {
+            tracing::warn!("its last blocks are on no disk: {error:#}");
         }
     }
 

@@ -16,14 +16,45 @@ use septet_follower::{
     store::{Journal, Segments, stored_version},
 };
 use septet_ledger::{Block, Cluster, Progress, Roster, SealedPauses, Site, Version, rescue::Tip};
+use septet_protocol::wire::{Mark, Round};
+use septet_zone::trie::Hash;
 use std::{
-    cmp::Reverse,
+    cmp::{Ordering, Reverse},
     fs,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 type Entry = Artifact<Scheme, Digest>;
+
+/// What a replica whose files were deleted had in memory, beyond its stored version.
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub(crate) struct LogEnd {
+    /// The height of that version.
+    pub after_height: u64,
+    /// The latest epoch and view in the vote journal that it has lost.
+    pub last_round: Round,
+    pub blocks: Vec<Arc<Block>>,
+    pub certificates: Vec<Bytes>,
+}
+
+/// What the incarnations have noted beside their secrets, and is no secret. It has not been parsed.
+#[derive(Default)]
+pub struct Notes {
+    marks: Vec<(u64, Vec<u8>)>,
+    log_ends: Vec<(u64, Vec<u8>)>,
+}
+
+impl Notes {
+    /// For a process that is about to lose its access to `secrets_dir`.
+    pub fn read(secrets_dir: &Path) -> Self {
+        let read = |name| {
+            let peek = |number| Some((number, Folder::peek(secrets_dir, number, name)?.to_vec()));
+            incarnations(secrets_dir).into_iter().flatten().filter_map(peek).collect()
+        };
+        Self { marks: read(secrets::MARK), log_ends: read(secrets::LOG_END) }
+    }
+}
 
 /// All that the site's incarnations hold together. During a recovery there are two.
 #[derive(Default)]
@@ -38,6 +69,10 @@ pub struct Remains {
     pub last_round: (u64, u64),
     /// The folders that are left out, since they hold another history.
     pub rivals: Vec<PathBuf>,
+    /// The site's own files show that votes, or blocks that it has voted for, are missing.
+    pub has_losses: bool,
+    /// The last vote to finalize.
+    last_vote: Option<(Round, Hash)>,
 }
 
 impl Remains {
@@ -45,7 +80,12 @@ impl Remains {
     ///
     /// Rule: the site's history is that of its latest incarnation. An earlier one, or a stray folder
     /// that only has the name of one, counts only if it agrees with that, however high it is.
-    pub fn read(cluster: &Cluster, data_dir: &Path, strays: &[u64]) -> anyhow::Result<Self> {
+    pub fn read(
+        cluster: &Cluster,
+        data_dir: &Path,
+        strays: &[u64],
+        notes: &Notes,
+    ) -> anyhow::Result<Self> {
         let (mut remains, segments) = (Self::default(), Segments::read_only(data_dir));
         let mut numbers = incarnations(data_dir)?;
         numbers.sort_by_key(|number| (strays.contains(number), Reverse(*number)));
@@ -56,8 +96,44 @@ impl Remains {
                 .with_context(|| format!("cannot read {}", folder.display()))?;
         }
         let height = remains.version.as_ref().map_or(0, |version| version.height());
+        for end in notes.log_ends.iter().flat_map(|it| borsh::from_slice::<LogEnd>(&it.1)) {
+            remains.blocks.extend(end.blocks);
+            remains.certificates.extend(end.certificates);
+            if height >= end.after_height {
+                remains.last_round = remains.last_round.max(end.last_round);
+            }
+        }
+        remains.has_losses |= remains.lacks_votes(notes, data_dir) || remains.lacks_last_block();
         remains.blocks.retain(|block| block.height > height);
         Ok(remains)
+    }
+
+    fn progress(&self) -> Progress {
+        self.version.as_ref().map(|it| it.state().progress).unwrap_or_default()
+    }
+
+    /// No vote from before the epoch of its version is needed.
+    fn lacks_votes(&self, notes: &Notes, data_dir: &Path) -> bool {
+        let is_rival = |number: u64| self.rivals.contains(&data_dir.join(number.to_string()));
+        let marks = notes.marks.iter().filter(|it| !is_rival(it.0));
+        marks.flat_map(|it| borsh::BorshDeserialize::deserialize(&mut &it.1[..])).any(|it: Mark| {
+            it.view > 0
+                && it.epoch >= self.progress().epoch
+                && (it.epoch, it.view) > self.last_round
+        })
+    }
+
+    /// A journal whose end is damaged looks like one that a crash has torn. Only the vote tells.
+    fn lacks_last_block(&self) -> bool {
+        let sealed = self.progress();
+        self.last_vote.is_some_and(|(round, digest)| {
+            let covers = |block: &Arc<Block>| match (block.epoch, block.view).cmp(&round) {
+                Ordering::Less => false,
+                Ordering::Equal => block.digest() == digest,
+                Ordering::Greater => block.height <= sealed.height + 1,
+            };
+            round.0 >= sealed.epoch && digest != sealed.digest && !self.blocks.iter().any(covers)
+        })
     }
 
     async fn add(
@@ -80,7 +156,8 @@ impl Remains {
             self.blocks.push(borsh::from_slice(&record).ok()?);
             self.blocks.last().map(|block| block.height)
         };
-        Journal::open(ctx.child("blocks"), "blocks", u64::MAX, keep).await?;
+        let journal = Journal::open(ctx.child("blocks"), "blocks", u64::MAX, keep).await?;
+        self.has_losses |= journal.damaged_segments().next().is_some();
         for epoch in numbered(folder, journal_of(0).trim_end_matches('0'))? {
             self.add_certificates(ctx.child("votes").with_attribute("epoch", epoch), epoch).await?;
         }
@@ -90,7 +167,12 @@ impl Remains {
     async fn add_certificates(&mut self, ctx: impl Runtime, epoch: u64) -> anyhow::Result<()> {
         let votes = StoredVotes::read(&ctx, epoch).await?;
         self.last_round = self.last_round.max((epoch, votes.last_view().unwrap_or(0)));
+        self.has_losses |= votes.is_damaged();
         for entry in votes.replay(ctx).await? {
+            if let Entry::Finalize(vote) = &entry {
+                let round = (epoch, vote.proposal.round.view().get());
+                self.last_vote = self.last_vote.max(Some((round, vote.proposal.payload.0)));
+            }
             if matches!(entry, Entry::Notarization(_) | Entry::Finalization(_)) {
                 self.certificates.push(entry.encode());
             }
@@ -138,6 +220,14 @@ pub fn keyring(secrets_dir: &Path, site: Site, roster: &Roster) -> anyhow::Resul
 pub fn voting_keys(secrets_dir: &Path) -> Vec<Arc<ed25519_dalek::SigningKey>> {
     let read = |number| secrets::voting_keys_in(&Folder::open(secrets_dir, number).ok()?).ok();
     incarnations(secrets_dir).into_iter().flatten().filter_map(read).flatten().collect()
+}
+
+/// The identity keys of all incarnations, from the first on. No other secret is read.
+pub fn identities(secrets_dir: &Path) -> Vec<ed25519_dalek::SigningKey> {
+    let mut numbers = incarnations(secrets_dir).unwrap_or_default();
+    numbers.sort_unstable();
+    let read = |number| Folder::peek(secrets_dir, number, secrets::IDENTITY)?[..].try_into().ok();
+    numbers.into_iter().filter_map(read).collect()
 }
 
 /// Erases the secrets of every incarnation.

@@ -31,13 +31,15 @@ use series::{Series, VotingSecret};
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 use zeroize::Zeroizing;
 
-const IDENTITY: &str = "identity";
+pub(crate) const IDENTITY: &str = "identity";
 /// Followed by the key period.
 const SUMMANDS: &str = "summands-";
 /// Its own and its peers', and a seal. They are no secret, but must not go back with the data.
-const MARK: &str = "mark";
+pub(crate) const MARK: &str = "mark";
 /// The latest that it may have released. It is no secret either.
 const LINEUP: &str = "lineup";
+/// No secret either: the end of the log, if the data folder was deleted while the replica ran.
+pub(crate) const LOG_END: &str = "log-end";
 
 /// Makes a new incarnation's keys under `secrets_dir`, and gives their public halves.
 pub fn create(secrets_dir: &Path, incarnation: u64) -> anyhow::Result<Member> {
@@ -244,6 +246,11 @@ impl Keyring {
         let shares = with_clean_stack(|| self.load_shares(site, period, is_stored))?;
         periods.insert(period.number, Some(shares.clone()));
         Ok(shares)
+    }
+
+    /// Stores what [`LOG_END`] holds.
+    pub(crate) fn keep_log_end(&self, encoded: &[u8]) -> anyhow::Result<()> {
+        self.vault.write(LOG_END, encoded)
     }
 
     fn load_shares(&self, site: Site, period: &Period, is_stored: bool) -> anyhow::Result<Shares> {

@@ -58,6 +58,17 @@ impl Folder {
         Ok(folder)
     }
 
+    /// Reads one entry of an incarnation that is not running, if it is a sound file. It changes nothing.
+    pub(crate) fn peek(
+        secrets_dir: &Path,
+        incarnation: u64,
+        name: &str,
+    ) -> Option<Zeroizing<Vec<u8>>> {
+        let path = secrets_dir.join(incarnation.to_string());
+        path.join(name).symlink_metadata().ok().filter(|it| it.is_file())?;
+        Self { files: Arc::new(OsFiles), path, turn: Mutex::new(()) }.read(name).ok()
+    }
+
     /// Overwrites and removes the file [`UNFINISHED`], if there is one.
     ///
     /// Rule: the folder is flushed first. After a failed flush the disk may still have that file

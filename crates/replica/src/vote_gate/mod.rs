@@ -50,7 +50,7 @@ pub struct VoteGate {
     rejoining: Mutex<Rejoining>,
     pub witnessed: Arc<Witnessed>,
     /// The latest epoch and view of which this run has flushed anything to its vote journal.
-    journaled_view: Watched<Round>,
+    pub(crate) journaled_view: Watched<Round>,
     has_voted: Writer<bool>,
     has_rejoined: Writer<bool>,
     disk_fault: Writer<Option<CannotVote>>,

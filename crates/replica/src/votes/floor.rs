@@ -29,11 +29,12 @@ use septet_follower::{
     runtime::{Reader, Runtime, Watched},
 };
 use septet_ledger::{Cluster, Progress};
-use septet_protocol::Identity;
+use septet_protocol::{Identity, outage::MAX_BLOCKS};
 use septet_zone::trie::Hash;
 use std::{cmp::Reverse, collections::BTreeMap, fmt, num::NonZeroUsize, sync::Arc};
 
 pub type Finalization = types::Finalization<Scheme, Digest>;
+type Notarization = types::Notarization<Scheme, Digest>;
 
 /// The block that ends an epoch may have no seal yet when the next epoch has begun.
 const EPOCHS: usize = 2;
@@ -49,6 +50,8 @@ pub struct Finalizations {
     shown: Mutex<Vec<Finalization>>,
     /// The newest of those that has been verified.
     proven: Watched<Option<Finalization>>,
+    /// Those that are later than its newest finalization, by epoch and view.
+    notarized: Mutex<BTreeMap<(u64, u64), Notarization>>,
     /// The last vote to finalize of its earlier runs: the epoch and view, and the block.
     pub last_vote: Mutex<Option<((u64, u64), Hash)>>,
 }
@@ -56,7 +59,25 @@ pub struct Finalizations {
 impl Finalizations {
     /// Notes one that it has verified.
     pub fn note(&self, new: Finalization) {
+        self.notarized.lock().retain(|_, it| it.round() > new.round());
         keep_newest(&mut self.own.lock(), new);
+    }
+
+    /// Notes a notarization that it has verified. Its block may be final without this replica knowing.
+    pub fn note_notarization(&self, new: Notarization) {
+        let mut notarized = self.notarized.lock();
+        notarized.insert((new.epoch().get(), new.view().get()), new);
+        if notarized.len() > MAX_BLOCKS {
+            notarized.pop_first();
+        }
+    }
+
+    /// The newest certificates that it knows, as a vote journal has them.
+    pub fn last_certificates(&self) -> Vec<Bytes> {
+        let finalized = [&self.own, &self.observed].map(|it| it.lock().clone().into_values());
+        let finalized = finalized.into_iter().flatten().map(Artifact::Finalization);
+        let notarized = self.notarized.lock().clone().into_values().map(Artifact::Notarization);
+        finalized.chain(notarized).map(|it| it.encode()).collect()
     }
 
     /// Notes one that was verified without an engine.

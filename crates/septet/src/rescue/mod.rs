@@ -4,6 +4,7 @@
 //! alone. All that it writes or sends for others is public.
 
 mod bundle;
+mod completeness;
 mod mesh;
 mod mirrors;
 mod refound;
@@ -75,6 +76,8 @@ pub enum Command {
         /// If a rollback has left the survivors with two histories: keep this site's, and give the other up
         #[arg(long, value_name = "ID")]
         history_of: Option<Site>,
+        #[command(flatten)]
+        statement: completeness::Statement,
     },
     /// Propose that the survivors sign the estate anew
     ProposeRenewal {
@@ -119,7 +122,7 @@ pub enum Command {
         /// Where to write the dealing
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
-        /// Give up the cluster that this site dealt to before, and its updates that are not salvaged
+        /// Give up an earlier founding, and its updates that are not salvaged
         #[arg(long)]
         abandon: bool,
         /// Another survivor's dealing. That one renews no more, so deal even just before signatures expire
@@ -184,8 +187,8 @@ pub fn run(command: Command) -> Result<()> {
         Command::Examine { at, losses, only_read, .. } => {
             withdraw::examine(&at.dir, (!only_read).then_some(&losses))
         }
-        Command::Settle { at, testimonies, drop_own, history_of } => {
-            testimony::settle(&for_step(at)?, &testimonies, drop_own, history_of)
+        Command::Settle { at, testimonies, drop_own, history_of, statement } => {
+            testimony::settle(&for_step(at)?, &testimonies, drop_own, history_of, statement)
         }
         Command::ProposeRenewal { at, signers, terms } => {
             renew::propose(&survivor(at)?, signers, &terms)

@@ -204,6 +204,13 @@ pub fn deal(
     } else if !survivor.has_dealt()? {
         check_no_renewal_is_due(&estate, survivor.expiry_s(&estate)?)?;
     }
+    ensure!(
+        abandon
+            || matches!(proposal.action, Action::Refound { .. })
+            || survivor.has_used(&proposal)?,
+        "there was an earlier founding, and nothing shows that this one has all its saved updates: \
+         start that cluster, or give it up with --abandon"
+    );
     let me = survivor.config.id;
     let mut draft = draft(&estate, *step, sites, operators)?;
     draft.deal(me, &shares, &mut UnwrapErr(SysRng))?;

@@ -24,7 +24,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const IF_UNFIT: &str = "A site that `septet status` calls unfit counts as running until its warden \
                         is stopped: see docs/runbooks/unfit-sites.md";
 
-/// The sites that a survivor's administrator has given up.
+/// What a survivor's administrator has given up.
 #[derive(Debug, clap::Args)]
 pub struct Losses {
     /// The sites whose disks are gone for good. Name none that is only down, or out of reach
@@ -33,6 +33,9 @@ pub struct Losses {
     /// Sites that still run, but that an attacker holds for good
     #[arg(long, value_name = "ID,ID", value_delimiter = ',')]
     pub hostile: Vec<Site>,
+    /// This site's folder is an old copy, and its own is gone. It adds its share to the others' data
+    #[arg(long)]
+    pub old_disk: bool,
 }
 
 /// The sites at which a replica listens. This asks the peer ports, which are open to every site.
@@ -66,7 +69,7 @@ pub fn check_withdrawal(
 ) -> Result<()> {
     let others: Vec<_> = roster.sites.iter().filter(|card| card.id != me).cloned().collect();
     let (running, faults) = (running(cluster, &others), cluster.faults());
-    let Losses { lost, hostile } = losses;
+    let Losses { lost, hostile, .. } = losses;
     let given_up: BTreeSet<Site> = lost.iter().chain(hostile).copied().collect();
     let is_other = |site: &Site| others.iter().any(|card| card.id == *site);
     ensure!(given_up.iter().all(is_other), "--lost and --hostile can name only the other sites");

@@ -2,6 +2,7 @@
 
 use super::{
     bundle::{self, Rest},
+    completeness::{Caveats, Statement},
     survivor::{Position, Survivor},
 };
 use crate::{
@@ -13,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ed25519_dalek::{Signature, VerifyingKey};
 use septet_ledger::{
-    Block, Cluster, Progress, Roster, SealedPauses, Site, SiteCard, Summary, Version,
+    Block, Cluster, Progress, RecentSoas, Roster, SealedPauses, Site, SiteCard, Summary, Version,
     rescue::{Estate, Tip},
 };
 use septet_replica::remains;
@@ -21,15 +22,18 @@ use septet_zone::trie::Hash;
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::File,
-    io::{self, Read},
+    io::Read,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 pub const TESTIMONY: &str = "testimony";
+/// More than a site has incarnations at one time.
+pub const MAX_SIGNATURES: usize = 8;
 
 /// The head of a testimony. All of it can be verified. The file ends with the site key's signature
-/// over all that comes before, which adds that the site has left, and has left nothing out.
+/// over all that comes before, which adds that the site has left, and has left nothing out. If that key
+/// is lost, each of the site's incarnations appends such a signature.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Testimony {
     pub cluster: [u8; 32],
@@ -40,25 +44,31 @@ pub struct Testimony {
     pub certificates: Vec<Bytes>,
 }
 
-/// What the site key signs of an unsigned testimony.
-pub fn digest(unsigned: impl Read) -> io::Result<[u8; 32]> {
-    Ok(blake3::Hasher::new_derive_key("septet 1 testimony")
-        .update_reader(unsigned)?
-        .finalize()
-        .into())
+/// Makes what is signed of a testimony.
+pub fn hasher() -> blake3::Hasher {
+    blake3::Hasher::new_derive_key("septet 1 testimony")
 }
 
-/// The one of these `cards` whose machine has signed the file.
+/// The first of these `cards` whose machine has signed the file.
 fn signer<'a>(path: &Path, mut cards: impl Iterator<Item = &'a SiteCard>) -> Result<&'a SiteCard> {
     let (mut file, mut signature) = (File::open(path)?, [0; Signature::BYTE_SIZE]);
-    let unsigned_bytes = file.metadata()?.len().saturating_sub(signature.len() as u64);
-    let digest = digest((&mut file).take(unsigned_bytes))?;
-    file.read_exact(&mut signature)?;
-    let has_signed = |card: &&SiteCard| {
-        let key = VerifyingKey::from_bytes(&card.site_key);
-        key.and_then(|key| key.verify_strict(&digest, &signature.into())).is_ok()
+    let (size, mut hasher, mut signed) = (file.metadata()?.len(), hasher(), Vec::new());
+    let count = (size / signature.len() as u64).min(MAX_SIGNATURES as u64);
+    hasher.update_reader((&mut file).take(size - count * signature.len() as u64))?;
+    for _ in 0..count {
+        file.read_exact(&mut signature)?;
+        signed.push((hasher.finalize(), Signature::from(signature)));
+        hasher.update(&signature);
+    }
+    let has_signed = |key: VerifyingKey| {
+        signed.iter().any(|(digest, it)| key.verify_strict(digest.as_bytes(), it).is_ok())
     };
-    let card = cards.find(has_signed);
+    let card = cards.find(|card| {
+        [card.site_key, card.member.identity]
+            .iter()
+            .flat_map(VerifyingKey::from_bytes)
+            .any(has_signed)
+    });
     card.with_context(|| format!("{} is damaged, or not by its site's warden", path.display()))
 }
 
@@ -71,6 +81,9 @@ pub struct Evidence {
     pub certificates: Vec<Bytes>,
 }
 
+/// What each site says whose testimony counts in some [`Evidence`].
+type CaveatsBySite = Vec<(Site, Caveats)>;
+
 impl Evidence {
     /// Rule: a greater height is newer only within one history. Testimonies of two are refused, unless
     /// the operators have chosen that of one site. Nothing is then taken from those that disagree.
@@ -78,22 +91,23 @@ impl Evidence {
         cluster: &Arc<Cluster>,
         mut heard: Vec<(Testimony, Rest, &Path)>,
         history_of: Option<Site>,
-    ) -> Result<Self> {
+    ) -> Result<(Self, CaveatsBySite)> {
         heard.sort_by_key(|(said, ..)| {
             (Some(said.site) == history_of, said.summary.seal.claim.height)
         });
-        let (mut blocks, mut certificates) = (BTreeMap::new(), Vec::new());
+        let (mut blocks, mut certificates, mut caveats) = (BTreeMap::new(), Vec::new(), Vec::new());
         let (mut chosen, mut newest) = (None::<SealedPauses>, None::<(Site, Version)>);
         for (said, rest, path) in heard.into_iter().rev() {
             let seal = said.summary.seal;
             let is_higher = newest.as_ref().is_none_or(|it| seal.claim.height > it.1.height());
-            match rest.tries().and_then(|tries| Ok(Version::verify(cluster, tries, seal)?)) {
+            let read = rest.tries_and::<(RecentSoas, Caveats)>();
+            match read.and_then(|(tries, it)| Ok((Version::verify(cluster, tries, seal)?, it.1))) {
                 Err(error) if is_higher => {
                     bail!("the version in {} is not to be believed: {error:#}", path.display())
                 }
                 // It proves no history, and its blocks and certificates are verified by themselves.
                 Err(_) => {}
-                Ok(version) => {
+                Ok((version, its_caveats)) => {
                     let history = SealedPauses::of(&version);
                     if chosen.as_ref().is_some_and(|it| !it.agrees_with(&history)) {
                         note(format_args!(
@@ -105,6 +119,7 @@ impl Evidence {
                     newest.iter().try_for_each(|it| {
                         check_one_history((it.0, &it.1), (said.site, &version))
                     })?;
+                    caveats.push((said.site, its_caveats.if_labelled()));
                     chosen = chosen.or(history_of.map(|_| history));
                     if is_higher {
                         newest = Some((said.site, version));
@@ -115,7 +130,7 @@ impl Evidence {
             certificates.extend(said.certificates);
         }
         let (_, base) = newest.context("there is no testimony")?;
-        Ok(Self { cluster: cluster.clone(), base, blocks, certificates })
+        Ok((Self { cluster: cluster.clone(), base, blocks, certificates }, caveats))
     }
 
     /// As [`Estate::settle`], with the certificates that `counts` picks.
@@ -179,7 +194,7 @@ fn open<'a>(cluster: &Cluster, path: &'a Path) -> Result<(Testimony, Rest, &'a P
 /// `estate` lacks it. That takes a damaged disk or a lie at one of the sites that were heard.
 fn check_own(survivor: &Survivor, evidence: &Evidence, estate: &Estate) -> Result<()> {
     let (cluster, path) = (&survivor.cluster, survivor.path(TESTIMONY));
-    let mut own = Evidence::new(cluster, vec![open(cluster, &path)?], None)?;
+    let (mut own, _) = Evidence::new(cluster, vec![open(cluster, &path)?], None)?;
     let [ours, theirs] = [&own.base, &evidence.base].map(SealedPauses::of);
     ensure!(ours.agrees_with(&theirs), "it holds another history than the others");
     own.blocks.extend(evidence.blocks.clone());
@@ -206,6 +221,7 @@ pub fn settle(
     paths: &[PathBuf],
     drop_own: bool,
     history_of: Option<Site>,
+    statement: Statement,
 ) -> Result<()> {
     let cluster = &survivor.cluster;
     // Other sites wrote these files. No thread has been started yet, so this binds them all.
@@ -221,7 +237,7 @@ pub fn settle(
     let is_heard = history_of.is_none_or(|site| sites.contains(&site));
     ensure!(is_heard, "--history-of must name one of sites {}", list(&sites));
 
-    let evidence = Evidence::new(cluster, heard, history_of)?;
+    let (evidence, caveats) = Evidence::new(cluster, heard, history_of)?;
     let (base, (estate, has_gap)) = (&evidence.base, evidence.settle(|_| true));
     let estate = with_authors_shares(estate, base, &authors)?;
     if !sites.contains(&survivor.config.id) {
@@ -239,6 +255,9 @@ pub fn settle(
             ),
         }
     }
+    // To give a history up is to accept a loss.
+    let accept_loss = statement.accept_loss || history_of.is_some() && caveats.len() < paths.len();
+    Statement { accept_loss, ..statement }.check(&caveats, cluster.faults(), has_gap)?;
 
     survivor.set_estate(&estate, |signed| evidence.includes(&estate, signed))?;
     say(format_args!(
@@ -250,9 +269,6 @@ pub fn settle(
         estate.period().number
     ));
     say(format_args!("estate: {}", hex::encode(estate.id())));
-    if has_gap {
-        note("warning: a final block is in no testimony, so saved updates may be lost");
-    }
     survivor.shares(&estate).map(drop).context("this site can neither sign nor deal")
 }
 
@@ -286,7 +302,7 @@ mod tests {
         let (moved, _) = Estate::settle(log.cluster.clone(), &base, &blocks.collect(), tips);
         for (key, holder) in [(testing::site_key(1), old.member), (new_key, member)] {
             let file = tempfile::NamedTempFile::new().unwrap();
-            std::fs::write(&file, key.sign(&digest(&[][..]).unwrap()).to_bytes()).unwrap();
+            std::fs::write(&file, key.sign(hasher().finalize().as_bytes()).to_bytes()).unwrap();
             let estate = with_authors_shares(moved.clone(), &base, &[(1, file.path())]).unwrap();
             let tries = [estate.state().zone.clone(), estate.state().books.clone()];
             let stored = Estate::with_id(log.cluster.clone(), tries, &estate.id()).unwrap();

@@ -9,9 +9,13 @@
 //! Rule: a replica may have been broken into, so what it wrote is parsed only by a child process
 //! that is confined as a replica is. The parent, which loads the site key, signs the child's
 //! output as plain bytes.
+//!
+//! Rule: a sound share is enough to take part. If the site key is lost, as with a dead token, the keys
+//! that lie beside the share sign in its place.
 
 use super::{
     bundle,
+    completeness::{Caveats, Disk},
     safety::{self, Losses},
     survivor::Survivor,
     testimony::{self, TESTIMONY, Testimony},
@@ -22,9 +26,13 @@ use crate::{
     text::list,
 };
 use anyhow::{Context, Result, ensure};
+use ed25519_dalek::{Signer, SigningKey};
 use nix::unistd::{setgid, setgroups, setuid};
 use septet_protocol::Timing;
-use septet_replica::{process::newest_version, remains::Remains};
+use septet_replica::{
+    process::newest_version,
+    remains::{self, Notes, Remains},
+};
 use septet_warden::{Folder, SiteKey, control::Request, files, tether};
 use std::{
     fs::{self, File},
@@ -40,12 +48,12 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
     paths::ensure_free(out)?;
     let survivor = Survivor::before_withdrawal(dir)?;
     let Survivor { folder, config, .. } = &survivor;
-    let key = SiteKey::load_checked(folder)?;
+    let key = SiteKey::load_checked(folder).and_then(|key| key.test().map(|_| key));
     survivor.check_steps()?;
     let mut next = "start";
     if !folder.has_withdrawn()? || !files::exists(&survivor.path(TESTIMONY))? {
         // A withdrawal cannot be undone, and is of no use without a signed testimony.
-        key.test()?;
+        key.as_ref().map(drop).or_else(|why| identities(folder, why).map(drop))?;
         // An old copy may lie under the mount point, and a testimony is given only once.
         septet_warden::check_volumes(folder)?;
         let lock = folder.lock();
@@ -60,17 +68,47 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
     let path = survivor.path(TESTIMONY);
     let mut stored =
         File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    let signature = key.sign(&testimony::digest(&mut stored)?)?;
-    if let Err(error) = super::mirrors::store_warrant(&survivor, &key) {
-        note(format_args!("warning: {error:#}; until this is run again, no mirror is served"));
+    let mut hasher = testimony::hasher();
+    hasher.update_reader(&mut stored)?;
+    let mut signatures = Vec::new();
+    match &key {
+        Ok(key) => {
+            signatures.extend(key.sign(hasher.finalize().as_bytes())?);
+            if let Err(error) = super::mirrors::store_warrant(&survivor, key) {
+                note(format_args!(
+                    "warning: {error:#}; until this is run again, no mirror is served"
+                ));
+            }
+        }
+        Err(why) => {
+            for identity in identities(folder, why)? {
+                let signature = identity.sign(hasher.finalize().as_bytes()).to_bytes();
+                hasher.update(&signature);
+                signatures.extend(signature);
+            }
+            note(format_args!(
+                "warning: {why:#}; so the replica's key has signed the testimony. Until this is run \
+                 again with the site key, no mirror is served"
+            ));
+        }
     }
     stored.rewind()?;
-    files::write_with(out, |file| io::copy(&mut stored, file).and(file.write_all(&signature)))?;
+    files::write_with(out, |file| io::copy(&mut stored, file).and(file.write_all(&signatures)))?;
     say(format_args!("site {} has withdrawn", config.id));
     say(format_args!(
         "next: {next} the site, which then only serves; send the testimony to every other survivor"
     ));
     Ok(())
+}
+
+/// The keys that sign if the site key does not, for the reason `why`. Only the estate will show which
+/// of them is in force.
+fn identities(folder: &Folder, why: &anyhow::Error) -> Result<Vec<SigningKey>> {
+    let _owner = files::AsOwner::of(folder.path())?;
+    let mut keys = remains::identities(&folder.secrets_dir());
+    ensure!(!keys.is_empty(), "{why:#}");
+    keys.truncate(testimony::MAX_SIGNATURES);
+    Ok(keys)
 }
 
 /// Has the warden note the withdrawal, and then stop its replica. False if no warden runs.
@@ -87,12 +125,13 @@ fn withdraw_while_running(survivor: &Survivor, losses: &Losses) -> Result<bool> 
     Ok(Request::Stop.send(folder, &mut |_, _| {})?.is_some())
 }
 
-fn examination(survivor: &Survivor, Losses { lost, hostile }: &Losses) -> Command {
+fn examination(survivor: &Survivor, Losses { lost, hostile, old_disk }: &Losses) -> Command {
     let mut command = tether::command(Path::new("/proc/self/exe"));
     command.args(["rescue", "examine", "--dir"]).arg(survivor.folder.path());
     for (option, sites) in [("--lost", lost), ("--hostile", hostile)] {
         command.args(sites.iter().map(|site| format!("{option}={site}")));
     }
+    command.args(old_disk.then_some("--old-disk"));
     command
 }
 
@@ -118,18 +157,25 @@ fn store_testimony(survivor: &Survivor, losses: &Losses) -> Result<()> {
 /// Without `losses` it only reads the folder, for a [salvage](super::salvage).
 pub fn examine(dir: &Path, losses: Option<&Losses>) -> Result<()> {
     let survivor = Survivor::before_withdrawal(dir)?;
-    let check_disk = losses.map(|_| survivor.disk_check());
+    let check_disk = losses.map(|it| survivor.disk_check(it.old_disk));
     let Survivor { folder, config, cluster } = survivor;
     let (has_withdrawn, strays) = (folder.has_withdrawn()?, folder.stray_numbers());
+    become_owner(&folder)?;
+    let notes = Notes::read(&folder.secrets_dir());
     confine(&folder)?;
-    let remains = Remains::read(&cluster, &folder.data_dir(), &strays)?;
+    let remains = Remains::read(&cluster, &folder.data_dir(), &strays, &notes)?;
     for rival in &remains.rivals {
         note(format_args!(
             "warning: {} is left out, since it holds a history that this site has left in a rollback",
             rival.display()
         ));
     }
-    check_disk.map_or(Ok(()), |check| check(&remains))?;
+    let disk = check_disk.map_or(Ok(Disk::Unconfirmed), |check| check(&remains))?;
+    if disk == Disk::Lacking {
+        note(
+            "warning: this site's disk is old or damaged, so its testimony may lack saved updates",
+        );
+    }
     let Remains { version, blocks, certificates, .. } = remains;
     let version = version.filter(|version| version.seal().claim.whole);
     let version = version.context(NO_SURVIVOR)?;
@@ -147,23 +193,29 @@ pub fn examine(dir: &Path, losses: Option<&Losses>) -> Result<()> {
     let testimony = Testimony { cluster: cluster.id, site, summary, blocks, certificates };
     let mut out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     bundle::write_to(&mut out, TESTIMONY, &testimony, version.state())?;
-    Ok(borsh::to_writer(out, &version.state().recent_soas)?)
+    let caveats = Caveats::new(disk, losses.map(|it| it.hostile.clone()).unwrap_or_default());
+    Ok(borsh::to_writer(out, &(&version.state().recent_soas, caveats))?)
 }
 
 /// The child's part while the replica still runs: only checks that withdrawing is safe.
 pub fn check(dir: &Path, losses: &Losses) -> Result<()> {
     let Survivor { folder, config, cluster } = Survivor::before_withdrawal(dir)?;
+    become_owner(&folder)?;
     confine(&folder)?;
     let folders = fs::read_dir(folder.data_dir())?.flatten().map(|entry| entry.path());
     let version = newest_version(&cluster, folders.collect())?.context(NO_SURVIVOR)?;
     safety::check_withdrawal(&cluster, &version.state().affairs.roster, config.id, losses)
 }
 
-fn confine(folder: &Folder) -> Result<()> {
+fn become_owner(folder: &Folder) -> Result<()> {
     if let Some((user, group)) = files::other_owner(folder.path())? {
         let became = setgroups(&[]).and_then(|()| setgid(group)).and_then(|()| setuid(user));
         became.with_context(|| format!("cannot become user {user}, who owns the site"))?;
     }
+    Ok(())
+}
+
+fn confine(folder: &Folder) -> Result<()> {
     // No thread has been started yet, so this binds them all.
     for gap in septet_warden::confine_to(&[folder.data_dir()], &[])? {
         note(format_args!("warning: {}", gap.warning()));

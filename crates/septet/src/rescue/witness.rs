@@ -1,8 +1,9 @@
-//! Keeps a site whose folder is an old copy out of a rescue, if its witness shows that.
+//! Finds out from a site's witness whether its folder is an old copy.
 
-use super::survivor::Survivor;
+use super::{completeness::Disk, survivor::Survivor};
 use crate::process::note;
-use anyhow::Result;
+use anyhow::{Result, anyhow};
+use septet_ledger::DiskState;
 use septet_replica::remains::Remains;
 use septet_warden::witness::WitnessFile;
 
@@ -23,13 +24,14 @@ impl Survivor {
         }
     }
 
-    /// Reads the witness, for a process that is about to enter its sandbox. The result fails for a
-    /// disk that has lost votes or versions, since its testimony could lack saved updates.
-    pub fn disk_check(&self) -> impl Fn(&Remains) -> Result<()> + use<> {
+    /// Reads the witness, for a process that is about to enter its sandbox. The result fails for a disk
+    /// that the witness shows to be old, unless it `may_be_old`: the site's own folder may still exist.
+    pub fn disk_check(&self, may_be_old: bool) -> impl Fn(&Remains) -> Result<Disk> + use<> {
         let (site, witness) = (self.config.id, self.witness().map(|file| (file.recall(), file)));
         move |remains| {
+            let unless_lacking = |disk| if remains.has_losses { Disk::Lacking } else { disk };
             let (Some((record, file)), Some(version)) = (&witness, &remains.version) else {
-                return Ok(());
+                return Ok(unless_lacking(Disk::Unconfirmed));
             };
             let state = version.state();
             let number = state.affairs.roster.card(site).map_or(0, |it| it.member.incarnation);
@@ -38,7 +40,13 @@ impl Survivor {
                 || record
                     .watermark(number)
                     .is_some_and(|it| it.is_beyond(stored, remains.last_round));
-            file.refuse_if(is_old, "votes or versions that the site has had")
+            file.refuse_if(is_old && !may_be_old, "votes or versions that the site has had")
+                .map_err(|why| anyhow!("{why}. If too few others are left, add --old-disk"))?;
+            Ok(unless_lacking(match record.watermark(number).map(|it| it.disk) {
+                _ if is_old => Disk::Lacking,
+                Some(DiskState::Confirmed) => Disk::Sound,
+                _ => Disk::Unconfirmed,
+            }))
         }
     }
 }

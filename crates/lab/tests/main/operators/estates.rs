@@ -23,7 +23,7 @@ fn survivors() -> (Cluster, Shell) {
     survivors_after(|_, _| {})
 }
 
-fn run_script(shell: &Shell, script: &str) {
+pub(super) fn run_script(shell: &Shell, script: &str) {
     let status = Command::new("sh").args(["-ec", script]).current_dir(&shell.folder).status();
     assert!(status.unwrap().success(), "{script}");
 }
@@ -56,7 +56,7 @@ fn survivors_with(interlude: impl FnOnce(&mut Cluster, &Shell), further: u32) ->
 }
 
 /// A site may serve a version before it has stored it.
-fn store_everywhere(cluster: &Cluster, label: &str) {
+pub(super) fn store_everywhere(cluster: &Cluster, label: &str) {
     cluster.save("r1", &add(label));
     let seal = || cluster.sites().find_map(|site| rescue::standing(cluster.dns_address(site)));
     let (height, _) = poll(PATIENCE, seal).unwrap();
@@ -66,7 +66,7 @@ fn store_everywhere(cluster: &Cluster, label: &str) {
 }
 
 fn settle([first, second]: [Site; 2]) -> String {
-    format!("rescue settle --dir $DIR testimony-{first} testimony-{second}")
+    format!("rescue settle --dir $DIR --accept-loss testimony-{first} testimony-{second}")
 }
 
 /// Has a renewal of the first signer's estate approved, and gives the command that signs it.
@@ -80,7 +80,7 @@ fn approved(shell: &Shell, [first, second]: [Site; 2], file: &str) -> String {
 }
 
 /// Gives the serial that the signers have signed.
-fn renew(shell: &Shell, signers: [Site; 2], file: &str) -> u32 {
+pub(super) fn renew(shell: &Shell, signers: [Site; 2], file: &str) -> u32 {
     let sign = &approved(shell, signers, file);
     let [printed, _] = thread::scope(|scope| {
         let signers = signers.map(|site| scope.spawn(move || shell.at(site).succeed(sign)));

@@ -4,6 +4,7 @@ mod actions;
 mod dates;
 mod estates;
 mod folders;
+mod harmed_survivors;
 mod keys;
 mod parent;
 mod proposals;

@@ -132,6 +132,8 @@ fn a_later_founding_keeps_what_one_site_or_one_folder_of_a_lost_one_has() {
     third.approve(&proposer, &format!("{propose} --from first-2"));
     shell.at(4).fail(&abandon, "give it the proposer's rescue/salvage");
     shell.copy("site-3/rescue/salvage", "salvage");
+    let unstated = nth_step(REFOUND, "rescue deal", 1).replace("--abandon", "");
+    shell.at(4).fail(&unstated, "nothing shows that this one has all its saved updates");
     deal_at([3, 4], &nth_step(REFOUND, "rescue deal", 1));
     let (_wardens, third_serial) = third.serve(4, &key);
     third.assert_has(&["first", "second", "third"]);

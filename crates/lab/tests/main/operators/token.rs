@@ -230,11 +230,16 @@ fn a_key_that_was_made_in_a_token_takes_a_site_over_and_signs_its_testimony() {
     let survivors = [new, shell.at(2)].map(|shell| shell.with("LOST", "3,4"));
     let withdraw = step(RENEW, "rescue withdraw");
     token.plug_in("none");
+    let [secrets, aside] = ["new-1/secrets", "aside"].map(|it| cluster.dir().join(it));
+    fs::rename(&secrets, &aside).unwrap();
     survivors[0].fail(&withdraw, "is not present");
     assert!(!Folder::new(cluster.dir().join("new-1")).has_withdrawn().unwrap());
+    fs::rename(aside, secrets).unwrap();
     token.plug_in("tokens");
-    survivors.iter().for_each(|survivor| drop(survivor.succeed(&withdraw)));
-    survivors[1].succeed(&step(RENEW, "rescue settle"));
+    for survivor in &survivors {
+        assert!(!survivor.succeed(&withdraw).contains("the replica's key"));
+    }
+    survivors[1].succeed(&(step(RENEW, "rescue settle") + " --not-restored 1"));
 }
 
 /// Site 2 moves to a machine with other ports, and site 1 must then reach it.

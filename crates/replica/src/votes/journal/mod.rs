@@ -108,6 +108,11 @@ impl StoredVotes {
         self.contents.keys().next_back().copied()
     }
 
+    /// Whether a file has a flaw that no crash leaves.
+    pub fn is_damaged(&self) -> bool {
+        matches!(self.flawed, Some((_, Flaw::Damaged)))
+    }
+
     /// What to report if votes are known to be missing, and a file has bytes that are no record.
     /// Without that knowledge a torn file is taken for the work of a crash.
     pub fn damage(&self) -> Option<anyhow::Error> {

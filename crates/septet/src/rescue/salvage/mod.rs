@@ -113,6 +113,10 @@ pub fn gather(survivor: &Survivor, estate: &Estate, sources: &Sources) -> Result
         salvaged.state().height(),
         salvaged.revision()
     ));
+    note(
+        "warning: it may have saved later updates, so give every folder that is left with --from, and \
+         have the registrars send their last ones again",
+    );
     check_ds(&last, &salvaged, sources.parent_has_ds)?;
     if survivor.has_settled_more_than_it_dealt(estate)? {
         note(

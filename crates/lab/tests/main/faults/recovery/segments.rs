@@ -76,7 +76,8 @@ fn a_successor_shares_the_segments_and_damaged_ones_are_fetched_again() {
 
     // A stand-in and a rescue read them without a warden.
     cluster.stop(1);
-    let remains = septet_replica::remains::Remains::read(&genuine, &data, &[]).unwrap();
+    let remains =
+        septet_replica::remains::Remains::read(&genuine, &data, &[], &Default::default()).unwrap();
     assert_eq!(read().unwrap().seal(), remains.version.unwrap().seal());
     cluster.start(1);
     wait_until_serving(&cluster, 1);
