@@ -327,3 +327,28 @@ async fn a_boast_under_an_old_key_does_not_make_an_early_version_count_as_expose
     assert_eq!(ink(&guard).await, Marked(11), "the guard refuses what three sites serve");
     assert_ne!(shown, Fresh(12), "no honest site has exposed that serial");
 }
+
+/// Two sites show a change that no other has, while only one honest site is in reach.
+#[tokio::test]
+#[should_panic(expected = "the referral has gone back")]
+async fn known_bug_766_a_referral_does_not_go_back() {
+    let stage = Stage::new(&[1, 2, 3]);
+    (1..=2).for_each(|site| stage.show(site, in_outage(version(11, 11), true)));
+    stage.show(3, in_outage(version(10, 10), true));
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    assert_eq!(ink(&guard).await, Marked(11));
+    (1..=2).for_each(|site| stage.show(site, in_outage(version(10, 10), true)));
+    assert_ne!(ink(&guard).await, Marked(10), "the referral has gone back");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the serial has fallen")]
+async fn known_bug_766_the_serial_does_not_fall_if_the_state_is_lost() {
+    let stage = Stage::new(&[1, 2, 3]);
+    let at_a_new_guard = async |height| {
+        (1..=3).for_each(|site| stage.show(site, in_outage(version(height, 10), true)));
+        serial(&stage.guard(Mode::Fresh, &[1, 2, 3]).await).await
+    };
+    assert_eq!(at_a_new_guard(11).await, Marked(11));
+    assert_ne!(at_a_new_guard(10).await, Marked(10), "the serial has fallen");
+}

@@ -357,3 +357,15 @@ async fn a_repeated_message_does_not_share_the_outcome_of_one_from_before_a_held
     assert_eq!(saved, updates(), "the name is deleted, and its second addition is acknowledged");
     assert!(saved >= 2);
 }
+
+/// Bug 682.
+#[tokio::test]
+async fn a_refusal_keeps_the_code_that_the_sites_have_signed() {
+    let (stage, folder) = (Stage::new(&ALL), tempfile::tempdir().unwrap());
+    let _updates = decide(&stage, |_| (Rcode::REFUSED, 49_162, "locked"));
+    let key = RegistrarKey::generate(name("r1.")).save(&folder).unwrap();
+    let mut message = update(7, "ink.quill.", Class::IN);
+    message.opt(|_| Ok(())).unwrap();
+    let reply = exchange(&keyed_guard(&stage, &key, None), message.as_slice()).await;
+    assert_eq!(reply.opt().unwrap().opt().extended_error().unwrap().code().to_int(), 49_162);
+}
