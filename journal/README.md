@@ -473,6 +473,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 666](bug-666-slow-sites-count-as-absent.md): slow sites counted as absent.
 - [Bug 667](bug-667-guards-transfer-and-its-serial.md): a guard's serial fell after its AXFR, and one serial had two zones.
 - [Bug 668](bug-668-plain-updates-at-a-guard.md): a guard without TSIG signed for every local user, and signed old updates.
+- [Bug 669](bug-669-false-verdicts.md): three verdicts were false, or needlessly unknown.
+- [Bug 670](bug-670-updates-sent-after-a-stop.md): `--parallel` sent new updates after Ctrl-C.
 - [Bug 671](bug-671-secret-in-an-error.md): a typing error published a TSIG secret.
 - [Bug 672](bug-672-text-steers-the-terminal.md): other people's text could steer the terminal.
 - [Bug 680](bug-680-guard-full-of-settled-updates.md): after 100,000 updates an idle guard refused all others.

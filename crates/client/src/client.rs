@@ -15,6 +15,7 @@ use septet_ledger::{
 };
 use septet_server::{BEHIND_UNKNOWN, BUSY, Sequencer};
 use std::{
+    future::pending,
     pin::pin,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -108,8 +109,18 @@ impl Client {
         update: &SignedUpdate,
         deadline: impl Into<Instant>,
     ) -> (Outcome, Option<Receipt>) {
+        self.submit_unless(pending(), update, deadline).await.expect("it is never stopped")
+    }
+
+    /// The same, but None if `stopped` ends before the update is first sent.
+    pub(crate) async fn submit_unless(
+        &self,
+        stopped: impl Future<Output = ()>,
+        update: &SignedUpdate,
+        deadline: impl Into<Instant>,
+    ) -> Option<(Outcome, Option<Receipt>)> {
         let unsent = |rcode, reason| {
-            (Outcome::Refused { rcode, reason: Some(reason), sites: Vec::new() }, None)
+            Some((Outcome::Refused { rcode, reason: Some(reason), sites: Vec::new() }, None))
         };
         if update.bytes().len() > MAX_MESSAGE_BYTES {
             return unsent(Refusal::TooLarge.rcode(), Refusal::TooLarge.to_string());
@@ -119,7 +130,7 @@ impl Client {
         };
         let deadline = deadline.into().min(last_safe_moment(update));
         let unknown = |reason: &str| {
-            (Outcome::Unknown { until: update.expiry(), reason: Some(reason.into()) }, None)
+            Some((Outcome::Unknown { until: update.expiry(), reason: Some(reason.into()) }, None))
         };
         let place =
             self.sequencer.as_ref().map(|it| it.enter(update.bytes(), update.claim(&trust.origin)));
@@ -129,9 +140,12 @@ impl Client {
             return unknown(BEHIND_UNKNOWN);
         }
         let congestion = self.congestion.get(&update.signer);
-        let Ok(permit) = timeout_at(deadline, congestion.permit(deadline)).await else {
-            return unknown(BUSY);
+        let permit = tokio::select! {
+            biased;
+            () = stopped => return None,
+            permit = timeout_at(deadline, congestion.permit(deadline)) => permit,
         };
+        let Ok(permit) = permit else { return unknown(BUSY) };
         let mut tally = Tally::new(trust, update);
         // Thousands may wait for a permit, and need no memory for this yet.
         let settled =
@@ -139,7 +153,7 @@ impl Client {
         let is_known = settled.as_ref().is_some_and(|it| !matches!(it.0, Outcome::Unknown { .. }));
         let room_bytes = settled.as_ref().and_then(|it| it.1.as_ref()?.room_bytes());
         place.into_iter().for_each(|place| place.leave_with(is_known, room_bytes));
-        settled.unwrap_or_else(|| (tally.give_up(SystemTime::now()), None))
+        settled.or_else(|| Some((tally.give_up(SystemTime::now()), None)))
     }
 
     /// Each site has the update once at a time, and is sent it again some time after each reply.

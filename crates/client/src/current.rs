@@ -10,7 +10,7 @@
 
 use crate::{Cluster, ReplicaEntry, http};
 use septet_ledger::{
-    SealedPauses,
+    SealedPauses, Site,
     update::acknowledgment::{Acknowledgment, Finding, fence_digest},
 };
 use septet_zone::{Claim, ZoneKey};
@@ -23,6 +23,7 @@ const PAUSE: Duration = Duration::from_millis(200);
 
 /// What one site has signed together with a new nonce, under its key in the roster of `newest`.
 struct Statement {
+    site: Site,
     /// It covers all saved updates. The seal may not, since an update is acknowledged before it is sealed.
     fence: u64,
     newest: SealedPauses,
@@ -70,6 +71,23 @@ impl Present {
     }
 }
 
+/// The sites that show by now all that was saved before this call. Only their silence about a change
+/// or a decision means that there is none. Empty if too few sites have a lease. Blocks.
+pub(crate) fn up_to_date(cluster: &Cluster) -> Vec<Site> {
+    let present = cluster.zone_key().ok().and_then(|key| Present::ask(cluster, key));
+    let sites = http::at_all(cluster, |site| {
+        let fence = present.as_ref()?.0.iter().find(|it| it.site == site.id)?.fence;
+        for tries in 0..TRIES {
+            thread::sleep(tries * PAUSE);
+            if http::status_of(site)?.height >= fence {
+                return Some(site.id);
+            }
+        }
+        None
+    });
+    sites.into_iter().flatten().collect()
+}
+
 fn may_precede(first: &Claim, second: &Claim) -> bool {
     first == second || (first.height < second.height && first.time_ms <= second.time_ms)
 }
@@ -83,6 +101,6 @@ impl Statement {
         let update = fence_digest(nonce, fence);
         let finding = Finding { zone_key, update, rcode: 0, extended_error: 0 };
         let is_signed = roster.has_signed(site.id, &finding, &signed.signature);
-        is_signed.then(|| Self { fence, newest, threshold: roster.threshold() })
+        is_signed.then(|| Self { site: site.id, fence, newest, threshold: roster.threshold() })
     }
 }

@@ -1,12 +1,12 @@
 //! What operators ask of the HTTP ports. All calls block, and trust no single site.
 
-use crate::{Cluster, ReplicaEntry, http};
+use crate::{Cluster, ReplicaEntry, current, http};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{
     Roster, RosterProof, Site, Standing,
     history::{Event, History},
     keys::{KeysProof, ZoneKeys},
-    operators::{Action, Decision, Mandate, Preview, SealedDecision},
+    operators::{Action, Decision, Mandate, Preview, Proposal, SealedDecision},
 };
 use septet_zone::{Name, ZoneKey};
 use std::{
@@ -17,6 +17,8 @@ use std::{
 };
 
 const ASK_AGAIN: Duration = Duration::from_millis(100);
+/// The HTTP status for an order that has neither a decision nor enough approvals.
+const NO_DECISION: u16 = 400;
 const PREVIEW_TRIES: u32 = 3;
 const MAX_DECISION_BYTES: u64 = 16 << 10;
 const MAX_ROSTER_BYTES: u64 = 256 << 10;
@@ -55,6 +57,52 @@ pub fn submit(
                 return Some((decision, sites.into_iter().collect()));
             }
         }
+    }
+}
+
+/// Learns what became of orders that are void by now, and hands none of them in.
+pub struct Hindsight<'a> {
+    cluster: &'a Cluster,
+    key: ZoneKey,
+    up_to_date: Vec<Site>,
+}
+
+/// What became of an order.
+pub enum Fate {
+    /// As these f + 1 sites show.
+    Decided(Decision, Vec<Site>),
+    /// f + 1 sites that have all that is saved know of no decision.
+    Undecided,
+}
+
+impl<'a> Hindsight<'a> {
+    /// It knows of all that was saved before this call.
+    pub fn new(cluster: &'a Cluster, key: ZoneKey) -> Self {
+        Self { cluster, key, up_to_date: current::up_to_date(cluster) }
+    }
+
+    /// None if too few sites tell.
+    pub fn fate(&self, proposal: &Proposal) -> Option<Fate> {
+        let Self { cluster, key, up_to_date } = self;
+        let bare = Mandate { proposal: proposal.clone(), approvals: Vec::new() };
+        let (body, deadline) = (borsh::to_vec(&bare).ok()?, Instant::now() + http::REQUEST_TIMEOUT);
+        let denials = http::at_all(cluster, |site| {
+            while up_to_date.contains(&site.id) && Instant::now() < deadline {
+                let request = http::agent(http::REQUEST_TIMEOUT).post(http::url(site, "/mandate"));
+                match request.send(&body) {
+                    Err(ureq::Error::StatusCode(NO_DECISION)) => return Some(()),
+                    Err(ureq::Error::StatusCode(_)) => thread::sleep(ASK_AGAIN),
+                    _ => break,
+                }
+            }
+            None
+        });
+        if denials.iter().flatten().count() >= cluster.threshold() {
+            return Some(Fate::Undecided);
+        }
+        let (decision, sites) =
+            submit(cluster, *key, &bare, Instant::now() + http::REQUEST_TIMEOUT)?;
+        Some(Fate::Decided(decision, sites))
     }
 }
 
@@ -117,21 +165,33 @@ pub fn newest_roster(cluster: &Cluster) -> Option<Roster> {
     Some(replies.into_iter().filter_map(verified).max_by_key(|(height, _)| *height)?.1)
 }
 
-/// The changes of `name` that f + 1 sites tell alike. `None` if fewer answer at all.
-pub fn history(cluster: &Cluster, name: &Name) -> Option<History> {
+/// The changes of `name` that f + 1 sites tell alike, and whether those are surely all. `None` if fewer
+/// answer at all.
+///
+/// Rule: they are all only if f + 1 sites that are up to date deny each other change, told or not.
+pub fn history(cluster: &Cluster, name: &Name) -> Option<(History, bool)> {
+    let up_to_date = current::up_to_date(cluster);
     let path = format!("/history/{}", hex::encode(name.as_slice()));
-    let told = http::ask_all::<History>(cluster, &path, MAX_HISTORY_BYTES);
-    let told: Vec<_> = told.into_iter().flatten().collect();
-    let mut starts: Vec<u32> = told.iter().map(|history| history.since_s).collect();
+    let replies = http::ask_all::<History>(cluster, &path, MAX_HISTORY_BYTES);
+    let told = cluster.replicas.iter().zip(replies).filter_map(|(site, it)| Some((site.id, it?)));
+    let told =
+        Vec::from_iter(told.map(|(site, it)| (site, it.since_s, BTreeSet::from_iter(it.events))));
+    let mut starts = Vec::from_iter(told.iter().map(|(_, since_s, _)| *since_s));
     starts.sort_unstable();
     let since_s = starts.into_iter().nth_back(cluster.threshold() - 1)?;
 
-    let mut votes: BTreeMap<Event, usize> = BTreeMap::new();
-    for event in told.into_iter().flat_map(|history| BTreeSet::from_iter(history.events)) {
+    let mut votes: BTreeMap<&Event, usize> = BTreeMap::new();
+    for event in told.iter().flat_map(|(.., events)| events) {
         *votes.entry(event).or_default() += 1;
     }
-    votes.retain(|_, votes| *votes >= cluster.threshold());
-    Some(History { since_s, events: votes.into_keys().collect() })
+    let (vouched, doubted): (Vec<_>, Vec<_>) =
+        votes.into_iter().partition(|(_, votes)| *votes >= cluster.threshold());
+    let current = Vec::from_iter(told.iter().filter(|(site, ..)| up_to_date.contains(site)));
+    let deniers = |event| current.iter().filter(|(.., events)| !events.contains(event)).count();
+    let fewest =
+        doubted.into_iter().map(|(event, _)| deniers(event)).min().unwrap_or(current.len());
+    let events = vouched.into_iter().map(|(event, _)| event.clone()).collect();
+    Some((History { since_s, events }, fewest >= cluster.threshold()))
 }
 
 /// The role and the brake of the key that signs as `signer`. `None` unless f + 1 sites tell the same

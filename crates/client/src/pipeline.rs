@@ -88,7 +88,10 @@ impl Pipeline {
             }
             let signed = if signed_at.elapsed() > MAX_SIGNATURE_AGE { sign(key).0 } else { signed };
             let sent_at = Instant::now();
-            let (outcome, receipt) = client.submit_for_receipt(&signed, sent_at + *timeout).await;
+            let sending = client.submit_unless(this.stopped(), &signed, sent_at + *timeout);
+            let Some((outcome, receipt)) = sending.await else {
+                return Finished { outcome: None, receipt: None, _room: Some(room) };
+            };
             let _room = window.note_outcome(room, sent_at.elapsed());
             match outcome {
                 Outcome::Unknown { .. } => this.stop(),

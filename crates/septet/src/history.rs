@@ -4,11 +4,12 @@ use crate::{
     import,
     process::{note, say},
     text::date,
+    update::UNKNOWN,
 };
 use anyhow::{Context, Result};
 use septet_client::Cluster;
 use septet_zone::Name;
-use std::path::PathBuf;
+use std::{path::PathBuf, process::ExitCode};
 
 /// Which name, of which cluster.
 #[derive(Debug, clap::Args)]
@@ -22,12 +23,13 @@ pub struct Options {
 }
 
 /// Runs the command.
-pub fn run(Options { name, cluster }: Options) -> Result<()> {
+pub fn run(Options { name, cluster }: Options) -> Result<ExitCode> {
     let cluster = Cluster::load(cluster)?;
-    let history = septet_client::operators::history(&cluster, &name).with_context(|| {
-        let needed = cluster.threshold();
-        format!("fewer than {needed} sites answer: is this address in their export_to?")
-    })?;
+    let (history, is_whole) =
+        septet_client::operators::history(&cluster, &name).with_context(|| {
+            let needed = cluster.threshold();
+            format!("fewer than {needed} sites answer: is this address in their export_to?")
+        })?;
     for event in &history.events {
         say(format_args!("{}  {} by {}", date(event.time_s.into()), event.what, event.by));
     }
@@ -36,5 +38,11 @@ pub fn run(Options { name, cluster }: Options) -> Result<()> {
         since_s => format!("{} (earlier ones may be forgotten)", date(since_s.into())),
     };
     note(format_args!("changes of {name} since {since}: {}", history.events.len()));
-    Ok(())
+    if !is_whole {
+        note(
+            "warning: saved changes may be missing, since too few sites that are up to date agree: see `septet status`",
+        );
+        return Ok(UNKNOWN.into());
+    }
+    Ok(ExitCode::SUCCESS)
 }

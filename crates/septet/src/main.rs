@@ -99,7 +99,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Registrar(command) => registrar::run(command)?,
         Command::Operator(command) => return operator::run(command),
         Command::Rescue(command) => rescue::run(command)?,
-        Command::History(options) => history::run(options)?,
+        Command::History(options) => return history::run(options),
         Command::Genesis(options) => genesis::run(options)?,
         Command::ClusterFile(options) => cluster_file::run(options)?,
         Command::WaitForClock(options) => wait_for_clock::run(options),

@@ -361,13 +361,17 @@ impl<'a> Out<'a> {
         reply.finish()
     }
 
+    /// The same with the code in a header's fourth octet: NOERROR to an update would mean "saved".
+    pub fn truncated_with(&mut self, octet: u8) -> usize {
+        let length = self.truncated();
+        self.buffer[3] |= octet & 0xf;
+        length
+    }
+
     /// Writes a reply that was made elsewhere, if the client takes that much.
     pub fn copy(&mut self, reply: &[u8]) -> usize {
         if reply.len() > self.reply(Mark::None).limit_bytes() {
-            // It keeps its code: NOERROR to an update would mean "saved".
-            let length = self.truncated();
-            self.buffer[3] |= reply[3] & 0xf;
-            return length;
+            return self.truncated_with(reply[3]);
         }
         self.buffer[..reply.len()].copy_from_slice(reply);
         reply.len()

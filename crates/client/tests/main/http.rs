@@ -1,9 +1,11 @@
 //! Status and export, from replicas that may lie.
 
 use super::*;
-use septet_client::{ExportError, Wanted, export, fetch, status};
+use septet_client::{ExportError, Wanted, export, fetch, operators, status};
 use septet_ledger::{
-    Account, Level, Pauses, Progress, Registrar, Status, undelegated,
+    Account, Level, Pauses, Progress, Registrar, Status,
+    history::{Event, History},
+    undelegated,
     update::acknowledgment::{Acknowledgment, Finding, SealedRoster, fence_digest, newest_digest},
 };
 use septet_zone::{
@@ -165,6 +167,7 @@ fn serve_all(
     seal: impl Fn(Option<u64>) -> String + Send + 'static,
     image: impl Fn(Option<Summary>) -> Vec<u8> + Send + 'static,
 ) -> u16 {
+    // A name's history takes the place of the image.
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let port = listener.local_addr().unwrap().port();
     let status = serde_json::to_vec(&status).unwrap();
@@ -181,7 +184,7 @@ fn serve_all(
             let body = match path.strip_prefix("/fence/") {
                 Some(nonce) => fence(nonce.parse().unwrap()).into_bytes(),
                 None if path == "/seal" => seal(query.parse().ok()).into_bytes(),
-                None if path == "/zone" => {
+                None if path == "/zone" || path.starts_with("/history/") => {
                     request.extend(hex::decode(query).unwrap());
                     image(Summary::from_bytes(request))
                 }
@@ -422,4 +425,29 @@ fn export_writes_nothing_that_fails_its_seal() {
         let error = exported([liar, DEAD, DEAD, DEAD]).unwrap_err().to_string();
         assert!(error.contains(problem), "{error}");
     }
+}
+
+/// Bug 864. Each site tells so many changes, and is at a height if it has a lease, whose fence is 5.
+#[test]
+fn a_names_history_has_every_saved_change_or_says_that_it_may_not() {
+    let told = |sites: &[(Option<u64>, u64)]| {
+        let ports = (1..).zip(sites).map(|(id, &(height, changes))| {
+            let event =
+                |number| Event { number, time_s: 9, by: "r1".into(), what: "changed".into() };
+            let history = History { since_s: 0, events: (0..changes).map(event).collect() };
+            let shown = (Sealed::at(4), serde_json::to_vec(&history).unwrap(), Sealed::at(4));
+            let fence = move |nonce| signed_fence(id, 1, height.map(|_| 5), nonce);
+            fenced_replica((id, height.unwrap_or(4)), fence, shown)
+        });
+        let cluster = cluster(ports.chain([DEAD; 4]).take(4));
+        let (history, is_whole) = operators::history(&cluster, &name("ink.quill")).unwrap();
+        is_whole.then_some(history.events.len())
+    };
+    let (current, cut_off, behind, liar) = ((Some(5), 2), (None, 1), (Some(4), 1), (Some(5), 3));
+    assert_eq!(told(&[current, cut_off]), None);
+    assert_eq!(told(&[cut_off, cut_off]), None);
+    assert_eq!(told(&[current, behind, behind]), None);
+    assert_eq!(told(&[current, (Some(5), 1), cut_off]), None);
+    assert_eq!(told(&[current, current, cut_off]), Some(2));
+    assert_eq!(told(&[current, current, liar]), Some(2));
 }

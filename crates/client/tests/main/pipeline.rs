@@ -5,10 +5,17 @@ use super::{
     submit::{DEAD, FOREVER, replica},
     *,
 };
+use domain::base::iana::Rcode;
 use futures::{FutureExt, future::join_all};
 use septet_client::{Outcome, Pipeline, RegistrarKey, Update, script};
-use std::time::Duration;
-use tokio::task::unconstrained;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{sync::Semaphore, task::unconstrained};
 
 const AMPLE_BYTES: i64 = 1 << 29;
 const SHORT: Duration = Duration::from_secs(3);
@@ -98,4 +105,38 @@ async fn no_part_of_an_update_that_is_far_too_large_is_sent() {
         script::parse(&("delete .\n".repeat(50_000) + "send"), &origin()).unwrap().remove(0);
     let outcome = pipeline(AMPLE_BYTES, FOREVER).await.push(update).await.await.outcome;
     assert!(matches!(outcome, Some(Outcome::Refused { sites, .. }) if sites.is_empty()));
+}
+
+/// Bug 670. The sites are full from the second update on, until the pipeline has been stopped.
+#[tokio::test]
+async fn an_update_that_waits_for_room_at_the_sites_is_not_sent_after_a_stop() {
+    let (is_full, turned_away) = (Arc::new(AtomicBool::new(false)), Arc::new(Semaphore::new(0)));
+    let site = |site| {
+        let voice = Voice { room_bytes: AMPLE_BYTES, ..Voice::new(site, &[1; 4], 1) };
+        let (is_full, turned_away) = (is_full.clone(), turned_away.clone());
+        replica(move |update| {
+            if !is_full.load(Relaxed) {
+                return voice.reply(update, SAVED);
+            }
+            turned_away.add_permits(1);
+            voice.reply(update, (Rcode::SERVFAIL, septet_server::BUSY_ERROR, septet_server::BUSY))
+        })
+    };
+    let cluster = cluster([site(1).await, site(2).await, DEAD, DEAD]);
+    let pipeline = Pipeline::parallel(&cluster, RegistrarKey::generate(name("r1.")), FOREVER);
+    pipeline.push(adding("first")).await.await;
+    is_full.store(true, Relaxed);
+    let second = tokio::spawn(pipeline.push(adding("second")).await);
+    turned_away.acquire_many(4).await.unwrap().forget();
+
+    let mut open = Vec::new();
+    for number in 0..50 {
+        open.push(Box::pin(pipeline.push(adding(&format!("n{number}"))).await));
+        assert!(unconstrained(&mut open[number]).now_or_never().is_none());
+    }
+    pipeline.stop();
+    is_full.store(false, Relaxed);
+    let sent = join_all(open).await.iter().filter(|it| it.outcome.is_some()).count();
+    assert!((1..=4).contains(&sent), "{sent} were sent, with four permits");
+    assert!(matches!(second.await.unwrap().outcome, Some(Outcome::Saved { .. })));
 }

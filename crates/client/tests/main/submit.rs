@@ -362,3 +362,16 @@ fn two_signings_differ_in_more_than_their_message_id() {
     };
     assert_ne!(id_without_message_id(), id_without_message_id());
 }
+
+/// Bug 669.
+#[test]
+fn an_update_that_names_the_type_opt_or_tsig_is_read_like_any_other() {
+    for rtype in ["OPT", "TSIG"] {
+        let text = format!("prereq nxrrset ink.quill. {rtype}\ndelete ink.quill.\nsend");
+        let update = septet_client::script::parse(&text, &origin()).unwrap().remove(0);
+        let update = update.sign(&RegistrarKey::generate(name("r1.")), SystemTime::now(), FOREVER);
+        let asked_for = septet_ledger::update::acknowledgment::asked_for(update.bytes());
+        assert_eq!(asked_for.as_ref(), Some(update.bytes()));
+        assert!(!septet_zone::answer::Query::parse(update.bytes()).unwrap().has_tsig());
+    }
+}

@@ -6,15 +6,16 @@ use super::{
     window::{MAX_PARTS, Window},
 };
 use crate::{
-    process::{now_s, say},
+    process::{note, now_s, say},
     roster,
     text::{list, printable},
     update::{REFUSED, SAVED, UNKNOWN},
 };
 use anyhow::{Context, Result};
+use septet_client::operators::{Fate, Hindsight, submit};
 use septet_ledger::{
-    Cluster, Site,
-    operators::{Decision, Mandate, Objection},
+    Cluster,
+    operators::{Mandate, Objection},
 };
 use std::{
     path::Path,
@@ -22,12 +23,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// How long it looks for an earlier decision on an order whose approvals no longer suffice.
-const EARLIER_DECISION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A copy of a void order may have been handed in just before. This is the time for its decision.
+const UNDER_WAY: Duration = Duration::from_secs(2);
 const IS_UNKNOWN: &str = "unknown: too few sites show a decision; submitting it again is safe";
-
-/// A decision, and the sites that have shown it.
-type Outcome = Option<(Decision, Vec<Site>)>;
 
 pub(super) fn run(
     cluster: &Cluster,
@@ -36,34 +34,61 @@ pub(super) fn run(
     timeout: Duration,
 ) -> Result<ExitCode> {
     let (order, sites) = (Order::read(file)?, septet_client::Cluster::load(sites)?);
-    let (key, is_void) = (sites.zone_key()?, || format!("{} is void", file.display()));
+    let key = sites.zone_key()?;
     propose::check_file(cluster, &order)?;
-    order.first().check_time(now_s()).with_context(is_void)?;
     order.show(cluster);
-    raise_level::check_order(cluster, &sites, &order.first().proposal.action)?;
-    let approved = roster::fetch(cluster, &sites).map_or(Ok(()), |(roster, _)| {
-        order.parts.iter().try_for_each(|part| part.check_approvals(cluster, &roster))
-    });
-    // An order that has taken effect may itself have voided a key that approved it. A list cannot,
-    // and no part of it is sent if another has been tampered with.
-    approved
-        .or_else(|void| if order.parts.len() > 1 { Err(void) } else { Ok(()) })
-        .with_context(is_void)?;
-    let timeout = if approved.is_ok() { timeout } else { EARLIER_DECISION_TIMEOUT };
     let deadline = || Instant::now().checked_add(timeout);
     deadline().context("--timeout is too long")?;
+    // Rule: an order that is void now may have been decided before, so only the sites can refuse it.
+    // No part of it is handed in then, since another may have been tampered with.
+    let in_force = check(cluster, &sites, &order, file);
+    let hindsight = in_force.is_err().then(|| {
+        std::thread::sleep(UNDER_WAY);
+        Hindsight::new(&sites, key)
+    });
     let window = Window::new(cluster.genesis.settings.delays.longest());
-    let outcomes = ask_each("submitting the parts", &order.parts, MAX_PARTS, |part| {
-        window.pass(|| septet_client::operators::submit(&sites, key, part, deadline()?))
-    })?;
+    let outcomes =
+        ask_each("submitting the parts", &order.parts, MAX_PARTS, |part| match &hindsight {
+            Some(hindsight) => window.pass(|| hindsight.fate(&part.proposal)),
+            None => {
+                let (decision, by) = window.pass(|| submit(&sites, key, part, deadline()?))?;
+                Some(Fate::Decided(decision, by))
+            }
+        })?;
+    if let Err(void) = in_force {
+        if outcomes.iter().all(|it| matches!(it, Some(Fate::Undecided))) {
+            return Err(void);
+        }
+        note(format_args!("{void:#}. It was not handed in again"));
+    }
     let (status, words) = match &outcomes[..] {
-        [Some((Ok(()), by))] => (SAVED, format!("done: sealed, and saved at sites {}", list(by))),
-        [Some((Err(objection), _))] => (REFUSED, refusal(order.first(), *objection)),
-        [None] => approved.with_context(is_void).map(|()| (UNKNOWN, IS_UNKNOWN.into()))?,
+        [Some(Fate::Decided(Ok(()), by))] => {
+            (SAVED, format!("done: sealed, and saved at sites {}", list(by)))
+        }
+        [Some(Fate::Decided(Err(objection), _))] => (REFUSED, refusal(order.first(), *objection)),
+        [None] => (UNKNOWN, IS_UNKNOWN.into()),
         _ => sum_up(&order, &outcomes),
     };
     say(words);
     Ok(status.into())
+}
+
+/// Fails if the order must not be handed in now.
+fn check(
+    cluster: &Cluster,
+    sites: &septet_client::Cluster,
+    order: &Order,
+    file: &Path,
+) -> Result<()> {
+    let is_void = || format!("{} is void", file.display());
+    order.first().check_time(now_s()).with_context(is_void)?;
+    raise_level::check_order(cluster, sites, &order.first().proposal.action)?;
+    let Some((roster, _)) = roster::fetch(cluster, sites) else { return Ok(()) };
+    order
+        .parts
+        .iter()
+        .try_for_each(|part| part.check_approvals(cluster, &roster))
+        .with_context(is_void)
 }
 
 fn refusal(part: &Mandate, objection: Objection) -> String {
@@ -78,13 +103,17 @@ fn refusal(part: &Mandate, objection: Objection) -> String {
 }
 
 /// Prints each refusal, and gives the verdict on a list of several parts.
-fn sum_up(order: &Order, outcomes: &[Outcome]) -> (u8, String) {
+fn sum_up(order: &Order, outcomes: &[Option<Fate>]) -> (u8, String) {
     let (mut done, mut refused, mut unknown) = (0, 0, 0);
     for ((part, outcome), number) in order.parts.iter().zip(outcomes).zip(1..) {
         let names = names_in(part).len();
         match outcome {
-            Some((Ok(()), _)) => done += names,
-            Some((Err(objection), _)) => {
+            Some(Fate::Decided(Ok(()), _)) => done += names,
+            Some(Fate::Undecided) => {
+                say(format_args!("part {number} is void"));
+                refused += names;
+            }
+            Some(Fate::Decided(Err(objection), _)) => {
                 say(format_args!("part {number} {}", refusal(part, *objection)));
                 refused += names;
             }

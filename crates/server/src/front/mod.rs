@@ -207,6 +207,9 @@ impl Front {
         };
         let (length, rcode) = match fate {
             Fate::Send => (length, out.rcode()),
+            Fate::Slip if query.kind() == Kind::Update => {
+                (out.truncated_with(out.buffer[3]), out.rcode())
+            }
             Fate::Slip => (out.truncated(), OptRcode::NOERROR),
             Fate::Drop => return Response::Silence,
         };

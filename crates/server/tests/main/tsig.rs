@@ -4,7 +4,7 @@ use std::net::UdpSocket;
 use std::time::{Duration, UNIX_EPOCH};
 
 use aws_lc_rs::hmac;
-use septet_server::settings::{Notify, Secondaries, Secret, Settings, TsigKey};
+use septet_server::settings::{Notify, RateLimit, Secondaries, Secret, Settings, TsigKey};
 
 use crate::fixture::*;
 
@@ -13,10 +13,14 @@ const RECORD_START: &[u8] = b"\x01k\0\0\xfa\0\xff\0\0\0\0";
 const COVERED_START: &[u8] = b"\x01k\0\0\xff\0\0\0\0";
 
 fn serving(secondaries: Secondaries) -> Fixture {
+    serving_with(secondaries, Settings::default())
+}
+
+fn serving_with(secondaries: Secondaries, rest: Settings) -> Fixture {
     let secret = Secret("AAAAAAAAAAAAAAAAAAAAAA==".into());
     let keys = vec![TsigKey { name: "K.".into(), algorithm: "HMAC-SHA256".into(), secret }];
     let secondaries = Secondaries { keys, ..secondaries };
-    let fixture = Fixture::set(Settings { secondaries, ..Settings::default() });
+    let fixture = Fixture::set(Settings { secondaries, ..rest });
     fixture.exposed.publish(snapshot(1));
     fixture
 }
@@ -120,4 +124,14 @@ fn a_notify_that_is_answered_with_an_error_is_not_repeated() {
     secondary.send_to(&buffer[..length], site).unwrap();
     secondary.set_read_timeout(Some(Duration::from_millis(1_500))).unwrap();
     assert!(secondary.recv(&mut buffer).is_err());
+}
+
+/// Bug 669.
+#[test]
+fn the_refusal_of_an_update_keeps_its_code_under_the_rate_limit() {
+    let rate_limit = RateLimit { per_second: 1, slip: 1, exempt: vec![] };
+    let fixture =
+        serving_with(Secondaries::default(), Settings { rate_limit, ..Settings::default() });
+    let mut replies = std::iter::repeat_with(|| exchange(&fixture, update(1), SOUND).0);
+    assert_eq!(replies.find(|reply| reply[2] & 2 != 0).unwrap()[3] & 0xf, 5);
 }

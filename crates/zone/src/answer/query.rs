@@ -218,8 +218,12 @@ impl<'a> Query<'a> {
             }
         }
         for _ in 0..u32::from(answers) + u32::from(authorities) {
-            let record = body.record().filter(|record| record.rtype != Rtype::OPT)?;
-            self.has_tsig |= record.rtype == Rtype::TSIG;
+            match body.record()?.rtype {
+                // Prerequisites and changes may name any type. The ledger judges them.
+                _ if self.opcode() == Opcode::UPDATE => {}
+                Rtype::OPT => return None,
+                rtype => self.has_tsig |= rtype == Rtype::TSIG,
+            }
         }
         for _ in 0..additionals {
             let record = body.record()?;

@@ -79,3 +79,21 @@ fn a_proposal_keeps_what_it_leaves_out_and_is_refused_if_it_could_not_take_effec
     }
     assert!(!cluster.site_dir(1).join("warden/withdrawn").exists());
 }
+
+/// Bug 669.
+#[test]
+fn an_expired_order_is_called_void_only_if_the_sites_show_that_it_was_never_decided() {
+    let mut cluster = start(ZONE, "shop r2\n");
+    let shell = Shell::of(&cluster);
+    for name in ["plain", "shop"] {
+        shell.succeed(&format!("operator propose --out {name}.json --valid-for 15s hold {name}"));
+        let approve = format!("operator approve {name}.json --key $KEY");
+        ["o1", "o2"].iter().for_each(|it| shell.approve(&approve, it));
+    }
+    shell.succeed("operator submit shop.json");
+    std::thread::sleep(std::time::Duration::from_secs(16));
+    assert!(shell.succeed("operator submit shop.json").contains("done"));
+    shell.fail("operator submit plain.json", "is void");
+    cluster.kill_all();
+    assert_eq!(shell.run("operator submit shop.json").0, Some(2));
+}
