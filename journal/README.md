@@ -464,8 +464,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 643](bug-643-renamed-folder-loses-segments.md): a renamed data folder lost its segments.
 - [Bug 645](bug-645-rescue-after-deleted-data.md): the rescue after deleted data folders was refused, or lacked saved updates.
 - [Bug 646](bug-646-old-sites-are-not-told.md): three settings kept old sites from learning of their successor.
-- [Bug 648](bug-648-no-export-after-withdrawal.md): no command reads the zone out of sites that have withdrawn (open).
+- [Bug 648](bug-648-no-export-after-withdrawal.md): no command read the zone out of sites that had withdrawn.
 - [Bug 649](bug-649-rescue-without-a-site-key.md): a dead token kept a survivor out of the rescue.
+- [Bug 650](bug-650-expired-signatures-in-a-rescue.md): withdrawn sites and their secondaries served expired signatures.
 - [Bugs 755, 771 and 366](bug-755-rescue-loses-updates-in-silence.md): a rescue lost saved updates in silence, or could not use a sound site's.
 - [Bug 660](bug-660-outage-shortens-a-wait.md): an outage shortened the wait of `retire-key`.
 - [Bug 663](bug-663-unusable-foreign-key.md): a foreign key failed the whole zone at BIND.

@@ -1,11 +1,12 @@
-# Bug 648: no command reads the zone out of sites that have withdrawn (open)
+# Bug 648: no command read the zone out of sites that had withdrawn
 
 **Found by** a model that tested the runbooks.
 
-**How it shows.** The last survivor serves the saved names, but `septet export` gets 404 there. A withdrawal cannot be undone, so take an export before a rescue.
+**How it showed.** The last survivor served the saved names, but `septet export` got 404 there, and a withdrawal cannot be undone.
 
-**Cause.** A withdrawn site's HTTP port has only `/status`, `/metrics` and `/healthz`.
+**Cause.** A withdrawn site's HTTP port had only `/status`, `/metrics` and `/healthz`.
 
-**A fix that has not been tried.** Serve `/zone` there, from the version that the site holds, to the addresses in `export_to`. The export would have status 2.
+**Fix.** It hands out the version that it holds, to its own machine and to `export_to`. Lost sites' addresses do not count, since strangers may have them.
+That version lacks what was never sealed, so `rescue export` writes the estate as a backup.
 
-**Test.** `known_bug_648_a_withdrawn_site_gives_an_export`.
+**Test.** lab: `the_last_survivor_gives_its_sealed_version_and_its_estate_as_backups`, which also founds a cluster from the backup.

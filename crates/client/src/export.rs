@@ -66,6 +66,17 @@ pub struct Fetched {
 }
 
 impl Fetched {
+    /// The zone and the owners of a `state` that is at hand, and that nobody vouches for.
+    pub fn of_state(snapshot: Snapshot, state: &septet_ledger::State) -> Option<Self> {
+        let (books, proof) = (state.books.root(), undelegated::prove(&state.books));
+        let mut registrars = BTreeMap::from([(Owner::REGISTRY, REGISTRY_AS_OWNER.to_owned())]);
+        let accounts = Account::all_proven_by(&state.prove_accounts(), &books)?;
+        registrars.extend(accounts.into_iter().map(|it| (it.owner, it.registrar.name)));
+        let undelegated = undelegated::proven_by(&proof, &books)?;
+        let (marked, signers) = (undelegated::marked_by(&proof, &books)?, BTreeMap::new());
+        Some(Self { snapshot, is_fresh: false, registrars, signers, undelegated, marked })
+    }
+
     /// Writes the owners file: lines of `name registrar`.
     pub fn write_owners(&self, out: impl Write) -> io::Result<()> {
         let name_of = |owner| self.registrars[&owner].as_str();

@@ -17,9 +17,11 @@ use septet_ledger::{PausesProof, Phase, Site, Status, Version};
 use septet_protocol::{
     outage::{Conclusion, Holding, Inquiry, PledgeClient, Policy, Position, Seals, Withdrawn},
     served, status_of_view,
+    timing::as_ms,
     wire::{Reply, Request},
 };
 use septet_server::Exposed;
+use septet_zone::Claim;
 use std::{net::IpAddr, sync::Arc, time::Duration};
 
 /// How long it takes the sites in reach to hear of a seal: a pause, and two round trips between continents.
@@ -76,7 +78,14 @@ impl Standby {
 
     /// A site that has withdrawn with the version `testified`. It refuses until it is told what to [hold](Self::hold).
     pub fn withdrawn(node: Node, policy: Policy, testified: &Arc<Version>) -> Self {
-        let standby = Self::new(node, policy, Box::new(|version, _| version.seal().claim.time_s()));
+        // No log will confirm a date any more, and a rescue can take weeks. So the machine's date counts.
+        let date = node.date.clone();
+        let expiry = move |version: &Version, held: Duration| {
+            let claim = version.seal().claim;
+            let time_ms = as_ms(date()).max(claim.time_ms + held.as_millis() as u64);
+            Claim { time_ms, ..claim }.time_s()
+        };
+        let standby = Self::new(node, policy, Box::new(expiry));
         standby.follower.adopt(testified);
         standby.state.lock().duty =
             Duty::Withdrawn { testified_height: testified.height(), holds: None };
@@ -252,6 +261,11 @@ impl Standby {
     /// Whether it has no version, or knows of a seal with a later revision.
     fn is_behind(&self) -> bool {
         self.follower.chain.sealed.height() == 0 || self.follower.transfers.knows_later_revision()
+    }
+
+    /// The version that it holds, or else the newest that it has.
+    pub fn newest(&self) -> Option<Arc<Version>> {
+        self.version(&self.state.lock())
     }
 
     /// The one from which it answers.

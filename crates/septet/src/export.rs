@@ -65,9 +65,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
     if let Some(path) = &path {
         let owners = |file: &File| zone.write_owners(BufWriter::new(file));
         let written = if is_backup {
-            let records = |file: &File| write_zone(&zone, zonemd, file);
-            Staging::beside(path)
-                .and_then(|it| it.replace_folder([(ZONE, &records), (OWNERS, &owners)]))
+            write_backup(&zone, zonemd, path)
         } else if is_stream(path) {
             File::create(path).and_then(|it| owners(&it))
         } else {
@@ -92,7 +90,14 @@ pub fn run(options: Options) -> Result<ExitCode> {
     Ok(UNPROVEN_STATUS.into())
 }
 
-fn cannot_write(path: &Path) -> String {
+/// Puts a folder with both files in the place of `path`.
+pub(crate) fn write_backup(zone: &Fetched, zonemd: bool, path: &Path) -> io::Result<()> {
+    let owners = |file: &File| zone.write_owners(BufWriter::new(file));
+    let records = |file: &File| write_zone(zone, zonemd, file);
+    Staging::beside(path)?.replace_folder([(ZONE, &records), (OWNERS, &owners)])
+}
+
+pub(crate) fn cannot_write(path: &Path) -> String {
     format!("cannot write {}", path.display())
 }
 

@@ -126,12 +126,45 @@ pub async fn serve(
     serve_http(Entrance::of_hatch(hatch)?, routes, is_listed).await
 }
 
+/// What a site that has withdrawn hands out. It may be the last that has the zone.
+pub struct LastZone {
+    /// The version from which it answers.
+    pub version: Box<dyn Fn() -> Option<Arc<Version>> + Send + Sync>,
+    /// Who may have it, besides loopback. Lost sites' addresses may be strangers' by now.
+    pub export_to: Vec<IpAddr>,
+}
+
+impl LastZone {
+    fn routes(self) -> Router {
+        let zone = Arc::new((self, Exports::default()));
+        let sealed = zone.clone();
+        let seal = async move || {
+            let proof = (sealed.0.version)().and_then(|version| PausesProof::of(&version));
+            Json(proof.map(|it| hex::encode(encode(&it))))
+        };
+        let export = async move |uri, ConnectInfo(from): ConnectInfo<SocketAddr>, request: Body| {
+            let ((Self { version, export_to }, exports), from) = (&*zone, from.ip().to_canonical());
+            if !from.is_loopback() && !export_to.contains(&from) {
+                return NOT_FOR_STRANGERS.into_response();
+            }
+            send_zone(exports.begin(from, export_to), uri, request, async { version() }).await
+        };
+        let export = get(export.clone()).post(export);
+        Router::new()
+            .route("/seal", get(seal))
+            .route("/zone", export.clone())
+            .route("/newest-zone", export.clone())
+            .route("/state", export)
+    }
+}
+
 /// All that a process offers while it only stands in, or once its site has withdrawn.
 pub async fn serve_status(
     entrance: Entrance,
     listed: Networks,
     cluster: Arc<septet_ledger::Cluster>,
     status: impl Fn() -> Status + Clone + Send + Sync + 'static,
+    zone: Option<LastZone>,
 ) -> io::Result<()> {
     let health = status.clone();
     let own = status.clone();
@@ -141,7 +174,8 @@ pub async fn serve_status(
     let routes = Router::new()
         .route("/metrics", get(metrics))
         .route("/status", get(async move || status_reply(status())))
-        .route("/healthz", get(async move || health_reply(&health())));
+        .route("/healthz", get(async move || health_reply(&health())))
+        .merge(zone.map(LastZone::routes).unwrap_or_default());
     serve_http(entrance, routes, |address| listed.contains(address)).await
 }
 
@@ -258,30 +292,44 @@ async fn zone(
     uri: axum::http::Uri,
     State(port): State<Arc<Port>>,
     ConnectInfo(from): ConnectInfo<SocketAddr>,
-    RawQuery(query): RawQuery,
     request: Body,
 ) -> Response {
     if !is_trusted(&port.replica, &port.export_to, from) {
         return NOT_FOR_STRANGERS.into_response();
     }
-    let Some(turn) = port.exports.begin(from.ip(), &port.export_to) else {
+    let version = async {
+        // An update may be acknowledged before its version is sealed, and the export must have it.
+        let replica = &port.replica;
+        let executed = replica.chain.head.with(|head| head.version_height).saturating_sub(1);
+        let _ = tokio::time::timeout(
+            replica.node.timing.query_wait,
+            replica.chain.stored.after(executed),
+        )
+        .await;
+        let version = replica.stored().filter(|version| version.seal().claim.whole)?;
+        Some(if uri.path() == "/zone" { next_exact(replica, version).await } else { version })
+    };
+    send_zone(port.exports.begin(from.ip(), &port.export_to), uri.clone(), request, version).await
+}
+
+async fn send_zone(
+    turn: Option<Arc<IpAddr>>,
+    uri: axum::http::Uri,
+    request: Body,
+    version: impl Future<Output = Option<Arc<Version>>>,
+) -> Response {
+    let Some(turn) = turn else {
         return (StatusCode::SERVICE_UNAVAILABLE, "too many exports\n").into_response();
     };
     let Some(request) = read_summary(request).await else {
         return (StatusCode::BAD_REQUEST, "the summary is too long, or has stalled\n")
             .into_response();
     };
-    let has = Summary::from_bytes(query.and_then(|it| hex::decode(it).ok()).unwrap_or(request));
-    // An update may be acknowledged before its version is sealed, and the export must have it.
-    let replica = &port.replica;
-    let executed = replica.chain.head.with(|head| head.version_height).saturating_sub(1);
-    let _ =
-        tokio::time::timeout(replica.node.timing.query_wait, replica.chain.stored.after(executed))
-            .await;
-    let Some(version) = port.replica.stored().filter(|version| version.seal().claim.whole) else {
+    let has =
+        Summary::from_bytes(uri.query().and_then(|it| hex::decode(it).ok()).unwrap_or(request));
+    let Some(version) = version.await else {
         return (StatusCode::SERVICE_UNAVAILABLE, "no zone yet\n").into_response();
     };
-    let version = if uri.path() == "/zone" { next_exact(replica, version).await } else { version };
     let (sender, mut pieces) = mpsc::channel(2);
     tokio::task::spawn_blocking(move || {
         // The reader sees a failure as a short body.

@@ -108,7 +108,7 @@ fn serve(
 ) -> Result<Server> {
     let (own, cluster) = (mirror.clone(), mirror.node.cluster.clone());
     let port = Entrance::of_hatch(hatch)?;
-    tokio::spawn(http::serve_status(port, settings.listed(), cluster, move || own.status()));
+    tokio::spawn(http::serve_status(port, settings.listed(), cluster, move || own.status(), None));
     let updates = Arc::new(NoUpdates("this is a mirror: send updates to the sites' replicas"));
     let serials = Serials::of(mirror.journal.clone()).into();
     let options = Options { settings, serials, ..Options::default() };

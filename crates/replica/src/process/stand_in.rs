@@ -191,7 +191,13 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                         status
                     };
                     let port = septet_server::Entrance::of_hatch(hatch)?;
-                    tokio::spawn(http::serve_status(port, settings.listed(), cluster, status));
+                    tokio::spawn(http::serve_status(
+                        port,
+                        settings.listed(),
+                        cluster,
+                        status,
+                        None,
+                    ));
                     let is_site = Some(Box::new(move |host| sites.is_site(host)) as _);
                     let options = Options { settings, is_site, ..Options::default() };
                     let updates = Arc::new(NoUpdates(

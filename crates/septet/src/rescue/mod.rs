@@ -5,6 +5,7 @@
 
 mod bundle;
 mod completeness;
+mod export;
 mod mesh;
 mod mirrors;
 mod refound;
@@ -78,6 +79,14 @@ pub enum Command {
         history_of: Option<Site>,
         #[command(flatten)]
         statement: completeness::Statement,
+    },
+    /// Write a backup of all that this survivor holds, also of the updates that were never sealed
+    Export {
+        #[command(flatten)]
+        at: At,
+        /// A new folder for the files `zone` and `owners`
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
     },
     /// Propose that the survivors sign the estate anew
     ProposeRenewal {
@@ -190,6 +199,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Settle { at, testimonies, drop_own, history_of, statement } => {
             testimony::settle(&for_step(at)?, &testimonies, drop_own, history_of, statement)
         }
+        Command::Export { at, out } => export::run(&survivor(at)?, &out),
         Command::ProposeRenewal { at, signers, terms } => {
             renew::propose(&survivor(at)?, signers, &terms)
         }

@@ -17,7 +17,7 @@ use septet_follower::{Node, Standby, standby::NOTICE};
 use septet_ledger::{SiteCard, Status, Version};
 use septet_protocol::outage::{Holding, Policy, Seals};
 use septet_replica::{
-    process::{PeerPorts, serve_status, start_standby},
+    process::{LastZone, PeerPorts, serve_status, start_standby},
     remains,
 };
 use septet_server::{Entrance, NoUpdates, Options};
@@ -140,7 +140,10 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         status
     };
     let (http, cluster) = (Entrance::of_listener(http)?, survivor.cluster.clone());
-    tokio::spawn(serve_status(http, config.dns.listed(), cluster, status));
+    let (holder, own_host) = (standby.clone(), card.as_ref().map(|card| card.host));
+    let export_to = config.export_to.iter().copied().chain(own_host).collect();
+    let zone = LastZone { version: Box::new(move || holder.newest()), export_to };
+    tokio::spawn(serve_status(http, config.dns.listed(), cluster, status, Some(zone)));
     let updates = Arc::new(NoUpdates("this site has left its cluster, and takes no updates"));
     let _server = septet_server::serve_with(options, dns, standby.exposed.clone(), updates)?;
     loop {

@@ -101,7 +101,8 @@ impl Front {
     ) -> (Response, Option<Box<Transfer>>) {
         let mut transfer = None;
         let response = self.around(incoming, now, buffer, |out| {
-            if !is_for_primary(out.query) {
+            let is_refresh = || view.cut_off && self.primary.is_refresh(incoming.client, out.query);
+            if !is_for_primary(out.query) && !is_refresh() {
                 return view.decide(out, wait, now);
             }
             match self.primary.decide(view, incoming, out, wait, now) {

@@ -98,6 +98,17 @@ impl Primary {
         })
     }
 
+    /// Whether a secondary without a key may be asking with `query` if its copy is still good. Loopback
+    /// may transfer by default, and so counts only if it is notified.
+    #[cold]
+    pub fn is_refresh(&self, client: IpAddr, query: &Query) -> bool {
+        let is_notified = || self.targets.iter().any(|it| it.to.ip() == client);
+        query.qtype() == Rtype::SOA
+            && query.kind() == Kind::Question
+            && self.entry_for(client, None).is_some()
+            && (!client.is_loopback() || is_notified())
+    }
+
     /// For any message with a TSIG, and for a well-formed query that asks for a transfer.
     #[cold]
     pub fn decide(

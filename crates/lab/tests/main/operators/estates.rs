@@ -645,3 +645,58 @@ fn the_estate_of_a_survivor_that_has_not_dealt_names_the_sites_of_earlier_cluste
     fs::write(file, "{").unwrap();
     shell.at(1).fail(&settle([1, 2]), "predecessors.json");
 }
+
+#[test]
+fn the_last_survivor_gives_its_sealed_version_and_its_estate_as_backups() {
+    let (_cluster, shell) = survivors();
+    shell.at(1).succeed(&settle([1, 3]));
+    let _server = shell.at(1).spawn("site run --dir $DIR");
+    wait_until("the zone can be read out", || {
+        shell.run("export --cluster cluster.json --backup sealed").0 == Some(2)
+    });
+    shell.at(1).succeed("rescue export --dir $DIR --out whole");
+    let has = |folder: &str, name: &str| {
+        let read = |file| fs::read_to_string(shell.folder.join(folder).join(file)).unwrap();
+        read("zone").contains(&format!("\n{name}"))
+            && read("owners").contains(&format!("{name} r1"))
+    };
+    assert!(has("sealed.unproven", "first.quill.") && !has("sealed.unproven", "last.quill."));
+    assert!(has("whole", "first.quill.") && has("whole", "last.quill."));
+
+    let read = |file| fs::read_to_string(shell.folder.join("whole").join(file)).unwrap();
+    let builder =
+        Cluster::builder().zone_text("quill.", &read("zone")).owners_text(&read("owners"));
+    let restored = builder.registrars(Zone::new(20).registrars).sites(4).start();
+    let unbound = Unbound::start(&restored.description().dnskey, &[restored.dns_address(1)], "");
+    assert_validates(&unbound, &["first", "last"]);
+}
+
+#[test]
+fn a_survivor_sends_no_expired_signature() {
+    let (cluster, shell) = survivors();
+    let late = shell.with("FAKETIME", "+15d");
+    let late =
+        dates::faketime().iter().fold(late, |it, (name, value)| it.with(name, value.display()));
+    [3, 4].iter().for_each(|site| drop(shell.at(*site).succeed(&settle([3, 4]))));
+    let _servers = [shell.at(3), late.at(4)].map(|it| it.spawn("site run --dir $DIR"));
+    wait_until("the one with today's date serves", || rescue::serves(cluster.dns_address(3)));
+    cluster.first_reply(4, "quill.", Rtype::DNSKEY);
+    let serves = || rescue::serves(cluster.dns_address(4)).then_some(());
+    assert!(poll(Duration::from_secs(2), serves).is_none(), "it sends expired signatures");
+}
+
+/// A renewal keeps the serial, so the secondary would keep its old signatures for good.
+#[test]
+fn a_survivor_tells_no_secondary_that_its_copy_is_current() {
+    let (cluster, shell) = survivors();
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let to = socket.local_addr().unwrap();
+    let secondary = format!(r#"\n[dns.secondaries]\nnotify = [{{ to = "{to}" }}]\n"#);
+    run_script(&shell, &format!("printf '{secondary}' >> site-4/site.toml"));
+    [3, 4].iter().for_each(|site| drop(shell.at(*site).succeed(&settle([3, 4]))));
+    let _servers = [3, 4].map(|site| shell.at(site).spawn("site run --dir $DIR"));
+    wait_until("both serve", || {
+        cluster.serial(3).is_some() && rescue::serves(cluster.dns_address(4))
+    });
+    assert_eq!(cluster.first_reply(4, "quill.", Rtype::SOA).serial(), None);
+}
