@@ -84,11 +84,17 @@ pub enum KeyObjection {
     Retired,
     #[error("no other key is active yet: `septet status` says what comes next")]
     NoOtherKey,
-    #[error("a key must have flags 256 or 257, protocol 3, and a known algorithm's length")]
+    #[error(
+        "a key must have flags 256 or 257, protocol 3, and be a well-formed key of a known \
+         algorithm: is it mistyped?"
+    )]
     BadKey,
     #[error("there can be at most {MAX_KEYS} foreign keys, of {MAX_BYTES} bytes in all")]
     TooManyKeys,
-    #[error("that is this cluster's own key")]
+    #[error(
+        "that is this cluster's own key, or one with its tag and algorithm, for which BIND would \
+         reject the zone: the other signer must roll such a key first"
+    )]
     OwnKey,
     #[error(
         "a key is of another algorithm than this cluster's, so strict validators would reject the \

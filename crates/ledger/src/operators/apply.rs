@@ -117,7 +117,8 @@ impl Office<'_> {
                 self.change_keys(|keys| keys.retire(*tag, *ds_ttl_s, now_ms))?;
             }
             Action::SetForeignKeys { keys: foreign, other_algorithm } => {
-                self.change_keys(|keys| keys.set_foreign(foreign, *other_algorithm))?;
+                let level = self.progress.level;
+                self.change_keys(|keys| keys.set_foreign(foreign, *other_algorithm, level))?;
             }
             Action::Freeze => self.books.put(books::FROZEN, Some(Bytes::from_static(&[1]))),
             Action::Thaw => self.books.put(books::FROZEN, None),

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     Cluster, Delays, DeletionLimit, Level, Progress, Quota, Role, SerialPeriod, SiteCard, State,
-    ticker::Ticker,
+    keys::ZoneKeys, ticker::Ticker,
 };
 use borsh::{BorshDeserialize, BorshSerialize, de::EnumExt, io};
 use domain::base::iana::Rtype;
@@ -155,6 +155,10 @@ impl Action {
                     Objection::OfName { index, why: NameObjection::Invalid }
                         .unless(is_name(name) && Verb::name(name, origin).is_ok())
                 });
+            }
+            Self::SetForeignKeys { keys, .. } => {
+                let check = |key: &String| ZoneKeys::foreign_rdata(key, Level::V8).map(drop);
+                return keys.iter().try_for_each(check).map_err(Objection::Keys);
             }
             Self::SetRecords { name, rtype, ttl, data } => {
                 let seal = [SEAL_LABEL, origin.as_slice()].concat();

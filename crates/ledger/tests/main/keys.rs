@@ -9,6 +9,8 @@ use septet_ledger::{
 };
 use septet_zone::{Node, PublicKey, SignedSerial, leaf::Signer, nsec3};
 
+/// From RFC 6605, section 6.1.
+const P256_KEY: &str = "257 3 13 GojIhhXUN/u4v54ZQqGSnyhWJwaubCvTmeexv7bR6edbkrSqQpF64cYbcB7wNcP+e+MAnLr+Wi9xMWyQLc8NAA==";
 const DAY_MS: u64 = 86_400_000;
 
 fn newest(log: &Log) -> &Version {
@@ -333,7 +335,7 @@ fn foreign_keys_are_checked_and_take_the_place_of_the_cds() {
     let mut log = Log::serving(9, 3);
     let own = key(&log, 0);
     let many = [1, 2, 3, 4, 5].map(|byte| data(PublicKey::Ed25519([byte; 32])));
-    let p256 = [data(PublicKey::P256([1; 64]))];
+    let p256 = [P256_KEY.to_owned()];
     for (keys, objection) in [
         (&["385 3 15".to_owned() + &many[0][8..]][..], KeyObjection::BadKey),
         (&["257 3 15 AAAA".into()], KeyObjection::BadKey),
@@ -370,4 +372,29 @@ fn no_key_is_rolled_at_level_6() {
     assert!(log.affairs().keys.is_none());
     order(&mut log, Action::RaiseLevel { level: Level::V7, without: vec![] }).unwrap();
     assert_eq!(roll(&mut log, Some(Algorithm::P256)).id().algorithm, 13);
+}
+
+#[test]
+fn foreign_keys_that_would_fail_the_zone_are_refused_from_level_8() {
+    for level in [Level::V7, Level::V8] {
+        let mut log = Log::serving_at(level, 9, 0);
+        let PublicKey::Ed25519(mut twin) = key(&log, 0) else { panic!("another algorithm") };
+        twin.rotate_left(2);
+        let rsa = |head, tail| format!("256 3 8 {head}{}{tail}", "f".repeat(336));
+        for (text, objection) in [
+            (P256_KEY.replace("Goj", "Gaj"), KeyObjection::BadKey),
+            (format!("256 3 14 {}", "B".repeat(128)), KeyObjection::BadKey),
+            (rsa("zwEAAfff", "ffff"), KeyObjection::BadKey),
+            (rsa("AwEAAfff", "fffe"), KeyObjection::BadKey),
+            (data(PublicKey::Ed25519(twin)), KeyObjection::OwnKey),
+        ] {
+            let action = foreign(&[text], true);
+            let preview = Preview::of(&log.cluster, log.state(), action.clone());
+            assert_eq!(preview.decision, Err(Objection::Keys(objection)));
+            let (before, mandate) = (log.affairs().zone_keys(), log.mandate(action));
+            log.append(|block| block.mandates.push(mandate));
+            assert_eq!(log.affairs().zone_keys() == before, level == Level::V8);
+        }
+        order(&mut log, foreign(&[P256_KEY.into(), rsa("AwEAAfff", "ffff")], true)).unwrap();
+    }
 }

@@ -137,9 +137,10 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
                 .into()
         }
         Action::SetForeignKeys { keys, other_algorithm } => format!(
-            "publish these keys of another signer{}, whose holder can then sign any record of the zone: {}",
+            "publish these keys of another signer{}, whose holder can then sign any record of the zone: {}. \
+             Knot 3.2 secondaries must have dnssec-validation off",
             if *other_algorithm { ", of whatever algorithm" } else { "" },
-            keys.join("; ")
+            Vec::from_iter(keys.iter().map(|key| super::foreign_keys::with_tag(key))).join("; ")
         ),
         Action::SetSerialPeriod { period_ms: period } if period.is_off() => {
             "turn the serial period off, so that each change of the zone raises the serial".into()
