@@ -22,6 +22,10 @@ const PERIOD: Key = key(0x20);
 const OPEN: Key = key(0x30);
 const CHARTER: Key = key(0x40);
 pub(crate) const ZONE_KEYS: Key = key(0x42);
+/// From level 8 on, present while a rollover waits.
+pub(crate) const STOPWATCH: Key = key(0x43);
+/// From level 8 on, the date of the last tick under a serial period.
+pub(crate) const TICK_DATE: Key = key(0x44);
 const SCHEDULE: Key = key(0x48);
 pub(crate) const DELAYS: Key = key(0x4a);
 /// An entry for each site key that has been in force, and whose replacement has been ordered.

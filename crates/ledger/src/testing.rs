@@ -352,6 +352,14 @@ impl Log {
         self.append(|_| {})
     }
 
+    /// Finalizes an empty block of each of `leaders`, each after `gap_ms`.
+    pub fn lead(&mut self, leaders: impl IntoIterator<Item = Site>, gap_ms: u64) {
+        for leader in leaders {
+            self.time_ms += gap_ms;
+            self.append(|block| block.leader = leader);
+        }
+    }
+
     /// Finalizes a block of notices.
     pub fn post(&mut self, notices: impl IntoIterator<Item = Notice>) -> Option<Executed> {
         self.append(|block| block.notices.extend(notices))

@@ -150,6 +150,16 @@ impl Ticker {
         ticks
     }
 
+    /// Moves the last tick along with a leap of the steady time, as far as the dates show that it
+    /// came after the stall.
+    pub fn allow_for_leap(books: &mut Overlay, [from_ms, to_ms]: [u64; 2], date_ms: u64) {
+        let Some(then_ms) = books.get(&books::TICK_DATE).map(books::decode) else { return };
+        let mut ticker = Self::read(books);
+        let by_date_ms = to_ms.saturating_sub(date_ms.saturating_sub(then_ms));
+        ticker.ticked_ms = by_date_ms.clamp(ticker.ticked_ms, ticker.ticked_ms + to_ms - from_ms);
+        ticker.write(books);
+    }
+
     /// For the first signing. Rule: a founding raises the serial, and so ticks an estate that is not exact.
     pub fn start_over(&mut self) {
         (self.pending, self.ticked_height) = (0, 0);

@@ -440,6 +440,11 @@ impl Clock {
         Validity { inception, ..validity_at(self.signing_ms / 1000, settings) }
     }
 
+    /// Whether f + 1 sites have led. Until then the steady time follows the date.
+    pub(crate) fn has_uptimes(&self, faults: usize) -> bool {
+        self.readings.iter().flatten().count() > faults
+    }
+
     fn reading(&self, site: Site) -> Option<Reading> {
         *self.readings.get(usize::from(site).checked_sub(1)?)?
     }

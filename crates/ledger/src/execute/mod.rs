@@ -8,11 +8,12 @@ mod updates;
 use crate::{
     Affairs, Block, Cluster, Finalized, Level, Pauses, Period, Progress, Quota, Roster, State,
     books, census, history,
-    keys::{KeyNumber, ZoneKeys},
+    keys::{KeyNumber, Stopwatch, ZoneKeys},
     mend,
     operators::{Mandate, Office},
     outcomes,
     reckoning::MAX_JITTER_MS,
+    registry::brake,
     renewal::Turn,
     seating::Seating,
     ticker::Ticker,
@@ -32,6 +33,8 @@ const RESEAL_BLOCKS: u64 = 32;
 /// A missed stall puts a seal off for this many blocks at most. After twice as many without a seal
 /// the replicas stop voting, and no later block could bring one.
 const MAX_UNDATED_BLOCKS: u64 = 128;
+/// The steady time has leapt if one block has moved it so much further than the date.
+const LEAP_MS: u64 = 1_000;
 
 /// The state after the last executed block, signed or not.
 #[derive(Clone)]
@@ -290,6 +293,7 @@ impl Ledger {
         self.progress.height = block.height;
         self.progress.digest = digest;
         let parent_ms = std::mem::replace(&mut self.progress.time_ms, block.time_ms);
+        let parent_steady_ms = self.progress.clock.steady_ms;
         let has_missed_stall = self.progress.clock.advance_and_check(
             block,
             self.cluster.faults(),
@@ -297,6 +301,13 @@ impl Ledger {
         );
         Pauses::note_in(&mut self.books, block.height, block.time_ms.abs_diff(parent_ms));
         let steady_ms = self.progress.clock.steady_ms;
+        let leap_ms =
+            (steady_ms - parent_steady_ms).saturating_sub(block.time_ms.saturating_sub(parent_ms));
+        // Rule: the steady time takes in a stall a few blocks late. What those blocks began is not aged by it.
+        if self.progress.level >= Level::V8 && leap_ms > LEAP_MS {
+            Ticker::allow_for_leap(&mut self.books, [parent_steady_ms, steady_ms], block.time_ms);
+            brake::allow_for_leap(&mut self.books, [parent_steady_ms, steady_ms]);
+        }
         let gap_ms = steady_ms.saturating_sub(self.written.0.clock.steady_ms);
         // In a log of very slow blocks each looks like a stall, and the steady time keeps up with them.
         let may_wait =
@@ -357,7 +368,7 @@ impl Ledger {
             self.progress.renewal.sign_first(&mut self.zone, self.progress.clock.signing_ms);
             changed = true;
         }
-        let keys = self.advance_keys(&key, &before, gap_ms);
+        let keys = self.advance_keys(block, &key, &before, gap_ms);
         let affairs = self.affairs.changes(Some(&self.written.1));
         if !changed && affairs.is_empty() && !self.is_seal_due() {
             return None;
@@ -397,14 +408,25 @@ impl Ledger {
     ///
     /// Rule: they are the keys from before the block, like its key period. So a new key's walk
     /// begins only after the block that has made it.
-    fn advance_keys(&mut self, key: &ZoneKey, before: &Affairs, gap_ms: u64) -> Vec<KeyNumber> {
+    fn advance_keys(
+        &mut self,
+        block: &Block,
+        key: &ZoneKey,
+        before: &Affairs,
+        gap_ms: u64,
+    ) -> Vec<KeyNumber> {
         let (now_ms, whole) = (self.progress.clock.steady_ms, self.written.0.renewal.whole);
         let may_step = whole && self.affairs.keys == before.keys;
-        if let Some(keys) =
-            self.affairs.keys.as_mut().filter(|it| may_step && it.is_step_due(now_ms))
-        {
-            let settings = &self.cluster.genesis.settings;
-            Arc::make_mut(keys).advance(&mut self.zone, settings, now_ms, gap_ms);
+        if let Some(keys) = &mut self.affairs.keys {
+            let (turn, faults) = ((block, now_ms), self.cluster.faults());
+            Stopwatch::run(&mut self.books, keys, turn, (&before.roster, faults));
+            if may_step && keys.is_step_due(now_ms) {
+                let settings = &self.cluster.genesis.settings;
+                Arc::make_mut(keys).advance(&mut self.zone, settings, now_ms, gap_ms);
+            }
+            if self.progress.level >= Level::V8 && self.progress.clock.has_uptimes(faults) {
+                Stopwatch::start(&mut self.books, keys, turn);
+            }
         }
         if self.written.0.height == 0 || self.affairs.keys != before.keys {
             self.affairs.zone_keys().expect("the key is made").publish(&mut self.zone, key);
@@ -457,6 +479,9 @@ impl Ledger {
             ticker.start_over();
         } else if ticker.count(self.zone.is_changed(), height, clock.steady_ms) {
             self.zone.advance_serial(Ticker::step(self.zone.serial(), last_level));
+            if last_level >= Level::V8 && !ticker.period.is_off() {
+                self.books.put(books::TICK_DATE, Some(books::encode(&time_ms)));
+            }
         }
         ticker.write(&mut self.books);
         let zone = self.zone.finish(height, &key, validity, false);

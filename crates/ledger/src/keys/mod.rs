@@ -9,11 +9,13 @@ mod later;
 mod report;
 mod rollover;
 mod shares;
+mod stopwatch;
 
 pub use later::{LaterKey, OpenKey, Trailing};
 pub use report::{KeyReport, KeyState, KeysProof, KeysReport};
 pub use rollover::{Algorithm, Key, KeyObjection, Stage, ZoneKeys};
 pub use shares::Shares;
+pub(crate) use stopwatch::Stopwatch;
 
 /// Counts a cluster's zone keys. None is used twice.
 pub type KeyNumber = u32;

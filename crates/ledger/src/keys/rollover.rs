@@ -175,6 +175,23 @@ impl ZoneKeys {
         Ok(())
     }
 
+    /// The key that waits for the caches, and until when.
+    pub(super) fn wait(&self) -> Option<(KeyNumber, u64)> {
+        self.signing.iter().find_map(|key| Some((key.number, key.stage.until_ms()?)))
+    }
+
+    /// Moves the end of that wait.
+    pub(super) fn put_off(&mut self, end_ms: u64) {
+        for key in &mut self.signing {
+            match &mut key.stage {
+                Stage::Signing { .. } | Stage::Active => {}
+                Stage::Published { until_ms }
+                | Stage::Retiring { until_ms }
+                | Stage::Withdrawn { until_ms } => *until_ms = end_ms,
+            }
+        }
+    }
+
     /// Whether [`Self::advance`] would change anything.
     pub(crate) fn is_step_due(&self, now_ms: u64) -> bool {
         self.signing.iter().any(|key| key.stage.is_due(now_ms))

@@ -5,7 +5,7 @@
 //! anyway. Once a minute that total is copied to a log, so the window costs a block no further write.
 
 use crate::books::{self, BRAKE_LIMITS, BRAKE_LOGS, BRAKE_REFUSALS};
-use crate::census;
+use crate::{census, reckoning::MAX_JITTER_MS};
 use borsh::{
     BorshDeserialize, BorshSerialize,
     io::{self, Read, Write},
@@ -149,6 +149,21 @@ pub(crate) fn is_on<'a>(
     last.is_some_and(|(at, limit)| {
         at + WINDOW_MINUTES >= minute(steady_ms) && limit == DeletionLimit::of(books, Some(owner))
     })
+}
+
+/// Moves what the last minute before a leap of the steady time has logged to the minute after it.
+pub(crate) fn allow_for_leap(books: &mut Overlay, steady_ms: [u64; 2]) {
+    let [from, to] = steady_ms.map(minute);
+    // The blocks since the stall may lie on both sides of a minute's end.
+    let first = minute(steady_ms[0].saturating_sub(MAX_JITTER_MS));
+    if to == from {
+        return;
+    }
+    let logs = books.iter_from(&BRAKE_LOGS).take_while(|(key, _)| key[0] == BRAKE_LOGS[0]);
+    for (key, mut log) in Vec::from_iter(logs.map(|(key, it)| (*key, books::decode::<Log>(it)))) {
+        log.iter_mut().filter(|(logged, _)| *logged >= first).for_each(|it| it.0 += to - from);
+        books.put(key, Some(books::encode(&log)));
+    }
 }
 
 /// For after a change of limits. Otherwise the old limit would bring back the old refusal.

@@ -93,3 +93,16 @@ fn deletions_and_creations_count_for_an_hour() {
     assert_eq!(it.log.state().braked().len(), 1);
     assert_eq!((left_after(&mut it, 30), it.log.state().braked()), (3, vec![]));
 }
+
+#[test]
+fn an_outage_before_a_deletion_is_no_part_of_its_hour() {
+    let mut it = registry(Level::V8);
+    limit(&mut it, None, 1);
+    it.log.lead(1..=7, 0);
+    it.log.time_ms += 7_200_000;
+    it.send(1, "delete d0~").unwrap();
+    it.log.lead(1..=7, 0);
+    assert_eq!(it.send(1, "delete d1~"), BRAKED);
+    it.log.lead((1..=7).cycle().take(190), 20_000);
+    assert_eq!(it.send(1, "delete d1~"), Ok(()));
+}

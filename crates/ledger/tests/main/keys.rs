@@ -398,3 +398,59 @@ fn foreign_keys_that_would_fail_the_zone_are_refused_from_level_8() {
         order(&mut log, foreign(&[P256_KEY.into(), rsa("AwEAAfff", "ffff")], true)).unwrap();
     }
 }
+
+/// How long the sites then lead in turn until the keys' states change. The first `rebooted` have a new boot.
+fn time_to_next_step(log: &mut Log, rebooted: u8, gap_ms: u64) -> u64 {
+    let (before, since_ms) = (states(log), log.time_ms);
+    for leader in (1..=7).cycle().take(2_000) {
+        log.time_ms += gap_ms;
+        log.append(|block| (block.leader, block.boot_id) = (leader, (leader <= rebooted).into()));
+        if states(log) != before {
+            break;
+        }
+    }
+    log.time_ms - since_ms
+}
+
+/// Both keys are active, and all sites have led.
+fn ready_to_retire() -> (Log, [PublicKey; 2]) {
+    let mut log = Log::serving(16, 0);
+    let keys = begin(&mut log, None);
+    walk(&mut log);
+    log.idle(8 * DAY_MS);
+    log.lead((1..=7).chain(1..=7), 0);
+    (log, keys)
+}
+
+#[test]
+fn an_outage_before_the_order_is_no_part_of_the_wait_for_the_ds() {
+    for rebooted in [0, 3, 4] {
+        let (mut log, [old, _]) = ready_to_retire();
+        log.time_ms += 3_600_000;
+        retire(&mut log, old).unwrap();
+        let waited_ms = time_to_next_step(&mut log, rebooted, 2_000);
+        assert!((600_000..640_000).contains(&waited_ms), "{waited_ms} ms, {rebooted} rebooted");
+    }
+}
+
+#[test]
+fn two_false_uptimes_end_no_wait() {
+    let (mut log, [old, _]) = ready_to_retire();
+    // Only site 1 has shown this stall when the order comes, and the liars confirm it afterwards.
+    log.time_ms += 3_600_000;
+    retire(&mut log, old).unwrap();
+    for (leader, lead_ms) in [6, 7].into_iter().cycle().zip((0..300).map(|k| k * 10_000)) {
+        log.append(|block| (block.leader, block.uptime_ms) = (leader, block.uptime_ms + lead_ms));
+    }
+    assert_eq!(states(&log), [Retiring, Active]);
+}
+
+#[test]
+fn an_outage_in_which_a_step_may_lack_its_seal_is_no_part_of_its_wait() {
+    let (mut log, [old, _]) = ready_to_retire();
+    retire(&mut log, old).unwrap();
+    time_to_next_step(&mut log, 0, 4_000);
+    log.lead(1..=7, 0);
+    log.time_ms += 3_600_000;
+    assert!(time_to_next_step(&mut log, 0, 4_000) > 900_000);
+}

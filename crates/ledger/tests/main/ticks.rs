@@ -130,3 +130,17 @@ fn from_level_7_the_serial_skips_zero_and_that_is_one_step_for_a_follower() {
         assert_eq!(before.follow(&log.cluster, &merged).err(), Some(Unsound::Leap));
     }
 }
+
+#[test]
+fn an_outage_before_a_tick_is_no_part_of_its_period() {
+    for outage_ms in [2_000, 8_000, 3_600_000] {
+        let mut log = Log::ticking(PERIOD, 1, 0);
+        log.lead(1..=7, 0);
+        log.time_ms += outage_ms;
+        assert_eq!(["a", "b"].map(|label| after_adding(&mut log, label)), ["2", "2+1"]);
+        log.lead(1..=7, 300);
+        assert_eq!(claim(&log).serial, 2, "after {outage_ms} ms");
+        log.lead(1..=7, 300);
+        assert_eq!(claim(&log).serial, 3);
+    }
+}

@@ -1,0 +1,97 @@
+//! Times a rollover's wait, which must never end early.
+//!
+//! The steady time will not do. It takes in a stall only once f + 1 leaders have shown it, which may
+//! be after a wait has begun, and it leaps with a confirmed date.
+//!
+//! Rule: a wait ends only when f + 1 sites have each measured all of it, by uptimes from after its start.
+
+use super::{KeyNumber, ZoneKeys};
+use crate::{Block, Roster, Site, books, reckoning::MAX_JITTER_MS};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_zone::trie::Overlay;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// For so many blocks the step that began the wait may lack its seal, so that the sites serve the
+/// zone from before it. A stall among them does not count.
+const UNSEALED_BLOCKS: u64 = 256;
+/// The end that the status shows is corrected when it is early by more than this.
+const SLACK_MS: u64 = 10_000;
+
+/// Only one key waits at a time.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Stopwatch {
+    /// The key, and the end that its stage shows.
+    wait: (KeyNumber, u64),
+    since_height: u64,
+    length_ms: u64,
+    /// What f + 1 sites have measured.
+    passed_ms: u64,
+    readings: BTreeMap<Site, Reading>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Reading {
+    identity: [u8; 32],
+    boot_id: u32,
+    uptime_ms: u64,
+    passed_ms: u64,
+}
+
+impl Stopwatch {
+    /// Reads `block`, whose steady time is `now_ms`. Puts off the end of a wait that has not passed.
+    pub fn run(
+        books: &mut Overlay,
+        keys: &mut Arc<ZoneKeys>,
+        (block, now_ms): (&Block, u64),
+        (roster, faults): (&Roster, usize),
+    ) {
+        let Some(mut watch) = Self::of(books, keys) else { return };
+        watch.read(block, roster, faults);
+        let left_ms = watch.length_ms.saturating_sub(watch.passed_ms);
+        let until_ms = &mut watch.wait.1;
+        if left_ms > 0 && (*until_ms <= now_ms || *until_ms + SLACK_MS < now_ms + left_ms) {
+            *until_ms = now_ms + left_ms;
+            Arc::make_mut(keys).put_off(*until_ms);
+        }
+        books.put(books::STOPWATCH, Some(books::encode(&watch)));
+    }
+
+    /// Starts one for a wait that has none, and drops one whose wait is over.
+    pub fn start(books: &mut Overlay, keys: &ZoneKeys, (block, now_ms): (&Block, u64)) {
+        let new = keys.wait().map(|wait| Self {
+            wait,
+            since_height: block.height,
+            length_ms: wait.1.saturating_sub(now_ms),
+            passed_ms: 0,
+            readings: BTreeMap::new(),
+        });
+        let has_any = new.is_some() || books.get(&books::STOPWATCH).is_some();
+        if has_any && Self::of(books, keys).is_none() {
+            books.put(books::STOPWATCH, new.as_ref().map(books::encode));
+        }
+    }
+
+    fn of(books: &Overlay, keys: &ZoneKeys) -> Option<Self> {
+        let watch: Self = books::decode(books.get(&books::STOPWATCH)?);
+        (keys.wait() == Some(watch.wait)).then_some(watch)
+    }
+
+    fn read(&mut self, block: &Block, roster: &Roster, faults: usize) {
+        // Otherwise an attacker who moves from site to site could collect f + 1 false readings.
+        let identity_of = |site| roster.card(site).map(|card| card.member.identity);
+        self.readings.retain(|site, it| identity_of(*site) == Some(it.identity));
+        let Some(identity) = identity_of(block.leader) else { return };
+        let Block { boot_id, uptime_ms, .. } = *block;
+        let is_sealed = block.height > self.since_height + UNSEALED_BLOCKS;
+        let most_ms = if is_sealed { u64::MAX } else { MAX_JITTER_MS };
+        let last = self.readings.get(&block.leader).filter(|last| last.boot_id == boot_id);
+        let own_ms = last.map_or(0, |last| {
+            last.passed_ms.saturating_add(uptime_ms.saturating_sub(last.uptime_ms).min(most_ms))
+        });
+        let passed_ms = own_ms.max(self.passed_ms);
+        self.readings.insert(block.leader, Reading { identity, boot_id, uptime_ms, passed_ms });
+        let mut measured = Vec::from_iter(self.readings.values().map(|it| it.passed_ms));
+        measured.sort_unstable();
+        self.passed_ms = self.passed_ms.max(measured.into_iter().nth_back(faults).unwrap_or(0));
+    }
+}
