@@ -469,6 +469,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 650](bug-650-expired-signatures-in-a-rescue.md): withdrawn sites and their secondaries served expired signatures.
 - [Bugs 755, 771 and 366](bug-755-rescue-loses-updates-in-silence.md): a rescue lost saved updates in silence, or could not use a sound site's.
 - [Bug 660](bug-660-outage-shortens-a-wait.md): an outage shortened the wait of `retire-key`.
+- [Bug 661](bug-661-rollover-does-not-wait-for-caches.md): a rollover did not wait for the caches.
+- [Bug 662](bug-662-cancelled-rollover-and-cds.md): a cancelled rollover left the zone bogus below a parent that reads CDS.
 - [Bug 663](bug-663-unusable-foreign-key.md): a foreign key failed the whole zone at BIND.
 - [Bug 665](bug-665-transfers-without-a-lease.md): a site transferred a zone that lacked saved updates.
 - [Bug 666](bug-666-slow-sites-count-as-absent.md): slow sites counted as absent.

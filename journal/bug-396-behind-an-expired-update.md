@@ -19,7 +19,7 @@ The third was never read, on any try. Likewise an update that only waited for an
 | Let others pass whatever is outside its time | One that is not valid yet is then executed last. So is one that has expired only by a step of the clocks |
 | Let others pass, and have the site remember never to take it | A recovery forgets that every ten minutes |
 | Only the replay floor (3) | Wholly safe, but a registrar with no recent outcomes stays barred |
-| Have execution raise the floor to each saved update's inception | Wholly safe, but a new rule of execution, and a write for each registrar in each block. Not built |
+| Have execution raise the floor to each saved update's inception | Wholly safe, but a new rule of execution, and a write for each registrar in each block. [Built at level 8](#the-floor-at-level-8) |
 
 With (4), a reversal takes a wrong clock at the registrar and at the cluster alike, an operators' order that takes the date back, and a sender who then still sends the old update. A guard does not know the log's date, and has only (2).
 
@@ -38,3 +38,19 @@ and the random `however_updates_come_again_none_is_shown_before_an_earlier_one_h
 
 It still bars its names. A site could let a later update pass and refuse the earlier one from then on, but any other site would take it once it is valid, and so would this one after its next recovery.
 The two would then be reversed. Only a verdict on the log could prevent that, and no update is refused for its time.
+
+## The floor at level 8
+
+**Who found it.** A model that read the limits for fixes that were left.
+
+**How it showed.** A registrar's clock was ahead with the sites'. It gave an update up as expired, and saved another of the same name. When the date had gone back, the first took effect.
+
+**Cause.** Expiry was judged only by dates, which can go back.
+
+**Fix.** A saved update raises its registrar's replay floor to just below its inception. That compares two readings of the registrar's own clock, so it also holds under limits 27, 100 and 410.
+There an expired update can still take effect, but no longer after one that was signed after its expiry.
+
+**Tests.** `no_update_takes_effect_after_one_that_was_signed_after_its_expiry` and `a_registrar_that_shared_a_step_is_served_at_once_under_a_new_key`.
+
+**Cost.** One write a second for each busy registrar. A registrar that saves an update under a step forward gets SERVFAIL afterwards, until the step is made up for or it has a new key (B11).
+Its new updates look just like those that it gave up. The tests that demand service there now run at level 7.

@@ -31,8 +31,14 @@ pub fn finish(draft: &mut Draft, previous: &Trie, key: &ZoneKey, height: u64) ->
 
 /// The first version of an imported zone.
 pub fn sign(zone: &Trie, key: &ZoneKey) -> Trie {
+    sign_with_ttl(zone, key, septet_zone::DNSKEY_TTL_S)
+}
+
+/// The keys' TTL is the signer's choice, and no part of an import.
+fn sign_with_ttl(zone: &Trie, key: &ZoneKey, keys_ttl_s: u32) -> Trie {
     let mut draft = Draft::new(origin(), zone.clone());
     draft.publish_key(key);
+    draft.set_keys_ttl(keys_ttl_s);
     draft.renew(&[0; 20], None, usize::MAX);
     finish(&mut draft, zone, key, 0)
 }
@@ -47,7 +53,8 @@ pub fn zone(zone: &Trie, key: &ZoneKey) {
     let imported = import(&origin(), "export", &text[..], |_| Owner(1));
     let text = String::from_utf8(text).unwrap();
     let imported = imported.unwrap_or_else(|error| panic!("{error}\n{text}"));
-    let rebuilt = sign(&imported.trie, key);
+    let rebuilt =
+        sign_with_ttl(&imported.trie, key, Draft::new(origin(), zone.clone()).keys_ttl_s());
     assert_eq!(zone.len(), rebuilt.len(), "{text}");
     for (ours, theirs) in zone.iter().map(content).zip(rebuilt.iter().map(content)) {
         assert_eq!(ours, theirs, "{text}");

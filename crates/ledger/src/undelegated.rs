@@ -294,12 +294,15 @@ fn add(books: &mut Overlay, origin: &Name, names: impl IntoIterator<Item = Undel
 }
 
 /// Moves the names that the import has attached to the zone into the books.
-pub(crate) fn take_from_import(books: &mut Overlay, zone: &mut Draft) {
+/// Gives the longest TTL of the records that are held.
+pub(crate) fn take_from_import(books: &mut Overlay, zone: &mut Draft) -> u32 {
+    let mut longest_s = 0;
     for entry in zone.take_attached() {
         match entry {
             Attached::Undelegated(name) => add(books, zone.origin(), [name]),
             Attached::Marked(leaf) => {
                 let Marked { name, marks, records } = Marked::decode(&leaf);
+                longest_s = records.iter().map(|record| record.ttl).fold(longest_s, u32::max);
                 let owner = Entry::read(books, name.as_slice()).owner;
                 if let Some(owner) = owner.filter(|_| marks.holds.any()) {
                     set_held(
@@ -313,6 +316,7 @@ pub(crate) fn take_from_import(books: &mut Overlay, zone: &mut Draft) {
             }
         }
     }
+    longest_s
 }
 
 /// Notes the names above orphan glue when a cluster reaches level 7. That glue has been the

@@ -47,5 +47,7 @@ fn retire(stage: &mut Stage, founding: u8, cancels: bool) -> Result<()> {
         retired.from_unix_ms += DS_TTL_S * 1000;
         stage.open.push(retired);
     }
-    stage.order(founding, &format!("retire-key {tag} --ds-ttl {DS_TTL_S}s"), 0)
+    let order = format!("retire-key {tag} --ds-ttl {DS_TTL_S}s");
+    // The first order of a cancellation only takes the key out of the CDS.
+    (0..=u8::from(cancels)).try_for_each(|_| stage.order(founding, &order, 0))
 }

@@ -440,6 +440,12 @@ impl Clock {
         Validity { inception, ..validity_at(self.signing_ms / 1000, settings) }
     }
 
+    /// The signing time, or a later date that an order has taken back.
+    pub(crate) fn latest_signing_ms(&self) -> u64 {
+        // The odometer has kept all that was taken back, and a week besides for each order.
+        self.signing_ms.max(self.given_ms + self.taken_back_ms)
+    }
+
     /// Whether f + 1 sites have led. Until then the steady time follows the date.
     pub(crate) fn has_uptimes(&self, faults: usize) -> bool {
         self.readings.iter().flatten().count() > faults

@@ -8,7 +8,7 @@ mod updates;
 use crate::{
     Affairs, Block, Cluster, Finalized, Level, Pauses, Period, Progress, Quota, Roster, State,
     books, census, history,
-    keys::{KeyNumber, Stopwatch, ZoneKeys},
+    keys::{Caches, KeyNumber, Stopwatch, ZoneKeys},
     mend,
     operators::{Mandate, Office},
     outcomes,
@@ -350,7 +350,7 @@ impl Ledger {
         let (key, period) = (before.zone_key(&self.cluster)?, before.period.clone()?);
         let (whole, mut changed) = (self.progress.renewal.whole, false);
         if self.written.0.height == 0 {
-            undelegated::take_from_import(&mut self.books, &mut self.zone);
+            self.take_import(&key);
             changed = true;
         }
         let (mut results, mut next_level) = (updates::Results::default(), self.progress.level);
@@ -404,6 +404,17 @@ impl Ledger {
         })
     }
 
+    /// For the first version. Of a zone that was served before, or that begins below level 8, the
+    /// longest TTL stays unknown and that of the keys stays as it is.
+    fn take_import(&mut self, key: &ZoneKey) {
+        let genesis = &self.cluster.genesis;
+        let held_ttl_s = undelegated::take_from_import(&mut self.books, &mut self.zone);
+        if self.progress.level >= Level::V8 && genesis.heritage.is_none() {
+            self.affairs.zone_keys().expect("the key is made").publish(&mut self.zone, key);
+            Caches::begin(&mut self.zone, &mut self.books, &genesis.settings, held_ttl_s);
+        }
+    }
+
     /// Takes a rollover's next step, and publishes the keys. Gives those that sign this version.
     ///
     /// Rule: they are the keys from before the block, like its key period. So a new key's walk
@@ -422,7 +433,8 @@ impl Ledger {
             Stopwatch::run(&mut self.books, keys, turn, (&before.roster, faults));
             if may_step && keys.is_step_due(now_ms) {
                 let settings = &self.cluster.genesis.settings;
-                Arc::make_mut(keys).advance(&mut self.zone, settings, now_ms, gap_ms);
+                let caches = Caches::of(&self.zone, &self.books, &self.progress, settings);
+                Arc::make_mut(keys).advance(&mut self.zone, caches, now_ms, gap_ms);
             }
             if self.progress.level >= Level::V8 && self.progress.clock.has_uptimes(faults) {
                 Stopwatch::start(&mut self.books, keys, turn);

@@ -3,6 +3,7 @@
 //! The *cluster key* is made at the founding and signs every seal. It is also zone key 0, until a
 //! rollover replaces it. Each *later* zone key is shared beside it, in the same resharings.
 
+mod caches;
 mod foreign;
 mod inherit;
 mod later;
@@ -11,6 +12,7 @@ mod rollover;
 mod shares;
 mod stopwatch;
 
+pub(crate) use caches::Caches;
 pub use later::{LaterKey, OpenKey, Trailing};
 pub use report::{KeyReport, KeyState, KeysProof, KeysReport};
 pub use rollover::{Algorithm, Key, KeyObjection, Stage, ZoneKeys};

@@ -4,18 +4,16 @@
 //! Rule: the steps follow the walk's cursor and the steady time, and never a signature or the date.
 
 use super::{
-    CLUSTER_KEY, KeyNumber,
+    CLUSTER_KEY, Caches, KeyNumber,
     foreign::{MAX_BYTES, MAX_KEYS},
 };
-use crate::{Settings, update::limits::MAX_TTL_S};
+use crate::Level;
 use borsh::{BorshDeserialize, BorshSerialize, io};
-use septet_zone::{DNSKEY_TTL_S, Draft, PublicKey, ZoneKey, trie};
+use septet_zone::{Draft, PublicKey, ZoneKey, trie};
 use serde::{Deserialize, Serialize};
 
 /// The walk signs one leaf for each millisecond, within these limits for one version.
 const WALK_LEAVES: (usize, usize) = (8, 256);
-/// Each wait allows so much for secondaries to follow.
-const PROPAGATION_S: u32 = 3_600;
 
 /// A DNSSEC algorithm with which a cluster can sign.
 #[derive(
@@ -155,18 +153,24 @@ impl ZoneKeys {
 
     /// The operators vouch that the parent no longer has the key's DS. For the newer key, that
     /// cancels the rollover.
+    ///
+    /// Rule: nobody can vouch for that while the CDS names the key, since the parent may read it at
+    /// any time. From level 8 on, such an order only [recalls](Stage::RECALLED) the key.
     pub(crate) fn retire(
         &mut self,
         tag: u16,
         ds_ttl_s: u32,
         now_ms: u64,
+        level: Level,
     ) -> Result<(), KeyObjection> {
         let is_named = |key: &Key| key.public.id().tag == tag;
+        let is_offered = self.active().is_some_and(is_named);
         let has_other = self.signing.iter().any(|it| !is_named(it) && it.stage == Stage::Active);
         let key = self.signing.iter_mut().find(|it| is_named(it)).ok_or(KeyObjection::NoSuchKey)?;
         key.stage = match key.stage {
             Stage::Retiring { .. } | Stage::Withdrawn { .. } => return Err(KeyObjection::Retired),
             _ if !has_other => return Err(KeyObjection::NoOtherKey),
+            _ if is_offered && level >= Level::V8 => Stage::RECALLED,
             Stage::Signing { .. } => Stage::Withdrawn { until_ms: now_ms },
             Stage::Published { .. } | Stage::Active => {
                 Stage::Retiring { until_ms: now_ms + 1000 * u64::from(ds_ttl_s) }
@@ -198,27 +202,18 @@ impl ZoneKeys {
     }
 
     /// Takes the steps that are due. `gap_ms` is the steady time since the last version.
-    pub(crate) fn advance(
-        &mut self,
-        zone: &mut Draft,
-        settings: &Settings,
-        now_ms: u64,
-        gap_ms: u64,
-    ) {
-        // No cache keeps a record beyond the end of its signature.
-        let after = |ttl_s: u32| {
-            now_ms + 1000 * u64::from((ttl_s + PROPAGATION_S).min(settings.signature_lifetime_s))
-        };
+    pub(crate) fn advance(&mut self, zone: &mut Draft, caches: Caches, now_ms: u64, gap_ms: u64) {
+        let after = |wait_s: u64| now_ms + 1000 * wait_s;
         let leaves = (gap_ms as usize).clamp(WALK_LEAVES.0, WALK_LEAVES.1);
         self.signing.retain_mut(|key| {
             key.stage = match key.stage {
                 stage if !stage.is_due(now_ms) => stage,
                 Stage::Signing { cursor } => match zone.renew(&cursor, None, leaves) {
                     Some(cursor) => Stage::Signing { cursor },
-                    None => Stage::Published { until_ms: after(MAX_TTL_S) },
+                    None => Stage::Published { until_ms: after(caches.records_s) },
                 },
                 Stage::Published { .. } | Stage::Active => Stage::Active,
-                Stage::Retiring { .. } => Stage::Withdrawn { until_ms: after(DNSKEY_TTL_S) },
+                Stage::Retiring { .. } => Stage::Withdrawn { until_ms: after(caches.dnskeys_s) },
                 Stage::Withdrawn { .. } => return false,
             };
             true
@@ -249,10 +244,14 @@ impl ZoneKeys {
 }
 
 impl Stage {
+    /// The CDS has named it, and names the other key again. The parent may still have its DS, so it
+    /// waits for a second order. Clients of 0.1.0 could not decode a variant of its own.
+    pub const RECALLED: Self = Self::Published { until_ms: u64::MAX };
+
     /// When it ends, if time alone ends it.
     pub fn until_ms(self) -> Option<u64> {
         match self {
-            Self::Signing { .. } | Self::Active => None,
+            Self::Signing { .. } | Self::Active | Self::RECALLED => None,
             Self::Published { until_ms }
             | Self::Retiring { until_ms }
             | Self::Withdrawn { until_ms } => Some(until_ms),
@@ -260,7 +259,7 @@ impl Stage {
     }
 
     fn is_due(self, now_ms: u64) -> bool {
-        self != Self::Active && self.until_ms().is_none_or(|until_ms| until_ms <= now_ms)
+        matches!(self, Self::Signing { .. }) || self.until_ms().is_some_and(|ms| ms <= now_ms)
     }
 }
 

@@ -4,7 +4,7 @@ use super::{Action, Decision, Mandate, Objection, membership};
 use crate::{
     Account, Affairs, Cluster, DeletionLimit, Level, Progress, Registrar, books,
     history::{self, Author, Change},
-    keys::{KeyObjection, ZoneKeys},
+    keys::{Caches, KeyObjection, ZoneKeys},
     outcomes,
     registry::brake,
     ticker::Ticker,
@@ -70,6 +70,7 @@ impl Office<'_> {
             }
             Action::SetRecords { name, rtype, ttl, data } => {
                 let (name, change) = self.set_records(name, rtype, *ttl, data)?;
+                Caches::note_ttl(self.books, *ttl);
                 self.note(Self::author(mandate), &name, change);
             }
             Action::Disown { name } => {
@@ -113,8 +114,8 @@ impl Office<'_> {
             }
             Action::RollKey { algorithm } => self.change_keys(|keys| keys.roll(*algorithm))?,
             Action::RetireKey { tag, ds_ttl_s } => {
-                let now_ms = self.progress.clock.steady_ms;
-                self.change_keys(|keys| keys.retire(*tag, *ds_ttl_s, now_ms))?;
+                let (now_ms, level) = (self.progress.clock.steady_ms, self.progress.level);
+                self.change_keys(|keys| keys.retire(*tag, *ds_ttl_s, now_ms, level))?;
             }
             Action::SetForeignKeys { keys: foreign, other_algorithm } => {
                 let level = self.progress.level;

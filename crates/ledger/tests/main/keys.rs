@@ -2,12 +2,12 @@
 
 use domain::base::iana::Rtype;
 use septet_ledger::{
-    Level, Statement, Version,
+    Level, MAX_CLOCK_SKEW_MS, Statement, Version,
     keys::{Algorithm, KeyObjection, KeyState, KeyState::*, KeysProof},
     operators::{Action, Objection, Preview},
-    testing::Log,
+    testing::{Keys, Log},
 };
-use septet_zone::{Node, PublicKey, SignedSerial, leaf::Signer, nsec3};
+use septet_zone::{Node, Owner, PublicKey, SignedSerial, import, leaf::Signer, nsec3};
 
 /// From RFC 6605, section 6.1.
 const P256_KEY: &str = "257 3 13 GojIhhXUN/u4v54ZQqGSnyhWJwaubCvTmeexv7bR6edbkrSqQpF64cYbcB7wNcP+e+MAnLr+Wi9xMWyQLc8NAA==";
@@ -113,6 +113,7 @@ fn roll(log: &mut Log, algorithm: Option<Algorithm>) -> PublicKey {
 fn each_step_of_a_rollover_waits_for_the_caches() {
     let mut log = Log::serving(1, 40);
     let lifetime_ms = 1000 * u64::from(Log::LIFETIME_S);
+    let cached_ms = lifetime_ms + MAX_CLOCK_SKEW_MS + lifetime_ms / 4;
     let [old, new] = begin(&mut log, Some(Algorithm::P256));
     let shown = |log: &Log| {
         let [dnskeys, offered] =
@@ -130,7 +131,7 @@ fn each_step_of_a_rollover_waits_for_the_caches() {
     walk(&mut log);
     assert_eq!(shown(&log), (vec![Active, Published], [true, true], vec![old]));
     assert_eq!(retire(&mut log, old), Err(KeyObjection::NoOtherKey));
-    wait(&mut log, lifetime_ms.min(7 * DAY_MS + 3_600_000));
+    wait(&mut log, cached_ms);
     assert_eq!(shown(&log), (vec![Active, Active], [true, true], vec![new]));
     retire(&mut log, old).unwrap();
     assert_eq!(retire(&mut log, new), Err(KeyObjection::NoOtherKey));
@@ -138,7 +139,7 @@ fn each_step_of_a_rollover_waits_for_the_caches() {
     wait(&mut log, 600_000);
     assert_eq!(shown(&log), (vec![Withdrawn, Active], [false, true], vec![new]));
     assert!(has_signed_all(&log, newest(&log), old));
-    wait(&mut log, lifetime_ms.min(7_200_000));
+    wait(&mut log, cached_ms);
     assert_eq!(shown(&log), (vec![Active], [false, true], vec![new]));
     assert_eq!(retire(&mut log, old), Err(KeyObjection::NoSuchKey));
     assert_every_published_key_always_signed_all(&log);
@@ -166,6 +167,7 @@ fn retiring_the_new_key_cancels_a_rollover_at_any_step() {
         retire(&mut log, new).unwrap();
         assert_eq!(at_apex(&log, newest(&log), Rtype::CDNSKEY), [old]);
         assert_eq!(at_apex(&log, newest(&log), Rtype::DNSKEY).contains(&new), steps > 0);
+        (steps > 1).then(|| retire(&mut log, new).unwrap());
         (0..2).for_each(|_| drop(log.idle(DAY_MS)));
         reshare(&mut log);
         assert_eq!(at_apex(&log, newest(&log), Rtype::DNSKEY), [old]);
@@ -453,4 +455,77 @@ fn an_outage_in_which_a_step_may_lack_its_seal_is_no_part_of_its_wait() {
     log.lead(1..=7, 0);
     log.time_ms += 3_600_000;
     assert!(time_to_next_step(&mut log, 0, 4_000) > 900_000);
+}
+
+#[test]
+fn a_key_that_the_parent_may_have_read_in_the_cds_stays_until_a_second_order() {
+    let mut log = Log::serving(17, 0);
+    let [old, new] = begin(&mut log, None);
+    walk(&mut log);
+    log.idle(8 * DAY_MS);
+    assert_eq!(at_apex(&log, newest(&log), Rtype::CDNSKEY), [new]);
+    for is_published in [true, false] {
+        retire(&mut log, new).unwrap();
+        assert_eq!(retire(&mut log, old), Err(KeyObjection::NoOtherKey));
+        (0..2).for_each(|_| drop(log.idle(30 * DAY_MS)));
+        assert_eq!(at_apex(&log, newest(&log), Rtype::CDNSKEY), [old]);
+        assert_eq!(dnskeys(&log, newest(&log)).contains(&new), is_published);
+    }
+    assert_every_published_key_always_signed_all(&log);
+}
+
+/// What is left of the wait that is under way.
+fn wait_s(log: &Log) -> u64 {
+    let keys = log.affairs().zone_keys().unwrap().signing;
+    let until_ms = keys.iter().find_map(|key| key.stage.until_ms()).unwrap();
+    (until_ms - log.state().progress.clock.steady_ms) / 1000
+}
+
+#[test]
+fn the_waits_outlast_a_dnskey_set_that_is_cached_as_its_signature_ends() {
+    for (step_ms, is_taken_back) in [(0, false), (1_800_000, false), (1_800_000, true)] {
+        let mut log = Log::serving(18, 0);
+        log.lead(1..=7, 0);
+        for leader in (1..=7).cycle().take(21) {
+            log.append(|block| (block.leader, block.time_ms) = (leader, block.time_ms + step_ms));
+        }
+        let apex = Node::decode(log.cluster.apex(&log.state().zone).unwrap());
+        let cached = apex.rrset(Rtype::DNSKEY).unwrap();
+        let until_s = u64::from(cached.signature.unwrap().validity().expiration + cached.ttl);
+        log.lead((1..=7).chain(1..=7), 0);
+        let mandates = Vec::from_iter(is_taken_back.then(|| log.take_date_back()));
+        log.append(|block| block.mandates = mandates);
+        log.lead(1..=7, 0);
+        begin(&mut log, None);
+        walk(&mut log);
+        assert!(log.time_ms / 1000 + wait_s(&log) >= until_s, "after a step of {step_ms} ms");
+    }
+}
+
+#[test]
+fn a_new_key_waits_for_the_longest_ttl_that_the_zone_has_had() {
+    const DAY_S: u32 = 86_400;
+    for (level, imported, ordered, expected) in
+        [(8, 1, 1, 7), (8, 10, 1, 10), (8, 1, 12, 12), (8, 99, 1, 14), (7, 1, 1, 14)]
+    {
+        let text = format!("@ 60 SOA a. b. 1 1 1 1 1\n@ {} NS a.\n", imported * DAY_S);
+        let zone = import::import(&"quill.".parse().unwrap(), "", text.as_bytes(), |_| Owner(1));
+        let mut keys = Keys::new(19);
+        let founders = [(); 7].map(|()| keys.member(1));
+        let mut log = Log::of_zone(founders, keys, zone.unwrap().trie, |genesis| {
+            (genesis.format, genesis.settings.signature_lifetime_s) = (level, 14 * DAY_S);
+        });
+        log.make_key();
+        log.sign_zone();
+        for data in [vec!["gone".to_owned()], Vec::new()] {
+            let (name, rtype, ttl) = ("quill.".into(), "TXT".into(), ordered * DAY_S);
+            order(&mut log, Action::SetRecords { name, rtype, ttl, data }).unwrap();
+        }
+        if level == 7 {
+            order(&mut log, Action::RaiseLevel { level: Level::V8, without: vec![] }).unwrap();
+        }
+        begin(&mut log, None);
+        walk(&mut log);
+        assert_eq!(wait_s(&log) / u64::from(DAY_S), expected);
+    }
 }

@@ -130,7 +130,8 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
         ),
         Action::RetireKey { tag, ds_ttl_s } => format!(
             "retire zone key {tag}. You vouch that every server of the parent has the other key's DS, \
-             and that the TTL of the DS records was at most {ds_ttl_s} s. Otherwise the whole zone becomes bogus"
+             and that the TTL of the DS records was at most {ds_ttl_s} s. Otherwise the whole zone becomes bogus. \
+             From level 8 on, a key that the CDS names only leaves the CDS, and takes a second order"
         ),
         Action::SetForeignKeys { keys, .. } if keys.is_empty() => {
             "stop publishing other signers' keys: what they have signed then no longer validates"

@@ -19,6 +19,7 @@ pub(super) fn findings(report: &KeysReport, steady_ms: u64, percent: u8) -> Vec<
         |key: &KeyReport| span(key.until_ms.unwrap_or(0).saturating_sub(steady_ms).div_ceil(1000));
     let step = |key: &KeyReport| match key.state {
         Active => None,
+        Published if key.until_ms.is_none() => None,
         Signing => Some(format!(
             "Key {} has signed {percent}% of the zone, and is published when it is done.",
             key.tag
@@ -46,6 +47,16 @@ pub(super) fn findings(report: &KeysReport, steady_ms: u64, percent: u8) -> Vec<
              `septet operator propose retire-key {} --ds-ttl TTL`. {RUNBOOK}",
             printable(&new.ds),
             old.tag
+        );
+        findings.push((Health::Warning, advice));
+    }
+    if let [old, new @ KeyReport { state: Published, until_ms: None, .. }] = &report.keys[..] {
+        let advice = format!(
+            "The rollover is being cancelled, and the CDS names the old key again. Once the parent \
+             has read that, and all its servers have `{}`, order \
+             `septet operator propose retire-key {} --ds-ttl TTL` again. {RUNBOOK}",
+            printable(&old.ds),
+            new.tag
         );
         findings.push((Health::Warning, advice));
     }

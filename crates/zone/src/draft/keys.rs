@@ -21,7 +21,7 @@ impl Draft {
     /// Sets the data of the apex's DNSKEY records. CDS and CDNSKEY ask the parent for the DS of the
     /// key that is `offered` (RFC 7344). Without one they are left out.
     pub fn publish_keys(&mut self, dnskeys: Vec<Vec<u8>>, offered: Option<PublicKey>) {
-        let mut apex = self.apex_node();
+        let (mut apex, ttl) = (self.apex_node(), self.keys_ttl_s());
         let cds = Vec::from_iter(offered.map(|key| key.ds_rdata(&self.origin)));
         let cdnskey = Vec::from_iter(offered.map(|key| key.dnskey_rdata()));
         for (rtype, mut rdatas) in
@@ -31,10 +31,26 @@ impl Draft {
             rdatas.dedup();
             let rdatas = rdatas.into_iter().map(Bytes::from).collect();
             apex.rrsets.retain(|rrset| rrset.rtype != rtype);
-            apex.rrsets.push(Rrset { rtype, ttl: DNSKEY_TTL_S, rdatas, signature: None });
+            apex.rrsets.push(Rrset { rtype, ttl, rdatas, signature: None });
         }
         apex.rrsets.retain(|rrset| !rrset.rdatas.is_empty());
         apex.rrsets.sort_by_key(|rrset| rrset.rtype);
+        self.edit(self.apex, Some(apex.to_vec()));
+    }
+
+    /// The TTL of the DNSKEY, CDS and CDNSKEY records.
+    pub fn keys_ttl_s(&self) -> u32 {
+        self.apex().rrset(Rtype::DNSKEY).map_or(DNSKEY_TTL_S, |rrset| rrset.ttl)
+    }
+
+    /// Changes it, if a key is published.
+    pub fn set_keys_ttl(&mut self, ttl_s: u32) {
+        let mut apex = self.apex_node();
+        for rrset in &mut apex.rrsets {
+            if [Rtype::DNSKEY, Rtype::CDS, Rtype::CDNSKEY].contains(&rrset.rtype) {
+                rrset.ttl = ttl_s;
+            }
+        }
         self.edit(self.apex, Some(apex.to_vec()));
     }
 

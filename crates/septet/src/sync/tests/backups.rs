@@ -65,7 +65,10 @@ fn flaws_of_backup(it: &Registry) -> Vec<String> {
     let [zone, owners] = it.export();
     // An import gives the registry the names of its own addresses that a delegation uses.
     let as_imported = |it: &Registry| {
-        Vec::from_iter(it.content().iter().map(|line| line.replace("- reserved", "@ reserved")))
+        let mut lines = it.content();
+        // Each cluster chooses its own keys, and their TTL.
+        lines.retain(|line| !line.contains("DNSKEY\t") && !line.contains("\tCDS\t"));
+        Vec::from_iter(lines.iter().map(|line| line.replace("- reserved", "@ reserved")))
     };
     let (old, mut new) = match restored(&zone, &owners) {
         Ok(new) => (as_imported(it), as_imported(&new)),
