@@ -472,6 +472,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 661](bug-661-rollover-does-not-wait-for-caches.md): a rollover did not wait for the caches.
 - [Bug 662](bug-662-cancelled-rollover-and-cds.md): a cancelled rollover left the zone bogus below a parent that reads CDS.
 - [Bug 663](bug-663-unusable-foreign-key.md): a foreign key failed the whole zone at BIND.
+- [Bug 664](bug-664-older-order-undoes-a-newer.md): an older order undid a newer one.
 - [Bug 665](bug-665-transfers-without-a-lease.md): a site transferred a zone that lacked saved updates.
 - [Bug 666](bug-666-slow-sites-count-as-absent.md): slow sites counted as absent.
 - [Bug 667](bug-667-guards-transfer-and-its-serial.md): a guard's serial fell after its AXFR, and one serial had two zones.

@@ -144,6 +144,9 @@ impl Office<'_> {
                 Err(Objection::NotForTheLog)?
             }
         }
+        if self.progress.level >= Level::V8 {
+            self.count_switch(mandate.proposal.action.plain());
+        }
         Ok(())
     }
 

@@ -11,6 +11,7 @@ mod membership;
 mod names;
 mod preview;
 mod records;
+mod switches;
 mod verb;
 
 pub(crate) use apply::{Office, is_key};

@@ -36,6 +36,9 @@ const NAMED_OWNERS: usize = 8;
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Prior {
     /// An RRset, which has no TTL if it does not exist. Its data may be too large for an order.
+    ///
+    /// For an order that sets no records, only the digest counts, and covers the orders that it would
+    /// undo. Clients of 0.1.0 could not decode a variant of its own.
     Records {
         ttl: Option<u32>,
         count: u32,
@@ -127,6 +130,7 @@ impl Action {
                 Self::SetRecords { .. }
                     | Self::CancelReplacement { .. }
                     | Self::SetDelays(_)
+                    | Self::Thaw
                     | Self::SetSerialPeriod { .. }
                     | Self::RollKey { .. }
                     | Self::RetireKey { .. }
@@ -227,7 +231,28 @@ impl Office<'_> {
             }
             Action::ReplaceSite(new) => machine(roster.card(new.id)?),
             Action::CancelReplacement { .. } => machine(&roster.pending.as_ref()?.card),
-            _ => return None,
+            // A thaw that is proposed ahead of its freeze is meant for a later one.
+            Action::Thaw if books(&crate::books::FROZEN).is_none() => return None,
+            Action::Thaw
+            | Action::Suspend { .. }
+            | Action::Reinstate { .. }
+            | Action::ForNames { .. }
+            | Action::RollKey { .. }
+            | Action::RetireKey { .. }
+            | Action::SetForeignKeys { .. } => {
+                self.prior_switches(action).filter(|_| self.progress.level >= Level::V8)?
+            }
+            // Rule: no wildcard here, so that a new kind is bound or has its reason not to be.
+            // A freeze may be kept ready for an emergency. `TakeDateBack` voids its own kind. The
+            // others replace nothing, or are not for the log.
+            Action::Freeze
+            | Action::TakeDateBack { .. }
+            | Action::AddRegistrar(_)
+            | Action::RaiseLevel { .. }
+            | Action::IfUnchanged { .. }
+            | Action::Renew { .. }
+            | Action::Refound { .. }
+            | Action::RefoundAbove { .. } => return None,
         })
     }
 

@@ -7,7 +7,7 @@ use crate::{
 use ed25519_dalek::SigningKey;
 use septet_ledger::{
     Quota, Registrar, SiteCard,
-    operators::{Action, Objection, Operator, Preview, Prior},
+    operators::{Action, Objection, Operator, Preview, Prior, Verb},
     testing::{Log, administrator_key},
 };
 
@@ -90,4 +90,38 @@ fn a_condition_neither_nests_nor_carries_an_order_of_another_kind() {
     assert_eq!([wrap(plain.clone()), wrap(wrap(plain))].map(decodes), [true, false]);
     let action = wrap(Action::TakeDateBack { not_before_s: u32::MAX, odometer_s: 0 });
     assert_eq!(order(&mut Log::serving(1, 0), action), Err(Objection::Changed));
+}
+
+#[test]
+fn an_order_that_was_left_over_undoes_no_later_one() {
+    let names = |verb| Action::ForNames { verb, names: vec!["d0.quill.".into()] };
+    let foreign = |keys| Action::SetForeignKeys { keys, other_algorithm: false };
+    let registrar = || "r1".into();
+    for (on, off) in [
+        (foreign(vec![format!("256 3 15 {}=", "A".repeat(43))]), foreign(Vec::new())),
+        (Action::Freeze, Action::Thaw),
+        (Action::Suspend { registrar: registrar() }, Action::Reinstate { registrar: registrar() }),
+        (names(Verb::Hold), names(Verb::Release)),
+        (names(Verb::Hold), names(Verb::ReleaseOwn)),
+        (names(Verb::Lock), names(Verb::Unlock)),
+        (names(Verb::Unlock), names(Verb::Lock)),
+        (names(Verb::Reserve), names(Verb::Unreserve)),
+    ] {
+        let mut log = Log::serving(1, 1);
+        order(&mut log, on.clone()).unwrap();
+        let left_over = bound(&log, off.clone());
+        assert_eq!(order(&mut log, left_over.clone()), Ok(()));
+        order(&mut log, on).unwrap();
+        assert_eq!(order(&mut log, left_over), Err(Objection::Changed), "{off:?}");
+    }
+}
+
+#[test]
+fn a_release_lifts_no_hold_that_a_registrar_has_made_since() {
+    let mut it = crate::registry::Registry::of(septet_ledger::Level::V8, "d0 NS a.\n");
+    it.order(Verb::Hold, &["d0"]).unwrap();
+    let names = vec!["d0.quill.".into()];
+    let release = bound(&it.log, Action::ForNames { verb: Verb::Release, names });
+    it.send(1, "hold d0~").unwrap();
+    assert_eq!(order(&mut it.log, release), Err(Objection::Changed));
 }

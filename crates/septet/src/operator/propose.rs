@@ -60,7 +60,7 @@ impl Inquiry {
             self.ask(sites, &it.action)
         })?;
         if previews.contains(&None) {
-            self.go_on_unchecked()?;
+            self.go_on_unchecked(false)?;
         }
         let check = |(Part { action, places }, preview): (Part, Option<Preview>)| {
             let Some(preview) = preview else { return Ok(action) };
@@ -78,11 +78,12 @@ impl Inquiry {
         (!self.unchecked).then(|| preview(sites, action)).flatten()
     }
 
-    /// Rule: an order that the sites have not checked is written only if that was asked for.
-    fn go_on_unchecked(&self) -> Result<()> {
+    /// Rule: an order that the sites have not checked is written only if that was asked for, or if
+    /// it `is_thaw`, which can be prepared offline beside its freeze.
+    fn go_on_unchecked(&self, is_thaw: bool) -> Result<()> {
         const RISK: &str = "may be refused, and replaces whatever is there when it is submitted";
         ensure!(
-            self.unchecked,
+            self.unchecked || is_thaw,
             "too few sites have checked this order: {ADVICE}. With --unchecked it is written all \
              the same, but it then {RISK}"
         );
@@ -100,7 +101,7 @@ impl Inquiry {
         check_offline(cluster, &action)?;
         if matches!(
             action,
-            Action::Freeze | Action::Thaw | Action::TakeDateBack { .. } | Action::RaiseLevel { .. }
+            Action::Freeze | Action::TakeDateBack { .. } | Action::RaiseLevel { .. }
         ) {
             return Ok(action);
         }
@@ -112,7 +113,7 @@ impl Inquiry {
             action = wish.into_action(cluster, &sites)?;
         }
         let Some(preview) = self.ask(&sites, &action) else {
-            self.go_on_unchecked()?;
+            self.go_on_unchecked(action == Action::Thaw)?;
             return Ok(action);
         };
         if matches!(action, Action::RollKey { .. }) {

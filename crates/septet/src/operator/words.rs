@@ -61,10 +61,15 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
     };
     let words = match action {
         Action::IfUnchanged { prior, order } => {
+            let condition = match (prior, &**order) {
+                (Prior::Records { .. }, Action::SetRecords { .. }) => condition(prior),
+                (Prior::Records { .. }, _) => "it undoes nothing newer than this proposal".into(),
+                _ => condition(prior),
+            };
             return format!(
                 "{}\n    provided that {}",
                 describe(order, cluster),
-                printable(&condition(prior))
+                printable(&condition)
             );
         }
         Action::Disown { name } => do_to(&Verb::Disown, &as_read(name)),
