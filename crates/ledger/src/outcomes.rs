@@ -6,6 +6,9 @@
 //!
 //! Rule: each registrar has a *replay floor*, the latest expiry among its forgotten outcomes. No
 //! update that expires at or before it is executed or refused, since it may have been saved.
+//!
+//! Rule: from level 8 on, the floor also covers all that expired before a saved update was signed. So
+//! whatever the clocks do, an update that its sender has given up cannot undo a later one.
 
 use crate::{
     Account, MAX_CLOCK_SKEW_MS, Outcome, Progress, Spans, State, Usage,
@@ -71,6 +74,15 @@ impl Floors {
             self.ahead = self.ahead.with(expiration, expiration);
         }
         self.all_s = self.all_s.max(expiration);
+    }
+
+    /// Takes in an update of `owner` that has been saved.
+    pub fn pass(&mut self, books: &mut Overlay, owner: Owner, saved: &Request) {
+        let expired_s = saved.validity().inception.saturating_sub(1);
+        if expired_s > self.present_s {
+            (self.present_s, self.all_s) = (expired_s, self.all_s.max(expired_s));
+            books.put(books::owner_key(REPLAY_FLOORS, owner), Some(books::encode(self)));
+        }
     }
 
     fn change(books: &mut Overlay, owner: Owner, change: impl FnOnce(&mut Self)) {

@@ -80,7 +80,7 @@ pub(super) fn run(
     for group in parsed.chunks(PREFETCH_KEYS) {
         run.prefetch(group, origin);
         for update in group {
-            let sender = senders[update.0.account_key()].as_ref();
+            let sender = senders.get_mut(update.0.account_key()).and_then(Option::as_mut);
             sender.and_then(|sender| run.update(update, sender));
         }
     }
@@ -146,7 +146,7 @@ impl Run<'_> {
     /// forgery. It gets none only if no registrar signed it, if it has or had one, if the date is
     /// in doubt, or if its own registrar is [barred](crate::Barred) or must wait. Others' updates
     /// bear on that only through the pool behind the default quotas.
-    fn update(&mut self, (request, checked): &Parsed, sender: &Sender) -> Option<()> {
+    fn update(&mut self, (request, checked): &Parsed, sender: &mut Sender) -> Option<()> {
         let is_untimely = self.progress.doubts_validity_of(request);
         self.results.has_overdue |= is_untimely && !self.last.doubts_validity_of(request);
         self.may_decide(request, sender).then_some(())?;
@@ -171,6 +171,9 @@ impl Run<'_> {
             return None;
         };
         outcomes::remember(self.books, self.progress, (&sender.account, request), outcome);
+        if outcome.is_ok() && self.progress.level >= Level::V8 {
+            sender.floors.pass(self.books, owner, request);
+        }
         budget(&mut self.budgets, owner).change(&mut self.pool, |usage| usage.outcomes += 1);
         self.results.decided.push(Decided { is_saved: outcome.is_ok(), ..decided });
         Some(())

@@ -402,7 +402,8 @@ fn hostile_leaders_that_keep_the_window_full_keep_no_large_update_and_no_backlog
 #[test]
 fn only_an_open_update_that_comes_to_this_site_alone_may_be_held_back() {
     use septet_server::{Dated, Prospect, Stakes};
-    let (mut log, mempool) = (Log::serving(1, 1), mempool());
+    // At level 8 the saved update would put the expired one below the replay floor.
+    let (mut log, mempool) = (Log::serving_at(septet_ledger::Level::V7, 1, 1), mempool());
     let [saved, open] = [0, 1].map(|id| ordinary(&log, 1, id));
     log.append(|block| block.updates.push(saved.clone()));
     mempool.pool.with(|pool| expose(pool, &log));
