@@ -26,6 +26,8 @@ pub(crate) const ZONE_KEYS: Key = key(0x42);
 pub(crate) const STOPWATCH: Key = key(0x43);
 /// From level 8 on, the date of the last tick under a serial period.
 pub(crate) const TICK_DATE: Key = key(0x44);
+/// How many serials orders have skipped, if any.
+pub(crate) const SKIPPED_SERIALS: Key = key(0x45);
 const SCHEDULE: Key = key(0x48);
 pub(crate) const DELAYS: Key = key(0x4a);
 /// An entry for each site key that has been in force, and whose replacement has been ordered.

@@ -13,6 +13,9 @@ use septet_zone::{Draft, Pending, Revision, trie::Overlay};
 use serde::{Deserialize, Serialize};
 use std::{fmt, num::NonZeroU32, ops::RangeInclusive, time::Duration};
 
+/// Orders skip no more than this in all. Twice as many would look like a founding to a site that is behind.
+pub(crate) const MAX_SKIPPED_SERIALS: u32 = 1 << 22;
+
 /// The least time between two rises of the serial, in milliseconds.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
@@ -148,6 +151,28 @@ impl Ticker {
             (self.ticked_ms, self.ticked_height) = (steady_ms, height);
         }
         ticks
+    }
+
+    /// Has this version tick beyond `serial`, unless the zone is there already. False if that is too far.
+    pub fn skip_to(books: &mut Overlay, zone: &mut Draft, serial: u32) -> bool {
+        if zone.serial().wrapping_sub(serial).cast_signed() > 0 {
+            return true;
+        }
+        let by = serial.wrapping_sub(zone.serial()).max(1);
+        let skipped = books.get(&books::SKIPPED_SERIALS).map_or(0, books::decode::<u32>) + by;
+        if skipped <= MAX_SKIPPED_SERIALS {
+            books.put(books::SKIPPED_SERIALS, Some(books::encode(&skipped)));
+            zone.advance_serial(by);
+            Self { ticked_height: 0, ..Self::read(books) }.write(books);
+        }
+        skipped <= MAX_SKIPPED_SERIALS
+    }
+
+    /// How many serials orders have skipped between two states.
+    pub fn skipped(states: [&State; 2]) -> u32 {
+        let entries = states.map(|state| state.books.get(&books::SKIPPED_SERIALS));
+        let [before, after] = entries.map(|entry| entry.map_or(0, books::decode::<u32>));
+        after.wrapping_sub(before)
     }
 
     /// Moves the last tick along with a leap of the steady time, as far as the dates show that it

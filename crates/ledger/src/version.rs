@@ -242,7 +242,8 @@ impl State {
         let affairs = Affairs::read(&books, Some((&self.affairs, &step.books)));
         let recent_soas = self.recent_soas.after(&step.zone);
         let state = State { recent_soas, ..State::read(zone, books, affairs) };
-        let serial = self.revision(&cluster.origin).serial;
+        let serial =
+            self.revision(&cluster.origin).serial.wrapping_add(Ticker::skipped([self, &state]));
         let rise = step.seal.claim.serial.wrapping_sub(serial);
         let ticks = rise.div_ceil(Ticker::step(serial, self.progress.level));
         let unticked = Ticker::of(&state).unticked.wrapping_sub(Ticker::of(self).unticked);

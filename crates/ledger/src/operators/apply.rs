@@ -112,6 +112,9 @@ impl Office<'_> {
                 ticker.set_period(*period);
                 ticker.write(self.books);
             }
+            Action::RaiseSerial { above } => {
+                Objection::SerialTooFar.unless(Ticker::skip_to(self.books, self.zone, *above))?;
+            }
             Action::RollKey { algorithm } => self.change_keys(|keys| keys.roll(*algorithm))?,
             Action::RetireKey { tag, ds_ttl_s } => {
                 let (now_ms, level) = (self.progress.clock.steady_ms, self.progress.level);

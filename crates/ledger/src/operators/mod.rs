@@ -22,6 +22,7 @@ use crate::{
     Clock, Cluster, Delays, DeletionLimit, Level, Quota, Registrar, Role, Roster, SerialPeriod,
     Site, SiteCard, books,
     keys::{Algorithm, KeyObjection},
+    ticker::MAX_SKIPPED_SERIALS,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
@@ -140,6 +141,8 @@ pub enum Action {
     /// Sets the brake of a registrar, or with none that of all which have none of their own. With a
     /// `quota` it is also a `SetQuota`.
     SetBrake { registrar: Option<String>, deletions: DeletionLimit, quota: Option<Quota> },
+    /// Takes the serial above this one, which another signer has shown, unless it is there already.
+    RaiseSerial { above: u32 },
 }
 
 /// All that an approval covers.
@@ -272,6 +275,11 @@ pub enum Objection {
     OfName { index: u16, why: NameObjection },
     #[error("a name server of the zone would lie in a name that is on hold")]
     ServerOnHold,
+    #[error(
+        "a cluster can skip only {MAX_SKIPPED_SERIALS} serials in its life: have the secondaries \
+         transfer the whole zone anew instead"
+    )]
+    SerialTooFar,
 }
 
 impl Action {
@@ -311,6 +319,7 @@ impl Action {
             | Self::SetBrake { .. }
             | Self::SetDelays(_)
             | Self::SetSerialPeriod { .. } => Level::V7,
+            Self::RaiseSerial { .. } => Level::V8,
         }
     }
 

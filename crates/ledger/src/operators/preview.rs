@@ -131,6 +131,7 @@ impl Action {
                     | Self::CancelReplacement { .. }
                     | Self::SetDelays(_)
                     | Self::Thaw
+                    | Self::RaiseSerial { .. }
                     | Self::SetSerialPeriod { .. }
                     | Self::RollKey { .. }
                     | Self::RetireKey { .. }
@@ -249,6 +250,7 @@ impl Office<'_> {
             | Action::TakeDateBack { .. }
             | Action::AddRegistrar(_)
             | Action::RaiseLevel { .. }
+            | Action::RaiseSerial { .. }
             | Action::IfUnchanged { .. }
             | Action::Renew { .. }
             | Action::Refound { .. }

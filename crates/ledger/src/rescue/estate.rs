@@ -21,6 +21,7 @@ const BLANK: [u8; 64] = [0; 64];
 /// survivor learns of the successor only by a higher serial. Each step adds the lead again, so that
 /// a founding also begins above one that was given up.
 pub const SUCCESSORS_LEAD: u32 = 1 << 24;
+const _: () = assert!(4 * crate::ticker::MAX_SKIPPED_SERIALS <= SUCCESSORS_LEAD);
 /// By RFC 1982 a serial must rise by less than half of its range, also over several rescues.
 const MAX_LEADS: u32 = 16;
 

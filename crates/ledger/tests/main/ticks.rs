@@ -144,3 +144,20 @@ fn an_outage_before_a_tick_is_no_part_of_its_period() {
         assert_eq!(claim(&log).serial, 3);
     }
 }
+
+#[test]
+fn an_order_takes_the_serial_above_another_signers_in_one_step() {
+    for mut log in [Log::ticking(PERIOD, 1, 0), Log::serving_from(Level::V8, u32::MAX - 9)] {
+        let first = log.versions.len() - 1;
+        ["a", "b"].iter().for_each(|label| drop(after_adding(&mut log, label)));
+        for (above, serial) in [(304, 305), (305, 307), (10, 307), (4_000_000, 4_000_001)] {
+            assert_eq!(order(&mut log, Action::RaiseSerial { above }), Ok(()));
+            assert_eq!(claim(&log).revision().to_string(), serial.to_string());
+        }
+        let too_far = Action::RaiseSerial { above: 4_200_000 };
+        assert_eq!(order(&mut log, too_far), Err(Objection::SerialTooFar));
+        for pair in log.versions[first..].windows(2) {
+            pair[0].0.state().follow(&log.cluster, &pair[1].1).unwrap();
+        }
+    }
+}

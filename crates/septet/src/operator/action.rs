@@ -145,6 +145,11 @@ pub enum Wish {
         #[arg(value_name = "TIME|off", value_parser = crate::genesis::parse_serial_period)]
         period: SerialPeriod,
     },
+    /// Take the serial above that of another signer, for a move
+    RaiseSerial {
+        /// The highest serial that the other signer will show
+        above: u32,
+    },
     /// Refuse all registrars' updates
     Freeze,
     /// End a freeze
@@ -305,6 +310,7 @@ impl Wish {
                 let keys = file.map(|file| super::foreign_keys::read(&file, origin)).transpose()?;
                 Action::SetForeignKeys { keys: keys.unwrap_or_default(), other_algorithm }
             }
+            Self::RaiseSerial { above } => Action::RaiseSerial { above },
             Self::Freeze => Action::Freeze,
             Self::Thaw => Action::Thaw,
             Self::TakeDateBack => Action::TakeDateBack {

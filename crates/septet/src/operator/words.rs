@@ -155,6 +155,9 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
             "set the serial period to {period}: the serial, transfers and exports then trail updates \
              by that much, and guards and clients must be of release 0.1 or later"
         ),
+        Action::RaiseSerial { above } => {
+            format!("take the serial above {above}, unless it is there already")
+        }
         Action::Freeze => "freeze all updates".into(),
         Action::Thaw => "thaw updates".into(),
         Action::TakeDateBack { not_before_s, .. } => format!(

@@ -303,3 +303,12 @@ fn a_serial_period_is_ordered_and_a_cluster_that_stops_between_two_ticks_can_be_
     let [zone, notes] = [export.stdout, export.stderr].map(|it| String::from_utf8(it).unwrap());
     assert!(zone.contains("second.quill.") && notes.contains("between two ticks"), "{notes}");
 }
+
+#[test]
+fn the_serial_is_raised_above_another_signers_at_every_site() {
+    let cluster = cluster();
+    let raised = cluster.serial(1).unwrap() + 300;
+    order(&Shell::of(&cluster), &format!("raise-serial {raised}"));
+    cluster.save("r1", &add("later"));
+    assert!(cluster.sites().all(|site| cluster.serial(site) > Some(raised)));
+}
