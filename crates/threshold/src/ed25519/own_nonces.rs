@@ -1,15 +1,17 @@
 //! This site's nonces for a batch, and their points.
 //!
 //! One wrong point from an honest site gives f liars the key. So each nonce r is derived twice, from
-//! two copies of the seeds. If our own SIMD code makes the points, the bytes to be sent must also
+//! two copies of the seeds. Whichever arithmetic makes the points, the bytes to be sent must also
 //! encode both r B and (r / m)(m B), for a constant m. Those two products share no table, digit or
 //! intermediate value, so a flaw in the arithmetic shows as well as a flipped bit does.
 
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 
-use curve25519_dalek::{EdwardsPoint, Scalar, constants::ED25519_BASEPOINT_POINT};
+use curve25519_dalek::{
+    EdwardsPoint, Scalar, constants::ED25519_BASEPOINT_POINT, edwards::EdwardsBasepointTable,
+    traits::BasepointTable,
+};
 use septet_simd::{FixedBase, Points, Simd};
-use subtle::ConstantTimeEq as _;
 use zeroize::Zeroizing;
 
 use super::Ed25519;
@@ -57,6 +59,18 @@ impl Bases {
     }
 }
 
+/// The encodings of `points` that dalek has made, if they are also those of `again`.
+fn checked_row(points: &[EdwardsPoint], again: &mut [Scalar]) -> Option<Row> {
+    static SECOND: LazyLock<(EdwardsBasepointTable, Scalar)> = LazyLock::new(|| {
+        let m = second_base();
+        (EdwardsBasepointTable::create(&EdwardsPoint::mul_base(&m)), m.invert())
+    });
+    let (row, (second, to_second)) = (Ed25519::encode_each(points), &*SECOND);
+    again.iter_mut().for_each(|nonce| *nonce *= to_second);
+    let confirming = Vec::from_iter(again.iter().map(|nonce| second.mul_base(nonce)));
+    (row == Ed25519::encode_each(&confirming)).then_some(row)
+}
+
 pub(super) struct OwnNonces {
     pub nonces: Zeroizing<Vec<Scalar>>,
     pub points: OwnPoints,
@@ -69,13 +83,9 @@ impl OwnNonces {
         let [nonces, mut again] =
             share.seeds.each_ref().map(|seeds| seeds.nonces::<Ed25519>(inputs, simd));
         let Some(simd) = simd else {
-            bool::from(nonces.ct_eq(&again)).then_some(())?;
             let points: Vec<_> = nonces.iter().map(EdwardsPoint::mul_base).collect();
-            return Some(Self {
-                nonces,
-                row: Ed25519::encode_each(&points),
-                points: OwnPoints::Plain(points),
-            });
+            let row = checked_row(&points, &mut again)?;
+            return Some(Self { nonces, row, points: OwnPoints::Plain(points) });
         };
         let (points, row) = Bases::get(simd).checked_points(&nonces, &mut again)?;
         Some(Self { nonces, points: OwnPoints::InLanes(simd, points), row })
@@ -100,6 +110,17 @@ mod tests {
                 assert!(bases.checked_points(&faulty, &mut nonces()).is_none());
                 assert!(bases.checked_points(&nonces(), &mut faulty).is_none());
             }
+        }
+    }
+
+    #[test]
+    fn there_is_no_row_if_dalek_has_miscalculated_a_point() {
+        let points = Vec::from_iter(nonces().iter().map(EdwardsPoint::mul_base));
+        assert!(checked_row(&points, &mut nonces()).is_some());
+        for position in 0..points.len() {
+            let mut faulty = points.clone();
+            faulty[position] += ED25519_BASEPOINT_POINT;
+            assert!(checked_row(&faulty, &mut nonces()).is_none());
         }
     }
 
