@@ -72,7 +72,8 @@ pub fn aggregate(
 ) -> Result<[u8; 64], Error> {
     let package = signing_package(sharing, message, commitments)?;
     let responses = by_signer(sharing, responses, |bytes| SignatureShare::deserialize(&bytes.0))?;
-    match frost_ed25519::aggregate(&package, &responses, &public_package(sharing)?) {
+    let public = public_package(sharing, commitments)?;
+    match frost_ed25519::aggregate(&package, &responses, &public) {
         Ok(signature) => array(signature.serialize()?),
         Err(error) => {
             let blamed =
@@ -122,9 +123,16 @@ fn key_package(share: &Share) -> Result<Zeroizing<KeyPackage>, Error> {
     )))
 }
 
-fn public_package(sharing: &Sharing) -> Result<PublicKeyPackage, Error> {
-    let entry = |site| Ok((identifier(site)?, verifying_share(sharing, site)?));
-    let shares = sharing.group().sites().map(entry).collect::<Result<_, Error>>()?;
+/// Rule: only the `signers`' share points are read. A hostile dealer can make its own share zero,
+/// whose point the library refuses.
+fn public_package(
+    sharing: &Sharing,
+    signers: &[(u8, Commitment)],
+) -> Result<PublicKeyPackage, Error> {
+    let entry = |&(site, _): &(u8, _)| {
+        Ok((identifier(site)?, verifying_share(sharing, site).or(Err(Error::BadSigner(site)))?))
+    };
+    let shares = signers.iter().map(entry).collect::<Result<_, Error>>()?;
     let key = VerifyingKey::deserialize(&sharing.public_key())?;
     Ok(PublicKeyPackage::new(shares, key, Some(sharing.group().threshold().into())))
 }
@@ -171,3 +179,22 @@ impl<R: CryptoRng> frost_rand::RngCore for Bridge<'_, R> {
 }
 
 impl<R: CryptoRng> frost_rand::CryptoRng for Bridge<'_, R> {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Ed25519, curve::Curve, sign::tests::shares};
+
+    #[test]
+    fn a_share_of_zero_at_a_site_that_does_not_sign_spoils_no_signature() {
+        let (shares, rng) = (shares::<Ed25519>(4, &mut rand::rng()), &mut rand::rng());
+        let [(first, of_first), (second, of_second)] =
+            [0, 1].map(|at| commit(&shares[at], rng).unwrap());
+        let commitments = [(1, of_first), (2, of_second)];
+        let responses = [(&shares[0], first), (&shares[1], second)]
+            .map(|(share, nonces)| (share.site(), sign(share, nonces, b"", &commitments).unwrap()));
+        let mut sharing = shares[0].sharing().clone();
+        sharing.holdings[3].share_point = Ed25519::encode(&Default::default());
+        aggregate(&sharing, b"", &commitments, &responses).unwrap();
+    }
+}
