@@ -489,6 +489,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 697](bug-697-repeated-list-and-old-limit.md): a corrected list was refused, and the brake's warning came back.
 - [Bug 699](bug-699-early-update-bars-others.md): an update that was not valid yet barred its whole connection.
 - [Bug 762](bug-762-nonce-point-calculated-once.md): a nonce point was calculated only once without SIMD.
+- [Bug 763](bug-763-share-with-a-second-name.md): a share with a second name was not overwritten.
 - [Bug 766](bug-766-guard-goes-back.md): a guard can go back behind what it has shown (open).
 - [Bug 772](bug-772-raise-behind-a-new-operator.md): a raise behind a change of operator aborted a replica that lacked the level.
 - [Bug 850](bug-850-status-misses-stopped-updates.md): the status counted no fault while updates stood still.

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use nix::{
     errno::Errno,
     fcntl::{AtFlags, OFlag, open, openat},
-    libc::{S_IFMT, S_IFREG, S_IWUSR},
+    libc::{S_IFMT, S_IFREG, S_IRUSR, S_IWUSR},
     sys::stat::{FchmodatFlags, Mode, fchmodat, fstatat},
     unistd::{UnlinkatFlags, unlinkat},
 };
@@ -21,7 +21,10 @@ use std::{
     ffi::CStr,
     fs::{self, File},
     io::{self, ErrorKind, Read},
-    os::{fd::OwnedFd, unix::fs::MetadataExt},
+    os::{
+        fd::OwnedFd,
+        unix::fs::{FileExt, MetadataExt},
+    },
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, OnceLock},
     thread,
@@ -34,6 +37,7 @@ const MAX_OPEN_FILES: usize = 256;
 /// An honest replica's secrets come near neither of these. Each file that is overwritten costs a flush.
 const MAX_SECRETS: usize = 256;
 const MAX_SECRET_BYTES: u64 = 1 << 20;
+const VAULT_FORMAT: u8 = 1;
 const UNFOLLOWED: OFlag = OFlag::O_NOFOLLOW.union(OFlag::O_CLOEXEC).union(OFlag::O_NONBLOCK);
 const FOLDER: OFlag = UNFOLLOWED.union(OFlag::O_DIRECTORY);
 
@@ -180,7 +184,24 @@ fn erase_secrets(path: &Path) -> Result<()> {
         path.display()
     );
     let mut budget = 0..MAX_SECRETS;
-    remove(path, |file| budget.next().map_or(Ok(()), |_| overwrite(file)))
+    remove(path, |file| {
+        let is_ours = has_one_name(&file) || is_of_vault(&file);
+        if is_ours && budget.next().is_some() { overwrite(file) } else { Ok(()) }
+    })
+}
+
+/// A file with a second name could be any file, the site key included.
+fn has_one_name(file: &File) -> bool {
+    file.metadata().is_ok_and(|about| about.nlink() <= 1)
+}
+
+/// A replica's secrets begin with their format's number, and are longer than the site key.
+/// No more than that byte is read, so that no share gets into the warden's memory.
+fn is_of_vault(file: &File) -> bool {
+    let mut first = [0];
+    file.metadata().is_ok_and(|about| (33..=MAX_SECRET_BYTES).contains(&about.len()))
+        && file.read_exact_at(&mut first, 0).is_ok()
+        && first == [VAULT_FORMAT]
 }
 
 /// Its files stay open while they lose their names, so that the disk frees none of them at once.
@@ -188,7 +209,7 @@ fn delete_data(path: &Path, shrinker: &Shrinker) -> Result<()> {
     let mut open = Vec::new();
     let removed = remove(path, |file| {
         let is_large = Shrinker::is_worth_it(&file) && open.len() < MAX_OPEN_FILES;
-        open.extend(is_large.then_some(file));
+        open.extend((is_large && has_one_name(&file)).then_some(file));
         Ok(())
     });
     shrinker.free(open);
@@ -268,15 +289,16 @@ fn remove_entries(
     Ok(None)
 }
 
-/// A file with a second name is left out: it could be any file, the site key included.
+/// The mode of a file with a second name is left as it is.
 fn open_plain(folder: &OwnedFd, name: &CStr) -> Option<File> {
     let about = fstatat(folder, name, AtFlags::AT_SYMLINK_NOFOLLOW).ok()?;
     let is_plain = about.st_mode & S_IFMT == S_IFREG && about.st_nlink <= 1;
-    if is_plain && about.st_mode & S_IWUSR == 0 {
-        let _not_ours = fchmodat(folder, name, Mode::S_IWUSR, FchmodatFlags::FollowSymlink);
+    if is_plain && !about.st_mode & (S_IRUSR | S_IWUSR) != 0 {
+        let _not_ours =
+            fchmodat(folder, name, Mode::S_IRUSR | Mode::S_IWUSR, FchmodatFlags::FollowSymlink);
     }
-    let file = File::from(openat(folder, name, OFlag::O_WRONLY | UNFOLLOWED, Mode::empty()).ok()?);
-    file.metadata().is_ok_and(|about| about.is_file() && about.nlink() <= 1).then_some(file)
+    let file = File::from(openat(folder, name, OFlag::O_RDWR | UNFOLLOWED, Mode::empty()).ok()?);
+    file.metadata().is_ok_and(|about| about.is_file()).then_some(file)
 }
 
 #[cfg(test)]
@@ -335,6 +357,20 @@ mod tests {
         assert_eq!(io::read_to_string(still_open).unwrap(), "\0".repeat(7));
         assert_eq!(fs::read(&bait).unwrap(), b"the site key");
         assert!(!folder.secrets_of(1).exists() && folder.secrets_of(2).join("plain").exists());
+    }
+
+    #[test]
+    fn a_secret_is_overwritten_under_its_second_name_too() {
+        let dir = tempfile::tempdir().unwrap();
+        let (top, copy) = (dir.path().join("1"), dir.path().join("copy"));
+        fs::create_dir(&top).and_then(|()| fs::write(&copy, [1; 65])).unwrap();
+        fs::hard_link(&copy, top.join("summands-1")).unwrap();
+        let key = dir.path().join("site.key");
+        fs::write(&key, [1; 32])
+            .and_then(|()| fs::hard_link(&key, top.join("summands-2")))
+            .unwrap();
+        erase_secrets(&top).unwrap();
+        assert_eq!([copy, key].map(|it| fs::read(it).unwrap()), [vec![0; 65], vec![1; 32]]);
     }
 
     #[test]

@@ -1,0 +1,13 @@
+# Bug 763: a share with a second name was not overwritten
+
+**Who found it.** The model that fixed [bug 321](bug-321-read-only-share-is-not-overwritten.md), by reading.
+
+**How it showed.** A hard link to a file in `secrets/`, such as `cp -al` makes, still held the share after its site's recovery.
+
+**Cause.** The warden overwrote no file with a second name, since an intruder without a sandbox could have linked the site key there.
+
+**Fix.** It overwrites such a file if its first byte is that of a replica's secrets, and it is longer than the site key.
+
+**Test.** `a_secret_is_overwritten_under_its_second_name_too`.
+
+**Limits.** A file that both has a second name and is read-only is still only removed.
