@@ -481,6 +481,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 670](bug-670-updates-sent-after-a-stop.md): `--parallel` sent new updates after Ctrl-C.
 - [Bug 671](bug-671-secret-in-an-error.md): a typing error published a TSIG secret.
 - [Bug 672](bug-672-text-steers-the-terminal.md): other people's text could steer the terminal.
+- [Bug 674](bug-674-wait-for-clock-under-ntpd.md): `wait-for-clock` ended as soon as ntpd started.
 - [Bug 675](bug-675-share-of-zero.md): a share of zero blocked a renewal.
 - [Bug 680](bug-680-guard-full-of-settled-updates.md): after 100,000 updates an idle guard refused all others.
 - [Bug 681](bug-681-one-client-stalls-a-guard.md): one client of a guard stalled the others.

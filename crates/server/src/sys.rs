@@ -251,16 +251,20 @@ fn set_flags(fd: RawFd, flags: c_int) -> io::Result<()> {
     Ok(())
 }
 
-/// Whether a time daemon has set the clock, by the test that `timedatectl` uses: see adjtimex(2).
+/// Whether a time daemon has set the clock: see adjtimex(2).
 pub fn is_clock_synchronized() -> bool {
-    /// The kernel's estimate of the error, until a daemon gives it a better one.
-    const UNKNOWN_ERROR_US: libc::c_long = 16_000_000;
     // SAFETY: the structure holds only integers. With no mode set, the call only fills it in.
     let (state, clock) = unsafe {
         let mut clock: libc::timex = mem::zeroed();
         (libc::adjtimex(&raw mut clock), clock)
     };
-    state >= 0 && clock.maxerror < UNKNOWN_ERROR_US
+    state >= 0 && are_measured(clock.maxerror, clock.esterror)
+}
+
+/// The kernel begins with errors of 16 s. Some releases of ntpd write that 16 as microseconds when they
+/// start, before any reply. The flag `STA_UNSYNC` is no help: they clear it, and chrony may leave it set.
+fn are_measured(max_error_us: libc::c_long, estimated_error_us: libc::c_long) -> bool {
+    max_error_us < 16_000_000 && estimated_error_us != 16
 }
 
 /// Has a TCP socket that is not yet connected, or those that it accepts, begin with a receive buffer of
@@ -281,4 +285,14 @@ pub fn start_with_receive_buffer(socket: &impl AsFd, bytes: usize) -> io::Result
     unlock()?;
     socket2::SockRef::from(socket).set_recv_buffer_size(bytes)?;
     unlock()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_start_of_ntpd_does_not_pass_for_a_clock_that_is_set() {
+        let errors_us = [(16_000_000, 16_000_000), (16, 16), (1_516, 16), (25_000, 0), (900, 120)];
+        let verdicts = errors_us.map(|(max, estimated)| super::are_measured(max, estimated));
+        assert_eq!(verdicts, [false, false, false, true, true]);
+    }
 }
