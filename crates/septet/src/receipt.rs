@@ -1,7 +1,7 @@
 //! `septet receipt verify`: checks what `septet update --receipts` kept, with no network.
 
 use crate::{
-    process::say,
+    process::{note, say},
     text::{list, printable},
 };
 use anyhow::{Context, Result};
@@ -13,18 +13,21 @@ use domain::{
     rdata::AllRecordData,
 };
 use septet_client::{Cluster, Receipt};
-use septet_zone::ZoneKey;
+use septet_zone::{CLUSTER_KEY_PREFIX, ZoneKey};
 use std::path::PathBuf;
+
+const ADVICE: &str = "with algorithm 13, or after a rollover, the zone's DNSKEY is not the key of \
+                      receipts: give the TXT record at _seal instead, which says `cluster-key=`";
 
 /// What to do with receipts.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Check receipts against the zone's public key, and print what they prove
+    /// Check receipts against the cluster key, and print what they prove
     Verify {
         /// The cluster's cluster.json, of which only the key is used
         #[arg(long, value_name = "FILE", required_unless_present = "dnskey")]
         cluster: Option<PathBuf>,
-        /// The zone's DNSKEY record, instead of a cluster file
+        /// Instead of a cluster file: the TXT record at _seal if it says `cluster-key=`, or else the zone's DNSKEY record
         #[arg(long, value_name = "RECORD", conflicts_with = "cluster")]
         dnskey: Option<String>,
         /// The receipts. The first that fails ends the command
@@ -35,15 +38,19 @@ pub enum Command {
 
 /// Runs the command.
 pub fn run(Command::Verify { cluster, dnskey, files }: Command) -> Result<()> {
+    let is_dnskey = dnskey.as_ref().is_some_and(|it| !it.contains(CLUSTER_KEY_PREFIX));
     let key = match cluster {
-        Some(path) => Cluster::load(path)?.zone_key(),
-        None => ZoneKey::from_dnskey_text(&dnskey.unwrap_or_default()),
+        Some(path) => Cluster::load(path)?.zone_key().context("cannot read the zone's key")?,
+        None => cluster_key(&dnskey.unwrap_or_default())?,
     };
-    let key = key.context("cannot read the zone's key")?;
     for file in files {
         let (receipt, file) =
             (Receipt::load(&file)?, file.display().to_string().replace('\n', "\\n"));
-        receipt.verify(&key).with_context(|| format!("{file} proves nothing"))?;
+        let verdict = receipt.verify(&key);
+        if verdict.is_err() && is_dnskey {
+            note(format_args!("note: {ADVICE}"));
+        }
+        verdict.with_context(|| format!("{file} proves nothing"))?;
         let outcome = match receipt.rcode {
             Rcode::NOERROR => "saved".into(),
             rcode => format!("refused with {rcode}"),
@@ -60,6 +67,16 @@ pub fn run(Command::Verify { cluster, dnskey, files }: Command) -> Result<()> {
         changes(&receipt.update).into_iter().for_each(say);
     }
     Ok(())
+}
+
+/// The key in either record that can publish it.
+fn cluster_key(record: &str) -> Result<ZoneKey> {
+    let Some((_, rest)) = record.split_once(CLUSTER_KEY_PREFIX) else {
+        let key = ZoneKey::from_dnskey_text(record);
+        return key.with_context(|| format!("cannot read the zone's key ({ADVICE})"));
+    };
+    let digits = rest.split(['"', ' ', '\n']).next().unwrap_or_default();
+    hex::FromHex::from_hex(digits).map(ZoneKey).context("cannot read the cluster key")
 }
 
 /// The update's changes, as lines of a script. Only a refused one can be malformed.

@@ -10,7 +10,7 @@ use crate::seal::SEAL_LABEL;
 use crate::{KeyId, Leaf, PublicKey, ZoneKey, nsec3, trie::Key};
 
 /// Begins the record that takes the place of the seal.
-pub(crate) const CLUSTER_KEY_PREFIX: &str = "cluster-key=";
+pub const CLUSTER_KEY_PREFIX: &str = "cluster-key=";
 
 impl Draft {
     /// Makes `key` the apex's only DNSKEY.

@@ -23,7 +23,7 @@ pub(crate) use self::content::{
     SERIAL_FROM_END_BYTES, change_serial, is_address, lower_case, node_with, records_in, soa_serial,
 };
 use self::content::{records_of, unsigned_node};
-pub(crate) use self::keys::CLUSTER_KEY_PREFIX;
+pub use self::keys::CLUSTER_KEY_PREFIX;
 pub use self::mend::Mended;
 use self::unsigned::Signing;
 pub use self::unsigned::{Unsigned, differences, touched};

@@ -160,3 +160,15 @@ fn another_signers_keys_are_published_from_its_own_files_and_removed_again() {
     order(&shell, "set-foreign-keys");
     assert!(!shows([1, 1]));
 }
+
+#[test]
+fn a_receipt_is_verified_by_the_record_in_which_a_zone_of_algorithm_13_publishes_the_cluster_key() {
+    let cluster = Cluster::builder().sites(4).args(["--refresh=off", "--algorithm=13"]).start();
+    let (shell, key) = (Shell::of(&cluster), cluster.key_file("r1"));
+    fs::write(shell.folder.join("script"), add("kept") + "\nsend\n").unwrap();
+    let key = key.display();
+    shell.succeed(&format!("update --cluster cluster.json --key {key} --receipts kept < script"));
+    let record = dig(cluster.dns_address(1), "_seal.quill. TXT");
+    shell.succeed(&format!("receipt verify --dnskey '{}' kept/*", record.trim()));
+    shell.fail(&format!("receipt verify --dnskey '{}' kept/*", p256_key(&cluster)), "_seal");
+}
