@@ -133,8 +133,10 @@ fn check_ds(last: &State, salvaged: &Estate, parent_has_ds: Option<u16>) -> Resu
     let active = |state: &State| Some(state.affairs.zone_keys()?.active()?.public);
     let key = active(salvaged.state()).context("no key is active")?;
     let tag = key.id().tag;
+    let mut signing = last.affairs.keys.iter().flat_map(|keys| &keys.signing);
+    let is_recalled = signing.any(|it| it.stage == septet_ledger::keys::Stage::RECALLED);
     ensure!(
-        active(last) == Some(key) || parent_has_ds == Some(tag),
+        (active(last) == Some(key) && !is_recalled) || parent_has_ds == Some(tag),
         "the earlier founding has rolled its key, and these survivors have no share of the new one. \
          The zone would be bogus. Have the parent publish this record, and then add \
          --parent-has-ds {tag}: {}",

@@ -166,4 +166,8 @@ fn a_founding_goes_back_from_an_active_key_only_once_the_parent_has_the_old_ds()
     assert_eq!(passes(&heir), [true; 3], "the new key is only published");
     heir.idle(8 * 86_400_000);
     assert_eq!(passes(&heir), [false, false, true]);
+    let new = heir.affairs().zone_keys().unwrap().signing[1].public;
+    let mandate = heir.mandate(Action::RetireKey { tag: new.id().tag, ds_ttl_s: 60 });
+    heir.append(|block| block.mandates.push(mandate));
+    assert_eq!(passes(&heir), [false, false, true], "the key has only left the CDS");
 }
