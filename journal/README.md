@@ -442,6 +442,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 608](bug-608-hold-closes-a-suffix.md): a hold closed a reserved suffix.
 - [Bug 609](bug-609-escaped-capital.md): a `move` with an escaped capital spoilt the counts.
 - [Bug 610](bug-610-large-names-cannot-shrink.md): a large apex or held name could not be shrunk.
+- [Bug 611](bug-611-raise-holds-updates-up.md): `raise-level` holds updates up in a large zone.
 - [Bug 620](bug-620-sync-undoes-later-updates.md): `sync` undid updates that were saved after its file was written.
 - [Bug 621](bug-621-sync-takes-cut-files.md): `sync` deleted what a cut file lacked.
 - [Bug 622](bug-622-broken-transfer.md): a transfer that broke off passed as whole.
@@ -487,12 +488,15 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 681](bug-681-one-client-stalls-a-guard.md): one client of a guard stalled the others.
 - [Bug 682](bug-682-guard-marks-and-drops-codes.md): a guard marked a healthy cluster's answers, and dropped the code of a refusal.
 - [Bug 683](bug-683-transfers-hang.md): transfers hung, or blocked each other.
+- [Bug 696](bug-696-validating-knot-and-foreign-keys.md): foreign keys stop a Knot secondary that validates.
 - [Bug 697](bug-697-repeated-list-and-old-limit.md): a corrected list was refused, and the brake's warning came back.
 - [Bug 699](bug-699-early-update-bars-others.md): an update that was not valid yet barred its whole connection.
 - [Bug 762](bug-762-nonce-point-calculated-once.md): a nonce point was calculated only once without SIMD.
 - [Bug 763](bug-763-share-with-a-second-name.md): a share with a second name was not overwritten.
 - [Bug 766](bug-766-guard-goes-back.md): a guard can go back behind what it has shown (open).
+- [Bug 770](bug-770-signatures-of-a-future-date.md): what was signed under a future date can be replayed then.
 - [Bug 772](bug-772-raise-behind-a-new-operator.md): a raise behind a change of operator aborted a replica that lacked the level.
+- [Bug 780](bug-780-parent-has-a-lost-key.md): the parent can be left with the DS of a key that is gone.
 - [Bug 850](bug-850-status-misses-stopped-updates.md): the status counted no fault while updates stood still.
 - [Bug 860](bug-860-repeated-nsupdate-is-dropped.md): `nsupdate` got NOERROR for an update that was not applied.
 - [Bug 861](bug-861-serial-falls-in-a-move.md): the serial fell in a move from another signer.

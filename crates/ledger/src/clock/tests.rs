@@ -480,6 +480,19 @@ fn known_bug_100_two_liars_hide_a_stall_in_a_step_back_if_three_sites_are_reboot
     }
 }
 
+/// Sites 6 and 7 are down. To the log, 4 and 5 look like two whose uptimes run fast.
+#[test]
+#[should_panic(expected = "what has expired takes effect")]
+fn known_bug_410_two_honest_sites_give_up_a_step_back_of_under_a_32nd_of_a_stall() {
+    let mut sites = Sites::new();
+    sites.cut_power(20 * HOUR_MS as u64, 3);
+    (1..=5).cycle().take(20).for_each(|site| sites.lead(site, -HOUR_MS / 2));
+    let waits =
+        (1..=5).any(|site| sites.clock.has_missed_stall(&sites.block_of(site, -HOUR_MS / 2)));
+    let is_behind = sites.clock.presumed_ms() + 600_000 < sites.true_ms;
+    assert!(waits || !is_behind, "what has expired takes effect");
+}
+
 /// The date does not jump at the cut, and no site that was rebooted leads before the step back.
 #[test]
 fn a_step_back_hides_no_power_cut_that_has_just_ended_a_step_of_its_length() {

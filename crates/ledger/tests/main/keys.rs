@@ -529,3 +529,26 @@ fn a_new_key_waits_for_the_longest_ttl_that_the_zone_has_had() {
         assert_eq!(wait_s(&log) / u64::from(DAY_S), expected);
     }
 }
+
+/// The cluster cannot see the parent, and takes the operators' word for it.
+#[test]
+#[should_panic(expected = "the zone is bogus")]
+fn known_bug_780_a_key_is_retired_while_the_parent_has_only_its_ds() {
+    let mut log = Log::serving(20, 0);
+    let at_parent = key(&log, 0);
+    roll(&mut log, None);
+    assert!(dnskeys(&log, newest(&log)).contains(&at_parent), "the zone is bogus");
+}
+
+/// A rollback to before the rollover ends the same way.
+#[test]
+#[should_panic(expected = "the zone is bogus")]
+fn known_bug_780_a_second_founding_finds_nothing_of_a_first_that_has_rolled_its_key() {
+    let mut log = Log::serving(21, 0);
+    let mut first = log.successor();
+    first.sign_zone();
+    let at_parent = roll(&mut first, None);
+    let mut second = log.successor();
+    second.sign_zone();
+    assert!(dnskeys(&second, newest(&second)).contains(&at_parent), "the zone is bogus");
+}

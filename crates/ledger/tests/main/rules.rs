@@ -256,3 +256,16 @@ fn an_old_limit_does_not_bring_back_the_brakes_warning() {
     });
     assert_eq!(warnings, [1, 0, 0]);
 }
+
+/// Updates wait for that block.
+#[test]
+#[should_panic(expected = "one block's work grows with the zone")]
+fn known_bug_611_the_raise_from_level_6_counts_every_host_in_one_block() {
+    let [small, large] = [100, 1_000].map(|names| {
+        let zone = String::from_iter((0..names).map(|k| format!("d{k} NS ns.h{k}\n")));
+        let mut it = Registry::of(Level::V6, &zone);
+        raise(&mut it.log);
+        it.log.versions.iter().map(|(_, step)| step.books.len()).max().unwrap()
+    });
+    assert!(large < 2 * small, "one block's work grows with the zone");
+}

@@ -154,3 +154,13 @@ fn a_rollover_is_secure_while_the_parent_follows_the_cds_and_a_rescue_keeps_the_
     assert_validates(&Unbound::start(&dnskey, &[server], ""), &["active", "heir"]);
     at_both(&step(REFOUND, "rescue erase").replace("new-", "heir-"));
 }
+
+#[test]
+#[should_panic(expected = "kzonecheck")]
+fn known_bug_696_knot_accepts_a_zone_with_a_foreign_key() {
+    let cluster = Cluster::builder().sites(4).args(["--refresh=off"]).start();
+    let shell = Shell::of(&cluster);
+    // From RFC 8080, section 6.1.
+    publish(&shell, "quill. 3600 IN DNSKEY 257 3 15 l02Woi0iS8Aa25FQkUd9RMzZHJpBoRQwAQEX1SxZJA4=");
+    assert_export_verifies(&shell, false);
+}
