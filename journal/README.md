@@ -192,7 +192,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 22](bug-22-packet-loss.md): packet loss between continents cost the sites their leases.
 - [Bug 23](bug-23-restored-quorum.md): five restored sites went on without saved updates.
 - [Bug 24](bug-24-three-old-disks.md): three old or empty disks ended the cluster, short of a rescue.
-- [Bug 25](bug-25-frozen-with-its-clock.md): a machine that is frozen with its clock wakes with its lease (open).
+- [Bug 25](bug-25-frozen-with-its-clock.md): a machine that was frozen with its clock woke with its lease.
 - [Bug 26](bug-26-valid-update-refused.md): a valid update was refused for good as expired.
 - [Bug 27](bug-27-expired-takes-effect.md): an expired update or order took effect after a step back.
 - [Bug 28](bug-28-key-changed-during-step.md): a key that was changed during a step forward was refused for hours.

@@ -222,9 +222,11 @@ impl Standby {
             let successors =
                 affairs.incarnations().filter(|it| it.0 == site && it.1.identity != to);
             let successors = Vec::from_iter(successors.map(|it| it.1.identity));
-            let word = witness
-                .hear(&question, &successors, answer, asked_at)
-                .lasting(&node.cluster, &version);
+            let word = witness.hear(&question, &successors, answer, asked_at).lasting(
+                &node.cluster,
+                &version,
+                self.policy,
+            );
             let (pause, now) = (word.pause(&node.timing), node.meter.now());
             self.with_inquiry(epoch, |it| it.tally.hear(site, word, now));
             self.has_news.set(true);

@@ -96,6 +96,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     }
     let segments = septet_server::shared_file::inherit_channel()
         .filter(|_| septet_warden::obstacle_to_segments(&gaps, memory_bytes).is_none());
+    let may_be_paused = config.may_be_paused(&cluster.genesis.sites);
     septet_replica::process::run(Setup {
         replaced,
         predecessors,
@@ -117,6 +118,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         policy: Policy {
             serve_stale: config.serve_stale,
             witnessed_height: options.witnessed_height,
+            may_be_paused,
         },
         dns,
         dns_settings: config.dns,

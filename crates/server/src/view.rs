@@ -129,6 +129,9 @@ pub struct View {
     pub fenced: u64,
     /// The lease covers queries that arrived at or before this time, which may be in the past.
     pub lease_until: Duration,
+    /// If that is kept in the past because the machine may be paused: when its grants run out.
+    /// No query goes by this.
+    pub granted_until: Duration,
     /// Out of reach of a quorum, or stalled. No query waits for a lease or a version.
     pub cut_off: bool,
     /// It is only stalled, and grants still come. A query that no lease covers may wait for those.
@@ -141,6 +144,11 @@ pub struct View {
 }
 
 impl View {
+    /// Whether it has a version, and a quorum's grants that have not run out.
+    pub fn has_lease(&self, now: Duration) -> bool {
+        self.exposed.is_some() && self.lease_until.max(self.granted_until) >= now
+    }
+
     /// The newest exposed version whose serial names its zone.
     pub fn exact(&self) -> Option<&Arc<Served>> {
         self.exposed.iter().chain(&self.last_exact).find(|it| it.snapshot.seal().claim.is_exact())

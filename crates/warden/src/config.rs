@@ -2,7 +2,7 @@
 
 use crate::{Folder, Handout, Mirrors, files};
 use anyhow::{Context, Result, ensure};
-use septet_ledger::Site;
+use septet_ledger::{Site, SiteCard};
 use septet_server::Settings;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -41,6 +41,13 @@ pub struct Config {
     /// serial that is in doubt.
     #[serde(default)]
     pub serve_stale: bool,
+    /// The administrator's word that nothing ever stops this machine together with its clocks.
+    ///
+    /// With it an answer takes 0.2 ms, and without it a round trip to the peers and up to 100 ms. It is
+    /// off because a paused machine would give stale answers. Turn it on for a machine that is not
+    /// virtual (journal/bug-25-frozen-with-its-clock.md).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub never_paused: Option<bool>,
     /// The folder of the site's [witness](crate::witness). A relative path starts at the site's folder.
     ///
     /// With one, a restored disk is found out without any peer, and three survivors serve after a
@@ -111,6 +118,20 @@ impl Config {
         crate::check::check_addresses(self, good.as_ref().and_then(Handout::card))
     }
 
+    /// Whether this machine may stand still with its clocks while others of the `sites` run. Sites on
+    /// loopback share one kernel, and so stop together.
+    pub fn may_be_paused(&self, sites: &[SiteCard]) -> bool {
+        !self.never_paused.unwrap_or_else(|| sites.iter().all(|card| card.host.is_loopback()))
+    }
+
+    /// What an administrator must know who has not said whether that is so.
+    pub fn open_choice(&self, sites: &[SiteCard]) -> Option<&'static str> {
+        (self.never_paused.is_none() && self.may_be_paused(sites)).then_some(
+            "each answer waits for a round trip to the other sites, in case this machine is paused: \
+             set never_paused in site.toml to true or false, as docs/site.md#paused-machines explains",
+        )
+    }
+
     /// Replaces the settings of the site in `folder`.
     pub fn save(&self, folder: &Folder) -> Result<()> {
         let (path, text) = (folder.config_file(), self.text()?);
@@ -142,6 +163,21 @@ impl Config {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_machine_may_be_paused_unless_all_sites_are_on_it_or_its_administrator_denies_that() {
+        let mut sites = septet_ledger::testing::Log::new(1, 1).cluster.genesis.sites.clone();
+        let least = "id = 1\ndns_listen = []\nhttp_listen = '[::1]:1'\npeer_listen = '::1'\n";
+        let configs = ["", "never_paused = true", "never_paused = false"]
+            .map(|line| toml::from_str::<Config>(&format!("{least}{line}")).unwrap());
+        let judge = |sites: &[SiteCard]| {
+            configs.each_ref().map(|it| (it.may_be_paused(sites), it.open_choice(sites).is_some()))
+        };
+        sites.iter_mut().for_each(|card| card.host = [127, 0, 0, card.id].into());
+        assert_eq!(judge(&sites), [(false, false), (false, false), (true, false)]);
+        sites[6].host = [192, 0, 2, 7].into();
+        assert_eq!(judge(&sites), [(true, true), (false, false), (true, false)]);
+    }
 
     #[test]
     fn every_example_in_the_template_is_valid_and_survives_saving() {

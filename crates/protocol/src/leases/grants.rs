@@ -101,11 +101,25 @@ impl Given {
 /// The holder's side.
 #[derive(Default)]
 pub struct Received {
-    /// Queries that arrived by then are covered, as far as this peer goes.
-    until: Duration,
-    /// By floor: what `until` becomes once this replica has fenced that.
-    unreached: BTreeMap<Heights, Duration>,
+    term: Term,
+    /// By floor: what `term` becomes once this replica has fenced that.
+    unreached: BTreeMap<Heights, Term>,
     latest: Option<Latest>,
+}
+
+/// Which queries are covered, as far as one peer goes.
+#[derive(Clone, Copy, Default)]
+pub struct Term {
+    /// Those that arrived by then, whatever the holder's clock has done since.
+    pub asked_at: Duration,
+    /// Those that arrived by then, if that clock has never stood still.
+    pub until: Duration,
+}
+
+impl Term {
+    fn later(self, other: Self) -> Self {
+        Self { asked_at: self.asked_at.max(other.asked_at), until: self.until.max(other.until) }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -128,18 +142,19 @@ impl Received {
         if self.unreached.len() >= MAX_UNREACHED {
             self.unreached.pop_last();
         }
-        let until = self.unreached.entry(floor).or_default();
-        *until = (given_at + length).min(now + longest).max(*until);
+        let until = (given_at + length).min(now + longest);
+        let term = self.unreached.entry(floor).or_default();
+        *term = term.later(Term { asked_at: asked_at.min(now), until });
     }
 
     /// Rule: a grant counts only once the holder has fenced its floor.
     pub fn reach(&mut self, fenced: Heights) {
         let reached = self.unreached.extract_if(.., |floor, _| fenced.reaches(*floor));
-        self.until = reached.map(|(_, until)| until).fold(self.until, Duration::max);
+        self.term = reached.map(|(_, term)| term).fold(self.term, Term::later);
     }
 
-    pub fn until(&self) -> Duration {
-        self.until
+    pub fn term(&self) -> Term {
+        self.term
     }
 
     /// The floor of the latest grant, if that came at `since` or later.

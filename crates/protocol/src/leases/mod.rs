@@ -42,7 +42,7 @@ pub use message::{ConditionalRelease, Grant, Message, Run};
 use crate::{Identity, Peer, Timing, timing::MAX_STRETCH};
 use deferred::Deferred;
 pub(crate) use grants::with_drift;
-use grants::{Given, Received};
+use grants::{Given, Received, Term};
 use lateness::{Lateness, QuorumFences};
 use partition::PartitionDetector;
 use septet_ledger::Site;
@@ -344,7 +344,11 @@ impl Leases {
     fn use_grants(&mut self) {
         let fenced = self.fenced();
         self.peers.values_mut().for_each(|peer| peer.received.reach(fenced));
-        self.lease_until = kth_greatest(self.grantors().map(Received::until), self.quorum);
+        self.lease_until = self.granted_by_quorum(|term| term.until);
+    }
+
+    fn granted_by_quorum(&self, time: fn(Term) -> Duration) -> Duration {
+        kth_greatest(self.grantors_by(time).map(|it| time(it.term())), self.quorum)
     }
 
     /// Later grants need the deferred fences, and without a lease all queries would wait.
@@ -406,14 +410,18 @@ impl Leases {
 
     /// Rule: a holder counts only grants from the roster of its newest fence, which has one
     /// incarnation of each site. Of a moving site's two machines, the one that grants less counts.
-    fn grantors(&self) -> impl Iterator<Item = &Received> {
+    fn grantors_by(&self, time: fn(Term) -> Duration) -> impl Iterator<Item = &Received> {
         let of = |identity: &Identity| Some(&self.peers.get(identity)?.received);
         self.fence.roster.iter().filter_map(move |identity| match &self.fence.moving {
             Some([old, new]) if old == identity => {
-                Some(std::cmp::min_by_key(of(old)?, of(new)?, |it| it.until()))
+                Some(std::cmp::min_by_key(of(old)?, of(new)?, |it| time(it.term())))
             }
             _ => of(identity),
         })
+    }
+
+    fn grantors(&self) -> impl Iterator<Item = &Received> {
+        self.grantors_by(|term| term.until)
     }
 
     fn is_in_force(&self) -> bool {
@@ -443,6 +451,12 @@ impl Leases {
     /// Queries that arrived by then may be answered unmarked.
     pub fn lease_until(&self) -> Duration {
         if self.has_relinquished { Duration::ZERO } else { self.lease_until }
+    }
+
+    /// The same for a machine that may be paused with its clocks. No length of time counts there, so
+    /// a grant covers only the queries that arrived before it was asked for.
+    pub fn confirmed_until(&self) -> Duration {
+        self.granted_by_quorum(|term| term.asked_at).min(self.lease_until())
     }
 
     /// Whether f + 1 sites are so much farther than the settings say that no query could get a

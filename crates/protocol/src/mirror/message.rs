@@ -156,7 +156,7 @@ impl Outlook {
         let View {
             exposed, last_exact, unsealed, outage, fallback, fences, fenced, newest_seal_s,
             is_catching_up, cut_off, awaits_grants, awaits_pledges, wait_limit, connecting,
-            lease_until: _,
+            lease_until: _, granted_until: _,
         } = view.clone();
         let (mut named, mut sets) = (Versions::default(), Sets::default());
         let outlook = Self {

@@ -29,9 +29,9 @@ pub enum Word {
 
 impl Word {
     /// Adds its length to a pledge that ends when it was asked for. The holder has sealed `own`.
-    pub fn lasting(self, cluster: &Cluster, own: &Version) -> Self {
+    pub fn lasting(self, cluster: &Cluster, own: &Version, policy: Policy) -> Self {
         match self {
-            Self::Pledges(asked_at, doubts) => {
+            Self::Pledges(asked_at, doubts) if !policy.may_be_paused => {
                 let length =
                     Timing::at(cluster, own).pledge_counted(doubts.position.height, own.height());
                 Self::Pledges(asked_at.saturating_add(length), doubts)

@@ -56,4 +56,7 @@ pub struct Policy {
     pub serve_stale: bool,
     /// The site's witness has seen it store a version of this height, so no lower one is served stale.
     pub witnessed_height: u64,
+    /// The machine may stand still with its clocks while other sites run. Rule: a grant or a pledge
+    /// then covers only the queries that arrived before it was asked for.
+    pub may_be_paused: bool,
 }

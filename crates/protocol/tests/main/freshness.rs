@@ -591,8 +591,8 @@ fn only_the_run_that_holds_a_grant_meets_the_condition_of_a_release() {
 }
 
 /// Site 1 is frozen for a second, and its clock with it. The others save a version meanwhile. Gives
-/// whether it would answer a query that comes just after it wakes, if grants are `cut` so.
-fn is_stale_after_a_freeze(cut: fn(Grant) -> Grant) -> bool {
+/// whether it would answer a query that comes just after it wakes, if it goes by `cover`.
+fn is_stale_after_a_freeze(cover: fn(&Leases) -> Duration) -> bool {
     let timing = Timing::new(&Default::default());
     let roster: Vec<_> = (1..=7).map(|site| peer(site, 0).identity).collect();
     let fence =
@@ -612,8 +612,7 @@ fn is_stale_after_a_freeze(cut: fn(Grant) -> Grant) -> bool {
                 leases.renew(roster.clone(), now);
                 leases.settle(now);
                 let me = *me;
-                for (to, mut message) in leases.take_messages() {
-                    message.grant = message.grant.map(cut);
+                for (to, message) in leases.take_messages() {
                     for (_, other) in
                         sites.iter_mut().filter(|it| to.is_none_or(|to| to == it.0.identity))
                     {
@@ -630,17 +629,11 @@ fn is_stale_after_a_freeze(cut: fn(Grant) -> Grant) -> bool {
     sites[1..].iter_mut().for_each(|(_, leases)| leases.fence(fence(2), frozen_at));
     run_for_a_second(&mut sites[1..], frozen_at);
     assert_eq!(sites[1].1.agreed().records, 2);
-    sites[0].1.lease_until() >= frozen_at + Duration::from_micros(1)
+    cover(&sites[0].1) >= frozen_at + Duration::from_micros(1)
 }
 
 #[test]
-#[should_panic(expected = "it answers from the old version")]
-fn known_bug_25_a_machine_that_was_frozen_with_its_clock_still_has_its_lease() {
-    assert!(!is_stale_after_a_freeze(|grant| grant), "it answers from the old version");
-}
-
-/// That is the only cure, and it makes every query wait for a round trip to the fourth nearest site.
-#[test]
-fn grants_that_cover_only_the_queries_before_their_ask_would_outlast_a_freeze() {
-    assert!(!is_stale_after_a_freeze(|grant| Grant { held_us: 0, length_us: 0, ..grant }));
+fn a_machine_that_was_frozen_with_its_clock_has_no_grant_for_a_later_query() {
+    assert!(!is_stale_after_a_freeze(Leases::confirmed_until));
+    assert!(is_stale_after_a_freeze(Leases::lease_until), "the lease itself outlasts the freeze");
 }

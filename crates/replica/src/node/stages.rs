@@ -136,6 +136,7 @@ impl Replica {
             exposed: exposed.clone(),
             uptime: node.uptime.clone(),
             is_first_run: self.is_new,
+            may_be_paused: self.watcher.policy.may_be_paused,
         };
         let on_disk = Fence::fetched(&state);
         let poller = Poller::new(transfers.clone(), gate.clone(), from_peers, &state);

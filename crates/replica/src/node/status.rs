@@ -9,7 +9,7 @@ impl Replica {
     /// What it is doing.
     pub fn status(&self) -> Status {
         let (peers, view) = (&self.follower.peers, self.exposed.view());
-        let has_lease = view.exposed.is_some() && view.lease_until >= (self.node.uptime)();
+        let has_lease = view.has_lease((self.node.uptime)());
         let (Head { progress, affairs, .. }, fetched) =
             (self.chain.head.get(), self.chain.fetched.get());
         let key = affairs.zone_key(&self.node.cluster);

@@ -120,7 +120,7 @@ fn a_replica_that_is_shown_a_seal_far_above_its_own_waits_for_no_pledges() {
 fn a_site_that_is_told_to_serve_shows_a_serial_that_is_in_doubt() {
     let log = Log::serving(1, 0);
     let (version, policy) =
-        (newest(&log), septet_protocol::outage::Policy { serve_stale: true, witnessed_height: 0 });
+        (newest(&log), septet_protocol::outage::Policy { serve_stale: true, ..Default::default() });
     let (position, roster) = (Position::of(&version, 0), &version.state().affairs.roster);
     let next = Change {
         height: position.height + 1,

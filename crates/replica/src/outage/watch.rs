@@ -217,9 +217,11 @@ impl Watcher {
             };
             let successors = hearing.successors.lock().clone().into_iter();
             let successors = Vec::from_iter(successors.filter(|it| it.0 == site).map(|it| it.1));
-            let word = witness
-                .hear(&question, &successors, answer, asked_at)
-                .lasting(&self.node.cluster, &self.sealed());
+            let word = witness.hear(&question, &successors, answer, asked_at).lasting(
+                &self.node.cluster,
+                &self.sealed(),
+                self.policy,
+            );
             let (pause, now) = (word.pause(&self.node.timing), self.node.meter.now());
             let has_answered = !matches!(word, Word::Nothing);
             hearing.inquiry.lock().tally.hear(site, word, now);

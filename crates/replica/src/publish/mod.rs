@@ -170,6 +170,8 @@ pub struct Publisher {
     pub uptime: Uptime,
     /// This run began before its incarnation had a ticket.
     pub is_first_run: bool,
+    /// See [`septet_protocol::outage::Policy::may_be_paused`].
+    pub may_be_paused: bool,
 }
 
 /// The versions between the exposed one and the newest.
@@ -249,7 +251,7 @@ impl Publisher {
             self.publish(&mut leases, &mut unexposed, &mut view, now);
             let released = leases.agreed().records.min(leases.agreed().nsec3);
             self.findings.released.set(released);
-            self.mempool.note_lease(view.lease_until);
+            self.mempool.note_lease(view.granted_until);
             self.acknowledge(released, &mut unexposed.unacknowledged);
             // Only now that queries see the fences may peers hear of them.
             self.send(&mut leases, &outbox, &mut told);
@@ -257,7 +259,7 @@ impl Publisher {
                 self.freshness.0.update(|news| news.surrendered = true);
             }
 
-            let own = [Some(view.lease_until), unexposed.queue.tick_due_at];
+            let own = [Some(view.granted_until), unexposed.queue.tick_due_at];
             let expiries =
                 [leases.next_expiry(now), own.into_iter().flatten().filter(|at| *at > now).min()];
             let wake_at = expiries.into_iter().flatten().fold(renew_at, Duration::min);
@@ -439,8 +441,12 @@ impl Publisher {
         let is_roster_old =
             self.freshness.0.with(|news| news.seal_age.is_roster_old((self.uptime)()));
         let published = gist(view);
-        view.lease_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
-        if view.lease_until > now {
+        view.granted_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
+        view.lease_until = match self.may_be_paused {
+            true => leases.confirmed_until().min(view.granted_until),
+            false => view.granted_until,
+        };
+        if view.granted_until > now {
             self.witnessed.note_lease();
         }
         let query_wait = leases.query_wait();
@@ -521,6 +527,7 @@ fn gist(view: &View) -> impl PartialEq + use<> {
     let fallback = view.fallback.as_ref().map(|served| served.height());
     (
         view.lease_until,
+        view.granted_until,
         view.wait_limit,
         view.cut_off,
         view.is_catching_up,

@@ -64,7 +64,7 @@ impl Stall {
     /// Lets `view` refuse denials for want of an SOA only until this process has first vouched for its
     /// answers. A site that has been giving denials goes on doing so.
     pub fn keep_giving_denials(&mut self, view: &mut View) {
-        let has_lease = view.exposed.is_some() && view.lease_until >= self.looked_at;
+        let has_lease = view.has_lease(self.looked_at);
         self.has_vouched |= has_lease && !view.cut_off && view.outage.is_none();
         if self.has_vouched {
             Conclusion::keep_giving_denials(view);

@@ -1,6 +1,9 @@
 //! `septet site init`: a site makes its own keys. Only its card ever leaves it.
 
-use crate::{operator, process::say};
+use crate::{
+    operator,
+    process::{note, say},
+};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{Site, SiteCard};
 use septet_warden::{Config, Folder, SiteKey, files};
@@ -40,6 +43,9 @@ pub struct Options {
     #[arg(long, value_name = "PORT", default_value_t = 5320)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=65532))]
     peer_port: u16,
+    /// Nothing ever pauses this machine with its clocks, as a hypervisor can. Answers then need not wait for the other sites
+    #[arg(long)]
+    never_paused: bool,
     /// A folder for its witness, on a volume that the machine's snapshots leave out
     #[arg(long, value_name = "DIR")]
     witness: Option<PathBuf>,
@@ -57,6 +63,7 @@ pub(super) fn run(options: Options) -> Result<()> {
         dns_port,
         http_port,
         peer_port,
+        never_paused,
         witness,
         token,
     } = options;
@@ -92,6 +99,7 @@ pub(super) fn run(options: Options) -> Result<()> {
         peer_listen: listen,
         workers: None,
         export_to: Vec::new(),
+        never_paused: never_paused.then_some(true),
         serve_stale: false,
         witness: witness.map(std::path::absolute).transpose()?,
         transfer_mb_per_s: None,
@@ -110,6 +118,7 @@ pub(super) fn run(options: Options) -> Result<()> {
         folder.card_file().display()
     ));
     say(format_args!("card {}", card_digest(&card)));
+    config.open_choice(&[card]).inspect(|choice| note(format_args!("note: {choice}")));
     Ok(())
 }
 

@@ -87,6 +87,8 @@ pub struct Condition {
     /// What its warden passes to each replica.
     pub confirmation: Option<septet_replica::Confirmation>,
     pub paused_until: Duration,
+    /// The pauses in which its uptime stands still too.
+    pub frozen: Vec<Range<Duration>>,
     /// How long a flush takes. If the range is empty, a flush never waits.
     pub flush: Range<Duration>,
     /// A planted bug: flushes of stored versions return before they are done.
@@ -142,6 +144,7 @@ impl Machine {
             idled: Default::default(),
             confirmation: None,
             paused_until: Duration::ZERO,
+            frozen: Vec::new(),
             flush: USUAL_FLUSH,
             flushes_late: false,
             never_flushed: None,
@@ -195,7 +198,9 @@ impl Machine {
         const BOOTING: Duration = Duration::from_secs(5);
         let condition = self.condition.lock();
         let since_boot = self.time.now().saturating_sub(condition.booted_at) + condition.idled();
-        BOOTING + since_boot.mul_f64(self.uptime_rate)
+        let lost = |it: &Range<Duration>| self.time.now().min(it.end).saturating_sub(it.start);
+        let frozen = condition.frozen.iter().filter(|it| it.start >= condition.booted_at);
+        BOOTING + (since_boot - frozen.map(lost).sum()).mul_f64(self.uptime_rate)
     }
 
     /// When it wakes, if it is paused.

@@ -117,6 +117,45 @@ fn each_of_five_is_replaced_while_two_are_silent() {
     load.audit(&cluster);
 }
 
+/// The slack leaves time for a busy machine, and would let a lease cover every query at once.
+#[test]
+fn sites_that_may_be_paused_answer_only_after_their_peers_have() {
+    let far = ["--delay-ms", "25", "--slack", "2s"];
+    let mut cluster = small_cluster().sites(4).lab().args(far).start();
+    cluster.terminate();
+    cluster.sites().for_each(|site| configure(&cluster, site, "never_paused = false"));
+    cluster.up_again();
+    let load = Load::start(&cluster, Weight::Light);
+    load.wait_for_rounds(2);
+    let is_marked_after_a_round_trip = || {
+        let mut marked = None;
+        wait_until("site 1 answers", || {
+            let asked_at = std::time::Instant::now();
+            let reply = cluster.ask(1, "quill.", Rtype::NS).ok();
+            marked = reply.filter(|it| it.rcode == Rcode::NOERROR).map(|it| it.marked);
+            assert!(marked.is_none() || asked_at.elapsed() >= Duration::from_millis(50));
+            marked.is_some()
+        });
+        marked == Some(true)
+    };
+    assert!(!is_marked_after_a_round_trip());
+
+    let resolver = Resolver::new(&cluster, 1, &load);
+    thread::scope(|scope| {
+        scope.spawn(|| resolver.ask());
+        scope.spawn(|| resolver.listen());
+        let outcome = scope.spawn(|| cluster.recover(1)).join();
+        resolver.stop.store(true, Relaxed);
+        outcome.unwrap();
+    });
+    resolver.judge(1);
+    wait_until_replaced(&cluster, 1, 1);
+    load.audit(&cluster);
+
+    (3..=4).for_each(|site| cluster.pause(site));
+    assert!(is_marked_after_a_round_trip());
+}
+
 /// Each takes longer than a replica without a successor would wait, and several are open at any
 /// moment. The slack leaves time for a busy machine.
 #[test]
