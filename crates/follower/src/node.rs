@@ -31,6 +31,8 @@ pub struct Node {
     pub date: Date,
     /// The clock of its leases and timers.
     pub uptime: Uptime,
+    /// What it compares dates with, as in [`septet_server::since_boot`]. At first that is its uptime.
+    pub since_boot: Uptime,
     /// [`Honest`], except in the lab.
     pub hooks: Arc<dyn Hooks>,
     /// Its counters.
@@ -57,6 +59,7 @@ impl Node {
             timing: CurrentTiming::new(Timing::new(&cluster.genesis.settings)),
             date,
             meter: Meter::new(uptime.clone()),
+            since_boot: uptime.clone(),
             uptime,
             hooks: Arc::new(Honest),
             problems: Problems::default(),
@@ -74,9 +77,9 @@ impl Node {
         as_ms((self.date)())
     }
 
-    /// The monotonic clock.
+    /// The uptime that goes with its dates.
     pub fn uptime_ms(&self) -> u64 {
-        self.meter.now().as_millis() as u64
+        (self.since_boot)().as_millis() as u64
     }
 
     /// The card of this machine, which may not be in the roster yet, or any more.

@@ -7,6 +7,7 @@
 
 mod bell;
 mod budget;
+mod clocks;
 mod counts;
 mod demand;
 mod exposed;
@@ -47,6 +48,7 @@ use septet_zone::answer::Transport;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+pub use crate::clocks::{since_boot, thread_time, uptime};
 pub use crate::counts::{Counts, SIZE_STEP_BYTES, Sizes, counts, totals};
 pub use crate::demand::Demand;
 pub use crate::exposed::Exposed;
@@ -75,7 +77,7 @@ pub use crate::verdict::{
     BEHIND_UNKNOWN, BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Prospect, Updates,
     Verdict,
 };
-pub use crate::view::{Denials, Outage, Served, Unsealed, View, thread_time, uptime};
+pub use crate::view::{Denials, Outage, Served, Unsealed, View};
 pub use crate::vigil::Vigil;
 
 /// Bounds on what strangers can make the server hold.

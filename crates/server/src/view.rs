@@ -3,23 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use nix::time::{ClockId, clock_gettime};
 use septet_zone::proof::ProvenLeaf;
 use septet_zone::trie::Hash;
 use septet_zone::{SignedSerial, Snapshot};
 
 use crate::Fences;
-
-/// The clock of leases. It is never set, and unlike `Instant` it runs while the machine sleeps.
-pub fn uptime() -> Duration {
-    clock_gettime(ClockId::CLOCK_BOOTTIME).expect("Linux has had this clock since 2.6.39").into()
-}
-
-/// The CPU time that the calling thread has used.
-pub fn thread_time() -> Duration {
-    let time = clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID);
-    time.expect("Linux has had this clock since 2.6.12").into()
-}
 
 /// A sealed version, with what its proofs need besides the zone.
 pub struct Served {
@@ -102,7 +90,7 @@ impl Outage {
     }
 }
 
-/// All that decides a query's fate. It is published whole, and its times are on [`uptime`].
+/// All that decides a query's fate. It is published whole, and its times are on [`uptime`](crate::uptime).
 /// The default answers SERVFAIL at once.
 #[derive(Clone, Default)]
 pub struct View {

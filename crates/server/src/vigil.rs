@@ -6,7 +6,7 @@ use std::time::Duration;
 const MAX_GAP: Duration = Duration::from_secs(300);
 
 /// Tells a machine that has run from one that was suspended, or restored with its memory. The
-/// [uptime](crate::uptime) alone may go on in both.
+/// [uptime](crate::since_boot) alone may go on in both.
 #[derive(Clone, Copy, Debug)]
 pub struct Vigil {
     since: Duration,

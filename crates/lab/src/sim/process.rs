@@ -134,6 +134,7 @@ impl Process {
             },
             serials: Default::default(),
             uptime: Arc::new(move || clock.uptime()),
+            since_boot: None,
             date: Arc::new(move || calendar.wall_clock()),
             store_limits: setup.store_limits,
             room: septet_follower::store::Room::unknown(),

@@ -283,7 +283,7 @@ impl Dates {
     }
 
     fn keep_vigil(&self) -> Option<Duration> {
-        self.vigil.lock().as_mut().map(|vigil| vigil.keep(self.node.meter.now()))
+        self.vigil.lock().as_mut().map(|vigil| vigil.keep((self.node.since_boot)()))
     }
 
     /// How far the wall clock is ahead of the log's date, if this run has seen the log move.

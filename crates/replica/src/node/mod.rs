@@ -71,6 +71,8 @@ pub struct Config {
     pub serials: Arc<Serials>,
     /// The clock of its leases and timers.
     pub uptime: Uptime,
+    /// The uptime that goes with its dates, if a time daemon may slew those.
+    pub since_boot: Option<Uptime>,
     /// The clock of its blocks.
     pub date: Date,
     /// When its store begins a new segment or image.
@@ -114,6 +116,7 @@ impl Replica {
         let mut node = Node::new(config.cluster, config.site, config.uptime, config.date)?;
         let keyring = Arc::new(Keyring::open(config.vault).or_unfit()?);
         node.incarnation = config.incarnation;
+        node.since_boot = config.since_boot.unwrap_or(node.since_boot);
         node.identity = keyring.identity().verifying_key().to_bytes();
         node.hooks = conduct.clone();
         let (links_made, highest_block) = (Writer::default(), Arc::new(Writer::default()));
@@ -227,7 +230,7 @@ impl Replica {
 
     /// Tells it since which uptime its warden has run without a pause.
     pub fn note_vigil(&self, since: Duration) {
-        let vigil = septet_server::Vigil::kept(since, self.node.meter.now());
+        let vigil = septet_server::Vigil::kept(since, (self.node.since_boot)());
         *self.dates.vigil.lock() = Some(vigil);
     }
 

@@ -45,6 +45,7 @@ impl Replica {
             policy: Default::default(),
             serials: Default::default(),
             uptime: Arc::new(Duration::default),
+            since_boot: None,
             date: Arc::new(SystemTime::now),
         };
         change(&mut config);

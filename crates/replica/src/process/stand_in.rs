@@ -22,7 +22,7 @@ use septet_ledger::{
     handover::{Order, Report},
 };
 use septet_protocol::timing::as_ms;
-use septet_server::{Grace, NoUpdates, Options, uptime};
+use septet_server::{Grace, NoUpdates, Options, since_boot, uptime};
 use septet_zone::Claim;
 use std::{
     fs::File,
@@ -138,7 +138,7 @@ fn expiry_clock(site: Site, confirmation: Option<Confirmation>) -> ExpiryClock {
     let boot_id = super::boot_id().unwrap_or_default();
     Box::new(move |version, held| {
         let (claim, time_ms) = (version.seal().claim, as_ms(SystemTime::now()));
-        let uptime_ms = uptime().as_millis() as u64;
+        let uptime_ms = since_boot().as_millis() as u64;
         let own = Block { leader: site, time_ms, uptime_ms, boot_id, ..Block::default() };
         let believed_ms = date_believed_alone(&version.state().progress.clock, &own, confirmation);
         Claim { time_ms: believed_ms.max(claim.time_ms + held.as_millis() as u64), ..claim }
@@ -240,7 +240,7 @@ mod tests {
     fn signatures_expire_by_a_date_that_is_within_a_day_of_the_logs_or_is_confirmed() {
         const HOUR_MS: u64 = 3_600_000;
         let hours_believed = |hours: u64, is_confirmed: bool| {
-            let (date_ms, uptime_ms) = (as_ms(SystemTime::now()), uptime().as_millis() as u64);
+            let (date_ms, uptime_ms) = (as_ms(SystemTime::now()), since_boot().as_millis() as u64);
             let mut log = Log::new(1, 1);
             log.time_ms = date_ms - hours * HOUR_MS;
             log.make_key();

@@ -29,7 +29,7 @@ impl ConfirmDate {
             return Ok(None);
         }
         let date_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
-        let uptime_ms = septet_server::uptime().as_millis() as u64;
+        let uptime_ms = septet_server::since_boot().as_millis() as u64;
         note(format_args!("confirming that it is {}", date(date_ms / 1000)));
         Ok(Some(format!("--confirmed={}", Confirmation { date_ms, uptime_ms })))
     }

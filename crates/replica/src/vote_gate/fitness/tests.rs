@@ -684,6 +684,7 @@ fn keep_loading(ctx: &Context, own: &Replica, kept: impl FnOnce(&Keyring)) -> te
         listen: cards[4].host,
         conduct: Arc::new(septet_follower::Honest),
         policy: Default::default(),
+        since_boot: None,
         serials: Default::default(),
         uptime: Arc::new(move || clock.current().duration_since(std::time::UNIX_EPOCH).unwrap()),
         date: own.node.date.clone(),
