@@ -145,6 +145,8 @@ pub enum Report {
     Moved(#[serde(with = "hex")] Vec<u8>),
     /// The encoding of a [`crate::DelaysProof`]. The table sets the [`retirement_limit`].
     Delays(#[serde(with = "hex")] Vec<u8>),
+    /// From a mirror: a query may wait there for this long.
+    QueryWait(Duration),
     /// It has stored a sealed version of the whole zone, or as a scout has seen such a seal.
     Sealed,
     /// It has a version from which it can answer queries.

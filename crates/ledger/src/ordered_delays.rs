@@ -4,7 +4,7 @@
 //! books also keep the longest delay that any table has had, which bounds every lease and pledge that
 //! was given up to that version. `journal/set-delays.md` has the argument.
 
-use crate::{Affairs, Cluster, Delays, RosterProof, Settings, Version, books};
+use crate::{Affairs, Cluster, Delays, RosterProof, Settings, SiteCard, Version, books};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::trie::Path;
 use std::sync::Arc;
@@ -18,6 +18,16 @@ pub struct OrderedDelays {
     pub height: u64,
     /// The longest round trip in this table or any earlier one. Rule: it never falls.
     pub peak_round_trip_ms: u16,
+}
+
+impl Delays {
+    /// The table of the sites `from`, for the sites `to`. It says nothing of a new address.
+    pub(crate) fn moved(self, from: &[SiteCard], to: &[SiteCard]) -> Self {
+        match from.iter().map(|card| card.host).eq(to.iter().map(|card| card.host)) {
+            true => self,
+            false => Self::uniform(self.longest()),
+        }
+    }
 }
 
 impl Settings {

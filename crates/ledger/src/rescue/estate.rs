@@ -6,8 +6,8 @@
 //! certificate holds all saved updates, and perhaps a few whose senders were told "unknown".
 
 use crate::{
-    Affairs, Block, Cluster, Finalized, Ledger, Level, Period, Progress, Roster, State, Version,
-    books, ticker::Ticker,
+    Affairs, Block, Cluster, Finalized, Ledger, Level, OrderedDelays, Period, Progress, Roster,
+    State, Version, books, ticker::Ticker,
 };
 use septet_zone::{
     Draft, Name, PublicKey, Revision, Validity, ZoneKey,
@@ -92,6 +92,10 @@ impl Estate {
         let operators = last.roster.operators.clone();
         let roster = Arc::new(Roster { operators, ..Roster::clone(&sealed.roster) });
         let mut affairs = Affairs { roster, keys: last.keys.clone(), ..sealed.clone() };
+        if let Some(later) = last.delays.as_deref().filter(|_| last.delays != sealed.delays) {
+            let table = later.table.moved(&last.roster.sites, &sealed.roster.sites);
+            affairs.delays = Some(Arc::new(OrderedDelays { table, ..*later }));
+        }
         if let Some((period, earlier)) = sealed.period.as_ref().zip(sealed.zone_keys())
             && let Some(later) = last.zone_keys()
             && let held = later.clone().with_only(&period.later, &earlier)

@@ -10,7 +10,7 @@ use super::{
     estate::{advanced, carried},
 };
 use crate::{
-    Cluster, Delays, Genesis, InvalidGenesis, Period, Settings, Site, SiteCard, Spans,
+    Cluster, Genesis, InvalidGenesis, Period, Settings, Site, SiteCard, Spans,
     keys::{KeyNumber, LaterKey, Shares, Trailing, ZoneKeys},
     operators::Operator,
 };
@@ -134,8 +134,10 @@ impl Estate {
             ),
         };
         let (in_force, level) = (state.affairs.settings(cluster), state.progress.level);
-        let settings =
-            Settings { delays: cluster.genesis.delays_for(&sites, in_force.delays), ..in_force };
+        let settings = Settings {
+            delays: in_force.delays.moved(&state.affairs.roster.sites, &sites),
+            ..in_force
+        };
         Genesis {
             format: level.0,
             settings,
@@ -181,14 +183,6 @@ impl Heritage {
 }
 
 impl Genesis {
-    /// The delays of a successor with these `sites`. The table says nothing of a new address.
-    pub fn delays_for(&self, sites: &[SiteCard], in_force: Delays) -> Delays {
-        match sites.iter().map(|card| card.host).eq(self.sites.iter().map(|card| card.host)) {
-            true => in_force,
-            false => Delays::uniform(in_force.longest()),
-        }
-    }
-
     /// This file without its dealings, which are bound to all the rest.
     pub fn undealt(&self) -> Self {
         let mut draft = self.clone();

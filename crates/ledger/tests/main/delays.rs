@@ -57,3 +57,14 @@ fn on_the_map_sydney_seldom_leads_until_another_is_benched() {
     }
     assert_eq!((turns(&log) >= 8, log.affairs().schedule.out().count()), (true, 1));
 }
+
+#[test]
+fn a_second_founding_has_the_table_that_was_ordered_after_the_first() {
+    let mut log = Log::serving(1, 1);
+    let mut heir = log.successor();
+    heir.sign_zone();
+    assert_eq!(order(&mut heir, set(7, 300)), Ok(()));
+    let (estate, genesis) = (log.estate().with_data_of(heir.state().clone()), &log.cluster.genesis);
+    let second = estate.draft(2, genesis.sites.clone(), genesis.operators.clone());
+    assert_eq!(second.settings.delays, Delays::from_fn(7, |_, _| 300));
+}

@@ -6,7 +6,7 @@ use crate::{
 };
 use ed25519_dalek::SigningKey;
 use septet_ledger::{
-    Member, Notice, RosterProof, Site, SiteCard, Statement, Tenure,
+    Delays, Member, Notice, RosterProof, Site, SiteCard, Statement, Tenure,
     operators::{Action, Mandate, Objection, Operator, Void},
     testing::{Log, administrator_key, operator_key, site_key},
 };
@@ -310,4 +310,18 @@ fn known_bug_42_a_cancelled_machine_that_is_down_can_open_what_was_dealt_to_it()
     let dealt = Vec::from_iter(open.dealings.iter().map(|(site, it)| (*site, (*it.0).clone())));
     let opened = open.resharing.receive(&dealt, 3, &log.keys.one_time[&member.one_time_key]);
     assert!(opened.is_err(), "its key still opens the dealings");
+}
+
+#[test]
+fn a_founding_keeps_the_table_of_delays_only_on_the_present_hosts() {
+    let mut log = Log::serving(1, 1);
+    let member = log.keys.member(2);
+    replace(&mut log, 3).unwrap();
+    log.post([new_ticket(&log, 3, member)]);
+    reshare(&mut log);
+    let table = Delays::from_fn(7, |a, b| if a == 3 || b == 3 { 80 } else { 10 });
+    order(&mut log, Action::SetDelays(table.into())).unwrap();
+    let on = |sites: &[SiteCard]| log.estate().draft(1, sites.into(), Vec::new()).settings.delays;
+    assert_eq!(on(&log.affairs().roster.sites), table);
+    assert_eq!(on(&log.cluster.genesis.sites), Delays::uniform(table.longest()));
 }

@@ -76,7 +76,7 @@ pub fn run_mirror(setup: MirrorSetup) -> Result<()> {
                     thread::spawn(move || pipe.map(|it| mirror.bequeath(BufWriter::new(it))));
                 }
                 Order::Retire => {
-                    let grace = mirror.node.timing.query_wait;
+                    let grace = told.query_wait.max(mirror.node.timing.query_wait);
                     if let Some(server) = server {
                         server.stop(Grace { updates: grace, queries: grace }).await;
                     }
@@ -122,6 +122,8 @@ struct Told {
     inheriting: Weak<()>,
     has_caught_up: bool,
     roster_height: u64,
+    /// The longest that its replica has allowed, by the table of delays in force.
+    query_wait: Duration,
 }
 
 impl Told {
@@ -131,6 +133,11 @@ impl Told {
         if can_serve && self.inheriting.strong_count() == 0 && !self.has_caught_up {
             self.has_caught_up = true;
             warden::report(Report::Loaded);
+        }
+        let query_wait = mirror.exposed.view().wait_limit;
+        if query_wait > self.query_wait {
+            self.query_wait = query_wait;
+            warden::report(Report::QueryWait(query_wait));
         }
         if let Some(roster) = mirror.roster().filter(|it| it.height() != self.roster_height) {
             self.roster_height = roster.height();

@@ -192,10 +192,8 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
             );
             let operator =
                 |o: &Operator| format!("operator {}: key {}", o.name, hex::encode(o.public_key));
-            let table = cluster.genesis.settings.delays;
-            let delays = (cluster.genesis.delays_for(sites, table) != table).then(|| {
-                "the sites have moved, so each delay in the table becomes its longest".into()
-            });
+            let delays =
+                ["if any address is new, each delay in the table becomes its longest".into()];
             let lines = sites.iter().map(site).chain(operators.iter().map(operator)).chain(delays);
             return lines.fold(first, |all, line| format!("{all}\n    {}", printable(&line)));
         }

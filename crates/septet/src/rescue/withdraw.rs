@@ -28,6 +28,8 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use ed25519_dalek::{Signer, SigningKey};
 use nix::unistd::{setgid, setgroups, setuid};
+use septet_client::ReplicaEntry;
+use septet_ledger::Settings;
 use septet_protocol::Timing;
 use septet_replica::{
     process::newest_version,
@@ -117,11 +119,18 @@ fn withdraw_while_running(survivor: &Survivor, losses: &Losses) -> Result<bool> 
     let is_safe =
         || anyhow::Ok(examination(survivor, losses).arg("--only-check").status()?.success());
     ensure!(folder.has_withdrawn()? || is_safe()?, "site {} has not withdrawn", config.id);
+    // A replica that lies about its table could as well withhold its pledge.
+    let own =
+        ReplicaEntry::remote(config.id, config.http_listen.ip(), 0, config.http_listen.port());
+    let founded = cluster.genesis.settings;
+    let delays = septet_client::status_of(&own).and_then(|it| Some(it.settings?.delays));
+    let delays = delays.filter(|it| it.check(cluster.genesis.sites.len()).is_ok());
+    let in_force = Settings { delays: delays.unwrap_or(founded.delays), ..founded };
     if Request::Withdraw.send(folder, &mut |_, _| {})?.is_none() {
         return Ok(false);
     }
     // Its peers ask for a pledge many times in this.
-    std::thread::sleep(Timing::new(&cluster.genesis.settings).silence);
+    std::thread::sleep(Timing::new(&in_force).silence);
     Ok(Request::Stop.send(folder, &mut |_, _| {})?.is_some())
 }
 

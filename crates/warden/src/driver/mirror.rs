@@ -36,6 +36,10 @@ use tracing::{info, warn};
 const MIN_PATIENCE: Duration = Duration::from_secs(60);
 /// Processes that keep failing are started no more often than this.
 const START_INTERVAL: Duration = Duration::from_millis(500);
+/// What the longest table of delays allows. A hostile process can put its end off by no more.
+const MAX_QUERY_WAIT: Duration = Duration::from_secs(17);
+/// For the last replies of a process that retires.
+const SENDING_TIME: Duration = Duration::from_millis(100);
 const MAX_EVENTS: usize = 64;
 
 enum Event {
@@ -177,6 +181,13 @@ impl Warden {
         match report {
             Report::Loaded => {
                 self.successor.iter_mut().for_each(|it| it.is_loaded |= it.run == run);
+            }
+            Report::QueryWait(wait) => {
+                let limit = wait.min(MAX_QUERY_WAIT) + SENDING_TIME;
+                let mut processes = self.serving.iter_mut().chain(&mut self.successor);
+                if let Some(process) = processes.find(|it| it.run == run) {
+                    process.retirement_limit = process.retirement_limit.max(limit);
+                }
             }
             // Rule: a later process does not go back to an incarnation that has been replaced.
             Report::Moved(roster) if self.is_later(&roster) => {

@@ -1,9 +1,16 @@
 //! docs/operators.md.
 
 use super::*;
+use nix::sys::signal::Signal;
 use septet_client::{Client, Outcome, RegistrarKey, SignedUpdate, script};
-use septet_lab::cluster::PATIENCE;
-use std::time::{Duration, Instant, SystemTime};
+use septet_lab::{
+    cluster::{PATIENCE, Process},
+    dns,
+};
+use std::{
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
 
 const GUIDE: &str = include_str!("../../../../../docs/operators.md");
 
@@ -311,4 +318,50 @@ fn the_serial_is_raised_above_another_signers_at_every_site() {
     order(&Shell::of(&cluster), &format!("raise-serial {raised}"));
     cluster.save("r1", &add("later"));
     assert!(cluster.sites().all(|site| cluster.serial(site) > Some(raised)));
+}
+
+fn order_round_trips(cluster: &Cluster, ms: u128) {
+    let table = "site,a,b,c,d\na,0,X,X,X\nb,X,0,X,X\nc,X,X,0,X\nd,X,X,X,0\n";
+    fs::write(cluster.dir().join("far.csv"), table.replace('X', &ms.to_string())).unwrap();
+    order(&Shell::of(cluster), "set-delays far.csv");
+    wait_until("all sites go by the table", || {
+        let mut tables = cluster.status().into_iter().map(|it| Some(it?.settings?.delays));
+        tables.all(|it| it.is_some_and(|it| it.round_trip(1, 2).as_millis() == ms))
+    });
+}
+
+#[test]
+fn a_withdrawal_waits_by_the_table_of_delays_in_force() {
+    let cluster = cluster();
+    order_round_trips(&cluster, 1_000);
+    [3, 4].into_iter().for_each(|site| cluster.stop(site));
+    let began = Instant::now();
+    Shell::of(&cluster).succeed("rescue withdraw --dir site-1 --out said --for-good --lost 3,4");
+    assert!(began.elapsed() >= Duration::from_secs(8), "far sites had no time to ask for a pledge");
+}
+
+#[test]
+fn a_mirror_that_retires_gives_queries_the_time_of_the_table_in_force() {
+    let cluster = Cluster::builder().sites(4).mirrors(1).args(["--refresh", "off"]).start();
+    let entry = &cluster.description().mirrors[0];
+    let ask = || dns::ask(entry.dns_address(), "quill.", Rtype::NS, PATIENCE).map(|it| it.rcode);
+    order_round_trips(&cluster, 3_000);
+    wait_until("the mirror answers", || ask().is_ok_and(|it| it == Rcode::NOERROR));
+    let about =
+        fs::read_to_string(format!("/proc/{}/status", cluster.mirror(entry).unwrap().pid()));
+    let warden = about.unwrap().lines().find_map(|it| it.strip_prefix("PPid:\t")?.parse().ok());
+    let warden = Process::find(warden.unwrap()).unwrap();
+
+    [3, 4].into_iter().for_each(|site| cluster.pause(site));
+    wait_until("the lease has ended", || {
+        cluster.status().remove(0).is_some_and(|it| !it.has_lease)
+    });
+    thread::scope(|scope| {
+        let waiting = scope.spawn(ask);
+        thread::sleep(Duration::from_secs(1));
+        warden.signal(Signal::SIGTERM).unwrap();
+        thread::sleep(Duration::from_secs(1));
+        [3, 4].into_iter().for_each(|site| cluster.resume(site));
+        assert_eq!(waiting.join().unwrap().unwrap(), Rcode::NOERROR);
+    });
 }
