@@ -437,6 +437,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 603](bug-603-old-versions-fill-the-disk.md): versions that were kept for IXFR filled the disk.
 - [Bug 604](bug-604-one-entry-for-many-names.md): one entry listed every name below `co`.
 - [Bug 605](bug-605-outage-never-ends.md): an outage did not end.
+- [Bug 612](bug-612-sites-stop-together.md): with `stop_first`, all sites stopped together after an outage.
 - [Bug 606](bug-606-deleted-seal-record.md): an order deleted the record at `_seal`.
 - [Bug 607](bug-607-held-name-server.md): the import held the name of the zone's own server.
 - [Bug 608](bug-608-hold-closes-a-suffix.md): a hold closed a reserved suffix.

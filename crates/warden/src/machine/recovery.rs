@@ -172,12 +172,18 @@ impl Machine {
         }
     }
 
+    /// Rule: a site that is down for each recovery takes no turn outside its slot. Whatever calls for
+    /// one, such as the end of an outage, does so at all sites at once.
+    pub fn keeps_to_its_slot(&self) -> bool {
+        self.policy.stop_first && self.policy.refresh.is_some()
+    }
+
     pub(super) fn take_turn(&mut self) {
-        if self.recovery.is_some() {
+        if self.recovery.is_none() {
+            self.recover(Reason::Turn, "it is this site's turn");
+        } else if !self.keeps_to_its_slot() {
             // The candidate may be hostile already, and must not get a second period this way.
             self.request.get_or_insert_default();
-        } else {
-            self.recover(Reason::Turn, "it is this site's turn");
         }
         if !self.is_overdue() {
             self.shorten_time_limit();

@@ -350,6 +350,17 @@ fn without_memory_for_two_the_old_replica_returns_if_its_vote_is_missed() {
 }
 
 #[test]
+fn without_memory_for_two_a_turn_that_fell_into_a_recovery_waits_for_the_next_slot() {
+    let mut site = Site::serving(Policy { stop_first: true, ..POLICY });
+    site.on(Event::Turn);
+    site.hear(2, &[Loaded, Ready]);
+    site.on(Event::Turn);
+    let actions = [site.hear(2, &[Active, Established]), site.wait_s(30)].concat();
+    assert!(actions.contains(&Recovered(2)) && !actions.contains(&Retire(2)), "{actions:?}");
+    assert!(site.on(Event::Turn).contains(&Retire(2)));
+}
+
+#[test]
 fn an_operator_who_comes_after_the_ticket_gets_a_recovery_of_its_own() {
     let mut site = Site::ticketed();
     site.on(Event::Recover { cold: true });
