@@ -27,7 +27,7 @@ so that a running thief cannot keep it out of reach. Nothing is set aside, so a 
 - `a_successor_that_already_has_its_ticket_does_not_cost_the_history` failed when only the ticket was checked.
 
 `the_seal_of_each_version_is_in_the_folder_before_that_counts_as_stored` checks the replica's part, and `driver/history.rs` has tests of what a thief or a failing disk can put in place of a seal.
-A paused warden reads no reports, so a replica leaves its seals out of those while the pipe is a quarter full: `a_replica_goes_on_voting_while_its_warden_reads_no_reports`, which failed without that.
+A paused warden reads no reports, so a replica leaves its seals out of those while the pipe is a quarter full: `a_replica_goes_on_voting_while_its_warden_reads_no_reports`, which failed without that. Since [votes wait for the warden](bug-402-witness-that-lags.md), its successor demands answers in their place.
 
 **Cost.** A second write, of about 600 bytes, and its flush for each batch of versions, which an update waits for. Two new files in each data folder, in place of `warden/history` and `warden/cold`.
 A site that keeps a lost history is not recovered again until an operator chooses a history. If the warden restarts during that operator's cold recovery, the order may have to be repeated.

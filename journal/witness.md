@@ -72,6 +72,8 @@ would have told its witness nothing, so the test now takes the witnesses back to
 
 ## Votes that wait
 
+This design was later replaced: [every vote now waits](bug-402-witness-that-lags.md).
+
 The race of bug 402 is now closed by a wait that a busy site never meets. The warden tells the replica which round the file holds. That round vouches for every snapshot since it was first flushed.
 So a vote is sent only if the file has its round, or one that was first flushed under a second ago (`fitness/witness_lag.rs`).
 

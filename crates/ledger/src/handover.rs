@@ -12,6 +12,10 @@ use std::{ops::RangeInclusive, time::Duration};
 /// An incarnation whose data folder has a folder of this name is known to have lost votes.
 pub const LOST_VOTES: &str = "lost-votes";
 
+/// A warden that answers [`Report::Vote`] sets this variable for its replica, to the incarnation's
+/// last [`crate::Watermark`] in hex, or to nothing. A replica of release 0.1.0 would refuse an option.
+pub const WATERMARK_VARIABLE: &str = "SEPTET_WATERMARK";
+
 /// In a data folder. One of them begins with the [`StoredSeal`] of the newest version there.
 pub const SEAL_FILES: [&str; 2] = ["seal-0", "seal-1"];
 
@@ -116,8 +120,8 @@ pub enum Order {
     Problems(Vec<Problem>),
     /// The site's administrator vouches that its disk was not restored.
     ConfirmDisk,
-    /// The witness on disk now has this epoch and view of its votes. None if it takes no writes.
-    Witnessed(Option<(u64, u64)>),
+    /// The witness has the watermark of the [`Report::Vote`] with this number, and of all earlier ones.
+    SendVote(u64),
     /// The site has withdrawn for a rescue, and will start no replica again.
     PledgeForGood,
     /// Show this to the site's mirrors.
@@ -173,10 +177,12 @@ pub enum Report {
     Forked(#[serde(with = "hex")] Vec<u8>),
     /// Shows the history of its stored version: the encoding of a [`StoredSeal`].
     History(#[serde(with = "hex")] Vec<u8>),
-    /// How far its disk has come: the encoding of a [`crate::Watermark`].
+    /// How far its disk has come, between a replica and a warden of which one is of release 0.1.0:
+    /// the [short encoding](crate::Watermark::encode_short) of a watermark.
     Watermark(#[serde(with = "hex")] Vec<u8>),
-    /// A vote waits for [`Order::Witnessed`].
-    VoteWaits,
+    /// How many votes of this process have begun to wait for [`Order::SendVote`], and how far its
+    /// disk has come: the encoding of a [`crate::Watermark`].
+    Vote(u64, #[serde(with = "hex")] Vec<u8>),
     /// Its files are gone, or some of its votes. It stays, because its memory may hold the only copy
     /// of the zone, or no quorum is left without it.
     FilesLost,

@@ -94,7 +94,7 @@ pub use status::{Phase, Status, Traffic};
 pub use ticker::{InvalidPeriod, SerialPeriod};
 pub use tickets::MAX_INCARNATION_STEP;
 pub use version::{Signed, State, Step, Summary, Unsealed, Unsound, Version};
-pub use watermark::{DiskState, Watermark};
+pub use watermark::{DiskState, JournalPlace, Watermark};
 
 /// Hashes the encoding of `value`, apart from every other `purpose`.
 fn digest(purpose: &str, value: &impl borsh::BorshSerialize) -> [u8; 32] {

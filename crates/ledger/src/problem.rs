@@ -111,6 +111,8 @@ pub enum CannotVote {
     DateUnconfirmed,
     /// Its wall clock is more than a day before the log, which has stopped.
     DateBehindLog,
+    /// A vote waits for the site's witness, which fails or hangs, or for a warden that is paused.
+    WitnessLate,
     /// A reason that this release does not know.
     #[serde(other)]
     Other,
@@ -147,6 +149,10 @@ impl CannotVote {
             Self::DateBehindLog => {
                 "the log, or its own uptime, is more than a day ahead of its date. Check its clock. \
                  If that is right, operators must order `take-date-back`: see docs/runbooks/wrong-date.md"
+            }
+            Self::WitnessLate => {
+                "its votes wait for its witness, so mount or repair that volume, and see that its \
+                 warden runs: see docs/witness.md"
             }
             Self::Other => "read its site.log",
         }

@@ -19,6 +19,19 @@ pub enum DiskState {
     Old,
 }
 
+/// How far an incarnation's vote journals reach. It rises with each flush, also within one view.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct JournalPlace {
+    /// Each has a journal of its own.
+    pub epoch: u64,
+    /// The number of that journal's last file with a record.
+    pub file: u64,
+    /// How many records that file has.
+    pub records: u64,
+}
+
 /// Rule: it names only what has been flushed, so no crash or power cut leaves a disk below it.
 ///
 /// Witnesses store this encoding.
@@ -32,12 +45,25 @@ pub struct Watermark {
     pub stored: SealedPauses,
     /// Only a confirmed watermark confirms a disk, or two restarts would confirm any.
     pub disk: DiskState,
+    /// Where the last vote is. The encoding of release 0.1.0 ends before this.
+    pub last_vote: JournalPlace,
 }
 
 impl Watermark {
     /// Reads one, unless it is malformed or too long.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         borsh::from_slice(bytes).ok().filter(|_| bytes.len() <= MAX_BYTES)
+    }
+
+    /// Reads what a replica or a warden of release 0.1.0 has sent.
+    pub fn decode_short(bytes: &[u8]) -> Option<Self> {
+        Self::decode(&[bytes, &[0; size_of::<JournalPlace>()]].concat())
+    }
+
+    /// For a replica or a warden that may be of release 0.1.0.
+    pub fn encode_short(&self) -> Vec<u8> {
+        let Self { identity, round, stored, disk, last_vote: _ } = self;
+        borsh::to_vec(&(identity, round, stored, disk)).expect("a vector takes any input")
     }
 
     /// Whether the incarnation has ever voted.
@@ -51,9 +77,10 @@ impl Watermark {
         is_genuine.then(|| self.stored.height())
     }
 
-    /// Whether a disk lacks something of it. That has a version of this `height` and `epoch`, and its
-    /// vote journals reach `round`. No replica needs its votes from before that epoch.
-    pub fn is_beyond(&self, (height, epoch): (u64, u64), round: (u64, u64)) -> bool {
-        self.stored.height() > height || (self.round.0 >= epoch && self.round > round)
+    /// Whether a disk lacks one of its votes. That has a version of this `epoch`, and needs no votes
+    /// from before it. Its vote journals reach `round` and `place`.
+    pub fn has_votes_beyond(&self, epoch: u64, round: (u64, u64), place: JournalPlace) -> bool {
+        (self.round.0 >= epoch && self.round > round)
+            || (self.last_vote.epoch >= epoch && self.last_vote > place)
     }
 }

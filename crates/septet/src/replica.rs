@@ -2,7 +2,10 @@
 
 use crate::process;
 use anyhow::{Context, Result};
-use septet_ledger::{Level, Watermark, handover::Report};
+use septet_ledger::{
+    Level, Watermark,
+    handover::{Report, WATERMARK_VARIABLE},
+};
 use septet_protocol::outage::Policy;
 use septet_replica::{
     Conduct,
@@ -48,7 +51,7 @@ pub struct Options {
     /// The uptime since which the warden has run without a pause
     #[arg(long, value_name = "MS")]
     pub awake_since: Option<u64>,
-    /// What the site's witness remembers of this incarnation
+    /// What the site's witness remembers of this incarnation, as a warden of release 0.1.0 says it
     #[arg(long, value_name = "HEX", value_parser = parse_watermark)]
     pub watermark: Option<Box<Watermark>>,
     /// The height of a version that the site's witness has seen it store
@@ -60,7 +63,7 @@ pub struct Options {
 }
 
 fn parse_watermark(text: &str) -> Result<Box<Watermark>> {
-    Watermark::decode(&hex::decode(text)?).map(Box::new).context("that is no watermark")
+    Watermark::decode_short(&hex::decode(text)?).map(Box::new).context("that is no watermark")
 }
 
 /// Runs a replica until its warden is gone, or until it fails.
@@ -97,6 +100,8 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     let segments = septet_server::shared_file::inherit_channel()
         .filter(|_| septet_warden::obstacle_to_segments(&gaps, memory_bytes).is_none());
     let may_be_paused = config.may_be_paused(&cluster.genesis.sites);
+    let witnessed = std::env::var(WATERMARK_VARIABLE).ok().map(hex::decode).transpose()?;
+    let watermark = witnessed.as_deref().and_then(Watermark::decode);
     septet_replica::process::run(Setup {
         replaced,
         predecessors,
@@ -125,7 +130,8 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         http,
         confirmation: options.confirmed,
         awake_since: options.awake_since.map(std::time::Duration::from_millis),
-        watermark: options.watermark.map(|it| *it),
+        watermark: watermark.or(options.watermark.map(|it| *it)),
+        has_witness: witnessed.is_some(),
         conduct,
     })
 }

@@ -4,6 +4,7 @@ use super::{
     machine::{Files, Host, Life, Network},
     planted::Bug,
     tap::Tap,
+    witness::{WRITE_TIME, Witness},
 };
 use anyhow::Result;
 use bytes::Bytes;
@@ -12,12 +13,12 @@ use commonware_runtime::{Handle, Spawner, Supervisor};
 use commonware_utils::sync::Mutex;
 use domain::base::iana::Rcode;
 use futures::FutureExt;
+use septet_follower::runtime::Watched;
 use septet_follower::store::StoreLimits;
-use septet_ledger::{Cluster, DiskState, Member, Notice, handover::Report};
+use septet_ledger::{Cluster, DiskState, Member, Notice, Watermark, handover::Report};
 use septet_protocol::outage::Policy;
 use septet_replica::{Config, Replica, process::open_secrets_on};
 use septet_server::{Edge, Response, View, Wait};
-use septet_warden::witness::Record;
 use septet_zone::answer::Transport;
 use std::{
     cell::{Cell, RefCell},
@@ -102,7 +103,7 @@ impl Process {
         incarnation: Rc<Incarnation>,
         is_new: bool,
         is_cold: bool,
-        witness: &Record,
+        witness: &Witness,
     ) -> Result<Self> {
         let (life, machine) = (&host.life, &host.life.machine);
         let (clock, data) = (machine.clone(), format!("data/{}", life.incarnation));
@@ -118,6 +119,7 @@ impl Process {
         let calendar = machine.clone();
         let tap = Arc::new(Tap::new(site, setup.bug));
         tap.folder.get_or_init(|| (machine.clone(), data.clone()));
+        let record = witness.lock().record.clone();
         let is_upgraded = setup.upgraded.borrow().contains(&site);
         let replica = Arc::new(Replica::new(Config {
             cluster: Arc::clone(if is_upgraded { &setup.cluster } else { &setup.released }),
@@ -129,7 +131,7 @@ impl Process {
             listen,
             conduct: tap.clone(),
             policy: Policy {
-                witnessed_height: witness.proven_height(&setup.cluster),
+                witnessed_height: record.proven_height(&setup.cluster),
                 ..setup.policy
             },
             serials: Default::default(),
@@ -143,8 +145,9 @@ impl Process {
         replica.note_boot(machine.condition.lock().booted_at.as_millis() as u32);
         let confirmation = machine.condition.lock().confirmation;
         confirmation.into_iter().for_each(|confirmation| replica.confirm_date(confirmation));
-        let watermark = witness.watermark(incarnation.number);
+        let watermark = record.watermark(incarnation.number);
         watermark.inspect(|it| replica.note_watermark((*it).clone()));
+        replica.expect_witness();
         life.sync_all(&data)?;
         let (has_served, waiting_queries, has_surrendered, heard, tasks) = Default::default();
         let process = Self {
@@ -167,9 +170,30 @@ impl Process {
             life.has_ended.store(true, Relaxed);
             heard.lock().push(Err(error));
         });
-        let heard = process.heard.clone();
+        let (heard, witness) = (process.heard.clone(), witness.clone());
         process.spawn("standing", |replica, host| async move {
-            replica.report_to(host, |report| heard.lock().push(Ok(report))).await;
+            let (life, waiting) = (host.life.clone(), Watched::new(None));
+            let hear = |report| match report {
+                Report::Vote(vote, bytes) => {
+                    let watermark = Watermark::decode(&bytes).expect("it is well formed");
+                    witness.lock().record.note(life.incarnation, watermark);
+                    waiting.set(Some(vote));
+                }
+                report => heard.lock().push(Ok(report)),
+            };
+            let write = async {
+                loop {
+                    let vote = waiting.wait(Option::take).await;
+                    life.machine.time.sleep(WRITE_TIME).await;
+                    if witness.write(life.machine.time.now()) {
+                        replica.send_vote(vote);
+                    }
+                }
+            };
+            select! {
+                _ = replica.report_to(host, hear) => {},
+                _ = write => {},
+            }
         });
         Ok(process)
     }

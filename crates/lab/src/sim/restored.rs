@@ -14,17 +14,17 @@ use std::time::Duration;
 const DOWN: [Site; 2] = [2, 3];
 const FOR_GOOD: Duration = Duration::from_secs(3_600);
 const REBOOT: Duration = Duration::from_millis(200);
-/// The most that is promised.
-const WITNESS_LAG: Duration = Duration::from_secs(1);
 /// Several times what three sites need to begin serving in an outage.
 const WATCHED: Duration = Duration::from_secs(8);
 
-/// A seed is a sum of these constants and any multiple of 8. With this one no site has a witness on disk.
+/// A seed is a sum of these constants and any multiple of 16. With this one no site has a witness on disk.
 pub const NO_WITNESSES: u64 = 1;
 /// Site 1 is recovered after its snapshot, while its old replica is down.
 pub const RECOVERED: u64 = 2;
 /// All sites keep their own disks.
 pub const CONTROL: u64 = 4;
+/// The witnesses of the restored sites hang for a while, from the moment of the snapshots (bug 402).
+pub const HUNG_WITNESSES: u64 = 8;
 
 /// Site 1 is restored, and only sites 1 to 3 return.
 pub fn one(seed: u64) -> Outcome {
@@ -74,10 +74,10 @@ async fn tell_one(world: &World) -> Result<(), Violation> {
 async fn strike(world: &World, restored: &[Site], last_to_return: Site) -> Result<(), Violation> {
     let has = |flag| world.seed & flag != 0;
     for site in world.sites().filter(|_| has(NO_WITNESSES)) {
-        world.warden(site).witness.file = None;
+        world.warden(site).witness.lock().file = None;
     }
     clients::wait_until_all_is_well(world).await?;
-    world.time.sleep(WITNESS_LAG).await;
+    world.time.sleep(Duration::from_secs(1)).await;
     let snapshot = |site: &Site| {
         let disk = &world.warden(*site).machine.disk;
         (*site, ["data", "secrets", "warden"].map(|path| (path, disk.backup(path))))
@@ -89,22 +89,26 @@ async fn strike(world: &World, restored: &[Site], last_to_return: Site) -> Resul
         world.time.sleep(REBOOT).await;
         // The two are needed for the recovery, so they go back as well, witnesses and all.
         snapshots.extend(restored.iter().chain(&DOWN).map(snapshot));
-        let (old, files) =
-            (world.warden(1).incarnation(), DOWN.map(|it| world.warden(it).witness.file.take()));
+        let (old, files) = (
+            world.warden(1).incarnation(),
+            DOWN.map(|it| world.warden(it).witness.lock().file.take()),
+        );
         world.warden(1).recover(false);
         world.wait_for("a recovery", || world.warden(1).incarnation().number > 1).await?;
         old.is_neglected.set(false);
         for (site, file) in DOWN.into_iter().zip(files) {
-            world.warden(site).witness.file = file;
+            world.warden(site).witness.lock().file = file;
         }
     }
     DOWN.into_iter().for_each(|site| crash(world, site, Crash::Kill, world.time.now() + FOR_GOOD));
     if !has(RECOVERED) {
         snapshots.extend(restored.iter().map(snapshot));
     }
-    let (age, sent) = (world.time.now() + WITNESS_LAG, world.progress.sent[0].get());
-    let is_old = || world.time.now() > age && world.progress.saved[0].get() > sent;
-    world.wait_for("a saved update", is_old).await?;
+    for site in restored.iter().filter(|_| has(HUNG_WITNESSES)) {
+        world.warden(*site).witness.lock().hangs_until = world.time.now() + WATCHED;
+    }
+    let sent = world.progress.sent[0].get();
+    world.wait_for("a saved update", || world.progress.saved[0].get() > sent).await?;
 
     let back_at = world.time.now() + REBOOT;
     for site in world.sites() {

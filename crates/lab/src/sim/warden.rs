@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use ed25519_dalek::SigningKey;
 use rand::RngExt;
 use septet_ledger::{
-    Candidacy, Notice, Roster, Statement, Watermark,
+    Candidacy, Notice, Roster, Statement,
     handover::{self, Standing},
 };
 use septet_replica::Unfit;
@@ -277,7 +277,7 @@ impl Warden {
         let now = world.time.now();
         run.events.push_back(Event::Elapsed(now - std::mem::replace(&mut run.ticked_at, now)));
         run.events.extend(self.requests.drain(..));
-        self.witness.tick(now);
+        self.witness.write(now);
         for number in run.children.keys().copied().collect::<Vec<_>>() {
             self.tend(run, number, world)?;
         }
@@ -382,7 +382,7 @@ impl Warden {
             }
             Action::MarkActive(number) => {
                 Chore::MarkActive(number).carry_out(&run.life);
-                self.witness.record.note_in_force(number);
+                self.witness.lock().record.note_in_force(number);
             }
             Action::EraseSecrets(number) => {
                 self.know(number).is_erased.set(true);
@@ -406,10 +406,11 @@ impl Warden {
                 return Ok(());
             }
             let has_secrets = self.machine.disk.node(&format!("secrets/{number}")).is_ok();
-            let record = &self.witness.record;
+            let witness = &self.witness;
             let start =
-                || world.start(life.clone(), &incarnation, child.is_new, child.is_cold, record);
-            let may_run = has_secrets && (child.is_new || !record.has_replaced(number));
+                || world.start(life.clone(), &incarnation, child.is_new, child.is_cold, witness);
+            let may_run =
+                has_secrets && (child.is_new || !witness.lock().record.has_replaced(number));
             match if may_run { start() } else { Err(Unfit.into()) } {
                 Ok(process) if child.is_alone => child.process.insert(process).replica.alone(),
                 Ok(process) => child.process = Some(process),
@@ -424,11 +425,6 @@ impl Warden {
         };
         for heard in process.hear() {
             match heard {
-                Ok(handover::Report::Watermark(bytes)) => {
-                    let watermark =
-                        Watermark::decode(&bytes).context("a watermark is malformed")?;
-                    self.witness.record.note(number, watermark);
-                }
                 Ok(report) => {
                     if let handover::Report::Ready(keys) = &report {
                         child.candidacy = Some(keys.clone());

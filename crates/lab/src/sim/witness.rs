@@ -1,29 +1,45 @@
-//! A site's witness: the warden's real [`Record`], with a file that lags behind it as the real one does.
+//! A site's witness: the warden's real [`Record`], with a file for which each vote waits.
 
-use septet_warden::witness::{Record, WRITE_INTERVAL};
-use std::time::Duration;
+use commonware_utils::sync::Mutex;
+use septet_warden::witness::Record;
+use std::{ops::DerefMut, sync::Arc, time::Duration};
 
-pub struct Witness {
+/// One read and one flush of the file.
+pub const WRITE_TIME: Duration = Duration::from_millis(1);
+
+/// Clones share it, as the threads of a real warden do.
+#[derive(Clone)]
+pub struct Witness(Arc<Mutex<State>>);
+
+pub struct State {
     /// In the running warden's memory.
     pub record: Record,
     /// On a volume that no fault restores, if the site has one.
     pub file: Option<Record>,
-    writes_at: Duration,
+    /// That volume takes no write before then.
+    pub hangs_until: Duration,
 }
 
 impl Witness {
     pub fn new() -> Self {
-        Self { record: Record::default(), file: Some(Record::default()), writes_at: Duration::ZERO }
+        let (record, hangs_until) = Default::default();
+        Self(Arc::new(Mutex::new(State { record, file: Some(Record::default()), hangs_until })))
     }
 
-    pub fn tick(&mut self, now: Duration) {
-        if let Some(file) = self.file.as_mut().filter(|_| now >= self.writes_at) {
-            (*file, self.writes_at) = (self.record.clone(), now + WRITE_INTERVAL);
-        }
+    pub fn lock(&self) -> impl DerefMut<Target = State> {
+        self.0.lock()
+    }
+
+    /// Copies the record to the file. False if that hangs.
+    pub fn write(&self, now: Duration) -> bool {
+        let State { record, file, hangs_until } = &mut *self.lock();
+        file.iter_mut().filter(|_| now >= *hangs_until).for_each(|file| file.clone_from(record));
+        now >= *hangs_until
     }
 
     /// The warden has ended, and the next one knows only the file.
-    pub fn forget(&mut self) {
-        self.record = self.file.clone().unwrap_or_default();
+    pub fn forget(&self) {
+        let State { record, file, .. } = &mut *self.lock();
+        *record = file.clone().unwrap_or_default();
     }
 }

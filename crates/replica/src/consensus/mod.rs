@@ -180,14 +180,13 @@ impl<E: Runtime> Consensus<E> {
         let file_bytes = self.segment_bytes.min(crate::votes::journal::FILE_BYTES);
         let journal = VoteJournal::open(self.ctx.child("votes"), epoch, file_bytes, on_flushed);
         let mut journal = journal.await?;
-        self.gate.witnessed.lag.note_opened(epoch);
         let head = self.chain.head.clone();
         journal.may_defer = Box::new(move || head.with(|head| head.affairs.open.is_none()));
-        let waiter = Arc::new((self.gate.clone(), self.ctx.child("witness")));
-        journal.before_sending = Some(Box::new(move || {
-            let waiter = waiter.clone();
-            Box::pin(async move { waiter.0.wait_for_witness(&waiter.1).await })
-        }));
+        let gate = self.gate.clone();
+        journal.before_sending = Box::new(move |place| {
+            let gate = gate.clone();
+            Box::pin(async move { gate.wait_for_witness(place).await })
+        });
         Ok(Sections::new(self.ctx.child("sections"), journal, alarm.clone()))
     }
 

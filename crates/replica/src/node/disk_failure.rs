@@ -82,6 +82,7 @@ impl Replica {
         let end = LogEnd {
             after_height,
             last_round: self.gate.journaled_view.get(),
+            last_vote: self.gate.witnessed.last_vote(),
             blocks: blocks.kept_above(after_height),
             certificates: self.finalizations.last_certificates(),
         };

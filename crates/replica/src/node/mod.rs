@@ -223,6 +223,16 @@ impl Replica {
         self.gate.note_watermark(watermark);
     }
 
+    /// Tells it, before it runs, that each vote is to wait for [`Self::send_vote`].
+    pub fn expect_witness(&self) {
+        self.gate.expect_witness();
+    }
+
+    /// See [`septet_ledger::handover::Order::SendVote`].
+    pub fn send_vote(&self, number: u64) {
+        self.gate.send_vote(number);
+    }
+
     /// Passes on an administrator's word that the disk was not restored. A witness outweighs that.
     pub fn confirm_disk(&self) {
         self.gate.confirm_disk();

@@ -218,7 +218,7 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                 }
                 Order::Ticket(_)
                 | Order::Alone
-                | Order::Witnessed(_)
+                | Order::SendVote(_)
                 | Order::ConfirmDisk
                 | Order::PledgeForGood => {}
             }

@@ -11,10 +11,16 @@ const MAX_UNREAD_BYTES: u64 = 16 << 10;
 
 /// The warden's orders. They end when it is gone.
 pub fn orders() -> mpsc::Receiver<Order> {
+    orders_for_voter(|_| {})
+}
+
+/// The same, except that each [`Order::SendVote`] goes straight to `send_vote`.
+pub fn orders_for_voter(send_vote: impl Fn(u64) + Send + 'static) -> mpsc::Receiver<Order> {
     let (sender, orders) = mpsc::channel(MAX_ORDERS);
     std::thread::spawn(move || {
         for line in io::stdin().lines().map_while(Result::ok) {
             match serde_json::from_str(&line) {
+                Ok(Order::SendVote(number)) => send_vote(number),
                 Ok(order) => drop(sender.blocking_send(order)),
                 Err(error) => tracing::warn!("the warden is of another release: {error}"),
             }
@@ -27,7 +33,8 @@ pub fn report(report: Report) {
     // These keep coming while the warden is paused, and a full pipe would stop the thread that votes.
     let is_behind =
         || rustix::io::ioctl_fionread(io::stdout()).is_ok_and(|it| it > MAX_UNREAD_BYTES);
-    if matches!(report, Report::History(_) | Report::Watermark(_)) && is_behind() {
+    if matches!(report, Report::History(_) | Report::Watermark(_) | Report::Vote(..)) && is_behind()
+    {
         return;
     }
     let line = serde_json::to_string(&report).expect("a report has no map");

@@ -15,7 +15,9 @@ use septet_follower::{
     runtime::{Runtime, runner},
     store::{Journal, Segments, stored_version},
 };
-use septet_ledger::{Block, Cluster, Progress, Roster, SealedPauses, Site, Version, rescue::Tip};
+use septet_ledger::{
+    Block, Cluster, JournalPlace, Progress, Roster, SealedPauses, Site, Version, rescue::Tip,
+};
 use septet_protocol::wire::{Mark, Round};
 use septet_zone::trie::Hash;
 use std::{
@@ -34,6 +36,8 @@ pub(crate) struct LogEnd {
     pub after_height: u64,
     /// The latest epoch and view in the vote journal that it has lost.
     pub last_round: Round,
+    /// Where its last vote was.
+    pub last_vote: JournalPlace,
     pub blocks: Vec<Arc<Block>>,
     pub certificates: Vec<Bytes>,
 }
@@ -67,6 +71,8 @@ pub struct Remains {
     pub certificates: Vec<Bytes>,
     /// The latest epoch and view in those journals.
     pub last_round: (u64, u64),
+    /// Where they end.
+    pub journal_end: JournalPlace,
     /// The folders that are left out, since they hold another history.
     pub rivals: Vec<PathBuf>,
     /// The site's own files show that votes, or blocks that it has voted for, are missing.
@@ -101,6 +107,7 @@ impl Remains {
             remains.certificates.extend(end.certificates);
             if height >= end.after_height {
                 remains.last_round = remains.last_round.max(end.last_round);
+                remains.journal_end = remains.journal_end.max(end.last_vote);
             }
         }
         remains.has_losses |= remains.lacks_votes(notes, data_dir) || remains.lacks_last_block();
@@ -168,6 +175,7 @@ impl Remains {
         let votes = StoredVotes::read(&ctx, epoch).await?;
         self.last_round = self.last_round.max((epoch, votes.last_view().unwrap_or(0)));
         self.has_losses |= votes.is_damaged();
+        self.journal_end = self.journal_end.max(votes.end());
         for entry in votes.replay(ctx).await? {
             if let Entry::Finalize(vote) = &entry {
                 let round = (epoch, vote.proposal.round.view().get());

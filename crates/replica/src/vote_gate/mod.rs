@@ -100,6 +100,7 @@ impl VoteGate {
             Some(fault) => Some(fault),
             _ if self.chain.is_catching_up() => Some(CannotVote::CatchingUp),
             _ if !self.node.is_in(roster) => Some(CannotVote::NotInRoster),
+            _ if self.is_witness_late() => Some(CannotVote::WitnessLate),
             _ => self.dates.date_objection().or(unchecked),
         }
     }
@@ -141,12 +142,6 @@ impl VoteGate {
     /// Its vote journal has been flushed with something of `round`.
     pub fn note_journaled(&self, round: Round) {
         self.journaled_view.update(|latest| *latest = round.max(*latest));
-        self.witnessed.lag.note_flush(round, (self.node.uptime)());
-    }
-
-    /// Returns at once, unless the site's witness on disk is over a second behind the vote journal.
-    pub async fn wait_for_witness(&self, clock: &impl commonware_runtime::Clock) {
-        self.witnessed.lag.admit_vote(clock, (self.node.uptime)()).await;
     }
 
     /// Its vote to nullify `round` is on disk.
@@ -215,6 +210,7 @@ impl Role for VoteGate {
             && self.chain.caught_up.get()
             && self.may_vote.get()
             && self.disk_fault.get().is_none()
+            && !self.is_witness_late()
     }
 
     fn disk_is_sound(&self) -> Reader<bool> {

@@ -35,11 +35,12 @@ impl Survivor {
             };
             let state = version.state();
             let number = state.affairs.roster.card(site).map_or(0, |it| it.member.incarnation);
-            let stored = (version.height(), state.progress.epoch);
+            let (epoch, Remains { last_round, journal_end, .. }) = (state.progress.epoch, remains);
             let is_old = record.has_replaced(number)
-                || record
-                    .watermark(number)
-                    .is_some_and(|it| it.is_beyond(stored, remains.last_round));
+                || record.watermark(number).is_some_and(|it| {
+                    it.stored.height() > version.height()
+                        || it.has_votes_beyond(epoch, *last_round, *journal_end)
+                });
             file.refuse_if(is_old && !may_be_old, "votes or versions that the site has had")
                 .map_err(|why| anyhow!("{why}. If too few others are left, add --old-disk"))?;
             Ok(unless_lacking(match record.watermark(number).map(|it| it.disk) {

@@ -1,8 +1,13 @@
 //! What the warden does as its replicas' [witness](crate::witness).
 
 use super::Warden;
+use crate::witness::Record;
 use anyhow::{Result, ensure};
-use septet_ledger::{DiskState, handover::Order};
+use septet_ledger::{
+    DiskState,
+    handover::{Order, WATERMARK_VARIABLE},
+};
+use std::process::Command;
 
 impl Warden {
     /// Fails if incarnation `number` must not run, whatever is in its folders.
@@ -20,14 +25,20 @@ impl Warden {
         })
     }
 
-    /// What a process of incarnation `number` is told at its start.
-    pub(super) fn witness_args(&self, number: u64) -> Result<Vec<String>> {
-        let record = self.witness.with(|record| record.clone());
+    /// Tells a process of incarnation `number` at its start what the witness remembers.
+    pub(super) fn show_record(
+        &self,
+        command: &mut Command,
+        number: u64,
+        record: &Record,
+    ) -> Result<()> {
         let height = Some(record.proven_height(self.releases.cluster())).filter(|it| *it > 0);
-        let watermark = record.watermark(number).map(borsh::to_vec).transpose()?;
-        let height = height.map(|height| format!("--witnessed-height={height}"));
-        let watermark = watermark.map(|it| format!("--watermark={}", hex::encode(it)));
-        Ok(height.into_iter().chain(watermark).collect())
+        let watermark = record.watermark(number);
+        command.args(height.map(|height| format!("--witnessed-height={height}")));
+        command.args(watermark.map(|it| format!("--watermark={}", hex::encode(it.encode_short()))));
+        let whole = watermark.map(borsh::to_vec).transpose()?.unwrap_or_default();
+        command.env(WATERMARK_VARIABLE, hex::encode(whole));
+        Ok(())
     }
 
     pub(super) fn follow_witness(&mut self) {

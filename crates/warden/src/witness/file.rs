@@ -1,13 +1,12 @@
 //! The copy of a [`Record`] in the folder that site.toml names as `witness`.
 
-use super::Record;
+use super::{Record, slots};
 use crate::{Config, Folder, files};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{Cluster, SiteCard};
 use sha2::{Digest, Sha256};
 use std::{
     fs,
-    io::{ErrorKind, Read},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::mpsc,
@@ -16,8 +15,6 @@ use std::{
 };
 use tracing::warn;
 
-const FORMAT: u8 = 1;
-const MAX_BYTES: u64 = 64 << 10;
 /// The longest that anyone waits for the witness's volume to do one thing.
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -60,7 +57,7 @@ impl WitnessFile {
             file.check_place()?;
             file.read()?;
             let probe = file.path.with_extension(format!("probe-{}", std::process::id()));
-            files::write(&probe, [FORMAT])?;
+            files::write(&probe, [0])?;
             Ok(fs::remove_file(probe)?)
         })
     }
@@ -97,23 +94,29 @@ impl WitnessFile {
 
     /// Nothing, if there is no whole record. This may hang.
     pub(super) fn read(&self) -> Result<Option<Record>> {
-        let mut bytes = Vec::new();
-        match fs::File::open(&self.path).and_then(|it| it.take(MAX_BYTES).read_to_end(&mut bytes)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            read => read.with_context(|| format!("cannot read {}", self.path.display()))?,
-        };
-        let whole =
-            bytes.split_last_chunk::<32>().filter(|it| Sha256::digest(it.0)[..] == it.1[..]);
-        let Some(([format, record @ ..], _)) = whole else { return Ok(None) };
-        files::check_format(&self.path, Some(format), FORMAT.into())?;
-        Ok(borsh::from_slice(record).ok())
+        slots::read(&self.path)
+    }
+
+    /// Returns what the file held. If that is what was `known`, it now holds any `new` record.
+    /// This may hang.
+    pub(super) fn update(
+        &self,
+        known: Option<&Record>,
+        new: Option<&Record>,
+    ) -> Result<Option<Record>> {
+        self.check_place()?;
+        new.map_or_else(|| self.read(), |new| slots::exchange(&self.path, known, new))
     }
 
     /// This may hang.
     pub(super) fn write(&self, record: &Record) -> Result<()> {
-        let mut bytes = borsh::to_vec(&(FORMAT, record))?;
-        bytes.extend(Sha256::digest(&bytes));
-        files::write(&self.path, bytes)
+        let mut expected = None;
+        loop {
+            let found = slots::exchange(&self.path, expected.as_ref(), record)?;
+            if std::mem::replace(&mut expected, found) == expected {
+                return Ok(());
+            }
+        }
     }
 
     /// Does `work` as the site's owner, on a thread that is left behind if the volume hangs.

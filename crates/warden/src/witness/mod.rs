@@ -4,14 +4,16 @@
 //! [`Watermark`], and the warden shows the last one to that incarnation's next process. The warden's
 //! memory is a witness for as long as it runs. A [`WitnessFile`] on another volume outlasts a reboot.
 //!
-//! A thread of its own copies the record to the file, and tells the replicas how far that has come.
-//! Their votes wait only if the file is over a second behind, as after a standstill.
+//! Rule: a replica may send a vote only once the file has been read, has shown nothing that this warden
+//! did not know, and has been flushed with that vote. A file that fails or hangs stops the site's
+//! votes until it works again, and nothing else, since a thread of its own waits for it.
 //!
 //! Rule: a file that may be out of date confirms no disk, but can still show that one is old.
 
 mod file;
 mod record;
 mod rescue;
+mod slots;
 #[cfg(test)]
 mod tests;
 
@@ -28,8 +30,8 @@ use std::{
 };
 use tracing::warn;
 
-/// With the replica's 100 ms between reports, this leaves half of the promised second for the writes.
-pub const WRITE_INTERVAL: Duration = Duration::from_millis(400);
+/// While no vote waits, the file is read this often, and written if the record has changed.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A volume that has finished no write for this long is reported.
 const HUNG_AFTER: Duration = Duration::from_secs(10);
 
@@ -44,61 +46,53 @@ struct State {
     record: Record,
     /// The file has shown more than the replicas were checked against.
     has_news: bool,
-    /// How often it has.
-    catch_ups: u64,
-    /// The writer last found nothing to write.
-    is_quiet: bool,
     failure: Option<String>,
     /// When the last attempt to bring the file up to date began.
     tried_at: Option<Instant>,
     writer: Option<thread::Thread>,
-    /// What the file holds, unless it takes no writes.
-    written: Option<Record>,
-    /// Gives an order to the latest process of each incarnation.
-    replicas: BTreeMap<u64, Orderer>,
+    /// The latest process of each incarnation, if it has been shown all that the file held.
+    voters: BTreeMap<u64, Voter>,
+    /// How many processes have been shown the record.
+    runs: u64,
 }
 
-impl State {
-    fn written_round(&self, number: u64) -> Option<(u64, u64)> {
-        Some(self.written.as_ref()?.watermark(number)?.round)
-    }
+struct Voter {
+    run: u64,
+    /// The number of the last vote that it has reported, if it has not had the answer.
+    waiting: Option<u64>,
+    /// The number of the last vote that it has reported.
+    last_vote: u64,
+    order: Option<Orderer>,
+}
 
-    fn note_written(&mut self, written: Option<Record>) {
-        self.replicas.retain(|number, _| !self.record.has_replaced(*number));
-        let before = Vec::from_iter(self.replicas.keys().map(|it| self.written_round(*it)));
-        self.written = written;
-        for ((number, order), before) in self.replicas.iter().zip(before) {
-            if self.written_round(*number) != before {
-                order(&Order::Witnessed(self.written_round(*number)));
-            }
-        }
+impl Voter {
+    fn let_send(&mut self, vote: u64) {
+        self.waiting.take_if(|waiting| *waiting == vote);
+        self.order.iter().for_each(|order| order(&Order::SendVote(vote)));
     }
 }
 
 impl Witness {
     /// Begins with what `file` holds, and keeps that up to date.
     pub fn start(file: Option<WitnessFile>) -> Self {
-        file.map_or_else(Self::default, |file| Self::with_file(file, WRITE_INTERVAL))
+        file.map_or_else(Self::default, |file| Self::with_file(file, POLL_INTERVAL))
     }
 
-    fn with_file(file: WitnessFile, write_interval: Duration) -> Self {
+    fn with_file(file: WitnessFile, poll_interval: Duration) -> Self {
         let mut record = file.recall();
-        let mut known = Some(record.clone());
-        let (copy, mut written) = (record.clone(), known.clone());
+        let (mut known, copy) = (Some(record.clone()), record.clone());
         let rewrite = move |file: &WitnessFile| file.check_place().and_then(|()| file.write(&copy));
         if record != Record::default() && file.in_time(rewrite).is_err() {
-            (record, written) = (record.without_confirmations(), None);
+            record = record.without_confirmations();
         }
-        let witness = Self(Arc::new(Mutex::new(State { record, written, ..State::default() })));
+        let witness = Self(Arc::new(Mutex::new(State { record, ..State::default() })));
         let shared = Arc::downgrade(&witness.0);
         let writer = thread::spawn(move || {
             while let Some(witness) = shared.upgrade().map(Self) {
-                let began = *witness.state().tried_at.insert(Instant::now());
-                let outcome = witness.update(&file, &mut known);
-                witness.state().note_written(known.clone().filter(|_| outcome.is_ok()));
-                witness.note_outcome(outcome);
+                witness.state().tried_at = Some(Instant::now());
+                witness.note_outcome(witness.update(&file, &mut known));
                 drop(witness);
-                thread::park_timeout(write_interval.saturating_sub(began.elapsed()));
+                thread::park_timeout(poll_interval);
             }
         });
         witness.state().writer = Some(writer.thread().clone());
@@ -108,29 +102,42 @@ impl Witness {
     /// `known` is what the file held when this warden last read or wrote it. If it holds something
     /// else, its volume has come late, or this machine was restored with its memory.
     fn update(&self, file: &WitnessFile, known: &mut Option<Record>) -> Result<()> {
-        let (place, found) = (file.check_place(), file.read()?);
-        let mut state = self.state();
-        if std::mem::replace(known, found.clone()) != found {
-            let has_news = state.record.catch_up_with(found.unwrap_or_default());
-            state.has_news |= has_news;
-            state.catch_ups += u64::from(has_news);
-            // It may be changing still, so it is read once more before it is overwritten.
-            return place;
-        }
+        let state = self.state();
         let record = state.record.clone();
-        state.is_quiet = known.as_ref() == Some(&record);
+        let votes = state.voters.values().filter_map(|it| Some((it.run, it.waiting?)));
+        let votes = BTreeMap::from_iter(votes);
         drop(state);
-        if known.as_ref() == Some(&record) {
-            return place;
+
+        // What it has only read may stem from a write whose flush has failed.
+        let new = Some(&record).filter(|_| known.as_ref() != Some(&record) || !votes.is_empty());
+        let (found, outcome) = match file.update(known.as_ref(), new) {
+            Ok(found) => (found, Ok(())),
+            Err(error) => match file.read() {
+                Ok(found) => (found, Err(error)),
+                Err(_) => return Err(error),
+            },
+        };
+        let mut state = self.state();
+        if found != *known {
+            *known = found.clone();
+            if state.record.catch_up_with(found.unwrap_or_default()) {
+                state.has_news = true;
+                state.voters.clear();
+            }
+        } else if outcome.is_ok() {
+            *known = Some(record);
+            for voter in state.voters.values_mut() {
+                votes.get(&voter.run).inspect(|vote| voter.let_send(**vote));
+            }
         }
-        place.and(file.write(&record).map(|()| *known = Some(record)))
+        outcome
     }
 
     fn note_outcome(&self, outcome: Result<()>) {
         let failure = outcome.err().map(|error| format!("{error:#}"));
         let before = std::mem::replace(&mut self.state().failure, failure.clone());
         if let Some(failure) = failure.filter(|it| before.as_ref() != Some(it)) {
-            warn!("the site has no witness on disk for now, since {failure}");
+            warn!("the site cannot vote for now, since {failure}");
         }
     }
 
@@ -143,39 +150,40 @@ impl Witness {
         action(&mut self.state().record)
     }
 
-    /// Takes the reports of a process of incarnation `number`, which is about to be shown the record.
+    /// The record that a new process of incarnation `number` is to be shown, and what takes its
+    /// [reports](septet_ledger::handover::Report::Vote).
     ///
     /// Rule: it is no longer heard once the file has shown more, or it would overwrite that.
     ///
-    /// Rule: a confirmation is written at once, since the power may fail again soon. So is the first
-    /// report after a quiet time, since the file vouches for a snapshot from any moment of that time.
-    pub fn listener(&self, number: u64) -> impl Fn(&[u8]) + use<> {
-        let (witness, catch_ups) = (self.clone(), self.state().catch_ups);
-        move |report| {
-            let state = &mut *witness.state();
-            let is_heard = state.catch_ups == catch_ups;
-            let Some(new) = Watermark::decode(report).filter(|_| is_heard) else { return };
-            let is_urgent = std::mem::take(&mut state.is_quiet)
-                || state.record.watermark(number).is_none_or(|old| old.disk != new.disk);
-            state.record.note(number, new);
-            state.writer.iter().filter(|_| is_urgent).for_each(thread::Thread::unpark);
-        }
+    /// Rule: a confirmation is written at once, since the power may fail again soon.
+    pub fn listener(&self, number: u64) -> (impl Fn(u64, Option<Watermark>) + use<>, Record) {
+        let (witness, state) = (self.clone(), &mut *self.state());
+        state.runs += 1;
+        let run = state.runs;
+        state.voters.retain(|kept, _| !state.record.has_replaced(*kept));
+        state.voters.insert(number, Voter { run, waiting: None, last_vote: 0, order: None });
+        let hear = move |vote, watermark: Option<Watermark>| {
+            let State { record, voters, writer, .. } = &mut *witness.state();
+            let voter = voters.get_mut(&number).filter(|voter| voter.run == run);
+            let Some((voter, new)) = voter.zip(watermark) else { return };
+            let is_urgent = std::mem::replace(&mut voter.last_vote, vote) != vote
+                || record.watermark(number).is_none_or(|old| old.disk != new.disk);
+            record.note(number, new);
+            voter.waiting = Some(vote).filter(|vote| *vote > 0);
+            match writer {
+                Some(writer) if is_urgent => writer.unpark(),
+                Some(_) => {}
+                None => voter.waiting.into_iter().for_each(|vote| voter.let_send(vote)),
+            }
+        };
+        (hear, state.record.clone())
     }
 
-    /// Keeps telling a new process of incarnation `number` how far the file has its votes.
+    /// Keeps telling that process which votes it may send.
     pub fn keep_telling(&self, number: u64, order: impl Fn(&Order) + Send + 'static) {
-        let mut state = self.state();
-        if let Some(round) = state.written_round(number) {
-            order(&Order::Witnessed(Some(round)));
+        if let Some(voter) = self.state().voters.get_mut(&number) {
+            voter.order = Some(Box::new(order));
         }
-        if state.writer.is_some() {
-            state.replicas.insert(number, Box::new(order));
-        }
-    }
-
-    /// A vote waits for the file.
-    pub fn write_now(&self) {
-        self.state().writer.iter().for_each(thread::Thread::unpark);
     }
 
     /// Whether the replicas must be checked again, since the last call.

@@ -22,6 +22,15 @@ pub struct Record {
 }
 
 impl Record {
+    /// Reads what release 0.1.0 has stored.
+    pub(super) fn decode_short(bytes: &[u8]) -> Option<Self> {
+        let (in_force, short, rescue_steps): (_, Vec<_>, _) = borsh::from_slice(bytes).ok()?;
+        let whole = |(number, identity, round, stored, disk)| {
+            (number, Watermark { identity, round, stored, disk, last_vote: Default::default() })
+        };
+        Some(Self { in_force, watermarks: short.into_iter().map(whole).collect(), rescue_steps })
+    }
+
     /// Takes the word of the process that runs incarnation `number`.
     pub fn note(&mut self, number: u64, new: Watermark) {
         // After a restore, a candidate gets the number of an incarnation that the disk has forgotten.
@@ -73,8 +82,8 @@ impl Record {
         self.note_in_force(self.in_force.max(other.in_force));
         self.rescue_steps = self.rescue_steps.max(other.rescue_steps);
         for (number, theirs) in other.without_confirmations().watermarks {
-            let round = self.watermark(number).map(|it| it.round);
-            if theirs.round > round.unwrap_or_default() {
+            let own = self.watermark(number).map(|it| (it.round, it.last_vote));
+            if (theirs.round, theirs.last_vote) > own.unwrap_or_default() {
                 self.note(number, theirs);
             }
         }

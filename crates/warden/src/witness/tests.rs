@@ -1,7 +1,12 @@
 use super::*;
 use crate::{Config, Folder};
 use septet_ledger::{Cluster, DiskState, SealedPauses, Watermark, testing::Log};
-use std::fs;
+use sha2::{Digest, Sha256};
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    sync::mpsc::{Receiver, channel},
+};
 
 /// A cluster, and the genuine watermark of a replica that has voted in view 9.
 fn founded() -> (Arc<Cluster>, Watermark) {
@@ -12,7 +17,13 @@ fn founded() -> (Arc<Cluster>, Watermark) {
     log.cluster.pin(version.key());
     (
         log.cluster,
-        Watermark { identity: [1; 32], round: (0, 9), stored: SealedPauses::of(&version), disk },
+        Watermark {
+            identity: [1; 32],
+            round: (0, 9),
+            stored: SealedPauses::of(&version),
+            disk,
+            last_vote: Default::default(),
+        },
     )
 }
 
@@ -34,8 +45,40 @@ fn record_of(witness: &Witness) -> Record {
     witness.with(|record| record.clone())
 }
 
-fn report_of(record: &Record, round: (u64, u64)) -> Vec<u8> {
-    borsh::to_vec(&Watermark { round, ..record.watermark(1).unwrap().clone() }).unwrap()
+fn report_of(record: &Record, round: (u64, u64)) -> Option<Watermark> {
+    Some(Watermark { round, ..record.watermark(1)?.clone() })
+}
+
+/// Leaves the file as release 0.1.0 does. The next write has to replace it.
+fn write_in_first_format(file: &WitnessFile, record: &Record) {
+    let watermark = record.watermark(1).unwrap().encode_short();
+    let mut bytes = borsh::to_vec(&(1_u8, 0_u64, 1_u32, 1_u64)).unwrap();
+    bytes.extend(watermark.into_iter().chain([0; 8]));
+    bytes.extend(Sha256::digest(&bytes));
+    fs::write(file.path(), bytes).unwrap();
+}
+
+/// Plays a process of incarnation 1, all of whose votes are in one view. Each order that it gets
+/// comes with the last vote that the file had then.
+fn voter(witness: &Witness, file: &WitnessFile) -> (impl Fn(u64) + use<>, Receiver<(Order, u64)>) {
+    let ((hear, record), (sender, orders)) = (witness.listener(1), channel());
+    let file = file.clone();
+    let on_disk = move || file.recall().watermark(1).unwrap().last_vote.records;
+    witness.keep_telling(1, move |order| drop(sender.send((order.clone(), on_disk()))));
+    let vote = move |number| {
+        let mut watermark = record.watermark(1).unwrap().clone();
+        watermark.last_vote.records = number;
+        hear(number, Some(watermark));
+    };
+    (vote, orders)
+}
+
+/// Returns when an attempt at the file has begun and ended.
+fn wait_for_attempt(witness: &Witness) {
+    for _ in 0..2 {
+        let now = Instant::now();
+        wait_until(|| witness.state().tried_at > Some(now));
+    }
 }
 
 fn wait_until(mut condition: impl FnMut() -> bool) {
@@ -99,6 +142,7 @@ fn a_witness_that_a_snapshot_would_restore_confirms_no_disk() {
 #[test]
 fn a_witness_that_takes_no_writes_confirms_no_disk() {
     let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
+    write_in_first_format(&file, &record);
     // Unlike a mode, this stops root too.
     fs::create_dir(file.path().with_added_extension("new")).unwrap();
     let witness = Witness::start(Some(file));
@@ -110,7 +154,7 @@ fn a_witness_that_takes_no_writes_confirms_no_disk() {
 fn a_damaged_witness_counts_as_none() {
     let (_dir, file, _) = site_with_witness("../witness", "127.0.0.1");
     let whole = fs::read(file.path()).unwrap();
-    for at in 0..whole.len() {
+    for at in slots::SLOT_BYTES..=whole.iter().rposition(|byte| *byte != 0).unwrap() {
         let mut flipped = whole.clone();
         flipped[at] ^= 0x80;
         for bytes in [&flipped[..], &whole[..at]] {
@@ -145,23 +189,13 @@ fn a_replica_that_was_not_checked_against_a_late_witness_does_not_overwrite_it()
     let [volume, aside] = ["witness", "aside"].map(|name| dir.path().join(name));
     fs::rename(&volume, &aside).unwrap();
     let witness = Witness::start(Some(file));
-    let hear = witness.listener(1);
+    let (hear, _) = witness.listener(1);
     fs::rename(aside, volume).unwrap();
     wait_until(|| witness.take_news());
-    hear(&report_of(&record, (0, 3)));
+    hear(0, report_of(&record, (0, 3)));
     assert_eq!(record_of(&witness), record.clone().without_confirmations());
-    witness.listener(1)(&report_of(&record, (0, 10)));
+    witness.listener(1).0(0, report_of(&record, (0, 10)));
     assert_eq!(record_of(&witness).watermark(1).unwrap().round, (0, 10));
-}
-
-#[test]
-fn the_first_vote_after_a_quiet_time_is_written_at_once() {
-    let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
-    let witness = Witness::with_file(file.clone(), Duration::from_secs(3_600));
-    // The test passes without this pause too, but might then pass on the writer's first round.
-    thread::sleep(WRITE_INTERVAL);
-    witness.listener(1)(&report_of(&record, (0, 10)));
-    wait_until(|| file.recall().watermark(1).is_some_and(|it| it.round == (0, 10)));
 }
 
 #[test]
@@ -178,42 +212,66 @@ fn a_folder_from_before_a_step_of_a_rescue_is_refused() {
     assert!(file.check_rescue_steps(&folder).unwrap_err().to_string().contains("an old copy"));
 }
 
-/// The replica holds its vote back until it hears of that round, or that the witness counts as none.
 #[test]
-fn a_replica_hears_of_a_round_only_once_the_file_refutes_older_snapshots() {
-    let (_dir, file, snapshot) = site_with_witness("../witness", "127.0.0.1");
+fn each_vote_is_written_at_once_and_sent_only_then_also_to_a_file_of_the_first_release() {
+    let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
+    write_in_first_format(&file, &record);
     let witness = Witness::with_file(file.clone(), Duration::from_secs(3_600));
-    let ((sender, orders), reader) = (std::sync::mpsc::channel(), file.clone());
-    let on_disk = move || reader.recall().watermark(1).unwrap().round;
-    witness.keep_telling(1, move |order| drop(sender.send((order.clone(), on_disk()))));
-    let next = || orders.recv_timeout(Duration::from_secs(60)).unwrap();
-    let vote = |view| {
-        witness.listener(1)(&report_of(&snapshot, (0, view)));
-        witness.write_now();
-        next()
-    };
-    assert_eq!(next(), (Order::Witnessed(Some((0, 9))), (0, 9)));
-    for view in [10, 11] {
-        assert_eq!(vote(view), (Order::Witnessed(Some((0, view))), (0, view)));
+    assert_eq!(record_of(&witness), record);
+    let (vote, orders) = voter(&witness, &file);
+    for number in 1..=3 {
+        vote(number);
+        let order = orders.recv_timeout(Duration::from_secs(60));
+        assert_eq!(order, Ok((Order::SendVote(number), number)));
     }
-    fs::create_dir(file.path().with_added_extension("new")).unwrap();
-    assert_eq!(vote(12), (Order::Witnessed(None), (0, 11)));
 }
 
-/// The volume fails from the end of a standstill until the machine is restored, so votes do not wait for it.
+/// Bug 402. The volume would come back with a file that vouches for a snapshot without the vote.
 #[test]
-#[should_panic(expected = "it confirms a disk that lacks a vote")]
-fn known_bug_402_a_snapshot_from_a_standstill_is_not_confirmed_once_the_site_has_voted() {
-    let (_dir, file, snapshot) = site_with_witness("../witness", "127.0.0.1");
+fn a_vote_waits_for_as_long_as_the_volume_is_away() {
+    let (dir, file, _) = site_with_witness("../witness", "127.0.0.1");
     let witness = Witness::start(Some(file.clone()));
-    let draft = file.path().with_added_extension("new");
-    // This write never takes effect, and its warden is gone before it could try again.
-    fs::create_dir(&draft).unwrap();
-    witness.listener(1)(&report_of(&snapshot, (0, 10)));
-    let state = Arc::downgrade(&witness.0);
-    drop(witness);
-    wait_until(|| state.strong_count() == 0);
-    fs::remove_dir(draft).unwrap();
-    let recalled = record_of(&Witness::start(Some(file)));
-    assert!(recalled != snapshot, "it confirms a disk that lacks a vote");
+    let (vote, orders) = voter(&witness, &file);
+    let [volume, aside] = ["witness", "aside"].map(|name| dir.path().join(name));
+    fs::rename(&volume, &aside).unwrap();
+    vote(1);
+    (0..3).for_each(|_| wait_for_attempt(&witness));
+    assert!(witness.problem().is_some() && orders.try_recv().is_err());
+    fs::rename(aside, volume).unwrap();
+    assert_eq!(orders.recv_timeout(Duration::from_secs(60)), Ok((Order::SendVote(1), 1)));
+    assert!(!witness.take_news());
+}
+
+/// Bug 784. The file has two more votes of the same view than the warden remembers.
+#[test]
+fn a_machine_that_is_restored_with_its_memory_sends_no_vote() {
+    let (_dir, file, mut later) = site_with_witness("../witness", "127.0.0.1");
+    let witness = Witness::start(Some(file.clone()));
+    let (vote, orders) = voter(&witness, &file);
+    later.watermarks.get_mut(&1).unwrap().last_vote.records = 2;
+    file.write(&later).unwrap();
+    vote(1);
+    (0..3).for_each(|_| wait_for_attempt(&witness));
+    assert!(witness.take_news() && orders.try_recv().is_err());
+    assert_eq!(file.recall(), later.without_confirmations());
+}
+
+/// A restored kernel remembers which blocks the file had.
+#[test]
+fn the_file_is_overwritten_in_place_and_a_torn_write_leaves_the_record_before() {
+    let (_dir, file, mut record) = site_with_witness("../witness", "127.0.0.1");
+    let first = fs::File::open(file.path()).unwrap();
+    for steps in 1..=3 {
+        let (before, old_bytes) = (record.clone(), fs::read(file.path()).unwrap());
+        record.rescue_steps = steps;
+        file.write(&record).unwrap();
+        assert_eq!(first.metadata().unwrap().nlink(), 1, "it was replaced");
+        let mut torn = fs::read(file.path()).unwrap();
+        let last = (0..torn.len()).rfind(|at| torn[*at] != old_bytes[*at]).unwrap();
+        torn[last] = old_bytes[last];
+        fs::write(file.path(), torn).unwrap();
+        assert_eq!(file.recall(), before);
+        file.write(&record).unwrap();
+        assert_eq!(file.recall(), record);
+    }
 }

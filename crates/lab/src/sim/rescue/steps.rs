@@ -188,7 +188,14 @@ pub async fn found(
         let host = host(world, machine);
         store_unsealed(&host, tries.each_ref()).await?;
         let founder = Incarnation { number: 1, ..Incarnation::default() }.into();
-        processes.push(Process::start(host, &setup, founder, false, false, &Default::default())?);
+        processes.push(Process::start(
+            host,
+            &setup,
+            founder,
+            false,
+            false,
+            &crate::sim::witness::Witness::new(),
+        )?);
     }
     processes.iter().for_each(|process| process.replica.alone());
     Ok((setup.cluster, processes))

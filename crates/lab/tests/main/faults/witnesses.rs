@@ -86,3 +86,27 @@ fn survivors_without_a_witness_serve_after_the_command_that_status_names() {
     }
     wait_until("both serve", || serves(1) && serves(2));
 }
+
+/// Bug 402. A snapshot from before a vote that the witness has missed would pass as current.
+#[test]
+fn a_witness_that_takes_no_writes_stops_only_its_sites_votes_and_they_resume_unaided() {
+    let cluster = small_cluster().sites(4).start();
+    add(&cluster, "earlier.quill.");
+    // Unlike a mode, a folder in the file's place stops root too.
+    let block = "f=$(ls -d ../witnesses/site-1-* | head -1); until mkdir $f; do rm -f $f; done";
+    shell(&cluster, 1, block);
+    let reports = |site, kind| status(&cluster, site).problems.iter().any(|it| it.kind == kind);
+    wait_until("it reports its witness", || reports(1, ProblemKind::WitnessUnavailable));
+    cluster.stop(4);
+    wait_until("two sites alone seal nothing", || reports(2, ProblemKind::Stalled));
+    let objection = status(&cluster, 1).cannot_vote.map(|it| it.to_string());
+    assert_eq!(objection.as_deref(), Some("witness-late"));
+
+    cluster.start(4);
+    add(&cluster, SAVED);
+    wait_until("it follows the zone without a vote", || has(&cluster, 1, SAVED));
+
+    cluster.stop(4);
+    shell(&cluster, 1, "rmdir ../witnesses/site-1-*/");
+    add(&cluster, "later.quill.");
+}

@@ -24,7 +24,6 @@
 mod exchange;
 pub mod rejoin;
 pub mod witness;
-mod witness_lag;
 
 use crate::{
     secrets::{Keyring, PeersMarks},
@@ -46,7 +45,7 @@ use std::{
     time::Duration,
 };
 
-/// A disk that goes back by less than this is not found out, and is left to [`Finalizations`].
+/// A disk that goes back by less than this is left to the [`witness`] and to [`Finalizations`].
 ///
 /// [`Finalizations`]: crate::votes::Finalizations
 pub const MARK_INTERVAL: Duration = Duration::from_millis(500);
@@ -318,6 +317,10 @@ impl<E: Runtime> Fitness<'_, E> {
             self.keyring.set_mark(heard)?;
             check(self.ctx, self.gate, heard, "its witness or a peer shows").await?;
             self.publish(heard);
+        }
+        if self.gate.witnessed.shows_lost_votes() {
+            let finding = "its disk has gone back: its witness shows a vote that its journal lacks";
+            return Err(rejoin::convict(self.ctx, anyhow::anyhow!(finding).context(Unfit)).await);
         }
         regain(self.gate, heard.height).await;
         Ok(())

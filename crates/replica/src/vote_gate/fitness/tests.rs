@@ -924,6 +924,7 @@ fn a_replica_that_its_witness_has_found_out_pledges_only_beside_a_site_that_got_
                 round: (0, view),
                 stored: SealedPauses::of(old),
                 disk: septet_ledger::DiskState::Confirmed,
+                last_vote: Default::default(),
             });
             replica.gate.compare_with_witness(&ctx, Mark::default()).await.unwrap();
             replica.follower.tip.sealed.set(Some(fetched.clone()));

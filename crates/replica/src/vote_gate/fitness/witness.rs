@@ -6,12 +6,14 @@
 //!
 //! Rule: a disk is confirmed only by something that no restore brings back. That is a witness, the
 //! site's administrator, a lease, or the fact that the incarnation has never had a ticket.
+//!
+//! Rule: no vote leaves the site before its witness has it, however long that takes. Otherwise the
+//! witness would confirm a snapshot that lacks the vote (journal/bug-402-witness-that-lags.md).
 
-use super::witness_lag::WitnessLag;
 use crate::{vote_gate::VoteGate, votes::StoredVotes};
 use commonware_utils::sync::Mutex;
 use septet_follower::runtime::{Runtime, Watched};
-use septet_ledger::{DiskState, SealedPauses, Watermark, handover::Report};
+use septet_ledger::{DiskState, JournalPlace, SealedPauses, Watermark, handover::Report};
 use septet_protocol::{
     encode,
     wire::{Mark, Round},
@@ -21,6 +23,8 @@ use std::time::Duration;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// An unchanged watermark is reported again after so many intervals, since a paused warden misses some.
 const REPEAT_INTERVALS: u64 = 10;
+/// A site whose vote has waited for this long counts as a fault.
+const LATE_AFTER: Duration = Duration::from_secs(1);
 /// A witness that is behind the disk by more than both of these has not been kept up to date.
 const MAX_LAG_MS: u64 = 3_000;
 const MAX_LAG_BLOCKS: u64 = 16;
@@ -34,7 +38,27 @@ pub struct Witnessed {
     lost: Mutex<Mark>,
     /// How far earlier runs have voted, by the mark in its secrets. A new witness must learn that too.
     kept_round: Mutex<Round>,
-    pub lag: WitnessLag,
+    shows_lost_votes: Mutex<bool>,
+    votes: Watched<Votes>,
+}
+
+/// The votes of this run, on their way to the witness.
+#[derive(Clone, Copy, Default)]
+struct Votes {
+    /// False under a warden of release 0.1.0, which would never answer.
+    must_wait: bool,
+    last: JournalPlace,
+    /// How many have begun to wait, and how many of those the witness has.
+    begun: u64,
+    witnessed: u64,
+    /// The uptime since which one has waited without any answer.
+    waiting_since: Duration,
+}
+
+impl Votes {
+    fn is_waiting(&self) -> bool {
+        self.witnessed < self.begun
+    }
 }
 
 impl Witnessed {
@@ -50,6 +74,16 @@ impl Witnessed {
     /// What the disk had reached, if it has been found to lack some of that.
     pub fn lost(&self) -> Mark {
         *self.lost.lock()
+    }
+
+    /// Where the last vote is that this run has cast, or has found in its journal.
+    pub fn last_vote(&self) -> JournalPlace {
+        self.votes.get().last
+    }
+
+    /// Whether the witness had a vote at the start that the vote journal lacked.
+    pub fn shows_lost_votes(&self) -> bool {
+        *self.shows_lost_votes.lock()
     }
 
     /// A lease takes every version that a quorum has fenced, and so every saved update.
@@ -78,6 +112,40 @@ impl VoteGate {
         }
     }
 
+    /// Tells it, before it runs, that its warden answers each [`Report::Vote`].
+    pub fn expect_witness(&self) {
+        self.witnessed.votes.with(|votes| votes.must_wait = true);
+    }
+
+    /// Returns when the vote that has been flushed at `place` may be sent.
+    pub async fn wait_for_witness(&self, place: JournalPlace) {
+        // Until it has stored a version it has no watermark, and so the witness confirms no disk.
+        let has_watermark = self.chain.stored.get().is_some();
+        let number = self.witnessed.votes.update(|votes| {
+            if !votes.is_waiting() {
+                votes.waiting_since = (self.node.uptime)();
+            }
+            votes.last = votes.last.max(place);
+            votes.begun += u64::from(votes.must_wait && has_watermark);
+            votes.begun
+        });
+        self.witnessed.votes.until(|votes| votes.witnessed >= number).await;
+    }
+
+    /// See [`septet_ledger::handover::Order::SendVote`].
+    pub fn send_vote(&self, number: u64) {
+        self.witnessed.votes.update(|votes| {
+            if number > votes.witnessed {
+                (votes.witnessed, votes.waiting_since) = (number, (self.node.uptime)());
+            }
+        });
+    }
+
+    pub(crate) fn is_witness_late(&self) -> bool {
+        let votes = self.witnessed.votes.get();
+        votes.is_waiting() && (self.node.uptime)() > votes.waiting_since + LATE_AFTER
+    }
+
     /// Passes on an administrator's word that the disk was not restored. A witness outweighs that.
     pub fn confirm_disk(&self) {
         self.witnessed.confirm();
@@ -95,15 +163,22 @@ impl VoteGate {
         witnessed.watermark.lock().take_if(|it| !self.chain.agrees_with(&it.stored));
         let Some(watermark) = witnessed.watermark.lock().clone() else { return Ok(()) };
         let (epoch, stored_epoch) = (watermark.round.0, self.chain.stored_epoch());
-        let last_view = match epoch < stored_epoch {
-            true => None,
-            false => StoredVotes::read(ctx, epoch).await?.last_view(),
+        let ends_of = async |epoch| match epoch < stored_epoch {
+            true => Ok(Default::default()),
+            false => StoredVotes::read(ctx, epoch).await.map(|it| (it.last_view(), it.end())),
         };
+        let (last_view, mut end) = ends_of(epoch).await?;
+        if watermark.last_vote.epoch != epoch {
+            (_, end) = ends_of(watermark.last_vote.epoch).await?;
+        }
+        let has_lost_votes =
+            watermark.has_votes_beyond(stored_epoch, (epoch, last_view.unwrap_or(0)), end);
+        *witnessed.shows_lost_votes.lock() = has_lost_votes;
         let own = self.chain.stored.get().map(|it| it.seal().claim).unwrap_or_default();
         let theirs = watermark.stored.seal.claim;
         let has_lagged = own.time_ms.abs_diff(theirs.time_ms) > MAX_LAG_MS
             && own.height.saturating_sub(theirs.height) > MAX_LAG_BLOCKS;
-        if watermark.is_beyond((own.height, stored_epoch), (epoch, last_view.unwrap_or(0))) {
+        if has_lost_votes || theirs.height > own.height {
             tracing::warn!(theirs.height, own.height, "its witness remembers more than its disk");
             *witnessed.lost.lock() = Mark { epoch, view: watermark.round.1, height: theirs.height };
             witnessed.disk.set(DiskState::Old);
@@ -115,33 +190,33 @@ impl VoteGate {
     }
 
     /// Reports nothing until the disk `is_compared` with the witness. Never ends.
-    ///
-    /// Rule: the first vote after a quiet time is reported at once, and so is one that
-    /// [waits](WitnessLag). Until then the witness vouches for a snapshot from any moment of that time.
     pub(crate) async fn report_watermarks(
         &self,
         ctx: &impl Runtime,
         is_compared: impl Fn() -> bool,
         report: &impl Fn(Report),
     ) {
-        let (mut told, mut is_quiet) = (None, false);
+        let (Witnessed { disk, votes, .. }, mut told) = (&*self.witnessed, None);
+        let mut seen = Votes::default();
         for interval in 0.. {
-            let (disk, before) = (&self.witnessed.disk, self.witnessed.disk());
-            let round = self.journaled_view.get();
-            let vote_waits = commonware_macros::select! {
-                _ = self.witnessed.lag.vote_waits() => true,
-                _ = ctx.sleep(REPORT_INTERVAL) => false,
-                _ = self.journaled_view.until(|now| is_quiet && *now != round) => false,
-                _ = disk.until(|now| *now != before) => false,
-            };
-            let watermark = is_compared().then(|| self.watermark()).flatten();
-            is_quiet = watermark == told;
-            if !is_quiet || interval % REPEAT_INTERVALS == 0 {
-                watermark.iter().for_each(|it| report(Report::Watermark(encode(it).into())));
-                told = watermark;
+            let before = disk.get();
+            commonware_macros::select! {
+                _ = votes.until(|now| now.begun != seen.begun) => {},
+                _ = ctx.sleep(REPORT_INTERVAL) => {},
+                _ = disk.until(|now| *now != before) => {},
             }
-            if vote_waits {
-                report(Report::VoteWaits);
+            // The count comes first, so that the watermark has all those votes.
+            seen = votes.get();
+            let Some(watermark) = is_compared().then(|| self.watermark()).flatten() else {
+                continue;
+            };
+            let is_due = seen.is_waiting() || interval % REPEAT_INTERVALS == 0;
+            if is_due || told.as_ref() != Some(&watermark) {
+                report(match seen.must_wait {
+                    true => Report::Vote(seen.begun, encode(&watermark).into()),
+                    false => Report::Watermark(watermark.encode_short()),
+                });
+                told = Some(watermark);
             }
         }
     }
@@ -150,11 +225,13 @@ impl VoteGate {
     fn watermark(&self) -> Option<Watermark> {
         let mut round = self.journaled_view.get().max(*self.witnessed.kept_round.lock());
         let mut stored = SealedPauses::of(&*self.chain.stored.get()?);
+        let mut last_vote = self.witnessed.last_vote();
         if let Some(earlier) = self.witnessed.watermark.lock().clone() {
-            round = round.max(earlier.round);
+            (round, last_vote) = (round.max(earlier.round), last_vote.max(earlier.last_vote));
             stored = std::cmp::max_by_key(earlier.stored, stored, SealedPauses::height);
         }
-        Some(Watermark { identity: self.node.identity, round, stored, disk: self.witnessed.disk() })
+        let (identity, disk) = (self.node.identity, self.witnessed.disk());
+        Some(Watermark { identity, round, stored, disk, last_vote })
     }
 }
 
@@ -162,41 +239,58 @@ impl VoteGate {
 mod tests {
     use super::*;
     use commonware_runtime::{Clock, Runner, deterministic};
+    use futures::FutureExt;
     use septet_ledger::testing::Log;
 
-    /// The last round that a replica has reported after `quiet_ms`, the `vote` if any, and 5 ms more.
-    fn reported_round(kept: Mark, quiet_ms: u64, vote: Option<Round>) -> Round {
+    /// Plays `scene` beside a replica that reports, and shows it the last report.
+    fn with_reports(
+        kept: Mark,
+        scene: impl AsyncFnOnce(&deterministic::Context, &VoteGate, &dyn Fn() -> (u64, Watermark)),
+    ) {
         let crate::Replica { gate, follower, .. } = crate::Replica::for_test(0);
         follower.stored.set(Some(Log::serving(1, 0).versions.pop().unwrap().0.into()));
+        gate.expect_witness();
         deterministic::Runner::default().start(|ctx| async move {
             gate.compare_with_witness(&ctx, kept).await.unwrap();
             let last = Mutex::new(None);
             let hear = |report| {
-                let Report::Watermark(bytes) = report else { unreachable!() };
-                *last.lock() = Watermark::decode(&bytes);
+                let Report::Vote(number, bytes) = report else { unreachable!() };
+                *last.lock() = Some((number, Watermark::decode(&bytes).unwrap()));
             };
-            let events = async {
-                ctx.sleep(Duration::from_millis(quiet_ms)).await;
-                vote.into_iter().for_each(|round| gate.note_journaled(round));
-                ctx.sleep(Duration::from_millis(5)).await;
-            };
+            let take = || last.lock().take().unwrap();
             commonware_macros::select! {
                 _ = gate.report_watermarks(&ctx, || true, &hear) => {},
-                _ = events => {},
+                _ = scene(&ctx, &gate, &take) => {},
             }
-            last.into_inner().unwrap().round
         })
     }
 
     #[test]
-    fn the_first_vote_after_a_quiet_time_is_reported_at_once() {
-        for quiet_ms in [250, 1_020, 60_060] {
-            assert_eq!(reported_round(Mark::default(), quiet_ms, Some((0, 7))), (0, 7));
-        }
+    fn each_vote_is_reported_at_once_and_again_until_the_witness_has_it() {
+        with_reports(Mark::default(), async |ctx, gate, last_report| {
+            for number in 1..=3 {
+                let place = JournalPlace { epoch: 0, file: 0, records: number };
+                gate.note_journaled((0, 9));
+                let mut vote = Box::pin(gate.wait_for_witness(place));
+                for pause_ms in [5, 100, 60_000] {
+                    gate.send_vote(number - 1);
+                    assert!((&mut vote).now_or_never().is_none());
+                    ctx.sleep(Duration::from_millis(pause_ms)).await;
+                    let (reported, watermark) = last_report();
+                    assert_eq!((reported, watermark.last_vote), (number, place));
+                }
+                assert!((&mut vote).now_or_never().is_none());
+                gate.send_vote(number);
+                assert!(vote.now_or_never().is_some());
+            }
+        });
     }
 
     #[test]
     fn a_new_witness_hears_of_the_votes_of_earlier_runs() {
-        assert_eq!(reported_round(Mark { epoch: 0, view: 9, height: 0 }, 500, None), (0, 9));
+        with_reports(Mark { epoch: 0, view: 9, height: 0 }, async |ctx, _, last_report| {
+            ctx.sleep(Duration::from_millis(500)).await;
+            assert_eq!(last_report().1.round, (0, 9));
+        });
     }
 }

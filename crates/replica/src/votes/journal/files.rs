@@ -43,6 +43,7 @@ impl<S: Storage> Drop for Files<S> {
 /// The file that takes records, and when it is replaced.
 struct OpenFile<B> {
     writer: Writer<B>,
+    records: u64,
     limit_bytes: u64,
     expires_at: Option<SystemTime>,
 }
@@ -65,12 +66,18 @@ impl<S: Storage + Clock + Spawner> Files<S> {
         self.open.as_ref().is_none_or(|file| file.is_spent(0, self.storage.current()))
     }
 
+    /// The number of the open file, and how many records it has.
+    pub fn end(&self) -> (u64, u64) {
+        self.open.as_ref().map_or((0, 0), |file| (file.writer.number, file.records))
+    }
+
     /// Adds `record` to the open file, and flushes it.
     pub async fn append(&mut self, record: &Bytes) -> anyhow::Result<()> {
         let Some(mut file) = self.open.take() else {
             anyhow::bail!("an earlier write to {} has failed", self.folder)
         };
         file.writer.append([record]).await?;
+        file.records += 1;
         let now = self.storage.current();
         if self.next.is_none() && file.is_spent(self.file_bytes / 8, now + AHEAD) {
             self.next = Some((now, self.make()));
@@ -105,7 +112,7 @@ impl<S: Storage + Clock + Spawner> Files<S> {
         let limit_bytes = writer.size + writer.size.max(self.file_bytes);
         let expires_at =
             (writer.size <= MAX_AGING_BYTES).then(|| self.storage.current() + FILE_AGE);
-        self.open = Some(OpenFile { writer, limit_bytes, expires_at });
+        self.open = Some(OpenFile { writer, records: 1, limit_bytes, expires_at });
         Ok(())
     }
 

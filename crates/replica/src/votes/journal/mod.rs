@@ -8,6 +8,8 @@
 //! **Rule:** a vote is on disk before it is sent, with all that Simplex wrote before it. So is the first
 //! entry of any later view, since marks and witnesses go by the last view on disk.
 //!
+//! **Rule:** a vote is also with the site's witness before it is sent, even one of an earlier run.
+//!
 //! Simplex also asks for a flush after each certificate. That is deferred to the next vote's flush.
 //! A certificate commits this replica to nothing, so a crash that loses it is like one just before it came.
 //! That is not so for a handover's: a replica notes the new roster on disk, and must be able to prove it.
@@ -34,11 +36,12 @@ use commonware_runtime::{Clock, Spawner, Storage, buffer::paged::CacheRef};
 use commonware_storage::journal::segmented::variable;
 use commonware_utils::{NZU16, NZUsize, sync::Mutex};
 use files::Files;
-use futures::{Stream, StreamExt as _, future::BoxFuture};
+use futures::{FutureExt as _, Stream, StreamExt as _, future::BoxFuture};
 use septet_follower::{
     runtime::{Runtime, Watched},
     store::{FROM_DISK, Flaw, Reader},
 };
+use septet_ledger::JournalPlace;
 use septet_protocol::encode;
 use std::{collections::BTreeMap, num::NonZeroUsize, time::Duration};
 
@@ -77,6 +80,7 @@ pub struct StoredVotes {
     folder: String,
     contents: Contents,
     file_numbers: Vec<u64>,
+    end: JournalPlace,
     /// The name of a file that is damaged, or else of one that is torn.
     flawed: Option<(String, Flaw)>,
 }
@@ -85,14 +89,18 @@ impl StoredVotes {
     /// Reads all that is sound, and changes nothing.
     pub async fn read(storage: &impl Storage, epoch: u64) -> anyhow::Result<Self> {
         let (contents, file_numbers, flawed) = Default::default();
-        let mut stored = Self { folder: journal_of(epoch), contents, file_numbers, flawed };
+        let end = JournalPlace { epoch, ..Default::default() };
+        let mut stored = Self { folder: journal_of(epoch), contents, file_numbers, end, flawed };
         for mut file in Reader::own_files(storage, &stored.folder).await? {
+            let mut end = JournalPlace { epoch, file: file.number.unwrap_or(0), records: 0 };
             while let Some(records) = file.read(FROM_DISK).await? {
                 for (_, bytes) in records {
                     let Record { oldest_view, sections } =
                         borsh::from_slice(&bytes).map_err(|_| damage_to(&file.name))?;
                     stored.contents.extend(sections);
                     stored.contents = stored.contents.split_off(&oldest_view);
+                    end.records += 1;
+                    stored.end = end;
                 }
             }
             stored.file_numbers.extend(file.number);
@@ -111,6 +119,11 @@ impl StoredVotes {
     /// Whether a file has a flaw that no crash leaves.
     pub fn is_damaged(&self) -> bool {
         matches!(self.flawed, Some((_, Flaw::Damaged)))
+    }
+
+    /// Where its last sound record is.
+    pub fn end(&self) -> JournalPlace {
+        self.end
     }
 
     /// What to report if votes are known to be missing, and a file has bytes that are no record.
@@ -156,8 +169,10 @@ pub struct VoteJournal<S: Storage> {
     on_flushed: Box<dyn Fn(u64) + Send + Sync>,
     /// Says whether a certificate's flush may be put off.
     pub may_defer: Box<dyn Fn() -> bool + Send + Sync>,
+    /// Where the votes of earlier runs end.
+    opened_at: JournalPlace,
     /// Is awaited between a vote's flush and its sending.
-    pub before_sending: Option<Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>>,
+    pub before_sending: Box<dyn Fn(JournalPlace) -> BoxFuture<'static, ()> + Send + Sync>,
 }
 
 #[derive(Default)]
@@ -177,12 +192,13 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
         file_bytes: u64,
         on_flushed: impl Fn(u64) + Send + Sync + 'static,
     ) -> Self {
-        let StoredVotes { folder, contents, file_numbers, .. } = stored;
+        let StoredVotes { folder, contents, file_numbers, end: opened_at, .. } = stored;
         let files = Files::new(storage, folder, file_numbers, file_bytes).into();
         let (contents, on_flushed) = (Mutex::new(contents), Box::new(on_flushed));
         let (flushes, unsent) = Default::default();
         let may_defer = Box::new(|| true);
-        Self { contents, flushes, files, unsent, on_flushed, may_defer, before_sending: None }
+        let before_sending = Box::new(|_| std::future::ready(()).boxed());
+        Self { contents, flushes, files, unsent, on_flushed, may_defer, opened_at, before_sending }
     }
 
     /// Opens the journal of `epoch` for voting. Fails with [`Unfit`] if it may have lost votes.
@@ -211,9 +227,9 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
             || self.flushes.with(|it| it.last_view) < Some(view)
             || !(self.may_defer)()
         {
-            self.flush(view).await?;
-            if let Some(wait) = self.before_sending.as_ref().filter(|_| self.unsent.exists()) {
-                wait().await;
+            let place = self.flush(view).await?;
+            if self.unsent.exists() {
+                (self.before_sending)(place).await;
             }
             return Ok(());
         }
@@ -223,7 +239,7 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
     }
 
     /// When this returns, the section of `view` is on disk, and so are all deferred ones.
-    async fn flush(&self, view: u64) -> anyhow::Result<()> {
+    async fn flush(&self, view: u64) -> anyhow::Result<JournalPlace> {
         let mut files = self.files.lock().await;
         let mut sections = self.take_deferred();
         if files.is_spent() {
@@ -235,7 +251,8 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
         }
         self.flushes.with(|it| it.last_view = it.last_view.max(Some(view)));
         (self.on_flushed)(view);
-        Ok(())
+        let (file, records) = files.end();
+        Ok(JournalPlace { file, records, ..self.opened_at })
     }
 
     /// Flushes the deferred sections that no vote follows in time. Ends only if the disk fails.

@@ -65,7 +65,11 @@ impl<S: Storage + Clock + Spawner> Storage for Sections<S> {
         Ok(())
     }
 
+    /// Simplex begins with this. It may send the votes that it then finds, without another flush.
     async fn scan(&self, _: &str) -> Result<Vec<Vec<u8>>, Error> {
+        if self.journal.opened_at.records > 0 {
+            (self.journal.before_sending)(self.journal.opened_at).await;
+        }
         Ok(self.journal.contents.lock().keys().map(|view| view.to_be_bytes().into()).collect())
     }
 }

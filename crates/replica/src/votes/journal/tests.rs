@@ -181,7 +181,7 @@ fn the_next_file_is_made_ahead_and_is_not_used_after_a_standstill() {
 fn only_a_vote_waits_after_its_flush() {
     deterministic::Runner::default().start(|disk| async move {
         let mut journal = VoteJournal::open(disk.child("votes"), 0, 1_000, |_| {}).await.unwrap();
-        journal.before_sending = Some(Box::new(|| Box::pin(std::future::pending())));
+        journal.before_sending = Box::new(|_| Box::pin(std::future::pending()));
         let sections = Sections::new(disk.child("sections"), journal, Alarm::default());
         write(&sections, 1, WriteOptions::SYNC).await;
         select! {
@@ -191,6 +191,40 @@ fn only_a_vote_waits_after_its_flush() {
         drop(sections);
         assert_eq!(StoredVotes::read(&disk, 0).await.unwrap().last_view(), Some(2));
     });
+}
+
+/// Bugs 402 and 754: the view alone does not tell a disk from a snapshot that lacks a second vote.
+#[test]
+fn each_vote_waits_with_a_place_that_no_earlier_disk_reaches_and_again_after_a_restart() {
+    const VIEWS: [u64; 10] = [9, 9, 8, 9, 9, 9, 9, 9, 9, 9];
+    let end_after = |votes: usize| {
+        deterministic::Runner::default().start(|disk| async move {
+            let (sender, places) = std::sync::mpsc::channel();
+            let start = async || {
+                let mut journal =
+                    VoteJournal::open(disk.child("votes"), 0, 1_000, |_| {}).await.unwrap();
+                let sender = sender.clone();
+                journal.before_sending = Box::new(move |place| {
+                    sender.send(place).unwrap();
+                    Box::pin(async {})
+                });
+                Sections::new(disk.child("sections"), journal, Alarm::default())
+            };
+            let sections = start().await;
+            for view in &VIEWS[..votes] {
+                vote(&sections, *view, WriteOptions::SYNC).await;
+            }
+            disk.sleep(MOMENT).await;
+            drop(sections);
+            let end = StoredVotes::read(&disk, 0).await.unwrap().end();
+            assert_eq!(places.try_iter().nth(votes - 1), Some(end));
+            views(&start().await).await;
+            assert_eq!(places.try_recv(), Ok(end));
+            end
+        })
+    };
+    let ends = Vec::from_iter((1..=VIEWS.len()).map(end_after));
+    assert!(ends.is_sorted_by(|a, b| a < b) && ends[9].file > 0, "{ends:?}");
 }
 
 #[test]

@@ -148,7 +148,9 @@ fn advice_on(kind: ProblemKind) -> &'static str {
             "had an incarnation that its disk does not know: if it was restored or reinstalled, \
              restart its warden. If not, see docs/runbooks/replace-a-site.md"
         }
-        ProblemKind::WitnessUnavailable => "has no working witness on disk: see docs/witness.md",
+        ProblemKind::WitnessUnavailable => {
+            "cannot vote until its witness works again: see docs/witness.md"
+        }
         ProblemKind::Stalled => "stores no new versions: if others do, check its disk and links",
         ProblemKind::Unfit => {
             "has lost its votes or secrets: a new incarnation takes over once the others are a quorum"

@@ -177,13 +177,12 @@ fn a_candidate_that_was_kept_warm_gives_way_to_an_operators_cold_one() {
     warm.wait().unwrap();
 }
 
-/// The test fills the pipe, as the seals that a replica shows would in 15 s.
+/// The test fills the pipe, as the seals that a replica shows would in 15 s. Its votes wait meanwhile.
 #[test]
-fn a_replica_goes_on_voting_while_its_warden_reads_no_reports() {
+fn a_replica_goes_on_serving_while_its_warden_reads_no_reports_and_then_votes_again() {
     use nix::sys::signal::{SIGCONT, SIGSTOP, kill};
     use std::{io::Write, os::unix::fs::OpenOptionsExt};
     let cluster = small_cluster().sites(4).start();
-    cluster.stop(1);
     let process = format!("/proc/{}", cluster.replica(4).unwrap().pid());
     let about = fs::read_to_string(format!("{process}/status")).unwrap();
     let parent = about.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap();
@@ -193,15 +192,19 @@ fn a_replica_goes_on_voting_while_its_warden_reads_no_reports() {
     let mut pipe = pipe.open(format!("{process}/fd/1")).unwrap();
     add(&cluster, SAVED);
     kill(warden, SIGSTOP).unwrap();
-    let are_saved = (0..4).all(|number| {
+    let are_served = (0..4).all(|number| {
         thread::sleep(Duration::from_secs(1));
         // There is room for short reports in the last page.
         while pipe.write(&[b' '; 3 << 10]).is_ok() {}
         let update = format!("update add n{number}.quill. 3600 NS ns.example.");
+        let is_served = || has(&cluster, 4, &format!("n{number}.quill.")).then_some(());
         cluster.update("r1", &update).status.success()
+            && septet_lab::cluster::poll(septet_lab::cluster::PATIENCE, is_served).is_some()
     });
     kill(warden, SIGCONT).unwrap();
-    assert!(are_saved, "its vote is missing");
+    assert!(are_served, "it has stopped");
+    cluster.stop(1);
+    add(&cluster, NEWER);
 }
 
 /// Site 4 runs while the others are restored, and shows its warden the fork. It is then stopped, and
