@@ -149,6 +149,9 @@ def main():
     for end, count in zip(itertools.accumulate(STEPS), STEPS):
         began = time.time()
         restart(SITES[end - count : end], NEW)
+        for site in SITES[end - count : end]:
+            while run(NEW, "site", "confirm-disk", site, "--dir", "c").returncode and time.time() < began + 10:
+                time.sleep(0.05)
         time.sleep(STEP_S)
         report(f"{end} sites upgraded", began)
     wait_until_all_serve()

@@ -119,10 +119,8 @@ async fn tell_empty_folders(world: &World) -> Result<(), Violation> {
     let has_zone = |site| world.warden(site).processes().any(|it| it.replica.stored().is_some());
     world.wait_for("the zone", || world.sites().all(has_zone)).await?;
     // Elsewhere the sites in an outage have 3 s to fetch each other's versions and pledges.
-    match last_refusal(world, &[1, 2], 15 * SECOND).await {
-        Some(last) if last > 12 * SECOND => tracing::info!("the zone stays dark"),
-        Some(last) if last > 3 * SECOND => tracing::info!("the zone is dark for a while"),
-        _ => {}
+    if last_refusal(world, &[1, 2], 15 * SECOND).await > Some(3 * SECOND) {
+        tracing::info!("the zone is dark");
     }
     Ok(())
 }
@@ -147,9 +145,12 @@ async fn tell_old_folders(world: &World) -> Result<(), Violation> {
         world.warden(site).machine.disk.restore("data/1", backup);
     }
     world.time.sleep(4 * SECOND).await;
-    if last_refusal(world, &[1, 2, 3, 4, 5, 6, 7], SECOND).await.is_some() {
-        let problem = "the zone stays dark".into();
-        return Err(Violation { promise: Promise::Live, problem });
+    // The two are too few to show that they have missed nothing (bug 511).
+    let view = |site| world.warden(site).answering().map(|it| it.replica.exposed().view());
+    world.time.sleep(SECOND).await;
+    if let Some(site) = world.sites().find(|it| view(*it).is_some_and(|it| it.outage.is_some())) {
+        let problem = format!("site {site} serves on the pledges of old disks");
+        return Err(Violation { promise: Promise::Saved, problem });
     }
     Ok(())
 }

@@ -168,11 +168,10 @@ fn shows(outcome: sim::Outcome, event: &str) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "it is dark for some seconds")]
+#[should_panic(expected = "two sound sites are too few")]
 fn known_bug_71_the_zone_is_served_once_five_sites_with_empty_folders_have_fetched_it() {
     let outcome = sim::returns::with_empty_folders(0, apart(25));
-    assert!(!outcome.tally.contains_key("the zone stays dark"), "the darkness does not end");
-    assert!(!shows(outcome, "the zone is dark for a while"), "it is dark for some seconds");
+    assert!(!shows(outcome, "the zone is dark"), "two sound sites are too few");
 }
 
 #[test]

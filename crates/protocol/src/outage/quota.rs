@@ -4,10 +4,8 @@
 //! and without the sites that know that they have lost votes. If too few are left without them, all
 //! sites that are present must agree.
 //!
-//! **Rule:** it must also hold without any one site whose disk is not confirmed. Such a disk may be an
-//! old copy, and the only site that could say so may be down. So f + 1 pledges are enough only if all
-//! their disks are confirmed, and otherwise it takes f + 2. If some of those have lost votes, all
-//! sites that are present must agree (journal/bug-372-one-old-disk.md).
+//! **Rule:** f + 1 of those pledges must come from confirmed disks. Any number of the others may be old
+//! copies, and the only sites that could say so may be down (journal/bug-511-old-disks-make-an-outage.md).
 
 use super::Doubts;
 use std::sync::Arc;
@@ -19,9 +17,8 @@ pub(super) struct Quota {
     pub sites: usize,
     /// Of sites that have not lost votes. If this is zero, the others count as spare ones too.
     sound: usize,
-    /// Of confirmed disks. One more pledge than this does as well, whatever the disks.
+    /// Of confirmed disks.
     confirmed: usize,
-    present: usize,
 }
 
 impl Quota {
@@ -30,14 +27,14 @@ impl Quota {
         let (sound, confirmed) = (present.saturating_sub(lost), faults + 1);
         let all_but_f = |sites: usize| sites.saturating_sub(faults).max(faults + 1);
         match sound > faults {
-            true => Self { sites: all_but_f(present), sound: all_but_f(sound), confirmed, present },
-            false => Self { sites: present.max(faults + 1), sound: 0, confirmed, present },
+            true => Self { sites: all_but_f(present), sound: all_but_f(sound), confirmed },
+            false => Self { sites: present.max(faults + 1), sound: 0, confirmed },
         }
     }
 
     /// So many pledges, whoever gives them.
     pub fn any(sites: usize) -> Self {
-        Self { sites, sound: 0, confirmed: 0, present: 0 }
+        Self { sites, sound: 0, confirmed: 0 }
     }
 
     pub fn is_met<'a>(&self, pledges: impl IntoIterator<Item = &'a Arc<Doubts>>) -> bool {
@@ -48,9 +45,6 @@ impl Quota {
             sound += usize::from(is_sound);
             confirmed += usize::from(is_sound && pledge.is_disk_confirmed);
         }
-        let counted = if sites >= self.present { sites } else { sound };
-        sites >= self.sites
-            && sound >= self.sound
-            && (confirmed >= self.confirmed || counted > self.confirmed)
+        sites >= self.sites && sound >= self.sound && confirmed >= self.confirmed
     }
 }

@@ -803,24 +803,26 @@ fn unconfirmed(word: &Word) -> Word {
     Word::Pledges(*until, Doubts { is_disk_confirmed: false, ..(**doubts).clone() }.into())
 }
 
-/// Five sites have saved an update, and one of them is back with a disk from before it. Each of the
-/// other six is down, abstains, or pledges with or without a confirmed disk.
+/// Five sites have saved an update, and some of them are back with disks from before it. Each of the
+/// others is down, abstains, or pledges with or without a confirmed disk.
 #[test]
-fn one_old_disk_makes_no_wrong_answer_whichever_sites_are_down() {
+fn old_disks_make_no_wrong_answer_whichever_sites_are_down() {
     let saved = Fact::Records([1; 20]);
     let [missed, has_it] = [pledge(9, &[]), pledge(9, &[saved])]
         .map(|word| [unconfirmed(&word), word, Word::Nothing, Word::Abstains]);
-    for choice in 0..4usize.pow(6) {
+    let choices = |old: u32| (0..4usize.pow(7 - old)).map(move |choice| (old, choice));
+    for (old, choice) in (1..=5).flat_map(choices) {
         let word =
             |at: u32| (if at < 2 { &missed } else { &has_it })[choice >> (2 * at) & 3].clone();
-        let words = Vec::from_iter((0..6).map(word).chain([missed[0].clone()]));
+        let words =
+            Vec::from_iter((0..7 - old).map(word).chain((0..old).map(|_| missed[0].clone())));
         let is_right = served_on(&words, 9).is_none_or(|served| served == (vec![saved], false));
-        assert!(is_right, "{choice:012b}");
+        assert!(is_right, "{old} old disks, {choice:012b}");
     }
 }
 
 #[test]
-fn three_confirmed_disks_serve_and_so_do_any_four() {
+fn three_confirmed_disks_serve_and_no_number_of_others_does() {
     let (confirmed, lie) = (pledge(9, &[]), pledge(9, &[Fact::Records([1; 20])]));
     let (rebooted, other_lie) = (unconfirmed(&confirmed), unconfirmed(&lie));
     let on = |words: &[&Word]| served_on(&Vec::from_iter(words.iter().copied().cloned()), 9);
@@ -829,11 +831,13 @@ fn three_confirmed_disks_serve_and_so_do_any_four() {
     let Word::Pledges(until, doubts) = &rebooted else { unreachable!() };
     let lost = Word::Pledges(*until, Doubts { has_lost_votes: true, ..(**doubts).clone() }.into());
     assert_eq!(on(&[&confirmed, &confirmed, &lost]), None);
-    assert_eq!(on(&[&rebooted, &rebooted, &rebooted, &lost, &lost, &lost, &lost]), EVERYTHING);
+    assert_eq!(on(&[&rebooted, &rebooted, &rebooted, &lost, &lost, &lost, &lost]), None);
     assert_eq!(on(&[&rebooted, &rebooted, &rebooted, &lost, &lost, &lost, &Word::Abstains]), None);
-    assert_eq!(on(&[&rebooted; 4]), EVERYTHING);
+    assert_eq!(on(&[&rebooted; 7]), None);
+    assert_eq!(on(&[&confirmed, &confirmed, &rebooted, &rebooted]), None);
+    assert_eq!(on(&[&confirmed, &confirmed, &confirmed, &rebooted, &lost]), EVERYTHING);
     assert_eq!(on(&[&confirmed, &confirmed, &confirmed, &other_lie, &other_lie]), EVERYTHING);
-    assert_eq!(on(&[&rebooted, &rebooted, &rebooted, &rebooted, &lie, &other_lie]), EVERYTHING);
+    assert_eq!(on(&[&rebooted, &rebooted, &rebooted, &rebooted, &lie, &other_lie]), None);
 }
 
 /// Two liars send new lists twenty times a second, and no pledge is renewed while those are weighed.

@@ -323,6 +323,7 @@ impl<E: Runtime> Fitness<'_, E> {
             return Err(rejoin::convict(self.ctx, anyhow::anyhow!(finding).context(Unfit)).await);
         }
         regain(self.gate, heard.height).await;
+        self.gate.witnessed.note_regained();
         Ok(())
     }
 

@@ -27,7 +27,7 @@ use septet_follower::{
     runtime::{Runtime, Watched},
     store::Writer,
 };
-use septet_ledger::{ProblemKind, Site, handover::LOST_VOTES};
+use septet_ledger::{DiskState, ProblemKind, Site, handover::LOST_VOTES};
 use septet_protocol::{
     encode,
     wire::{Nonce, Round, SignedVoteStatus, VoteStatus},
@@ -46,8 +46,9 @@ pub struct Rejoining {
     pub may_lack_saved_updates: bool,
     /// Unless this is empty, all that it may lack are the versions of these blocks, whose seals it has seen.
     pub lacks_only: Vec<Hash>,
-    /// No peer has shown that it came as far as this site's witness remembers.
-    is_beyond_all_peers: bool,
+    /// Rule: a replica whose witness has shown lost votes gives no pledge until it holds a lease or has
+    /// rejoined. An update is saved before it is sealed, and every peer may have missed it or lost it too.
+    is_found_out: bool,
     /// A peer has shown a mark that it had forgotten, or a version that a quorum may have.
     pub(super) is_contradicted: bool,
     /// The latest view that it has voted to nullify.
@@ -65,7 +66,7 @@ impl Rejoining {
     /// Whether it may lack saved updates besides those of the blocks that it `lists`.
     pub fn may_lack_more_than(&self, lists: impl Fn(&Hash) -> bool) -> bool {
         let lists_all = !self.lacks_only.is_empty() && self.lacks_only.iter().all(lists);
-        self.is_beyond_all_peers || (self.may_lack_saved_updates && !lists_all)
+        self.is_found_out || (self.may_lack_saved_updates && !lists_all)
     }
 
     /// The disk has failed, and that has ended its check. Only what was found until then counts.
@@ -164,8 +165,8 @@ pub(super) async fn wait(
                 return Err(anyhow::anyhow!(finding).context(Unfit));
             }
             let standings = Vec::from_iter(standings.lock().values().copied());
-            let is_beyond = is_beyond_all_peers(gate, &standings);
-            gate.rejoining.lock().is_beyond_all_peers = is_beyond;
+            let is_found_out = gate.witnessed.disk() == DiskState::Old;
+            gate.rejoining.lock().is_found_out = is_found_out;
             if heard == gate.node.peers().count() && shown <= gate.chain.sealed.height() {
                 gate.rejoining.lock().may_lack_saved_updates = false;
             }
@@ -186,17 +187,6 @@ pub(super) async fn wait(
     gate.has_rejoined.set(true);
     gate.node.problems.clear(ProblemKind::Unfit);
     Ok(round)
-}
-
-/// Rule: a replica whose witness has shown lost votes pledges only beside a site that got at least as
-/// far, by a later version or by its view. The witness may name no lost version, since an update is
-/// saved before it is sealed, and the peers may all have missed that update or lost it too.
-fn is_beyond_all_peers(gate: &VoteGate, standings: &[VoteStatus]) -> bool {
-    let lost = gate.witnessed.lost();
-    let is_as_far = |it: &VoteStatus| matches!(*it, VoteStatus::HasGivenUp(at) if at >= (lost.epoch, lost.view));
-    lost != Mark::default()
-        && gate.chain.sealed.height() <= lost.height
-        && !standings.iter().any(is_as_far)
 }
 
 /// The view in which it may rejoin, by the Rule above. A quorum that has given a view up goes on.

@@ -912,9 +912,11 @@ fn a_replica_that_has_lost_votes_gives_no_pledge_before_it_has_every_peers_versi
 /// It and four others were restored to snapshots from a standstill, just after they had saved an update.
 /// Their witnesses have their first votes, and no later version. Sites 1 and 2 stand in view 9.
 #[test]
-fn a_replica_that_its_witness_has_found_out_pledges_only_beside_a_site_that_got_as_far() {
+fn a_replica_that_its_witness_has_found_out_pledges_only_after_a_lease() {
     let [old, new] = &versions();
-    for (view, fetched, pledges) in [(10, old, false), (9, old, true), (10, new, true)] {
+    for (view, fetched, has_lease) in
+        [(10, old, false), (9, old, false), (10, new, false), (10, new, true)]
+    {
         with_replica(|ctx, replica, keyring| async move {
             let peers = stand_still(&ctx, &replica).await;
             peers[2..].iter().for_each(|peer| peer.gate.rejoining.lock().is_waiting = true);
@@ -928,9 +930,39 @@ fn a_replica_that_its_witness_has_found_out_pledges_only_beside_a_site_that_got_
             });
             replica.gate.compare_with_witness(&ctx, Mark::default()).await.unwrap();
             replica.follower.tip.sealed.set(Some(fetched.clone()));
+            if has_lease {
+                replica.gate.witnessed.note_lease();
+            }
             assert!(start(&ctx, &replica, &keyring).await.is_none());
             let abstains = replica.gate.rejoining().may_lack_more_than(|_| false);
-            assert_eq!(!abstains, pledges, "with a witness of view {view}");
+            assert_eq!(!abstains, has_lease, "with a witness of view {view}");
+        });
+    }
+}
+
+/// Bug 501. No quorum is left to give it a lease.
+#[test]
+fn a_disk_that_has_lost_only_versions_is_confirmed_again_once_it_has_fetched_them() {
+    use septet_ledger::{DiskState, JournalPlace, Watermark};
+    let [old, new] = &versions();
+    for (records, expected) in [(0, DiskState::Confirmed), (1, DiskState::Old)] {
+        with_replica(|ctx, replica, keyring| async move {
+            replica.follower.stored.set(Some(old.clone()));
+            replica.gate.note_watermark(Watermark {
+                identity: replica.node.identity,
+                round: (0, 0),
+                stored: SealedPauses::of(new),
+                disk: DiskState::Confirmed,
+                last_vote: JournalPlace { records, ..Default::default() },
+            });
+            replica.gate.compare_with_witness(&ctx, Mark::default()).await.unwrap();
+            let fetch = async {
+                ctx.sleep(Duration::from_secs(2)).await;
+                assert_eq!(replica.gate.witnessed.disk(), DiskState::Old);
+                replica.follower.stored.set(Some(new.clone()));
+            };
+            let (failure, ()) = futures::join!(start(&ctx, &replica, &keyring), fetch);
+            assert_eq!((failure.is_some(), replica.gate.witnessed.disk()), (records > 0, expected));
         });
     }
 }

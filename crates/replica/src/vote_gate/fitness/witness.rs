@@ -93,6 +93,14 @@ impl Witnessed {
         }
     }
 
+    /// The disk has lost no vote, and has every version again. So it is what the witness took it for.
+    pub(super) fn note_regained(&self) {
+        let remembered = self.watermark.lock().as_ref().map(|it| it.disk);
+        if self.disk() == DiskState::Old {
+            self.disk.set(remembered.filter(|it| *it != DiskState::Old).unwrap_or_default());
+        }
+    }
+
     fn confirm(&self) {
         self.disk.update(|disk| {
             if *disk == DiskState::Unconfirmed {

@@ -236,10 +236,9 @@ fn known_bug_24_three_sites_that_have_lost_their_keys_rejoin_four_sound_ones() {
     assert!(three_sites_rejoin(harm, &[], Duration::from_secs(30)), "only a rescue helps");
 }
 
-/// One site is too few for an outage, so the old replicas of the three must stay to pledge. A warden
-/// that has to start one again does so only after 20 s.
+/// Bug 511. One site is too few for an outage, and the three cannot tell whether it has missed updates.
 #[test]
-fn a_restored_quorum_beside_a_sound_site_does_not_leave_the_zone_dark() {
+fn a_restored_quorum_refuses_beside_a_sound_site_which_serves_when_it_is_told_to() {
     let cluster = small_cluster().sites(4).start();
     for site in 1..=3 {
         cluster.stop(site);
@@ -263,9 +262,20 @@ fn a_restored_quorum_beside_a_sound_site_does_not_leave_the_zone_dark() {
     wait_until("they know of their loss", || {
         (1..=3).all(|site| cluster.log(site).contains("its disk has gone back"))
     });
-    wait_until("all serve the zone", || cluster.sites().all(|site| has(&cluster, site, SAVED)));
-    let was_dark = |site| cluster.log(site).contains("recovery is held up");
-    assert!(!(1..=3).any(was_dark), "no site serves the zone");
+    let stands = |site| {
+        status(&cluster, site)
+            .problems
+            .iter()
+            .any(|it| it.kind == septet_ledger::ProblemKind::Stalled)
+    };
+    wait_until("the log has long stood still", || {
+        assert!(!(1..=3).any(|site| has(&cluster, site, SAVED)), "old disks have made an outage");
+        cluster.sites().all(stands)
+    });
+    shell(&cluster, 4, "sed -i 's/serve_stale = false/serve_stale = true/' site.toml");
+    cluster.stop(4);
+    cluster.start(4);
+    wait_until("the sound site serves the zone", || has(&cluster, 4, SAVED));
 }
 
 /// Site 4's marks are as old as the snapshots, as after a restore of under a second. It is kept from
