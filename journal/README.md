@@ -429,6 +429,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bugs 491, 500 and 512 to 515](bug-491-backups-open-whole.md): two orders spoiled the zone and its backup, and smaller faults of input files.
 - [Bugs 402, 754 and 784](bug-402-witness-that-lags.md): a witness vouched for a disk that lacked votes.
 - [Bugs 511, 372 and 501](bug-511-old-disks-make-an-outage.md): old disks counted towards an outage.
+- [Bugs 23, 373 and 753](bug-373-no-witness-by-default.md): a site had no witness by default.
 - [Bugs 510 and 511](bug-510-snapshot-before-a-restart.md): a snapshot from before a restart got past the witness.
 - [Bugs 520 and 521](bug-520-verdicts-stop-a-far-registrar.md): far sites closed the connection of a large registrar.
 - [Bug 492](bug-492-guard-with-one-socket.md): a guard with one socket lost queries.

@@ -61,6 +61,8 @@ pub enum ProblemKind {
     UnknownLevel,
     /// The site's witness is missing, takes no writes, or lies where a snapshot would restore it.
     WitnessUnavailable,
+    /// The site's votes wait for no witness on disk, and its administrator has not chosen that.
+    NoWitness,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -85,6 +87,7 @@ impl ProblemKind {
         Self::UnknownTicket,
         Self::UnknownLevel,
         Self::WitnessUnavailable,
+        Self::NoWitness,
         Self::Other,
     ];
 }

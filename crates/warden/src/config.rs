@@ -55,6 +55,9 @@ pub struct Config {
     /// leave out. Every real site should set it (journal/witness.md).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub witness: Option<PathBuf>,
+    /// The administrator has chosen to run the site without one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_witness: bool,
     /// The most that a replica sends and receives in transfers of the zone, in megabytes a second.
     pub transfer_mb_per_s: Option<NonZeroU32>,
     /// The most memory that one replica may take, in megabytes. Unless set, three quarters of the

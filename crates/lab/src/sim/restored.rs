@@ -17,7 +17,7 @@ const REBOOT: Duration = Duration::from_millis(200);
 /// Several times what three sites need to begin serving in an outage.
 const WATCHED: Duration = Duration::from_secs(8);
 
-/// A seed is a sum of these constants and any multiple of 16. With this one no site has a witness on disk.
+/// A seed is a sum of these constants and any multiple of 32. With this one no site has a witness on disk.
 pub const NO_WITNESSES: u64 = 1;
 /// Site 1 is recovered after its snapshot, while its old replica is down.
 pub const RECOVERED: u64 = 2;
@@ -25,6 +25,8 @@ pub const RECOVERED: u64 = 2;
 pub const CONTROL: u64 = 4;
 /// The witnesses of the restored sites hang for a while, from the moment of the snapshots (bug 402).
 pub const HUNG_WITNESSES: u64 = 8;
+/// The snapshots hold the witnesses too (bug 753).
+pub const RESTORED_WITNESSES: u64 = 16;
 
 /// Site 1 is restored, and only sites 1 to 3 return.
 pub fn one(seed: u64) -> Outcome {
@@ -79,8 +81,9 @@ async fn strike(world: &World, restored: &[Site], last_to_return: Site) -> Resul
     clients::wait_until_all_is_well(world).await?;
     world.time.sleep(Duration::from_secs(1)).await;
     let snapshot = |site: &Site| {
+        let file = world.warden(*site).witness.lock().file.clone();
         let disk = &world.warden(*site).machine.disk;
-        (*site, ["data", "secrets", "warden"].map(|path| (path, disk.backup(path))))
+        (*site, file, ["data", "secrets", "warden"].map(|path| (path, disk.backup(path))))
     };
     let mut snapshots = Vec::new();
     if has(RECOVERED) {
@@ -115,10 +118,14 @@ async fn strike(world: &World, restored: &[Site], last_to_return: Site) -> Resul
         crash(world, site, Crash::TornPowerLoss, back_at);
         world.warden(site).keep_down_until(if site > last_to_return { FOR_GOOD } else { back_at });
     }
-    for (site, folders) in snapshots.into_iter().filter(|_| !has(CONTROL)) {
+    for (site, file, folders) in snapshots.into_iter().filter(|_| !has(CONTROL)) {
         world.checkers.borrow_mut().deletions.forget(site);
         let mut warden = world.warden(site);
         warden.note_damage(false);
+        if has(RESTORED_WITNESSES) {
+            warden.witness.lock().file = file;
+            warden.witness.forget();
+        }
         folders.into_iter().for_each(|(path, backup)| warden.machine.disk.restore(path, backup));
     }
     world.time.sleep(WATCHED).await;

@@ -46,9 +46,12 @@ pub struct Options {
     /// Nothing ever pauses this machine with its clocks, as a hypervisor can. Answers then need not wait for the other sites
     #[arg(long)]
     never_paused: bool,
-    /// A folder for its witness, on a volume that the machine's snapshots leave out
+    /// A folder for its witness, on a volume that the machine's snapshots leave out. Required beyond loopback
     #[arg(long, value_name = "DIR")]
     witness: Option<PathBuf>,
+    /// Do without a witness, although restoring sites from snapshots can then lose saved updates
+    #[arg(long, conflicts_with = "witness")]
+    no_witness: bool,
     #[command(flatten)]
     token: Option<super::token::Options>,
 }
@@ -65,9 +68,15 @@ pub(super) fn run(options: Options) -> Result<()> {
         peer_port,
         never_paused,
         witness,
+        no_witness,
         token,
     } = options;
     ensure!(!host.is_unspecified(), "others cannot reach {host}: give that as --listen instead");
+    ensure!(
+        witness.is_some() || no_witness || host.is_loopback(),
+        "without a witness, a restore from snapshots can lose saved updates: give --witness DIR, on \
+         a volume that snapshots leave out, or accept that risk with --no-witness. See docs/witness.md"
+    );
     let administrator = operator::public_key(&administrator)?;
     let folder = claim(dir)?;
     let listen = listen.unwrap_or(host);
@@ -102,6 +111,7 @@ pub(super) fn run(options: Options) -> Result<()> {
         never_paused: never_paused.then_some(true),
         serve_stale: false,
         witness: witness.map(std::path::absolute).transpose()?,
+        no_witness,
         transfer_mb_per_s: None,
         memory_mb: None,
         stop_first: false,

@@ -272,13 +272,27 @@ fn a_site_outlives_an_edited_genesis_and_the_deletion_of_its_last_good_settings(
     rig.wait_for_log("genesis.json has changed");
 }
 
+/// Bugs 23 and 373.
+#[test]
+fn a_real_site_is_made_without_a_witness_only_on_request() {
+    let machine = Machine::with_env("SEPTET_ALLOW_TMPFS", "1");
+    machine.succeed("operator keygen dee --administrator");
+    let init = "site init 1 --dir site --host 192.0.2.1 --administrator dee.administrator";
+    machine.fail(init, "--no-witness");
+    machine.succeed(&format!("{init} --no-witness"));
+    let settings = std::fs::read_to_string(machine.path("site/site.toml")).unwrap();
+    assert!(settings.contains("\nno_witness = true\n"), "{settings}");
+}
+
 #[test]
 fn a_real_site_is_made_in_memory_only_on_request() {
     let (memory, machine) = (tempfile::tempdir_in("/dev/shm").unwrap(), Machine::new());
     machine.succeed("operator keygen dee --administrator");
     let (dir, key) = (memory.path().display(), machine.path("dee.administrator"));
-    let init =
-        format!("site init 1 --dir {dir} --host 192.0.2.1 --administrator {}", key.display());
+    let init = format!(
+        "site init 1 --dir {dir} --host 192.0.2.1 --no-witness --administrator {}",
+        key.display()
+    );
     machine.fail(&init, "lies in memory");
     Machine::with_env("SEPTET_ALLOW_TMPFS", "1").succeed(&init);
 }

@@ -4,7 +4,7 @@ use super::Warden;
 use crate::witness::Record;
 use anyhow::{Result, ensure};
 use septet_ledger::{
-    DiskState,
+    DiskState, Problem, ProblemKind,
     handover::{Order, WATERMARK_VARIABLE},
 };
 use std::process::Command;
@@ -39,6 +39,15 @@ impl Warden {
         let whole = watermark.map(borsh::to_vec).transpose()?.unwrap_or_default();
         command.env(WATERMARK_VARIABLE, hex::encode(whole));
         Ok(())
+    }
+
+    pub(super) fn lack_of_witness(&self) -> Option<Problem> {
+        let config = &self.releases.newest().config;
+        let is_excused = config.no_witness || config.peer_listen.is_loopback();
+        let text = "a restore of its disk can lose saved updates: set `witness` in site.toml and \
+                    restart its warden, or set `no_witness = true`. See docs/witness.md";
+        (!is_excused && !self.witness.is_on_disk())
+            .then(|| Problem { kind: ProblemKind::NoWitness, text: text.into() })
     }
 
     pub(super) fn follow_witness(&mut self) {

@@ -145,6 +145,10 @@ impl Witness {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    pub fn is_on_disk(&self) -> bool {
+        self.state().writer.is_some()
+    }
+
     /// Reads or changes the record. This never waits for a disk.
     pub fn with<T>(&self, action: impl FnOnce(&mut Record) -> T) -> T {
         action(&mut self.state().record)

@@ -151,6 +151,7 @@ fn advice_on(kind: ProblemKind) -> &'static str {
         ProblemKind::WitnessUnavailable => {
             "cannot vote until its witness works again: see docs/witness.md"
         }
+        ProblemKind::NoWitness => "may not notice a restore of its disk: see docs/witness.md",
         ProblemKind::Stalled => "stores no new versions: if others do, check its disk and links",
         ProblemKind::Unfit => {
             "has lost its votes or secrets: a new incarnation takes over once the others are a quorum"
