@@ -495,6 +495,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 682](bug-682-guard-marks-and-drops-codes.md): a guard marked a healthy cluster's answers, and dropped the code of a refusal.
 - [Bug 683](bug-683-transfers-hang.md): transfers hung, or blocked each other.
 - [Bug 696](bug-696-validating-knot-and-foreign-keys.md): foreign keys stop a Knot secondary that validates.
+- [Bug 692, in part](bug-692-hung-witness.md): a hung witness kept a killed warden's lock.
 - [Bug 697](bug-697-repeated-list-and-old-limit.md): a corrected list was refused, and the brake's warning came back.
 - [Bug 699](bug-699-early-update-bars-others.md): an update that was not valid yet barred its whole connection.
 - [Bug 762](bug-762-nonce-point-calculated-once.md): a nonce point was calculated only once without SIMD.

@@ -22,6 +22,11 @@ pub fn tie(command: &mut Command) -> &mut Command {
     command.env(PARENT, process::id().to_string())
 }
 
+/// Keeps the child of a `command` from taking this process's tether for its own.
+pub(crate) fn untie(command: &mut Command) -> &mut Command {
+    command.env_remove(PARENT)
+}
+
 /// A command for a `program`, already [tied](tie).
 pub fn command(program: &Path) -> Command {
     let mut command = Command::new(program);

@@ -29,7 +29,7 @@ fn each_fault_takes_effect_and_can_be_undone() {
     }
 
     let processes = cluster.processes();
-    assert_eq!(processes.len(), 1 + 2 * 4);
+    assert_eq!(processes.len(), 1 + 3 * 4);
     cluster.kill_all();
     assert!(!processes.iter().any(|process| process.is_alive()));
     cluster.up_again();

@@ -43,6 +43,12 @@ pub enum Command {
     /// Use a token once, for a warden or another command
     #[command(hide = true)]
     TokenHelper,
+    /// Read and write a witness's file, for a warden
+    #[command(hide = true)]
+    WitnessHelper {
+        /// That file
+        file: PathBuf,
+    },
     /// Check a site's settings, keys and machine. It may be running
     Check {
         /// The site's folder
@@ -121,6 +127,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Replace(options) => replace::run(options),
         Command::MoveKey(options) => token::move_key(options),
         Command::TokenHelper => septet_warden::token::run_helper(),
+        Command::WitnessHelper { file } => septet_warden::witness::run_helper(&file),
         Command::Check { dir } => check(&Folder::open(dir)?),
         Command::Compare { dir } => forks::compare(&Folder::open(dir)?),
         Command::Run(options) => run_warden(options),

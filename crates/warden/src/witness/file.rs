@@ -1,6 +1,6 @@
 //! The copy of a [`Record`] in the folder that site.toml names as `witness`.
 
-use super::{Record, slots};
+use super::{Record, helper::Helper, slots};
 use crate::{Config, Folder, files};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{Cluster, SiteCard};
@@ -9,7 +9,7 @@ use std::{
     fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::mpsc,
+    sync::{Arc, Mutex, PoisonError, mpsc},
     thread,
     time::Duration,
 };
@@ -26,6 +26,7 @@ pub struct WitnessFile {
     site: Folder,
     /// A site on loopback has no other volume to use, and is restored by copying its folder.
     is_trial: bool,
+    helper: Option<Arc<Mutex<Helper>>>,
 }
 
 impl WitnessFile {
@@ -36,7 +37,18 @@ impl WitnessFile {
         let site_key = files::read_json::<SiteCard>(&folder.card_file()).map(|it| it.site_key);
         let owner = Sha256::digest([cluster.id, site_key.unwrap_or_default()].concat());
         let path = dir.join(format!("site-{}-{}", config.id, hex::encode(&owner[..8])));
-        Some(Self { dir, path, site: folder.clone(), is_trial: config.peer_listen.is_loopback() })
+        Some(Self {
+            dir,
+            path,
+            site: folder.clone(),
+            is_trial: config.peer_listen.is_loopback(),
+            helper: None,
+        })
+    }
+
+    /// From now on another process reads and writes it.
+    pub(crate) fn with_helper(self) -> Self {
+        Self { helper: Some(Arc::default()), ..self }
     }
 
     /// For messages.
@@ -94,7 +106,7 @@ impl WitnessFile {
 
     /// Nothing, if there is no whole record. This may hang.
     pub(super) fn read(&self) -> Result<Option<Record>> {
-        slots::read(&self.path)
+        self.exchange(None, None)
     }
 
     /// Returns what the file held. If that is what was `known`, it now holds any `new` record.
@@ -105,18 +117,23 @@ impl WitnessFile {
         new: Option<&Record>,
     ) -> Result<Option<Record>> {
         self.check_place()?;
-        new.map_or_else(|| self.read(), |new| slots::exchange(&self.path, known, new))
+        self.exchange(known, new)
     }
 
     /// This may hang.
     pub(super) fn write(&self, record: &Record) -> Result<()> {
         let mut expected = None;
         loop {
-            let found = slots::exchange(&self.path, expected.as_ref(), record)?;
+            let found = self.exchange(expected.as_ref(), Some(record))?;
             if std::mem::replace(&mut expected, found) == expected {
                 return Ok(());
             }
         }
+    }
+
+    fn exchange(&self, expects: Option<&Record>, new: Option<&Record>) -> Result<Option<Record>> {
+        let Some(helper) = &self.helper else { return slots::exchange(&self.path, expects, new) };
+        helper.lock().unwrap_or_else(PoisonError::into_inner).exchange(&self.path, expects, new)
     }
 
     /// Does `work` as the site's owner, on a thread that is left behind if the volume hangs.

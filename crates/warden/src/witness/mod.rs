@@ -11,6 +11,7 @@
 //! Rule: a file that may be out of date confirms no disk, but can still show that one is old.
 
 mod file;
+mod helper;
 mod record;
 mod rescue;
 mod slots;
@@ -18,6 +19,7 @@ mod slots;
 mod tests;
 
 pub use file::WitnessFile;
+pub use helper::run_helper;
 pub use record::Record;
 
 use anyhow::Result;

@@ -26,25 +26,18 @@ pub(super) const SLOT_BYTES: usize = 16 << 10;
 #[repr(align(4096))]
 struct Buffer([u8; 2 * SLOT_BYTES]);
 
-/// The newest whole record in the file at `path`, if it has any.
-pub(super) fn read(path: &Path) -> Result<Option<Record>> {
-    let Some(file) = open(path, false)? else { return Ok(None) };
-    Ok(newest(&file, path)?.map(|(_, record)| record))
-}
-
-/// As [`read`]. If that finds what the caller `expects`, then `new` is flushed in its place.
+/// Returns the newest whole record in the file at `path`, if it has any. If that is what the caller
+/// `expects`, a `new` one is flushed in its place.
 pub(super) fn exchange(
     path: &Path,
     expects: Option<&Record>,
-    new: &Record,
+    new: Option<&Record>,
 ) -> Result<Option<Record>> {
-    let file = open(path, true)?;
+    let file = open(path, new.is_some())?;
     // A write of a warden that was killed may still be under way. Not every network share has locks.
-    let _ = file.as_ref().map(File::lock);
+    let _ = new.and(file.as_ref()).map(File::lock);
     let (count, found) = file.as_ref().map_or(Ok(None), |file| newest(file, path))?.unzip();
-    if found.as_ref() != expects {
-        return Ok(found);
-    }
+    let Some(new) = new.filter(|_| found.as_ref() == expects) else { return Ok(found) };
     let (count, mut buffer) = (count.unwrap_or(0) + 1, Buffer([0; _]));
     let mut slot = borsh::to_vec(&(FORMAT, count, borsh::to_vec(new)?))?;
     slot.extend(Sha256::digest(&slot));

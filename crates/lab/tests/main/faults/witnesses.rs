@@ -110,3 +110,28 @@ fn a_witness_that_takes_no_writes_stops_only_its_sites_votes_and_they_resume_una
     shell(&cluster, 1, "rmdir ../witnesses/site-1-*/");
     add(&cluster, "later.quill.");
 }
+
+/// Bug 692. A thread that is stuck on a frozen volume would keep a killed warden's lock and ports.
+/// A lock on the file holds the write up here, since only root can freeze a volume.
+#[test]
+fn what_waits_for_a_hung_witness_holds_nothing_that_the_next_warden_needs() {
+    let cluster = small_cluster().sites(4).start();
+    add(&cluster, "earlier.quill.");
+    let mut files = std::fs::read_dir(cluster.dir().join("witnesses")).unwrap();
+    let path = files.next().unwrap().unwrap().path().canonicalize().unwrap();
+    let hold = std::fs::File::open(&path).unwrap();
+    hold.lock().unwrap();
+    let open_files = |pid| {
+        let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten();
+        Vec::from_iter(descriptors.flatten().filter_map(|it| std::fs::read_link(it.path()).ok()))
+    };
+    wait_until("a process waits for the witness", || {
+        let mut all = cluster.processes().into_iter().map(|it| open_files(it.pid()));
+        let Some(open) = all.find(|open| open.contains(&path)) else { return false };
+        let is_needed = |it: &str| it.starts_with("socket:") || it.ends_with("/warden");
+        assert!(!open.iter().any(|it| is_needed(&it.to_string_lossy())), "{open:?}");
+        true
+    });
+    drop(hold);
+    add(&cluster, SAVED);
+}
