@@ -21,7 +21,7 @@ and in earlier ones not at all. The log then moves, and admits the three success
 `it_rejoins_only_when_all_sites_are_heard_and_2f_stand_in_one_view` failed while three sites were enough, and `a_replica_that_has_rejoined_only_nullifies_where_it_may_have_voted_before` with its rule taken out.
 [A model](../docs/models.md#the-rejoin) checks the argument. In `three-old-disks` every update gets its outcome.
 
-**Cost.** Updates stop for a few seconds, or for about 10 s if folders are empty. Four old disks still need a rescue. A new request and reply at the transfer port, and a folder `lost-votes`. If an epoch was just ending, the rejoin waits for the warden's next try, or [for ever](bug-352-no-rejoin-in-an-unsealed-handover.md) if its last block has no seal.
+**Cost.** Updates stop for a few seconds, or for about 10 s if folders are empty. Four old disks still need a rescue. A new request and reply at the transfer port, and a folder `lost-votes`. If an epoch was just ending, the rejoin waits for the warden's next try. An unsealed last block was [bug 352](bug-352-no-rejoin-in-an-unsealed-handover.md).
 While a site is down, those that have lost votes do not count towards the pledges of an outage.
 
 ## Where nothing can help

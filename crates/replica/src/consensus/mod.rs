@@ -107,7 +107,10 @@ impl<E: Runtime> Consensus<E> {
             muxer.start();
             handle
         });
-        self.gate.opened().await;
+        select! {
+            _ = self.gate.opened() => {},
+            _ = self.follow_to_rejoin() => {},
+        }
 
         let Node { cluster, timing, site, .. } = &*self.node;
         let backoff = Arc::new(Mutex::new(Backoff::new(cluster.genesis.sites.len())));
@@ -170,6 +173,21 @@ impl<E: Runtime> Consensus<E> {
                 _ = current => bail!("the ordering engine of epoch {epoch} stopped"),
                 _ = self.chain.head.until(|head| head.progress.epoch > epoch) => {},
                 _ = self.chain.stored.until(|v| v.as_ref().is_some_and(|v| is_later(&v.state().progress))) => {},
+            }
+        }
+    }
+
+    /// Takes a replica that waits to rejoin into its peers' epoch, which may have no seal. Never ends.
+    async fn follow_to_rejoin(&self) {
+        loop {
+            self.ctx.sleep(self.node.timing.retry).await;
+            let trails = self.gate.rejoining().trails_by_an_epoch;
+            let newest = || {
+                self.finalizations.newest_for_head(&mut self.ctx.child("floor"), &self.chain.head)
+            };
+            if let Some(proposal) = trails.then(newest).flatten().map(|it| it.proposal) {
+                let (epoch, view) = (proposal.round.epoch().get(), proposal.round.view().get());
+                self.blocks.finalize(epoch, view, proposal.payload.0);
             }
         }
     }

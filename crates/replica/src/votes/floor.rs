@@ -170,6 +170,18 @@ impl Finalizations {
         self.proven.with(|proven| of_epoch(proven, epoch).map(|it| it.proposal.payload.0))
     }
 
+    /// The newest genuine one of its head's epoch, wherever it has that from.
+    pub fn newest_for_head(
+        &self,
+        rng: &mut impl CryptoRng,
+        head: &Reader<Head>,
+    ) -> Option<Finalization> {
+        self.prove_for_head(rng, head);
+        let epoch = head.with(|head| head.progress.epoch);
+        let shown = self.proven.with(|proven| of_epoch(proven, epoch).cloned());
+        shown.into_iter().chain(self.newest(epoch)).max_by_key(|it| it.view())
+    }
+
     /// Whether a block of `epoch` whose parent is from view `parent` would undo a finalized one.
     pub fn is_undone(&self, epoch: u64, parent: u64) -> bool {
         self.proven

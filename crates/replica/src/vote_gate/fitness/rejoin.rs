@@ -11,6 +11,9 @@
 //! Rule: it votes in a later epoch only if this one has ended in that view or after it. Otherwise
 //! the next may have begun long ago, with newcomers whose sites' old replicas know nothing of it.
 //!
+//! Rule: it rejoins only in the epoch of its own head, and on the word of that epoch's roster. If the others
+//! stand in the next, it first executes the blocks that ended this one, as a candidate does: without a vote.
+//!
 //! No silent site is passed over, since f hostile sites and the lost votes could be most of a quorum
 //! with it. So this is safe unless the hostile and the lost sites are a whole quorum, which takes all f
 //! hostile ones, since no more than f + 1 may be lost. Such a quorum may have gone on alone, so it
@@ -24,12 +27,13 @@ use commonware_runtime::Error;
 use commonware_utils::sync::Mutex;
 use ed25519_dalek::{Signature, Signer, VerifyingKey};
 use septet_follower::{
+    Head,
     runtime::{Runtime, Watched},
     store::Writer,
 };
 use septet_ledger::{DiskState, ProblemKind, Site, handover::LOST_VOTES};
 use septet_protocol::{
-    encode,
+    Identity, encode,
     wire::{Nonce, Round, SignedVoteStatus, VoteStatus},
 };
 use septet_zone::trie::Hash;
@@ -49,6 +53,8 @@ pub struct Rejoining {
     /// Rule: a replica whose witness has shown lost votes gives no pledge until it holds a lease or has
     /// rejoined. An update is saved before it is sealed, and every peer may have missed it or lost it too.
     is_found_out: bool,
+    /// It waits, and a peer says that it stands in a later epoch than this replica's head.
+    pub trails_by_an_epoch: bool,
     /// A peer has shown a mark that it had forgotten, or a version that a quorum may have.
     pub(super) is_contradicted: bool,
     /// The latest view that it has voted to nullify.
@@ -113,11 +119,11 @@ fn verify(
     gate: &VoteGate,
     site: Site,
     nonce: Nonce,
-) -> Option<VoteStatus> {
+) -> Option<(Identity, VoteStatus)> {
     let card = gate.chain.head.with(|head| head.affairs.roster.card(site).cloned())?;
     let key = VerifyingKey::from_bytes(&card.member.identity).ok()?;
     key.verify_strict(&message(gate, nonce, signed.0), &Signature::from(signed.1)).ok()?;
-    Some(signed.0)
+    Some((card.member.identity, signed.0))
 }
 
 pub(super) async fn has_lost_votes(ctx: &impl Runtime) -> anyhow::Result<bool> {
@@ -164,7 +170,12 @@ pub(super) async fn wait(
                 let finding = "its disk has gone back, and the others can admit a new incarnation";
                 return Err(anyhow::anyhow!(finding).context(Unfit));
             }
-            let standings = Vec::from_iter(standings.lock().values().copied());
+            let Head { progress, affairs, .. } = gate.chain.head.get();
+            standings.lock().retain(|site, it| affairs.roster.site_of(&it.0) == Some(*site));
+            let standings = Vec::from_iter(standings.lock().values().map(|it| it.1));
+            let is_later =
+                |it: &VoteStatus| matches!(it, VoteStatus::HasGivenUp(at) if at.0 > progress.epoch);
+            gate.rejoining.lock().trails_by_an_epoch = standings.iter().any(is_later);
             let is_found_out = gate.witnessed.disk() == DiskState::Old;
             gate.rejoining.lock().is_found_out = is_found_out;
             if heard == gate.node.peers().count() && shown <= gate.chain.sealed.height() {
