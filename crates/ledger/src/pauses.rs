@@ -5,10 +5,13 @@
 //! a shorter one. So every version lists the longest pauses in its log, and two seals are in one
 //! history only if their lists agree up to the lower of their heights.
 //!
+//! The pause of a young snapshot may be too short for that list. So from level 8 on it also has the
+//! latest pauses, whatever their length. Release 0.1.0 ignores those.
+//!
 //! Rule: two seals of one history always agree, whatever the leaders and the clocks did. Time only
 //! decides which pauses are listed. The comparison itself reads no clock.
 
-use crate::{Progress, Settings, State, Version, books};
+use crate::{Level, Progress, Settings, State, Version, books};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
     Name, Seal, ZoneKey,
@@ -17,8 +20,10 @@ use septet_zone::{
     trie::{Hash, Overlay},
 };
 
-/// The list travels with each proof to a guard, so it is kept to about 500 bytes.
+/// The list travels with each proof to a guard, so it is kept to about 650 bytes.
 const MAX_PAUSES: usize = 32;
+/// Besides those.
+const MAX_SHORT_PAUSES: usize = 8;
 /// An idle log has several blocks in this time, and no cluster is restored so fast.
 const MIN_PAUSE_MS: u64 = 1_000;
 
@@ -35,7 +40,7 @@ struct Pause {
 pub struct Pauses {
     /// That limit. It rises whenever the list overflows.
     forgotten_ms: u64,
-    /// In order of height.
+    /// In order of height. An entry of length zero is a *marker*: after it no pause is left out.
     list: Vec<Pause>,
 }
 
@@ -53,12 +58,40 @@ impl Pauses {
         self.list.retain(|pause| pause.length_ms > self.forgotten_ms);
     }
 
+    /// The same from level 8 on. The marker moves up to each short pause that is dropped.
+    fn note_with_latest(&mut self, height: u64, length_ms: u64) {
+        let (mut marker, mut all) = (self.complete_after().min(height - 1), self.list.clone());
+        if length_ms >= MIN_PAUSE_MS {
+            all.push(Pause { height, length_ms });
+            self.list.retain(|pause| pause.length_ms > self.forgotten_ms);
+            self.note(height, length_ms);
+        }
+        let mut short = all.iter().filter(|it| (1..=self.forgotten_ms).contains(&it.length_ms));
+        marker = marker.max(short.nth_back(MAX_SHORT_PAUSES).map_or(0, |it| it.height));
+        all.retain(|pause| pause.length_ms > self.forgotten_ms || pause.height > marker);
+        if self.forgotten_ms > 0 {
+            let place = all.partition_point(|pause| pause.height <= marker);
+            all.insert(place, Pause { height: marker, length_ms: 0 });
+        }
+        self.list = all;
+    }
+
+    /// The height after which it lists every pause.
+    fn complete_after(&self) -> u64 {
+        let marker = self.list.iter().find(|pause| pause.length_ms == 0);
+        marker.map_or(if self.forgotten_ms == 0 { 0 } else { u64::MAX }, |it| it.height)
+    }
+
     /// As [`Self::note`], in the ledger's state. The first block always makes the entry.
-    pub(crate) fn note_in(metadata: &mut Overlay, height: u64, length_ms: u64) {
-        let entry = metadata.get(&Self::KEY);
-        if length_ms >= MIN_PAUSE_MS || entry.is_none() {
-            let mut pauses: Self = entry.map(books::decode).unwrap_or_default();
-            pauses.note(height, length_ms);
+    pub(crate) fn note_in(metadata: &mut Overlay, level: Level, height: u64, length_ms: u64) {
+        let known: Option<Self> = metadata.get(&Self::KEY).map(books::decode);
+        let mut pauses = known.clone().unwrap_or_default();
+        match known {
+            Some(_) if level >= Level::V8 => pauses.note_with_latest(height, length_ms),
+            Some(_) if length_ms < MIN_PAUSE_MS => {}
+            _ => pauses.note(height, length_ms),
+        }
+        if length_ms >= MIN_PAUSE_MS || known.as_ref() != Some(&pauses) {
             metadata.put(Self::KEY, Some(books::encode(&pauses)));
         }
     }
@@ -67,23 +100,25 @@ impl Pauses {
         state.books.get(&Self::KEY).map(books::decode).unwrap_or_default()
     }
 
+    /// Those of its pauses that `other` would list too.
+    fn comparable_with(&self, other: &Self) -> impl Iterator<Item = &Pause> + use<'_> {
+        let forgotten_ms = self.forgotten_ms.max(other.forgotten_ms);
+        let marker = self.complete_after().max(other.complete_after());
+        self.list.iter().filter(move |it| it.length_ms > forgotten_ms || it.height > marker)
+    }
+
     /// Whether both list the same pauses up to a `height` that both logs have reached.
     pub(crate) fn agree_up_to(&self, height: u64, other: &Self) -> bool {
-        let forgotten_ms = self.forgotten_ms.max(other.forgotten_ms);
-        let [ours, theirs] = [self, other].map(|pauses| {
-            let pauses = pauses.list.iter();
-            pauses.filter(move |pause| pause.height <= height && pause.length_ms > forgotten_ms)
-        });
+        let both = [self.comparable_with(other), other.comparable_with(self)];
+        let [ours, theirs] = both.map(|all| all.filter(move |pause| pause.height <= height));
         ours.eq(theirs)
     }
 
     /// Whether this log has the longer pause at the first height where the two differ.
     pub(crate) fn went_on_later_than(&self, other: &Self) -> bool {
-        let forgotten_ms = self.forgotten_ms.max(other.forgotten_ms);
-        let [ours, theirs] = [self, other].map(|pauses| {
-            let pauses = pauses.list.iter().filter(move |pause| pause.length_ms > forgotten_ms);
-            pauses.map(|pause| (std::cmp::Reverse(pause.height), pause.length_ms))
-        });
+        let both = [self.comparable_with(other), other.comparable_with(self)];
+        let [ours, theirs] =
+            both.map(|all| all.map(|it| (std::cmp::Reverse(it.height), it.length_ms)));
         ours.gt(theirs)
     }
 

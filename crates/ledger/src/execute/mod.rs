@@ -299,7 +299,8 @@ impl Ledger {
             self.cluster.faults(),
             self.progress.level,
         );
-        Pauses::note_in(&mut self.books, block.height, block.time_ms.abs_diff(parent_ms));
+        let pause_ms = block.time_ms.abs_diff(parent_ms);
+        Pauses::note_in(&mut self.books, self.progress.level, block.height, pause_ms);
         let steady_ms = self.progress.clock.steady_ms;
         let leap_ms =
             (steady_ms - parent_steady_ms).saturating_sub(block.time_ms.saturating_sub(parent_ms));

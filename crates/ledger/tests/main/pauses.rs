@@ -2,7 +2,9 @@
 
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
-use septet_ledger::{PausesProof, SealedPauses, Unsound, Version, testing::Log};
+use septet_ledger::{
+    Level, PausesProof, SealedPauses, Unsound, Version, operators::Action, testing::Log,
+};
 
 fn sealed(log: &Log, version: &Version) -> SealedPauses {
     PausesProof::of(version).unwrap().verify(&log.cluster.origin, &version.key()).unwrap()
@@ -22,13 +24,62 @@ fn pause_often(log: &mut Log, seed: u64) {
 
 #[test]
 fn all_seals_of_one_history_agree_however_many_pauses_are_forgotten() {
-    let mut log = Log::serving(1, 0);
-    pause_often(&mut log, 1);
-    let seals = all(&log);
-    assert!(seals.iter().all(|one| seals.iter().all(|other| one.agrees_with(other))));
-    assert!(seals.iter().all(|seal| borsh::to_vec(&seal.pauses).unwrap().len() <= 524));
+    for (level, max_bytes) in [(Level::V7, 524), (Level::NEWEST, 668)] {
+        let mut log = Log::serving_at(level, 1, 0);
+        pause_often(&mut log, 1);
+        let seals = all(&log);
+        assert!(seals.iter().all(|one| seals.iter().all(|other| one.agrees_with(other))));
+        assert!(seals.iter().all(|seal| borsh::to_vec(&seal.pauses).unwrap().len() <= max_bytes));
+    }
 }
 
+#[test]
+fn seals_agree_across_the_raise_to_level_8_also_as_release_0_1_0_reads_them() {
+    let mut log = Log::serving_at(Level::V7, 1, 0);
+    pause_often(&mut log, 1);
+    let raise = log.mandate(Action::RaiseLevel { level: Level::V8, without: Vec::new() });
+    log.append(|block| block.mandates = vec![raise]);
+    pause_often(&mut log, 2);
+    assert_eq!(log.state().progress.level, Level::V8);
+    let mut seals = all(&log);
+    seals.extend(all(&log).into_iter().map(|SealedPauses { seal, pauses }| {
+        let (limit_ms, mut list): (u64, Vec<(u64, u64)>) =
+            borsh::from_slice(&borsh::to_vec(&pauses).unwrap()).unwrap();
+        list.retain(|(_, length_ms)| *length_ms > limit_ms);
+        SealedPauses {
+            seal,
+            pauses: borsh::from_slice(&borsh::to_vec(&(limit_ms, list)).unwrap()).unwrap(),
+        }
+    }));
+    assert!(seals.iter().all(|one| seals.iter().all(|other| one.agrees_with(other))));
+}
+
+/// Whether the last seals of two histories agree, if the second went on from a snapshot of 3 s before,
+/// and has had so many short pauses since.
+fn young_snapshot_is_missed(later_pauses: usize) -> bool {
+    let [mut lost, mut restored] = [(); 2].map(|()| Log::serving(1, 0));
+    for log in [&mut lost, &mut restored] {
+        pause_often(log, 1);
+    }
+    (0..5).for_each(|_| drop(lost.idle(500)));
+    restored.idle(3_000);
+    (0..20).for_each(|_| drop(restored.idle(500)));
+    (0..later_pauses).for_each(|_| drop(restored.idle(1_500)));
+    let [lost, restored] = [lost, restored].map(|log| all(&log).pop().unwrap());
+    lost.agrees_with(&restored)
+}
+
+/// Bug 767.
+#[test]
+fn a_rollback_to_a_young_snapshot_is_found_after_many_longer_pauses() {
+    assert!(!young_snapshot_is_missed(0) && !young_snapshot_is_missed(7));
+}
+
+#[test]
+#[should_panic(expected = "the rollback is missed")]
+fn known_bug_767_a_rollback_to_a_young_snapshot_is_found_however_late_a_client_comes() {
+    assert!(!young_snapshot_is_missed(8), "the rollback is missed");
+}
 #[test]
 fn a_restored_history_disagrees_with_the_lost_one_however_far_it_grows() {
     // The lost history either went straight on from the snapshot, or had a pause there too.

@@ -431,3 +431,17 @@ fn a_serial_that_has_come_to_name_another_zone_is_transferred_anew() {
     fixture.exposed.publish(new.clone());
     assert!(Some(whole(&Tcp::to(fixture.address), &axfr())) == patched(None, &new, None));
 }
+
+/// Bug 651.
+#[test]
+fn a_process_that_misses_a_rollback_still_transfers_the_present_zone() {
+    let journal = Arc::new(Journal::new(1 << 20, |_, _| true));
+    let serials = Serials::of(Some(journal.clone())).into();
+    let fixture = Fixture::with(Options { serials, ..Options::default() }, bind_in_order());
+    let [lost, present] = [version(2, 2), version_in(1, 2, 3, None)].map(|view| {
+        journal.record(view.exposed.as_ref().unwrap());
+        fixture.exposed.publish(view.clone());
+        (whole(&Tcp::to(fixture.address), &axfr()), patched(None, &view, None).unwrap())
+    });
+    assert!(lost.0 == lost.1 && present.0 == present.1);
+}
