@@ -1,11 +1,21 @@
 # Bug 860: `nsupdate` got NOERROR for an update that was not applied
 
-This bug is open, and has no test yet.
-
-**Who found it.** A model that tested the clients.
+**Found by** a model that tested the clients.
 
 **How it showed.** A loop that added and deleted one name got such a reply within 560 to 2,520 updates, with no fault.
 
-**Cause.** By reading, the same change with the same message ID in one second has the same bytes, and gets the stored outcome.
+**Cause.** The same change with the same message ID in one second has the same bytes, and got the stored outcome. Nothing tells it from a retransmission, so it must not take effect.
 
-**Fixes.** None was tried.
+**Fix.** A site, or a guard that relays, remembers the updates of stock clients for 15 s (`server/src/repeats.rs`). The repeat of a saved one gets SERVFAIL if an overlapping update with the same key and dates has come in between.
+
+| Option | |
+|---|---|
+| Hold the reply to the second change until the next second | No twin could arise, but every such reply would take up to 1 s |
+| SERVFAIL whenever the change is no longer in the zone | A client that resends several updates would never learn their outcomes |
+| **SERVFAIL for 15 s** | `nsupdate` has given up by then, and a client that resends gets its outcome |
+
+**Cost.** Such a client waits up to 15 s (D13). One that asks for signed verdicts, as `septet update` does, is not affected.
+
+**What remains.** The memory is one process's. It does not help if the three updates go to different sites, or a handover falls between them.
+
+**Tests.** `a_stock_client_that_repeats_an_overtaken_update_of_the_same_second_is_not_told_noerror`, `a_signed_change_that_is_undone_and_made_again_in_one_second_is_not_called_saved`, and `known_bug_860_a_repeat_at_another_site_is_not_told_noerror`.

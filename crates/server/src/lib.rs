@@ -18,6 +18,7 @@ mod intake;
 mod listener;
 mod lobby;
 mod quota_order;
+mod repeats;
 mod respond;
 mod room;
 mod rush;
@@ -58,6 +59,7 @@ pub use crate::hatch::{Entrance, Hatch, Porter, Unserved};
 use crate::intake::Intake;
 pub use crate::listener::{Capacity, Listener, Slot, source_of};
 pub use crate::quota_order::Claim;
+pub use crate::repeats::{OVERTAKEN, Repeats};
 pub use crate::respond::{OUTAGE, Response, Wait};
 use crate::room::Seats;
 pub use crate::secondaries::{

@@ -61,6 +61,7 @@ pub(super) struct Gateway {
     key: Option<RegistrarKey>,
     signs_plain: bool,
     errands: Mutex<Errands>,
+    repeats: Mutex<septet_server::Repeats>,
 }
 
 /// Connections to all sites, and a bound on the updates that wait for them.
@@ -82,7 +83,7 @@ impl Gateway {
         let (own, relayed) =
             (Lane::new(client.sibling(cluster), LANE_KIB), Relay::new(cluster, client));
         let (origin, errands) = (cluster.origin.clone(), Errands::new(signed).into());
-        Self { own, relayed, origin, key, signs_plain, errands }
+        Self { own, relayed, origin, key, signs_plain, errands, repeats: Mutex::default() }
     }
 
     /// None if `message` can take nothing of any quota.
@@ -102,12 +103,27 @@ impl Gateway {
         let message = tsig.map_or(message, |tsig| &tsig.message);
         let deadline = Instant::now() + PATIENCE;
         match SignedUpdate::from_bytes(Bytes::copy_from_slice(message), &self.origin) {
-            Ok(update) => self.relayed.submit(&update, from, deadline, room).await,
+            Ok(update) => match self.relayed.submit(&update, from, deadline, room).await {
+                Verdict { rcode: Rcode::NOERROR, .. } if self.is_overtaken(&update) => {
+                    Verdict::unknown(septet_server::OVERTAKEN)
+                }
+                verdict => verdict,
+            },
             Err(Refusal::Unsigned) => {
                 self.sign_and_submit(message, tsig, from, deadline, room).await
             }
             Err(refusal) => refusal.into(),
         }
+    }
+
+    /// Notes an `update` that is saved.
+    fn is_overtaken(&self, update: &SignedUpdate) -> bool {
+        septet_ledger::update::Request::parse(update.bytes().clone(), &self.origin).is_ok_and(
+            |it| {
+                let mut repeats = self.repeats.lock().unwrap_or_else(PoisonError::into_inner);
+                repeats.note(it.bytes(), it.signer(), it.validity(), septet_server::uptime())
+            },
+        )
     }
 
     async fn sign_and_submit(

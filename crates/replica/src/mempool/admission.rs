@@ -148,7 +148,8 @@ impl Mempool {
         }
         let fingerprints = acknowledgment::digests(updates.iter().map(|update| &update.bytes));
         let (exposed, known) = self.find_all(&fingerprints);
-        let checked = self.check_all(&updates, known, exposed.as_deref());
+        let mut checked = self.check_all(&updates, known, exposed.as_deref());
+        updates.iter().zip(&mut checked).for_each(|(update, it)| self.doubt_repeat(update, it));
         let (now, mut turned_away) = (self.node.meter.now(), Vec::new());
         let answers = self.pool.update(|pool| {
             let is_current =
@@ -168,6 +169,22 @@ impl Mempool {
         });
         self.reply(turned_away);
         answers
+    }
+
+    /// Withholds NOERROR from a stock client that may not know that it repeats itself.
+    fn doubt_repeat(&self, Unchecked { bytes, waiter }: &Unchecked, checked: &mut Checked) {
+        let request = match checked {
+            _ if waiter.as_ref().is_none_or(|it| it.wants_signature) => None,
+            Ok((update, _)) => Some(update.request().clone()),
+            Err(Ok(Ok(()))) => Request::parse(bytes.clone(), &self.node.cluster.origin).ok(),
+            Err(_) => None,
+        };
+        if let Some(it) = request
+            && self.repeats.lock().note(bytes, it.signer(), it.validity(), self.node.meter.now())
+            && let Err(answer) = checked
+        {
+            *answer = Err(Unknown::Overtaken);
+        }
     }
 
     /// Checks the signatures, and all that `exposed` has to say. Those in the pool are `known`.

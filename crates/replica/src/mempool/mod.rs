@@ -78,6 +78,7 @@ pub struct Mempool {
     unsettled: Watched<Option<Arc<State>>>,
     /// Held while clients' updates are checked, so that they enter the pool in their order.
     checking: Mutex<()>,
+    repeats: Mutex<septet_server::Repeats>,
     max_state_bytes: OnceLock<u64>,
     /// Those of the newest version, and the time up to which its lease covers what was asked.
     rooms: Mutex<(Option<Arc<Rooms>>, Duration)>,
@@ -101,6 +102,7 @@ impl Mempool {
             unsettled: Watched::new(None),
             pool,
             checking,
+            repeats: Mutex::default(),
             max_state_bytes,
             rooms,
         }

@@ -986,3 +986,34 @@ fn each_update_of_a_batch_gets_its_own_answer_and_a_block_needs_no_tick_to_take_
     let rcodes = replies.iter_mut().map(|it| Some(it.try_recv().ok()?.verdict.rcode.to_int()));
     assert_eq!(Vec::from_iter(rcodes), [&[Some(9), None].repeat(9)[..], &[Some(0)]].concat());
 }
+
+/// Bug 860.
+#[test]
+fn a_stock_client_that_repeats_an_overtaken_update_of_the_same_second_is_not_told_noerror() {
+    let (mut log, mempool) = (Log::serving(1, 0), mempool());
+    let [first, second] = [1, 2].map(|id| ordinary(&log, 1, id));
+    mempool.pool.with(|pool| expose(pool, &log));
+    for update in [&first, &second] {
+        assert_eq!(answer_at_once(&mempool, update.clone()), None);
+        log.append(|block| block.updates = vec![update.clone()]);
+        mempool.pool.with(|pool| expose(pool, &log));
+        assert_eq!(answer_at_once(&mempool, update.clone()), Some(Ok(Ok(()))));
+    }
+    assert!(answer_at_once(&mempool, first.clone()).unwrap().is_err());
+    let asks_for_signature = Unchecked { bytes: first, waiter: Some(waiter(true)) };
+    assert_eq!(mempool.admit(vec![asks_for_signature]), [Some(Ok(Ok(())))]);
+}
+
+#[test]
+#[should_panic(expected = "it is told NOERROR")]
+fn known_bug_860_a_repeat_at_another_site_is_not_told_noerror() {
+    let (mut log, mempool) = (Log::serving(1, 0), mempool());
+    let updates = [1, 2].map(|id| ordinary(&log, 1, id));
+    log.append(|block| block.updates = updates.to_vec());
+    mempool.pool.with(|pool| expose(pool, &log));
+    assert_ne!(
+        answer_at_once(&mempool, updates[0].clone()),
+        Some(Ok(Ok(()))),
+        "it is told NOERROR"
+    );
+}

@@ -12,7 +12,7 @@
 //! that, and on which the earlier one does not come again, is [spent](Sequencer::spent_at), and is
 //! closed. So nothing is held back for good behind an update that its sender has given up.
 
-mod paths;
+pub(crate) mod paths;
 #[cfg(test)]
 pub(crate) mod tests;
 

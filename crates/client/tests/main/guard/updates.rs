@@ -369,3 +369,24 @@ async fn a_refusal_keeps_the_code_that_the_sites_have_signed() {
     let reply = exchange(&keyed_guard(&stage, &key, None), message.as_slice()).await;
     assert_eq!(reply.opt().unwrap().opt().extended_error().unwrap().code().to_int(), 49_162);
 }
+
+/// Bug 860.
+#[tokio::test]
+async fn a_signed_change_that_is_undone_and_made_again_in_one_second_is_not_called_saved() {
+    let stage = Stage::new(&ALL);
+    let (_updates, guard) = (decide(&stage, |_| SAVED), stage.guard(Mode::Fresh, &ALL).await);
+    let (key, now) = (RegistrarKey::generate(name("r1.")), std::time::SystemTime::now());
+    let [add, other, delete] =
+        ["add ink.quill. 60 NS ns.example.", "delete pen.quill.", "delete ink.quill."].map(
+            |line| {
+                let update = septet_client::script::parse(&format!("{line}\nsend"), &origin())
+                    .unwrap()
+                    .remove(0);
+                update.sign(&key, now, septet_client::DEFAULT_LIFETIME)
+            },
+        );
+    for update in [&add, &other, &add, &delete, &delete] {
+        assert_eq!(exchange(&guard, update.bytes()).await.header().rcode(), Rcode::NOERROR);
+    }
+    assert_eq!(exchange(&guard, add.bytes()).await.header().rcode(), Rcode::SERVFAIL);
+}
