@@ -88,6 +88,23 @@ pub(crate) fn up_to_date(cluster: &Cluster) -> Vec<Site> {
     sites.into_iter().flatten().collect()
 }
 
+/// The newest of the things that sites have just `shown`, each under a seal of `key`. If they differ,
+/// and f + 1 sites have a lease, only those count that may precede these sites' newest seals.
+pub(crate) fn newest<T>(
+    cluster: &Cluster,
+    key: ZoneKey,
+    shown: Vec<(Claim, T)>,
+    are_alike: impl Fn(&T, &T) -> bool,
+) -> Option<T> {
+    let differ = shown.iter().any(|(_, it)| !are_alike(it, &shown[0].1));
+    let present = differ.then(|| Present::ask(cluster, key)).flatten();
+    let is_present = |claim: &Claim| {
+        let follows = |it: &Statement| may_precede(claim, &it.newest.seal.claim);
+        present.as_ref().is_some_and(|it| it.is_said_by_enough(follows))
+    };
+    Some(shown.into_iter().max_by_key(|(claim, _)| (is_present(claim), claim.height))?.1)
+}
+
 fn may_precede(first: &Claim, second: &Claim) -> bool {
     first == second || (first.height < second.height && first.time_ms <= second.time_ms)
 }

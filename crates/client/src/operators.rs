@@ -147,22 +147,44 @@ pub fn rosters(sites: &Cluster, cluster: &septet_ledger::Cluster) -> Vec<Option<
     proofs.map(|proof| proof.filter(|proof| proof.verify(cluster).is_some())).collect()
 }
 
-/// The zone's keys in the newest version that any of the `sites` shows, and `cluster` has sealed.
-pub fn zone_keys(sites: &Cluster, cluster: &septet_ledger::Cluster) -> Option<ZoneKeys> {
-    let replies = http::get_all(sites, "/zone-keys", MAX_ROSTER_BYTES).into_iter();
-    let shown = replies.filter_map(|it| borsh::from_slice::<KeysProof>(&it?).ok()?.verify(cluster));
-    Some(shown.max_by_key(|(height, _)| *height)?.1)
+/// The newest of those, in the history that the cluster goes on with.
+pub fn roster(cluster: &septet_ledger::Cluster, sites: &Cluster) -> Option<(Roster, RosterProof)> {
+    let proofs = Vec::from_iter(rosters(sites, cluster).into_iter().flatten());
+    newest_of(sites, proofs.first()?.summary.charter.key, proofs)
 }
 
-/// The newest roster that any site shows under a seal of the key in the cluster file.
+/// The same under a seal of the key in the cluster file.
 pub fn newest_roster(cluster: &Cluster) -> Option<Roster> {
-    let (key, replies) =
-        (cluster.zone_key().ok()?, http::get_all(cluster, "/roster", MAX_ROSTER_BYTES));
-    let verified = |reply: Option<Vec<u8>>| {
-        let proof: RosterProof = borsh::from_slice(&reply?).ok()?;
-        Some((proof.height(), proof.verify_by_key(&cluster.origin, &key)?.clone()))
-    };
-    Some(replies.into_iter().filter_map(verified).max_by_key(|(height, _)| *height)?.1)
+    let key = cluster.zone_key().ok()?;
+    let replies = http::get_all(cluster, "/roster", MAX_ROSTER_BYTES).into_iter();
+    let proofs = replies.filter_map(|reply| borsh::from_slice(&reply?).ok());
+    Some(newest_of(cluster, key, proofs.collect())?.0)
+}
+
+fn newest_of(
+    sites: &Cluster,
+    key: ZoneKey,
+    proofs: Vec<RosterProof>,
+) -> Option<(Roster, RosterProof)> {
+    let verified = proofs.into_iter().filter_map(|proof| {
+        let roster = proof.verify_by_key(&sites.origin, &key)?.clone();
+        Some((proof.summary.seal.claim, (roster, proof)))
+    });
+    current::newest(sites, key, verified.collect(), |one, other| one.0 == other.0)
+}
+
+/// The zone's newest keys that `cluster` has sealed, in the history that it goes on with.
+pub fn zone_keys(sites: &Cluster, cluster: &septet_ledger::Cluster) -> Option<ZoneKeys> {
+    let (mut key, mut shown) = (None, Vec::new());
+    for reply in http::get_all(sites, "/zone-keys", MAX_ROSTER_BYTES).into_iter().flatten() {
+        if let Ok(proof) = borsh::from_slice::<KeysProof>(&reply)
+            && let Some((_, keys)) = proof.verify(cluster)
+        {
+            key = Some(proof.summary.charter.key);
+            shown.push((proof.summary.seal.claim, keys));
+        }
+    }
+    current::newest(sites, key?, shown, PartialEq::eq)
 }
 
 /// The changes of `name` that f + 1 sites tell alike, and whether those are surely all. `None` if fewer

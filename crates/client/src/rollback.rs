@@ -47,6 +47,7 @@ pub struct RollbackDetector {
 
 #[derive(Default)]
 struct State {
+    new_rosters: u64,
     memory: Memory,
     shown: BTreeMap<Site, SealedPauses>,
     /// The sites that may not have stored what they have shown.
@@ -163,8 +164,16 @@ impl RollbackDetector {
                 true => state.unstored.remove(&site),
                 false => state.unstored.insert(site),
             };
+            let roster = |it: &State| it.memory.newest.as_ref().map(|it| it.seal.claim.roster);
+            let before = roster(state);
             state.reconsider(self.threshold, self.quorum);
+            state.new_rosters += u64::from(self.file.is_some() && roster(state) != before);
         }
+    }
+
+    /// Counts the rosters that it has learnt of, and must [save](Self::save).
+    pub(crate) fn new_rosters(&self) -> u64 {
+        self.read().new_rosters
     }
 
     /// Whether `sealed` is of the remembered history. None until f + 1 sites have shown one.

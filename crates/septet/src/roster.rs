@@ -1,10 +1,11 @@
 //! Learns from the sites where they are now, and whose approvals count.
 //!
 //! The genesis file says that only for the founding. Any one site can show a later roster under
-//! the zone key's seal, and the newest that is shown wins.
+//! the zone key's seal, and the newest of the present history wins.
 
 use septet_client::ReplicaEntry;
-use septet_ledger::{Cluster, Roster, RosterProof, SiteCard};
+pub(crate) use septet_client::operators::roster as fetch;
+use septet_ledger::{Cluster, SiteCard};
 
 /// How clients reach the site with this card.
 pub(crate) fn entry(card: &SiteCard) -> ReplicaEntry {
@@ -21,14 +22,4 @@ pub(crate) fn sites_at(cluster: &Cluster, cards: &[SiteCard]) -> septet_client::
         query_wait_ms: None,
         registrars: Vec::new(),
     }
-}
-
-/// The newest roster that any of `sites` shows under a seal of `cluster`, with its proof.
-pub(crate) fn fetch(
-    cluster: &Cluster,
-    sites: &septet_client::Cluster,
-) -> Option<(Roster, RosterProof)> {
-    let proofs = septet_client::operators::rosters(sites, cluster).into_iter().flatten();
-    let newest = proofs.max_by_key(RosterProof::height)?;
-    Some((newest.verify(cluster)?.clone(), newest))
 }

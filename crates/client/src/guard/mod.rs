@@ -109,6 +109,8 @@ struct Core {
     transfers: transfer::Transfers,
     rollbacks: RollbackDetector,
     passed_soa: PassedSoa,
+    /// How many [new rosters](RollbackDetector::new_rosters) no answer waits for any more.
+    saved_rosters: std::sync::atomic::AtomicU64,
 }
 
 impl Core {
@@ -198,6 +200,7 @@ impl Guard {
             trust,
             rollbacks,
             passed_soa,
+            saved_rosters: Default::default(),
         });
         let opened = septet_server::uptime();
         let Sockets { udp, tcp, .. } = Sockets::bind(&[listen], workers)?;

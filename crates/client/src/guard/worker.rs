@@ -187,12 +187,35 @@ impl Worker {
         }
     }
 
+    /// Rule: a new roster is saved before the next answer, so that no restart brings the old keys back.
+    async fn save_roster(&self) {
+        use std::sync::atomic::Ordering::SeqCst;
+        /// A disk that hangs holds the answers up for so long, once for each roster.
+        const PATIENCE: Duration = Duration::from_millis(200);
+        let count = self.core.rollbacks.new_rosters();
+        if self.core.saved_rosters.load(SeqCst) >= count {
+            return;
+        }
+        let (core, flushing) = (self.core.clone(), self.flushing.clone());
+        let save = tokio::spawn(async move {
+            let _turn = flushing.lock().await;
+            if core.saved_rosters.load(SeqCst) < count {
+                let saving = core.clone();
+                let _reported_later = spawn_blocking(move || saving.rollbacks.save()).await;
+                core.saved_rosters.fetch_max(count, SeqCst);
+            }
+        });
+        let _late = tokio::time::timeout(PATIENCE, save).await;
+        self.core.saved_rosters.fetch_max(count, SeqCst);
+    }
+
     /// Rule: a serial is on disk before it goes out, unless an honest site has exposed it and every
     /// later answer needs the word of f+1. Then the sites keep it from falling.
     async fn raise_floor(&self, finding: &Finding) {
         let core = &self.core;
         core.rollbacks.exposed_floor.raise(finding.exposed_height);
         core.rollbacks.floor.raise(finding.height);
+        self.save_roster().await;
         let trusts_one_site = core.mode != Mode::Fresh || core.serve_stale;
         let is_needed =
             finding.marked || (trusts_one_site && finding.proof.shows() != Shows::Leaves);

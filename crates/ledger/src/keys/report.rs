@@ -78,7 +78,8 @@ impl ZoneKeys {
 /// The zone's keys, and their Merkle path to a seal. No site need be trusted for it, but it may be old.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct KeysProof {
-    summary: Summary,
+    /// The seal, and the cluster key.
+    pub summary: Summary,
     entry: Option<ProvenLeaf>,
 }
 

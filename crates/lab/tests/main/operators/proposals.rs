@@ -97,3 +97,40 @@ fn an_expired_order_is_called_void_only_if_the_sites_show_that_it_was_never_deci
     cluster.kill_all();
     assert_eq!(shell.run("operator submit shop.json").0, Some(2));
 }
+
+/// Bug 940. Site 4 keeps the history that the others have lost, in which site 1 has recovered.
+#[test]
+fn the_roster_of_a_lost_history_is_not_taken_for_being_higher() {
+    let mut cluster = start(ZONE, "shop r2\n");
+    let folder = cluster.dir().to_owned();
+    let run = |line| {
+        assert!(
+            Command::new("sh").args(["-ec", line]).current_dir(&folder).status().unwrap().success()
+        )
+    };
+    let height = |cluster: &Cluster| cluster.status().remove(3).map_or(0, |it| it.height);
+    cluster.terminate();
+    run("mkdir snapshot; cp -a site-[123] snapshot");
+    cluster.up_again();
+    cluster.recover(1);
+    let far_ahead = height(&cluster) + 150;
+    while height(&cluster) < far_ahead {
+        cluster.save("r1", &add(&format!("n{}", height(&cluster))));
+    }
+    cluster.terminate();
+    run("rm -r site-[123]; find witnesses -type f -delete; mv snapshot/* .");
+    let run =
+        |site| Shell::of(&cluster).spawn(&format!("site run --dir site-{site} --refresh off"));
+    let _restored = [1, 2, 3].map(run);
+    cluster.save("r1", &add("after"));
+    let stored = || cluster.status()[..3].iter().map(|it| it.as_ref().map(|it| it.height)).min();
+    let before = stored();
+    wait_until("all three have stored the fork", || stored() > before);
+    let _forked = run(4);
+    wait_until("three serve, and the fourth is higher", || {
+        let all = Vec::from_iter(cluster.status().into_iter().flatten());
+        all.len() == 4 && all[..3].iter().all(|it| it.has_lease && it.height < all[3].height)
+    });
+    let roster = septet_client::operators::newest_roster(cluster.description()).unwrap();
+    assert_eq!(roster.sites[0].member.incarnation, 1);
+}
