@@ -166,6 +166,11 @@ pub enum Phase {
 }
 
 impl Status {
+    /// Whether the site votes for no update, since the zone needs all of its memory.
+    pub fn is_out_of_memory(&self) -> bool {
+        self.memory_percent >= 100
+    }
+
     /// At its peak a replica needs about so many percent of `state_bytes`.
     pub const PEAK_MEMORY_PERCENT: u64 = 160;
 }

@@ -93,13 +93,14 @@ impl Own {
         });
         page.family("problems", "Problems at this site. /status has their text.", problems)?;
         let lifetime_s = status.signature_lifetime_s;
-        let can_vote = status.cannot_vote.is_none() && !status.has_withdrawn;
+        let can_vote =
+            status.cannot_vote.is_none() && !status.has_withdrawn && !status.is_out_of_memory();
         let gauges = [
             ("site", "This site's number.", Some(status.id.into())),
             ("incarnation", "This replica's number at its site.", Some(status.incarnation)),
             ("incarnation_birth_timestamp_seconds", "When it made its keys.", status.born_s),
             ("lease", "1 if it holds a lease.", Some(status.has_lease.into())),
-            ("can_vote", "1 if it can vote now.", Some(can_vote.into())),
+            ("can_vote", "1 if it can vote for updates now.", Some(can_vote.into())),
             ("outage", "1 if it gives marked answers.", Some(status.is_in_outage.into())),
             ("denials_lack_soa", "1 if its denials do.", Some(status.denials_lack_soa.into())),
             ("withdrawn", "1 if it has left for a rescue.", Some(status.has_withdrawn.into())),
@@ -133,7 +134,7 @@ impl Own {
             let silent_s = it.silent_ms.map_or(f64::INFINITY, |ms| ms as f64 / 1000.0);
             (vec![("mirror", it.name.clone())], ConstGauge::new(silent_s))
         });
-        page.family("mirror_silent_seconds", "Since a mirror last asked this replica.", mirrors)?;
+        page.family("mirror_silent_seconds", "Since a mirror last said that it serves.", mirrors)?;
         let help = "How much of an urgent renewal is done. It is 1 while there is none.";
         page.one("renewal_done_ratio", help, &ConstGauge::new(status.renewal.unwrap_or(1.0)))?;
         if let Some(skew_ms) = status.skew_ms {

@@ -378,3 +378,13 @@ fn two_sites_can_feign_neither_an_outage_nor_a_rescue() {
     let said = ["WARNING", "Site 7 has withdrawn from a cluster that goes on"];
     assert_says(&summary, &said, &["updates wait", "renew-signatures.md", "is down"]);
 }
+
+/// Bug 850.
+#[test]
+fn a_site_at_its_memory_limit_is_a_fault() {
+    assert_eq!(with(3, |report| report.memory_percent = 99).faults_to_spare, 2);
+    assert_eq!(with(2, |report| report.memory_percent = 100).faults_to_spare, 0);
+    let stopped = with(3, |report| report.memory_percent = 100);
+    assert_eq!((stopped.health, stopped.updates_wait), (Health::Critical, true));
+    assert!(stopped.to_string().contains("memory_mb"), "{stopped}");
+}

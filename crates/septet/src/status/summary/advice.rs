@@ -105,6 +105,9 @@ impl Row {
             State::Up(state) if state != Phase::Serving => {
                 format!("is not serving yet ({state}): wait, and read its site.log if this lasts")
             }
+            _ if self.is_out_of_memory => {
+                format!("votes for no update, since it {}", advice_on(ProblemKind::ShortOfMemory))
+            }
             _ if self.is_faulty => "is not heard by its peers: check its peer ports".into(),
             _ if !self.caught_lying_by.is_empty() => {
                 "is accused of lying by too few to be sure: read the accusers' site.log".into()

@@ -86,6 +86,8 @@ pub struct Row {
     pub denials_lack_soa: bool,
     pub has_lease: bool,
     pub cannot_vote: Option<CannotVote>,
+    /// The zone needs all of its `memory_mb`, so it votes for no update.
+    pub is_out_of_memory: bool,
     pub problems: Vec<Problem>,
     #[serde(flatten)]
     pub release: Option<Release>,
@@ -189,7 +191,8 @@ impl Summary {
             rollback,
             frozen: witnesses.reached(|report| Some(report.frozen)) == Some(true),
             braked_keys: witnesses.reached(|report| Some(report.braked_keys)).unwrap_or(0),
-            updates_wait: is_many(Row::is_out_of_quorum) || witnesses.stands_still(),
+            updates_wait: is_many(|row| row.is_out_of_quorum() || row.is_out_of_memory)
+                || witnesses.stands_still(),
             has_ended: is_many(|row| row.state == State::Withdrawn),
             log_ahead_s: witnesses.dates.log_ahead_s,
             faults_to_spare,
@@ -329,6 +332,7 @@ impl Row {
         let brief = |text: &String| printable(text).chars().take(MAX_TEXT_CHARS).collect();
         let (answers, lacks_dns) = (own.map(Answers::of), witnesses.without_dns.contains(&id));
         let is_marked = answers == Some(Answers::Marked) && !lacks_dns;
+        let is_out_of_memory = own.is_some_and(Status::is_out_of_memory);
         let state = match own {
             None => State::Down,
             Some(own) if own.has_withdrawn => State::Withdrawn,
@@ -345,6 +349,7 @@ impl Row {
             denials_lack_soa: is_marked && own.is_some_and(|own| own.denials_lack_soa),
             has_lease: own.is_some_and(|own| own.has_lease),
             cannot_vote,
+            is_out_of_memory,
             skew_s: own.and_then(|own| witnesses.dates.skew_s(own)),
             problems: (own.iter().flat_map(|own| &own.problems).take(MAX_PROBLEMS))
                 .map(|problem| Problem { kind: problem.kind, text: brief(&problem.text) })
@@ -360,7 +365,10 @@ impl Row {
             earliest_expiry_s: own.and_then(|own| own.earliest_expiry_s),
             lies: own.map(|own| own.lies.clone()).unwrap_or_default(),
             leads: witnesses.reached(|report| Some(report.not_leading.contains(&id))) != Some(true),
-            is_faulty: is_accused || state != State::Up(Phase::Serving) || cannot_vote.is_some(),
+            is_faulty: is_accused
+                || state != State::Up(Phase::Serving)
+                || cannot_vote.is_some()
+                || is_out_of_memory,
             caught_lying_by,
             suspected_by: witnesses.who_say(id, |report| report.suspicions.contains_key(&id)),
             unheard_by,
