@@ -9,11 +9,11 @@ tests:
       - { series: 'up{job="septet",instance="b"}', values: 1x90 }
       - { series: 'up{job="septet",instance="c"}', values: 1x90 }
       - { series: 'up{job="septet",instance="d"}', values: 1x90 }
-      - { series: 'septet_state{state="serving",instance="a"}', values: 1x9 0x80 }
-      - { series: 'septet_state{state="serving",instance="b"}', values: 1x19 stale }
-      - { series: 'septet_state{state="serving",instance="c"}', values: 1x90 }
-      - { series: 'septet_state{state="serving",instance="d"}', values: 1x90 }
-      - { series: 'septet_site_silent{site="3",instance="b"}', values: 1x19 }
+      - { series: 'septet_state{job="septet",state="serving",instance="a"}', values: 1x9 0x80 }
+      - { series: 'septet_state{job="septet",state="serving",instance="b"}', values: 1x19 stale }
+      - { series: 'septet_state{job="septet",state="serving",instance="c"}', values: 1x90 }
+      - { series: 'septet_state{job="septet",state="serving",instance="d"}', values: 1x90 }
+      - { series: 'septet_site_silent{job="septet",site="3",instance="b"}', values: 1x19 }
     alert_rule_test:
       - eval_time: 8m
         alertname: SeptetSiteNotServing
@@ -49,13 +49,13 @@ tests:
   - name: one clock is wrong, one site waits for its administrator, and then the log leaps ahead
     interval: 1m
     input_series:
-      - { series: 'septet_date_seconds{instance="a"}', values: 0+60x30 }
-      - { series: 'septet_date_seconds{instance="b"}', values: 15+60x30 }
-      - { series: 'septet_date_unconfirmed{instance="c"}', values: 1x30 }
-      - { series: 'septet_log_date_seconds{instance="a"}', values: 0+60x9 90000x20 }
-      - { series: 'septet_log_date_seconds{instance="b"}', values: 0+60x9 90000x20 }
-      - { series: 'septet_log_date_seconds{instance="c"}', values: 0+60x9 90000x20 }
-      - { series: 'septet_log_date_seconds{instance="d"}', values: 90000x30 }
+      - { series: 'septet_date_seconds{job="septet",instance="a"}', values: 0+60x30 }
+      - { series: 'septet_date_seconds{job="septet",instance="b"}', values: 15+60x30 }
+      - { series: 'septet_date_unconfirmed{job="septet",instance="c"}', values: 1x30 }
+      - { series: 'septet_log_date_seconds{job="septet",instance="a"}', values: 0+60x9 90000x20 }
+      - { series: 'septet_log_date_seconds{job="septet",instance="b"}', values: 0+60x9 90000x20 }
+      - { series: 'septet_log_date_seconds{job="septet",instance="c"}', values: 0+60x9 90000x20 }
+      - { series: 'septet_log_date_seconds{job="septet",instance="d"}', values: 90000x30 }
     alert_rule_test:
       - eval_time: 5m
         alertname: SeptetClockSkew
@@ -85,12 +85,12 @@ tests:
       - { series: 'up{job="septet",instance="b"}', values: 1x30 }
       - { series: 'up{job="septet",instance="c"}', values: 1x30 }
       - { series: 'up{job="septet",instance="d"}', values: 1x30 }
-      - { series: 'septet_state{state="serving",instance="a"}', values: 1x30 }
-      - { series: 'septet_state{state="serving",instance="b"}', values: 1x30 }
-      - { series: 'septet_state{state="serving",instance="c"}', values: 1x30 }
-      - { series: 'septet_state{state="serving",instance="d"}', values: 1x30 }
-      - { series: 'septet_can_vote{instance="a"}', values: 1x9 0x20 }
-      - { series: 'septet_problems{kind="damaged-file",instance="b"}', values: 0x9 2x20 }
+      - { series: 'septet_state{job="septet",state="serving",instance="a"}', values: 1x30 }
+      - { series: 'septet_state{job="septet",state="serving",instance="b"}', values: 1x30 }
+      - { series: 'septet_state{job="septet",state="serving",instance="c"}', values: 1x30 }
+      - { series: 'septet_state{job="septet",state="serving",instance="d"}', values: 1x30 }
+      - { series: 'septet_can_vote{job="septet",instance="a"}', values: 1x9 0x20 }
+      - { series: 'septet_problems{job="septet",kind="damaged-file",instance="b"}', values: 0x9 2x20 }
     alert_rule_test:
       - { eval_time: 8m, alertname: SeptetNoFaultToSpare }
       - { eval_time: 8m, alertname: SeptetSiteProblem }
@@ -121,12 +121,12 @@ tests:
       - { series: 'up{job="septet",instance="b"}', values: 1x90 }
       - { series: 'up{job="septet",instance="c"}', values: 1x90 }
       - { series: 'up{job="septet",instance="d"}', values: 1x90 }
-      - { series: 'septet_lies_total{site="1",instance="d"}', values: 0+1x90 }
-      - { series: 'septet_lies_total{site="1",instance="d",again="1"}', values: 0+1x90 }
-      - { series: 'septet_lies_total{site="4",instance="a"}', values: 0x9 1x80 }
-      - { series: 'septet_lies_total{site="4",instance="b"}', values: 0x9 1x80 }
-      - { series: 'septet_suspicions_total{site="2",instance="a"}', values: 0+1x90 }
-      - { series: 'septet_suspicions_total{site="2",instance="c"}', values: 0x9 1x80 }
+      - { series: 'septet_lies_total{job="septet",site="1",instance="d"}', values: 0+1x90 }
+      - { series: 'septet_lies_total{job="septet",site="1",instance="d",again="1"}', values: 0+1x90 }
+      - { series: 'septet_lies_total{job="septet",site="4",instance="a"}', values: 0x9 1x80 }
+      - { series: 'septet_lies_total{job="septet",site="4",instance="b"}', values: 0x9 1x80 }
+      - { series: 'septet_suspicions_total{job="septet",site="2",instance="a"}', values: 0+1x90 }
+      - { series: 'septet_suspicions_total{job="septet",site="2",instance="c"}', values: 0x9 1x80 }
     alert_rule_test:
       - eval_time: 5m
         alertname: SeptetSiteSuspected
@@ -148,9 +148,9 @@ tests:
   - name: the brake raises an alarm at once, and one site cannot
     interval: 1m
     input_series:
-      - { series: 'septet_braked_keys{instance="a"}', values: 0x9 2x9 }
-      - { series: 'septet_braked_keys{instance="b"}', values: 0x9 2x9 }
-      - { series: 'septet_braked_keys{instance="d"}', values: 9x9 0x9 }
+      - { series: 'septet_braked_keys{job="septet",instance="a"}', values: 0x9 2x9 }
+      - { series: 'septet_braked_keys{job="septet",instance="b"}', values: 0x9 2x9 }
+      - { series: 'septet_braked_keys{job="septet",instance="d"}', values: 9x9 0x9 }
     alert_rule_test:
       - eval_time: 5m
         alertname: SeptetDeletionBrake
@@ -164,18 +164,18 @@ tests:
   - name: one site can neither raise an alarm about the zone nor silence it
     interval: 1m
     input_series:
-      - { series: 'septet_earliest_expiry_timestamp_seconds{instance="a"}', values: 3000x90 }
-      - { series: 'septet_signature_lifetime_seconds{instance="a"}', values: 6000x90 }
-      - { series: 'septet_frozen{instance="a"}', values: 0x39 1x50 }
-      - { series: 'septet_site_incarnation{site="4",instance="a"}', values: 1+1x10 11x80 }
-      - { series: 'septet_earliest_expiry_timestamp_seconds{instance="b"}', values: 3000x90 }
-      - { series: 'septet_signature_lifetime_seconds{instance="b"}', values: 6000x90 }
-      - { series: 'septet_frozen{instance="b"}', values: 0x39 1x50 }
-      - { series: 'septet_site_incarnation{site="4",instance="b"}', values: 1+1x10 11x80 }
-      - { series: 'septet_earliest_expiry_timestamp_seconds{instance="d"}', values: 0x9 999999x80 }
-      - { series: 'septet_signature_lifetime_seconds{instance="d"}', values: 6000x90 }
-      - { series: 'septet_frozen{instance="d"}', values: 1x39 0x50 }
-      - { series: 'septet_site_incarnation{site="4",instance="d"}', values: 1+1x90 }
+      - { series: 'septet_earliest_expiry_timestamp_seconds{job="septet",instance="a"}', values: 3000x90 }
+      - { series: 'septet_signature_lifetime_seconds{job="septet",instance="a"}', values: 6000x90 }
+      - { series: 'septet_frozen{job="septet",instance="a"}', values: 0x39 1x50 }
+      - { series: 'septet_site_incarnation{job="septet",site="4",instance="a"}', values: 1+1x10 11x80 }
+      - { series: 'septet_earliest_expiry_timestamp_seconds{job="septet",instance="b"}', values: 3000x90 }
+      - { series: 'septet_signature_lifetime_seconds{job="septet",instance="b"}', values: 6000x90 }
+      - { series: 'septet_frozen{job="septet",instance="b"}', values: 0x39 1x50 }
+      - { series: 'septet_site_incarnation{job="septet",site="4",instance="b"}', values: 1+1x10 11x80 }
+      - { series: 'septet_earliest_expiry_timestamp_seconds{job="septet",instance="d"}', values: 0x9 999999x80 }
+      - { series: 'septet_signature_lifetime_seconds{job="septet",instance="d"}', values: 6000x90 }
+      - { series: 'septet_frozen{job="septet",instance="d"}', values: 1x39 0x50 }
+      - { series: 'septet_site_incarnation{job="septet",site="4",instance="d"}', values: 1+1x90 }
     alert_rule_test:
       - eval_time: 5m
         alertname: SeptetSignaturesExpiring
@@ -206,10 +206,10 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="septet",instance="a"}', values: 1x30 }
-      - { series: 'septet_state{state="serving",instance="a"}', values: 1x9 0x20 }
-      - { series: 'septet_earliest_expiry_timestamp_seconds{instance="a"}', values: 0x30 }
-      - { series: 'septet_signature_lifetime_seconds{instance="a"}', values: 6000x30 }
-      - { series: 'septet_renewal_done_ratio{instance="a"}', values: 0.25x30 }
+      - { series: 'septet_state{job="septet",state="serving",instance="a"}', values: 1x9 0x20 }
+      - { series: 'septet_earliest_expiry_timestamp_seconds{job="septet",instance="a"}', values: 0x30 }
+      - { series: 'septet_signature_lifetime_seconds{job="septet",instance="a"}', values: 6000x30 }
+      - { series: 'septet_renewal_done_ratio{job="septet",instance="a"}', values: 0.25x30 }
     alert_rule_test:
       - { eval_time: 5m, alertname: SeptetSignaturesExpiring }
       - eval_time: 5m
@@ -242,9 +242,9 @@ tests:
   - name: updates become slow
     interval: 1m
     input_series:
-      - { series: 'septet_update_seconds_bucket{le="0.512",instance="a"}', values: 0+60x20 1200x20 }
-      - { series: 'septet_update_seconds_bucket{le="2.048",instance="a"}', values: 0+60x41 }
-      - { series: 'septet_update_seconds_bucket{le="+Inf",instance="a"}', values: 0+60x41 }
+      - { series: 'septet_update_seconds_bucket{job="septet",le="0.512",instance="a"}', values: 0+60x20 1200x20 }
+      - { series: 'septet_update_seconds_bucket{job="septet",le="2.048",instance="a"}', values: 0+60x41 }
+      - { series: 'septet_update_seconds_bucket{job="septet",le="+Inf",instance="a"}', values: 0+60x41 }
     alert_rule_test:
       - eval_time: 15m
         alertname: SeptetUpdatesSlow
@@ -258,15 +258,15 @@ tests:
   - name: a link becomes slower than its setting
     interval: 1m
     input_series:
-      - { series: 'septet_site_round_trip_seconds{site="3",instance="a"}', values: 0.11x9 0.2x20 }
-      - { series: 'septet_site_configured_round_trip_seconds{site="3",instance="a"}', values: 0.1x30 }
-      - { series: 'septet_round_trip_tolerance_seconds{instance="a"}', values: 0.015x30 }
+      - { series: 'septet_site_round_trip_seconds{job="septet",site="3",instance="a"}', values: 0.11x9 0.2x20 }
+      - { series: 'septet_site_configured_round_trip_seconds{job="septet",site="3",instance="a"}', values: 0.1x30 }
+      - { series: 'septet_round_trip_tolerance_seconds{job="septet",instance="a"}', values: 0.015x30 }
     alert_rule_test:
       - { eval_time: 9m, alertname: SeptetLinkSlow }
       - eval_time: 20m
         alertname: SeptetLinkSlow
         exp_alerts:
-          - exp_labels: { severity: warning, instance: "a", site: "3" }
+          - exp_labels: { severity: warning, job: septet, instance: "a", site: "3" }
             exp_annotations:
               summary: "a is farther from site 3 than the table of delays says: check the link."
 
@@ -277,11 +277,11 @@ tests:
       - { series: 'up{job="septet",instance="b"}', values: 1x30 }
       - { series: 'up{job="septet",instance="c"}', values: 1x30 }
       - { series: 'up{job="septet",instance="d"}', values: 1x30 }
-      - { series: 'septet_outage{instance="a"}', values: 1x30 }
-      - { series: 'septet_outage{instance="b"}', values: 1x30 }
-      - { series: 'septet_denials_lack_soa{instance="b"}', values: 1x30 }
-      - { series: 'septet_withdrawn{instance="a"}', values: 0x4 1x25 }
-      - { series: 'septet_withdrawn{instance="b"}', values: 0x14 1x15 }
+      - { series: 'septet_outage{job="septet",instance="a"}', values: 1x30 }
+      - { series: 'septet_outage{job="septet",instance="b"}', values: 1x30 }
+      - { series: 'septet_denials_lack_soa{job="septet",instance="b"}', values: 1x30 }
+      - { series: 'septet_withdrawn{job="septet",instance="a"}', values: 0x4 1x25 }
+      - { series: 'septet_withdrawn{job="septet",instance="b"}', values: 0x14 1x15 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -294,3 +294,52 @@ tests:
         eval_time: 20m
         exp_samples:
           - { labels: '{alertname="SeptetClusterEnded"}', value: 1 }
+
+  - name: mirrors under another job neither count as sites nor outvote them (bug 688)
+    interval: 1m
+    input_series:
+      - { series: 'up{job="septet",instance="a"}', values: 1x20 }
+      - { series: 'septet_state{state="serving",job="septet",instance="a"}', values: 1x20 }
+      - { series: 'septet_can_vote{job="septet",instance="a"}', values: 1x20 }
+      - { series: 'septet_braked_keys{job="septet",instance="a"}', values: 1x20 }
+      - { series: 'up{job="septet",instance="b"}', values: 1x20 }
+      - { series: 'septet_state{state="serving",job="septet",instance="b"}', values: 1x20 }
+      - { series: 'septet_can_vote{job="septet",instance="b"}', values: 1x20 }
+      - { series: 'septet_braked_keys{job="septet",instance="b"}', values: 1x20 }
+      - { series: 'up{job="septet",instance="c"}', values: 1x20 }
+      - { series: 'septet_state{state="serving",job="septet",instance="c"}', values: 1x20 }
+      - { series: 'septet_can_vote{job="septet",instance="c"}', values: 1x20 }
+      - { series: 'septet_braked_keys{job="septet",instance="c"}', values: 1x20 }
+      - { series: 'up{job="septet",instance="d"}', values: 1x20 }
+      - { series: 'septet_state{state="serving",job="septet",instance="d"}', values: 1x20 }
+      - { series: 'septet_can_vote{job="septet",instance="d"}', values: 1x20 }
+      - { series: 'septet_braked_keys{job="septet",instance="d"}', values: 1x20 }
+      - { series: 'up{job="mirrors",instance="m"}', values: 1x20 }
+      - { series: 'septet_state{state="serving",job="mirrors",instance="m"}', values: 1x20 }
+      - { series: 'septet_can_vote{job="mirrors",instance="m"}', values: 0x20 }
+      - { series: 'septet_braked_keys{job="mirrors",instance="m"}', values: 0x20 }
+      - { series: 'up{job="mirrors",instance="n"}', values: 1x20 }
+      - { series: 'septet_state{state="serving",job="mirrors",instance="n"}', values: 1x20 }
+      - { series: 'septet_can_vote{job="mirrors",instance="n"}', values: 0x20 }
+      - { series: 'septet_braked_keys{job="mirrors",instance="n"}', values: 0x20 }
+      - { series: 'up{job="mirrors",instance="o"}', values: 1x20 }
+      - { series: 'septet_state{state="serving",job="mirrors",instance="o"}', values: 1x20 }
+      - { series: 'septet_can_vote{job="mirrors",instance="o"}', values: 0x20 }
+      - { series: 'septet_braked_keys{job="mirrors",instance="o"}', values: 0x20 }
+      - { series: 'up{job="mirrors",instance="p"}', values: 1x20 }
+      - { series: 'septet_state{state="serving",job="mirrors",instance="p"}', values: 1x20 }
+      - { series: 'septet_can_vote{job="mirrors",instance="p"}', values: 0x20 }
+      - { series: 'septet_braked_keys{job="mirrors",instance="p"}', values: 0x20 }
+      - { series: 'up{job="mirrors",instance="q"}', values: 1x20 }
+      - { series: 'septet_state{state="serving",job="mirrors",instance="q"}', values: 1x20 }
+      - { series: 'septet_can_vote{job="mirrors",instance="q"}', values: 0x20 }
+      - { series: 'septet_braked_keys{job="mirrors",instance="q"}', values: 0x20 }
+    alert_rule_test:
+      - { eval_time: 10m, alertname: SeptetNoQuorum }
+      - { eval_time: 10m, alertname: SeptetSiteCannotVote }
+      - eval_time: 10m
+        alertname: SeptetDeletionBrake
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "The brake has refused a key's deletions: run septet status, and see docs/registry.md."

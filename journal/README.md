@@ -472,6 +472,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 648](bug-648-no-export-after-withdrawal.md): no command read the zone out of sites that had withdrawn.
 - [Bug 649](bug-649-rescue-without-a-site-key.md): a dead token kept a survivor out of the rescue.
 - [Bug 650](bug-650-expired-signatures-in-a-rescue.md): withdrawn sites and their secondaries served expired signatures.
+- [Bug 651](bug-651-mirror-transfers-a-lost-zone.md): after a rollback, a mirror transferred the lost zone.
+- [Bug 652](bug-652-mirror-dark-after-a-rollback.md): a mirror stayed dark after a rollback, and the status called it current.
 - [Bugs 755, 771 and 366](bug-755-rescue-loses-updates-in-silence.md): a rescue lost saved updates in silence, or could not use a sound site's.
 - [Bug 660](bug-660-outage-shortens-a-wait.md): an outage shortened the wait of `retire-key`.
 - [Bug 661](bug-661-rollover-does-not-wait-for-caches.md): a rollover did not wait for the caches.
@@ -496,12 +498,18 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 683](bug-683-transfers-hang.md): transfers hung, or blocked each other.
 - [Bug 696](bug-696-validating-knot-and-foreign-keys.md): foreign keys stop a Knot secondary that validates.
 - [Bug 692, in part](bug-692-hung-witness.md): a hung witness kept a killed warden's lock.
+- [Bug 684](bug-684-mirrors-refuse-at-a-recovery.md): mirrors refused all queries at a recovery, and at a renewal in a rescue.
+- [Bug 685](bug-685-far-mirror.md): a far mirror never got the zone, or refused queries.
+- [Bug 686](bug-686-dark-mirrors-look-sound.md): mirrors stayed dark while the status said OK.
+- [Bug 687](bug-687-mirror-forgets-its-past.md): a mirror forgot its past for IXFR.
+- [Bug 688](bug-688-mirrors-falsify-alerts.md): scraped mirrors raised a false alert, and silenced the brake's.
 - [Bug 697](bug-697-repeated-list-and-old-limit.md): a corrected list was refused, and the brake's warning came back.
 - [Bug 699](bug-699-early-update-bars-others.md): an update that was not valid yet barred its whole connection.
 - [Bug 762](bug-762-nonce-point-calculated-once.md): a nonce point was calculated only once without SIMD.
 - [Bug 763](bug-763-share-with-a-second-name.md): a share with a second name was not overwritten.
 - [Bug 766](bug-766-guard-goes-back.md): a guard can go back behind what it has shown (open).
 - [Bug 770](bug-770-signatures-of-a-future-date.md): what was signed under a future date can be replayed then.
+- [Bug 767](bug-767-young-snapshot.md): a rollback to a young snapshot went unnoticed (partly open).
 - [Bug 772](bug-772-raise-behind-a-new-operator.md): a raise behind a change of operator aborted a replica that lacked the level.
 - [Bug 780](bug-780-parent-has-a-lost-key.md): the parent can be left with the DS of a key that is gone.
 - [Bug 850](bug-850-status-misses-stopped-updates.md): the status counted no fault while updates stood still.
@@ -510,3 +518,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 862](bug-862-receipts-under-the-zones-key.md): `receipt verify --dnskey` rejected true receipts.
 - [Bug 863](bug-863-rollover-with-short-signatures.md): a rollover with short signatures made the zone bogus.
 - [Bug 864](bug-864-history-omits-a-change.md): `septet history` left out a saved change.
+- [Bug 940](bug-940-roster-of-a-lost-history.md): commands took the roster and the zone keys of a lost history.

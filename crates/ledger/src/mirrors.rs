@@ -81,7 +81,7 @@ impl Warrant {
 pub struct MirrorStatus {
     /// As on its card.
     pub name: String,
-    /// The time since it last asked this process, if it ever has. A mirror asks ten times a second or more.
+    /// The time since it last told this process that it serves, if it ever has. It does ten times a second.
     pub silent_ms: Option<u64>,
     /// The serial that the replica served then.
     pub serial: Option<u32>,

@@ -3,7 +3,9 @@
 
 use crate::link::{self, Receiver, Sender};
 use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
 use commonware_runtime::{Sink, Stream};
+use futures::{StreamExt as _, channel::mpsc, future::try_join};
 use septet_follower::sync::outline_if_large;
 use septet_protocol::{
     encode,
@@ -18,8 +20,8 @@ const PART_BYTES: usize = 64 << 10;
 const MAX_DIGESTS: usize = 1_024;
 /// The longest message from a mirror.
 pub const MAX_REQUEST_BYTES: usize = 8 * MAX_DIGESTS + 256;
-/// Requests that are under way. They must fit into the sockets' buffers, or both ends could wait to write.
-const WINDOW: usize = 6;
+/// Requests that are under way. Their replies fill a path of 300 ms at the slowest rate that a replica allows.
+const WINDOW: usize = 512;
 
 /// The replica's reply to [`ToReplica::Part`].
 pub fn part(zone: &Trie, prefix: Prefix, digests: &[u64]) -> ToMirror {
@@ -40,6 +42,23 @@ pub async fn fetch(
     sender: &mut Sender<impl Sink>,
     receiver: &mut Receiver<impl Stream>,
 ) -> Result<()> {
+    // Replies are read while requests are written, or both ends could wait to write.
+    let (requests, mut queue) = mpsc::unbounded();
+    let writing = async {
+        while let Some(request) = queue.next().await {
+            link::send(sender, vec![request]).await?;
+        }
+        Ok(())
+    };
+    try_join(descend(zone, root, requests, receiver), writing).await.map(drop)
+}
+
+async fn descend(
+    zone: &mut Trie,
+    root: Hash,
+    requests: mpsc::UnboundedSender<Bytes>,
+    receiver: &mut Receiver<impl Stream>,
+) -> Result<()> {
     let (mut wanted, mut asked) = (vec![(Prefix::ALL, root)], VecDeque::new());
     loop {
         while asked.len() < WINDOW
@@ -49,7 +68,7 @@ pub async fn fetch(
                 let digests = Vec::from_iter(zone.digests(prefix, &hash).take(MAX_DIGESTS));
                 let digests = if digests.len() < MAX_DIGESTS { digests } else { Vec::new() };
                 asked.push_back((prefix, hash, digests.is_empty()));
-                link::send(sender, vec![encode(&ToReplica::Part(prefix, digests))]).await?;
+                requests.unbounded_send(encode(&ToReplica::Part(prefix, digests)))?;
             }
         }
         let Some((prefix, hash, is_whole)) = asked.pop_front() else { return Ok(()) };

@@ -19,7 +19,7 @@ use septet_protocol::{
     mirror::{Session, ToMirror, ToReplica, Voices, best_view},
     secondaries, status_of_view,
 };
-use septet_server::{Exposed, Journal, View};
+use septet_server::{Exposed, Journal, Served, View};
 use septet_zone::trie::Trie;
 use std::{
     convert::Infallible,
@@ -32,6 +32,11 @@ use std::{
 
 /// It asks this often even if no query comes, so that both ends notice a dead link.
 const HEARTBEAT: Duration = Duration::from_millis(100);
+/// While an ask is open, queries wait so long for the next. A near replica has replied by then.
+const ASK_GAP: Duration = Duration::from_millis(10);
+/// A link ends if its replica shows a roster that puts it in force, and is not heeded for so long. After a
+/// rollback that roster may be older than the mirror's, and the next link brings it under a later seal.
+const MAX_UNHEEDED: Duration = Duration::from_secs(2);
 /// A candidate must be found well before its handover, and a restarted replica at once.
 const REDIAL: Duration = Duration::from_millis(50);
 /// The same after a replica has taken the call, and no link has come of it.
@@ -58,6 +63,8 @@ struct State {
     sessions: [Option<Linked>; 2],
     /// What its predecessor or an ended link has left. No query sees them.
     leaves: Trie,
+    /// By port: a replica has taken its call, and has not replied to an ask yet.
+    is_fetching: [bool; 2],
 }
 
 /// The incarnation at the other end of a link.
@@ -65,16 +72,17 @@ struct Linked {
     identity: Identity,
     /// The last that it has shown.
     roster: Arc<RosterProof>,
+    /// By that roster.
+    is_in_force: bool,
+    unheeded_since: Option<Duration>,
     session: Session,
     /// Its view has changed since the journal last saw its versions.
     has_new_versions: bool,
 }
 
 impl State {
-    /// That of `port`, unless it has an ask open.
-    fn idle_session(&mut self, port: usize) -> Option<&mut Session> {
+    fn session(&mut self, port: usize) -> Option<&mut Session> {
         Some(&mut self.sessions[port].as_mut()?.session)
-            .filter(|it| it.unanswered_since().is_none())
     }
 
     /// Those from which a new link starts.
@@ -90,8 +98,10 @@ impl Mirror {
     pub fn new(node: Node, key: &SigningKey, replica: SocketAddr) -> Self {
         let (voices, (sessions, leaves)) =
             (Voices::new(node.cluster.clone(), node.site), Default::default());
-        let (state, exposed) =
-            (Watched::new(State { voices, sessions, leaves }), Exposed::on_demand());
+        let (state, exposed) = (
+            Watched::new(State { voices, sessions, leaves, is_fetching: [false; 2] }),
+            Exposed::on_demand(),
+        );
         exposed.publish(View { cut_off: true, ..View::default() });
         Self { node, exposed, journal: None, handshake: Handshake::new(key), replica, state }
     }
@@ -108,14 +118,35 @@ impl Mirror {
 
     /// Writes what its successor can start from: its leaves, and then its journal.
     pub fn bequeath(&self, mut out: impl Write) -> io::Result<()> {
-        self.state.with(|state| state.newest_leaves()).write_to(&mut out)?;
+        let leaves = self.state.with(|state| state.newest_leaves());
+        leaves.write_to(&mut out)?;
+        self.journal.iter().try_for_each(|journal| journal.write_head(&leaves, &mut out))?;
+        drop(leaves);
         out.flush()?;
         self.journal.as_ref().map_or(Ok(()), |journal| journal.hand_over(out))
     }
 
     /// Reads those leaves, before it runs. It keeps only the parts whose hashes its replica's seal confirms.
-    pub fn inherit(&self, input: impl Read) -> io::Result<()> {
-        Trie::read_from(input).map(|leaves| self.state.with(|state| state.leaves = leaves))
+    /// Gives the head of that journal, if it is sealed.
+    pub fn inherit(&self, mut input: impl Read) -> io::Result<Option<Arc<Served>>> {
+        let (leaves, cluster) = (Trie::read_from(&mut input)?, &self.node.cluster);
+        self.state.with(|state| state.leaves = leaves.clone());
+        let key = self.roster().and_then(|it| it.summary.charter.verify(cluster));
+        match self.journal {
+            Some(_) => Journal::read_head(&leaves, &cluster.origin, key, input),
+            None => Ok(None),
+        }
+    }
+
+    /// Whether it is catching up with a replica.
+    pub fn is_fetching(&self) -> bool {
+        self.state.with(|state| state.is_fetching.contains(&true))
+    }
+
+    /// Whether it answers queries, be it with a mark.
+    pub fn serves(&self) -> bool {
+        let status = self.status();
+        status.state == Phase::Serving || status.is_in_outage
     }
 
     /// What it serves, in the terms of a site's status.
@@ -130,6 +161,7 @@ impl Mirror {
             has_lease,
             cannot_vote: Some(CannotVote::NotInRoster),
             serial: version.map(|it| it.serial()),
+            pending_versions: version.map_or(0, |it| it.snapshot.seal().claim.revision().pending),
             height: version.map_or(0, |it| it.height()),
             release: Some(env!("CARGO_PKG_VERSION").into()),
             secondaries: secondaries(self.node.meter.now()),
@@ -175,6 +207,7 @@ impl Mirror {
     /// True if the replica had replied in it.
     fn end_session(&self, port: usize) -> bool {
         self.state.with(|state| {
+            state.is_fetching[port] = false;
             let Some(Linked { session, .. }) = state.sessions[port].take() else { return false };
             session.sealed_leaves().inspect(|leaves| state.leaves = Trie::clone(leaves));
             // After a wrong date, the roster of the link that has ended may have displaced a later one.
@@ -194,7 +227,8 @@ impl Mirror {
     ) -> Result<Infallible> {
         // A thread of its own, since queries may be waiting for replies on the other link.
         let (mirror, opening) = (self.clone(), ctx.child("open").dedicated());
-        let opening = opening.spawn(move |ctx| async move { mirror.open(&ctx, connection).await });
+        let opening =
+            opening.spawn(move |ctx| async move { mirror.open(&ctx, port, connection).await });
         let (session, sender, receiver) = opening.await??;
         self.state.with(|state| state.sessions[port] = Some(session));
         select! {
@@ -206,11 +240,13 @@ impl Mirror {
     async fn open<O: Sink, I: Stream>(
         &self,
         ctx: &impl Runtime,
+        port: usize,
         connection: (O, I),
     ) -> Result<(Linked, Sender<O>, Receiver<I>)> {
         let cluster = &self.node.cluster;
         let (identity, roster, mut sender, mut receiver) =
             self.handshake.call(ctx, cluster, connection).await?;
+        self.state.with(|state| state.is_fetching[port] = true);
         let key = roster.summary.charter.verify(cluster).filter(|_| self.see(roster.clone()));
         let key = key.context("it shows a roster that this cluster has not sealed")?;
         let ToMirror::Offer(offer) = link::receive(&mut receiver).await? else {
@@ -229,6 +265,8 @@ impl Mirror {
         Ok((
             Linked {
                 identity,
+                is_in_force: self.puts_in_force(&roster, identity),
+                unheeded_since: None,
                 roster: roster.into(),
                 session: Session::new(first),
                 has_new_versions: false,
@@ -238,7 +276,12 @@ impl Mirror {
         ))
     }
 
-    /// One ask is open at a time, so the busier the replica is, the more queries share each.
+    fn puts_in_force(&self, proof: &RosterProof, identity: Identity) -> bool {
+        let card = proof.verify(&self.node.cluster).and_then(|it| it.card(self.node.site));
+        card.is_some_and(|it| it.member.identity == identity)
+    }
+
+    /// An ask waits a while for the reply to the last, so the busier the replica is, the more queries share each.
     async fn keep_asking(
         &self,
         ctx: &impl Runtime,
@@ -249,18 +292,24 @@ impl Mirror {
         let (mut heartbeat, mut asked_at) = (pin!(ctx.sleep(HEARTBEAT)), Duration::ZERO);
         loop {
             let is_wanted = async {
-                self.state.wait(|state| state.idle_session(port).map(drop)).await;
+                let is_idle = |it: &mut Session| it.unanswered_since().is_none().then_some(());
+                select! {
+                    () = self.state.wait(|state| is_idle(state.session(port)?)) => {},
+                    () = ctx.sleep(ASK_GAP) => {},
+                }
                 demand.reaches(asked_at).await;
             };
             // It also keeps the link alive while one reply brings many seconds of changes.
-            let report = select! {
-                () = &mut heartbeat => Some(secondaries(self.node.meter.now())),
-                () = is_wanted => None,
+            let is_heartbeat = select! {
+                () = &mut heartbeat => true,
+                () = is_wanted => false,
             };
-            report.iter().for_each(|_| heartbeat.set(ctx.sleep(HEARTBEAT)));
-            let now = self.node.meter.now();
-            let ask = self.state.with(|state| Some(state.idle_session(port)?.ask(now)));
-            ask.iter().for_each(|_| asked_at = now);
+            if is_heartbeat {
+                heartbeat.set(ctx.sleep(HEARTBEAT));
+            }
+            asked_at = self.node.meter.now();
+            let ask = self.state.with(|state| Some(state.session(port)?.ask(asked_at)));
+            let report = (is_heartbeat && self.serves()).then(|| secondaries(asked_at));
             let messages = ask.into_iter().chain(report.map(ToReplica::Secondaries));
             link::send(&mut sender, messages.map(|it| encode(&it)).collect()).await?;
         }
@@ -281,14 +330,23 @@ impl Mirror {
         let linked = state.sessions[port].as_mut().context("it has no session")?;
         linked.has_new_versions |= matches!(message, ToMirror::Outlook(_));
         if let ToMirror::Roster(roster) = message {
+            linked.is_in_force = self.puts_in_force(&roster, linked.identity);
             linked.roster = roster.into();
             ensure!(state.voices.see(linked.roster.clone()), "it shows a false roster");
         } else if let ToMirror::Warrant(warrant) = message {
             state.voices.see_warrant(port, warrant);
         } else if linked.session.receive(message)? {
             state.voices.hear(linked.identity);
+            state.is_fetching[port] = false;
+            let (now, is_heeded) = (self.node.meter.now(), state.voices.heeds(linked.identity));
+            let since = linked.unheeded_since.unwrap_or(now);
+            linked.unheeded_since = (linked.is_in_force && !is_heeded).then_some(since);
+            ensure!(
+                linked.unheeded_since.is_none_or(|since| now < since + MAX_UNHEEDED),
+                "its roster is older than this mirror's, as after a rollback"
+            );
             if let Some(journal) = &self.journal
-                && state.voices.heeds(linked.identity)
+                && is_heeded
                 && std::mem::take(&mut linked.has_new_versions)
             {
                 linked.session.up_to_exposed().for_each(|version| journal.record(version));

@@ -70,6 +70,7 @@ pub struct Options {
 pub fn run(options: Options) -> Result<()> {
     ensure!(*options.max_age <= RECENT, "--max-age can be {RECENT:?} at most");
     log_to_stderr();
+    septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
     let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let cluster = Cluster::load(&options.cluster)?;
     let (rollbacks, opened) = options.rollback.open(&cluster);

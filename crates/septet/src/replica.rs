@@ -81,12 +81,8 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         .inspect_err(|_| drop(crate::scout::report(&Report::Started(Level::NEWEST))))?;
     let (cluster, Handout { config, replaced, predecessors, .. }) = (handout.cluster()?, handout);
     let memory_bytes = septet_warden::memory_bytes(&config)?;
-    // The site's vote matters more than its mirrors.
-    let mirrors = config.mirrors.clone().and_then(|mirrors| {
-        let port = FeedPort::bind(mirrors.listen, options.incarnation);
-        let port = port.inspect_err(|error| tracing::error!("no mirror is served: {error:#}"));
-        Some((port.ok()?, mirrors.admit))
-    });
+    let mirrors =
+        config.mirrors.clone().map(|it| (FeedPort::bind(it.listen, options.incarnation), it.admit));
     let mut gaps = Vec::new();
     // Rule: no thread has been started yet, so this binds them all.
     if !options.unconfined {

@@ -126,7 +126,15 @@ fn is_ephemeral(port: u16) -> bool {
 /// settings may be absent, as when an anycast site is drained for an upgrade.
 pub(crate) fn check_own_addresses(config: &Config, good: Option<&Config>) -> Result<()> {
     let public = |config: &Config| {
-        Vec::from_iter(config.dns_listen.iter().chain([&config.http_listen]).map(SocketAddr::ip))
+        let for_mirrors = config.mirrors.as_ref().map(|it| &it.listen);
+        Vec::from_iter(
+            config
+                .dns_listen
+                .iter()
+                .chain([&config.http_listen])
+                .chain(for_mirrors)
+                .map(SocketAddr::ip),
+        )
     };
     let proven = good.map(public).unwrap_or_default();
     let addresses = public(config).into_iter().filter(|address| !proven.contains(address));

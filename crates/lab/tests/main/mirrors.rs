@@ -10,7 +10,8 @@ use std::{
     fs,
     io::{Read, Write},
     net::{SocketAddr, TcpStream},
-    time::Duration,
+    thread,
+    time::{Duration, Instant},
 };
 
 fn ask(mirror: SocketAddr, name: &str) -> Option<Reply> {
@@ -128,4 +129,170 @@ fn a_mirror_is_set_up_with_two_commands_and_replaced_each_period() {
     let mirrors = poll(PATIENCE, || cluster.status().remove(1)).unwrap().mirrors;
     assert!(mirrors[0].name == "m1" && mirrors[0].silent_ms.is_some());
     warden.kill().and_then(|()| warden.wait()).unwrap();
+}
+
+fn is_reported_as_serving(cluster: &Cluster) -> bool {
+    let mirrors = poll(PATIENCE, || cluster.status().remove(0)).unwrap().mirrors;
+    mirrors.first().expect("the status has no mirror").silent_ms.is_some_and(|ms| ms < 2_000)
+}
+
+/// Bug 686.
+#[test]
+fn mirrors_whose_port_is_taken_stay_in_the_status() {
+    let (cluster, ports) =
+        (Cluster::builder().sites(4).mirrors(1).start(), Ports::reserve().unwrap());
+    wait_until("its mirror serves", || is_reported_as_serving(&cluster));
+    let _taken =
+        [0, 1].map(|it| std::net::TcpListener::bind(("127.0.0.1", ports.first() + it)).unwrap());
+    let file = cluster.site_dir(1).join("site.toml");
+    let settings = fs::read_to_string(&file).unwrap();
+    let line = settings.lines().find(|it| it.starts_with("listen = ")).unwrap();
+    fs::write(file, settings.replace(line, &format!("listen = \"127.0.0.1:{}\"", ports.first())))
+        .unwrap();
+    cluster.recover(1);
+    assert!(!is_reported_as_serving(&cluster));
+}
+
+/// Bug 687.
+#[test]
+fn a_mirror_that_is_replaced_while_its_site_is_down_keeps_its_past() {
+    let mut cluster = Cluster::builder().sites(4).mirrors(1).args(["--refresh", "10s"]).start();
+    let entry = cluster.description().mirrors[0].clone();
+    cluster.terminate();
+    let file = cluster.dir().join("mirror-1-1/mirror.toml");
+    let allow = "[dns.secondaries]\nallow = [{ from = \"127.0.0.1/32\" }]\n";
+    fs::write(&file, fs::read_to_string(&file).unwrap() + allow).unwrap();
+    cluster.up_again();
+    let mirror = entry.dns_address();
+    let serial = || {
+        let serial = || dns::ask(mirror, "quill.", Rtype::SOA, PATIENCE).ok()?.serial();
+        poll(PATIENCE, serial).unwrap()
+    };
+    expect_fresh(&cluster, mirror, "first.quill.");
+    let first = serial();
+    expect_fresh(&cluster, mirror, "second.quill.");
+    assert_ne!(serial(), first);
+
+    cluster.stop(1);
+    let log = || fs::read_to_string(cluster.dir().join("mirror-1-1/mirror.log")).unwrap();
+    wait_until("it refuses", || {
+        ask(mirror, "quill.").is_some_and(|it| it.rcode == Rcode::SERVFAIL)
+    });
+    let before = log().len();
+    let is_replaced = || log()[before..].contains("a clean process has taken over").then_some(());
+    poll(Duration::from_secs(55), is_replaced).expect("it is not replaced");
+    cluster.start(1);
+    expect_fresh(&cluster, mirror, "third.quill.");
+    let question = format!("@127.0.0.1 -p {} quill. IXFR={first}", mirror.port());
+    let transfer = poll(PATIENCE, || {
+        let dig = std::process::Command::new("dig").args(question.split(' ')).output().unwrap();
+        String::from_utf8(dig.stdout).ok().filter(|it| it.contains("third.quill."))
+    });
+    assert!(!transfer.unwrap().contains("first.quill."), "it has sent the whole zone");
+}
+
+/// Bug 686.
+#[test]
+fn a_mirrors_warden_a_guard_and_a_withdrawn_site_raise_their_limit_on_files() {
+    let (mut cluster, ports) =
+        (Cluster::builder().sites(4).mirrors(1).start(), Ports::reserve().unwrap());
+    cluster.terminate();
+    let start = |words: &str| {
+        let mut command = septet_warden::tether::command("prlimit".as_ref());
+        command.arg("--nofile=1024:2048").arg(cluster.septet().get_program());
+        command.args(words.split(' ')).current_dir(cluster.dir()).spawn().unwrap()
+    };
+    assert!(
+        start("rescue withdraw --lost 3,4 --for-good --dir site-1 --out testimony")
+            .wait()
+            .unwrap()
+            .success()
+    );
+    let guard = format!(
+        "guard --cluster cluster.json --state-dir state --listen 127.0.0.1:{}",
+        ports.first()
+    );
+    let (mirror, own) =
+        (cluster.description().mirrors[0].dns_address(), ([127, 0, 0, 1], ports.first()).into());
+    let servers = [
+        ("mirror run --dir mirror-1-1", mirror),
+        (&guard, own),
+        ("site run --dir site-1", cluster.dns_address(1)),
+    ];
+    let limits = servers.map(|(words, address)| {
+        let mut process = start(words);
+        wait_until("it replies", || {
+            dns::ask(address, "example.", Rtype::NS, Duration::from_secs(1)).is_ok()
+        });
+        let limits = fs::read_to_string(format!("/proc/{}/limits", process.id())).unwrap();
+        process.kill().and_then(|()| process.wait()).unwrap();
+        limits.split_once("Max open files").unwrap().1.split_whitespace().next().unwrap().to_owned()
+    });
+    assert_eq!(limits, ["2048"; 3]);
+}
+
+/// Passes on each byte after 150 ms.
+fn carry(mut from: TcpStream, mut to: TcpStream) {
+    let (sender, under_way) = std::sync::mpsc::channel();
+    thread::spawn(move || {
+        let mut buffer = [0; 1 << 16];
+        while let Ok(length @ 1..) = from.read(&mut buffer) {
+            _ = sender
+                .send((Instant::now() + Duration::from_millis(150), buffer[..length].to_vec()));
+        }
+    });
+    thread::spawn(move || {
+        for (due, bytes) in under_way {
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+            _ = to.write_all(&bytes);
+        }
+        to.shutdown(std::net::Shutdown::Both)
+    });
+}
+
+/// Bugs 684 and 688.
+#[test]
+fn a_candidate_asks_for_its_ticket_only_when_a_far_mirror_has_its_version() {
+    let (mut cluster, ports) =
+        (Cluster::builder().sites(4).mirrors(1).start(), Ports::reserve().unwrap());
+    cluster.terminate();
+    let file = cluster.dir().join("mirror-1-1/mirror.toml");
+    let settings = fs::read_to_string(&file).unwrap();
+    let replica = settings.split_once("replica = \"").unwrap().1.split('"').next().unwrap();
+    fs::write(file, settings.replace(replica, &format!("127.0.0.1:{}", ports.first()))).unwrap();
+    fs::remove_file(cluster.dir().join("mirror-1-1/mirror.log")).unwrap();
+    for offset in [0, 1] {
+        let relay = std::net::TcpListener::bind(("127.0.0.1", ports.first() + offset)).unwrap();
+        let onward = septet_mirror::feed_address(replica.parse().unwrap(), offset.into());
+        thread::spawn(move || {
+            for near in relay.incoming().flatten() {
+                let Ok(far) = TcpStream::connect(onward) else { continue };
+                carry(near.try_clone().unwrap(), far.try_clone().unwrap());
+                carry(far, near);
+            }
+        });
+    }
+    let start = |words: String| {
+        let mut command = cluster.septet();
+        septet_warden::tether::tie(&mut command);
+        command.current_dir(cluster.dir()).args(words.split(' ')).spawn().unwrap()
+    };
+    let sites = (1..=4).map(|site| format!("site run --dir site-{site}"));
+    let wardens = Vec::from_iter(sites.chain(["mirror run --dir mirror-1-1".into()]).map(start));
+    let entry = &cluster.description().mirrors[0];
+    expect_fresh(&cluster, entry.dns_address(), "first.quill.");
+    assert!(start("site recover 1 --dir site-1".into()).wait().unwrap().success());
+    let log = fs::read_to_string(cluster.dir().join("mirror-1-1/mirror.log")).unwrap();
+    let time_of = |log: &str, event: &str, nth: usize| {
+        let line = log.lines().filter(|it| it.contains(event)).nth(nth)?;
+        line.split(' ').find(|word| word.ends_with('Z')).map(String::from)
+    };
+    let fetched =
+        time_of(&log, "has fetched", 1).expect("the mirror lacks the candidate's version");
+    assert!(
+        fetched < time_of(&cluster.log(1), "ticket logged", 0).unwrap(),
+        "it has come too late"
+    );
+    assert!(!get(entry.http_port.unwrap(), "/status").contains("\"level\""));
+    wardens.into_iter().for_each(|mut it| _ = it.kill().and_then(|()| it.wait()).unwrap());
 }

@@ -1,6 +1,7 @@
 //! The replica's side: replies to its mirrors' asks, and sends them its views and versions.
 //!
 //! Rule: it only reads the view, as a query does, so no stage of the replica waits for a mirror.
+//! Only a candidate does, for a bounded time, before it asks for its ticket.
 //!
 //! Rule: what a mirror costs is bounded. It has a few links and a [budget](line::Budget), and keeps
 //! no old version for long. All links share one thread, but for their first fetch, which gets one
@@ -39,7 +40,7 @@ use std::{
     collections::BTreeMap,
     convert::Infallible,
     net::{IpAddr, SocketAddr},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 use subscription::Subscription;
@@ -50,6 +51,8 @@ const LINKS_PER_MIRROR: usize = 3;
 /// and as long as the zone takes at [`MIN_BYTES_PER_S`]. Its next link goes on from what it has got.
 const CATCHING_UP: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_S: u64 = 10 << 20;
+/// A candidate gives its mirrors the first of these times to call, and up to the second to catch up.
+const WAIT_FOR_MIRRORS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(20)];
 /// Of all its mirrors, in its status.
 const MAX_SECONDARIES: usize = 64;
 /// While it has no version, or after a failure to accept.
@@ -70,14 +73,27 @@ pub struct Feed {
     press: Press,
     /// Counts the views that have been published.
     views: Watched<u64>,
+    stage: Mutex<Stage>,
+    /// Each connection has a clone until its mirror has been sent a view, and while it is sent `ahead`.
+    behind: Arc<()>,
+    ahead: Mutex<Weak<Served>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// A candidate whose version is older than its mirrors', which would have to go back to it.
+    CatchingUp,
+    /// A candidate that takes calls, since this uptime.
+    Inviting(Duration),
+    Serving,
 }
 
 struct Admitted {
     card: MirrorCard,
     places: Mutex<Places>,
     budget: Budget,
-    /// When it last asked, and the serial that was exposed then.
-    last_ask: Mutex<Option<(Duration, Option<u32>)>>,
+    /// When it last said that it serves, and the serial that was exposed then.
+    last_served: Mutex<Option<(Duration, Option<u32>)>>,
     secondaries: Mutex<Vec<SecondaryStatus>>,
 }
 
@@ -95,7 +111,7 @@ impl Feed {
             card: card.clone(),
             places: Places::new(LINKS_PER_MIRROR).into(),
             budget: Budget::new(),
-            last_ask: Mutex::default(),
+            last_served: Mutex::default(),
             secondaries: Mutex::default(),
         };
         let mirrors = admitted.iter().map(admit).map(Arc::new).collect();
@@ -119,7 +135,42 @@ impl Feed {
             lower_priority,
             press,
             views,
+            stage: Mutex::new(Stage::Serving),
+            behind: Arc::default(),
+            ahead: Mutex::default(),
         }
+    }
+
+    /// For a candidate: it takes no call before [`Self::is_ready_for_handover`] or [`Self::note_serving`].
+    pub fn hold_back(&self) {
+        *self.stage.lock() = Stage::CatchingUp;
+    }
+
+    /// Its process has been told to answer.
+    pub fn note_serving(&self) {
+        *self.stage.lock() = Stage::Serving;
+    }
+
+    /// For a candidate that has caught up: whether its mirrors have too, or have had their time.
+    pub fn is_ready_for_handover(&self) -> bool {
+        let (mut stage, now) = (self.stage.lock(), self.node.meter.now());
+        if *stage == Stage::CatchingUp {
+            *stage = Stage::Inviting(now);
+        }
+        let Stage::Inviting(since) = *stage else { return true };
+        now > since + WAIT_FOR_MIRRORS[usize::from(self.is_any_behind())]
+    }
+
+    /// Has the mirrors sent a sealed `version` before a view names it, for as long as the caller keeps it.
+    /// They would refuse queries while they waited for one in which all leaves differ.
+    pub fn send_ahead(&self, version: &Arc<Served>) {
+        *self.ahead.lock() = Arc::downgrade(version);
+        self.views.update(|count| *count += 1);
+    }
+
+    /// Whether a mirror is being sent its first view, or such a version.
+    pub fn is_any_behind(&self) -> bool {
+        Arc::strong_count(&self.behind) > 1
     }
 
     /// Whether it admits a mirror at `host`.
@@ -145,11 +196,11 @@ impl Feed {
     /// Adds what it knows of its mirrors and their secondaries to `status`.
     pub fn report(&self, status: &mut Status) {
         let of = |mirror: &Arc<Admitted>| {
-            let (last_ask, now) = (*mirror.last_ask.lock(), self.node.meter.now());
+            let (last_served, now) = (*mirror.last_served.lock(), self.node.meter.now());
             MirrorStatus {
                 name: mirror.card.name.clone(),
-                silent_ms: last_ask.map(|(at, _)| now.saturating_sub(at).as_millis() as u64),
-                serial: last_ask.and_then(|(_, serial)| serial),
+                silent_ms: last_served.map(|(at, _)| now.saturating_sub(at).as_millis() as u64),
+                serial: last_served.and_then(|(_, serial)| serial),
             }
         };
         status.mirrors = self.mirrors.iter().map(of).collect();
@@ -159,7 +210,7 @@ impl Feed {
 
     /// Listens at `address` from when the replica has a version. Ends only if it cannot bind that.
     pub async fn run(self: Arc<Self>, ctx: impl Runtime, address: SocketAddr) -> Result<()> {
-        while self.offer().is_none() {
+        while self.offer().is_none() || *self.stage.lock() == Stage::CatchingUp {
             ctx.sleep(TRY_AGAIN).await;
         }
         let listener = ctx.bind(address).await;
@@ -206,6 +257,7 @@ impl Feed {
             |key: &[u8]| self.mirrors.iter().find(|it| it.card.host == host && it.card.key == key);
         let turn = self.handshakes.lock().get_mut(&host).and_then(|it| it.take(ctx.current()));
         let turn = turn.context("that address has no mirror, or too many handshakes")?;
+        let behind = self.behind.clone();
         let roster = RosterProof::of(&*self.sealed.get().context("it has no version")?);
         let (cluster, admits) = (&self.node.cluster, |key: &[u8]| find(key).is_some());
         let (key, mut sender, mut receiver) = select! {
@@ -233,7 +285,7 @@ impl Feed {
         let link = Subscription::new(self, mirror, first);
         select! {
             failure = link.keep_listening(ctx, ask, receiver) => failure,
-            failure = link.keep_telling(ctx, sender) => failure,
+            failure = link.keep_telling(ctx, sender, Some(behind)) => failure,
             _ = place => bail!("a newer link has taken its place"),
         }
     }

@@ -7,10 +7,10 @@ use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Sink, Stream};
 use septet_follower::runtime::{Runtime, Watched, within};
-use septet_ledger::RosterProof;
+use septet_ledger::{Roster, RosterProof, Warrant};
 use septet_protocol::{
     encode,
-    mirror::{News, Stamp, Subscriber, ToMirror, ToReplica},
+    mirror::{Delta, News, Stamp, Subscriber, ToMirror, ToReplica},
 };
 use septet_server::Served;
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -25,6 +25,13 @@ pub(super) struct Subscription<'a> {
     limit: Duration,
     /// With whether an ask is unanswered.
     state: Watched<(Subscriber, bool)>,
+}
+
+/// The credentials that a mirror has.
+#[derive(Default)]
+struct Told {
+    roster: Option<Arc<Roster>>,
+    warrant: Option<Warrant>,
 }
 
 impl<'a> Subscription<'a> {
@@ -45,8 +52,6 @@ impl<'a> Subscription<'a> {
                 subscriber.hear(ask, arrived);
                 *is_asked = true;
             });
-            let serial = self.feed.exposed.current().map(|it| it.serial());
-            *self.mirror.last_ask.lock() = Some((arrived, serial));
             ask = self.next_ask(ctx, &mut receiver).await?;
         }
     }
@@ -62,6 +67,8 @@ impl<'a> Subscription<'a> {
             match link::receive(receiver).await? {
                 ToReplica::Ask(stamp) => return Ok(stamp),
                 ToReplica::Secondaries(mut all) => {
+                    let serial = self.feed.exposed.current().map(|it| it.serial());
+                    *self.mirror.last_served.lock() = Some((self.feed.node.meter.now(), serial));
                     all.truncate(MAX_SECONDARIES);
                     all.iter_mut().for_each(|it| it.mirror = Some(card.name.clone()));
                     *secondaries.lock() = all;
@@ -72,39 +79,79 @@ impl<'a> Subscription<'a> {
     }
 
     /// Nothing is queued for a slow mirror. When it has taken one view, it gets the newest.
+    /// It lets go of `behind` once it has sent the first.
     pub async fn keep_telling(
         &self,
         ctx: &impl Runtime,
         mut sender: Sender<impl Sink>,
+        mut behind: Option<Arc<()>>,
     ) -> Result<Infallible> {
-        let (Feed { exposed, sealed, press, views, .. }, mut told_roster) = (self.feed, None);
-        let mut told_warrant = None;
+        let (Feed { views, ahead, .. }, mut told) = (self.feed, Told::default());
         loop {
             let seen = views.get();
-            let news = self.state.with(|(subscriber, is_asked)| {
-                *is_asked = false;
-                subscriber.news(&press.bulletin(exposed.view()))
-            });
-            if let Some(news) = news {
-                let roster = sealed.get().and_then(|version| {
-                    let roster = &version.state().affairs.roster;
-                    let is_new = told_roster
-                        .replace(roster.clone())
-                        .is_none_or(|told| !Arc::ptr_eq(&told, roster));
-                    is_new.then(|| encode(&ToMirror::Roster(RosterProof::of(&version).into())))
-                });
-                let warrant = (*self.feed.warrant.lock())
-                    .filter(|it| told_warrant.replace(*it) != Some(*it) || roster.is_some())
-                    .map(|it| encode(&ToMirror::Warrant(it)));
-                let credentials = roster.into_iter().chain(warrant).collect();
-                let telling = self.tell(ctx, &mut sender, credentials, news);
-                within(ctx, self.limit, telling).await?;
+            self.tell_news(ctx, &mut sender, &mut told).await?;
+            behind.take();
+            let ahead = ahead.lock().upgrade();
+            if let Some(delta) =
+                ahead.and_then(|it| self.state.with(|state| state.0.delta_ahead(it)))
+            {
+                let _behind = self.feed.behind.clone();
+                within(ctx, self.limit, self.tell_ahead(ctx, &mut sender, &mut told, delta))
+                    .await?;
             }
             select! {
                 () = self.state.until(|(_, is_asked)| *is_asked) => {},
                 () = views.until(|count| *count != seen) => {},
             }
         }
+    }
+
+    /// Sends a version that no view names yet, and goes on replying to asks.
+    async fn tell_ahead(
+        &self,
+        ctx: &impl Runtime,
+        sender: &mut Sender<impl Sink>,
+        told: &mut Told,
+        delta: Delta,
+    ) -> Result<()> {
+        for (number, message) in delta.messages().enumerate() {
+            // A mirror builds one version at a time, so another spoils this one.
+            if number > 0 && self.tell_news(ctx, sender, told).await? {
+                return Ok(());
+            }
+            self.mirror.budget.send(ctx, sender, vec![message]).await?;
+        }
+        self.state.with(|(subscriber, _)| subscriber.note_sent(&delta));
+        Ok(())
+    }
+
+    /// True if they had a version.
+    async fn tell_news(
+        &self,
+        ctx: &impl Runtime,
+        sender: &mut Sender<impl Sink>,
+        told: &mut Told,
+    ) -> Result<bool> {
+        let Feed { exposed, sealed, press, .. } = self.feed;
+        let news = self.state.with(|(subscriber, is_asked)| {
+            *is_asked = false;
+            subscriber.news(&press.bulletin(exposed.view()))
+        });
+        let Some(news) = news else { return Ok(false) };
+        let roster = sealed.get().and_then(|version| {
+            let roster = &version.state().affairs.roster;
+            let is_new =
+                told.roster.replace(roster.clone()).is_none_or(|told| !Arc::ptr_eq(&told, roster));
+            is_new.then(|| encode(&ToMirror::Roster(RosterProof::of(&version).into())))
+        });
+        let warrant = (*self.feed.warrant.lock())
+            .filter(|it| told.warrant.replace(*it) != Some(*it) || roster.is_some())
+            .map(|it| encode(&ToMirror::Warrant(it)));
+        let (credentials, has_version) =
+            (roster.into_iter().chain(warrant).collect(), !news.deltas.is_empty());
+        within(ctx, self.limit, self.tell(ctx, sender, credentials, news))
+            .await
+            .map(|()| has_version)
     }
 
     /// Sends `messages` and then the `news`: in one write, unless the mirror is far behind.

@@ -22,6 +22,8 @@ fn key(number: u8) -> SigningKey {
 struct Site {
     ctx: Context,
     feed: Arc<Feed>,
+    follower: Follower,
+    log: Log,
     view: View,
 }
 
@@ -29,11 +31,16 @@ fn address() -> SocketAddr {
     ([127, 0, 0, 1], 5330).into()
 }
 
-fn with_site(delegations: usize, test: impl AsyncFnOnce(Site)) {
+fn founded(delegations: usize) -> Log {
     let mut keys = Keys::new(1);
     let mut log = Log::founded_by([(); 7].map(|()| keys.member(1)), keys, delegations);
     log.make_key();
     log.sign_zone();
+    log
+}
+
+fn with_site(delegations: usize, test: impl AsyncFnOnce(Site)) {
+    let log = founded(delegations);
     let version = Arc::new(log.versions.last().unwrap().0.clone());
     let identity = log.keys.identities[&log.affairs().roster.sites[0].member.identity].clone();
     let config = deterministic::Config::new().with_cycle(Duration::from_micros(1));
@@ -52,7 +59,7 @@ fn with_site(delegations: usize, test: impl AsyncFnOnce(Site)) {
         let running = feed.clone();
         ctx.child("feed").spawn(|ctx| running.run(ctx, feed_address(address(), 1)));
         ctx.sleep(SECOND / 100).await;
-        test(Site { ctx, feed, view }).await;
+        test(Site { ctx, feed, follower, log, view }).await;
     });
 }
 
@@ -65,7 +72,11 @@ fn node(ctx: &Context, cluster: &Arc<septet_ledger::Cluster>) -> Node {
 impl Site {
     async fn mirror(&self, number: u8) -> Arc<Mirror> {
         let node = node(&self.ctx, &self.feed.node.cluster);
-        let mirror = Arc::new(Mirror::new(node, &key(number), address()));
+        self.run(Mirror::new(node, &key(number), address())).await
+    }
+
+    async fn run(&self, mirror: Mirror) -> Arc<Mirror> {
+        let mirror = Arc::new(mirror);
         let running = mirror.clone();
         self.ctx.child("mirror").spawn(|ctx| running.run(ctx));
         self.ctx.sleep(SECOND / 4).await;
@@ -153,5 +164,136 @@ fn an_address_has_few_connections_that_prove_no_key() {
             open.extend(stream.recv(1).await.map(|_| (sink, stream)));
         }
         assert_eq!(open.len(), LINKS_PER_MIRROR);
+    });
+}
+
+fn is_reported_as_serving(site: &Site) -> bool {
+    let mut status = Status::default();
+    site.feed.report(&mut status);
+    status.mirrors[0].silent_ms.is_some_and(|ms| ms < 500)
+}
+
+/// Bug 652. In the lost history the site had recovered.
+#[test]
+fn a_mirror_that_links_before_the_first_seal_after_a_rollback_is_reported_and_then_follows() {
+    let mut lost = founded(1);
+    lost.log_keys(1..=7);
+    lost.open_refresh(1);
+    lost.finish_resharing();
+    with_site(1, async |mut site| {
+        let mirror = Mirror::new(node(&site.ctx, &site.feed.node.cluster), &key(1), address());
+        assert!(mirror.see(RosterProof::of(&lost.versions.last().unwrap().0)));
+        let mirror = site.run(mirror).await;
+        assert!(!mirror.status().has_lease);
+        let was_reported = is_reported_as_serving(&site);
+        site.log.idle(60_000);
+        site.follower.adopt(&Arc::new(site.log.versions.last().unwrap().0.clone()));
+        site.ctx.sleep(3 * SECOND).await;
+        let has_lease = mirror.status().has_lease;
+        assert_eq!((was_reported, has_lease, is_reported_as_serving(&site)), (false, true, true));
+    });
+}
+
+/// Passes on each byte after `delay`.
+async fn carry(
+    ctx: Context,
+    mut from: StreamOf<Context>,
+    mut to: SinkOf<Context>,
+    delay: Duration,
+) {
+    let (sender, mut under_way) = futures::channel::mpsc::unbounded();
+    let reading = async {
+        while let Ok(bytes) = from.recv(from.peek(usize::MAX).len().max(1)).await {
+            sender.unbounded_send((ctx.current() + delay, bytes)).unwrap();
+        }
+    };
+    let writing = async {
+        while let Some((due, bytes)) = under_way.next().await {
+            ctx.sleep_until(due).await;
+            let _closed = to.send(bytes).await;
+        }
+    };
+    join(reading, writing).await;
+}
+
+/// One whose round trip takes 300 ms.
+async fn far_mirror(site: &Site) -> Arc<Mirror> {
+    let relay = SocketAddr::from(([127, 0, 0, 1], 5340));
+    let mut listener = site.ctx.bind(relay).await.unwrap();
+    site.ctx.child("relay").spawn(|ctx| async move {
+        while let Ok((_, sink, stream)) = listener.accept().await {
+            let Ok(onward) = ctx.dial(feed_address(address(), 1)).await else { continue };
+            for (from, to) in [(stream, onward.0), (onward.1, sink)] {
+                ctx.child("way").spawn(move |ctx| carry(ctx, from, to, 3 * SECOND / 20));
+            }
+        }
+    });
+    site.run(Mirror::new(node(&site.ctx, &site.feed.node.cluster), &key(1), relay)).await
+}
+
+/// Bug 685.
+#[test]
+fn a_far_mirror_fetches_in_a_few_round_trips_and_a_query_waits_for_one() {
+    with_site(20_000, async |site| {
+        let (began, mirror) = (site.ctx.current(), far_mirror(&site).await);
+        while !mirror.status().has_lease {
+            site.ctx.sleep(SECOND / 100).await;
+        }
+        let (fetch, mut wait) = (site.ctx.current().duration_since(began).unwrap(), Duration::ZERO);
+        for _ in 0..200 {
+            site.ctx.sleep(SECOND / 100).await;
+            wait = wait.max(mirror.node.meter.now() - mirror.exposed.view().lease_until);
+        }
+        // With no query it asks every 100 ms.
+        assert!(fetch < 3 * SECOND && wait < SECOND * 42 / 100, "{fetch:?} and {wait:?}");
+    });
+}
+
+/// Bug 684. At a mirror's rate this version takes 0.7 s.
+#[test]
+fn a_mirror_refuses_no_query_for_a_renewal_that_is_sent_ahead() {
+    for is_sent_ahead in [false, true] {
+        with_site(1, async |site| {
+            let (mirror, old) = (site.mirror(1).await, site.view.exposed.clone().unwrap());
+            let key = |number: u16| std::array::from_fn(|at| number.to_le_bytes()[at % 2]);
+            let leaf = |number| (key(number), Some(vec![1; 100_000].into()));
+            let zone = old.snapshot.trie().apply(&Changes::from_iter((1..=1_500).map(leaf)));
+            let (root, books_root, claim) =
+                (zone.root(), old.books_root, old.snapshot.seal().claim);
+            let seal = founded(1).seal_of(Claim { root: seal::root(&root, &books_root), ..claim });
+            let snapshot =
+                Snapshot::new(old.snapshot.origin().clone(), *old.snapshot.key(), zone, seal);
+            let renewed =
+                Arc::new(Served { snapshot, books_root, roster: Vec::new(), pauses: None });
+            let mut has_refused = false;
+            for step in 0..200 {
+                match step {
+                    0 if is_sent_ahead => site.feed.send_ahead(&renewed),
+                    100 => site
+                        .feed
+                        .exposed
+                        .publish(View { exposed: Some(renewed.clone()), ..site.view.clone() }),
+                    _ => site.ctx.sleep(SECOND / 100).await,
+                }
+                has_refused |= !mirror.serves();
+            }
+            assert_eq!(
+                mirror.exposed.view().exposed.as_ref().unwrap().snapshot.trie().root(),
+                root
+            );
+            assert_eq!(has_refused, !is_sent_ahead);
+        });
+    }
+}
+
+#[test]
+fn a_mirror_that_never_catches_up_holds_a_candidate_back_for_a_bounded_time() {
+    with_site(1, async |site| {
+        site.feed.hold_back();
+        let _link = site.link().await.unwrap();
+        for (wait, is_ready) in [(0, false), (19, false), (2, true)] {
+            site.ctx.sleep(wait * SECOND).await;
+            assert_eq!(site.feed.is_ready_for_handover(), is_ready);
+        }
     });
 }

@@ -36,7 +36,7 @@ pub enum ToReplica {
     Part(Prefix, Vec<u64>),
     /// Say what a query that arrives now may be shown.
     Ask(Stamp),
-    /// For the site's status.
+    /// For the site's status. A mirror sends it only while it answers queries.
     Secondaries(Vec<SecondaryStatus>),
 }
 

@@ -7,7 +7,10 @@ use super::{
 };
 use septet_server::{Served, View};
 use septet_zone::{Name, ZoneKey, trie::Trie};
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+/// Only the oldest and the last are remembered.
+const MAX_OPEN_ASKS: usize = 256;
 
 /// What no honest replica sends. It ends the link.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -35,6 +38,8 @@ pub struct Session {
     next: Option<View>,
     view: Option<View>,
     asked: Stamp,
+    /// The asks that have had no reply, the oldest first.
+    open: VecDeque<Stamp>,
     cover: Cover,
 }
 
@@ -52,6 +57,7 @@ impl Session {
             next,
             view,
             asked,
+            open: VecDeque::new(),
             cover,
         }
     }
@@ -59,12 +65,14 @@ impl Session {
     /// An ask for the queries that arrived before `now`.
     pub fn ask(&mut self, now: Duration) -> ToReplica {
         self.asked = Stamp(now.as_nanos() as u64);
+        self.open.truncate(MAX_OPEN_ASKS - 1);
+        self.open.push_back(self.asked);
         ToReplica::Ask(self.asked)
     }
 
-    /// When the last ask was made, if that has had no reply yet.
+    /// When the oldest ask was made that has had no reply yet.
     pub fn unanswered_since(&self) -> Option<Duration> {
-        (self.cover.asked < self.asked).then(|| Duration::from_nanos(self.asked.0))
+        self.open.front().map(|it| Duration::from_nanos(it.0))
     }
 
     /// What queries may see, once the replica has replied.
@@ -130,6 +138,7 @@ impl Session {
         let mut view = self.next.take().or(self.view.take()).ok_or(Breach::OutOfTurn)?;
         view.lease_until = leased.covers_until();
         view.outage.iter_mut().for_each(|outage| outage.until = pledged.covers_until());
+        self.open.retain(|it| *it > asked);
         (self.view, self.cover) = (Some(view), cover);
         Ok(())
     }

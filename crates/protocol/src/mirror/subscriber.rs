@@ -123,6 +123,19 @@ impl Subscriber {
         Some(News { deltas, view })
     }
 
+    /// The way to a sealed `version` that no view names yet, unless the mirror has it. [`News`] without
+    /// deltas may go between its messages.
+    pub fn delta_ahead(&self, version: Arc<Served>) -> Option<Delta> {
+        let id = VersionId::of(&version, true);
+        (!self.held.0.contains_key(&id))
+            .then(|| Delta { from: self.held.nearest(id), to: (id, version) })
+    }
+
+    /// The last message of such a `delta` has just been sent.
+    pub fn note_sent(&mut self, delta: &Delta) {
+        self.held.add(&delta.to.1, true);
+    }
+
     fn last_ask_by(&self, time: Duration) -> Stamp {
         let count = self.asks.partition_point(|(arrived, _)| *arrived <= time);
         count.checked_sub(1).map(|last| self.asks[last].1).unwrap_or_default()

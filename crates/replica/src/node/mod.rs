@@ -107,6 +107,7 @@ pub struct Replica {
     tls: ServerKey,
     listen: IpAddr,
     is_new: bool,
+    awaited_feed: std::sync::OnceLock<Arc<Feed>>,
 }
 
 impl Replica {
@@ -200,6 +201,7 @@ impl Replica {
             tls: ServerKey::default(),
             listen: config.listen,
             is_new: config.is_new,
+            awaited_feed: Default::default(),
         })
     }
 
@@ -299,6 +301,13 @@ impl Replica {
         Feed::new(&self.follower, identity, self.exposed.clone(), admitted, lower_priority)
     }
 
+    /// If it is a candidate, has it wait for the mirrors of `feed` before it asks for its ticket.
+    pub fn wait_for_mirrors(&self, feed: &Arc<Feed>) {
+        if self.is_new {
+            self.awaited_feed.get_or_init(|| feed.clone()).hold_back();
+        }
+    }
+
     /// How its server is to run: under its voting key, and behind its conduct's edge.
     pub fn server_options(&self) -> septet_server::Options {
         let (tls, edge) = (self.tls.clone(), self.conduct.edge());
@@ -383,6 +392,7 @@ impl Replica {
             keyring: self.keyring.clone(),
             freshness: self.freshness.clone(),
             watcher: self.watcher.clone(),
+            feed: self.awaited_feed.get().cloned(),
         }
     }
 

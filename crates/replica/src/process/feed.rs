@@ -21,9 +21,15 @@ pub struct FeedPort {
 
 impl FeedPort {
     /// Binds that of `incarnation`, given the `first` of the site's two.
-    pub fn bind(first: SocketAddr, incarnation: u64) -> anyhow::Result<Self> {
+    ///
+    /// A failure is only logged, since the site's vote matters more. Its status then shows all mirrors as down.
+    pub fn bind(first: SocketAddr, incarnation: u64) -> Self {
         let address = septet_mirror::feed_address(first, incarnation);
-        Ok(Self { address, port: PeerPorts::bind(address.ip(), &[address.port()])? })
+        let port = PeerPorts::bind_even_if_absent(address).unwrap_or_else(|error| {
+            tracing::error!("no mirror is served: {error:#}");
+            PeerPorts::bind(address.ip(), &[]).expect("it binds nothing")
+        });
+        Self { address, port }
     }
 
     /// Serves the `admitted` mirrors of a process that has no vote. They need a warrant for `key`.
@@ -52,6 +58,7 @@ impl FeedPort {
 /// new incarnation of the site, unless the log names it.
 pub(super) async fn ask_for_warrants(feed: Option<Arc<Feed>>) {
     let (Some(feed), mut asked_under) = (feed, None) else { return };
+    feed.note_serving();
     loop {
         if let Some((key, in_force, roster)) = feed.unnamed()
             && asked_under.replace(in_force) != Some(in_force)

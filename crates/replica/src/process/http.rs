@@ -166,6 +166,25 @@ pub async fn serve_status(
     status: impl Fn() -> Status + Clone + Send + Sync + 'static,
     zone: Option<LastZone>,
 ) -> io::Result<()> {
+    serve_status_without(&[], entrance, listed, cluster, status, zone).await
+}
+
+/// The same, with some `fields` left out of `/status`.
+pub async fn serve_status_without(
+    fields: &'static [&str],
+    entrance: Entrance,
+    listed: Networks,
+    cluster: Arc<septet_ledger::Cluster>,
+    status: impl Fn() -> Status + Clone + Send + Sync + 'static,
+    zone: Option<LastZone>,
+) -> io::Result<()> {
+    let known = move |status: Status| {
+        let mut json = serde_json::to_value(status).unwrap_or_default();
+        json.as_object_mut()
+            .into_iter()
+            .for_each(|it| it.retain(|name, _| !fields.contains(&&**name)));
+        json
+    };
     let health = status.clone();
     let own = status.clone();
     let metrics = async move || {
@@ -173,7 +192,7 @@ pub async fn serve_status(
     };
     let routes = Router::new()
         .route("/metrics", get(metrics))
-        .route("/status", get(async move || status_reply(status())))
+        .route("/status", get(async move || status_reply(known(status()))))
         .route("/healthz", get(async move || health_reply(&health())))
         .merge(zone.map(LastZone::routes).unwrap_or_default());
     serve_http(entrance, routes, |address| listed.contains(address)).await
@@ -213,7 +232,10 @@ async fn status(State(port): State<Arc<Port>>) -> impl IntoResponse {
 }
 
 /// The status pages of the other sites read this too.
-fn status_reply(status: Status) -> impl IntoResponse {
+fn status_reply<T>(status: T) -> impl IntoResponse
+where
+    Json<T>: IntoResponse,
+{
     ([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")], Json(status))
 }
 

@@ -4,10 +4,7 @@
 use super::{client_threads, diskless, http, peer_ports::PeerPorts, start_bulk_threads, warden};
 use anyhow::{Context as _, Result};
 use commonware_macros::select;
-use septet_ledger::{
-    Phase,
-    handover::{Order, Report},
-};
+use septet_ledger::handover::{Order, Report};
 use septet_mirror::Mirror;
 use septet_protocol::encode;
 use septet_server::{
@@ -19,11 +16,19 @@ use std::{
     net::Ipv4Addr,
     sync::{Arc, Weak},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 /// How often it looks whether it has something to tell its warden.
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
+
+/// If a new process neither serves nor fetches for so long, its site does not serve. Its predecessor then
+/// refuses queries too, and nothing is lost by taking over.
+const SITE_IS_DOWN: Duration = Duration::from_secs(15);
+
+/// These are in the books, which a mirror lacks. Its status leaves them out, since a default would be false.
+const UNKNOWN_FIELDS: [&str; 6] =
+    ["level", "max_level", "serial_period_ms", "key_period", "frozen", "braked_keys"];
 
 /// What the warden gives a mirror.
 pub struct MirrorSetup {
@@ -90,15 +95,36 @@ pub fn run_mirror(setup: MirrorSetup) -> Result<()> {
 }
 
 /// Takes the leaves from `pipe`. The journal behind them is read while the mirror runs, up to where its own begins.
-fn inherit(mirror: &Mirror, mut pipe: BufReader<File>, inheriting: Arc<()>) {
-    if let Err(error) = mirror.inherit(&mut pipe) {
-        tracing::warn!("it fetches the whole zone, since its predecessor's is of no use: {error}");
-    } else if let Some(journal) = mirror.journal.clone() {
-        thread::spawn(move || {
-            let (outcome, (bytes, span)) = (journal.take_over(pipe), journal.extent());
-            tracing::info!(bytes, ?span, ?outcome, "it has taken over the journal for IXFR");
-            drop(inheriting);
-        });
+fn inherit(mirror: &Arc<Mirror>, mut pipe: BufReader<File>, inheriting: Arc<()>) {
+    match (mirror.inherit(&mut pipe), mirror.journal.clone()) {
+        (Err(error), _) => tracing::warn!(
+            "it fetches the whole zone, since its predecessor's is of no use: {error}"
+        ),
+        (Ok(_), None) => {}
+        (Ok(head), Some(journal)) => {
+            let (mirror, mut progress) = (mirror.clone(), Progress::default());
+            thread::spawn(move || {
+                let outcome = journal.take_over_until(pipe, || progress.is_over(&mirror));
+                head.inspect(|head| journal.adopt(head));
+                let (bytes, span) = journal.extent();
+                tracing::info!(bytes, ?span, ?outcome, "it has taken over the journal for IXFR");
+                drop(inheriting);
+            });
+        }
+    }
+}
+
+/// Tells when a new process has all that it can get from its site.
+#[derive(Default)]
+struct Progress {
+    idle_since: Option<Instant>,
+}
+
+impl Progress {
+    fn is_over(&mut self, mirror: &Mirror) -> bool {
+        let since = self.idle_since.unwrap_or_else(Instant::now);
+        self.idle_since = (!mirror.is_fetching()).then_some(since);
+        mirror.serves() || self.idle_since.is_some_and(|since| since.elapsed() > SITE_IS_DOWN)
     }
 }
 
@@ -108,7 +134,14 @@ fn serve(
 ) -> Result<Server> {
     let (own, cluster) = (mirror.clone(), mirror.node.cluster.clone());
     let port = Entrance::of_hatch(hatch)?;
-    tokio::spawn(http::serve_status(port, settings.listed(), cluster, move || own.status(), None));
+    tokio::spawn(http::serve_status_without(
+        &UNKNOWN_FIELDS,
+        port,
+        settings.listed(),
+        cluster,
+        move || own.status(),
+        None,
+    ));
     let updates = Arc::new(NoUpdates("this is a mirror: send updates to the sites' replicas"));
     let serials = Serials::of(mirror.journal.clone()).into();
     let options = Options { settings, serials, ..Options::default() };
@@ -120,6 +153,7 @@ fn serve(
 struct Told {
     /// Lasts until all has been read from the predecessor.
     inheriting: Weak<()>,
+    progress: Progress,
     has_caught_up: bool,
     roster_height: u64,
     /// The longest that its replica has allowed, by the table of delays in force.
@@ -128,9 +162,10 @@ struct Told {
 
 impl Told {
     fn update(&mut self, mirror: &Mirror) {
-        let status = mirror.status();
-        let can_serve = status.state == Phase::Serving || status.is_in_outage;
-        if can_serve && self.inheriting.strong_count() == 0 && !self.has_caught_up {
+        if self.progress.is_over(mirror)
+            && self.inheriting.strong_count() == 0
+            && !self.has_caught_up
+        {
             self.has_caught_up = true;
             warden::report(Report::Loaded);
         }

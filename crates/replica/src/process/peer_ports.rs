@@ -77,9 +77,21 @@ pub struct PeerPorts {
 impl PeerPorts {
     /// Binds the `ports` of `host`.
     pub fn bind(host: IpAddr, ports: &[u16]) -> anyhow::Result<Self> {
+        Self::bind_with(host, ports, false)
+    }
+
+    /// The same for one `address`, which this machine may get only later.
+    pub(super) fn bind_even_if_absent(address: SocketAddr) -> anyhow::Result<Self> {
+        Self::bind_with(address.ip(), &[address.port()], true)
+    }
+
+    fn bind_with(host: IpAddr, ports: &[u16], may_be_absent: bool) -> anyhow::Result<Self> {
         let bind = |address: SocketAddr| -> io::Result<_> {
             let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
             socket.set_reuse_address(true)?;
+            if may_be_absent {
+                socket.set_freebind_v4(true)?;
+            }
             // Its connections inherit this, and so are reset when they are closed.
             socket.set_linger(Some(Duration::ZERO))?;
             socket.bind(&address.into()).map(|()| (address, socket))

@@ -38,6 +38,7 @@ pub struct Succession {
     pub keyring: Arc<Keyring>,
     pub freshness: Arc<Freshness>,
     pub watcher: Arc<Watcher>,
+    pub feed: Option<Arc<septet_mirror::Feed>>,
 }
 
 impl Succession {
@@ -222,6 +223,7 @@ impl Succession {
                     .contains(&self.node.incarnation.saturating_sub(in_force))
                 && needs_ticket
                 && !self.peers.is_forked()
+                && self.feed.as_ref().is_none_or(|it| it.is_ready_for_handover())
                 && self.is_reachable(ctx, affairs).await
                 && self.is_close_behind(ctx).await
                 // What it has stored meanwhile may show that its number is taken.

@@ -41,11 +41,22 @@ impl Mirrors {
                 format!("cannot read {}: run `rescue withdraw` again", path.display())
             })?;
         // Mirrors call both ports, and no other process of the site runs.
-        let (port, key) = (FeedPort::bind(mirrors.listen, 0)?, SigningKey::from_bytes(&seed));
+        let (port, key) = (FeedPort::bind(mirrors.listen, 0), SigningKey::from_bytes(&seed));
         Ok(Some(Self { port, admitted: mirrors.admit, key, warrant }))
     }
 
     pub fn start(self, standby: &Standby) -> Result<Arc<Feed>> {
         self.port.start_for(standby, &self.key, &self.admitted).inspect(|it| it.show(self.warrant))
+    }
+}
+
+/// Returns when the mirrors have been sent a renewed `version`, or after a minute.
+pub fn send_ahead(feed: &Feed, version: &Arc<septet_server::Served>) {
+    feed.send_ahead(version);
+    for _ in 0..300 {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        if !feed.is_any_behind() {
+            break;
+        }
     }
 }

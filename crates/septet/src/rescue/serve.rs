@@ -11,7 +11,7 @@ use super::{
     survivor::{ESTATE, Survivor, is_later},
     testimony,
 };
-use anyhow::Result;
+use anyhow::{Context, Result};
 use ed25519_dalek::SigningKey;
 use septet_follower::{Node, Standby, standby::NOTICE};
 use septet_ledger::{SiteCard, Status, Version};
@@ -37,6 +37,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Runs until the process is ended.
 pub(crate) fn serve(dir: &Path) -> Result<()> {
+    septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
     let survivor = Survivor::for_serving(dir)?;
     let Survivor { folder, config, .. } = &survivor;
     let _lock = folder.lock()?;
@@ -134,9 +135,10 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     runtime.block_on(standby.until_it_has_listened());
     let (_inside, reporter) = (runtime.enter(), standby.clone());
     let feed = mirrors.map(|it| it.start(&standby)).transpose()?;
+    let reporting = feed.clone();
     let status = move || {
         let mut status = reporter.status(status.clone());
-        feed.iter().for_each(|it| it.report(&mut status));
+        reporting.iter().for_each(|it| it.report(&mut status));
         status
     };
     let (http, cluster) = (Entrance::of_listener(http)?, survivor.cluster.clone());
@@ -167,6 +169,9 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
                     info!("rescue/version is no newer than what is served");
                     continue;
                 }
+                let ahead =
+                    feed.as_ref().zip(septet_protocol::served(&survivor.cluster, &new.version));
+                ahead.iter().for_each(|(feed, version)| super::mirrors::send_ahead(feed, version));
                 standby.announce(&new.version);
                 if new.version.seal().claim.revision() != held.version.seal().claim.revision() {
                     thread::sleep(NOTICE);

@@ -5,7 +5,7 @@ use crate::text::printable;
 use septet_ledger::{MirrorCard, MirrorStatus, SecondaryStatus, Site, Status};
 use serde::Serialize;
 
-/// A mirror asks ten times a second or more. One that has not for this long is taken to be down.
+/// A mirror says ten times a second that it serves. One that has not for this long is taken to be down.
 const SILENT_MS: u64 = 2_000;
 /// More are only counted.
 const MAX_NAMES: usize = 8;
@@ -52,7 +52,7 @@ impl Downstream {
         let names = Vec::from_iter(self.silent().take(MAX_NAMES).map(|it| it.name.as_str()));
         let more = self.silent().nth(MAX_NAMES).map_or("", |_| " and more");
         let advice = format!(
-            "Site {site} does not hear its mirrors {}{more}: read mirror.log there, and see docs/mirrors.md.",
+            "Site {site} does not hear its mirrors {}{more}: they are down, or refuse queries. Read mirror.log and site.log there, and see docs/mirrors.md.",
             names.join(", ")
         );
         (!names.is_empty()).then_some((Health::Warning, advice))

@@ -17,7 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_zone::proof::ProvenLeaf;
 use septet_zone::trie::{Changes, Hash};
-use septet_zone::{Seal, Snapshot, seal};
+use septet_zone::{Name, Seal, Snapshot, Trie, ZoneKey, seal};
 
 use crate::Served;
 
@@ -63,7 +63,11 @@ pub(super) struct Entry {
 
 impl Entry {
     pub fn new(version: &Served, next: &Served) -> Entry {
-        let changed = version.snapshot.trie().diff(next.snapshot.trie());
+        Entry::from_leaves(version, next.snapshot.trie())
+    }
+
+    fn from_leaves(version: &Served, next: &Trie) -> Entry {
+        let changed = version.snapshot.trie().diff(next);
         let undo = Changes::from_iter(
             changed.map(|(key, [old, _])| (*key, old.map(Bytes::copy_from_slice))),
         );
@@ -78,8 +82,13 @@ impl Entry {
 
     /// Its version, if `undo` leads there from `later`.
     pub fn rebuild(&self, later: &Served, undo: &Changes) -> Option<Arc<Served>> {
-        let (Entry { seal, books_root, pauses, .. }, later) = (self, &later.snapshot);
-        let (zone, origin, key) = (later.trie().apply(undo), later.origin(), later.key());
+        let later = &later.snapshot;
+        self.complete(later.trie().apply(undo), later.origin(), later.key())
+    }
+
+    /// Its version, if `zone` is what `key` has sealed.
+    fn complete(&self, zone: Trie, origin: &Name, key: &ZoneKey) -> Option<Arc<Served>> {
+        let Entry { seal, books_root, pauses, .. } = self;
         let is_sound = seal.claim.whole
             && seal.claim.is_exact()
             && seal.claim.root == seal::root(&zone.root(), books_root)
@@ -111,7 +120,11 @@ impl Journal {
 
     /// Takes a sealed version that has been exposed. One that it has seen, or passed, changes nothing.
     pub fn record(&self, version: &Arc<Served>) {
-        let (mut log, claim) = (self.log(), version.snapshot.seal().claim);
+        self.record_in(&mut self.log(), version);
+    }
+
+    fn record_in(&self, log: &mut Log, version: &Arc<Served>) {
+        let claim = version.snapshot.seal().claim;
         let is_passed = |head: &Served| {
             claim.height <= head.height() && claim.time_ms <= head.snapshot.seal().claim.time_ms
         };
@@ -166,6 +179,26 @@ impl Journal {
         (log.bytes, Duration::from_millis(to_ms.saturating_sub(from_ms)))
     }
 
+    /// Writes its head for a successor that has `leaves`.
+    pub fn write_head(&self, leaves: &Trie, mut out: impl Write) -> io::Result<()> {
+        let head = self.log().head.clone();
+        let entry = head.map(|head| Entry::from_leaves(&head, leaves));
+        entry.filter(|it| 2 * it.bytes() as u64 <= MAX_HANDED_ENTRY_BYTES).serialize(&mut out)
+    }
+
+    /// Reads that, and gives it if `key` has sealed it.
+    pub fn read_head(
+        leaves: &Trie,
+        origin: &Name,
+        key: Option<ZoneKey>,
+        input: impl Read,
+    ) -> io::Result<Option<Arc<Served>>> {
+        let entry = Option::<Entry>::deserialize_reader(&mut input.take(MAX_HANDED_ENTRY_BYTES))?;
+        Ok(entry.and_then(|it| {
+            it.complete(leaves.apply(&borsh::from_slice(&it.undo).ok()?), origin, &key?)
+        }))
+    }
+
     /// Writes all entries, and then the new ones as they come, until the reader has had enough.
     pub fn hand_over(&self, mut out: impl Write) -> io::Result<()> {
         let mut from = 0;
@@ -185,12 +218,30 @@ impl Journal {
     /// Reads what a predecessor [hands over](Self::hand_over), up to where its own entries begin.
     /// The entries must come in order, and their size and number are bounded.
     pub fn take_over(&self, input: impl Read) -> io::Result<()> {
+        self.take_over_until(input, || false)
+    }
+
+    /// Goes on from the predecessor's `head`, unless it has a version of its own. It gets none while its
+    /// site is down, and from a new replica none before the serial's next tick.
+    pub fn adopt(&self, head: &Arc<Served>) {
+        let mut log = self.log();
+        if log.head.is_none() {
+            self.record_in(&mut log, head);
+        }
+    }
+
+    /// As [`Self::take_over`], which also ends if it has no version of its own, and `expects_none` soon.
+    pub fn take_over_until(
+        &self,
+        input: impl Read,
+        mut expects_none: impl FnMut() -> bool,
+    ) -> io::Result<()> {
         let (mut input, mut last_height, mut repeats) =
             (input.take(2 * self.max_bytes as u64), 0, 0);
         while repeats < MAX_REPEATS {
             let entry =
                 Entry::deserialize_reader(&mut input.by_ref().take(MAX_HANDED_ENTRY_BYTES))?;
-            let (mut log, claim) = (self.log(), entry.seal.claim);
+            let (expects_none, mut log, claim) = (expects_none(), self.log(), entry.seal.claim);
             let before = std::mem::replace(&mut last_height, claim.height);
             if claim.height < before {
                 return Err(io::Error::other("the entries are out of order"));
@@ -198,7 +249,11 @@ impl Journal {
             if log.first.is_none_or(|(height, _)| claim.height < height) {
                 log.insert(entry, self.max_bytes);
             }
-            let Some((height, serial)) = log.first else { continue };
+            let (height, serial) = match log.first {
+                Some(first) => first,
+                None if expects_none && claim.height == before => break,
+                None => continue,
+            };
             if claim.height >= height || claim.serial == serial {
                 break;
             }

@@ -70,6 +70,7 @@ struct Warden {
 
 /// Runs the mirror in `folder` until SIGINT or SIGTERM, and replaces it once a `period`.
 pub fn run_mirror(folder: MirrorFolder, period: Option<Duration>, log: Arc<Log>) -> Result<()> {
+    septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
     let handout = folder.load()?;
     let _lock = Lock::take(&folder.0, &format!("{} is in use", folder.0.display()))?;
     let (config, cores) = (&handout.config, thread::available_parallelism().map_or(1, usize::from));
@@ -123,11 +124,12 @@ impl Warden {
         }
         let now = Instant::now();
         if self.successor.is_none() && now >= self.next_start {
-            if self.due.is_some_and(|due| now >= due) {
-                self.successor = Some(self.start(self.number + 1)?);
-            } else if self.serving.is_none() {
+            // A restart needs no new sockets, so it works even if no successor can be started.
+            if self.serving.is_none() {
                 let restarted = self.start(self.number)?;
                 return self.serve(restarted);
+            } else if self.due.is_some_and(|due| now >= due) {
+                self.successor = Some(self.start(self.number + 1)?);
             }
         }
         let cannot_wait = self.serving.is_none() || self.failures >= 2;

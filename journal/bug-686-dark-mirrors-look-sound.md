@@ -1,0 +1,13 @@
+# Bug 686: mirrors stayed dark while the status said OK
+
+**Found by** two models, which tested the mirrors and leads from reading.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With a wrong or busy `[mirrors] listen`, the status no longer named the mirrors | The replica dropped their list with the port | They stay in the status, as down. A new address that the machine lacks is rejected like the others. One that has worked is bound even while it is absent |
+| Under a limit of 1,024 files, a mirror was not started again | Its warden kept that limit, and tried only a successor, which needs new sockets | It raises the limit, and restarts before it replaces |
+| Guards and withdrawn sites kept few connections | They kept that limit too | They raise it |
+
+Since [bug 652](bug-652-mirror-dark-after-a-rollback.md), a mirror that refuses is a warning whatever the cause. A busy port is tried again only at the next recovery, since a confined process cannot bind.
+
+**Tests.** `mirrors_whose_port_is_taken_stay_in_the_status` and `a_mirrors_warden_a_guard_and_a_withdrawn_site_raise_their_limit_on_files`.
