@@ -4,6 +4,7 @@ mod backups;
 mod cuts;
 mod later;
 mod mending;
+mod properties;
 
 use super::{files::Files, limits, plan::*, send};
 use domain::base::iana::Rcode;

@@ -61,7 +61,7 @@ pub(super) fn restored(zone: &str, owners: &str) -> anyhow::Result<Registry> {
 }
 
 /// What an import of its backup lacks or adds, and what `sync` would do with that backup.
-fn flaws_of_backup(it: &Registry) -> Vec<String> {
+pub(super) fn flaws_of_backup(it: &Registry) -> Vec<String> {
     let [zone, owners] = it.export();
     // An import gives the registry the names of its own addresses that a delegation uses.
     let as_imported = |it: &Registry| {

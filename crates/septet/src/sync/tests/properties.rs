@@ -1,0 +1,150 @@
+//! Random imports, updates and orders on a few nested names. Nothing may panic, the books must agree
+//! with the zone, no record may lie below a delegation, and the export must import.
+
+use super::{
+    backups::{flaws_of_backup, restored},
+    *,
+};
+use domain::base::iana::Rtype;
+use rand::seq::IndexedRandom;
+use septet_ledger::operators::Preview;
+use septet_zone::{Draft, Leaf, loadable, names::suffixes};
+
+/// Deep names of one branch are drawn most often.
+const NAMES: [&str; 9] = ["a", "a", "a", "ns.a", "ns.a", "x.ns.a", "x.ns.a", "b", "\\034\\059.b"];
+
+fn pick<T: Clone>(rng: &mut StdRng, choices: &[T]) -> T {
+    choices.choose(rng).unwrap().clone()
+}
+
+fn set(name: &str, rtype: &str, data: &[&str]) -> Action {
+    let data = data.iter().map(|it| it.to_string()).collect();
+    Action::SetRecords { name: name.into(), rtype: rtype.into(), ttl: 60, data }
+}
+
+fn update(it: &mut Registry, lines: &str) {
+    it.log.time_ms += 1_000;
+    it.send(BACKEND, &script::parse(&format!("{lines}\nsend\n"), &origin()).unwrap());
+}
+
+/// None if the import refuses the files.
+fn random_import(rng: &mut StdRng) -> Option<Registry> {
+    let mut zone = format!("{APEX}ns.a A 192.0.2.1\n{}", pick(rng, &["", "@ NS ns.a\n"]));
+    let mut owners = String::from("none - reserved\n");
+    for name in ["a", "b", "\\034\\059.b"] {
+        zone += &pick(rng, &["", "~ NS ns.a\n", "~ NS a.\n", "~ A 192.0.2.1\n"]).replace('~', name);
+        let lines = ["", "", "~ @\n", "~ r1 held\n", "~ r1 undelegated locked\n", "~ - reserved\n"];
+        owners += &pick(rng, &lines).replace('~', name);
+    }
+    restored(&zone, &owners).ok()
+}
+
+fn random_step(it: &mut Registry, rng: &mut StdRng) {
+    let [name, other] = [(); 2].map(|()| format!("{}.quill.", pick(rng, &NAMES)));
+    // On either side of the limit for one name.
+    let text = format!("{} ", "x".repeat(199)).repeat(pick(rng, &[1, 56, 57]));
+    let (rtype, data) =
+        pick(rng, &[("NS", &other[..]), ("A", "192.0.2.1"), ("A", "192.0.2.2"), ("TXT", &text)]);
+    let action = match rng.random_range(0..12) {
+        0..4 => set(&name, rtype, &[data]),
+        4..6 => set(&name, rtype, &[]),
+        6 => set("quill.", "NS", &["a.", &other][..rng.random_range(1..=2)]),
+        7..9 => {
+            use Verb::*;
+            let to = pick(rng, &[None, Some("r1".into())]);
+            let verb =
+                pick(rng, &[Move { to }, Hold, Release, Lock, Unlock, Reserve, Unreserve, Disown]);
+            Action::ForNames { verb, names: vec![name] }
+        }
+        _ => {
+            let lines = [
+                format!("add {name} 60 NS ns.{name}\nadd ns.{name} 70 A 192.0.2.2"),
+                format!("delete user.quill.\nadd user.quill. 60 NS {other}"),
+                format!("delete user.quill.\nadd user.quill. 60 NS {other}"),
+                format!("delete {name}\ndelete ns.{name}"),
+                format!("{} {name}", pick(rng, &["hold", "release"])),
+            ];
+            return update(it, &pick(rng, &lines));
+        }
+    };
+    let preview = Preview::of(&it.log.cluster, it.log.state(), action.clone());
+    if preview.decision.is_ok() {
+        it.order(action);
+    }
+}
+
+/// What is wrong with the zone and the books.
+fn disagreement(it: &Registry) -> Option<&'static str> {
+    let (fetched, zone) = (it.fetch(), Draft::new(origin(), it.log.state().zone.clone()));
+    let leaves = Vec::from_iter(zone.leaves());
+    let children = |leaf: &Leaf| {
+        leaves.iter().filter(|it| suffixes(it.name()).nth(1) == Some(leaf.name())).count()
+    };
+    let has_records =
+        |name: &Name| zone.leaf(name.as_slice()).is_some_and(|it| !it.is_empty_non_terminal());
+    let servers = leaves.iter().filter_map(|it| it.rrset(Rtype::NS)).flat_map(|it| it.rdatas());
+    let servers = Vec::from_iter(servers);
+    let mut held_glue =
+        fetched.marked.iter().flat_map(|it| &it.records).filter(|it| it.rtype == Rtype::A);
+    let delegations = leaves.iter().filter(|it| it.is_delegation());
+    let rules = [
+        (delegations.clone().all(|it| children(it) == 0), "a record is hidden"),
+        (leaves.iter().all(|it| it.children() as usize == children(it)), "children are miscounted"),
+        (it.log.state().delegations() == Some(delegations.count() as u64), "the census is wrong"),
+        (loadable::servers_without_address(&zone).is_empty(), "a name server has no address"),
+        (fetched.undelegated.iter().flat_map(|it| &it.hosts).all(has_records), "a host is stale"),
+        (
+            held_glue.all(|it| has_records(&it.name) == servers.contains(&it.name.as_slice())),
+            "the wrong glue is served",
+        ),
+    ];
+    rules.into_iter().find(|(holds, _)| !holds).map(|(_, breach)| breach)
+}
+
+#[test]
+fn no_imports_updates_and_orders_set_the_zone_the_books_and_the_backup_apart() {
+    for seed in 0..100 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let Some(mut it) = random_import(&mut rng) else { continue };
+        for step in 0..80 {
+            random_step(&mut it, &mut rng);
+            assert_eq!(disagreement(&it), None, "seed {seed}, step {step}");
+        }
+        assert_eq!(flaws_of_backup(&it), [""; 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_backup_of_what_level_7_has_let_in_can_be_restored() {
+    let hosts = String::from_iter((0..4_137).map(|k| format!("h{k:04}.d A 192.0.2.1\n")));
+    let mut it = Registry::new(Level::V7, &format!("lab TXT t\nns.lab TXT t\nd NS a.\n{hosts}"));
+    update(&mut it, &format!("add d.quill. 60 {DS}"));
+    it.order(set("lab.quill.", "TXT", &[]));
+    it.order(set("a.ns.lab.quill.", "A", &["192.0.2.1"]));
+    it.order(set("lab.quill.", "NS", &["a."]));
+    let [zone, owners] = it.export();
+    let [before, after] = [it.content(), restored(&zone, &owners).unwrap().content()];
+    it.order(Action::RaiseLevel { level: Level::V8, without: Vec::new() });
+    assert!(before != after && it.content() == after, "only the hidden record is dropped");
+}
+
+#[test]
+fn the_zones_own_server_keeps_its_address_in_a_name_that_level_7_has_imported_on_hold() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "nic r1 held\n").unwrap();
+    let strangers = crate::owners::Strangers::Admit;
+    let owners = crate::owners::Owners::load(Some(file.path()), &origin(), Vec::new(), strangers);
+    let text = format!("{APEX}@ NS ns.nic\nnic NS ns.nic\nns.nic A 192.0.2.1\n");
+    let flaws = crate::import::Flaws::Warn;
+    let zone = crate::import::from_text(text.as_bytes(), "", &origin(), &owners.unwrap(), flaws);
+    let mut it = Registry::of_zone(Level::V7, zone.unwrap().trie);
+    let use_and_drop = |it: &mut Registry| {
+        update(it, "add user.quill. 60 NS ns.nic.quill.");
+        update(it, "delete user.quill.");
+        disagreement(it)
+    };
+    assert_eq!(use_and_drop(&mut it), Some("a name server has no address"));
+    it.order(Action::RaiseLevel { level: Level::V8, without: Vec::new() });
+    assert_eq!([disagreement(&it), use_and_drop(&mut it)], [None; 2]);
+    assert_eq!(flaws_of_backup(&it), [""; 0]);
+}
