@@ -7,7 +7,7 @@ use septet_ledger::Level;
 use septet_server::text_file;
 use septet_zone::{
     Imported, Name,
-    import::{Note, import_with_flaw},
+    import::{Note, import_to_compare, import_with_flaw},
     marks::{Marked, Marks},
     undelegated::Undelegated,
 };
@@ -108,7 +108,8 @@ fn read(
     owners: &Owners,
 ) -> Result<(Parts, Option<anyhow::Error>)> {
     check_is_text(&mut text, name)?;
-    let (mut zone, flaw) = import_with_flaw(origin, name, &mut text, |cut| owners.owner_of(cut))?;
+    let import = if owners.is_to_compare { import_to_compare } else { import_with_flaw };
+    let (mut zone, flaw) = import(origin, name, &mut text, |cut: &Name| owners.owner_of(cut))?;
     drop(text); // and with it the progress bar
     owners.check_version(&zone)?;
     let (mut undelegated, mut marked) = (Vec::new(), Vec::new());

@@ -58,7 +58,7 @@ pub(crate) fn apply_holds(
         it.records.is_empty()
             && !draft.leaf(it.name.as_slice()).is_some_and(|it| it.is_delegation())
     };
-    held.retain(|it| !(owners.admits_bare_holds && is_bare(it)));
+    held.retain(|it| !(owners.is_to_compare && is_bare(it)));
     for it in &mut held {
         zone.delegations -=
             u64::from(withdraw(&mut draft, it, &hosts).with_context(|| owners.line_of(&it.name))?);

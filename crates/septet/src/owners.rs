@@ -38,8 +38,9 @@ pub(crate) struct Owners {
     unlisted: AtomicU64,
     /// That at which the cluster begins. Below level 7 only a delegation has an owner.
     pub level: Level,
-    /// A name may be held whose records are in neither file, since a running cluster has them.
-    pub admits_bare_holds: bool,
+    /// The files are only compared with a running cluster. So they may have unusable names, and hold
+    /// one whose records only the cluster has.
+    pub is_to_compare: bool,
 }
 
 /// What shows whether the file is whole.
@@ -87,7 +88,7 @@ impl Owners {
             open_end: None,
             unlisted: AtomicU64::new(0),
             level: Level::NEWEST,
-            admits_bare_holds: false,
+            is_to_compare: false,
         };
         if let Some(path) = file {
             let file =

@@ -12,7 +12,7 @@ use crate::{
 use anyhow::Result;
 use septet_zone::{
     Name, Owner,
-    import::Note,
+    import::{Note, Unusable},
     marks::{Holder, Holds},
     undelegated::hosts_by_name,
 };
@@ -41,6 +41,8 @@ pub(super) struct Files {
     /// That of each file.
     pub ages: Vec<Age>,
     pub notes: Vec<Note>,
+    /// Nothing is changed at or above these names.
+    pub unusable: Vec<Unusable>,
 }
 
 impl Files {
@@ -48,7 +50,7 @@ impl Files {
         let paths = || [zone_file].into_iter().chain(owners).map(PathBuf::from);
         // The first registrar gets the names that are not listed, and here stands for "unchanged".
         let mut owners = Owners::load(owners, origin, vec![String::new()], Strangers::Admit)?;
-        owners.admits_bare_holds = true;
+        owners.is_to_compare = true;
         owners.check_frame()?;
         let import::Parts { zone, undelegated, marked } =
             import::parts_of(zone_file, origin, &owners)?;
@@ -63,7 +65,8 @@ impl Files {
         let open_ends = ends.filter_map(|(path, name)| Some((path, name?))).collect();
         // Only an export is sure to state all holds.
         let ([releases, deletes_held], was_sealed) = ([owners.is_export(); 2], zone.was_sealed);
-        let (notes, zone) = (zone.notes, Zone::new(origin, zone.trie, undelegated, marked));
+        let (notes, unusable) = (zone.notes, zone.unusable);
+        let zone = Zone::new(origin, zone.trie, undelegated, marked);
         Ok(Self {
             orphan_hosts: hosts_by_name(zone.draft.leaves()),
             absent_servers: zone.absent_servers(),
@@ -76,6 +79,7 @@ impl Files {
             unproven,
             ages,
             notes,
+            unusable,
         })
     }
 

@@ -175,6 +175,9 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
     });
     let mut files = Files::read(&cluster.origin, &options.zone, options.owners.as_deref())?;
     files.notes.iter().for_each(note);
+    for it in &files.unusable {
+        note(format_args!("{}:{}: {}", options.zone.display(), it.line, it.reason));
+    }
     files.releases |= options.release;
     files.deletes_held |= options.delete_held;
     let mut progress = Progress::new();

@@ -44,6 +44,8 @@ pub(super) enum Obstacle {
     NoHolds,
     #[error("its registrar in the owners file has no key")]
     NoKey,
+    #[error("line {0} of the zone file cannot be used")]
+    Unusable(u64),
     #[error("it is new, and the owners file neither lists it nor proves that it is whole")]
     Unlisted,
     #[error(
@@ -147,6 +149,11 @@ impl Plan {
         );
         names.par_sort_unstable();
         names.dedup();
+        let unusable: HashSet<Name> =
+            files.unusable.iter().flat_map(|it| it.name.iter_suffixes()).collect();
+        names.retain(|name| !unusable.contains(name));
+        plan.skipped
+            .extend(files.unusable.iter().map(|it| (it.name.clone(), Obstacle::Unusable(it.line))));
         for name in names {
             let [marks, wanted] = sides.map(|it| it.marks(&name));
             let is_stated = files.owners.is_export() || wanted.is_locked || wanted.is_reserved;

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 
 use super::links::Unlinked;
 use super::table::{Row, Run, Table, Tables, labels, push_reversed};
-use super::{Fault, Imported, Lines, Reason};
+use super::{Fault, Imported, Lines, OnUnusable, Reason, Unusable};
 use crate::draft::{node_with, soa_serial};
 use crate::seal::SEAL_LABEL;
 use crate::{Name, Owner, Record, loadable, nsec3, rules};
@@ -31,6 +31,7 @@ struct Builder<'a> {
     owner_of: &'a (dyn Fn(&Name) -> Owner + Sync),
     /// The apex's NSEC3PARAM.
     parameters: Record,
+    on_unusable: OnUnusable,
     remarks: Mutex<Remarks>,
     leaves: Unlinked,
     delegations: AtomicU64,
@@ -47,12 +48,15 @@ pub(super) struct Remarks {
     pub too_large: Option<Fault>,
     /// The records that a delegation hides. They are left out.
     pub hidden: Vec<Fault>,
+    /// With [`OnUnusable::List`], all of those are here instead.
+    pub unusable: Vec<Unusable>,
 }
 
 pub(super) fn build(
     origin: &Name,
     Tables { apex: mut table, below, .. }: Tables,
     owner_of: &(dyn Fn(&Name) -> Owner + Sync),
+    on_unusable: OnUnusable,
 ) -> Result<(Imported, Remarks), Fault> {
     let runs = table.sorted_runs();
     let soa = check_apex(&table, &runs)?;
@@ -64,7 +68,8 @@ pub(super) fn build(
         rdata: Bytes::from_static(&nsec3::PARAM_RDATA),
     };
     let (leaves, (remarks, delegations)) = (Unlinked::new(), Default::default());
-    let builder = Builder { origin, owner_of, parameters, remarks, leaves, delegations };
+    let builder =
+        Builder { origin, owner_of, parameters, on_unusable, remarks, leaves, delegations };
     let (tops, faults): (Vec<u32>, Vec<_>) =
         below.into_par_iter().map(|(_, table)| builder.add_table(table)).unzip();
     let apex =
@@ -84,6 +89,7 @@ pub(super) fn build(
             open_end: None,
             frame: Default::default(),
             notes: Vec::new(),
+            unusable: Vec::new(),
         },
         remarks,
     ))
@@ -141,18 +147,31 @@ impl Builder<'_> {
 
     fn add(&self, table: &Table, plan: &Plan) -> Result<(), Fault> {
         let name = self.name(plan.path);
+        // Gives the reason back unless it is to be listed.
+        let unless_listed = |reason, line| match self.on_unusable {
+            OnUnusable::Stop => Some(reason),
+            OnUnusable::List => {
+                self.remarks().unusable.push(Unusable { name: self.name(plan.path), line, reason });
+                None
+            }
+        };
         let mut records = Vec::new();
         let mut lines = Vec::new();
         for run in plan.runs {
             let path = table.path(run);
             let run_name = if path == plan.path { name.clone() } else { self.name(path) };
             for Row { line, rtype, ttl, rdata } in table.rows(run) {
-                match check_place(rtype, plan.is_cut.then_some(&name), path == plan.path) {
-                    Err(hidden @ Reason::Occluded { .. }) => {
-                        self.remarks().hidden.push(hidden.at(line));
-                        continue;
+                if let Err(reason) =
+                    check_place(rtype, plan.is_cut.then_some(&name), path == plan.path)
+                {
+                    match unless_listed(reason, line) {
+                        Some(hidden @ Reason::Occluded { .. }) => {
+                            self.remarks().hidden.push(hidden.at(line))
+                        }
+                        Some(reason) => return Err(reason.at(line)),
+                        None => {}
                     }
-                    verdict => verdict.map_err(|reason| reason.at(line))?,
+                    continue;
                 }
                 let rdata = Bytes::copy_from_slice(rdata);
                 records.push(Record { name: run_name.clone(), rtype, ttl, rdata });
@@ -164,16 +183,20 @@ impl Builder<'_> {
         if plan.path.is_empty() {
             records.push(self.parameters.clone());
         }
-        if let Err(why) = loadable::check_counts(&records) {
-            Reason::from(why).at(first_line).keep_if_first(&mut self.remarks().unloadable);
+        if let Err(why) = loadable::check_counts(&records)
+            && let Some(reason) = unless_listed(why.into(), first_line)
+        {
+            reason.at(first_line).keep_if_first(&mut self.remarks().unloadable);
         }
         let owner = if plan.is_cut { (self.owner_of)(&name) } else { Owner::REGISTRY };
         let mut node = node_with(name, owner, records);
         node.children = plan.children;
         node.is_seal = plan.path == SEAL_LABEL;
 
-        if let Err(why) = rules::check_size(plan.is_cut, node.parts()) {
-            Reason::from(why).at(first_line).keep_if_first(&mut self.remarks().too_large);
+        if let Err(why) = rules::check_size(plan.is_cut, node.parts())
+            && let Some(reason) = unless_listed(why.into(), first_line)
+        {
+            reason.at(first_line).keep_if_first(&mut self.remarks().too_large);
         }
         self.leaves.push(&node.key(), &node.encode());
         Ok(())

@@ -59,6 +59,24 @@ pub struct Imported {
     pub frame: Frame,
     /// What to tell whoever imports it.
     pub notes: Vec<Note>,
+    /// Empty, unless it comes from [`import_to_compare`].
+    pub unusable: Vec<Unusable>,
+}
+
+/// A name with records that can be read, and that no zone may have. Its leaf is not to be relied on.
+pub struct Unusable {
+    /// That of a record, or of its delegation.
+    pub name: Name,
+    /// Where the record starts.
+    pub line: u64,
+    /// What is wrong with it.
+    pub reason: Reason,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum OnUnusable {
+    Stop,
+    List,
 }
 
 /// Reads the zone `origin` from `input`. `owner_of` is asked about each delegation.
@@ -87,13 +105,34 @@ pub fn import_with_flaw(
     input: impl BufRead,
     owner_of: impl Fn(&Name) -> Owner + Sync,
 ) -> Result<(Imported, Option<ImportError>), ImportError> {
+    read_and_build(origin, file_name, input, owner_of, OnUnusable::Stop)
+}
+
+/// As [`import_with_flaw`], for a zone that is not to be served. An [`Unusable`] name does not stop it.
+pub fn import_to_compare(
+    origin: &Name,
+    file_name: &str,
+    input: impl BufRead,
+    owner_of: impl Fn(&Name) -> Owner + Sync,
+) -> Result<(Imported, Option<ImportError>), ImportError> {
+    read_and_build(origin, file_name, input, owner_of, OnUnusable::List)
+}
+
+fn read_and_build(
+    origin: &Name,
+    file_name: &str,
+    input: impl BufRead,
+    owner_of: impl Fn(&Name) -> Owner + Sync,
+    on_unusable: OnUnusable,
+) -> Result<(Imported, Option<ImportError>), ImportError> {
     let origin = lower_case(origin);
     let in_file = |Fault { line, reason }| ImportError { file: file_name.into(), line, reason };
     let contents = match origin.len() {
-        ..=MAX_ORIGIN_BYTES => reader::read(&origin, input, Mnemonics::Read),
+        ..=MAX_ORIGIN_BYTES => reader::read(&origin, input, Mnemonics::Read, on_unusable),
         _ => Err(Reason::Oversized { what: "the origin", max_bytes: MAX_ORIGIN_BYTES }.at(1)),
     };
-    let (zone, flaw) = contents.and_then(|it| build(&origin, it, &owner_of)).map_err(in_file)?;
+    let (zone, flaw) =
+        contents.and_then(|it| build(&origin, it, &owner_of, on_unusable)).map_err(in_file)?;
     Ok((zone, flaw.map(in_file)))
 }
 
@@ -102,6 +141,7 @@ fn build(
     origin: &Name,
     contents: Contents,
     owner_of: &(dyn Fn(&Name) -> Owner + Sync),
+    on_unusable: OnUnusable,
 ) -> Result<(Imported, Option<Fault>), Fault> {
     let Contents { table, frame, chain, dropped, last_line, .. } = contents;
     let last_name = [&table.last_owner, origin.as_slice()].concat();
@@ -109,7 +149,10 @@ fn build(
     let is_stripped = frame.is_closed_in_place() && !dropped.contains_key(&Rtype::RRSIG);
     let gap = frame.check().err().filter(|_| !is_stripped);
     let mut gap = gap.map(|why| Reason::from(why).at(last_line));
-    let built = leaves::build(origin, table, owner_of);
+    // An unchanged export is judged below, as a backup.
+    let on_unusable =
+        if frame.is_export() && !frame.is_changed() { OnUnusable::Stop } else { on_unusable };
+    let built = leaves::build(origin, table, owner_of, on_unusable);
     let (mut zone, remarks) = built.map_err(|fault| match fault.reason {
         Reason::SecondSoa { .. } => fault,
         _ => gap.take().unwrap_or(fault),
@@ -117,6 +160,8 @@ fn build(
     let leaves = Vec::from_iter(zone.trie.iter().map(|(_, value)| value));
     let draft = Draft::new(origin.clone(), zone.trie.clone());
 
+    zone.unusable = contents.unusable.into_iter().chain(remarks.unusable).collect();
+    zone.unusable.sort_by_key(|it| it.line);
     zone.was_sealed = dropped.contains_key(&Rtype::TXT);
     zone.notes = notes::of_signing(dropped, chain.has_opt_out);
     zone.notes.extend(remarks.duplicates.map(Note::Duplicates));
@@ -130,7 +175,9 @@ fn build(
     let open_entry = frame.ends_in_mid_line().then_some(last_line);
     zone.open_end = open_entry.and(Name::from_octets(last_name.clone().into()).ok());
     let is_signed = chain.is_signed() || open_entry.is_some_and(|line| chain.breaks_off_on(line));
-    if gap.is_none() && is_signed && !frame.is_export() && !frame.is_edited() {
+    // The chain promises the records that were left out.
+    let is_excused = !zone.unusable.is_empty() && frame.is_proven_whole();
+    if gap.is_none() && is_signed && !is_excused && !frame.is_export() && !frame.is_edited() {
         // An export has each name's glue before its NSEC3 record.
         let may_lack_glue = chain.is_among_records && !zone.was_sealed && !frame.is_proven_whole();
         match chain.check(&leaves, open_entry) {
@@ -177,7 +224,8 @@ pub fn apex_dnskeys(
     let input = io::Read::chain(&b"$TTL 0\n"[..], input);
     let in_file =
         |Fault { line, reason }| ImportError { file: file_name.into(), line: line - 1, reason };
-    let contents = reader::read(origin, input, Mnemonics::Read).map_err(in_file)?;
+    let contents =
+        reader::read(origin, input, Mnemonics::Read, OnUnusable::Stop).map_err(in_file)?;
     let record = |rdata: Vec<u8>| Record {
         name: origin.clone(),
         rtype: Rtype::DNSKEY,
@@ -239,7 +287,8 @@ fn read_record(
         return Err(Reason::syntax("a record's data must be on one line"));
     }
     let line = format!("$ORIGIN .\n{name_text} {ttl} IN {rtype} {data}\n");
-    let mut contents = reader::read(origin, line.as_bytes(), mnemonics).map_err(|it| it.reason)?;
+    let mut contents = reader::read(origin, line.as_bytes(), mnemonics, OnUnusable::Stop)
+        .map_err(|it| it.reason)?;
     let table = contents.table.of_last_owner();
     let run = table.sorted_runs().pop().ok_or(Reason::Type(rtype))?;
     let row = table.rows(&run).next().ok_or(Reason::Type(rtype))?;

@@ -14,7 +14,7 @@ use super::entry::{Entries, Entry};
 use super::scan::{FileName, Tokens};
 use super::signatures::Signatures;
 use super::table::{Row, Tables, labels};
-use super::{Fault, Reason, rdata};
+use super::{Fault, OnUnusable, Reason, Unusable, rdata};
 use crate::frame::Frame;
 use crate::seal::SEAL_LABEL;
 use crate::{Name, loadable, names};
@@ -35,6 +35,7 @@ pub(super) struct Contents {
     /// The line of each NS record at the apex, by its data.
     pub server_lines: BTreeMap<Vec<u8>, u64>,
     pub signatures: Signatures,
+    pub unusable: Vec<Unusable>,
     /// Where the last entry starts.
     pub last_line: u64,
 }
@@ -51,10 +52,12 @@ pub(super) fn read(
     apex: &Name,
     input: impl BufRead,
     mnemonics: Mnemonics,
+    on_unusable: OnUnusable,
 ) -> Result<Contents, Fault> {
     let mut reader = Reader {
         apex,
         mnemonics,
+        on_unusable,
         origin: apex.to_vec(),
         owner: None,
         default_ttl: None,
@@ -78,6 +81,7 @@ pub(super) fn read(
 struct Reader<'a> {
     apex: &'a Name,
     mnemonics: Mnemonics,
+    on_unusable: OnUnusable,
     origin: FileName,
     /// The labels of the last owner name that lie below the apex, in lower case and wire form.
     owner: Option<Vec<u8>>,
@@ -148,20 +152,41 @@ impl Reader<'_> {
             }
             return Ok(());
         }
-        check_supported(owner, rtype)?;
-        names::check(owner, self.apex.len())?;
+        let is_lenient = self.on_unusable == OnUnusable::List;
+        let unusable = |reason| {
+            let name = Name::from_octets([owner, self.apex.as_slice()].concat().into());
+            Unusable { name: name.expect("it was read as a name"), line, reason }
+        };
+        match check_supported(owner, rtype).and_then(|()| Ok(names::check(owner, self.apex.len())?))
+        {
+            Err(reason) if is_lenient => {
+                contents.unusable.push(unusable(reason));
+                return Ok(());
+            }
+            verdict => verdict?,
+        }
         if self.mnemonics == Mnemonics::Read {
             tokens.allow_all_spellings(rtype);
         }
         self.rdata.clear();
-        rdata::read(rtype, &mut tokens, &mut self.rdata)?;
+        match rdata::read(rtype, &mut tokens, &mut self.rdata) {
+            // Registrants type these.
+            Err(reason) if is_lenient && rtype == Rtype::DS => {
+                contents.unusable.push(unusable(reason));
+                return Ok(());
+            }
+            verdict => verdict?,
+        }
         if rtype == Rtype::SOA && self.last_ttl.or(self.default_ttl).is_none() {
             // Files older than $TTL (RFC 2308 section 4) rely on the SOA's last field.
             self.last_ttl = self.rdata.last_chunk().copied().map(u32::from_be_bytes);
         }
         let ttl = ttl.or(self.default_ttl).or(self.last_ttl).ok_or(Reason::NoTtl)?;
         if let Err(why) = loadable::check_data(rtype, &self.rdata) {
-            contents.unloadable.get_or_insert(Reason::from(why).at(line));
+            match is_lenient && !self.is_export {
+                true => contents.unusable.push(unusable(why.into())),
+                false => _ = contents.unloadable.get_or_insert(Reason::from(why).at(line)),
+            }
         }
         if rtype == Rtype::NS && owner.is_empty() {
             contents.server_lines.insert(self.rdata.clone(), line);

@@ -115,8 +115,21 @@ fn known_bug_627_an_undo_does_not_restore_a_deleted_name_that_had_only_glue() {
     assert!(it.export()[1].contains("ink.quill. r1"), "the name stays free");
 }
 
+/// Bug 635.
 #[test]
-#[should_panic(expected = "has the form of an NSEC3 hash")]
-fn known_bug_635_one_name_of_32_letters_stops_the_run() {
-    files(&format!("{APEX}northlakesfireprotectiondistrict NS a.\n"), None).unwrap();
+fn a_name_that_no_zone_may_have_is_left_as_it_is_and_the_others_go_on() {
+    let it = Registry::new(Level::NEWEST, &format!("a NS a.\na {DS}\n"));
+    for lines in [
+        format!("northlakesfireprotectiondistrict NS a.\na NS a.\na {DS}"),
+        "a CNAME b.".into(),
+        "*.a A 192.0.2.1".into(),
+        format!("a {DS}"),
+        "a TXT hidden\na NS b.".into(),
+        "a DS 1 15 2 00\na NS b.".into(),
+        String::from_iter((0..101).map(|k| format!("a NS ns{k}.\n"))),
+    ] {
+        let plan = it.plan(BACKEND, &format!("{lines}\nnew NS a.\n"), None);
+        assert_eq!(changes(&plan), ["create new"], "{lines}");
+        assert_eq!(Vec::from_iter(plan.skipped.iter().map(|it| it.1)), [Obstacle::Unusable(4)]);
+    }
 }
