@@ -1,15 +1,14 @@
-//! The blocks of a real cluster of commit 9c93cd50 lead to the very versions that it sealed.
+//! The blocks of real clusters of earlier releases lead to the very versions that they sealed.
 //!
-//! If this fails, execution at level 6 has changed. Put the change behind a higher level.
+//! If this fails, execution at level 6 or 7 has changed. Put the change behind a higher level.
 
 use septet_ledger::{Block, Cluster, Executed, Finalized, Ledger, State, Step};
 use septet_zone::trie::{Prefix, Subtree, Trie};
 use std::{collections::BTreeMap, process::Command, sync::Arc};
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/9c93cd50/stored.tar.xz");
-
-fn fixture(name: &str) -> Vec<u8> {
-    let output = Command::new("tar").args(["-xOf", ARCHIVE, name]).output().unwrap();
+fn fixture(commit: &str, name: &str) -> Vec<u8> {
+    let archive = format!("{}/../../fixtures/{commit}/stored.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let output = Command::new("tar").args(["-xOf", &archive, name]).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     output.stdout
 }
@@ -29,9 +28,10 @@ fn signatures(state: &State, executed: &Executed, step: &Step) -> Vec<[u8; 64]> 
     markers.iter().map(|marker| recorded(marker).unwrap_or(*marker)).collect()
 }
 
-#[test]
-fn recorded_blocks_reach_the_recorded_roots() {
-    let genesis = serde_json::from_slice(&fixture("stopped/genesis.json")).unwrap();
+/// Gives the last state. The archive of `commit` has the genesis file in `folder`.
+fn replay(commit: &str, folder: &str) -> State {
+    let fixture = |name: &str| fixture(commit, name);
+    let genesis = serde_json::from_slice(&fixture(&format!("{folder}/genesis.json"))).unwrap();
     let cluster = Arc::new(Cluster::new(genesis).unwrap());
     let zone = Trie::default().graft(Subtree::decode(Prefix::ALL, &fixture("log/zone")).unwrap());
     let mut state = State::at_genesis(&cluster, zone).unwrap();
@@ -53,12 +53,26 @@ fn recorded_blocks_reach_the_recorded_roots() {
         let signatures = signatures(&state, &executed, step);
         let signed = state.assemble(&executed, &signatures).signed();
         assert_eq!(signed.claim, step.seal.claim, "after {block:?}");
-        for (message, signature) in executed.zone.messages().iter().zip(&signatures) {
+        // The messages of a later key follow those of the cluster key.
+        let of_cluster_key = &signatures[..signatures.len() / executed.messages().len()];
+        for (message, signature) in executed.zone.messages().iter().zip(of_cluster_key) {
             assert!(septet_simd::Signed { key: &signed.key.0, message, signature }.verify());
         }
         state = signed.state;
         ledger.rebase(&state);
     }
-    assert!(state.height() == last.height() && state.height() > 200);
+    assert_eq!(state.height(), last.height());
+    state
+}
+
+#[test]
+fn recorded_blocks_of_level_7_reach_the_recorded_roots() {
+    assert!(replay("b0f4b3d2", "rolling").affairs.keys.is_some());
+}
+
+#[test]
+fn recorded_blocks_reach_the_recorded_roots() {
+    let state = replay("9c93cd50", "stopped");
+    assert!(state.height() > 200);
     assert_eq!(state.quota(septet_zone::Owner(1)).outcomes, 2_000_000);
 }

@@ -4,6 +4,7 @@
 
 mod exchanges;
 mod files;
+mod first_release;
 mod folders;
 
 use crate::harness::{Machine, Running, repository, wait_for};
@@ -15,8 +16,14 @@ const PORT: u16 = 5700;
 
 /// A machine with all the fixtures, and the cluster's folder `name` as `c`.
 fn unpack(name: &str) -> Machine {
-    let (machine, archive) = (Machine::new(), repository().join("fixtures/9c93cd50/stored.tar.xz"));
-    machine.shell(&format!("tar -xf '{}'; mv {name} c", archive.display()));
+    unpack_of("9c93cd50", name, "")
+}
+
+/// The same for another commit. If `members` are named, it has only those.
+fn unpack_of(commit: &str, name: &str, members: &str) -> Machine {
+    let archive = repository().join(format!("fixtures/{commit}/stored.tar.xz"));
+    let machine = Machine::new();
+    machine.shell(&format!("tar -xf '{}' {members}; mv {name} c", archive.display()));
     machine
 }
 
@@ -32,8 +39,10 @@ fn take_ports() -> File {
 /// Runs the sites at today's date, and waits until they have renewed the zone's signatures.
 fn resume(machine: &Machine) -> Running {
     let up = machine.up("--dir c --refresh off --confirm-date");
-    let is_settled = |line: &Value| line.as_str().unwrap().contains("raise-level");
-    wait_for("no other warning than that of the level", || {
+    let is_settled = |line: &Value| {
+        ["raise-level", "retire-key"].iter().any(|it| line.as_str().unwrap().contains(it))
+    };
+    wait_for("no other warning than those of the level and of a rollover", || {
         let status = status(machine, "");
         status["advice"].as_array().unwrap().iter().all(is_settled).then_some(())
     });
@@ -60,7 +69,9 @@ fn raise_level(machine: &Machine) {
     machine
         .succeed("operator submit proposal.json --genesis c/genesis.json --cluster c/cluster.json");
     wait_for("the warning to end", || {
-        Some(status(machine, "")).filter(|it| it["health"] == "ok" && it["level"] == 8)
+        let status = status(machine, "");
+        let awaits_parent = matches!(&status["advice"].as_array()?[..], [only] if only.as_str()?.contains("retire-key"));
+        (status["level"] == 8 && (status["health"] == "ok" || awaits_parent)).then_some(())
     });
 }
 
