@@ -21,6 +21,9 @@ pub trait Hooks: Send + Sync + 'static {
         Duration::ZERO
     }
 
+    /// Sees each block just before it is executed or rehearsed.
+    fn execute(&self, _block: &septet_ledger::Block) {}
+
     /// May change the view that queries are about to get.
     fn publish(&self, view: View) -> View {
         view

@@ -116,12 +116,19 @@ pub enum CannotVote {
     DateBehindLog,
     /// A vote waits for the site's witness, which fails or hangs, or for a warden that is paused.
     WitnessLate,
+    /// The execution of a final block has failed, which is a bug.
+    ExecutionFailed,
     /// A reason that this release does not know.
     #[serde(other)]
     Other,
 }
 
 impl CannotVote {
+    /// Whether the replica's stages stand still, so that it neither catches up nor holds a lease.
+    pub fn ends_leases(self) -> bool {
+        matches!(self, Self::DiskFailing | Self::ExecutionFailed)
+    }
+
     /// Whether the reason lies in the site's wall clock or in the log's date.
     pub fn is_about_date(self) -> bool {
         matches!(self, Self::WrongDate | Self::DateUnconfirmed | Self::DateBehindLog)
@@ -156,6 +163,10 @@ impl CannotVote {
             Self::WitnessLate => {
                 "its votes wait for its witness, so mount or repair that volume, and see that its \
                  warden runs: see docs/witness.md"
+            }
+            Self::ExecutionFailed => {
+                "it cannot execute a block, which is a bug in Septet: report the panic in its \
+                 site.log, and see docs/recovery.md#a-block-that-cannot-be-executed"
             }
             Self::Other => "read its site.log",
         }

@@ -29,6 +29,7 @@
 //! They take time, randomness, network and disk from a [`Runtime`](septet_follower::runtime::Runtime).
 //! [`process`] puts them on the operating system's, behind real DNS sockets.
 
+mod attempt;
 mod consensus;
 mod control;
 mod dates;
@@ -49,6 +50,7 @@ mod unfit;
 mod vote_gate;
 mod votes;
 
+pub use attempt::ExecutionFailed;
 pub use dates::Confirmation;
 pub use hooks::VoterHooks;
 pub use inside::{Conduct, Inside};

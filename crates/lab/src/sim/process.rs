@@ -55,6 +55,8 @@ pub struct Incarnation {
     /// A planted bug has dropped its versions, or keeps it from being started again.
     pub is_emptied: Cell<bool>,
     pub is_neglected: Cell<bool>,
+    /// A planted bug makes its execution fail, so it may stop once.
+    pub is_poisoned: Cell<bool>,
     /// The height of the newest version from which it has acknowledged or answered.
     pub exposed_height: Cell<u64>,
 }

@@ -196,6 +196,29 @@ async fn divide(world: &World, last_cut_off: Site) -> Result<(), Violation> {
     expect_soas(world, &[1, 2, 3], &[]).await
 }
 
+/// Sites 1 and 2 miss seals whose serial a client sees. Then only they and site 3 are left.
+pub fn two_behind(bug: Option<Bug>) -> Outcome {
+    async fn tell(world: &World) -> Result<(), Violation> {
+        come_of_age(world).await?;
+        for site in 3..=7 {
+            tap(world, site).withholds_versions.store(true, Relaxed);
+            let is_lost = |lane, to: Peer, _: &[u8]| lane == Lane::Signing && to.site < 3;
+            tap(world, site).lose(Some(Arc::new(is_lost)));
+        }
+        let serial =
+            |site| Some(world.warden(site).replica()?.replica.stored()?.seal().claim.serial);
+        let is_ahead = || serial(4) > serial(1).max(serial(2)).map(|it| it + 1);
+        world.wait_for("a higher serial", is_ahead).await?;
+        expect_soas(world, &[4], &[4]).await?;
+        let (mut blow, end) =
+            (Blow { world, dice: dice(world.seed, b'h', 4) }, world.time.now() + 2 * SETTLING);
+        (4..=7).for_each(|site| blow.cut_power(site, end));
+        world.time.sleep(SETTLING).await;
+        expect_soas(world, &[1, 2], &[1, 2]).await
+    }
+    super::play(0, Plot::Story(|world| Box::pin(tell(world))), bug, None)
+}
+
 /// The liar pledges that it has the stored version of site `like`, and no doubts.
 fn feign(world: &World, like: Site) {
     let version = world.warden(like).replica().and_then(|it| it.replica.stored());

@@ -493,6 +493,9 @@ impl Run {
 /// could happen at all sites at once.
 fn judge(error: &anyhow::Error, incarnation: &Incarnation, life: &Life) -> Result<Exit> {
     let (site, is_unfit) = (life.machine.site, error.is::<Unfit>());
+    if error.is::<septet_replica::ExecutionFailed>() && incarnation.is_poisoned.take() {
+        return Ok(Exit::Failed);
+    }
     let is_explained = match is_unfit {
         true => incarnation.is_damaged() || incarnation.is_erased.get(),
         false => life.has_met_disk_error.load(Relaxed),

@@ -9,6 +9,7 @@ mod rehearsing;
 mod speculations;
 
 use crate::{
+    attempt::attempt,
     consensus::Notarized,
     mempool::{Held, Mempool},
     outage::OutageState,
@@ -179,10 +180,11 @@ impl<E: Runtime> Pipeline<E> {
         }
         let parent = self.speculations.of(&held.block.parent);
         let fork = parent.map_or_else(|| self.ledger.fork(), Rehearsal::fork);
-        let (mempool, its) = (mempool.clone(), held.clone());
+        let (mempool, hooks, its) = (mempool.clone(), node.hooks.clone(), held.clone());
         let work = move || {
             let checked = mempool.checked(&its);
-            fork.rehearse(&its.block, its.digest, |at| checked[at].clone())
+            let rehearse = || fork.rehearse(&its.block, its.digest, |at| checked[at].clone());
+            attempt(&*hooks, &its.block, rehearse).ok()
         };
         if held.block.updates.len() < rehearsing::MIN_UPDATES {
             return self.speculate((held, work()));
@@ -192,7 +194,9 @@ impl<E: Runtime> Pipeline<E> {
     }
 
     /// Keeps a rehearsal and begins its round 1, unless the log has gone another way meanwhile.
-    fn speculate(&mut self, (held, mut result): (Arc<Held>, Rehearsal)) -> anyhow::Result<()> {
+    fn speculate(&mut self, (held, result): (Arc<Held>, Option<Rehearsal>)) -> anyhow::Result<()> {
+        // A block whose rehearsal has failed may never become final.
+        let Some(mut result) = result else { return Ok(()) };
         let (block, signer) = (&held.block, &self.stages.signer);
         if !self.speculations.can_add(&held, self.ledger.progress()) {
             return Ok(());
@@ -228,7 +232,7 @@ impl<E: Runtime> Pipeline<E> {
             tracing::debug!(height = block.height, "a finalized block is passed over: {why}");
             return Ok(());
         }
-        if self.ledger.is_outgrown_by(finalized) {
+        if attempt(&*node.hooks, block, || self.ledger.is_outgrown_by(finalized))? {
             tracing::warn!(
                 height = block.height,
                 "a block orders a level that this release does not know"
@@ -241,7 +245,8 @@ impl<E: Runtime> Pipeline<E> {
             Some(speculation) => self.ledger.adopt(speculation.result, finalized),
             None => {
                 let checked = checked.unwrap_or_else(|| mempool.checked(held));
-                self.ledger.execute(finalized, |at| checked[at].clone())
+                let execute = || self.ledger.execute(finalized, |at| checked[at].clone());
+                attempt(&*node.hooks, block, execute)?
             }
         };
         node.meter.updates.inc_by(block.updates.len() as u64);

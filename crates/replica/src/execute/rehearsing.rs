@@ -16,7 +16,7 @@ pub const MIN_UPDATES: usize = 256;
 /// Has one block at a time, since the next is usually its child.
 pub struct Rehearser {
     thread: Helper,
-    running: Option<(Arc<Held>, oneshot::Receiver<Rehearsal>)>,
+    running: Option<(Arc<Held>, oneshot::Receiver<Option<Rehearsal>>)>,
 }
 
 impl Rehearser {
@@ -29,12 +29,16 @@ impl Rehearser {
         self.running.as_ref().map(|(held, _)| &**held)
     }
 
-    pub fn begin(&mut self, held: Arc<Held>, work: impl FnOnce() -> Rehearsal + Send + 'static) {
+    pub fn begin(
+        &mut self,
+        held: Arc<Held>,
+        work: impl FnOnce() -> Option<Rehearsal> + Send + 'static,
+    ) {
         self.running = Some((held, self.thread.run(work)));
     }
 
     /// Never returns while it has no block. Safe to cancel.
-    pub async fn finished(&mut self) -> anyhow::Result<(Arc<Held>, Rehearsal)> {
+    pub async fn finished(&mut self) -> anyhow::Result<(Arc<Held>, Option<Rehearsal>)> {
         let Some((held, result)) = &mut self.running else { return std::future::pending().await };
         let (held, result) = (held.clone(), result.await);
         self.running = None;

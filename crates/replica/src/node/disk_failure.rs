@@ -10,9 +10,15 @@
 //! Meanwhile it serves transfers. If the files of all sites were deleted, that is how their
 //! successors get the zone back onto a disk. Transfers carry only what is sealed, so such a replica
 //! first stores its later blocks beside its secrets.
+//!
+//! A replica that cannot execute a block stays in the same way, since a restart would fail again. It
+//! ends once its peers have handed it a version beyond that block.
 
 use super::Replica;
-use crate::{recovery::remains::LogEnd, unfit::Unfit, vote_gate::disk::PROBE_INTERVAL};
+use crate::{
+    attempt::ExecutionFailed, recovery::remains::LogEnd, unfit::Unfit,
+    vote_gate::disk::PROBE_INTERVAL,
+};
 use commonware_macros::select;
 use commonware_runtime::Handle;
 use septet_follower::{runtime::Runtime, store};
@@ -61,6 +67,10 @@ impl Replica {
                     "{failure:#}; it refuses queries, except in an outage, until the disk takes writes"
                 );
                 (CannotVote::DiskFailing, ProblemKind::DiskFull, text)
+            } else if let Some(failed @ ExecutionFailed { height }) = failure.downcast_ref()
+                && self.chain.sealed.height() < *height
+            {
+                (CannotVote::ExecutionFailed, ProblemKind::Stalled, failed.to_string())
             } else {
                 return;
             };

@@ -366,7 +366,7 @@ impl Replica {
         let disk_fault = self.gate.disk_fault();
         commonware_macros::select! {
             _ = self.freshness.surrender() => {},
-            _ = disk_fault.until(|fault| *fault == Some(CannotVote::DiskFailing)) => {},
+            _ = disk_fault.until(|fault| fault.is_some_and(CannotVote::ends_leases)) => {},
             _ = self.gate.has_lost_files().until(|has_lost| *has_lost) => {},
         }
     }

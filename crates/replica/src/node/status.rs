@@ -14,7 +14,7 @@ impl Replica {
             (self.chain.head.get(), self.chain.fetched.get());
         let key = affairs.zone_key(&self.node.cluster);
         let (state, fraction) = match () {
-            _ if self.gate.disk_fault().get() == Some(CannotVote::DiskFailing) => {
+            _ if self.gate.disk_fault().get().is_some_and(CannotVote::ends_leases) => {
                 (Phase::CutOff, None)
             }
             _ if self.gate.has_lost_files().get() => (Phase::CutOff, None),

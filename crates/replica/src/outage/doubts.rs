@@ -4,9 +4,11 @@
 //! each can execute the blocks that it has, on a copy, and see what they would change.
 
 use crate::{
+    attempt::attempt,
     consensus::{Blocks, SMALL_BLOCK_BYTES},
     mempool::Held,
 };
+use septet_follower::Hooks;
 use septet_ledger::{Affairs, Cluster, Ledger, Progress, Rehearsal, Version};
 use septet_protocol::outage::{Change, MAX_BLOCKS};
 use septet_zone::trie::Hash;
@@ -106,13 +108,14 @@ impl Branches {
     }
 
     /// Executes those that descend from `sealed`, unless they are `rehearsed` already. The others can
-    /// never be final.
-    pub fn changes(
+    /// never be final. Also gives a block whose execution has failed, so that nothing bounds the changes.
+    pub fn changes_and_failure(
         &self,
+        hooks: &dyn Hooks,
         cluster: &Arc<Cluster>,
         sealed: &Version,
         rehearsed: &mut Rehearsed,
-    ) -> Vec<Change> {
+    ) -> (Vec<Change>, Option<Hash>) {
         let root = Ledger::new(cluster.clone(), sealed.state());
         let mut earlier = std::mem::take(rehearsed);
         // A journal also holds the site's own proposals, which no voter has judged.
@@ -120,7 +123,7 @@ impl Branches {
             DATES_MS.contains(&held.block.time_ms) && held.block.is_within_limits()
         };
         let blocks = in_order(self.blocks.values().filter(may_be_final));
-        let last_uses = last_uses(&blocks);
+        let (last_uses, mut failed) = (last_uses(&blocks), None);
         for (place, held) in blocks.into_iter().enumerate() {
             let Held { block, digest, .. } = &**held;
             let follows = |it: &Progress| {
@@ -130,24 +133,31 @@ impl Branches {
             let parent = rehearsed.get_mut(&block.parent).filter(|it| follows(&it.progress));
             let outcome = match (earlier.remove(digest), parent.map(|it| &mut it.rehearsal)) {
                 (_, None) if !follows(root.progress()) => continue,
-                (Some(outcome), _) => outcome,
+                (Some(outcome), _) => Ok(outcome),
                 (None, Some(Some(parent))) => {
                     parent.rebase(sealed.state());
-                    parent.rehearse(block, *digest, |_| None).into()
+                    attempt(hooks, block, || parent.rehearse(block, *digest, |_| None).into())
                 }
                 (None, Some(None)) => {
                     drop(earlier);
                     rehearsed.clear();
-                    return self.changes(cluster, sealed, rehearsed);
+                    return self.changes_and_failure(hooks, cluster, sealed, rehearsed);
                 }
-                (None, None) => root.rehearse(block, *digest, |_| None).into(),
+                (None, None) => {
+                    attempt(hooks, block, || root.rehearse(block, *digest, |_| None).into())
+                }
+            };
+            let Ok(outcome) = outcome else {
+                failed = Some(*digest);
+                continue;
             };
             rehearsed.insert(*digest, outcome);
             for used in [block.parent, *digest].into_iter().filter(|it| last_uses[it] == place) {
                 rehearsed.entry(used).and_modify(|it| it.rehearsal = None);
             }
         }
-        self.blocks.keys().filter_map(|(_, digest)| rehearsed.get(digest)?.change.clone()).collect()
+        let changes = self.blocks.keys().filter_map(|(_, it)| rehearsed.get(it)?.change.clone());
+        (changes.collect(), failed)
     }
 }
 
@@ -210,6 +220,20 @@ mod tests {
     };
     use septet_protocol::outage::Position;
     use septet_zone::Validity;
+
+    impl Branches {
+        fn changes(
+            &self,
+            cluster: &Arc<Cluster>,
+            sealed: &Version,
+            rehearsed: &mut Rehearsed,
+        ) -> Vec<Change> {
+            let (changes, failed) =
+                self.changes_and_failure(&septet_follower::Honest, cluster, sealed, rehearsed);
+            assert_eq!(failed, None);
+            changes
+        }
+    }
 
     #[test]
     fn the_void_blocks_of_an_epoch_that_has_ended_do_not_keep_a_site_from_pledging() {

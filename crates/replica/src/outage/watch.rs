@@ -37,6 +37,8 @@ use std::{
 struct Own {
     blocks: Vec<Hash>,
     rehearsed: Rehearsed,
+    /// One of the blocks whose execution has failed.
+    failed: Option<Hash>,
     doubts: Arc<Doubts>,
     encoded: Encoded,
 }
@@ -413,7 +415,9 @@ impl Watcher {
                 || own.doubts.is_disk_confirmed != is_disk_confirmed
         }) {
             let mut rehearsed = own.take().map(|own| own.rehearsed).unwrap_or_default();
-            let changes = branches.changes(&self.node.cluster, sealed, &mut rehearsed);
+            let Node { hooks, cluster, .. } = &*self.node;
+            let (changes, failed) =
+                branches.changes_and_failure(&**hooks, cluster, sealed, &mut rehearsed);
             let later = rehearsed.values().filter(|it| it.progress.height > head.progress.height);
             let mut moves = later.filter_map(|it| it.affairs.moving());
             let leaving = lineup.leaving.or_else(|| moves.next().map(|[old, _]| old));
@@ -426,9 +430,11 @@ impl Watcher {
                 is_disk_confirmed,
                 changes,
             });
-            *own = Some(Own { blocks: digests, rehearsed, encoded: Encoded::of(&doubts), doubts });
+            let encoded = Encoded::of(&doubts);
+            *own = Some(Own { blocks: digests, rehearsed, failed, encoded, doubts });
         }
-        branches.missing.or_else(|| unknown_raise(&self.node.cluster, &own.as_ref()?.rehearsed))
+        let Own { failed, rehearsed, .. } = own.as_ref().expect("it has just been made");
+        branches.missing.or(*failed).or_else(|| unknown_raise(&self.node.cluster, rehearsed))
     }
 
     /// That of `head`, unless an earlier run has noted a later one.

@@ -171,7 +171,7 @@ impl Succession {
             .await;
         report(Report::Sealed);
         // On a full disk it never catches up, and answers marked all the same.
-        let is_stuck = |fault: &_| *fault == Some(CannotVote::DiskFailing);
+        let is_stuck = |fault: &Option<_>| fault.is_some_and(CannotVote::ends_leases);
         let caught_up = || self.chain.caught_up.until(|caught_up| *caught_up);
         commonware_macros::select! {
             _ = caught_up() => {},

@@ -1,0 +1,39 @@
+//! A block whose execution panics, by a fault that exists only here.
+
+use super::{Outcome, Plot, Promise, Violation, clients, world::World};
+use septet_ledger::{CannotVote, Site};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+/// So many of seven sites can execute no block with an update, until they are restarted.
+pub fn at_sites(count: Site) -> Outcome {
+    super::play(count.into(), Plot::Story(|world| Box::pin(tell(world))), None, None)
+}
+
+async fn tell(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    let struck = Vec::from_iter(1..=world.seed as Site);
+    let process = |site: &Site| world.warden(*site).replica().expect("it runs").clone();
+    let processes = Vec::from_iter(struck.iter().map(process));
+    processes.iter().for_each(|it| it.tap.fails_on_updates.store(true, Relaxed));
+    struck.iter().for_each(|it| world.warden(*it).incarnation().is_poisoned.set(true));
+    // Once three have stopped, the others may never learn that the block is final.
+    let have_stopped = || {
+        let reasons = processes.iter().map(|it| it.replica.status().cannot_vote);
+        reasons.filter(|it| *it == Some(CannotVote::ExecutionFailed)).count() >= struck.len().min(3)
+    };
+    world.wait_for("the report of the failed block", have_stopped).await?;
+    if struck.len() == world.sites().count() {
+        world.time.sleep(Duration::from_secs(5)).await;
+        for site in struck {
+            if !world.warden(site).incarnation().is_poisoned.take() {
+                let problem = format!("site {site} has not stayed to report the failed block");
+                return Err(Violation { promise: Promise::Live, problem });
+            }
+            if process(&site).replica.exposed().view().outage.is_some() {
+                tracing::info!("a site serves beside a block that it cannot execute");
+            }
+            world.warden(site).kill(true, world.time.now());
+        }
+    }
+    clients::wait_until_all_is_well(world).await
+}
