@@ -519,3 +519,10 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 863](bug-863-rollover-with-short-signatures.md): a rollover with short signatures made the zone bogus.
 - [Bug 864](bug-864-history-omits-a-change.md): `septet history` left out a saved change.
 - [Bug 940](bug-940-roster-of-a-lost-history.md): commands took the roster and the zone keys of a lost history.
+- [Bug 800](bug-800-failing-execution.md): a block whose execution panicked ended every replica.
+- [Bug 880](bug-880-held-above-an-overlooked-record.md): a held name above an overlooked address spoiled every backup.
+- [Bug 881](bug-881-silent-deletion-at-the-raise.md): the raise to level 8 deleted a hidden delegation in silence.
+- [Bug 882](bug-882-export-of-an-earlier-cluster.md): `sync` with an export of an earlier cluster undid saved updates.
+- [Bug 883](bug-883-update-that-changed-nothing.md): `sync` undid a later update that had changed nothing.
+- [Bug 884](bug-884-stamp-before-a-byte-order-mark.md): the manual's nightly script failed for ordinary dumps.
+- [Bug 885](bug-885-sync-never-matches-its-export.md): a cluster did not match its own export.

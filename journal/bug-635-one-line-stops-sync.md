@@ -6,6 +6,6 @@
 
 **Cause.** The reader stops at the first record that no zone may have.
 
-**Fix.** It passes over TSIG lines. **Open:** a name that no zone may have still stops the run, with an error that names its line.
+**Fix.** It passes over TSIG lines. A name with a record that no zone may have is reported with its line and left as it is, and the others go on.
 
-**Tests.** `a_name_is_deleted_by_a_file_that_is_counted_or_by_the_exact_number_of_removals` has TSIG lines. `known_bug_635_one_name_of_32_letters_stops_the_run` shows the rest.
+**Tests.** `a_name_is_deleted_by_a_file_that_is_counted_or_by_the_exact_number_of_removals` has TSIG lines. `a_name_that_no_zone_may_have_is_left_as_it_is_and_the_others_go_on` has the rest.

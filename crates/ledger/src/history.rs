@@ -43,6 +43,8 @@ pub(crate) enum Change {
     Holds(Holds),
     Locked(bool),
     Reserved(bool),
+    /// An update found it as it should be. From level 8 on this is noted, since older files may differ.
+    Confirmed,
 }
 
 impl Change {
@@ -123,6 +125,8 @@ pub(crate) fn note(books: &mut Overlay, time_ms: u64, by: Author, name: &Name, c
         None => totals.pages += 1,
     }
     let mut page = Page { place: totals.changes, ..known.unwrap_or(Page::blank(&totals)) };
+    // Repeated updates push no change off the page.
+    page.entries.pop_if(|last| [last.2, change] == [Change::Confirmed; 2]);
     page.entries.push((time_s, by, change));
     if page.entries.len() > CHANGES {
         page.since_s = page.entries.remove(0).0 + 1;
@@ -201,6 +205,7 @@ impl History {
                 Change::Locked(false) => "unlocked".into(),
                 Change::Reserved(true) => "reserved".into(),
                 Change::Reserved(false) => "unreserved".into(),
+                Change::Confirmed => "confirmed".into(),
             };
             Event { number, time_s, by, what }
         };
@@ -236,7 +241,8 @@ impl LastChangesProof {
         let (Self { seal, roots: [zone, root], excerpts }, claim) = (self, self.seal.claim);
         (seal.verify(origin, key) && seal::root(zone, root) == claim.root).then_some(())?;
         let [totals, pages] = [0, 1].map(|at| excerpts[at].verify(root, prefixes()[at]));
-        let (totals, cluster) = (Totals::read(totals?.get(&books::HISTORY)), *key.0.first_chunk()?);
+        let (totals, cluster) =
+            (Totals::read(totals?.get(&books::HISTORY)), Stamp::cluster_of(key));
         Some(LastChanges { claim, cluster, totals, pages: pages? })
     }
 }

@@ -43,7 +43,7 @@ fn key(name: &[u8]) -> Key {
     books::name_key(books::UNDELEGATED, name)
 }
 
-fn to_name(wire: &[u8]) -> Name {
+pub(crate) fn to_name(wire: &[u8]) -> Name {
     Name::from_octets(wire.to_vec().into()).expect("the books hold only valid names")
 }
 

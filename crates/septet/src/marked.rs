@@ -4,7 +4,7 @@ use crate::owners::Owners;
 use anyhow::{Context, Result, bail, ensure};
 use domain::base::iana::Rtype;
 use septet_zone::{
-    Draft, Imported, Name, Owner, Place, Record, loadable,
+    Draft, Imported, Name, Note, Owner, Place, Record, loadable,
     marks::Marked,
     rules,
     undelegated::{Undelegated, hosts_by_name},
@@ -60,8 +60,9 @@ pub(crate) fn apply_holds(
     };
     held.retain(|it| !(owners.is_to_compare && is_bare(it)));
     for it in &mut held {
-        zone.delegations -=
-            u64::from(withdraw(&mut draft, it, &hosts).with_context(|| owners.line_of(&it.name))?);
+        let notes = owners.is_as_exported().then_some(&mut zone.notes);
+        let was_delegated = withdraw(&mut draft, it, &hosts, notes.filter(|_| zone.was_sealed));
+        zone.delegations -= u64::from(was_delegated.with_context(|| owners.line_of(&it.name))?);
         owners.ask_again(&it.name);
     }
 
@@ -80,10 +81,12 @@ pub(crate) fn apply_holds(
 }
 
 /// Removes all that `zone` has at and below a held name. True if that was a delegation.
+/// A backup, which has `notes` of its repairs, may have an address there that level 7 overlooked.
 fn withdraw(
     zone: &mut Draft,
     held: &mut Marked,
     hosts: &BTreeMap<Name, BTreeSet<Name>>,
+    mut notes: Option<&mut Vec<Note>>,
 ) -> Result<bool> {
     let Marked { name, records, .. } = held;
     match (zone.find(name), hosts.get(name)) {
@@ -102,10 +105,15 @@ fn withdraw(
                 let is_known = |it: &Record| {
                     records.iter().any(|known| (&known.name, &known.rdata) == (host, &it.rdata))
                 };
-                ensure!(
-                    !matches!(zone.find(host), Place::Registry(found) if !found.iter().all(is_known)),
-                    "the zone file has an address of {host} that the held name's records lack"
-                );
+                if matches!(zone.find(host), Place::Registry(found) if !found.iter().all(is_known))
+                {
+                    let Some(notes) = &mut notes else {
+                        bail!(
+                            "the zone file has an address of {host} that the held name's records lack"
+                        )
+                    };
+                    notes.push(Note::AddressInHeldName(format!("{host}.")));
+                }
                 zone.set_records(host, Vec::new());
             }
         }

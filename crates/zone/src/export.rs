@@ -50,7 +50,7 @@ pub(crate) fn records_of(snapshot: &Snapshot) -> io::Result<Records<'_>> {
 }
 
 fn opening_lines(snapshot: &Snapshot) -> String {
-    format!("{OPENING}\n{VERSION} {}\n", Version::from(&snapshot.seal().claim))
+    format!("{OPENING}\n{VERSION} {}\n", Version::new(&snapshot.seal().claim, snapshot.key()))
 }
 
 /// Writes the `apex`, which begins with the SOA, and the `records` of each of the `others`. Tells

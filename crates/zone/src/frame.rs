@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! ; septet export: this file is whole only if it has the closing line
-//! ; septet version: height=812 serial=2027010144 time_ms=1798773754000 root=<hex>
+//! ; septet version: cluster=5f0c1e2a9b3d4c77 height=812 serial=2027010144 time_ms=1798773754000 root=<hex>
 //! ...
 //! ; septet export ends: 1204 records, checksum 0000025a9c3e11f7
 //! ```
@@ -19,7 +19,7 @@ use std::{fmt, ops::AddAssign, str::FromStr};
 
 use crate::dump::Dump;
 use crate::stamp::{STAMP, Stamp};
-use crate::{Claim, trie::Hash};
+use crate::{Claim, ZoneKey, trie::Hash};
 
 /// Stands before any line at which the file could pass for a whole one.
 pub(crate) const OPENING: &str =
@@ -57,9 +57,11 @@ pub fn check_line_ends(line: &[u8]) -> Result<(), &'static str> {
     }
 }
 
-/// Which sealed version an export shows. The fields are those of its [`Claim`].
+/// Which sealed version an export shows. The later fields are those of its [`Claim`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Version {
+    /// As in a [`Stamp`].
+    pub cluster: [u8; 8],
     /// The block that made it.
     pub height: u64,
     /// The serial of its SOA.
@@ -70,15 +72,17 @@ pub struct Version {
     pub root: Hash,
 }
 
-impl From<&Claim> for Version {
-    fn from(&Claim { height, serial, time_ms, root, .. }: &Claim) -> Self {
-        Self { height, serial, time_ms, root }
+impl Version {
+    /// That of a seal under the cluster key `key`.
+    pub fn new(&Claim { height, serial, time_ms, root, .. }: &Claim, key: &ZoneKey) -> Self {
+        Self { cluster: Stamp::cluster_of(key), height, serial, time_ms, root }
     }
 }
 
 impl fmt::Display for Version {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { height, serial, time_ms, root } = self;
+        let Self { cluster, height, serial, time_ms, root } = self;
+        write!(f, "cluster={} ", hex::encode(cluster))?;
         write!(f, "height={height} serial={serial} time_ms={time_ms} root={}", hex::encode(root))
     }
 }
@@ -91,6 +95,7 @@ impl FromStr for Version {
             let mut words = text.split_whitespace();
             let mut value = |name: &str| words.next()?.strip_prefix(name);
             let version = Self {
+                cluster: hex::FromHex::from_hex(value("cluster=")?).ok()?,
                 height: value("height=")?.parse().ok()?,
                 serial: value("serial=")?.parse().ok()?,
                 time_ms: value("time_ms=")?.parse().ok()?,
@@ -98,7 +103,7 @@ impl FromStr for Version {
             };
             words.next().is_none().then_some(version)
         };
-        parse().ok_or("a version reads `height=N serial=N time_ms=N root=HEX`")
+        parse().ok_or("a version reads `cluster=HEX height=N serial=N time_ms=N root=HEX`")
     }
 }
 

@@ -20,6 +20,11 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// What names the cluster that has this cluster key.
+    pub fn cluster_of(key: &crate::ZoneKey) -> [u8; 8] {
+        *key.0.first_chunk().expect("32 bytes")
+    }
+
     /// Reads what follows [`STAMP`].
     pub(crate) fn parse(text: &str) -> Option<Self> {
         let mut words = text.strip_suffix('.')?.split_whitespace();

@@ -10,7 +10,7 @@ use crate::{
     books, census, history,
     keys::{Caches, KeyNumber, Stopwatch, ZoneKeys},
     mend,
-    operators::{Mandate, Office},
+    operators::{Action, Mandate, Office},
     outcomes,
     reckoning::MAX_JITTER_MS,
     registry::brake,
@@ -391,7 +391,21 @@ impl Ledger {
             Quota::write_default(&mut self.books);
             census::take_once(&mut self.books, &self.zone);
         }
-        if next_level >= Level::V8 && mend::once(&mut self.books, &mut self.zone) {
+        if next_level >= Level::V8
+            && let Some(deleted) = mend::once(&mut self.books, &mut self.zone)
+        {
+            let is_raise = |it: &&Mandate| matches!(it.proposal.action, Action::RaiseLevel { .. });
+            if let Some(by) = block.mandates.iter().rfind(is_raise).map(Office::author) {
+                for name in &deleted {
+                    history::note(
+                        &mut self.books,
+                        block.time_ms,
+                        by,
+                        name,
+                        history::Change::Deleted,
+                    );
+                }
+            }
             // At level 7 an order can delete the record that names the cluster key.
             self.affairs.zone_keys().expect("the key is made").publish(&mut self.zone, &key);
         }

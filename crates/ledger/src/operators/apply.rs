@@ -239,7 +239,7 @@ impl Office<'_> {
         change(self).inspect_err(|_| (*self.zone, *self.books) = before)
     }
 
-    pub(super) fn author(mandate: &Mandate) -> Author {
+    pub(crate) fn author(mandate: &Mandate) -> Author {
         Author::Operators(*mandate.proposal.id().first_chunk().expect("32 bytes"))
     }
 

@@ -35,7 +35,7 @@ impl Plan {
         *rewrite_bytes = zone.rewrite_bytes;
         Refusal::TooMuchRewriting.unless(*rewrite_bytes >= 0)?;
         let mut plan = Self::default();
-        edits?.iter().for_each(|edit| plan.add(edit, zone.origin()));
+        edits?.iter().for_each(|edit| plan.add(edit, zone.origin(), sender.level));
         Ok(plan)
     }
 
@@ -52,7 +52,7 @@ impl Plan {
         }
     }
 
-    fn add(&mut self, edit: &Edit, origin: &[u8]) {
+    fn add(&mut self, edit: &Edit, origin: &[u8], level: crate::Level) {
         let &Edit { cut, owner_before, owner, marks, holds, .. } = edit;
         self.grow(owner_before, -held_bytes(cut, origin, edit.before.bytes()));
         self.grow(owner, held_bytes(cut, origin, edit.after.bytes()));
@@ -64,7 +64,11 @@ impl Plan {
             was_undelegated: edit.is_undelegated || marks.holds.any(),
             name,
         };
-        self.writes.push((write, history_of(edit)));
+        let mut changes = history_of(edit);
+        if level >= crate::Level::V8 && changes == [None; 3] {
+            changes[0] = Some(Change::Confirmed);
+        }
+        self.writes.push((write, changes));
     }
 
     fn grow(&mut self, owner: Owner, bytes: i64) {

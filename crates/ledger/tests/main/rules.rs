@@ -106,6 +106,32 @@ fn the_step_to_level_8_removes_hidden_records_and_links_the_rest_again() {
     }
 }
 
+/// Bug 880.
+#[test]
+fn it_also_removes_an_overlooked_record_from_a_name_that_was_registered_on_hold() {
+    let mut it = with_overlooked_host(Level::V7);
+    order(&mut it.log, give("lab.quill.", "r2")).unwrap();
+    it.send(2, "add lab~ 60 NS a.\nhold lab~").unwrap();
+    raise(&mut it.log);
+    assert_eq!(leaves(&it), leaves(&Registry::of(Level::V8, "ink NS a.\n")));
+    it.send(2, "release lab~").unwrap();
+}
+
+/// Bug 881.
+#[test]
+fn the_history_tells_of_a_hidden_delegation_that_the_step_removes() {
+    let mut it = with_overlooked_host(Level::V7);
+    order(&mut it.log, give("lab.quill.", "r2")).unwrap();
+    it.send(2, "add lab~ 60 NS a.").unwrap();
+    it.send(2, "delete lab~\ndelete a.ns.lab~").unwrap();
+    it.send(1, "add shop.ns.lab~ 60 NS a.").unwrap();
+    it.send(2, "add lab~ 60 NS b.").unwrap();
+    raise(&mut it.log);
+    let history = septet_ledger::history::History::of(it.log.state(), &name("shop.ns.lab.quill."));
+    let last = history.events.last().unwrap();
+    assert!(last.what == "deleted" && last.by.starts_with("the operators"), "{last:?}");
+}
+
 #[test]
 fn no_order_deletes_the_record_of_the_cluster_key_and_level_8_restores_it() {
     let is_named =

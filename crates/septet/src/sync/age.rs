@@ -30,9 +30,18 @@ impl Age {
         }
     }
 
+    fn cluster(&self) -> Option<[u8; 8]> {
+        match self {
+            Self::Unknown => None,
+            Self::Stamped(Stamp { cluster, .. }) | Self::Exported(Version { cluster, .. }) => {
+                Some(*cluster)
+            }
+        }
+    }
+
     /// Whether the file is an export of just this version.
     pub fn is_of(&self, claim: &Claim) -> bool {
-        *self == Self::Exported(claim.into())
+        matches!(self, Self::Exported(it) if (it.height, it.root) == (claim.height, claim.root))
     }
 }
 
@@ -46,8 +55,9 @@ impl Later {
     pub fn new(changes: LastChanges, ages: &[Age]) -> Result<Self> {
         let own = changes.stamp().cluster;
         ensure!(
-            !ages.iter().any(|age| matches!(age, Age::Stamped(it) if it.cluster != own)),
-            "a file has the stamp of another cluster. Write it again, after a new `septet stamp`"
+            ages.iter().filter_map(Age::cluster).all(|it| it == own),
+            "a file has the stamp of another cluster, or is its export, so nothing shows what was \
+             saved since. Write it again after a new `septet stamp`, or add --undo-later-changes"
         );
         Ok(Self { changes, ages: ages.into() })
     }

@@ -117,16 +117,18 @@ impl Files {
         }
 
         let mut glue = self.zone.orphan_glue(self.orphan_hosts.get(name));
+        // At level 7 a name without a delegation also has the hosts of lower ones.
+        glue.retain(|record| {
+            let mut lower = record.name.iter_suffixes().take_while(|it| it != name);
+            !lower.any(|it| self.zone.undelegated.contains_key(&it))
+                || !old.has_ns() && old.records.iter().any(|it| it.name == record.name)
+        });
         if !old.has_ns() {
             return match old.owner.is_empty() || (glue.is_empty() && !old.records.is_empty()) {
                 true => Domain::default(),
                 false => Domain { owner, records: glue, holds: Holds::NONE },
             };
         }
-        glue.retain(|record| {
-            let mut lower = record.name.iter_suffixes().take_while(|it| it != name);
-            !lower.any(|it| self.zone.undelegated.contains_key(&it))
-        });
         // A zone file lacks every held name, and shows at most the glue that others use. A
         // registrar's file need not show those users.
         let stays_registered = holds.any()

@@ -33,6 +33,8 @@ pub enum Note {
         line: u64,
         why: String,
     },
+    /// A host of an export, with an address that the held name above it does not have.
+    AddressInHeldName(String),
     MissingGlue {
         names: usize,
         first: String,
@@ -98,6 +100,9 @@ impl Display for Note {
             }
             Self::Hidden { line, why } => {
                 write!(f, "warning: line {line} of this export is dropped: {why}")
+            }
+            Self::AddressInHeldName(host) => {
+                write!(f, "warning: an address of {host} is dropped, since the held name lacks it")
             }
             Self::Duplicates(lines) => write!(f, "dropped duplicate records: {lines}"),
             Self::LoweredTtls(lines) => {

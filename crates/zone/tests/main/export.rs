@@ -63,7 +63,7 @@ fn an_export_verifies_and_a_forged_one_does_not() {
 fn every_file_of_an_export_names_its_version() {
     let zone = signer().sign_zone(&origin(), VARIED);
     let seal = signer().seal(&origin(), &zone, 812);
-    let version = Version::from(&seal.claim);
+    let version = Version::new(&seal.claim, &signer().key());
     let snapshot = Snapshot::new(origin(), signer().key(), zone, seal);
     let mut files = [const { Vec::new() }; 3];
     septet_zone::export(&snapshot, &mut files[0]).unwrap();
@@ -80,7 +80,7 @@ fn every_file_of_an_export_names_its_version() {
         assert_eq!(read(&text), Some(Some(version)));
         assert_eq!(read(&text.replace('\n', "\r\n")), Some(Some(version)));
         assert_eq!(read(&text.replace(&line, "")), Some(None), "as release 0.1.0 wrote it");
-        assert_eq!(read(&text.replace("version: height", "version: weight")), None);
+        assert_eq!(read(&text.replace("version: cluster", "version: fluster")), None);
         assert_eq!(read(&format!("{text}; septet version: {other}\n")), None);
     }
 }

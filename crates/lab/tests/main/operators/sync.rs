@@ -44,7 +44,7 @@ fn yesterdays_export_undoes_a_sync_with_the_wrong_file() {
     assert_eq!(export(), before);
 }
 
-/// Bugs 620 and 621.
+/// Bugs 620, 621 and 884. The owners come with a byte order mark, and without their last newline.
 #[test]
 fn the_nightly_run_mends_drift_and_keeps_later_updates_and_what_a_failed_dump_lacks() {
     let zone = Zone { registrars: 1, ..Zone::new(200) };
@@ -57,7 +57,7 @@ fn the_nightly_run_mends_drift_and_keeps_later_updates_and_what_a_failed_dump_la
             r#"septet() {{ "$0" "$@"; }}
             add() {{ printf "update add $1.quill. 60 NS a.\nsend\n" | septet update --cluster cluster.json --key $BACKEND >&2; }}
             dump-zone() {{ grep -P '^[^\t]*\t\d+\tIN\t(SOA|NS|DS|A|AAAA)\t' database/zone; {after_dump}; }}
-            dump-owners() {{ grep -v '^;' database/owners; }}
+            dump-owners() {{ printf '\357\273\277%s' "$(grep -v '^;' database/owners)"; }}
             {script}"#
         );
         let mut command = Command::new("bash");

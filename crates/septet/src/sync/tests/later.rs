@@ -59,3 +59,23 @@ fn so_does_an_export_and_a_stamp_from_before_a_rollback() {
         );
     }
 }
+
+/// Bug 882. The history of a restored cluster lacks all changes between two backups.
+#[test]
+fn an_export_of_another_cluster_says_nothing_of_its_age() {
+    let it = Registry::new(Level::NEWEST, NAMES);
+    let (own, [zone, _]) = (hex::encode(last_changes(&it).stamp().cluster), it.export());
+    let refusal = plan(&it, &zone.replace(&own, "0000000000000000"), None).err();
+    assert!(refusal.is_some_and(|it| it.to_string().contains("another cluster")));
+}
+
+/// Bug 883. The cluster had missed a name and a DS, which are deleted after the dump.
+#[test]
+fn a_later_update_stays_even_if_it_found_nothing_to_change() {
+    let mut it = Registry::new(Level::NEWEST, NAMES);
+    let stamp = last_changes(&it).stamp();
+    it.script("delete missed~\ndelete a~ DS");
+    let found = plan(&it, &format!("{stamp}\n{APEX}{NAMES}missed NS a.\na {DS}\n"), None).unwrap();
+    let later = ["a", "missed"].map(|it| (it.into(), Obstacle::ChangedLater));
+    assert_eq!((changes(&found), skipped(&found)), (vec![], later.into()));
+}

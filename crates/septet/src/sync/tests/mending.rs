@@ -133,3 +133,15 @@ fn a_name_that_no_zone_may_have_is_left_as_it_is_and_the_others_go_on() {
         assert_eq!(Vec::from_iter(plan.skipped.iter().map(|it| it.1)), [Obstacle::Unusable(4)]);
     }
 }
+
+/// Bug 885.
+#[test]
+fn a_cluster_matches_its_export_if_one_name_of_the_registrys_lies_above_another() {
+    let mut it = Registry::new(Level::NEWEST, "nic A 192.0.2.1\nlab.nic A 192.0.2.2\n");
+    for (name, data) in [("lab.nic", &[][..]), ("lab.nic", &["192.0.2.3"]), ("nic", &[])] {
+        it.order(super::properties::set(&format!("{name}.quill."), "A", data));
+    }
+    let [zone, owners] = it.export();
+    let plan = it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap());
+    assert_eq!((changes(&plan), skipped(&plan)), (vec![], vec![]));
+}

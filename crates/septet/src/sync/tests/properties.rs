@@ -17,7 +17,7 @@ fn pick<T: Clone>(rng: &mut StdRng, choices: &[T]) -> T {
     choices.choose(rng).unwrap().clone()
 }
 
-fn set(name: &str, rtype: &str, data: &[&str]) -> Action {
+pub(super) fn set(name: &str, rtype: &str, data: &[&str]) -> Action {
     let data = data.iter().map(|it| it.to_string()).collect();
     Action::SetRecords { name: name.into(), rtype: rtype.into(), ttl: 60, data }
 }
@@ -147,4 +147,20 @@ fn the_zones_own_server_keeps_its_address_in_a_name_that_level_7_has_imported_on
     it.order(Action::RaiseLevel { level: Level::V8, without: Vec::new() });
     assert_eq!([disagreement(&it), use_and_drop(&mut it)], [None; 2]);
     assert_eq!(flaws_of_backup(&it), [""; 0]);
+}
+
+/// Bug 880.
+#[test]
+fn a_backup_is_restored_with_a_held_name_above_an_address_that_level_7_has_overlooked() {
+    let mut it = Registry::new(Level::V7, "lab A 192.0.2.1\nns.lab A 192.0.2.2\n");
+    it.order(set("lab.quill.", "A", &[]));
+    it.order(set("a.ns.lab.quill.", "A", &["192.0.2.3"]));
+    it.order(Action::ForNames {
+        verb: Verb::Move { to: Some("r1".into()) },
+        names: vec!["lab.quill.".into()],
+    });
+    it.script("add lab~ 60 NS a.\nhold lab~");
+    let [zone, owners] = it.export();
+    it.order(Action::RaiseLevel { level: Level::V8, without: Vec::new() });
+    assert_eq!(restored(&zone, &owners).unwrap().content(), it.content());
 }
