@@ -526,3 +526,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 883](bug-883-update-that-changed-nothing.md): `sync` undid a later update that had changed nothing.
 - [Bug 884](bug-884-stamp-before-a-byte-order-mark.md): the manual's nightly script failed for ordinary dumps.
 - [Bug 885](bug-885-sync-never-matches-its-export.md): a cluster did not match its own export.
+- [Bug 886](bug-886-undo-of-a-large-hoster.md): `sync` could not renumber a large hoster.
+- [Bug 887](bug-887-restore-invents-an-owner.md): a restore gave the registry a name that had been free.
+- [Bug 888](bug-888-quadratic-sync.md): `sync` took a time that was quadratic in a hoster's glue.

@@ -9,7 +9,8 @@ use septet_zone::{
 };
 use std::collections::BTreeSet;
 
-/// Those that the owners file lists, and those above orphan glue, in canonical order.
+/// Those that the owners file lists, in canonical order. Unless the files are a backup, which lists all,
+/// also those above orphan glue.
 pub(crate) fn find(origin: &Name, zone: &Imported, owners: &Owners) -> Vec<Undelegated> {
     let draft = Draft::new(origin.clone(), zone.trie.clone());
     let hosts = hosts_by_name(draft.leaves());
@@ -41,7 +42,7 @@ pub(crate) fn find(origin: &Name, zone: &Imported, owners: &Owners) -> Vec<Undel
     });
 
     let taken: BTreeSet<Name> = found.iter().flat_map(|it| it.name.iter_suffixes()).collect();
-    unlisted.retain(|it| !taken.contains(&it.name));
+    unlisted.retain(|it| !is_backup && !taken.contains(&it.name));
     found.extend(unlisted);
     found.sort_by(|a, b| a.name.cmp(&b.name));
     found

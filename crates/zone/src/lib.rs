@@ -38,7 +38,7 @@ pub use answer::Snapshot;
 pub use draft::{CLUSTER_KEY_PREFIX, Delegation, Draft, Place, Unsigned, differences, touched};
 pub use export::{export, export_owners, export_with_progress, rdata_text};
 pub use fact::Fact;
-pub use import::{ImportError, Imported, import};
+pub use import::{ImportError, Imported, Note, import};
 pub use key::{Validity, ZoneKey};
 pub use leaf::{Leaf, Node, Owner, Record};
 pub use public_key::{DNSKEY_TTL_S, KeyId, PublicKey};

@@ -25,6 +25,7 @@ pub(super) fn edits<'a>(
     changes: impl Iterator<Item = Entry<'a>> + Clone,
     sender: Authority,
     zone: &mut View<'a>,
+    mut note_mention: impl FnMut(&'a [u8]),
 ) -> Result<Vec<Edit<'a>>, Refusal> {
     changes.clone().try_for_each(|change| prescan(&change, zone.origin()))?;
     let mut edits = Edits::new();
@@ -43,9 +44,15 @@ pub(super) fn edits<'a>(
                 Refusal::NotOwner
                     .unless(owner == sender.owner || sender.role != Role::Registrar)?;
                 Refusal::Locked.unless(!found.marks.is_locked)?;
+                note_mention(cut);
                 records_after(&mut edits, cut, owner, found)
             }
-            None => &mut unclaimed,
+            None => {
+                if change.class != Class::IN {
+                    note_mention(name);
+                }
+                &mut unclaimed
+            }
         };
         match directive {
             Some(directive) => directives.push((name, change.class, directive)),

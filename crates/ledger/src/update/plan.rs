@@ -6,16 +6,20 @@ use super::{
     records::to_name, view::View, wire::Sections,
 };
 use crate::{
+    Level,
     history::Change,
     registry::registration::{Registration, Write},
 };
 use septet_zone::{Draft, Name, Owner, trie::Overlay};
+use std::collections::BTreeSet;
 
 /// An update that its prerequisites and the zone's rules allow.
 #[derive(Default)]
 pub(crate) struct Plan {
     /// Each with what the history is to say of it.
     writes: Vec<(Write, [Option<Change>; 3])>,
+    /// The names that are already as the update would have them.
+    confirmed: Vec<Name>,
     /// By how much each owner's delegations grow. No owner is there twice.
     pub growth_bytes: Vec<(Owner, i64)>,
     /// How many more delegations leave the DNS than enter it.
@@ -31,11 +35,17 @@ impl Plan {
         rewrite_bytes: &mut i64,
     ) -> Result<Self, Refusal> {
         let mut zone = View::new(draft, books, *rewrite_bytes);
-        let edits = edits(update, sender, &mut zone);
+        let (mut mentioned, notes_all) = (BTreeSet::new(), sender.level >= Level::V8);
+        let edits =
+            edits(update, sender, &mut zone, |it| mentioned.extend(notes_all.then_some(it)));
         *rewrite_bytes = zone.rewrite_bytes;
         Refusal::TooMuchRewriting.unless(*rewrite_bytes >= 0)?;
         let mut plan = Self::default();
-        edits?.iter().for_each(|edit| plan.add(edit, zone.origin(), sender.level));
+        for edit in &edits? {
+            mentioned.remove(edit.cut);
+            plan.add(edit, zone.origin());
+        }
+        plan.confirmed = mentioned.into_iter().map(to_name).collect();
         Ok(plan)
     }
 
@@ -46,13 +56,14 @@ impl Plan {
         books: &mut Overlay,
         mut note: impl FnMut(&mut Overlay, &Name, Change),
     ) {
+        self.confirmed.iter().for_each(|name| note(books, name, Change::Confirmed));
         for (write, changes) in self.writes {
             changes.iter().flatten().for_each(|change| note(books, &write.name, *change));
             write.apply(books, draft);
         }
     }
 
-    fn add(&mut self, edit: &Edit, origin: &[u8], level: crate::Level) {
+    fn add(&mut self, edit: &Edit, origin: &[u8]) {
         let &Edit { cut, owner_before, owner, marks, holds, .. } = edit;
         self.grow(owner_before, -held_bytes(cut, origin, edit.before.bytes()));
         self.grow(owner, held_bytes(cut, origin, edit.after.bytes()));
@@ -64,11 +75,7 @@ impl Plan {
             was_undelegated: edit.is_undelegated || marks.holds.any(),
             name,
         };
-        let mut changes = history_of(edit);
-        if level >= crate::Level::V8 && changes == [None; 3] {
-            changes[0] = Some(Change::Confirmed);
-        }
-        self.writes.push((write, changes));
+        self.writes.push((write, history_of(edit)));
     }
 
     fn grow(&mut self, owner: Owner, bytes: i64) {
@@ -83,9 +90,10 @@ fn edits<'a>(
     update: &'a Sections,
     sender: Authority,
     zone: &mut View<'a>,
+    note_mention: impl FnMut(&'a [u8]),
 ) -> Result<Vec<Edit<'a>>, Refusal> {
     prerequisites::check(update.prerequisites(), sender, zone)?;
-    let edits = changes::edits(update.changes(), sender, zone)?;
+    let edits = changes::edits(update.changes(), sender, zone, note_mention)?;
     policy::check(&edits, sender, zone)?;
     edits.iter().for_each(|edit| zone.count_rewriting(edit));
     zone.count_own_held_glue(&edits, sender.level);

@@ -9,7 +9,7 @@ use septet_client::Update;
 use septet_ledger::update::limits::MAX_GLUE;
 use septet_zone::{Name, Record, rdata_text};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     fmt,
 };
 
@@ -99,18 +99,17 @@ impl Change {
         let mut parts = Vec::from_iter(growth);
         // A name without NS records would become free with its last host.
         parts.sort_by_key(|(_, growth)| if old.has_ns() { *growth } else { 0 });
-        let first = BTreeSet::from_iter(parts.drain(..parts.len() / 2).map(|it| it.0));
+        let is_large = new.records.iter().filter(|it| is_glue(it)).count() > MAX_GLUE
+            && lacking(new, old).any(is_glue);
+        let middle = if is_large { balance(&mut parts)? } else { parts.len() / 2 };
+        let first = BTreeSet::from_iter(parts.drain(..middle).map(|it| it.0));
         let changed = new.records.iter().filter(|it| first.contains(&part(it)));
         let kept = old.records.iter().filter(|it| !first.contains(&part(it)));
         let status = if first.contains(&None) && !new.owner.is_empty() { new } else { old };
         let between =
             Domain { records: sorted(changed.chain(kept).cloned().collect()), ..status.clone() };
-        // The sites would refuse a later part, and leave the name half changed.
-        let is_too_much = new.records.iter().filter(|it| is_glue(it)).count() > MAX_GLUE
-            && lacking(new, old).any(is_glue);
         let halves = [(old.clone(), between.clone()), (between, new.clone())];
-        (!first.is_empty() && !is_too_much)
-            .then(|| halves.map(|(old, new)| Self { name: name.clone(), old, new }))
+        (!first.is_empty()).then(|| halves.map(|(old, new)| Self { name: name.clone(), old, new }))
     }
 
     /// Owners and holds can be required only of a cluster that `has_roles`.
@@ -169,6 +168,18 @@ impl Change {
             }
         }
     }
+}
+
+/// Mixes `parts`, which are sorted by their growth. Gives a place near the middle on neither side of
+/// which the glue grows, since the sites refuse that beyond [`MAX_GLUE`].
+fn balance<T>(parts: &mut Vec<(T, i32)>) -> Option<usize> {
+    let (mut left, mut sums) = (VecDeque::from(std::mem::take(parts)), vec![0]);
+    while let Some(part) = if sums[parts.len()] < 0 { left.pop_back() } else { left.pop_front() } {
+        sums.push(sums[parts.len()] + part.1);
+        parts.push(part);
+    }
+    let fits = |at: &usize| (sums[parts.len()]..=0).contains(&sums[*at]);
+    (1..parts.len()).filter(fits).min_by_key(|at| at.abs_diff(parts.len() / 2))
 }
 
 /// The records of `domain` that `other` lacks.

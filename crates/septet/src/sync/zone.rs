@@ -91,12 +91,14 @@ impl Zone {
         let servers = self.draft.leaves().flat_map(|leaf| {
             let all = leaf.rrset(Rtype::NS).into_iter().flat_map(|it| it.rdatas());
             all.filter(|it| it.ends_with(self.draft.origin().as_slice()))
-                .filter(move |it| leaf.glue().all(|glue| glue.name != *it))
         });
         let names = HashSet::<&[u8]>::from_iter(servers).into_iter();
         let is_absent = |name: &Name| {
             name.ends_with(self.draft.origin())
-                && matches!(self.draft.find(name), Place::Absent | Place::EmptyNonTerminal)
+                && self.draft.leaf(name.as_slice()).is_none_or(|it| it.is_empty_non_terminal())
+                && !name
+                    .iter_suffixes()
+                    .any(|it| self.draft.leaf(it.as_slice()).is_some_and(|it| it.is_delegation()))
         };
         names.flat_map(|it| Name::from_octets(it.to_vec().into())).filter(is_absent).collect()
     }

@@ -145,3 +145,37 @@ fn a_cluster_matches_its_export_if_one_name_of_the_registrys_lies_above_another(
     let plan = it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap());
     assert_eq!((changes(&plan), skipped(&plan)), (vec![], vec![]));
 }
+
+/// Bug 886. No step may add to the addresses of so large a name.
+#[test]
+fn all_hosts_of_a_large_hoster_can_get_other_addresses_or_names() {
+    let hoster = |label: &str, address: u8| {
+        let hosts = (0..800).map(|k| format!("{label}{k}.d A 192.0.2.{address}\n"));
+        format!("d NS a.\n{}", String::from_iter(hosts))
+    };
+    let mut it = Registry::new(Level::NEWEST, &hoster("h", 1));
+    for zone in [hoster("h", 2), hoster("g", 2)] {
+        assert_eq!(it.sync(BACKEND, &format!("{APEX}{zone}"), None), ["change d"]);
+    }
+}
+
+/// Bug 888. Work that is quadratic in a name's hosts takes minutes here.
+#[test]
+fn large_hosters_are_compared_quickly() {
+    let line = |k| format!("u{k} NS h{k}.d{0}\nh{k}.d{0} A 192.0.2.1\n", k % 8);
+    let hosters = (0..8).map(|k| format!("d{k} NS a.\n"));
+    let zone = APEX.to_owned() + &String::from_iter(hosters.chain((0..24_000).map(line)));
+    let cpu_time = || Duration::from(nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap());
+    let began = cpu_time();
+    files(&zone, None).unwrap();
+    assert!(cpu_time() - began < Duration::from_secs(5));
+}
+
+/// Bug 887.
+#[test]
+fn a_restore_gives_no_name_an_owner() {
+    let mut it = Registry::new(Level::NEWEST, "ns.co A 192.0.2.1\n");
+    it.script("add user~ 60 NS ns.co~");
+    let [zone, owners] = it.export();
+    assert_eq!(restored(&zone, &owners).unwrap().content(), it.content());
+}
