@@ -41,10 +41,11 @@ impl Rising {
     pub fn look_at(&mut self, site: Site, world: &World) {
         let now = world.time.now();
         let is_well = |from, to| world.network.link(from, to, |link| link.is_well(now));
-        let is_mute = may_be_mute(site, world);
+        let is_poisoned = world.warden(site).incarnation().is_poisoned.get();
+        let is_mute = is_poisoned || may_be_mute(site, world);
         let misses = |by: &Site| match *by == site {
             // A site that has lost data gives no pledge, not even to itself. A restart loses none.
-            true => world.warden(site).is_damaged(),
+            true => is_poisoned || world.warden(site).is_damaged(),
             false => is_mute || !is_well(*by, site) || !is_well(site, *by),
         };
         self.missed_at.extend(world.sites().filter(misses).map(|by| ((by, site), now)));
