@@ -467,6 +467,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 641](bug-641-founding-beside-a-running-one.md): a second founding went ahead while the first ran.
 - [Bug 642](bug-642-rescue-takes-a-lost-history.md): a rescue took a history that a rollback had abandoned.
 - [Bug 643](bug-643-renamed-folder-loses-segments.md): a renamed data folder lost its segments.
+- [Bug 644](bug-644-deleted-segment-at-a-last-site.md): a last site did not notice a deleted segment, and its warden ended the only copy.
 - [Bug 645](bug-645-rescue-after-deleted-data.md): the rescue after deleted data folders was refused, or lacked saved updates.
 - [Bug 646](bug-646-old-sites-are-not-told.md): three settings kept old sites from learning of their successor.
 - [Bug 648](bug-648-no-export-after-withdrawal.md): no command read the zone out of sites that had withdrawn.

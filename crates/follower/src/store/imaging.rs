@@ -17,7 +17,7 @@ use crate::{
 use commonware_runtime::Handle;
 use septet_ledger::{Level, ProblemKind, State, Version};
 use septet_zone::trie::{Prefix, Trie};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// With segments, an image is due when the journal has one part in so many of the zone's size, and a
 /// quarter of the last image's.
@@ -50,6 +50,21 @@ impl<E: Runtime> Store<E> {
         self.segments
             .as_ref()
             .filter(|it| is_large && progress.level >= Level::V7 && it.files.can_write())
+    }
+
+    /// Ends when the segments of `version` are to be looked at again. In an outage no new version
+    /// prompts that, and no peer could make up for a lost one.
+    pub(super) fn next_glance(
+        &self,
+        version: Option<&Version>,
+    ) -> impl Future<Output = ()> + use<E> {
+        let clock = version.and_then(|it| self.segments_for(it)).map(|_| self.ctx.child("glance"));
+        async move {
+            match clock {
+                Some(clock) => clock.sleep(Duration::from_millis(GLANCE_INTERVAL_MS)).await,
+                None => std::future::pending().await,
+            }
+        }
     }
 
     /// Begins a round of segments, after which an image is due unless the round was needless.

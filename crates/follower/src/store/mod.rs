@@ -320,6 +320,7 @@ impl<E: Runtime> Store<E> {
         mut queue: mpsc::Receiver<ToStore>,
     ) -> anyhow::Result<()> {
         loop {
+            let glance = self.next_glance(stored.get().as_deref());
             let imaged = async {
                 match &mut self.imaging {
                     Some((imaging, _)) => imaging.await,
@@ -352,6 +353,10 @@ impl<E: Runtime> Store<E> {
                     stored.set(Some(newest.clone()));
                     self.segments_if_due(node, stored.reader());
                     self.image_if_due(&newest, &node.problems);
+                },
+                _ = glance => {
+                    self.segments_if_due(node, stored.reader());
+                    stored.get().inspect(|newest| self.image_if_due(newest, &node.problems));
                 },
             }
         }

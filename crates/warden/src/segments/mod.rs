@@ -20,12 +20,13 @@ use septet_ledger::handover::{
 };
 use septet_server::shared_file;
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::{self, BufReader, ErrorKind, Read, Write},
     net::Shutdown,
     os::unix::{fs::OpenOptionsExt, net::UnixStream},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex, MutexGuard},
     thread,
     time::Duration,
 };
@@ -39,7 +40,10 @@ const MAX_LEASE_WAITS: usize = 2000;
 const LEASE_WAIT: Duration = Duration::from_millis(1);
 
 /// Serves one process, on a thread of its own, until this is dropped.
-pub struct Keeper(Arc<UnixStream>);
+pub struct Keeper {
+    channel: Arc<UnixStream>,
+    links: Arc<Links>,
+}
 
 impl Keeper {
     /// The `process` of `incarnation` may also take over the segments of its `sources`.
@@ -56,21 +60,28 @@ impl Keeper {
             data: folder.data_of(incarnation),
             sources: sources.iter().map(|source| folder.segments_of(*source)).collect(),
             process,
+            in_use: Mutex::default(),
         };
-        let keeper = Self(Arc::new(channel));
-        let channel = keeper.0.clone();
+        let (channel, links) = (Arc::new(channel), Arc::new(links));
+        let keeper = Self { channel: channel.clone(), links: links.clone() };
         thread::Builder::new().name("segments".into()).spawn(move || {
             let _ended = links.serve(&channel);
             channel.shutdown(Shutdown::Both)
         })?;
         Ok(keeper)
     }
+
+    /// Whether a segment of its process has gone without that process asking for it.
+    pub(crate) fn has_lost_a_segment(&self) -> bool {
+        let names = self.links.in_use().clone();
+        names.into_iter().any(|name| !self.links.path(name).exists())
+    }
 }
 
 /// A hostile process can send its own end into the channel, which would then never close.
 impl Drop for Keeper {
     fn drop(&mut self) {
-        let _ = self.0.shutdown(Shutdown::Both);
+        let _ = self.channel.shutdown(Shutdown::Both);
     }
 }
 
@@ -80,9 +91,15 @@ struct Links {
     data: PathBuf,
     sources: Vec<PathBuf>,
     process: u32,
+    /// The segments that the process has written or opened, and has not removed.
+    in_use: Mutex<BTreeSet<u64>>,
 }
 
 impl Links {
+    fn in_use(&self) -> MutexGuard<'_, BTreeSet<u64>> {
+        self.in_use.lock().expect("a panic ends the process")
+    }
+
     fn serve(&self, channel: &UnixStream) -> io::Result<()> {
         let (mut input, mut waits) = (BufReader::new(channel), 0..MAX_LEASE_WAITS);
         loop {
@@ -92,13 +109,16 @@ impl Links {
                     let mut contents = input.by_ref().take(bytes);
                     let written = self.write(&mut contents);
                     io::copy(&mut contents, &mut io::sink())?;
-                    written.map(SegmentReply::Written)
+                    written
+                        .inspect(|name| _ = self.in_use().insert(*name))
+                        .map(SegmentReply::Written)
                 }
                 SegmentRequest::Open(name) => self.open(name).map(|file| SegmentReply::Opened {
                     is_leased: self.lease(opened.insert(file), &mut waits),
                 }),
                 SegmentRequest::List => self.list().map(SegmentReply::Listed),
                 SegmentRequest::Remove(name) => kept::link(&self.folder)
+                    .inspect(|()| _ = self.in_use().remove(&name))
                     .and_then(|()| fs::remove_file(self.path(name)))
                     .map(|()| SegmentReply::Removed),
             };
@@ -150,7 +170,9 @@ impl Links {
             self.make_folder()?;
             fs::hard_link(other, &path)?;
         }
-        Ok(rustix::fs::open(path, OFlags::RDONLY | flags, Mode::empty())?.into())
+        let file = rustix::fs::open(path, OFlags::RDONLY | flags, Mode::empty())?;
+        self.in_use().insert(name);
+        Ok(file.into())
     }
 
     fn lease(&self, file: &File, waits: &mut impl Iterator) -> bool {

@@ -110,3 +110,22 @@ fn an_old_replica_neither_changes_its_successors_segments_nor_ends_or_bloats_it(
     assert!(contents(2) == before.1, "a segment has changed");
     load.audit(&cluster);
 }
+
+#[test]
+fn a_last_site_writes_a_deleted_segment_anew() {
+    let builder = Cluster::builder().zone(&Zone::new(230_000)).sites(4);
+    let cluster = builder.args(["--refresh", "off"]).start();
+    if !can_protect_segments(&cluster) {
+        return assert!(mapped(&cluster).is_empty());
+    }
+    wait_until("the zone is in segments", || is_segmented(&cluster, 1));
+    (2..=4).for_each(|site| cluster.stop(site));
+    // For the last version to be stored.
+    thread::sleep(Duration::from_secs(1));
+    fs::remove_file(&segments(&cluster, 1)[0].0).unwrap();
+    let genuine = septet_ledger::Cluster::new(cluster.genesis()).unwrap();
+    wait_until("the disk has the zone again", || {
+        let data = vec![cluster.site_dir(1).join("data/1")];
+        septet_replica::process::newest_version(&genuine, data).unwrap().is_some()
+    });
+}
