@@ -69,6 +69,7 @@ pub struct Options {
 /// Runs until SIGINT or SIGTERM.
 pub fn run(options: Options) -> Result<()> {
     ensure!(*options.max_age <= RECENT, "--max-age can be {RECENT:?} at most");
+    septet_warden::Stderr::never_block();
     log_to_stderr();
     septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
     let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);

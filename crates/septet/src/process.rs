@@ -6,7 +6,7 @@ use nix::sys::{
     resource::{Resource, setrlimit},
     stat::{Mode, umask},
 };
-use septet_warden::{Log, LogFormat, tether};
+use septet_warden::{Log, LogFormat, Stderr, tether};
 use std::{
     backtrace::{Backtrace, BacktraceStatus},
     fmt::Display,
@@ -84,12 +84,13 @@ fn abort_on_panic() {
 
 /// Logs to standard error, which for a replica leads to its site's log.
 pub(crate) fn log_to_stderr() {
-    log_to(io::stderr);
+    log_to(|| Stderr);
 }
 
 /// Logs to a site's file, and repeats on standard error what is at least as grave as `shown`.
 pub(crate) fn log_to_file(log: Arc<Log>, shown: Level) {
-    if log.has_file() { log_to(log.and(io::stderr.with_max_level(shown))) } else { log_to(log) }
+    Stderr::never_block();
+    if log.has_file() { log_to(log.and((|| Stderr).with_max_level(shown))) } else { log_to(log) }
 }
 
 fn log_to(writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) {
@@ -118,5 +119,5 @@ pub(crate) fn say(text: impl Display) {
 
 /// Prints progress or advice, on standard error, in one piece.
 pub(crate) fn note(text: impl Display) {
-    let _ = io::stderr().write_all(for_terminal(text).as_bytes());
+    let _ = Stderr.write_all(for_terminal(text).as_bytes());
 }

@@ -22,6 +22,7 @@ mod sandbox;
 mod segments;
 mod site_dir;
 mod site_key;
+mod stderr;
 pub mod systemd;
 pub mod tether;
 pub mod token;
@@ -46,4 +47,5 @@ pub use sandbox::{
 pub use segments::Keeper;
 pub use site_dir::Folder;
 pub use site_key::SiteKey;
+pub use stderr::Stderr;
 pub use volumes::{check as check_volumes, check_durable};

@@ -118,7 +118,7 @@ impl Log {
 impl Write for &Log {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let Some(file) = &self.file else {
-            return io::stderr().write_all(bytes).map(|()| bytes.len());
+            return crate::Stderr.write(bytes);
         };
         let mut file = file.lock().expect("a panic ends the process");
         if file.metadata()?.len() >= MAX_BYTES {

@@ -280,3 +280,22 @@ fn a_warden_that_is_upgraded_before_its_pin_still_runs_a_replica() {
         screen.contains("does not start under this warden").then_some(())
     });
 }
+
+#[test]
+fn a_warden_goes_on_when_nobody_reads_its_standard_error() {
+    use std::{io::Write, os::unix::fs::OpenOptionsExt};
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    machine.up(&format!("--dir c --sites 4 --port {}", ports.base)).stop(Signal::SIGTERM);
+    machine.shell("mkfifo pipe");
+    let mut options = fs::File::options();
+    let options = options.read(true).write(true).custom_flags(nix::libc::O_NONBLOCK);
+    let mut pipe = options.open(machine.path("pipe")).unwrap();
+    while pipe.write(b"\n").is_ok() {}
+    machine.write("piped.sh", "exec \"$@\" 2>pipe");
+    let mut warden = machine.spawn_under("sh piped.sh", "site run --dir c/site-1");
+    let pid = || machine.pid_in("c/site-1/replica.pid");
+    let first = wait_for("a replica", pid);
+    signal(first, Signal::SIGKILL);
+    wait_for("a restart", || pid().filter(|pid| *pid != first));
+    assert!(warden.stop(Signal::SIGTERM).success());
+}
