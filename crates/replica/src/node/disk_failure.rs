@@ -135,10 +135,9 @@ impl Replica {
         self.exposed().publish(self.node.hooks.publish(view));
     }
 
-    /// The data and the secrets may lie on different disks. A mark that cannot be read is no reason
-    /// to wait: a bad sector does not pass, and only a replica that ends is replaced.
+    /// The data and the secrets may lie on different disks.
     async fn probe(&self, ctx: &impl Runtime) -> anyhow::Result<()> {
         store::probe(ctx).await?;
-        self.keyring.mark().map_or(Ok(()), |mark| self.keyring.set_mark(mark))
+        self.keyring.probe()
     }
 }

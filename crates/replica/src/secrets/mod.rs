@@ -168,6 +168,12 @@ impl Keyring {
         self.vault.write(MARK, &marks)
     }
 
+    /// Fails while its disk takes no writes. A mark that cannot be read does not show that: a bad
+    /// sector does not pass, and only a replica that ends is replaced.
+    pub(crate) fn probe(&self) -> anyhow::Result<()> {
+        self.mark().map_or_else(|_| self.vault.probe(), |mark| self.set_mark(mark))
+    }
+
     /// The latest that any of its runs has noted.
     pub(crate) fn lineup(&self) -> Lineup {
         self.lineup.lock().clone()

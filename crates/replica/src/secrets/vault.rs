@@ -24,6 +24,10 @@ pub trait Vault: Send + Sync + 'static {
     fn write(&self, name: &str, secret: &[u8]) -> anyhow::Result<()>;
     /// Leaves as little of it as the medium allows.
     fn erase(&self, name: &str) -> anyhow::Result<()>;
+    /// Fails while the medium takes no writes, or is away.
+    fn probe(&self) -> anyhow::Result<()> {
+        Ok(())
+    }
 }
 
 /// One file for each secret, which only its owner can read.
@@ -92,6 +96,19 @@ impl Folder {
 }
 
 impl Vault for Folder {
+    /// A folder that was deleted does not come back. In the sandbox, the folder above it can be listed
+    /// only while that is still on the same volume.
+    fn probe(&self) -> anyhow::Result<()> {
+        let others = self.path.parent().and_then(|parent| self.files.list(parent).ok());
+        if others.is_some_and(|names| !names.iter().any(|name| self.path.ends_with(name))) {
+            return Ok(());
+        }
+        let _turn = self.turn.lock();
+        self.wipe_unfinished()?;
+        self.files.create(&self.path.join(UNFINISHED))?.write(&[0])?;
+        Ok(self.wipe_unfinished()?)
+    }
+
     fn list(&self) -> anyhow::Result<Vec<String>> {
         self.files.list(&self.path).with_context(|| format!("cannot list {}", self.path.display()))
     }

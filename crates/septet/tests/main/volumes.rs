@@ -296,3 +296,21 @@ fn a_real_site_is_made_in_memory_only_on_request() {
     machine.fail(&init, "lies in memory");
     Machine::with_env("SEPTET_ALLOW_TMPFS", "1").succeed(&init);
 }
+
+/// A stand-in would have no key with which to pledge.
+#[test]
+fn a_replica_whose_secrets_volume_has_gone_stays_and_counts_for_an_outage() {
+    let rig = Rig::start(&["secrets"]);
+    let replica = rig.replica();
+    rig.shell("umount -l c/site-1/secrets");
+    wait_for("it to wait or end", || {
+        let waits = rig.machine.read("c/site-1/site.log").contains("until the disk takes writes");
+        (waits || parent(replica).is_none()).then_some(())
+    });
+    assert!(parent(replica).is_some(), "the replica has ended");
+    ["site stop 2 --dir c", "site stop 3 --dir c"].iter().for_each(|line| rig.succeed(line));
+    crate::harness::wait_for_answer("127.0.0.1", rig.ports.base + 4, "quill. NS", "(outage)");
+    rig.succeed("site start 3 --dir c");
+    rig.shell("mount --bind volumes/secrets c/site-1/secrets");
+    rig.expect_vote_of_first_incarnation();
+}
