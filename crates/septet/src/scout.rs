@@ -124,13 +124,16 @@ impl Look {
         before.iter().flatten().count() > faults && self.has_risen(faults, before)
     }
 
-    /// It hears few sites, and neither f + 1 that have moved nor f + 1 that have not.
+    /// It hears few sites, and neither f + 1 that have moved nor f that may stand still.
     ///
-    /// Rule: the survivors of an outage need each other's pledges, so none is paused without need.
+    /// Rule: the f + 1 survivors of an outage need each other's pledges, so none is paused. A thief
+    /// cannot feign f sites that stand still, since its own site is one of the f faults.
     fn is_blind(&self, faults: usize, before: &[Option<u64>]) -> bool {
-        let stands = |(now, before): &(&Option<u64>, _)| now.is_some() && now == before;
+        let stands = |(now, before): &(&Option<u64>, &Option<u64>)| {
+            now.is_some() && (now == before || before.is_none())
+        };
         !self.has_risen(faults, before)
-            && self.heights.iter().zip(before).filter(stands).count() <= faults
+            && self.heights.iter().zip(before).filter(stands).count() < faults
             && self.heights.iter().flatten().count() <= 2 * faults
     }
 }
@@ -285,14 +288,17 @@ mod tests {
     #[test]
     fn a_scout_is_blind_only_if_it_sees_no_move_and_hears_too_few_sites() {
         let is_blind = |heights: &[u64], before| look(heights).is_blind(2, &[before; 6]);
-        assert!(is_blind(&[], None) && is_blind(&[9, 9], None) && is_blind(&[9, 9, 5, 5], Some(5)));
+        assert!(is_blind(&[], None) && is_blind(&[9], None));
+        assert!(is_blind(&[9, 9], Some(5)) && is_blind(&[9, 9, 5], Some(5)));
         assert!(!is_blind(&[9, 9, 9], Some(5)) && !is_blind(&[5; 5], Some(5)));
     }
 
     #[test]
-    fn no_replica_is_paused_for_a_scout_that_hears_three_sites_stand_still() {
-        assert!(!look(&[5; 3]).is_blind(2, &[Some(5); 6]));
-        assert!(look(&[5; 2]).is_blind(2, &[Some(5); 6]), "these two may be hostile");
+    fn no_replica_is_paused_for_a_scout_that_hears_the_two_other_survivors_of_an_outage() {
+        for before in [None, Some(5)] {
+            assert!(!look(&[5; 2]).is_blind(2, &[before; 6]));
+            assert!(look(&[5]).is_blind(2, &[before; 6]), "this one may be hostile");
+        }
     }
 
     #[test]
