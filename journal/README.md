@@ -493,6 +493,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 672](bug-672-text-steers-the-terminal.md): other people's text could steer the terminal.
 - [Bug 674](bug-674-wait-for-clock-under-ntpd.md): `wait-for-clock` ended as soon as ntpd started.
 - [Bug 675](bug-675-share-of-zero.md): a share of zero blocked a renewal.
+- [Bug 676](bug-676-ration-shared-with-a-successor.md): a thief could have its successor blocked for a flood.
 - [Bug 680](bug-680-guard-full-of-settled-updates.md): after 100,000 updates an idle guard refused all others.
 - [Bug 681](bug-681-one-client-stalls-a-guard.md): one client of a guard stalled the others.
 - [Bug 682](bug-682-guard-marks-and-drops-codes.md): a guard marked a healthy cluster's answers, and dropped the code of a refusal.

@@ -296,9 +296,8 @@ impl Blocks {
         let take = inbox.serve(ctx, move |peer, message, _| match message {
             Message::Want(digest, ancestors) => {
                 let now = UNIX_EPOCH + self.node.meter.now();
-                let affordable = |held: &Arc<Held>| {
-                    ration.take(peer.site, held.bytes.max(MIN_WANTED_BYTES), now)
-                };
+                let affordable =
+                    |held: &Arc<Held>| ration.take(peer, held.bytes.max(MIN_WANTED_BYTES), now);
                 let wanted: Vec<_> = self.shelf.with(|shelf| {
                     let lineage = shelf.lineage(&digest).take(1 + usize::from(ancestors));
                     lineage.take_while(affordable).collect()

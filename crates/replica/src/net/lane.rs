@@ -27,7 +27,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-/// From one site in one lane. An honest one at full load sends less than a third of it.
+/// From one peer in one lane. An honest one at full load sends less than a third of it.
 const MAX_BYTES_PER_S: u64 = 64 << 20;
 
 /// Messages of a later epoch that one peer may send in one lane of Simplex. Nobody reads them until
@@ -35,11 +35,13 @@ const MAX_BYTES_PER_S: u64 = 64 << 20;
 /// or else does not need this replica, which then catches up from a later certificate.
 const MAX_EARLY: u32 = 32;
 
-/// Lets each site have so much a second, and a second's worth at once.
+/// Lets each peer have so much a second, and a second's worth at once.
+///
+/// Rule: each incarnation has its own, so that a hostile one cannot use up its successor's.
 pub struct Ration {
     per_s: u64,
-    /// When each site will have paid for all that it has had.
-    paid_at: BTreeMap<u8, SystemTime>,
+    /// When each peer will have paid for all that it has had.
+    paid_at: BTreeMap<Identity, SystemTime>,
 }
 
 impl Ration {
@@ -47,10 +49,13 @@ impl Ration {
         Self { per_s, paid_at: BTreeMap::new() }
     }
 
-    /// False, and nothing is taken, if `site` has had its ration.
-    pub fn take(&mut self, site: u8, amount: usize, now: SystemTime) -> bool {
+    /// False, and nothing is taken, if `peer` has had its ration.
+    pub fn take(&mut self, peer: Peer, amount: usize, now: SystemTime) -> bool {
         const BURST: Duration = Duration::from_secs(1);
-        let paid_at = self.paid_at.entry(site).or_insert(now);
+        if !self.paid_at.contains_key(&peer.identity) {
+            self.paid_at.retain(|_, paid_at| *paid_at > now);
+        }
+        let paid_at = self.paid_at.entry(peer.identity).or_insert(now);
         *paid_at = (*paid_at).clamp(now, now + BURST * 2);
         let allowed = *paid_at <= now + BURST;
         if allowed {
@@ -206,10 +211,10 @@ impl Receiver for Receiving {
         loop {
             let (key, message) = self.receiver.recv().await?;
             let key = self.ends.aliases.peer(&key);
-            let Some(Peer { site, identity }) = self.ends.peer(&key) else { continue };
+            let Some(peer @ Peer { site, identity }) = self.ends.peer(&key) else { continue };
             if message.len() > self.ends.lane.max_bytes() {
                 self.ends.net.peers.blame(site, "an oversized message");
-            } else if self.bytes.take(site, message.len(), (self.now)()) {
+            } else if self.bytes.take(peer, message.len(), (self.now)()) {
                 self.ends.net.node.meter.peer_bytes.inc_by(message.len() as u64);
                 if !self.has_room_for(identity, &message) {
                     continue;
@@ -236,6 +241,16 @@ impl fmt::Debug for Receiving {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_replica_that_uses_up_its_ration_leaves_its_successor_a_whole_one() {
+        let (mut ration, now) = (Ration::new(1_000), SystemTime::UNIX_EPOCH);
+        let mut taken = |key| {
+            let peer = Peer { site: 1, identity: [key; 32] };
+            (0..100).filter(|_| ration.take(peer, 100, now)).count()
+        };
+        assert_eq!([taken(1), taken(2), taken(1)], [11, 11, 0]);
+    }
 
     #[test]
     fn a_peer_can_leave_only_a_few_messages_for_the_next_epoch_and_displaces_nobodys() {
