@@ -470,6 +470,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 644](bug-644-deleted-segment-at-a-last-site.md): a last site did not notice a deleted segment, and its warden ended the only copy.
 - [Bug 645](bug-645-rescue-after-deleted-data.md): the rescue after deleted data folders was refused, or lacked saved updates.
 - [Bug 646](bug-646-old-sites-are-not-told.md): three settings kept old sites from learning of their successor.
+- [Bugs 647, 127, 179, 371, 756, 757 and 782](bug-647-old-sites-serve-until-told.md): old sites served until somebody told them to stop.
+- [Bug 613](bug-613-moved-peers-are-not-found.md): a site did not find peers that had moved while it was down.
 - [Bug 648](bug-648-no-export-after-withdrawal.md): no command read the zone out of sites that had withdrawn.
 - [Bug 649](bug-649-rescue-without-a-site-key.md): a dead token kept a survivor out of the rescue.
 - [Bug 650](bug-650-expired-signatures-in-a-rescue.md): withdrawn sites and their secondaries served expired signatures.

@@ -1,6 +1,6 @@
 # Bug 127: the serial fell at survivors that had withdrawn for a rescue
 
-**Both cases that showed are fixed, and so are those of a survivor which misses a renewal or is not told of later data. One that is also cut off remains.**
+**Both cases that showed are fixed, and so are those of a survivor which misses a renewal or is not told of later data. One that is also cut off [now refuses](bug-647-old-sites-serve-until-told.md).**
 
 **How it showed.** In two of three runs of `rescue` in [the promise check](promise-check.md), where four sites are lost under load.
 

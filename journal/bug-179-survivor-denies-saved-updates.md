@@ -13,3 +13,5 @@ A renewal of a large zone takes hours, and resolvers ignore the mark.
 
 **What is left.** Between its withdrawal and `rescue settle`, a survivor knows only its own disk. It can then lack an update that it never acknowledged, as a site that is [told to serve](../docs/runbooks/last-sites.md) does.
 The other choice is a zone that is dark until the testimonies have travelled.
+
+**Later.** [Fixed](bug-647-old-sites-serve-until-told.md): only a survivor that lacks nothing of two others answers.

@@ -86,8 +86,9 @@ impl Follower {
     }
 
     /// Replaces the cards of the genesis file with newer ones, before the process runs. Its own
-    /// site's says which machine this is. The others say where to fetch a first version.
+    /// site's says which machine this is. The others say where to fetch a version that has them.
     pub fn use_cards(&self, cards: &[SiteCard]) {
+        self.transfers.tell_of_moves(cards);
         self.tip.head.update(|head| {
             for card in &mut Arc::make_mut(&mut head.affairs.roster).sites {
                 *card = cards.iter().find(|new| new.id == card.id).unwrap_or(card).clone();

@@ -15,7 +15,9 @@ use commonware_utils::sync::Mutex;
 use futures::future::{join, join_all, join3, select_all};
 use septet_ledger::{PausesProof, Phase, Site, Status, Version};
 use septet_protocol::{
-    outage::{Conclusion, Holding, Inquiry, PledgeClient, Policy, Position, Seals, Withdrawn},
+    outage::{
+        Conclusion, Holding, Inquiry, PledgeClient, Policy, Position, Presence, Seals, Withdrawn,
+    },
     served, status_of_view,
     timing::as_ms,
     wire::{Reply, Request},
@@ -56,8 +58,8 @@ struct State {
 enum Duty {
     /// It serves its newest version while its peers pledge an outage.
     StandIn,
-    /// It serves what it holds, if anything.
-    Withdrawn { testified_height: u64, holds: Option<Box<Withdrawn>> },
+    /// It serves what it holds, if anything. While it may have missed a founding, it backs nobody either.
+    Withdrawn { testified_height: u64, holds: Option<Box<Withdrawn>>, presence: Presence },
 }
 
 impl Standby {
@@ -87,18 +89,28 @@ impl Standby {
         };
         let standby = Self::new(node, policy, Box::new(expiry));
         standby.follower.adopt(testified);
-        standby.state.lock().duty =
-            Duty::Withdrawn { testified_height: testified.height(), holds: None };
+        standby.state.lock().duty = Duty::Withdrawn {
+            testified_height: testified.height(),
+            holds: None,
+            presence: Presence::default(),
+        };
         standby
     }
 
     /// A withdrawn site answers from `holding` from now on. With none it refuses all queries.
     pub fn hold(&self, holding: Option<Holding>) {
-        holding.iter().for_each(|it| self.follower.transfers.show_estate_revision(it.covered));
         if let Duty::Withdrawn { holds, .. } = &mut self.state.lock().duty {
             *holds = holding.map(|holding| Withdrawn::new(holding).into());
         }
         self.publish();
+    }
+
+    /// Tells a withdrawn site that no cluster to which it has dealt has served so far. It refuses until
+    /// then, and again after a long absence.
+    pub fn confirm_no_successor(&self) {
+        if let Duty::Withdrawn { presence, .. } = &mut self.state.lock().duty {
+            *presence = Presence::since(self.follower.node.meter.now());
+        }
     }
 
     /// Shows the seal of `version` to all who ask, and heeds it itself.
@@ -131,6 +143,9 @@ impl Standby {
         status.release = Some(env!("CARGO_PKG_VERSION").into());
         (status.protocols, status.max_level) = (cluster.protocols, cluster.max_level);
         status.signature_lifetime_s = settings.signature_lifetime_s;
+        if let Duty::Withdrawn { presence, .. } = &mut self.state.lock().duty {
+            status.is_disk_unconfirmed = !presence.note(self.follower.node.meter.now());
+        }
         if let Some(version) = self.version(&self.state.lock()) {
             let (claim, state) = (version.seal().claim, version.state());
             (status.serial, status.height) = (Some(claim.serial), claim.height);
@@ -282,6 +297,12 @@ impl Standby {
     fn publish(&self) {
         let Follower { node, chain, transfers, .. } = &self.follower;
         let (state, now) = (&mut *self.state.lock(), node.meter.now());
+        let mut is_present = true;
+        if let Duty::Withdrawn { presence, holds, .. } = &mut state.duty {
+            is_present = presence.note(now);
+            let holds = holds.as_ref().filter(|_| is_present);
+            transfers.show_estate_revision(holds.map(|it| it.holding().covered));
+        }
         let Some((newest, version)) = chain.sealed.get().zip(self.version(state)) else { return };
         let epoch = newest.state().progress.epoch;
         state.inquiry.take_if(|it| it.0 != epoch);
@@ -301,12 +322,14 @@ impl Standby {
                 inquiry.tally.proven = transfers.proven(&newest, newest.seal().claim.revision());
                 inquiry.conclude(&newest, epoch, None, now)
             }
-            Duty::Withdrawn { testified_height, holds: Some(holds) } if state.has_listened => {
+            Duty::Withdrawn { testified_height, holds: Some(holds), .. }
+                if state.has_listened && is_present =>
+            {
                 let proven = transfers.proven(&newest, holds.holding().covered);
                 // Its own testimony proves nothing: its administrator may have given that up.
                 let is_shown = newest.height() > *testified_height || proven.has_later_revision();
                 if is_shown
-                    && proven.supersedes(Position::of(&version, epoch)).is_none()
+                    && holds.heeded(proven).supersedes(Position::of(&version, epoch)).is_none()
                     && !self.policy.serve_stale
                 {
                     holds.note_version(&newest);
@@ -316,6 +339,7 @@ impl Standby {
                     &node.cluster,
                     self.policy,
                     inquiry,
+                    &transfers.fellows(),
                     Position::of(&newest, epoch),
                     now,
                 )

@@ -283,7 +283,7 @@ impl Folder {
     }
 
     /// The zone key, if the site knows it. A record that an operator wrote may lack the checksum.
-    pub(crate) fn zone_key(&self) -> Result<Option<ZoneKey>> {
+    pub fn zone_key(&self) -> Result<Option<ZoneKey>> {
         let path = self.zone_key_file();
         let read = || {
             let text = files::read(&path)?;

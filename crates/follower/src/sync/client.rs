@@ -9,7 +9,7 @@ use crate::{
 use anyhow::{Context as _, bail, ensure};
 use commonware_macros::select;
 use commonware_runtime::{SinkOf, StreamOf};
-use septet_ledger::{Site, Summary};
+use septet_ledger::{Site, SiteCard, Summary};
 use septet_protocol::outage::Seals;
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -133,17 +133,26 @@ impl<E: Runtime> Source<E> {
         Ok(reply)
     }
 
+    /// A site that may have moved is called at both machines.
+    async fn connect(&self) -> anyhow::Result<Connection<E>> {
+        let (ctx, hooks) = (&self.ctx, &self.transfers.node.hooks);
+        let dial = |address| async move {
+            let (sink, stream) = ctx.dial(hooks.route(address)).await?;
+            anyhow::Ok(Connection { address, sink, stream, unanswered: 0, links_made: None })
+        };
+        let known = self.address(self.other_port).context("no such site")?;
+        let moved = self.transfers.moved_sites().into_iter().filter(|card| card.id == self.site);
+        let port =
+            |it: SiteCard| it.transfer_address(it.member.incarnation ^ u64::from(self.other_port));
+        let calls = Vec::from_iter(moved.map(port).chain([known]).map(|it| Box::pin(dial(it))));
+        Ok(futures::future::select_ok(calls).await?.0)
+    }
+
     async fn exchange_once(&mut self, requests: &[Request]) -> anyhow::Result<Reply> {
         // It is taken out, so that an exchange that is cancelled half way leaves none behind.
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
-            None => {
-                let address = self.address(self.other_port).context("no such site")?;
-                let call = self.ctx.dial(self.transfers.node.hooks.route(address)).await;
-                self.steps.update(|count| *count += 1);
-                let (sink, stream) = call?;
-                Connection { address, sink, stream, unanswered: 0, links_made: None }
-            }
+            None => self.connect().await?,
         };
         for request in &requests[connection.unanswered..] {
             // A source that has no place for the connection has answered and closed it already.

@@ -19,12 +19,12 @@ use futures::{
 };
 use septet_ledger::{Site, SiteCard, Version, rescue::Predecessors};
 use septet_protocol::{
-    outage::{Proven, Seals},
+    outage::{Fellow, Proven, Seals},
     wire::{Reply, Request},
 };
 use septet_zone::{Name, Revision, Seal, seal::SEAL_LABEL};
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     net::{IpAddr, SocketAddr},
     sync::Arc,
     time::Duration,
@@ -34,6 +34,8 @@ use std::{
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
 /// An old site that leaves a call unanswered for this long is not waited for.
 const OUT_OF_REACH: Duration = Duration::from_millis(1_500);
+/// A survivor's word counts for at least so long from when it was asked for.
+const FELLOWS_WORD: Duration = Duration::from_secs(2);
 /// Several times what [`Seals`] take.
 const MAX_REPLY_BYTES: usize = 64 << 10;
 
@@ -52,8 +54,13 @@ impl Transfers {
     }
 
     /// Sets what it says as its [`Seals::estate_revision`].
-    pub fn show_estate_revision(&self, revision: Revision) {
-        self.known_seals.lock().estate_revision = Some(revision);
+    pub fn show_estate_revision(&self, revision: Option<Revision>) {
+        self.known_seals.lock().estate_revision = revision;
+    }
+
+    /// The last of those that each other site has said.
+    pub fn fellows(&self) -> BTreeMap<Site, Fellow> {
+        self.fellows.lock().clone()
     }
 
     /// Also asks these sites for their seals, in place of those that were given before.
@@ -81,10 +88,15 @@ impl Transfers {
                 .any(|it| it.lock().iter().any(is_there))
     }
 
-    /// Those of its roster, and the [further ones](Self::also_ask).
+    /// Those of its roster, those that have moved, and the [further ones](Self::also_ask).
     fn counted_sites(&self) -> Vec<SiteCard> {
         let roster = self.chain.head.with(|head| head.affairs.roster.clone());
-        roster.cards().chain(&*self.further_sites.lock()).cloned().collect()
+        roster
+            .cards()
+            .chain(&*self.further_sites.lock())
+            .cloned()
+            .chain(self.moved_sites())
+            .collect()
     }
 
     /// See [`septet_protocol::outage::KnownSeals::proven`].
@@ -198,6 +210,7 @@ async fn ask(ctx: &impl Runtime, transfers: &Transfers, site: Option<Site>, port
     let Some(own_seal) = transfers.chain.sealed.get().map(|own| own.seal().clone()) else {
         return true;
     };
+    let asked_at = transfers.node.meter.now();
     let exchange = async {
         match port {
             Port::Transfer(address) => ask_transfer_port(ctx, transfers, address, own_seal).await,
@@ -217,8 +230,15 @@ async fn ask(ctx: &impl Runtime, transfers: &Transfers, site: Option<Site>, port
     };
     let (cluster, seals) = (&transfers.node.cluster, seals.unwrap_or_default());
     let (mut known, served) = (transfers.known_seals.lock(), seals.successor.clone());
+    let estate_revision = seals.estate_revision;
     let shown = known.hear(cluster, &own, seals);
     let Some(site) = site else { return has_answered };
+    if let Some(revision) =
+        estate_revision.filter(|_| shown.is_some() && site != transfers.node.site)
+    {
+        let until = asked_at + FELLOWS_WORD.max(2 * transfers.node.timing.silence);
+        transfers.fellows.lock().insert(site, Fellow { revision, until });
+    }
     match port {
         Port::Transfer(address) => known.note_shown(site, address, shown),
         Port::Dns(address) => known.note_served(cluster, &own, (site, address), served.as_ref()),

@@ -8,8 +8,8 @@ use crate::{
     runtime::{Reader, Watched},
 };
 use commonware_utils::sync::Mutex;
-use septet_ledger::{Affairs, SealedPauses, Site, SiteCard};
-use septet_protocol::outage::KnownSeals;
+use septet_ledger::{Affairs, SealedPauses, Site, SiteCard, Tenure};
+use septet_protocol::outage::{Fellow, KnownSeals};
 use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::SystemTime};
 
 /// Whoever has this can ask a peer's transfer port, through a [`Source`](super::Source).
@@ -28,6 +28,10 @@ pub struct Transfers {
     /// Sites outside its roster that may know of a later seal: those of a predecessor or a successor.
     pub(super) further_sites: Mutex<Vec<SiteCard>>,
     pub(super) predecessors: Mutex<Vec<SiteCard>>,
+    /// The sites that have said that they have withdrawn.
+    pub(super) fellows: Mutex<BTreeMap<Site, Fellow>>,
+    /// See [`Self::tell_of_moves`].
+    told_cards: Mutex<Vec<SiteCard>>,
     /// What they may use.
     pub allowance: Allowance,
 }
@@ -62,6 +66,8 @@ impl Transfers {
             known_seals,
             further_sites,
             predecessors: Mutex::default(),
+            fellows: Mutex::default(),
+            told_cards: Mutex::default(),
             allowance,
         }
     }
@@ -69,6 +75,19 @@ impl Transfers {
     /// The size of all replies that the process has received.
     pub fn received_bytes(&self) -> u64 {
         *self.transferred_bytes.lock()
+    }
+
+    /// Gives it a roster's `cards`, which may be newer than its version's. It also calls those machines.
+    pub fn tell_of_moves(&self, cards: &[SiteCard]) {
+        self.told_cards.lock().extend_from_slice(cards);
+    }
+
+    /// Those of them that its versions have not shown in force.
+    pub(super) fn moved_sites(&self) -> Vec<SiteCard> {
+        let Some(sealed) = self.chain.sealed.get() else { return Vec::new() };
+        let mut told = self.told_cards.lock();
+        told.retain(|it| sealed.state().affairs.roster.tenure(&it.site_key) != Tenure::InForce);
+        told.clone()
     }
 
     /// Notes a verified seal from a peer.

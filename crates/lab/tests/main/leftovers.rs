@@ -53,7 +53,7 @@ fn a_survivor_that_has_not_settled_refuses_just_what_another_has_sealed() {
 }
 
 #[test]
-fn a_survivor_that_withholds_its_version_darkens_no_other() {
+fn a_survivor_that_withholds_its_version_makes_no_other_deny_its_updates() {
     expect_no_violation(rescue::survivor_withholds_its_version);
 }
 

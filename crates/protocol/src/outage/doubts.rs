@@ -19,7 +19,7 @@ pub struct Doubts {
     pub leaving: Option<Identity>,
     /// Its disk is known to have gone back, so it may have voted for blocks that it does not list.
     pub has_lost_votes: bool,
-    /// Something besides its disk shows that the disk has not gone back.
+    /// Something besides its disk shows that the disk has not gone back, and it has not [been away](super::Presence).
     pub is_disk_confirmed: bool,
     /// The versions that may follow it.
     pub changes: Vec<Change>,

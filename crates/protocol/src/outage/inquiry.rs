@@ -188,7 +188,7 @@ impl Tally {
 
     /// How long a query may have to wait for pledges that were asked for after it came: for the open
     /// questions, and for the next. Only as many of the nearest sites count as an outage needs.
-    fn patience(&self, now: Duration) -> Duration {
+    pub(super) fn patience(&self, now: Duration) -> Duration {
         let pledging = self.recent(now).filter(|it| matches!(it.1, Word::Pledges(..)));
         let mut round_trips = Vec::from_iter(pledging.map(|it| self.round_trip(it.0)));
         round_trips.sort_unstable();
@@ -364,6 +364,33 @@ impl Tally {
         let needed = (pledges.len() + knowing_better).saturating_sub(self.faults);
         (knowing_better <= self.faults && !self.proven.is_outrun)
             .then(|| own.doubted(&doubts_of(&pledges), Quota::any(needed)))
+    }
+
+    /// Whether a quorum pledge that have not withdrawn. Too few are then left to have founded a successor.
+    pub fn rules_out_a_founding(&self, now: Duration) -> bool {
+        let is_current =
+            |word: &Word| matches!(word, Word::Pledges(until, _) if *until < Duration::MAX);
+        self.recent(now).filter(|it| is_current(it.1)).count() >= self.roster.len() - self.faults
+    }
+
+    /// Until when `needed` sound sites pledge, of those whose pledge `counts`, and the facts that so many
+    /// do not leave in no doubt.
+    pub(super) fn pledged_by(
+        &self,
+        needed: usize,
+        counts: impl Fn(Site, Duration) -> bool,
+        own: Position,
+        now: Duration,
+    ) -> Option<(Duration, BTreeSet<Fact>)> {
+        let (_, mut pledges) = self.sort(own, now);
+        pledges.retain(|Pledge(site, until, doubts)| {
+            counts(*site, *until) && doubts.is_disk_confirmed && !doubts.has_lost_votes
+        });
+        let mut ends = Vec::from_iter(pledges.iter().map(|it| it.1).chain([Duration::MAX]));
+        ends.sort_unstable();
+        let until = ends.into_iter().nth_back(needed)?;
+        pledges.retain(|pledge| pledge.1 >= until.min(now + self.timing.renewal));
+        Some((until, own.doubted(&doubts_of(&pledges), Quota::any(needed))))
     }
 
     /// For a site that is told to serve: it heeds only those that pledge or know better.

@@ -33,6 +33,7 @@ mod inquiry;
 mod lineup;
 mod message;
 mod pledges;
+mod presence;
 mod quota;
 mod stale;
 mod view;
@@ -44,9 +45,10 @@ pub use inquiry::{Finding, Inquiry, Pledged, Tally, Word};
 pub use lineup::Lineup;
 pub use message::{Answer, Encoded, PledgeClient, Question};
 pub use pledges::Pledges;
+pub use presence::{LONG_ABSENCE, Presence};
 pub use stale::{KnownSeals, Proven, Seals, Superseded};
 pub use view::Conclusion;
-pub use withdrawn::{Holding, Withdrawn};
+pub use withdrawn::{Fellow, Holding, Withdrawn};
 
 /// What an operator chooses about answers that are, or might be, out of date.
 #[derive(Clone, Copy, Debug, Default)]

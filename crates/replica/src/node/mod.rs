@@ -235,9 +235,11 @@ impl Replica {
         self.gate.send_vote(number);
     }
 
-    /// Passes on an administrator's word that the disk was not restored. A witness outweighs that.
+    /// Passes on an administrator's word that the disk was not restored, which a witness outweighs, and
+    /// that the cluster has no successor.
     pub fn confirm_disk(&self) {
         self.gate.confirm_disk();
+        self.outage.confirm_no_successor();
     }
 
     /// Tells it since which uptime its warden has run without a pause.

@@ -53,7 +53,8 @@ impl Replica {
             incarnation: self.node.incarnation,
             state,
             has_lease,
-            is_disk_unconfirmed: self.gate.witnessed.disk() == DiskState::Unconfirmed,
+            is_disk_unconfirmed: self.gate.witnessed.disk() == DiskState::Unconfirmed
+                || !self.outage.is_present(),
             cannot_vote: self.gate.objection(&self.outage.known_head().affairs.roster),
             problems: self.node.problems.list().into_iter().chain(self.chain.replaced()).collect(),
             serial: revision.map(|it| it.serial),

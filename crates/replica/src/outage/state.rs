@@ -9,9 +9,14 @@ use septet_follower::{
     runtime::{Reader, Watched},
 };
 use septet_ledger::{Progress, Site};
-use septet_protocol::outage::{Answer, Conclusion, Encoded, Lineup, Pledges, Question};
+use septet_protocol::outage::{Answer, Conclusion, Encoded, Lineup, Pledges, Presence, Question};
 use septet_zone::trie::Hash;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+    thread::Thread,
+    time::Duration,
+};
 
 /// What the [watcher](super::Watcher) shares with the publisher and with the transfer port.
 pub struct OutageState {
@@ -34,6 +39,9 @@ pub struct OutageState {
     pub(super) passed: Mutex<BTreeSet<Hash>>,
     /// The last that it has [found to be final](super::Watcher::final_handover).
     pub(super) handover: Watched<Option<Handover>>,
+    presence: Mutex<Presence>,
+    /// Is woken when the site counts as present again.
+    pub presence_keeper: OnceLock<Thread>,
     /// With whether no view has it yet.
     conclusion: Watched<(Conclusion, bool)>,
 }
@@ -76,6 +84,8 @@ impl OutageState {
         let (is_unsure, missed, offer, has_gone_back, pledges) = Default::default();
         let (borrowed, passed, handover, conclusion) = Default::default();
         Self {
+            presence: Mutex::new(Presence::since(node.meter.now())),
+            presence_keeper: OnceLock::new(),
             node,
             chain,
             gate,
@@ -97,6 +107,24 @@ impl OutageState {
     pub fn set_vouching(&self, vouches: bool) {
         if self.is_unsure.get() == vouches {
             self.is_unsure.set(!vouches);
+        }
+    }
+
+    /// Notes that the replica runs. False if it may have missed a founding: see [`Presence`].
+    pub fn is_present(&self) -> bool {
+        self.presence.lock().note(self.node.meter.now())
+    }
+
+    /// The site has been away for long before this run, or cannot tell.
+    pub fn note_absence(&self) {
+        *self.presence.lock() = Presence::default();
+    }
+
+    /// A lease, a quorum's pledges or the administrator has shown that.
+    pub fn confirm_no_successor(&self) {
+        let now = self.node.meter.now();
+        if !std::mem::replace(&mut *self.presence.lock(), Presence::since(now)).note(now) {
+            self.presence_keeper.get().inspect(|keeper| keeper.unpark());
         }
     }
 

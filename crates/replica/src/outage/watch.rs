@@ -353,6 +353,9 @@ impl Watcher {
                 tally.note_question(self.node.site, now);
                 tally.hear(self.node.site, word, now);
             }
+            if inquiry.lock().tally.rules_out_a_founding(now) {
+                self.outage.confirm_no_successor();
+            }
             let is_complete = doubts.is_some() && missing.is_none();
             inquiry.lock().tally.note_executed(if is_complete { head.progress.height } else { 0 });
             inquiry.lock().tally.proven =
@@ -408,7 +411,8 @@ impl Watcher {
         let lineup = self.lineup(head);
         let position = Position::of(sealed, lineup.since.0);
         let has_lost_votes = self.gate.rejoining().has_lost_votes();
-        let is_disk_confirmed = self.gate.witnessed.disk() == DiskState::Confirmed;
+        let is_disk_confirmed =
+            self.outage.is_present() && self.gate.witnessed.disk() == DiskState::Confirmed;
         if own.as_ref().is_none_or(|own| {
             (own.doubts.position, &own.blocks) != (position, &digests)
                 || own.doubts.has_lost_votes != has_lost_votes

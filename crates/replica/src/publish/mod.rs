@@ -448,6 +448,7 @@ impl Publisher {
         };
         if view.granted_until > now {
             self.witnessed.note_lease();
+            self.outage.confirm_no_successor();
         }
         let query_wait = leases.query_wait();
         unexposed.stall.allow(query_wait);

@@ -216,13 +216,22 @@ pub fn run(command: Command) -> Result<()> {
     }
 }
 
+/// `site confirm-disk` at a site that has withdrawn.
+pub(crate) fn confirm(dir: &Path) -> Result<()> {
+    let survivor = Survivor::open(dir)?;
+    survivor.give_administrators_word()?;
+    say(format_args!("site {}: it takes it that no new cluster has served", survivor.config.id));
+    Ok(())
+}
+
 /// Also for a lost site that has turned up, and never withdrew.
 fn erase(dir: &Path, successor: &Path) -> Result<()> {
     let survivor = Survivor::before_withdrawal(dir)?;
     let Survivor { folder, config, cluster } = &survivor;
     // The share would stay on a volume that is not mounted.
     septet_warden::check_volumes(folder)?;
-    let seal = safety::check_successor(cluster, &genesis::load_cluster(successor)?)?;
+    let seal =
+        safety::check_successor(cluster, folder.zone_key()?, &genesis::load_cluster(successor)?)?;
     let _lock = (!folder.has_withdrawn()?).then(|| folder.lock()).transpose()?;
     let _owner = AsOwner::of(folder.path())?;
     septet_replica::remains::erase(&folder.secrets_dir())?;

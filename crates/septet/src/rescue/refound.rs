@@ -215,7 +215,9 @@ pub fn deal(
     let mut draft = draft(&estate, *step, sites, operators)?;
     draft.deal(me, &shares, &mut UnwrapErr(SysRng))?;
     let purpose = Purpose::Dealing { sites, abandon };
-    survivor.take_step(&Step { number: *step, proposal: &proposal, estate: &settled, purpose })?;
+    let dealing = Step { number: *step, proposal: &proposal, estate: &settled, purpose };
+    survivor.wait_out_lost_sites();
+    survivor.take_step(&dealing)?;
     survivor.set_dealt_estate(&estate)?;
     files::write_json(out, &draft)?;
     say(format_args!("site {me} has dealt: send {} to whoever runs `rescue found`", out.display()));

@@ -11,7 +11,7 @@ use septet_protocol::{
     Identity, encode,
     wire::{Reply, Request},
 };
-use septet_zone::Seal;
+use septet_zone::{Seal, ZoneKey};
 use std::{
     collections::BTreeSet,
     io::{self, Read, Write},
@@ -125,12 +125,16 @@ pub fn check_time_to_found(expiry_s: u64, lifetime_s: u32, now_s: u64) -> Result
 
 /// Fails unless a quorum of the sites of `successor`, which was founded on what `old` left, show
 /// the whole zone sealed. They then hold the zone key, and every saved update. Gives one of their seals.
-pub fn check_successor(old: &Cluster, successor: &Cluster) -> Result<Seal> {
+pub fn check_successor(
+    old: &Cluster,
+    old_key: Option<ZoneKey>,
+    successor: &Cluster,
+) -> Result<Seal> {
     let follows = |new: &&Heritage| {
-        // A second founding on one estate also follows the first.
-        let is_earlier =
-            |it: &Heritage| it.predecessor == new.predecessor && it.height < new.height;
-        new.predecessor == old.id || old.genesis.heritage.as_ref().is_some_and(is_earlier)
+        // A second founding also follows the first, and so does the rescue of a successor.
+        let own = old.genesis.heritage.as_ref();
+        let has_its_key = own.map(Heritage::key).or(old_key) == Some(new.key());
+        new.predecessor == old.id || (has_its_key && own.is_none_or(|it| it.height < new.height))
     };
     let heritage = successor.genesis.heritage.as_ref().filter(follows);
     heritage.context("that is not the genesis file of a cluster founded on this one's estate")?;

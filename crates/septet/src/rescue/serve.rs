@@ -4,6 +4,9 @@
 //! [`Standby`] weighs them against what the other sites say. If the site cannot find out what its estate
 //! has changed, it refuses all queries.
 //!
+//! Rule: this process can write nothing, so a restart makes it forget a successor. One that starts after
+//! the site has dealt answers only on its administrator's word.
+//!
 //! Rule: it announces a renewal for [`NOTICE`] before it shows a new serial from that.
 
 use super::{
@@ -40,6 +43,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
     let survivor = Survivor::for_serving(dir)?;
     let Survivor { folder, config, .. } = &survivor;
+    let mut last_word = survivor.administrators_word();
     let _lock = folder.lock()?;
     let voting_keys = remains::voting_keys(&folder.secrets_dir());
     let bound = config.check_addresses(folder).and_then(|()| Listeners::bind(config));
@@ -55,6 +59,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         no_ports()
     })?;
     let predecessors = folder.predecessors().map(|it| it.sites).unwrap_or_default();
+    let moved = folder.replaced(&survivor.cluster.genesis).unwrap_or_default();
     let mirrors = Mirrors::open(&survivor).inspect_err(|it| warn!("no mirror is served: {it:#}"));
     let (mirrors, mut listeners) = (mirrors.ok().flatten(), ports.descriptors());
     listeners.extend(mirrors.iter().flat_map(|it| it.port.port.descriptors()));
@@ -101,7 +106,16 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let policy = Policy { serve_stale: config.serve_stale, ..Policy::default() };
     let standby = Arc::new(Standby::withdrawn(node, policy, &testified));
     standby.follower.use_cards(card.as_slice());
+    standby.follower.transfers.tell_of_moves(&moved);
     standby.follower.transfers.ask_predecessors(predecessors);
+    let has_not_dealt = || survivor.has_dealt().is_ok_and(|has_dealt| !has_dealt);
+    match has_not_dealt() || config.serve_stale {
+        true => standby.confirm_no_successor(),
+        false => warn!(
+            "this site has dealt to a new cluster, and refuses all queries: if that has never served, \
+             run `septet site confirm-disk`"
+        ),
+    }
     let sites = standby.clone();
     options.is_site = Some(Box::new(move |host| sites.is_site(host)));
     start_standby(standby.clone(), ports, config.peer_listen)?;
@@ -150,6 +164,11 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let _server = septet_server::serve_with(options, dns, standby.exposed.clone(), updates)?;
     loop {
         thread::sleep(POLL_INTERVAL);
+        let word = survivor.administrators_word().or(last_word);
+        if std::mem::replace(&mut last_word, word) != word || has_not_dealt() || config.serve_stale
+        {
+            standby.confirm_no_successor();
+        }
         ask_further(&held);
         let last = std::mem::replace(&mut seen, Files::of(&survivor));
         if last == seen {
@@ -195,6 +214,7 @@ struct Files {
     /// Of the estate's last block.
     estate_digest: Option<[u8; 32]>,
     is_succeeded: bool,
+    accepts_loss: bool,
 }
 
 impl Files {
@@ -205,6 +225,7 @@ impl Files {
             settled: written(survivor.path(ESTATE)),
             estate_digest: survivor.estate_digest(),
             is_succeeded: survivor.is_succeeded(),
+            accepts_loss: survivor.accepts_loss(),
         }
     }
 }
@@ -298,6 +319,12 @@ impl Held {
                 "queries for the SOA are refused until it has settled an estate, and has its serial"
             );
         }
-        Some(Holding { version: self.version.clone(), changed, covered, is_of_estate })
+        Some(Holding {
+            version: self.version.clone(),
+            changed,
+            covered,
+            is_of_estate,
+            accepts_loss: files.accepts_loss,
+        })
     }
 }

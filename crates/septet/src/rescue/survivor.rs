@@ -4,7 +4,7 @@ use super::{
     bundle, safety,
     testimony::{TESTIMONY, Testimony},
 };
-use crate::process::now_s;
+use crate::process::{note, now_s};
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{
@@ -13,6 +13,7 @@ use septet_ledger::{
     operators::{Action, Mandate, Proposal},
     rescue::{Estate, Predecessors},
 };
+use septet_protocol::outage::LONG_ABSENCE;
 use septet_replica::remains;
 use septet_warden::{Config, Folder, files};
 use septet_zone::Seal;
@@ -21,12 +22,15 @@ use std::{
     io::Write,
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, SystemTime},
 };
 use tracing::warn;
 
 pub const ESTATE: &str = "estate";
 const VERSION: &str = "version";
 const EARLIER_SITES: &str = "earlier-sites.json";
+const CONFIRMED: &str = "confirmed";
+const LOSS_ACCEPTED: &str = "loss-accepted";
 const SUCCEEDED: &str = "succeeded";
 
 /// What a server can read of an estate's file without loading it.
@@ -253,6 +257,43 @@ impl Survivor {
     /// That cluster's seal, for the lost sites that turn up. It has not been verified.
     pub fn successors_seal(&self) -> Option<Seal> {
         borsh::from_slice(&std::fs::read(self.path(SUCCEEDED)).ok()?).ok()
+    }
+
+    /// Tells the server that runs now, and no later one, that no successor has served.
+    pub fn give_administrators_word(&self) -> Result<()> {
+        ensure!(!self.is_succeeded(), "a cluster that was founded after this one has served");
+        ensure!(
+            self.folder.lock().is_err(),
+            "the site is not running: use `septet site run` first"
+        );
+        files::write(&self.path(CONFIRMED), "")
+    }
+
+    /// When that was last done.
+    pub fn administrators_word(&self) -> Option<SystemTime> {
+        self.path(CONFIRMED).metadata().and_then(|it| it.modified()).ok()
+    }
+
+    /// Returns once a lost site that came back would know that it has been away for long.
+    pub fn wait_out_lost_sites(&self) {
+        let withdrawn_at = self.path(TESTIMONY).metadata().and_then(|it| it.modified());
+        let passed = withdrawn_at.ok().and_then(|it| it.elapsed().ok()).unwrap_or_default();
+        if let Some(left) = LONG_ABSENCE.checked_sub(passed).filter(|it| *it > Duration::ZERO) {
+            note(format_args!(
+                "waiting {} s, so that no lost site that returns takes its zone for current",
+                left.as_secs() + 1
+            ));
+            std::thread::sleep(left);
+        }
+    }
+
+    /// Notes whether the operators have accepted that its estate may lack saved updates.
+    pub fn set_accepts_loss(&self, accepts: bool) -> Result<()> {
+        files::write_json(&self.path(LOSS_ACCEPTED), &accepts)
+    }
+
+    pub fn accepts_loss(&self) -> bool {
+        files::read_json(&self.path(LOSS_ACCEPTED)).unwrap_or(false)
     }
 
     /// Also true while the disk cannot tell.

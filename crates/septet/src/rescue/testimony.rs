@@ -260,6 +260,7 @@ pub fn settle(
     Statement { accept_loss, ..statement }.check(&caveats, cluster.faults(), has_gap)?;
 
     survivor.set_estate(&estate, |signed| evidence.includes(&estate, signed))?;
+    survivor.set_accepts_loss(accept_loss || drop_own)?;
     say(format_args!(
         "sites {} hold a seal at height {}, and blocks up to height {}: serial {}, key period {}",
         list(&sites),

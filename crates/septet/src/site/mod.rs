@@ -73,7 +73,7 @@ pub enum Command {
         #[arg(long, requires = "cold")]
         erase_fork: bool,
     },
-    /// Vouch that a running site's disk was not restored, so that it can be one of three survivors
+    /// Vouch that a running site's disk was not restored, and that no new cluster has replaced its own
     ConfirmDisk(Target),
     /// Compare a site's disk with its peers. Only `recover --cold` does this
     #[command(hide = true)]
@@ -132,7 +132,10 @@ pub fn run(command: Command) -> Result<()> {
         Command::Compare { dir } => forks::compare(&Folder::open(dir)?),
         Command::Run(options) => run_warden(options),
         Command::Start(target) => ask(&target, Request::Start),
-        Command::ConfirmDisk(target) => ask(&target, Request::ConfirmDisk),
+        Command::ConfirmDisk(target) => match target.find()? {
+            folder if folder.has_withdrawn()? => crate::rescue::confirm(folder.path()),
+            _ => ask(&target, Request::ConfirmDisk),
+        },
         Command::Stop(target) => ask(&target, Request::Stop),
         Command::Recover { target, erase_fork: true, .. } => ask(&target, Request::EraseFork),
         Command::Recover { target, cold, .. } => {

@@ -151,6 +151,7 @@ fn a_survivor_does_not_listen_where_its_warden_would_have_refused_to() {
     let (right, wrong) = (ports.base + 1, ports.base + 99);
     machine.shell(&format!("sed -i '/^dns_listen/s/:{right}/:{wrong}/' c/site-1/site.toml"));
     machine.succeed("rescue withdraw --dir c/site-1 --out testimony --lost 3,4 --for-good");
+    machine.shell("sed -i 's/serve_stale = false/serve_stale = true/' c/site-1/site.toml");
     let survivor = machine.spawn("site run --dir c/site-1");
     wait_for("the survivor", || survivor.stderr().contains("only answers queries").then_some(()));
     let printed = dig("127.0.0.1", right, "quill. DNSKEY");

@@ -54,7 +54,7 @@ scenes! {
     in_reach_of_a_founding: |world| founding(world, Told::ByFirstCalls);
     /// They stay cut off.
     never_return: |world| founding(world, Told::Never);
-    /// Two survivors lack updates that the third has. The first reaches only the second.
+    /// Two survivors lack updates that the third has. For a while the first reaches only the second.
     survivors_that_are_behind: |world| behind(world, false);
     /// The third shows its seal, and withholds the version.
     survivor_withholds_its_version: |world| behind(world, true);
@@ -151,19 +151,18 @@ async fn behind(world: &World, is_withheld: bool) -> Result<()> {
     let withdraw = |site| Keyless::withdraw(world, site);
     let [first, second, third] = [withdraw(1)?, withdraw(2)?, withdraw(3)?];
     let servers = [first.server(), second.server()];
-    expect(world, SETTLING, &servers, Duty::Serves).await?;
-    ensure!(!Duty::DoesNotLack(count).is_kept(world, &servers[0]), "the scene proves nothing");
+    expect(world, SETTLING, &servers, Duty::Refuses).await?;
+    ensure!(first.newest()?.height() < third.newest()?.height(), "the scene proves nothing");
 
     third.tap.withholds_versions.store(is_withheld, Relaxed);
     cut(world, &[2], &[3], Duration::ZERO);
-    expect(
-        world,
-        LIMIT,
-        &servers,
-        if is_withheld { Duty::Serves } else { Duty::DoesNotLack(count) },
-    )
-    .await?;
-    expect(world, LIMIT, &servers, Duty::Serves).await?;
+    expect(world, Duration::ZERO, &servers, Duty::DoesNotLack(count)).await?;
+    let duty = if is_withheld { Duty::Refuses } else { Duty::Serves };
+    expect(world, LIMIT / 2, &servers[1..], duty).await?;
+    cut(world, &[1], &[3], Duration::ZERO);
+    expect(world, LIMIT, &servers, duty).await?;
+    expect(world, Duration::ZERO, &servers, Duty::DoesNotLack(count)).await?;
+    expect(world, Duration::ZERO, &[third.server()], Duty::Serves).await?;
     ensure!(
         (first.newest()?.height() < third.newest()?.height()) == is_withheld,
         "the scene proves nothing"

@@ -74,6 +74,7 @@ impl Keyless {
         let site = Self::start(world, site, |node| {
             Standby::withdrawn(node, world.setup.policy, &version)
         })?;
+        site.standby.confirm_no_successor();
         site.hold(version, false);
         Ok(site)
     }
@@ -81,7 +82,13 @@ impl Keyless {
     pub fn hold(&self, version: Arc<Version>, is_of_estate: bool) {
         self.standby.announce(&version);
         let (changed, covered) = (Arc::default(), version.seal().claim.revision());
-        self.standby.hold(Some(Holding { version, changed, covered, is_of_estate }));
+        self.standby.hold(Some(Holding {
+            version,
+            changed,
+            covered,
+            is_of_estate,
+            accepts_loss: false,
+        }));
     }
 
     pub fn newest(&self) -> Result<Arc<Version>> {

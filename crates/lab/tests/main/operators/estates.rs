@@ -260,6 +260,7 @@ fn a_survivor_learns_of_a_later_estate_whatever_the_date_of_its_seal() {
     let (cluster, shell) = survivors();
     let _servers = [1, 2].map(|site| shell.at(site).spawn("site run --dir $DIR"));
     let rcode = || cluster.first_reply(2, "last.quill.", Rtype::DS).rcode;
+    wait_until("it serves", || rescue::serves(cluster.dns_address(2)));
     assert_eq!(rcode(), Rcode::NXDOMAIN);
     [1, 3].iter().for_each(|site| drop(shell.at(*site).succeed(&settle([1, 3]))));
     let behind = shell.with("FAKETIME", "-600");
@@ -306,8 +307,7 @@ fn a_survivor_that_is_ahead_of_the_estate_learns_of_the_new_cluster() {
 
 /// No other survivor runs, which is all that one sees when it is cut off.
 #[test]
-#[should_panic(expected = "the serial has fallen")]
-fn known_bug_127_a_survivor_that_is_cut_off_from_a_later_estate_shows_the_earlier_serial() {
+fn a_survivor_that_is_cut_off_from_a_later_estate_does_not_show_the_earlier_serial() {
     let (cluster, shell, servers) = renew_a_later_estate(&[1, 3]);
     let serial = |site| cluster.first_reply(site, "quill.", Rtype::SOA).serial();
     let later = serial(1).unwrap();
@@ -319,6 +319,7 @@ fn known_bug_127_a_survivor_that_is_cut_off_from_a_later_estate_shows_the_earlie
 #[test]
 fn a_survivor_believes_no_later_seal_that_the_zone_key_has_not_signed() {
     let (cluster, shell) = survivors();
+    let _fellow = shell.at(4).spawn("site run --dir $DIR");
     let _server = shell.at(3).spawn("site run --dir $DIR");
     [3, 4].iter().for_each(|site| drop(shell.at(*site).succeed(&settle([3, 4]))));
     let serial = renew(&shell, [3, 4], "renewal.json");
@@ -329,29 +330,28 @@ fn a_survivor_believes_no_later_seal_that_the_zone_key_has_not_signed() {
     let forged = Seals { successor: Some(seal), ..Seals::default() };
     let forged = borsh::to_vec(&wire::Reply::Seals(forged.into())).unwrap();
     let hostile = TcpListener::bind(cluster.genesis().sites[0].transfer_address(1)).unwrap();
-    let asks_for_seals = |mut stream: &TcpStream| {
-        let request = <([u8; 4], [u8; 32], wire::Request)>::deserialize_reader(&mut stream);
-        matches!(request, Ok((.., wire::Request::Seals(_))))
-    };
-    for mut stream in hostile.incoming().flatten().filter(asks_for_seals).take(3) {
+    for mut stream in hostile.incoming().flatten().filter(asks_for_seals).take(8) {
         stream.write_all(&[&(forged.len() as u32).to_be_bytes(), &forged[..]].concat()).unwrap();
         let _closed_by_the_asker = stream.read(&mut [0]);
     }
     assert_eq!(cluster.first_reply(3, "quill.", Rtype::SOA).serial(), Some(serial));
 }
 
-/// Site 2 hears no other survivor, so only the copies tell it anything.
+/// Site 2 hears no survivor that knows more, so only the copies tell it anything.
 #[test]
 fn a_copy_of_an_earlier_renewal_does_not_displace_a_later_one() {
     let (cluster, shell, servers) = renew_a_later_estate(&[1, 3]);
     drop(servers);
     shell.copy("site-2/rescue/version", "earlier");
+    run_script(&shell, "rm site-1/rescue/estate site-1/rescue/version");
+    let _fellow = shell.at(1).spawn("site run --dir $DIR");
     let _server = shell.at(2).spawn("site run --dir $DIR 2>stderr");
     let give = |file| {
         shell.copy(file, "copy");
         fs::rename(shell.folder.join("copy"), cluster.site_dir(2).join("rescue/version")).unwrap();
     };
     let rcode = |name| cluster.first_reply(2, name, Rtype::DS).rcode;
+    wait_until("it serves", || rescue::serves(cluster.dns_address(2)));
     assert_eq!(rcode("last.quill."), Rcode::NXDOMAIN);
     give("site-3/rescue/version");
     let is_later =
@@ -368,8 +368,10 @@ fn a_copy_of_an_earlier_renewal_does_not_displace_a_later_one() {
 #[test]
 fn a_survivor_refuses_what_the_estate_has_changed_since_its_version() {
     let (cluster, shell) = survivors();
+    let _fellow = shell.at(2).spawn("site run --dir $DIR");
     let server = shell.at(1).spawn("site run --dir $DIR");
     let rcode = |name| cluster.first_reply(1, name, Rtype::DS).rcode;
+    wait_until("it serves", || rescue::serves(cluster.dns_address(1)));
     assert_eq!(rcode("last.quill."), Rcode::NXDOMAIN, "nothing on its own disk tells of this name");
     shell.at(1).succeed(&settle([1, 3]));
     wait_until("it stops denying a saved update", || rcode("last.quill.") == Rcode::SERVFAIL);
@@ -406,6 +408,7 @@ fn a_survivor_that_is_given_the_renewal_of_a_later_estate_stops_showing_its_own(
 /// Site 1 has settled an estate with a name that its version lacks, and then its disk does `harm`.
 fn a_damaged_estate_brings_no_denial_back(harm: impl Fn(&mut Vec<u8>, u32)) {
     let (cluster, shell) = survivors();
+    let _fellow = shell.at(2).spawn("site run --dir $DIR");
     let printed = shell.at(2).succeed(&settle([1, 2]));
     let own = printed.split_once("serial ").unwrap().1.split(',').next().unwrap().parse().unwrap();
     shell.at(1).succeed(&settle([1, 3]));
@@ -452,6 +455,7 @@ fn assert_bind_validates_no_data(cluster: &Cluster, site: Site) {
 #[test]
 fn bind_resolves_an_unsigned_delegation_while_the_serial_is_in_doubt() {
     let (cluster, shell) = survivors();
+    let _fellow = shell.at(4).spawn("site run --dir $DIR");
     let _server = shell.at(3).spawn("site run --dir $DIR");
     assert_bind_validates_no_data(&cluster, 3);
 }
@@ -489,7 +493,9 @@ fn a_survivor_does_not_take_a_version_of_a_lost_history_for_its_estate() {
         run_script(shell, "rm -r site-[1-4] witnesses/*; mv backup/* .");
     });
     let serial = give_version(&cluster, "kept", 3);
+    let _fellow = shell.at(4).spawn("site run --dir $DIR");
     let refuses_both = |when| {
+        cluster.first_reply(4, "quill.", Rtype::DNSKEY);
         let _server = shell.at(3).spawn("site run --dir $DIR");
         let rcode = |name| cluster.first_reply(3, name, Rtype::DS).rcode;
         assert_eq!(["last.quill.", "lost.quill."].map(rcode), [Rcode::SERVFAIL; 2], "{when}");
@@ -506,6 +512,7 @@ fn a_survivor_does_not_take_a_version_of_a_lost_history_for_its_estate() {
 #[test]
 fn a_survivor_that_is_given_an_old_version_does_not_serve_it_after_a_restart() {
     let (cluster, shell) = survivors();
+    let _fellow = shell.at(4).spawn("site run --dir $DIR");
     let old = give_version(&cluster, "testimony-1", 3);
 
     let _server = shell.at(3).spawn("site run --dir $DIR");
@@ -527,10 +534,38 @@ fn a_late_survivor_gives_up_its_saved_updates_only_when_told_to() {
     assert!(renewed_height(&cluster, 3) > renewed_height(&cluster, 2));
 }
 
+/// Keeps saying at the port of `site` what that says before it has heard any other survivor.
+fn play_a_fellow_that_learns_nothing(cluster: &Cluster, shell: &Shell, site: Site) {
+    let address = cluster.genesis().sites[usize::from(site) - 1].transfer_address(1);
+    let greeting = septet_ledger::Cluster::new(cluster.genesis()).unwrap().greeting();
+    let blank = septet_zone::Seal { claim: Default::default(), signature: [0; 64] };
+    let frame = |body: Vec<u8>| [(body.len() as u32).to_be_bytes().into(), body].concat();
+    let server = shell.at(site).spawn("site run --dir $DIR");
+    cluster.first_reply(site, "quill.", Rtype::DNSKEY);
+    let (mut stream, request) =
+        (TcpStream::connect(address).unwrap(), wire::Request::Seals(blank.into()));
+    stream.write_all(&frame(borsh::to_vec(&(greeting, request)).unwrap())).unwrap();
+    let (_, reply) = <([u8; 4], wire::Reply)>::deserialize_reader(&mut stream).unwrap();
+    drop((stream, server));
+    let (port, reply) =
+        (TcpListener::bind(address).unwrap(), frame(borsh::to_vec(&reply).unwrap()));
+    thread::spawn(move || {
+        for mut stream in port.incoming().flatten().filter(asks_for_seals) {
+            let _closed_by_the_asker = stream.write_all(&reply).and(stream.read(&mut [0]));
+        }
+    });
+}
+
+fn asks_for_seals(mut stream: &TcpStream) -> bool {
+    let request = <([u8; 4], [u8; 32], wire::Request)>::deserialize_reader(&mut stream);
+    matches!(request, Ok((.., wire::Request::Seals(_))))
+}
+
 /// Its testimony is higher than the renewal, and its signatures would run out.
 #[test]
 fn a_running_survivor_that_has_given_up_its_testimony_serves_the_renewal() {
     let (cluster, shell) = survivors();
+    play_a_fellow_that_learns_nothing(&cluster, &shell, 2);
     let _server = shell.at(3).spawn("site run --dir $DIR");
     assert_shows_no_serial(&cluster, 3);
     [1, 3].iter().for_each(|it| drop(shell.at(*it).succeed(&(settle([1, 2]) + " --drop-own"))));
@@ -543,6 +578,7 @@ fn a_running_survivor_that_has_given_up_its_testimony_serves_the_renewal() {
 #[test]
 fn a_survivor_that_has_given_up_its_testimony_still_learns_of_a_later_estate() {
     let (cluster, shell) = survivors();
+    play_a_fellow_that_learns_nothing(&cluster, &shell, 2);
     let _server = shell.at(3).spawn("site run --dir $DIR");
     [1, 3].iter().for_each(|it| drop(shell.at(*it).succeed(&(settle([1, 2]) + " --drop-own"))));
     let earlier = Some(renew(&shell, [1, 3], "renewal.json"));
@@ -570,9 +606,9 @@ fn survivors_that_have_signed_take_in_a_late_survivors_saved_updates() {
     assert!(renew(&shell, [1, 3], "second.json") > renewed);
     shell.at(1).fail(&settle([1, 2]), "already signed another estate");
 
-    let _server = shell.at(1).spawn("site run --dir $DIR");
+    let _servers = [1, 3].map(|site| shell.at(site).spawn("site run --dir $DIR"));
     let ask = || cluster.ask(1, "last.quill.", Rtype::NS);
-    wait_until("it serves", || ask().is_ok());
+    wait_until("it serves", || rescue::serves(cluster.dns_address(1)));
     assert_eq!(ask().unwrap().records(Rtype::NS).count(), 1);
 }
 

@@ -69,6 +69,7 @@ fn what_root_writes_in_a_sites_folder_is_for_the_service_to_read() {
     let mut message = [0; 128];
     systemd.recv(&mut message).unwrap();
     assert!(message.starts_with(b"READY=1\n"));
+    let _fellow = shell.at(2).spawn("site run --dir $DIR");
     wait_until("the withdrawn site answers", || rescue::serves(cluster.dns_address(1)));
 }
 

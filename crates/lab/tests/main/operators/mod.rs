@@ -99,6 +99,16 @@ impl Shell {
         printed
     }
 
+    /// Dates all withdrawals back, as if the operators had taken their time. `rescue deal` then does not wait.
+    fn age_withdrawals(&self) {
+        let long_ago = std::time::SystemTime::now() - septet_protocol::outage::LONG_ABSENCE;
+        for folder in fs::read_dir(&self.folder).unwrap() {
+            if let Ok(file) = fs::File::open(folder.unwrap().path().join("rescue/testimony")) {
+                file.set_modified(long_ago).unwrap();
+            }
+        }
+    }
+
     #[track_caller]
     fn fail(&self, arguments: &str, why: &str) {
         let (code, printed) = self.run(arguments);
@@ -126,6 +136,7 @@ impl Shell {
 
     /// Runs a runbook's `site init` at an address of its own. Gives where it will take queries.
     fn init(&self, command: &str, site: Site, ports: &Ports) -> SocketAddr {
+        self.age_withdrawals();
         let (host, port) = (format!("127.0.9.{site}"), ports.first());
         let ports = format!("--dns-port {port} --http-port {} --peer-port {}", port + 1, port + 2);
         self.with("HOST", &host).succeed(&format!("{command} {ports}"));

@@ -209,3 +209,43 @@ fn a_running_machine_erases_its_period_keys_when_its_order_is_cancelled() {
     shell.succeed("operator submit cancel-1.json");
     wait_until("it has erased its one-time keys", || !has_keys());
 }
+
+/// Site 1 is down while site 2 moves and `first.quill.` is saved. Then sites 3 and 4 are lost.
+fn after_a_missed_move() -> (Cluster, Shell, Running, Ports) {
+    let cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
+    let ports = Ports::reserve().unwrap();
+    let new = approved(&Shell::of(&cluster), 2, &ports);
+    cluster.stop(1);
+    new.succeed(&submit());
+    let warden = move_in(&new, 2);
+    cluster.stop(2);
+    new.succeed(&(step(RUNBOOK, "cluster-file") + " --out clients.json"));
+    let (code, printed) = new.update("clients.json", &cluster.key_file("r1"), &add("first"));
+    assert_eq!(code, Some(0), "{printed}");
+    let sites = septet_client::Cluster::load(cluster.dir().join("clients.json")).unwrap();
+    wait_until("it is sealed", || rescue::standing(sites.replicas[1].dns_address()).is_some());
+    [3, 4].into_iter().for_each(|site| cluster.stop(site));
+    (cluster, new, warden, ports)
+}
+
+#[test]
+fn a_site_finds_a_peer_that_moved_while_it_was_down_once_it_is_told() {
+    let (cluster, new, _warden, _ports) = after_a_missed_move();
+    new.succeed("site replace --dir site-1 --cluster clients.json");
+    cluster.start(1);
+    wait_until("it has the saved name", || {
+        cluster.ask(1, "first.quill.", Rtype::DS).is_ok_and(|it| !it.answer.is_empty())
+    });
+}
+
+#[test]
+fn a_survivor_that_missed_a_move_denies_no_saved_name() {
+    let (mut cluster, new, warden, _ports) = after_a_missed_move();
+    let withdraw = "rescue withdraw --dir $DIR --out testimony-$N --for-good --lost 3,4";
+    new.succeed(withdraw);
+    drop(warden);
+    cluster.kill_all();
+    new.at(1).succeed(withdraw);
+    let _servers = [new.at(1), new].map(|it| it.spawn("site run --dir $DIR"));
+    assert!(!second_founding::denies_first(&cluster, 1), "it denies a saved name");
+}

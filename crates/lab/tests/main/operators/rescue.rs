@@ -354,8 +354,10 @@ fn a_withdrawal_darkens_no_other_survivor_and_denies_nothing_if_the_lost_sites_r
 
     cluster.kill_all();
     let _withdrawn = shell.at(1).spawn(&step(RENEW, "site run"));
+    let run = |site| shell.at(site).spawn("site run --dir $DIR --refresh off");
+    let _second = run(2);
     wait_until("the first site serves", || serves(first));
-    let _wardens = [2, 3, 4].map(|site| shell.at(site).spawn("site run --dir $DIR --refresh off"));
+    let _wardens = [3, 4].map(run);
     wait_until("an update is saved", || cluster.update("r1", &add("later")).status.success());
     let rcode = || cluster.first_reply(1, "later.quill.", Rtype::DS).rcode;
     wait_until("it stops denying that", || rcode() == Rcode::SERVFAIL);
@@ -368,6 +370,7 @@ fn a_survivor_serves_despite_a_bad_version_genesis_log_file_and_log_format() {
     wait_until("its settings have worked", || dir.join("warden/last-good-settings").exists());
     cluster.kill_all();
     shell.succeed(&step(RENEW, "rescue withdraw"));
+    let _replica_that_pledges = shell.at(2).spawn("site run --dir $DIR");
 
     fs::write(dir.join("rescue/version"), "septet version 1\n").unwrap();
     let mut other = cluster.genesis();
@@ -421,6 +424,7 @@ fn a_site_that_cannot_tell_whether_it_has_withdrawn_runs_no_replica() {
 #[test]
 fn a_survivor_that_cannot_tell_whether_a_new_cluster_serves_refuses() {
     let (cluster, shell) = survivor_with_a_bad("rescue/succeeded");
+    let _fellow = shell.at(2).spawn("site run --dir $DIR");
     let _server = shell.spawn(&step(RENEW, "site run"));
     assert_eq!(cluster.first_reply(1, "quill.", Rtype::DNSKEY).rcode, Rcode::SERVFAIL);
     fs::remove_file(cluster.site_dir(1).join("rescue/succeeded")).unwrap();

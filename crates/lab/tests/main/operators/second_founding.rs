@@ -151,6 +151,10 @@ fn a_later_founding_keeps_what_one_site_or_one_folder_of_a_lost_one_has() {
 
 /// Sites 3 and 4 are lost, and sites 1 and 2 found a cluster that saves `first.quill.`. No old site runs.
 fn founded_again() -> (Cluster, Founding, Vec<Running>) {
+    founded_again_after(|_| {})
+}
+
+fn founded_again_after(before_dealing: fn(&Shell)) -> (Cluster, Founding, Vec<Running>) {
     let mut cluster = Cluster::builder().zone(&Zone::new(20)).sites(4).no_restart().start();
     let shell = Shell::of(&cluster);
     cluster.kill_all();
@@ -159,6 +163,7 @@ fn founded_again() -> (Cluster, Founding, Vec<Running>) {
     at_both("rescue settle --dir $DIR testimony-*");
     let first = Founding::new(&shell, "first");
     first.approve(&shell.at(1), &step(REFOUND, "rescue propose-founding"));
+    before_dealing(&shell);
     at_both(&step(REFOUND, "rescue deal"));
     let (wardens, _) = first.serve(1, &cluster.key_file("r1"));
     (cluster, first, wardens)
@@ -194,8 +199,47 @@ fn a_survivor_that_has_erased_its_share_stops_lost_sites_with_the_new_cluster_ou
     assert!(!denies_first(&cluster, 3), "a lost site denies a saved name");
 }
 
+/// The operators lose no time, and no word of the new cluster reaches any old site.
+#[test]
+fn no_old_site_that_starts_after_a_founding_answers_without_its_administrators_word() {
+    let in_haste = |shell: &Shell| estates::run_script(shell, "touch site-*/rescue/testimony");
+    let (cluster, first, mut wardens) = founded_again_after(in_haste);
+    first.lose(&mut wardens, 0);
+    let run = |site| first.shell.at(site).spawn("site run --dir $DIR --refresh off");
+    for (sites, who) in [([3, 4], "a lost site"), ([1, 2], "a dealer")] {
+        let _running = sites.map(run);
+        assert!(!denies_first(&cluster, sites[0]), "{who} denies a saved name");
+        cluster.first_reply(sites[1], "quill.", Rtype::DNSKEY);
+        for site in sites {
+            first.shell.at(site).succeed("site confirm-disk $N --dir $DIR");
+        }
+        wait_until("they serve", || rescue::serves(cluster.dns_address(sites[0])));
+    }
+}
+
+#[test]
+fn a_share_is_erased_after_its_successor_has_been_rescued_too() {
+    let (cluster, first, mut wardens) = founded_again();
+    first.lose(&mut wardens, 0);
+    let shell = &first.shell;
+    let script = "rm testimony-*; cp first-genesis.json genesis.json
+        for n in 1 2; do mv site-$n old-$n; mv first-$n site-$n; done";
+    estates::run_script(shell, script);
+    let at_both = |command: &str| [1, 2].map(|site| shell.at(site).succeed(command));
+    for site in [1, 2] {
+        let withdraw = "rescue withdraw --dir $DIR --out testimony-$N --for-good --lost 3,4";
+        wait_until("all their ports are closed", || shell.at(site).run(withdraw).0 == Some(0));
+    }
+    at_both("rescue settle --dir $DIR testimony-* --not-restored 1,2");
+    let second = Founding::new(shell, "second");
+    second.approve(&shell.at(1), &step(REFOUND, "rescue propose-founding"));
+    at_both(&step(REFOUND, "rescue deal"));
+    let _wardens = second.serve(1, &cluster.key_file("r1"));
+    shell.succeed("rescue erase --for-good --dir old-1 --genesis second-genesis.json");
+}
+
 /// Whether `site`, which has just been started, denies `first.quill.` within five seconds of its first reply.
-fn denies_first(cluster: &Cluster, site: Site) -> bool {
+pub(super) fn denies_first(cluster: &Cluster, site: Site) -> bool {
     cluster.first_reply(site, "first.quill.", Rtype::DS);
     let reply = || cluster.ask(site, "first.quill.", Rtype::DS).ok();
     let denial = || reply().filter(|it| it.rcode == Rcode::NXDOMAIN);
