@@ -114,14 +114,6 @@ impl Pauses {
         ours.eq(theirs)
     }
 
-    /// Whether this log has the longer pause at the first height where the two differ.
-    pub(crate) fn went_on_later_than(&self, other: &Self) -> bool {
-        let both = [self.comparable_with(other), other.comparable_with(self)];
-        let [ours, theirs] =
-            both.map(|all| all.map(|it| (std::cmp::Reverse(it.height), it.length_ms)));
-        ours.gt(theirs)
-    }
-
     /// Reads them from `entry`, if its path leads to the root of a sealed metadata trie.
     pub fn proven_by(entry: &ProvenLeaf, metadata_root: &Hash) -> Option<Self> {
         let is_proven = entry.path.root(&Self::KEY, &entry.value) == *metadata_root;

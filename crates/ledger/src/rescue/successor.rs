@@ -33,18 +33,15 @@ impl Recency {
     /// Within one history the heights decide. A founding that was given up, or a history that was rolled
     /// back, may be longer than the one that took its place, and may have run until later.
     ///
-    /// Rule: of two histories, one is the later only if it began later, and also ran until later.
-    /// Otherwise this gives nothing, and the operators must choose.
+    /// Rule: of two histories, one is the later only if its serial leads by a founding's leap, and it also
+    /// ran until later. Dates alone may be wrong. Otherwise this gives nothing, and the operators must choose.
     pub fn is_after(&self, other: &Self) -> Option<bool> {
         if self.pauses.agree_up_to(self.height.min(other.height), &other.pauses) {
             return Some(self.height > other.height);
         }
         let lead = self.serial.wrapping_sub(other.serial).cast_signed();
-        let began_later = match lead.unsigned_abs() >= estate::SUCCESSORS_LEAD / 2 {
-            true => lead > 0,
-            false => self.pauses.went_on_later_than(&other.pauses),
-        };
-        (began_later == (self.time_ms > other.time_ms)).then_some(began_later)
+        let is_shown = lead.unsigned_abs() >= estate::SUCCESSORS_LEAD / 2;
+        (is_shown && (lead > 0) == (self.time_ms > other.time_ms)).then_some(lead > 0)
     }
 }
 

@@ -124,3 +124,20 @@ fn a_survivor_without_a_witness_counts_only_on_its_administrators_word() {
     shell.at(2).fail(SETTLE, "--not-restored: 1.");
     assert!(!shell.at(2).succeed(&format!("{SETTLE} --not-restored 1")).contains("may lack"));
 }
+
+/// Site 2 is honest, and was down. Site 1 testifies from a copy of its folder and its witness.
+#[test]
+#[should_panic(expected = "last.quill. is lost")]
+fn known_bug_755_a_rescue_notices_a_survivor_that_hides_saved_updates() {
+    let (mut cluster, shell) = cluster();
+    cluster.kill_all();
+    run_script(&shell, "mkdir old; cp -a --parents site-1 witnesses/site-1-* old");
+    cluster.up_again();
+    cluster.stop(2);
+    cluster.save("r1", &add("last"));
+    cluster.kill_all();
+    run_script(&shell, "rm -r site-1; cp -a old/* .");
+    at_both(&shell, WITHDRAW);
+    at_both(&shell, &format!("{SETTLE} --not-restored 1,2"));
+    assert_renewal_has(&cluster, &shell, "last.quill.");
+}

@@ -85,7 +85,8 @@ fn a_founding_that_was_given_up_does_not_win_by_its_height() {
     let mut log = Log::serving(1, 0);
     let [first, second] = [9, 0].map(|versions| founding(&mut log, 1, versions));
     let cards = [&first, &second].map(|version| honest_site(&log, version));
-    assert_eq!(found(&log, &cards, &[]).unwrap(), Some(second.seal().claim));
+    assert!(found(&log, &cards, &[]).is_err_and(|it| it.is::<Rivals>()), "dates alone have chosen");
+    assert_eq!(found(&log, &cards, &cards[..1]).unwrap(), Some(second.seal().claim));
 }
 
 #[test]
@@ -95,8 +96,9 @@ fn a_founding_that_was_given_up_is_no_successor_of_the_next() {
     log.time_ms += 3_600_000;
     let mut second = log.successor();
     second.sign_zone();
-    let refusal = found(&second, &[honest_site(&log, &first)], &[]).unwrap_err().to_string();
-    assert!(refusal.contains("no sealed zone of a successor"), "{refusal}");
+    let cards = [honest_site(&log, &first)];
+    assert!(found(&second, &cards, &[]).unwrap_err().is::<Rivals>());
+    assert_eq!(found(&second, &cards, &cards).unwrap(), None);
 }
 
 #[test]
