@@ -304,11 +304,9 @@ async fn send_first(
     receiver: &mut Receiver<impl Stream>,
 ) -> Result<Stamp> {
     let mut message = ToMirror::Offer(Header::of(version, true).into());
+    let reader = version.snapshot.trie().reader();
     loop {
-        anyhow::ensure!(
-            !version.snapshot.trie().is_over_budget(),
-            "it keeps too many old segments"
-        );
+        anyhow::ensure!(!reader.must_give_up(), "it keeps too many old segments");
         budget.send(ctx, sender, vec![encode(&message)]).await?;
         budget.spend(ctx, PART_REQUEST_BYTES).await;
         message = match link::receive(receiver).await? {

@@ -355,7 +355,8 @@ async fn send_zone(
     let (sender, mut pieces) = mpsc::channel(2);
     tokio::task::spawn_blocking(move || {
         // The reader sees a failure as a short body.
-        let out = BufWriter::with_capacity(EXPORT_BUFFER_BYTES, Pipe(sender, version.clone()));
+        let pipe = Pipe(sender, version.state().zone.reader());
+        let out = BufWriter::with_capacity(EXPORT_BUFFER_BYTES, pipe);
         let _ = match uri.path() {
             "/state" => write_state(&version, out),
             "/changes" => write_changes(&version, out),
@@ -417,11 +418,11 @@ fn write_state(version: &Version, mut out: impl Write) -> io::Result<()> {
     out.flush()
 }
 
-struct Pipe(mpsc::Sender<io::Result<Bytes>>, Arc<Version>);
+struct Pipe(mpsc::Sender<io::Result<Bytes>>, septet_zone::trie::Reader);
 
 impl Write for Pipe {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.1.state().zone.is_over_budget() {
+        if self.1.must_give_up() {
             return Err(io::Error::other("it keeps too many old segments"));
         }
         let sent = self.0.send_timeout(Ok(Bytes::copy_from_slice(bytes)), EXPORT_STALL);

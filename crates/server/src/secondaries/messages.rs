@@ -59,9 +59,10 @@ impl Messages {
     ) -> Option<()> {
         let (mut records, started) = (records.peekable(), Instant::now());
         let (mut sent_bytes, mut log_after) = (0, LOG_INTERVAL);
+        let readers = Vec::from_iter(versions.iter().map(|it| it.trie().reader()));
         while records.peek().is_some() {
             let message = self.next(&mut records).filter(|_| started.elapsed() < TIME_LIMIT)?;
-            if versions.iter().any(|it| it.trie().is_over_budget()) {
+            if readers.iter().any(|it| it.must_give_up()) {
                 tracing::warn!("a slow zone transfer is ended: it keeps too many old segments");
                 return None;
             }
@@ -173,5 +174,61 @@ impl ComposeRecord for InZone {
             rdata,
         ];
         parts.into_iter().try_for_each(|part| target.append_slice(part))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use septet_zone::testing::LocalSigner;
+    use septet_zone::trie::{Prefix, Segment, Trie};
+    use septet_zone::{Name, Validity};
+
+    use super::*;
+
+    fn rewritten(zone: &Trie) -> Trie {
+        let mut bytes = Vec::new();
+        zone.write_segment(Prefix::ALL, &mut bytes);
+        zone.add_segment(Segment::decode(0, Prefix::ALL, bytes.into()).unwrap().into());
+        zone.moved().unwrap()
+    }
+
+    /// Whether an AXFR of `zone` is completed, if `meanwhile` runs as it begins and its result is kept.
+    fn completes<T>(zone: &Trie, meanwhile: impl Fn() -> T) -> bool {
+        let (signer, origin) = signer();
+        let seal = signer.seal(&origin, zone, 1);
+        let version = Snapshot::new(origin, signer.key(), zone.clone(), seal);
+        let (soa, mut kept) = (Records::new(&version).unwrap().soa().clone(), None);
+        let records = [soa].into_iter().inspect(|_| kept = Some(meanwhile()));
+        let axfr = b"\0\0\0\0\0\x01\0\0\0\0\0\0\x05quill\0\0\xfc\0\x01";
+        let (sender, _receiver) = mpsc::channel(1);
+        Messages::new(axfr, &[], None).send_from(&[&version], records, &sender).is_some()
+    }
+
+    fn signer() -> (LocalSigner, Name) {
+        (LocalSigner::new(Validity { inception: 1, expiration: 2 }), "quill.".parse().unwrap())
+    }
+
+    #[test]
+    fn a_slow_transfer_is_cut_off_only_for_another_slow_one() {
+        let (signer, origin) = signer();
+        let text = "$TTL 60\n@ SOA ns.example. x 1 1 1 1 1\n@ NS ns.example.\n";
+        let new = || rewritten(&signer.sign_zone(&origin, text));
+
+        let zone = new();
+        let keep_recent_versions = || {
+            let recent = rewritten(&zone);
+            (rewritten(&recent), recent)
+        };
+        assert!(completes(&zone, keep_recent_versions), "the only transfer is cut off");
+
+        for is_slow in [false, true] {
+            let zone = new();
+            let read_a_recent_version = || {
+                let recent = rewritten(&zone);
+                let slow = is_slow.then(|| recent.reader());
+                (rewritten(&recent), slow, recent.reader())
+            };
+            assert_eq!(completes(&zone, read_a_recent_version), !is_slow);
+        }
     }
 }

@@ -56,7 +56,7 @@ pub use overlay::Overlay;
 pub use prefetch::PREFETCH_KEYS;
 pub use prefix::Prefix;
 use segment::Catalog;
-pub use segment::Segment;
+pub use segment::{Reader, Segment};
 use span::Span;
 pub use transfer::{ChunkError, Outline, Subtree};
 

@@ -115,6 +115,35 @@ struct Listed {
     /// By the count before each was added.
     segments: BTreeMap<u64, Arc<Segment>>,
     retired: Vec<Retired>,
+    readers: Vec<Weak<Beginning>>,
+}
+
+/// Where a [`Reader`] began, in counts of added segments.
+struct Beginning {
+    /// Those that its version has moved into.
+    moves: u64,
+    count: u64,
+}
+
+/// A running transfer, export or fetch of one version, which keeps the segments that are replaced meanwhile.
+///
+/// Rule: all readers together keep at most 1¼ times the zone's size, and the oldest goes first.
+/// Only readers count, so the slowest can finish if it is alone.
+pub struct Reader {
+    version: Trie,
+    began: Arc<Beginning>,
+}
+
+impl Reader {
+    /// Whether it must end, and let go of its version.
+    pub fn must_give_up(&self) -> bool {
+        let listed = self.version.catalog.lock();
+        let readers = listed.readers.iter().filter_map(Weak::upgrade);
+        let later = Vec::from_iter(readers.filter(|it| it.moves >= self.began.moves));
+        self.version.exceeds_budget(&listed, |Retired { listed, .. }| {
+            later.iter().any(|began| listed.start < began.moves && listed.end >= began.count)
+        })
+    }
 }
 
 /// A segment that is no longer listed. Old versions may still keep it in memory, and on the disk.
@@ -169,7 +198,7 @@ impl Trie {
     pub fn from_segments(segments: Vec<Arc<Segment>>) -> Trie {
         let graft = |tree: Tree, it: &Arc<Segment>| tree.graft(0, it.prefix, &it.entries.tree);
         let (tree, count) = (segments.iter().fold(Tree::default(), graft), segments.len() as u64);
-        let listed = Listed { count, segments: (0..).zip(segments).collect(), retired: Vec::new() };
+        let listed = Listed { count, segments: (0..).zip(segments).collect(), ..Listed::default() };
         Trie { tree, catalog: Arc::new(Catalog(listed.into())), moves: count }
     }
 
@@ -199,14 +228,25 @@ impl Trie {
         self.catalog.lock().segments.values().cloned().collect()
     }
 
-    /// Whether whoever keeps this old version for a reader must give it up.
-    ///
-    /// Rule: all old versions together keep replaced segments of at most 1¼ times the zone's size. The
-    /// oldest goes first. A version alone is never over that budget, so the slowest reader can finish.
+    /// Counts this version against the readers' budget, for as long as the result lasts.
+    pub fn reader(&self) -> Reader {
+        let mut listed = self.catalog.lock();
+        let began = Arc::new(Beginning { moves: self.moves, count: listed.count });
+        listed.readers.retain(|it| it.strong_count() > 0);
+        listed.readers.push(Arc::downgrade(&began));
+        Reader { version: self.clone(), began }
+    }
+
+    /// Whether this old version costs too much to keep without a [`Reader`]: it and all later ones keep
+    /// replaced segments of over 1¼ times the zone's size.
     pub fn is_over_budget(&self) -> bool {
-        let listed = self.catalog.lock();
+        self.exceeds_budget(&self.catalog.lock(), |_| true)
+    }
+
+    /// Its own segments alone never do.
+    fn exceeds_budget(&self, listed: &Listed, counts: impl Fn(&Retired) -> bool) -> bool {
         let is_kept = |it: &&Retired| it.listed.end >= self.moves && it.mapping.strong_count() > 0;
-        let kept = listed.retired.iter().filter(is_kept);
+        let kept = listed.retired.iter().filter(is_kept).filter(|it| counts(it));
         kept.clone().any(|it| it.listed.start >= self.moves)
             && kept.map(|it| it.bytes).sum::<u64>() > self.size_bytes() / 4 * 5
     }

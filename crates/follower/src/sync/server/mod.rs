@@ -393,8 +393,8 @@ impl<Out: Sink, In: Stream> Conversation<Out, In> {
     }
 
     fn has_pinned_for(&self, request: &Request) -> bool {
-        self.pinned.as_deref().is_some_and(|Pin(version)| {
-            request.part_of() == Some(version.height()) && !version.state().zone.is_over_budget()
+        self.pinned.as_deref().is_some_and(|Pin(version, reader)| {
+            request.part_of() == Some(version.height()) && !reader.must_give_up()
         })
     }
 
@@ -417,7 +417,7 @@ impl<Out: Sink, In: Stream> Conversation<Out, In> {
         // A peer may follow steps on one connection for good, and then fetches no parts.
         let moves_on = matches!(request, Request::Newest | Request::Steps { .. });
         self.offered.take_if(|(_, until)| moves_on || *until <= ctx.current());
-        self.pinned.take_if(|pin| moves_on || pin.0.state().zone.is_over_budget());
+        self.pinned.take_if(|pin| moves_on || pin.1.must_give_up());
         let reply = self.server.reply(ctx, request, self.pinned.as_ref().map(|it| &*it.0)).await;
         if let Some(Reply::Newest(summary, _)) = &reply {
             let version = self.server.history.version(summary.seal.claim.height);

@@ -1,17 +1,18 @@
 //! The old versions that a site keeps for the peers at one address, while they fetch their parts.
 //!
 //! Rule: a peer cannot make it keep more than a few, however many connections it has, or any that is
-//! [over the budget](septet_zone::trie::Trie::is_over_budget).
+//! [over the budget](septet_zone::trie::Reader::must_give_up).
 
 use commonware_utils::sync::Mutex;
 use septet_ledger::Version;
+use septet_zone::trie::Reader;
 use std::sync::{Arc, Weak};
 
 /// One for each incarnation, and one for a fetch that has ended unnoticed.
 pub const VERSIONS_PER_SITE: usize = 3;
 
 /// Shared by the connections that fetch this version.
-pub struct Pin(pub Arc<Version>);
+pub struct Pin(pub Arc<Version>, pub Reader);
 
 pub struct Pins {
     most: usize,
@@ -28,7 +29,8 @@ impl Pins {
         held.retain(|it| it.strong_count() > 0);
         let known = held.iter().filter_map(Weak::upgrade).find(|it| Arc::ptr_eq(&it.0, &version));
         known.or_else(|| {
-            let new = (held.len() < self.most).then(|| Arc::new(Pin(version)));
+            let reader = version.state().zone.reader();
+            let new = (held.len() < self.most).then(|| Arc::new(Pin(version, reader)));
             new.inspect(|pin| held.push(Arc::downgrade(pin)))
         })
     }
