@@ -384,7 +384,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 340](bug-340-far-guard-waits-longer.md): between continents, a guard can take 4.8 s to give up (open).
 - [Bug 350](bug-350-rejoined-replica-is-never-convicted.md): a replica that had rejoined was convicted by no mark.
 - [Bug 351](bug-351-old-disks-outvote-a-sound-site.md): sites with old disks denied a saved update whose block sound sites had.
-- [Bug 352](bug-352-no-rejoin-in-an-unsealed-handover.md): three old disks never rejoin while a handover has no seal.
+- [Bug 352](bug-352-no-rejoin-in-an-unsealed-handover.md): three old disks never rejoined while a handover had no seal.
 - [Bug 360](bug-360-early-date-hides-a-later-estate.md): an early date hid a later estate from a survivor.
 - [Bug 361](bug-361-late-survivor-overlooks-its-successor.md): a survivor that was ahead of the estate overlooked the new cluster.
 - [Bug 362](bug-362-pledge-without-the-last-final-block.md): a replica that waited for a version pledged without the final blocks beyond it.

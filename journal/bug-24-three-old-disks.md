@@ -41,8 +41,12 @@ Three sites that have lost the *keys* of the present period cannot sign a vote t
 a snapshot is from before that site's own last recovery, or before four recoveries of others, since [three pairs of keys](period-keys.md#keys-in-advance) are made in advance. With the default period there is a recovery every 86 s. No update is lost, and a rescue keeps them all.
 `known_bug_24_three_sites_that_have_lost_their_keys_rejoin_four_sound_ones` shows it.
 
-If one of the three still has its keys, its vote would be enough. But it must know that the other two have lost theirs and are not merely cut off, and they have no key in the roster to say so with.
-Their wardens could, with the site keys. That was not built. If none has, no change to the rejoin can mend it. Only four valid keys are left, a certificate needs five, and only a certificate can name new keys. So the cure must name them outside the log, on the word of four sites and three site keys.
+If one of the three still has its keys, its vote is enough. But it must know that the other two have lost theirs and are not merely cut off, and they have no key in the roster to say so with.
+That case is now mended. Once a warden has found its incarnation unfit, its candidate says so, and shows its ticket, which the site key has signed. The log must still have use for that ticket, so an old theft gains nothing.
+Such a site counts among the lost, so the rule is the same, and the model already has lost sites that never rejoin. It costs one new reply, which a waiting replica of release 0.1.0 cannot read.
+The test is `one_site_that_has_kept_its_keys_rejoins_beside_two_that_have_lost_theirs`.
+
+If none has its keys, no change to the rejoin can mend it. Only four valid keys are left, a certificate needs five, and only a certificate can name new keys. So the cure must name them outside the log, on the word of four sites and three site keys.
 Every party that believes a roster only by its seal would need a second rule, and the three new incarnations would be dealt shares, which together are the zone key, by a resharing that five sites never agreed on.
 That is a rescue without its operators. It is not impossible, but it would put the key at risk to save time, and was not built.
 

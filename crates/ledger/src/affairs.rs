@@ -140,7 +140,7 @@ impl Affairs {
 
     /// Whether the log has use for `notice`, and it is genuine and sound. Only such a notice may
     /// take the place of another that waits for a leader.
-    pub(crate) fn is_acceptable(&self, cluster: &Cluster, notice: &Notice) -> bool {
+    pub fn is_acceptable(&self, cluster: &Cluster, notice: &Notice) -> bool {
         let signer = self.expects(cluster, notice.site, &notice.statement);
         signer.is_some_and(|key| notice.is_signed_by(cluster, &key))
             && match &notice.statement {

@@ -36,7 +36,8 @@ impl Control for Requests {
                 hooks.pledge(&question).or_else(|| outage.answer(&question)).map(Reply::Pledge)
             }
             Request::Standing(nonce) => {
-                fitness::rejoin::standing(gate, keyring, nonce).map(Reply::Standing)
+                let own = fitness::rejoin::standing(gate, keyring, nonce).map(Reply::Standing);
+                own.or_else(|| fitness::rejoin::standing_of_predecessor(gate, keyring, nonce))
             }
             _ => None,
         }

@@ -86,6 +86,8 @@ pub enum Reply {
     Stranger(IpAddr),
     Address(IpAddr),
     Seals(Box<crate::outage::Seals>),
+    /// The standing of a site whose incarnation in force cannot run, signed by the holder of this ticket.
+    StandingByTicket(SignedVoteStatus, Box<Notice>),
 }
 
 impl Reply {

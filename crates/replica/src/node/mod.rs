@@ -380,6 +380,7 @@ impl Replica {
 
     /// Hands `ticket` to every peer, again and again until a stored version shows it logged or void.
     pub async fn present(&self, ctx: impl Runtime, ticket: Notice) {
+        self.gate.candidate.lock().ticket = Some(ticket.clone());
         self.succession().present(ctx, ticket).await;
     }
 

@@ -17,7 +17,10 @@ pub mod fitness;
 
 use crate::{dates::Dates, secrets::PeersMarks, votes::Finalizations};
 use commonware_utils::sync::Mutex;
-use fitness::{rejoin::Rejoining, witness::Witnessed};
+use fitness::{
+    rejoin::{Candidate, Rejoining},
+    witness::Witnessed,
+};
 use septet_follower::{
     Chain, Follower, Node, Peers,
     runtime::{Reader, Watched, Writer},
@@ -48,6 +51,7 @@ pub struct VoteGate {
     /// The date at which it last knew of no mark against it.
     vouched_at_ms: Watched<Option<u64>>,
     rejoining: Mutex<Rejoining>,
+    pub candidate: Mutex<Candidate>,
     pub witnessed: Arc<Witnessed>,
     /// The latest epoch and view of which this run has flushed anything to its vote journal.
     pub(crate) journaled_view: Watched<Round>,
@@ -81,6 +85,7 @@ impl VoteGate {
             may_vote: Default::default(),
             vouched_at_ms: Default::default(),
             rejoining: Default::default(),
+            candidate: Default::default(),
             witnessed: Arc::new(Witnessed::new(is_new_incarnation)),
             journaled_view: Default::default(),
             has_voted: Default::default(),

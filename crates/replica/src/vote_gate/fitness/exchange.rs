@@ -8,7 +8,7 @@ use septet_follower::{
     runtime::{Runtime, Watched},
     sync::{Source, repeat, snapshot::part_limit},
 };
-use septet_ledger::Site;
+use septet_ledger::{Notice, Site};
 use septet_protocol::wire::{Nonce, Reply, Request, SignedVoteStatus};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -116,12 +116,12 @@ pub async fn ask_standings(
     ctx: &impl Runtime,
     gate: &Arc<VoteGate>,
     nonce: Nonce,
-    hear: impl Fn(Site, SignedVoteStatus),
+    hear: impl Fn(Site, SignedVoteStatus, Option<&Notice>),
 ) {
-    let hear = |site, reply| {
-        if let Reply::Standing(standing) = reply {
-            hear(site, standing);
-        }
+    let hear = |site, reply| match reply {
+        Reply::Standing(standing) => hear(site, standing, None),
+        Reply::StandingByTicket(standing, ticket) => hear(site, standing, Some(&ticket)),
+        _ => {}
     };
     repeat(ctx, &gate.transfers, MARK_INTERVAL, || Request::Standing(nonce), hear).await;
 }

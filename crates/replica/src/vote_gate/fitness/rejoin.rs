@@ -14,6 +14,9 @@
 //! Rule: it rejoins only in the epoch of its own head, and on the word of that epoch's roster. If the others
 //! stand in the next, it first executes the blocks that ended this one, as a candidate does: without a vote.
 //!
+//! Rule: a site that has lost its keys says so by its candidate, whose ticket the log must still have use for.
+//! It counts among the lost, and never rejoins. One that has kept its keys makes the quorum that admits it.
+//!
 //! No silent site is passed over, since f hostile sites and the lost votes could be most of a quorum
 //! with it. So this is safe unless the hostile and the lost sites are a whole quorum, which takes all f
 //! hostile ones, since no more than f + 1 may be lost. Such a quorum may have gone on alone, so it
@@ -31,10 +34,10 @@ use septet_follower::{
     runtime::{Runtime, Watched},
     store::Writer,
 };
-use septet_ledger::{DiskState, ProblemKind, Site, handover::LOST_VOTES};
+use septet_ledger::{DiskState, Notice, ProblemKind, Site, Statement, handover::LOST_VOTES};
 use septet_protocol::{
     Identity, encode,
-    wire::{Nonce, Round, SignedVoteStatus, VoteStatus},
+    wire::{Nonce, Reply, Round, SignedVoteStatus, VoteStatus},
 };
 use septet_zone::trie::Hash;
 use std::{collections::BTreeMap, sync::Arc};
@@ -114,14 +117,48 @@ pub(crate) fn standing(
     gate.chain.is_in_force().then_some(SignedVoteStatus(standing, signature.to_bytes()))
 }
 
+/// What a candidate's warden has told it.
+#[derive(Default)]
+pub struct Candidate {
+    pub ticket: Option<Notice>,
+    /// The site's incarnation in force has ended, since it has lost its votes or its keys.
+    pub is_predecessor_unfit: bool,
+}
+
+/// The word of a candidate whose predecessor cannot speak for itself.
+pub(crate) fn standing_of_predecessor(
+    gate: &VoteGate,
+    keyring: &Keyring,
+    nonce: Nonce,
+) -> Option<Reply> {
+    let candidate = gate.candidate.lock();
+    let speaks = candidate.is_predecessor_unfit && !gate.chain.is_in_force();
+    let ticket = candidate.ticket.clone().filter(|_| speaks)?;
+    let signature = keyring.identity().sign(&message(gate, nonce, VoteStatus::HasLostVotes));
+    let signed = SignedVoteStatus(VoteStatus::HasLostVotes, signature.to_bytes());
+    Some(Reply::StandingByTicket(signed, ticket.into()))
+}
+
+/// The standing, and the incarnation that it is about.
 fn verify(
-    signed: SignedVoteStatus,
+    (signed, ticket): (SignedVoteStatus, Option<&Notice>),
     gate: &VoteGate,
     site: Site,
     nonce: Nonce,
 ) -> Option<(Identity, VoteStatus)> {
-    let card = gate.chain.head.with(|head| head.affairs.roster.card(site).cloned())?;
-    let key = VerifyingKey::from_bytes(&card.member.identity).ok()?;
+    let affairs = gate.chain.head.get().affairs;
+    let card = affairs.roster.card(site)?;
+    let signer = match ticket {
+        None => card.member.identity,
+        Some(ticket @ Notice { statement: Statement::Ticket(candidacy), .. })
+            if (ticket.site, signed.0) == (site, VoteStatus::HasLostVotes)
+                && affairs.is_acceptable(&gate.node.cluster, ticket) =>
+        {
+            candidacy.member.identity
+        }
+        Some(_) => return None,
+    };
+    let key = VerifyingKey::from_bytes(&signer).ok()?;
     key.verify_strict(&message(gate, nonce, signed.0), &Signature::from(signed.1)).ok()?;
     Some((card.member.identity, signed.0))
 }
@@ -156,8 +193,8 @@ pub(super) async fn wait(
 
     let (mut nonce, standings) = (Nonce::default(), Mutex::new(BTreeMap::new()));
     rand_core::Rng::fill_bytes(&mut ctx.child("nonce"), &mut nonce);
-    let hear = |site, signed: SignedVoteStatus| {
-        standings.lock().extend(verify(signed, gate, site, nonce).map(|it| (site, it)));
+    let hear = |site, signed, ticket: Option<&Notice>| {
+        standings.lock().extend(verify((signed, ticket), gate, site, nonce).map(|it| (site, it)));
     };
     let at_start = gate.chain.sealed.height();
     let stuck = async {

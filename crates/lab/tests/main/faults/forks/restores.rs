@@ -230,6 +230,12 @@ fn three_sites_with_snapshots_from_before_three_recoveries_of_others_rejoin_too(
 }
 
 #[test]
+fn one_site_that_has_kept_its_keys_rejoins_beside_two_that_have_lost_theirs() {
+    let harm = ["rm -r data; mv data.aside data", "rm -r data/* secrets/*", "rm -r secrets/*"];
+    assert!(three_sites_rejoin(harm, &[], PATIENCE.max(Duration::from_secs(90))));
+}
+
+#[test]
 #[should_panic(expected = "only a rescue helps")]
 fn known_bug_24_three_sites_that_have_lost_their_keys_rejoin_four_sound_ones() {
     let harm = ["rm -r data/* secrets/*"; 3];
