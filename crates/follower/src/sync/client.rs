@@ -39,6 +39,8 @@ struct Connection<E: Runtime> {
     unanswered: usize,
     /// How many links to the site had been made when it first had a reply.
     links_made: Option<u64>,
+    /// That of its quickest pledge. Other replies may have waited for something.
+    round_trip: Option<Duration>,
 }
 
 impl<E: Runtime> Source<E> {
@@ -138,7 +140,14 @@ impl<E: Runtime> Source<E> {
         let (ctx, hooks) = (&self.ctx, &self.transfers.node.hooks);
         let dial = |address| async move {
             let (sink, stream) = ctx.dial(hooks.route(address)).await?;
-            anyhow::Ok(Connection { address, sink, stream, unanswered: 0, links_made: None })
+            anyhow::Ok(Connection {
+                address,
+                sink,
+                stream,
+                unanswered: 0,
+                links_made: None,
+                round_trip: None,
+            })
         };
         let known = self.address(self.other_port).context("no such site")?;
         let moved = self.transfers.moved_sites().into_iter().filter(|card| card.id == self.site);
@@ -154,6 +163,8 @@ impl<E: Runtime> Source<E> {
             Some(connection) => connection,
             None => self.connect().await?,
         };
+        let asked_at = matches!(requests[0], Request::Pledge(_)).then(|| self.ctx.current());
+        let known = (connection.links_made, connection.round_trip.unwrap_or_default());
         for request in &requests[connection.unanswered..] {
             // A source that has no place for the connection has answered and closed it already.
             let _closed = super::send(
@@ -164,10 +175,12 @@ impl<E: Runtime> Source<E> {
         }
         let length = select! {
             length = super::receive_length(&mut connection.stream, MAX_REPLY_BYTES) => length?,
-            _ = suspect_a_stall(&self.ctx, &self.transfers, self.site, connection.links_made) => {
+            _ = suspect_a_stall(&self.ctx, &self.transfers, self.site, known) => {
                 bail!("it is silent, and older than a link")
             },
         };
+        let took = asked_at.and_then(|at| self.ctx.current().duration_since(at).ok());
+        connection.round_trip = connection.round_trip.into_iter().chain(took).min();
         let reply: Reply = super::receive_body(&mut connection.stream, length).await?;
         connection
             .links_made
@@ -253,13 +266,13 @@ async fn suspect_a_stall(
     ctx: &impl Runtime,
     transfers: &Transfers,
     site: Site,
-    known: Option<u64>,
+    (known, round_trip): (Option<u64>, Duration),
 ) {
     transfers
         .links_made
         .until(|made| known.is_some_and(|known| links_made(made, site) > known))
         .await;
-    ctx.sleep(transfers.node.timing.exchange).await;
+    ctx.sleep(transfers.node.timing.exchange.max(round_trip * 3 / 2)).await;
 }
 
 #[cfg(test)]
@@ -307,6 +320,31 @@ mod tests {
             assert_eq!(steps(&mut source).await, Some(0));
             transfers.links_made.update(|made| made.insert(1, 1));
             assert_eq!(steps(&mut source).await, Some(0));
+        });
+    }
+
+    #[test]
+    fn a_connection_that_is_only_far_is_kept_when_its_link_is_made_anew() {
+        use septet_protocol::outage::{Answer, PledgeClient};
+        const ROUND_TRIP: Duration = Duration::from_millis(600);
+        deterministic::Runner::default().start(|ctx| async move {
+            let transfers = crate::Follower::for_test(0).transfers;
+            let card = transfers.chain.head.get().affairs.roster.card(1).unwrap().clone();
+            let mut listener = ctx.bind(card.transfer_address(1)).await.unwrap();
+            ctx.child("port").spawn(move |ctx| async move {
+                let (_, mut sink, mut stream) = listener.accept().await.unwrap();
+                while receive::<Envelope>(&mut stream, MAX_REQUEST_BYTES).await.is_ok() {
+                    commonware_runtime::Clock::sleep(&ctx, ROUND_TRIP).await;
+                    let _closed = send(&mut sink, &Reply::Pledge(Answer::Abstains)).await;
+                }
+            });
+            let mut source = Source::new(ctx.child("source"), transfers.clone(), 1);
+            let question = PledgeClient::default().question(card.member.identity, 0, [0; 16]);
+            for links in 1..=2 {
+                let reply = source.ask(Request::Pledge(question), 3 * ROUND_TRIP).await;
+                assert!(matches!(reply, Ok(Reply::Pledge(_))), "it has given the connection up");
+                transfers.links_made.update(|made| made.insert(1, links));
+            }
         });
     }
 

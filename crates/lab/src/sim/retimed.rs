@@ -71,6 +71,35 @@ async fn tell_long_table(world: &World) -> Result<(), Violation> {
     Ok(())
 }
 
+/// Four sites are down, and the other three are 300 ms apart where the table says 25.
+pub fn slow_survivors(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(tell_slow_survivors(world))), None, None)
+}
+
+async fn tell_slow_survivors(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    let end = world.time.now() + 60 * SECOND;
+    let set_delays = |delay| {
+        for (from, to) in [(1, 2), (1, 3), (2, 3)].into_iter().flat_map(|(a, b)| [(a, b), (b, a)]) {
+            world.network.link(from, to, |link| {
+                (link.delay, link.is_exact, link.slow_until) = (delay, true, end + SECOND);
+            });
+        }
+    };
+    set_delays(3 * SECOND / 10);
+    (4..=7).for_each(|site| faults::crash(world, site, Crash::Kill, end));
+    world.time.sleep(15 * SECOND).await;
+    while world.time.now() < end {
+        if let Some(site) = (1..=3).find(|site| !status(world, *site).is_in_outage) {
+            let problem = format!("site {site} refuses, although two others are in reach");
+            return Err(Violation { promise: Promise::Live, problem });
+        }
+        world.time.sleep(SECOND / 20).await;
+    }
+    set_delays(SECOND / 100);
+    clients::wait_until_all_is_well(world).await
+}
+
 fn table(one_way_ms: u64) -> Delays {
     Delays::uniform(Duration::from_millis(one_way_ms))
 }

@@ -268,6 +268,11 @@ fn all_promises_hold_while_sites_miss_or_forget_a_new_table_of_delays() {
 }
 
 #[test]
+fn slow_survivors_serve_without_a_break() {
+    assert_eq!(sim::retimed::slow_survivors(0).violation, None);
+}
+
+#[test]
 fn an_outage_ends_although_an_earlier_table_of_delays_was_far_too_long() {
     assert_eq!(sim::retimed::outage_after_a_long_table(0).violation, None);
 }
