@@ -87,10 +87,15 @@ All of 16 seeds gave a stale answer, and in two the first was an old serial. In 
 
 The third fault can also be a crash, while a second honest site is behind too (`known_bug_09_two_liars_and_a_crash_deceive_two_sites_that_are_behind`). Two honest sites then do object, but four survivors beside two liars
 would hear the same. Heeding a single objection would let one hostile site keep the zone dark through every outage, as long as an objection is only a word.
-A seal cannot be invented, so [a site that has seen one far above its own refuses](bug-93-stale-answers-while-catching-up.md). It cannot heed every seal, since a liar may withhold the version of a recent one.
+A seal cannot be invented, so [a site that has seen one far above its own refuses](bug-93-stale-answers-while-catching-up.md). It cannot wait for the version of every seal, since a liar may withhold a recent one.
 Nor would that end the bug: the two objections can be up to 2 s late, and so be from before the update.
 One liar is enough if two sites have crashed (`known_bug_09_one_liar_and_two_crashes_deceive_two_sites_that_are_behind`). The simulator showed that in 8 of 20 seeds, in one of them 1.7 s after the link to a site that was ahead had come back.
-Since [bug 132](bug-132-withheld-seal-after-a-power-cut.md) a site can list the blocks of a withheld version, so it could heed every seal that comes with an objection. That would leave only the late objections. It needs a proof in each answer, and was not built.
+
+Two fixes were tried later.
+
+- **Heeding every seal was kept.** A replica now refuses all while it has seen a later seal and has neither its version nor its block. A liar can withhold the version, but one of any three honest sites has the block, and the others fetch that.
+  The test is `no_pledges_make_a_replica_serve_that_lacks_the_block_of_a_seal_that_it_has_seen`. Liars must now hide their own seals, and the simulator's had to learn that. The cost (D9): a survivor that is behind refuses until it has the block. The time before a seal arrives is left, and so is a process that only stands in.
+- **A pledge from every site that is not absent was rejected**, since it breaks "still served" (B16). With it, `a_withheld_seal_does_not_darken_an_outage_after_a_power_cut` failed: two sites are down, one hostile site takes no part in ordering, and the honest survivors refuse.
 
 No rule ends it and keeps the promise that survivors serve. Take a site that hears four pledges, nothing from a fifth site, and from the last two only answers that are a second old and show no newer seal.
 In one run two of the pledges are lies, and their givers have just saved an update with the other three. In the other run the four are honest, the fifth is dead, and the last two are hostile, and can go on like that for good.

@@ -59,7 +59,8 @@ pub enum Finding {
     Superseded(Superseded),
     /// This site cannot tell whether the others are down, or out of its reach.
     TooFewPledges,
-    /// More than f sites pledge, but more than f others neither do so nor are absent.
+    /// More than f sites pledge, but more than f others neither do so nor are absent. Or a seal
+    /// proves a block that this site lacks.
     Unconfirmed,
     /// Enough sites have pledged until then.
     Outage(Duration, Pledged),
@@ -345,6 +346,10 @@ impl Tally {
                 false => Finding::TooFewPledges,
             };
         };
+        // Rule: with a third fault, all who pledge may lie or be behind. One honest survivor has the block.
+        if self.proven.lacks_a_block {
+            return Finding::Unconfirmed;
+        }
         // Every further pledge can only clear doubts, so those that end a little sooner count too.
         let until = end.min(now + self.timing.renewal);
         sets.iter_mut().for_each(|set| set.retain(|pledge| pledge.1 >= until));

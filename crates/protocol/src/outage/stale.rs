@@ -9,7 +9,7 @@
 //! |---|---|
 //! | a successor's, or that of a rescue's renewal | all |
 //! | over [`MAX_BLOCKS`] above the site's version | all, until it has fetched a nearer version |
-//! | less far ahead | the serial, and what has changed once it has fetched that version |
+//! | less far ahead | the serial, and what has changed once it has fetched that version. A replica refuses all while it lacks the block too |
 //! | of another history | nothing, unless more than f sites show such a seal as their own: then all |
 //!
 //! A hostile site may be the only one with a seal that is a little ahead, and may withhold its version.
@@ -74,6 +74,8 @@ pub enum Superseded {
 pub struct Proven {
     /// The height and the revision of the log's highest seal, if the site cannot account for that.
     pub(super) ahead: Option<(u64, Revision)>,
+    /// A replica has neither that version nor its block.
+    pub(super) lacks_a_block: bool,
     /// More than f sites hold a later revision than the site has fetched, or can account for.
     pub(super) is_outrun: bool,
     /// A later revision that more than f sites have withdrawn with.
@@ -83,8 +85,10 @@ pub struct Proven {
 
 impl Proven {
     /// For a replica, which refuses all that its `own` doubts list.
-    pub(super) fn allow_for(&mut self, own: &Doubts) {
-        self.estate_revision.take_if(|theirs| own.changes.iter().any(|it| it.revision == *theirs));
+    pub fn allow_for(&mut self, own: &Doubts) {
+        let lists = |theirs: Revision| own.changes.iter().any(|it| it.revision == theirs);
+        self.estate_revision.take_if(|theirs| lists(*theirs));
+        self.lacks_a_block = self.ahead.is_some_and(|(_, theirs)| !lists(theirs));
     }
 
     /// Why a site at `own` must refuse all queries, if it must.
@@ -275,6 +279,7 @@ impl KnownSeals {
             .filter_map(|(site, it)| Some((*site, (it.own.height(), it.estate_revision?))));
         Proven {
             ahead: later(&self.of_log),
+            lacks_a_block: false,
             is_outrun: revision_of_more_than(faults, unfetched, covered).is_some(),
             estate_revision: revision_of_more_than(faults, estates, covered),
             superseded,

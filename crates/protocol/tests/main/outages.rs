@@ -650,6 +650,26 @@ fn no_pledges_make_a_site_serve_that_has_seen_a_seal_far_above_its_own() {
     assert!(serves(10, 10), "a liar that withholds one version darkens it");
 }
 
+/// As with two liars and a crash, once a site that vouches has shown the seal of version 10.
+#[test]
+fn no_pledges_make_a_replica_serve_that_lacks_the_block_of_a_seal_that_it_has_seen() {
+    let serves = |changes| {
+        let (mut tally, mut now) =
+            (Tally::new(Timing::new(&Default::default()), roster(), STEP), STEP);
+        for time in until_ms(2_100) {
+            now = time;
+            tally.note_question(7, now);
+            (1..=4).for_each(|site| tally.hear(site, pledge(9, &[]), now));
+            (5..=6).for_each(|site| tally.hear(site, Word::Vouches, now));
+        }
+        tally.note_seal(10, Revision::exact(10));
+        tally.proven.allow_for(&doubts(at(9), changes));
+        matches!(tally.find(at(9), now), Finding::Outage(..))
+    };
+    assert!(!serves(Vec::new()), "it denies a saved update");
+    assert!(serves(vec![Change { height: 10, revision: Revision::exact(10), facts: Vec::new() }]));
+}
+
 /// A pledge lists nothing that its giver has sealed.
 #[test]
 fn between_two_ticks_no_pledge_counts_whose_giver_has_sealed_a_change_that_this_site_lacks() {
