@@ -23,8 +23,11 @@ A process that stands in has the same rules, but hears no peer's date, and count
 **Cost.** In an outage, a site whose clock is up to a day ahead, and which no peers outvote, refuses names that much too early. With the default lifetime that is after a week of outage. A guard whose clock is
 a week or more ahead refuses queries with DO, where it gave marked answers. Resolvers that set DO and do not validate lose the expired names. No format or protocol has changed.
 
-**What remains.** After a stop of over a day with a reboot, a site sends the signatures until its administrator confirms the date (`known_bug_60_after_a_long_stop_expired_signatures_are_sent_until_the_date_is_confirmed`).
+**After a reboot.** A site that awaits confirmation also goes by its date if three sites would vote for that, or if a time daemon had set it when the replica started. The daemon counts only after a reboot, since the uptime is the better witness otherwise.
+Neither lets the date onto the log. The cost (B16): a time source that is a week ahead at a reboot darkens queries with DO, unless the sites in reach outvote it.
+The tests are `after_a_long_stop_signatures_expire_by_a_date_for_which_three_other_sites_would_vote` and `a_time_daemon_makes_signatures_expire_only_after_a_reboot_and_confirms_no_date`. No real daemon was run.
+
+**What remains.** After a stop of over a day with a reboot, a site that has neither sends the signatures until its administrator confirms the date (`known_bug_60_after_a_long_stop_expired_signatures_are_sent_until_the_date_is_confirmed`).
 
 If all machines were rebooted, that cannot be fixed. The sites see the same after a month without power as after a minute, if their clocks have all come back a month ahead, and then the signatures are good.
 To refuse in both runs would let a wrong date take the zone down for every validator, although sites must serve while a date awaits confirmation. After a true stop a validator fails whether they are sent or not.
-If three other sites were not rebooted, or have confirmed the date, a site could take their word. That was not tried.

@@ -83,6 +83,12 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     let memory_bytes = septet_warden::memory_bytes(&config)?;
     let mirrors =
         config.mirrors.clone().map(|it| (FeedPort::bind(it.listen, options.incarnation), it.admit));
+    // The sandbox forbids that question.
+    let synchronized =
+        septet_server::is_clock_synchronized().then(|| septet_replica::Confirmation {
+            date_ms: septet_protocol::timing::as_ms(std::time::SystemTime::now()),
+            uptime_ms: septet_server::since_boot().as_millis() as u64,
+        });
     let mut gaps = Vec::new();
     // Rule: no thread has been started yet, so this binds them all.
     if !options.unconfined {
@@ -125,6 +131,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         dns_settings: config.dns,
         http,
         confirmation: options.confirmed,
+        synchronized,
         awake_since: options.awake_since.map(std::time::Duration::from_millis),
         watermark: watermark.or(options.watermark.map(|it| *it)),
         has_witness: witnessed.is_some(),

@@ -56,6 +56,11 @@ impl DateQuorum {
         reports.into_keys().collect()
     }
 
+    /// How many sites would vote for the date of `site`.
+    pub fn voters_for(&self, site: Site, uptime_ms: u64) -> usize {
+        self.recent(uptime_ms).values().filter(|it| it.accepts.contains(&site)).count()
+    }
+
     /// The sites that accept a date which `quorum` sites accept, of a leader that is not `benched`.
     fn members(&self, quorum: usize, benched: &[Site], uptime_ms: u64) -> BTreeSet<Site> {
         let mut reports = self.recent(uptime_ms);

@@ -102,6 +102,44 @@ fn after_a_long_stop_without_a_reboot_signatures_expire_by_the_uptime() {
     assert_eq!(days_believed(1, STOP_MS), 0, "the machine was rebooted");
 }
 
+#[test]
+fn after_a_long_stop_signatures_expire_by_a_date_for_which_three_other_sites_would_vote() {
+    let (replica, sealed_s) = after_a_stop(30 * DAY_MS);
+    let own = replica.node.site;
+    let days = Vec::from_iter(replica.node.peers().take(3).map(|site| {
+        let report = DateReport {
+            date_ms: replica.node.date_ms(),
+            accepts: [own].into(),
+            holds_order: false,
+        };
+        replica.dates.quorum.hear(site, report, replica.node.uptime_ms());
+        (replica.dates.expiry_time_s().unwrap() - sealed_s) / 86_400
+    }));
+    assert_eq!(days, [0, 0, 30]);
+    assert!(!replica.dates.may_follow(replica.node.date_ms(), &[]));
+}
+
+#[test]
+fn a_time_daemon_makes_signatures_expire_only_after_a_reboot_and_confirms_no_date() {
+    let days_believed = |boot_id: u32| {
+        let (replica, mut log) =
+            (Replica::for_test_at(0, Duration::from_millis(DAY_MS)), Log::new(1, 1));
+        let date_ms = replica.node.date_ms();
+        log.time_ms = date_ms - 30 * DAY_MS;
+        log.make_key();
+        for leader in 1..=7 {
+            log.append(|it| (it.leader, it.uptime_ms, it.sign_more) = (leader, DAY_MS, true));
+            log.time_ms += 2_000 * u64::from(leader == 6);
+        }
+        replica.follower.tip.head.set(Head::of(log.state()));
+        replica.dates.boot_id.get_or_init(|| boot_id);
+        replica.dates.synchronized.get_or_init(|| Confirmation { date_ms, uptime_ms: DAY_MS });
+        assert!(!replica.dates.may_follow(date_ms, &[]));
+        (replica.dates.believed_date_ms(log.time_ms) - log.time_ms + DAY_MS / 2) / DAY_MS
+    };
+    assert_eq!([0, 1].map(days_believed), [0, 30]);
+}
+
 /// The site cannot tell this stop from a step forward, in which the same signatures are good.
 #[test]
 #[should_panic(expected = "expired signatures are sent")]

@@ -134,13 +134,13 @@ pub fn until_ended(setup: Setup) -> Result<()> {
 }
 
 /// The time by which `site` judges whether a signature has expired, while it hears no peer's date.
-fn expiry_clock(site: Site, confirmation: Option<Confirmation>) -> ExpiryClock {
+fn expiry_clock(site: Site, words: [Option<Confirmation>; 2]) -> ExpiryClock {
     let boot_id = super::boot_id().unwrap_or_default();
     Box::new(move |version, held| {
         let (claim, time_ms) = (version.seal().claim, as_ms(SystemTime::now()));
         let uptime_ms = since_boot().as_millis() as u64;
         let own = Block { leader: site, time_ms, uptime_ms, boot_id, ..Block::default() };
-        let believed_ms = date_believed_alone(&version.state().progress.clock, &own, confirmation);
+        let believed_ms = date_believed_alone(&version.state().progress.clock, &own, words);
         Claim { time_ms: believed_ms.max(claim.time_ms + held.as_millis() as u64), ..claim }
             .time_s()
     })
@@ -154,8 +154,11 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
     let (status, cluster) = (Arc::new(Mutex::new(status)), Arc::new(setup.cluster));
     let mut node = Node::new(cluster.clone(), site, Arc::new(uptime), Arc::new(SystemTime::now))?;
     (node.incarnation, node.hooks) = (incarnation, setup.conduct);
-    let standby =
-        Arc::new(Standby::new(node, setup.policy, expiry_clock(site, setup.confirmation)));
+    let standby = Arc::new(Standby::new(
+        node,
+        setup.policy,
+        expiry_clock(site, [setup.confirmation, setup.synchronized]),
+    ));
     let follower = &standby.follower;
     follower.use_cards(&setup.replaced);
     follower.transfers.ask_predecessors(setup.predecessors.map(|it| it.sites).unwrap_or_default());
@@ -247,7 +250,7 @@ mod tests {
             log.append(|block| block.sign_more = true);
             let version = Arc::new(log.versions.pop().unwrap().0);
             let confirmation = is_confirmed.then_some(Confirmation { date_ms, uptime_ms });
-            let expiry_time_s = expiry_clock(7, confirmation)(&version, Duration::ZERO);
+            let expiry_time_s = expiry_clock(7, [confirmation, None])(&version, Duration::ZERO);
             let since_s = expiry_time_s - version.seal().claim.time_s();
             (since_s + 1_800) / 3_600
         };
