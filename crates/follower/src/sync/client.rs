@@ -154,7 +154,9 @@ impl<E: Runtime> Source<E> {
         let port =
             |it: SiteCard| it.transfer_address(it.member.incarnation ^ u64::from(self.other_port));
         let calls = Vec::from_iter(moved.map(port).chain([known]).map(|it| Box::pin(dial(it))));
-        Ok(futures::future::select_ok(calls).await?.0)
+        let call = futures::future::select_ok(calls).await;
+        self.steps.update(|count| *count += 1);
+        Ok(call?.0)
     }
 
     async fn exchange_once(&mut self, requests: &[Request]) -> anyhow::Result<Reply> {
