@@ -87,8 +87,12 @@ impl Rescue<'_> {
     }
 
     fn renew(&mut self) -> Result<()> {
+        let mut settle = "rescue settle --dir $DIR testimony-*".to_owned();
+        if !self.stage.witnesses {
+            settle += &format!(" --not-restored {}", listed(&self.survivors));
+        }
         for &site in &self.survivors {
-            self.stage.fleet.run(site, "rescue settle --dir $DIR testimony-*")?;
+            self.stage.fleet.run(site, &settle)?;
         }
         self.reach(Step::Settle)?;
         if self.stage.algorithm == Some(13) {
