@@ -320,8 +320,14 @@ impl Mirror {
         port: usize,
         mut receiver: Receiver<impl Stream>,
     ) -> Result<Infallible> {
+        let mut was_piece = false;
         loop {
             let message = link::receive(&mut receiver).await?;
+            // The next piece of a large version is always there, and would keep the asks from leaving.
+            let is_piece = matches!(message, ToMirror::Changes(_));
+            if std::mem::replace(&mut was_piece, is_piece) && is_piece {
+                commonware_runtime::reschedule().await;
+            }
             self.state.update(|state| self.take(state, port, message))?;
         }
     }
