@@ -13,6 +13,7 @@ use septet_ledger::{
     Delays, Site, Status,
     operators::{Action, Mandate, Proposal},
 };
+use septet_server::{Denials, Outage};
 use std::time::Duration;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -93,6 +94,49 @@ async fn tell_slow_survivors(world: &World) -> Result<(), Violation> {
         if let Some(site) = (1..=3).find(|site| !status(world, *site).is_in_outage) {
             let problem = format!("site {site} refuses, although two others are in reach");
             return Err(Violation { promise: Promise::Live, problem });
+        }
+        world.time.sleep(SECOND / 20).await;
+    }
+    set_delays(SECOND / 100);
+    clients::wait_until_all_is_well(world).await
+}
+
+/// Two sites are down, and a third needs 1.2 s for each reply.
+pub fn slow_third_site(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(tell_slow_third_site(world))), None, None)
+}
+
+async fn tell_slow_third_site(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    // Each site must have an older SOA of its own.
+    world.wait_for("a lap of serials", || status(world, 1).serial > Some(10)).await?;
+    let end = world.time.now() + 20 * SECOND;
+    let set_delays = |delay| {
+        for (from, to) in (1..=4).flat_map(|other| [(5, other), (other, 5)]) {
+            world.network.link(from, to, |link| {
+                (link.delay, link.is_exact, link.slow_until) = (delay, true, end + SECOND);
+            });
+        }
+    };
+    (6..=7).for_each(|site| faults::crash(world, site, Crash::Kill, end));
+    let view = |site| world.warden(site).replica().expect("it runs").replica.exposed().view();
+    let is_changing = || view(1).fences.contains_serial();
+    world.wait_for("an update that is not yet sealed", is_changing).await?;
+    set_delays(6 * SECOND / 10);
+    while world.time.now() < end {
+        for site in 1..=4 {
+            match &view(site).outage {
+                Some(Outage {
+                    denials: Denials::WithOlderSoa(soa),
+                    is_serial_sure: false,
+                    version,
+                    ..
+                }) if soa.serial != version.serial() => {
+                    let problem = format!("site {site} shows an older SOA with two sites absent");
+                    return Err(Violation { promise: Promise::Rising, problem });
+                }
+                _ => {}
+            }
         }
         world.time.sleep(SECOND / 20).await;
     }

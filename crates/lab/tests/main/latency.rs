@@ -273,6 +273,13 @@ fn slow_survivors_serve_without_a_break() {
 }
 
 #[test]
+fn no_denial_has_an_older_soa_beside_two_sites_that_are_down_and_one_that_is_slow() {
+    let outcome = sim::retimed::slow_third_site(0);
+    assert_eq!(outcome.violation, None);
+    assert!(outcome.tally.contains_key("an answer is marked"), "{:#?}", outcome.tally);
+}
+
+#[test]
 fn an_outage_ends_although_an_earlier_table_of_delays_was_far_too_long() {
     assert_eq!(sim::retimed::outage_after_a_long_table(0).violation, None);
 }
