@@ -86,18 +86,24 @@ impl<'a> Hindsight<'a> {
         let Self { cluster, key, up_to_date } = self;
         let bare = Mandate { proposal: proposal.clone(), approvals: Vec::new() };
         let (body, deadline) = (borsh::to_vec(&bare).ok()?, Instant::now() + http::REQUEST_TIMEOUT);
-        let denials = http::at_all(cluster, |site| {
+        let are_denials = http::at_all(cluster, |site| {
             while up_to_date.contains(&site.id) && Instant::now() < deadline {
                 let request = http::agent(http::REQUEST_TIMEOUT).post(http::url(site, "/mandate"));
                 match request.send(&body) {
-                    Err(ureq::Error::StatusCode(NO_DECISION)) => return Some(()),
+                    Err(ureq::Error::StatusCode(NO_DECISION)) => return Some(true),
                     Err(ureq::Error::StatusCode(_)) => thread::sleep(ASK_AGAIN),
-                    _ => break,
+                    reply => {
+                        let shown: SealedDecision = decode(reply.ok()?.into_body())?;
+                        return shown.verify(proposal, &cluster.origin, key).map(|_| false);
+                    }
                 }
             }
             None
         });
-        if denials.iter().flatten().count() >= cluster.threshold() {
+        // A site of release 0.1.0 denies all decisions for a moment after its start.
+        if !are_denials.contains(&Some(false))
+            && are_denials.iter().flatten().count() >= cluster.threshold()
+        {
             return Some(Fate::Undecided);
         }
         let (decision, sites) =
@@ -136,7 +142,10 @@ fn post<T: BorshDeserialize>(
     body: &impl BorshSerialize,
 ) -> Option<T> {
     let request = http::agent(http::REQUEST_TIMEOUT).post(http::url(replica, path));
-    let body = request.send(borsh::to_vec(body).ok()?).ok()?.into_body();
+    decode(request.send(borsh::to_vec(body).ok()?).ok()?.into_body())
+}
+
+fn decode<T: BorshDeserialize>(body: ureq::Body) -> Option<T> {
     borsh::from_slice(&body.into_with_config().limit(MAX_DECISION_BYTES).read_to_vec().ok()?).ok()
 }
 

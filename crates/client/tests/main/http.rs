@@ -451,3 +451,20 @@ fn a_names_history_has_every_saved_change_or_says_that_it_may_not() {
     assert_eq!(told(&[current, current, cut_off]), Some(2));
     assert_eq!(told(&[current, current, liar]), Some(2));
 }
+
+/// Someone on the path passes the sites' signed statements on, and replaces their histories.
+#[test]
+#[should_panic(expected = "a forgery is believed")]
+fn known_bug_778_a_history_that_nobody_has_signed_is_not_believed() {
+    let event = Event { number: 0, time_s: 9, by: "nobody".into(), what: "deleted".into() };
+    let forged = serde_json::to_vec(&History { since_s: 0, events: vec![event] }).unwrap();
+    let ports = [1, 2, 3, 4].map(|id| {
+        let fence = move |nonce| signed_fence(id, 1, Some(5), nonce);
+        fenced_replica((id, 5), fence, (Sealed::at(4), forged.clone(), Sealed::at(4)))
+    });
+    let told = operators::history(&cluster(ports), &name("ink.quill"));
+    assert!(
+        !told.is_some_and(|(it, is_whole)| is_whole && it.events.len() == 1),
+        "a forgery is believed"
+    );
+}

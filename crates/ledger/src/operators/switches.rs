@@ -4,7 +4,7 @@
 //! those that it would undo.
 
 use super::{Action, Office, Prior, Verb};
-use crate::{books, census, undelegated::Entry};
+use crate::{books, census, history, undelegated::Entry};
 use septet_zone::{Name, trie::Key};
 
 /// The numbers are part of the replicated state.
@@ -76,7 +76,12 @@ impl Office<'_> {
         // This one also lifts the holds that updates have made.
         let lifts_all = matches!(action, Action::ForNames { verb: Verb::Release, .. });
         let undone = Vec::from_iter(subjects.iter().map(|subject| {
-            let holds = lifts_all.then(|| Entry::read(self.books, subject).marks.holds);
+            let holds = lifts_all.then(|| {
+                (
+                    Entry::read(self.books, subject).marks.holds,
+                    history::last_change_of_holds(self.books, subject),
+                )
+            });
             (self.books.get(&key(switch.opposite(), subject)), holds)
         }));
         let digest = crate::digest("septet 1 switches", &undone);

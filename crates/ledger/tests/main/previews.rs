@@ -116,6 +116,32 @@ fn an_order_that_was_left_over_undoes_no_later_one() {
     }
 }
 
+/// Bug 981.
+#[test]
+fn a_release_lifts_no_hold_that_a_registrar_has_lifted_and_made_anew() {
+    let mut it = crate::registry::Registry::of(septet_ledger::Level::V8, "d0 NS a.\n");
+    it.send(1, "hold d0~").unwrap();
+    let names = vec!["d0.quill.".into()];
+    let release = bound(&it.log, Action::ForNames { verb: Verb::Release, names });
+    ["release d0~", "hold d0~"].iter().for_each(|line| it.send(1, line).unwrap());
+    assert_eq!(order(&mut it.log, release), Err(Objection::Changed));
+}
+
+#[test]
+#[should_panic(expected = "the newer lock is gone")]
+fn known_bug_777_an_order_that_was_checked_before_the_raise_undoes_no_later_one() {
+    let names = |verb| Action::ForNames { verb, names: vec!["d0.quill.".into()] };
+    let mut log = Log::serving_at(septet_ledger::Level::V7, 1, 1);
+    order(&mut log, names(Verb::Lock)).unwrap();
+    let left_over = names(Verb::Unlock);
+    assert!(Preview::of(&log.cluster, log.state(), left_over.clone()).prior.is_none());
+    let raise = Action::RaiseLevel { level: septet_ledger::Level::V8, without: Vec::new() };
+    for action in [raise, names(Verb::Unlock), names(Verb::Lock)] {
+        order(&mut log, action).unwrap();
+    }
+    assert!(order(&mut log, left_over).is_err(), "the newer lock is gone");
+}
+
 #[test]
 fn a_release_lifts_no_hold_that_a_registrar_has_made_since() {
     let mut it = crate::registry::Registry::of(septet_ledger::Level::V8, "d0 NS a.\n");

@@ -186,3 +186,18 @@ fn the_highest_view_wins_over_a_longer_fork_and_a_missing_block_matters_only_if_
     certified[3].2 = true;
     assert!(settle(&log, &base, &certified, &[4]).1);
 }
+
+#[test]
+#[should_panic(expected = "the rescue aborts")]
+fn known_bug_772_blocks_of_an_unknown_level_do_not_abort_a_rescue() {
+    let mut log = Log::serving(1, 1);
+    let base = log.versions.last().unwrap().0.clone();
+    let level = Level(Level::NEWEST.0 + 1);
+    let raise = septet_ledger::operators::Action::RaiseLevel { level, without: Vec::new() };
+    crate::operators::order(&mut log, raise).unwrap();
+    let (mut blocks, last) = (blocks_after(&log, &base), log.blocks.last().unwrap().block());
+    let next = Block { height: last.height + 1, parent: last.digest(), ..last.clone() };
+    blocks.push((next, last.height + 1, true));
+    let settled = septet_ledger::contained::run(|| settle(&log, &base, &blocks, &[]));
+    assert!(settled.is_some(), "the rescue aborts");
+}

@@ -66,12 +66,14 @@ async fn mandate(
     let void = (StatusCode::BAD_REQUEST, "no mandate that is in force here\n");
     let mandate: Mandate = borsh::from_slice(&body).map_err(|_| void)?;
     // A log whose date is ahead stands still, and exposes nothing, until an order takes it back.
-    let is_visible = replica.mempool.exposed().is_some_and(|it| it.has_decided(&mandate.proposal));
-    let sealed = replica.stored().filter(|_| is_visible);
+    let is_visible = replica.mempool.exposed().map(|it| it.has_decided(&mandate.proposal));
+    let stored = replica.stored().filter(|it| it.state().has_decided(&mandate.proposal));
+    let is_undecided = is_visible == Some(false) && stored.is_none();
+    let sealed = stored.filter(|_| is_visible == Some(true));
     if let Some(decision) = sealed.and_then(|it| SealedDecision::of(&it, &mandate.proposal)) {
         return Ok((StatusCode::OK, encode(&decision)));
     }
-    replica.order(&mandate).map_err(|_| void)?;
+    replica.order(&mandate).map_err(|_| if is_undecided { void } else { NOT_READY })?;
     Ok((StatusCode::ACCEPTED, Bytes::new()))
 }
 

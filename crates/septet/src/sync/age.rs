@@ -16,6 +16,8 @@ use septet_zone::{
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Age {
     Unknown,
+    /// An export of a release that named no version. It may be of an earlier cluster.
+    OldExport,
     Stamped(Stamp),
     Exported(Version),
 }
@@ -26,13 +28,14 @@ impl Age {
             (Some(stamp), version) if version.is_none_or(|it| stamp.time_ms <= it.time_ms) => {
                 Self::Stamped(stamp)
             }
+            (_, None) if frame.is_export() => Self::OldExport,
             (_, version) => version.map_or(Self::Unknown, Self::Exported),
         }
     }
 
     fn cluster(&self) -> Option<[u8; 8]> {
         match self {
-            Self::Unknown => None,
+            Self::Unknown | Self::OldExport => None,
             Self::Stamped(Stamp { cluster, .. }) | Self::Exported(Version { cluster, .. }) => {
                 Some(*cluster)
             }
@@ -66,6 +69,7 @@ impl Later {
     pub fn obstacle(&self, name: &Name) -> Option<Obstacle> {
         self.ages.iter().find_map(|age| {
             let (count, time_ms) = match age {
+                Age::OldExport => return Some(Obstacle::NoStamp),
                 Age::Unknown => (None, 0),
                 Age::Stamped(stamp) => (Some(stamp.changes), stamp.time_ms),
                 Age::Exported(version) => (None, version.time_ms),

@@ -151,7 +151,9 @@ impl Plan {
         names.dedup();
         let unusable: HashSet<Name> =
             files.unusable.iter().flat_map(|it| it.name.iter_suffixes()).collect();
-        names.retain(|name| !unusable.contains(name));
+        let tops: HashSet<&Name> = files.unusable.iter().map(|it| &it.name).collect();
+        let is_below_one = |name: &Name| name.iter_suffixes().any(|it| tops.contains(&it));
+        names.retain(|name| tops.is_empty() || !unusable.contains(name) && !is_below_one(name));
         plan.skipped
             .extend(files.unusable.iter().map(|it| (it.name.clone(), Obstacle::Unusable(it.line))));
         for name in names {

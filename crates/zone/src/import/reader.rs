@@ -152,6 +152,7 @@ impl Reader<'_> {
             }
             return Ok(());
         }
+        // Rule: only an entry that can be read to its end is passed over. Any other may hold further records.
         let is_lenient = self.on_unusable == OnUnusable::List;
         let unusable = |reason| {
             let name = Name::from_octets([owner, self.apex.as_slice()].concat().into());
@@ -160,6 +161,8 @@ impl Reader<'_> {
         match check_supported(owner, rtype).and_then(|()| Ok(names::check(owner, self.apex.len())?))
         {
             Err(reason) if is_lenient => {
+                tokens.allow_all_spellings(rtype);
+                rdata::scan(rtype, &mut tokens)?;
                 contents.unusable.push(unusable(reason));
                 return Ok(());
             }
@@ -170,8 +173,8 @@ impl Reader<'_> {
         }
         self.rdata.clear();
         match rdata::read(rtype, &mut tokens, &mut self.rdata) {
-            // Registrants type these.
-            Err(reason) if is_lenient && rtype == Rtype::DS => {
+            // Registrants type these. The data is there once it has been read.
+            Err(reason) if is_lenient && rtype == Rtype::DS && !self.rdata.is_empty() => {
                 contents.unusable.push(unusable(reason));
                 return Ok(());
             }

@@ -134,3 +134,36 @@ fn the_roster_of_a_lost_history_is_not_taken_for_being_higher() {
     let roster = septet_client::operators::newest_roster(cluster.description()).unwrap();
     assert_eq!(roster.sites[0].member.incarnation, 1);
 }
+
+/// Bug 982. `submit` takes the status 400 to mean that the order was never decided.
+#[test]
+fn a_site_that_has_just_restarted_does_not_deny_an_order_that_is_done() {
+    let cluster = start(ZONE, "shop r2\n");
+    let shell = Shell::of(&cluster);
+    shell.succeed("operator propose --out shop.json hold shop");
+    ["o1", "o2"].iter().for_each(|it| shell.approve("operator approve shop.json --key $KEY", it));
+    shell.succeed("operator submit shop.json");
+    let mut bare: septet_ledger::operators::Mandate =
+        septet_warden::files::read_json(&shell.folder.join("shop.json")).unwrap();
+    bare.approvals.clear();
+    fs::write(shell.folder.join("bare"), borsh::to_vec(&bare).unwrap()).unwrap();
+    cluster.sites().for_each(|site| cluster.stop(site));
+    cluster.start(1);
+    let url = format!("http://127.0.0.1:{}/mandate", cluster.description().replicas[0].http_port);
+    let mut curl = std::process::Command::new("curl");
+    curl.args([
+        "-so",
+        "/dev/null",
+        "--noproxy",
+        "*",
+        "-w",
+        "%{http_code}",
+        "--data-binary",
+        "@bare",
+        &url,
+    ]);
+    assert_eq!(
+        String::from_utf8(curl.current_dir(&shell.folder).output().unwrap().stdout).unwrap(),
+        "503"
+    );
+}

@@ -79,3 +79,24 @@ fn a_later_update_stays_even_if_it_found_nothing_to_change() {
     let later = ["a", "missed"].map(|it| (it.into(), Obstacle::ChangedLater));
     assert_eq!((changes(&found), skipped(&found)), (vec![], later.into()));
 }
+
+fn changes_in_a_restored_cluster(older_file: impl Fn(String) -> String) -> Vec<String> {
+    let mut it = Registry::new(Level::NEWEST, NAMES);
+    let [monday, _] = it.export();
+    it.script("add new~ 60 NS a.");
+    let [zone, owners] = it.export();
+    let it = super::backups::restored(&zone, &owners).unwrap();
+    changes(&plan(&it, &older_file(monday), None).unwrap())
+}
+
+/// Bug 1002.
+#[test]
+fn an_export_that_names_no_version_may_be_older_than_the_cluster() {
+    assert_eq!(changes_in_a_restored_cluster(|it| it.replace("; septet version", ";")), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "delete new")]
+fn known_bug_1002_so_may_a_file_without_a_stamp() {
+    assert_eq!(changes_in_a_restored_cluster(|_| format!("{APEX}{NAMES}")), [""; 0]);
+}

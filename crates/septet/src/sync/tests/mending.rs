@@ -50,6 +50,16 @@ fn the_files_of_two_exports_are_refused() {
     }
 }
 
+#[test]
+#[should_panic(expected = "taken as one backup")]
+fn known_bug_624_so_are_two_of_release_0_1_0_that_differ_in_an_owner() {
+    let mut it = Registry::new(Level::V7, "a NS a.\n");
+    let [_, owners] = it.export();
+    it.script("transfer a~ r3\nadd a~ 60 NS b.");
+    let [zone, owners] = [&it.export()[0], &owners].map(|it| it.replace("; septet version", ";"));
+    assert!(restored(&zone, &owners).is_err(), "taken as one backup");
+}
+
 /// Bug 625.
 #[test]
 fn new_names_do_not_make_up_for_the_loss_of_half_a_registrars_own() {
@@ -178,4 +188,24 @@ fn a_restore_gives_no_name_an_owner() {
     it.script("add user~ 60 NS ns.co~");
     let [zone, owners] = it.export();
     assert_eq!(restored(&zone, &owners).unwrap().content(), it.content());
+}
+
+/// Bug 1000.
+#[test]
+fn the_names_below_a_stray_delegation_stay() {
+    let it = Registry::new(Level::NEWEST, "shop.co NS a.\n");
+    assert_eq!(
+        changes(&it.plan(BACKEND, "co NS a.\nshop.co NS a.\nb NS a.\n", None)),
+        ["create b"]
+    );
+}
+
+/// Bug 1001.
+#[test]
+fn an_entry_that_may_have_swallowed_others_stops_the_run() {
+    for lines in
+        ["a DS 1 13 2 (x\nb NS a.\nc DS 1 13 2 x)", "a DS 1 13 2 00b NS a.", "a CNAME a.b NS a."]
+    {
+        assert!(files(&format!("{APEX}a NS a.\n{lines}\n"), None).is_err(), "{lines}");
+    }
 }

@@ -29,6 +29,9 @@ fn update(it: &mut Registry, lines: &str) {
 
 /// None if the import refuses the files.
 fn random_import(rng: &mut StdRng) -> Option<Registry> {
+    if rng.random_bool(0.5) {
+        return Some(Registry::new(Level::NEWEST, "a A 192.0.2.1\nns.a A 192.0.2.1\n"));
+    }
     let mut zone = format!("{APEX}ns.a A 192.0.2.1\n{}", pick(rng, &["", "@ NS ns.a\n"]));
     let mut owners = String::from("none - reserved\n");
     for name in ["a", "b", "\\034\\059.b"] {
@@ -47,7 +50,12 @@ fn random_step(it: &mut Registry, rng: &mut StdRng) {
         pick(rng, &[("NS", &other[..]), ("A", "192.0.2.1"), ("A", "192.0.2.2"), ("TXT", &text)]);
     let action = match rng.random_range(0..12) {
         0..4 => set(&name, rtype, &[data]),
-        4..6 => set(&name, rtype, &[]),
+        4 => set(&name, rtype, &[]),
+        // An address moves down by two labels.
+        5 => {
+            order_if_allowed(it, set(&name, "A", &[]));
+            set(&format!("x.ns.{name}"), "A", &["192.0.2.1"])
+        }
         6 => set("quill.", "NS", &["a.", &other][..rng.random_range(1..=2)]),
         7..9 => {
             use Verb::*;
@@ -67,6 +75,10 @@ fn random_step(it: &mut Registry, rng: &mut StdRng) {
             return update(it, &pick(rng, &lines));
         }
     };
+    order_if_allowed(it, action);
+}
+
+fn order_if_allowed(it: &mut Registry, action: Action) {
     let preview = Preview::of(&it.log.cluster, it.log.state(), action.clone());
     if preview.decision.is_ok() {
         it.order(action);
@@ -103,7 +115,7 @@ fn disagreement(it: &Registry) -> Option<&'static str> {
 
 #[test]
 fn no_imports_updates_and_orders_set_the_zone_the_books_and_the_backup_apart() {
-    for seed in 0..100 {
+    for seed in 0..400 {
         let mut rng = StdRng::seed_from_u64(seed);
         let Some(mut it) = random_import(&mut rng) else { continue };
         for step in 0..80 {
@@ -171,4 +183,31 @@ fn a_backup_is_restored_with_a_held_name_above_an_address_that_level_7_has_overl
     let [zone, owners] = it.export();
     it.order(Action::RaiseLevel { level: Level::V8, without: Vec::new() });
     assert_eq!(without_keys(&restored(&zone, &owners).unwrap()), without_keys(&it));
+}
+
+/// Bug 606.
+#[test]
+fn a_backup_is_restored_though_an_order_had_deleted_the_record_of_the_cluster_key() {
+    let mut it = Registry::new(Level::V7, "a NS a.\n");
+    let tag = it.log.versions.last().unwrap().0.key().public().id().tag;
+    it.order(Action::RollKey { algorithm: None });
+    it.log.idle(5_000);
+    it.log.finish_resharing();
+    for _ in 0..100 {
+        (0..9).for_each(|_| drop(it.log.idle(30_000)));
+        order_if_allowed(&mut it, Action::RetireKey { tag, ds_ttl_s: 1 });
+    }
+    it.order(set("_seal.quill.", "TXT", &[]));
+    let [zone, owners] = it.export();
+    assert!(zone.matches("\tDNSKEY\t").count() == 1 && !zone.contains("cluster-key="), "{zone}");
+    assert_eq!(without_keys(&restored(&zone, &owners).unwrap()), without_keys(&it));
+}
+
+#[test]
+#[should_panic(expected = "one entry has")]
+fn known_bug_604_the_list_of_a_registrars_orphan_hosts_is_bounded() {
+    let hosts = String::from_iter((0..20_000).map(|k| format!("h{k}.d A 192.0.2.1\n")));
+    let it = restored(&format!("{APEX}{hosts}"), "d r1 undelegated\n").unwrap();
+    let most = it.fetch().undelegated.iter().map(|it| it.hosts.len()).max().unwrap();
+    assert!(most <= 8_192, "one entry has {most} hosts");
 }
