@@ -60,7 +60,8 @@ impl Pauses {
 
     /// The same from level 8 on. The marker moves up to each short pause that is dropped.
     fn note_with_latest(&mut self, height: u64, length_ms: u64) {
-        let (mut marker, mut all) = (self.complete_after().min(height - 1), self.list.clone());
+        let (mut marker, mut all) =
+            (self.complete_after().min(height.saturating_sub(1)), self.list.clone());
         if length_ms >= MIN_PAUSE_MS {
             all.push(Pause { height, length_ms });
             self.list.retain(|pause| pause.length_ms > self.forgotten_ms);
