@@ -28,3 +28,5 @@ No test restores a real kernel's memory.
 Each vote takes one more read and one more flush.
 
 **What remains.** Votes wait only if both the warden and the replica are later than 0.1.0. A file system that ignores `O_DIRECT`, or moves blocks as it writes, still hides the file from a restored kernel.
+A machine that is restored with its memory still pledges until its warden has read the file and ended the replica, which takes up to 350 ms (`known_bug_784_a_machine_that_is_restored_with_its_memory_gives_no_pledge`).
+Each pledge could wait for a read too. That was not built, since one hung witness would then darken three survivors.

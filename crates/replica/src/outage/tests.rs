@@ -105,6 +105,24 @@ fn histories() -> [Arc<Version>; 3] {
     [first, newest(&lost), newest(&restored)]
 }
 
+/// Its disk was confirmed at the moment of the snapshot. It has woken and cast a vote, and its warden
+/// has yet to read the witness, which has later ones.
+#[test]
+#[should_panic(expected = "its pledge counts")]
+fn known_bug_784_a_machine_that_is_restored_with_its_memory_gives_no_pledge() {
+    let own = newest(&Log::serving(1, 0));
+    Runner::default().start(|ctx| async move {
+        let replica = start(&ctx, &own).await;
+        replica.expect_witness();
+        replica.confirm_disk();
+        let (pledge, _) = select! {
+            _ = replica.gate.wait_for_witness(Default::default()) => unreachable!("no warden answers"),
+            stance = stance(&ctx, &replica) => stance,
+        };
+        assert!(pledge.is_none_or(|it| !it.is_disk_confirmed), "its pledge counts");
+    });
+}
+
 #[test]
 fn a_replica_that_is_shown_a_seal_far_above_its_own_waits_for_no_pledges() {
     let [own, far, _] = histories();

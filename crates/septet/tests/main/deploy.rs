@@ -36,7 +36,7 @@ fn init_at(site: Machine, id: usize, host: &str, port: u16) -> Machine {
     let administrator = Machine::new();
     administrator.succeed("operator keygen dee --administrator");
     send(&administrator, "dee.administrator", &site, "dee.administrator");
-    site.succeed(&format!("site init {id} {INIT} --host {host} {ports}"));
+    site.succeed(&format!("site init {id} {INIT} --no-witness --host {host} {ports}"));
     site
 }
 
