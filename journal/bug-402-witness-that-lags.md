@@ -25,7 +25,15 @@ The simulator's votes now wait for a witness in every run, and its snapshots nee
 No test restores a real kernel's memory.
 
 **Cost.** Promise N5 is weaker: a witness that is missing, fails or hangs makes its site one of the two faults, and so does a paused warden. The site still follows the zone and answers queries.
-Each vote takes one more read and one more flush.
+Each vote takes one more read and one more flush. These are the times of `septet update` for single updates, as the median and the longest of 25 to 60, in ms.
+Seven sites shared four cores and one busy disk, which was busier in the later run.
+
+| Delay between sites | Before, two runs | After |
+|---|--:|--:|
+| None | 26 (55), 28 (65) | 44 (120) |
+| 25 ms | 140 (189), 154 (222) | 152 (922) |
+| `deploy/world.csv`, five sites up | 834 (1,018), 777 (922) | 819 (975) |
+| The same, once they serve after `kill -9` of all five wardens | 810 (907), 829 (883) | 853 (914) |
 
 **What remains.** Votes wait only if both the warden and the replica are later than 0.1.0. A file system that ignores `O_DIRECT`, or moves blocks as it writes, still hides the file from a restored kernel.
 A machine that is restored with its memory still pledges until its warden has read the file and ended the replica, which takes up to 350 ms (`known_bug_784_a_machine_that_is_restored_with_its_memory_gives_no_pledge`).

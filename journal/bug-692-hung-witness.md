@@ -9,6 +9,6 @@
 **Fix.** A process of its own, `septet site witness-helper`, reads and writes the file, and holds nothing else. Its last write may outlast its warden.
 So each write locks the file, and goes ahead only if the file holds what that warden last saw there.
 
-**Test.** `what_waits_for_a_hung_witness_holds_nothing_that_the_next_warden_needs`.
+**Test.** `what_waits_for_a_hung_witness_holds_nothing_that_the_next_warden_needs`, which fails without the helper. The first case, with a frozen volume, now passes too.
 
 **Cost.** One more process for each site with a witness, and one more trip through a pipe for each vote.

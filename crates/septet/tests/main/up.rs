@@ -43,7 +43,7 @@ fn seven_sites_serve_the_sample_and_resume_with_what_was_saved() {
     assert_eq!(status["replicas"][6]["incarnation"], 1);
 
     let family = descendants(up.pid());
-    assert_eq!(family.len(), 14);
+    assert_eq!(family.len(), 21);
     assert!(up.stop(Signal::SIGINT).success());
     assert!(family.iter().all(|pid| parent(*pid).is_none()));
     machine.fail("status --cluster c/cluster.json --json", "no replica answers");

@@ -49,6 +49,12 @@ impl Helper {
     }
 }
 
+impl Drop for Helper {
+    fn drop(&mut self) {
+        let _ = self.0.as_mut().map(Child::wait);
+    }
+}
+
 /// It ends when its input does. A tether would end it with the thread that has started it.
 fn start(path: &Path) -> io::Result<Child> {
     let mut command = Command::new("/proc/self/exe");

@@ -51,7 +51,8 @@ struct State {
     failure: Option<String>,
     /// When the last attempt to bring the file up to date began.
     tried_at: Option<Instant>,
-    writer: Option<thread::Thread>,
+    writer: Option<thread::JoinHandle<()>>,
+    is_ending: bool,
     /// The latest process of each incarnation, if it has been shown all that the file held.
     voters: BTreeMap<u64, Voter>,
     /// How many processes have been shown the record.
@@ -90,14 +91,15 @@ impl Witness {
         let witness = Self(Arc::new(Mutex::new(State { record, ..State::default() })));
         let shared = Arc::downgrade(&witness.0);
         let writer = thread::spawn(move || {
-            while let Some(witness) = shared.upgrade().map(Self) {
+            while let Some(witness) = shared.upgrade().map(Self).filter(|it| !it.state().is_ending)
+            {
                 witness.state().tried_at = Some(Instant::now());
                 witness.note_outcome(witness.update(&file, &mut known));
                 drop(witness);
                 thread::park_timeout(poll_interval);
             }
         });
-        witness.state().writer = Some(writer.thread().clone());
+        witness.state().writer = Some(writer);
         witness
     }
 
@@ -147,6 +149,18 @@ impl Witness {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Returns when the writer and its helper have ended, unless the volume hangs.
+    pub fn end(&self) {
+        let deadline = Instant::now() + Duration::from_secs(1);
+        self.state().is_ending = true;
+        self.state().writer.iter().for_each(|writer| writer.thread().unpark());
+        while self.state().writer.as_ref().is_some_and(|it| !it.is_finished())
+            && Instant::now() < deadline
+        {
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+
     pub fn is_on_disk(&self) -> bool {
         self.state().writer.is_some()
     }
@@ -177,7 +191,7 @@ impl Witness {
             record.note(number, new);
             voter.waiting = Some(vote).filter(|vote| *vote > 0);
             match writer {
-                Some(writer) if is_urgent => writer.unpark(),
+                Some(writer) if is_urgent => writer.thread().unpark(),
                 Some(_) => {}
                 None => voter.waiting.into_iter().for_each(|vote| voter.let_send(vote)),
             }
