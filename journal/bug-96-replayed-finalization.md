@@ -30,6 +30,9 @@ For the time between the first new block and the first recovery we worked throug
 | Open a resharing after a long pause, without a ticket | It would use up a period of the keys with which [three restored sites rejoin](bug-24-three-old-disks.md), before their candidates have tickets. That would need a rescue where none is needed now |
 | Take a certificate only from three peers | Two hostile sites can complete a certificate for one honest site alone. That one goes on, and the other four could never follow |
 
+[Bug 890](bug-890-third-site-carries-a-lost-history.md) later built the third cure, for leaps only. That stops a site which sends just its last certificate. It does not stop one that sends the lost certificate of the very view that the new history is in.
+Nothing in such a certificate tells the histories apart, so only the first two cures can end this bug.
+
 ## An attempt to break it
 
 By reading only, and nothing was found.

@@ -43,9 +43,13 @@ impl Laggards {
         *latest = view.max(*latest);
     }
 
+    pub fn certified(&self, peer: &Identity) -> u64 {
+        self.certified.get(peer).copied().unwrap_or(0)
+    }
+
     /// Whether `peer` has yet to leave a view that this replica left at a time within `when`.
     pub fn is_behind(&self, peer: &Identity, when: Range<Duration>) -> bool {
-        let certified = self.certified.get(peer).copied().unwrap_or(0);
+        let certified = self.certified(peer);
         self.left.iter().any(|(view, at)| *view > certified && when.contains(at))
     }
 }

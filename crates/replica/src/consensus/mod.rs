@@ -11,6 +11,7 @@ mod attendance;
 mod backoff;
 mod blocks;
 mod health;
+mod horizon;
 mod laggards;
 mod late_votes;
 mod leaders;
@@ -60,6 +61,7 @@ use commonware_parallel::Sequential;
 use commonware_runtime::{Handle, Spawner as _, Supervisor as _};
 use commonware_utils::{NZUsize, NonZeroDuration, sync::Mutex};
 use futures::{StreamExt, stream::FuturesUnordered};
+use horizon::Horizon;
 use leaders::Leaders;
 use monitor::LeaderMonitor;
 use observer::{Observer, Shortcut};
@@ -272,13 +274,22 @@ impl<E: Runtime> Consensus<E> {
         ));
         let ctx = self.ctx.child("epoch").with_attribute("number", epoch);
         let voter = Voter::new(ctx.child("voter"), self, &leaders, &timer, backoff, monitor);
+        // After a rejoin, fewer than f + 1 signers of the last certificate may be left.
+        let (own, rejoined_view) = (timer.clone(), scheme.rejoined_view().unwrap_or(0));
+        let horizon = Arc::new(Horizon {
+            scheme: scheme.clone(),
+            faults: self.node.cluster.faults(),
+            laggards: timer.laggards.clone(),
+            own_view: Box::new(move || own.view().max(rejoined_view)),
+        });
+        let repairs = (repairs.0, horizon.repairs(repairs.1));
         let certificates = (
             Bundled(certificates.0, self.bundle.clone(), Urgency::Soon),
-            laggards::Certificates {
+            horizon.certificates(laggards::Certificates {
                 inner: certificates.1,
                 scheme: scheme.clone(),
                 laggards: timer.laggards.clone(),
-            },
+            }),
         );
         let floor = self.finalizations.floor(&mut ctx.child("floor"), progress, &scheme);
         let observer = Observer::new(ctx.child("shortcut"), scheme.clone(), epoch);

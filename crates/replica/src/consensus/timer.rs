@@ -114,6 +114,11 @@ impl ViewTimer {
         }
     }
 
+    /// The view that the engine is in.
+    pub fn view(&self) -> u64 {
+        self.current.lock().0
+    }
+
     /// The engine has left `view`. It reports that before it waits in the next one.
     pub fn view_ended(&self, view: u64, has_block: bool) {
         let mut current = self.current.lock();

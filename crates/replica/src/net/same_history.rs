@@ -6,6 +6,7 @@
 //! Rule: a replica that may have been restored neither reads from nor writes to a peer in force until
 //! that has [answered its mark](crate::vote_gate::fitness) with no seal of another history. Of two
 //! processes with different histories, at least one was started or restored after they last agreed.
+//! A site from before the fork agrees with both, and `consensus/horizon.rs` keeps it from joining them.
 
 use super::Net;
 use commonware_cryptography::ed25519::PublicKey;

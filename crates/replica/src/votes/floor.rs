@@ -145,6 +145,12 @@ impl Finalizations {
         self.shown.lock().extend(theirs.into_iter().take(EPOCHS).filter_map(decode));
     }
 
+    /// Forgets all that peers have shown.
+    pub fn forget_shown(&self) {
+        self.shown.lock().clear();
+        self.proven.set(None);
+    }
+
     /// Where the engine for the epoch of `progress` starts, unless its own journal is further.
     pub fn floor(
         &self,

@@ -82,6 +82,11 @@ impl Scheme {
         Self { rejoined_view: view, ..self }
     }
 
+    /// That view.
+    pub fn rejoined_view(&self) -> Option<u64> {
+        self.rejoined_view
+    }
+
     /// Notes each signature in `unsent`, which the journal of its engine reads.
     pub fn noting(self, unsent: UnsentVote) -> Self {
         Self { unsent, ..self }

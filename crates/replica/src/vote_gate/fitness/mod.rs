@@ -122,6 +122,14 @@ pub struct Marks {
     loading: BTreeSet<(Site, bool)>,
     /// The genuine seals in the peers' first answers, each with the digest of its block.
     seals: Vec<(SealedPauses, Hash)>,
+    shown: Vec<Shown>,
+}
+
+/// The finalizations in a peer's first answer, and the seal that tells which history they are of.
+struct Shown {
+    site: Site,
+    seal: Option<SealedPauses>,
+    finalizations: Vec<bytes::Bytes>,
 }
 
 impl Marks {
@@ -133,7 +141,7 @@ impl Marks {
         let sealed = answer.seal.as_ref().map_or(0, PausesProof::claimed_height);
         let unsealed = sealed.saturating_add(1)..=answer.block_height;
         let is_first = self.unsealed.insert(site, unsealed).is_none();
-        self.weigh(gate, answer, is_first || after_leap);
+        self.weigh(gate, site, answer, is_first || after_leap);
     }
 
     /// Such a peer does not count as having answered, since it may find more in its files.
@@ -145,11 +153,11 @@ impl Marks {
         after_leap: bool,
     ) {
         let is_first = self.loading.insert(port);
-        self.weigh(gate, answer, is_first || after_leap);
+        self.weigh(gate, port.0, answer, is_first || after_leap);
     }
 
     /// Only a first answer says how far the log has got, or a hostile peer could keep it waiting.
-    fn weigh(&mut self, gate: &VoteGate, answer: Recollection, is_first: bool) {
+    fn weigh(&mut self, gate: &VoteGate, site: Site, answer: Recollection, is_first: bool) {
         let Recollection { mark: theirs, seal, finalizations, .. } = answer;
         let highest = self.highest_heard.and(theirs.mark);
         // One of this run that it has not made yet shows that its memory was restored too.
@@ -168,8 +176,32 @@ impl Marks {
             proof.verify_with_block(&gate.node.cluster.origin, &own.key())
         });
         if is_first && sealed.as_ref().is_none_or(|(sealed, _)| gate.chain.agrees_with(sealed)) {
-            self.seals.extend(sealed);
-            gate.finalizations.hear(finalizations, gate.node.cluster.genesis.sites.len());
+            self.seals.extend(sealed.clone());
+            self.hear_finalizations(
+                gate,
+                Shown { site, seal: sealed.map(|it| it.0), finalizations },
+            );
+        }
+    }
+
+    /// Rule: those of a history that f + 1 peers contradict do not count, since no quorum goes on with
+    /// it. A replica whose own version is from before the fork cannot tell otherwise.
+    fn hear_finalizations(&mut self, gate: &VoteGate, new: Shown) {
+        let cluster = &gate.node.cluster;
+        let hear = |it: &Shown| {
+            gate.finalizations.hear(it.finalizations.clone(), cluster.genesis.sites.len())
+        };
+        hear(&new);
+        self.shown.push(new);
+        let is_lost = |one: &Shown| {
+            let others = self.shown.iter().filter(|other| {
+                one.seal.as_ref().zip(other.seal.as_ref()).is_some_and(|(a, b)| !a.agrees_with(b))
+            });
+            BTreeSet::from_iter(others.map(|it| it.site)).len() > cluster.faults()
+        };
+        if self.shown.iter().any(is_lost) {
+            gate.finalizations.forget_shown();
+            self.shown.iter().filter(|it| !is_lost(it)).for_each(hear);
         }
     }
 
@@ -227,9 +259,9 @@ async fn run(ctx: impl Runtime, gate: Arc<VoteGate>, keyring: Arc<Keyring>) -> a
     }
     let run = gate.node.date_ms();
     let own = sign_mark(kept, run, &gate, keyring.identity());
-    let (first, (unsealed, loading, seals)) = (own.clone(), Default::default());
+    let (first, (unsealed, loading, seals, shown)) = (own.clone(), Default::default());
     let highest_heard = kept.and(gate.witnessed.lost());
-    let marks = Marks { first, own, highest_heard, unsealed, loading, seals };
+    let marks = Marks { first, own, highest_heard, unsealed, loading, seals, shown };
     let marks = Watched::new(marks);
     let fitness = Fitness { ctx: &ctx, gate: &gate, keyring: &keyring, marks: &marks };
     let vouch_and_mark = async {
@@ -353,7 +385,7 @@ impl<E: Runtime> Fitness<'_, E> {
         loop {
             let date_ms = gate.node.date_ms();
             if gate.has_leapt_since(gate.vouched_at_ms.get()) {
-                marks.with(|marks| marks.seals.clear());
+                marks.with(|marks| (marks.seals, marks.shown) = Default::default());
                 gate.peers.doubt_histories(gate.node.peers());
                 select! {
                     _ = exchange::exchange_marks_after_leap(ctx, gate, marks) => {},

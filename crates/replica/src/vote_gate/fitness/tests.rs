@@ -525,6 +525,32 @@ fn known_bug_96_a_finalization_of_a_lost_history_does_not_stop_the_log() {
     });
 }
 
+/// It was down since before the snapshots. Site 1 has run on through the rollback, and answers first.
+#[test]
+fn a_replica_from_before_a_fork_does_not_start_from_a_finalization_of_the_lost_history() {
+    let [present, lost] = septet_ledger::testing::two_histories(0);
+    let common = Arc::new(Log::serving(1, 0).versions.pop().unwrap().0);
+    with_replica(|mut ctx, replica, keyring| async move {
+        replica.follower.tip.sealed.set(Some(common));
+        let answer = async {
+            for site in 1..=4 {
+                let (version, view) = if site == 1 { (&lost, 900) } else { (&present, 10) };
+                let peer = peer_with(&replica, version, version);
+                peer.finalizations.note(finalization(&replica, view, [3, 4, 5, 6, 7]));
+                play(&ctx, site, peer).await;
+                ctx.sleep(Duration::from_secs(1)).await;
+            }
+        };
+        assert!(futures::join!(start(&ctx, &replica, &keyring), answer).0.is_none());
+        let scheme = Scheme::verifier(&replica.node.cluster.id, &with_voting_keys(&replica));
+        let floor =
+            replica.finalizations.floor(&mut ctx, &replica.chain.head.get().progress, &scheme);
+        let is_present =
+            matches!(floor, Floor::Finalized(it) if it.proposal.round.view().get() == 10);
+        assert!(is_present, "its engine starts in the lost history");
+    });
+}
+
 /// Both histories have gone on to epoch 1 since the snapshots, with the keys that those hold.
 #[test]
 fn a_finalization_of_a_lost_history_does_not_count_once_an_epoch_has_ended() {

@@ -1,0 +1,170 @@
+//! Keeps the certificates of a history that a rollback has lost from the engine.
+//!
+//! They are genuine until an epoch has ended, and an engine that leapt to one would never come back.
+//! A site that was away since before the fork agrees with both histories, so the
+//! [links](crate::net::same_history) alone would let it carry them over.
+//!
+//! Rule: an engine leaps only to a view that f + 1 voters say they have reached. That delays no sound
+//! cluster: of any quorum, f + 1 have signed the certificate, and each repeats its newest while it waits.
+
+use super::laggards::Laggards;
+use crate::votes::Scheme;
+use bytes::Bytes;
+use commonware_codec::Decode;
+use commonware_consensus::{Viewable, simplex::types::Certificate};
+use commonware_cryptography::{
+    certificate::{Scheme as _, Verifier as _},
+    ed25519::PublicKey,
+    sha256::Digest,
+};
+use commonware_p2p::{Message, Receiver};
+use commonware_utils::sync::Mutex;
+use std::{fmt, num::NonZeroUsize, sync::Arc};
+
+/// So many views are no leap. A site that hears only one peer still follows it.
+const NEAR_VIEWS: u64 = 8;
+/// In a message of commonware's resolver, after the request's number.
+const RESPONSE_TAG: u8 = 1;
+
+/// The latest view whose certificates one epoch's engine takes.
+pub struct Horizon {
+    pub scheme: Scheme,
+    pub faults: usize,
+    pub laggards: Arc<Mutex<Laggards>>,
+    pub own_view: Box<dyn Fn() -> u64 + Send + Sync>,
+}
+
+impl Horizon {
+    /// The engine's channel for certificates, without those beyond the horizon.
+    pub fn certificates<R>(self: &Arc<Self>, inner: R) -> Within<R> {
+        Within { inner, horizon: self.clone(), certificate_in: Some }
+    }
+
+    /// The same for its channel for repairs, where a later certificate may answer for an earlier view.
+    pub fn repairs<R>(self: &Arc<Self>, inner: R) -> Within<R> {
+        let certificate_in = |message| {
+            let (_, tag, value) =
+                <(u64, u8, Bytes)>::decode_cfg(message, &((), (), (..).into())).ok()?;
+            (tag == RESPONSE_TAG).then_some(value)
+        };
+        Within { inner, horizon: self.clone(), certificate_in }
+    }
+
+    /// A malformed one is left to the engine, which accuses its sender.
+    fn hides(&self, certificate: Bytes) -> bool {
+        let limits = self.scheme.certificate_codec_config();
+        Certificate::<Scheme, Digest>::decode_cfg(certificate, &limits).is_ok_and(|it| {
+            let near = it.view().get().saturating_sub(NEAR_VIEWS);
+            let has_reached = |voter: &&PublicKey| {
+                voter[..].try_into().is_ok_and(|it| self.laggards.lock().certified(it) >= near)
+            };
+            (self.own_view)() < near
+                && self.scheme.participants().iter().filter(has_reached).count() <= self.faults
+        })
+    }
+}
+
+/// A channel that drops what lies beyond the [`Horizon`], as a broken link would.
+pub struct Within<R> {
+    inner: R,
+    horizon: Arc<Horizon>,
+    certificate_in: fn(Bytes) -> Option<Bytes>,
+}
+
+impl<R: Receiver<PublicKey = PublicKey>> Receiver for Within<R> {
+    type Error = R::Error;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
+        loop {
+            let (peer, bytes) = self.inner.recv().await?;
+            if !(self.certificate_in)(bytes.clone().into()).is_some_and(|it| self.horizon.hides(it))
+            {
+                return Ok((peer, bytes));
+            }
+        }
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        self.inner.capacity()
+    }
+}
+
+impl<R: fmt::Debug> fmt::Debug for Within<R> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.inner.fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::laggards::Certificates, *};
+    use crate::net::directory::public_key;
+    use commonware_codec::Encode;
+    use commonware_consensus::{
+        simplex::types::{Nullification, Nullify},
+        types::{Epoch, Round, View},
+    };
+    use commonware_cryptography::{Signer as _, ed25519::PrivateKey};
+    use commonware_parallel::Sequential;
+    use commonware_utils::iter::NonEmpty;
+    use futures::FutureExt as _;
+    use septet_ledger::{Roster, Site, testing::Log};
+    use std::io;
+
+    #[derive(Debug)]
+    struct One(Option<Message<PublicKey>>);
+
+    impl Receiver for One {
+        type Error = io::Error;
+        type PublicKey = PublicKey;
+
+        async fn recv(&mut self) -> io::Result<Message<PublicKey>> {
+            self.0.take().ok_or(io::ErrorKind::UnexpectedEof.into())
+        }
+
+        fn capacity(&self) -> NonZeroUsize {
+            NonZeroUsize::MIN
+        }
+    }
+
+    fn certificate(roster: &Roster, view: u64) -> Bytes {
+        let votes = [1, 2, 3, 4, 5].map(|site| {
+            let key = PrivateKey::from_seed(u64::from(site));
+            let scheme = Scheme::signer(&[0; 32], roster, site, key.into()).unwrap();
+            Nullify::sign::<Digest>(&scheme, Round::new(Epoch::new(0), View::new(view))).unwrap()
+        });
+        let (scheme, votes) = (Scheme::verifier(&[0; 32], roster), NonEmpty::try_new(votes.iter()));
+        let proof = Nullification::from_nullifies(&scheme, votes.unwrap(), &Sequential);
+        Certificate::<Scheme, Digest>::Nullification(proof.unwrap()).encode()
+    }
+
+    fn passes(mut channel: impl Receiver) -> bool {
+        channel.recv().now_or_never().unwrap().is_ok()
+    }
+
+    /// The engine is in view 10. Sites 6 and 7 hold a lost history, and the others have got to view 100.
+    #[test]
+    fn two_sites_cannot_make_an_engine_leap_into_a_lost_history() {
+        let roster = Log::new(1, 0).affairs().roster.clone();
+        let (scheme, laggards) = (Scheme::verifier(&[0; 32], &roster), Arc::default());
+        let horizon = Arc::new(Horizon { scheme, faults: 2, laggards, own_view: Box::new(|| 10) });
+        let from = |site: Site, bytes: Bytes| {
+            One(Some((public_key(&roster.card(site).unwrap().member.identity), bytes.into())))
+        };
+        let is_taken = |site, view| {
+            let (scheme, laggards) = (horizon.scheme.clone(), horizon.laggards.clone());
+            let inner = from(site, certificate(&roster, view));
+            passes(horizon.certificates(Certificates { inner, scheme, laggards }))
+        };
+        let repairs = |view| {
+            let response = (0_u64, RESPONSE_TAG, certificate(&roster, view)).encode();
+            passes(horizon.repairs(from(7, response)))
+        };
+        assert!(!is_taken(7, 900), "it leaps into the lost history");
+        assert!(is_taken(2, 11));
+        assert_eq!([2, 3].map(|site| is_taken(site, 100)), [false, true]);
+        assert!(!is_taken(7, 900) && !is_taken(6, 900), "it leaps into the lost history");
+        assert_eq!([100, 900].map(repairs), [true, false]);
+    }
+}
