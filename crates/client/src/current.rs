@@ -36,11 +36,27 @@ pub(crate) struct Present(Vec<Statement>);
 
 impl Present {
     /// None if too few sites have a lease, or are in reach. Blocks.
+    ///
+    /// It waits only for 2f + 1 statements of one roster, since f + 1 of those are honest.
     pub fn ask(cluster: &Cluster, key: ZoneKey) -> Option<Self> {
+        Self::ask_for(2 * cluster.threshold() - 1, cluster, key)
+    }
+
+    /// The same with each site that answers at all.
+    fn ask_all(cluster: &Cluster, key: ZoneKey) -> Option<Self> {
+        Self::ask_for(cluster.replicas.len(), cluster, key)
+    }
+
+    fn ask_for(statements: usize, cluster: &Cluster, key: ZoneKey) -> Option<Self> {
         let (nonce, roster) = (rand::random(), |it: &Statement| it.newest.seal.claim.roster);
         (0..TRIES).find_map(|tries| {
             thread::sleep(tries * PAUSE);
-            let replies = http::at_all(cluster, |site| Statement::ask(cluster, key, site, nonce));
+            let asked = cluster.clone();
+            let ask = move |site: &ReplicaEntry| Statement::ask(&asked, key, site, nonce);
+            let replies = http::at_enough(cluster, ask, |so_far| {
+                let rosters = || so_far.iter().flatten().map(roster);
+                rosters().any(|one| rosters().filter(|it| *it == one).count() >= statements)
+            });
             let mut all = Vec::from_iter(replies.into_iter().flatten());
             let is_shared = |it: &&Statement| {
                 all.iter().filter(|other| roster(other) == roster(it)).count() >= it.threshold
@@ -74,7 +90,7 @@ impl Present {
 /// The sites that show by now all that was saved before this call. Only their silence about a change
 /// or a decision means that there is none. Empty if too few sites have a lease. Blocks.
 pub(crate) fn up_to_date(cluster: &Cluster) -> Vec<Site> {
-    let present = cluster.zone_key().ok().and_then(|key| Present::ask(cluster, key));
+    let present = cluster.zone_key().ok().and_then(|key| Present::ask_all(cluster, key));
     let sites = http::at_all(cluster, |site| {
         let fence = present.as_ref()?.0.iter().find(|it| it.site == site.id)?.fence;
         for tries in 0..TRIES {
@@ -97,7 +113,7 @@ pub(crate) fn newest<T>(
     are_alike: impl Fn(&T, &T) -> bool,
 ) -> Option<T> {
     let differ = shown.iter().any(|(_, it)| !are_alike(it, &shown[0].1));
-    let present = differ.then(|| Present::ask(cluster, key)).flatten();
+    let present = differ.then(|| Present::ask_all(cluster, key)).flatten();
     let is_present = |claim: &Claim| {
         let follows = |it: &Statement| may_precede(claim, &it.newest.seal.claim);
         present.as_ref().is_some_and(|it| it.is_said_by_enough(follows))

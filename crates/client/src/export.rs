@@ -206,7 +206,9 @@ struct Fetcher<'a> {
 impl Fetcher<'_> {
     /// Goes on for as long as a round brings anything, or longer turns might, up to [`MAX_ROUNDS`].
     fn newest(mut self, cluster: &Cluster, least_height: u64) -> Result<Traced, ExportError> {
-        let reports = status(cluster);
+        // Without anyone to vouch for a version, each site's height may raise the floor.
+        let reports =
+            if self.wants_current { http::status_of_quorum(cluster) } else { status(cluster) };
         let mut periods = Vec::from_iter(reports.iter().flatten().map(|it| it.serial_period_ms));
         periods.sort_by_key(|&it| Reverse(it));
         let period_ms = periods.iter().take(cluster.threshold()).min().filter(|_| self.wants_exact);

@@ -8,19 +8,33 @@ use septet_ledger::{
 };
 use septet_zone::ZoneKey;
 use serde::de::DeserializeOwned;
-use std::{io::Read, thread, time::Duration};
+use std::{
+    io::Read,
+    sync::{Arc, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest silence in the middle of a reply.
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
 /// For all of a small request and its reply.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// Once enough sites have answered, the rest get as long again, and this.
+const STRAGGLER: Duration = Duration::from_millis(100);
 const MAX_STATUS_BYTES: u64 = 64 * 1024;
 
 /// What each replica says of itself, in the order of [`Cluster::replicas`]: `None` for one that
 /// does not answer. Asks all at once, and blocks for three seconds at most.
 pub fn status(cluster: &Cluster) -> Vec<Option<Status>> {
     ask_all(cluster, "/status", MAX_STATUS_BYTES)
+}
+
+/// The same, but it does not wait for the last f.
+pub(crate) fn status_of_quorum(cluster: &Cluster) -> Vec<Option<Status>> {
+    at_enough(cluster, status_of, |all| {
+        all.iter().filter(|it| it.is_none()).count() < cluster.threshold()
+    })
 }
 
 /// What one replica says of itself, if it answers within three seconds.
@@ -101,6 +115,33 @@ pub(crate) fn at_all<T: Send>(
             cluster.replicas.iter().map(|replica| scope.spawn(|| ask(replica))).collect();
         threads.into_iter().map(|thread| thread.join().ok().flatten()).collect()
     })
+}
+
+/// As [`at_all`], but it returns soon after the results so far are enough.
+pub(crate) fn at_enough<T: Send + 'static>(
+    cluster: &Cluster,
+    ask: impl Fn(&ReplicaEntry) -> Option<T> + Send + Sync + 'static,
+    are_enough: impl Fn(&[Option<T>]) -> bool,
+) -> Vec<Option<T>> {
+    let (began, ask, (sender, replies)) = (Instant::now(), Arc::new(ask), mpsc::channel());
+    for (index, replica) in cluster.replicas.iter().cloned().enumerate() {
+        let (ask, sender) = (ask.clone(), sender.clone());
+        thread::spawn(move || drop(sender.send((index, ask(&replica)))));
+    }
+    drop(sender);
+    let mut results = Vec::from_iter(cluster.replicas.iter().map(|_| None));
+    while !are_enough(&results)
+        && let Ok((index, result)) = replies.recv()
+    {
+        results[index] = result;
+    }
+    let until = Instant::now() + began.elapsed() + STRAGGLER;
+    while let Ok((index, result)) =
+        replies.recv_timeout(until.saturating_duration_since(Instant::now()))
+    {
+        results[index] = result;
+    }
+    results
 }
 
 /// The body at `path`. Reading it fails after `timeout` in all, or past `max_bytes`.

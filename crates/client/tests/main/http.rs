@@ -305,6 +305,17 @@ fn a_history_that_a_rollback_has_lost_is_not_taken_for_the_present_one() {
     }
 }
 
+/// Bug 892. A request to a silent site fails after 3 s.
+#[test]
+fn an_export_does_not_wait_for_a_silent_site() {
+    let (silent, version) = (TcpListener::bind("127.0.0.1:0").unwrap(), Sealed::at(5));
+    let [first, second, third] = [1, 2, 3].map(|id| serving(id, version, version.image()));
+    let cluster = cluster([first, second, third, silent.local_addr().unwrap().port()]);
+    let began = std::time::Instant::now();
+    assert!(export(&cluster, Vec::new()).unwrap().is_fresh);
+    assert!(began.elapsed().as_secs() < 3, "it has waited for {:?}", began.elapsed());
+}
+
 /// Bugs 630 and 635. No status names a level, which means level 6.
 #[test]
 fn neither_the_proof_of_held_names_nor_an_account_can_be_left_out() {
