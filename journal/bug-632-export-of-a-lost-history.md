@@ -16,8 +16,9 @@ pauses must agree with theirs. The version must lie between those seals, by heig
 | Compare only the source's newest seal | A liar shows a present seal, and sends a lost zone |
 | **That, and the version between two seals** | Works with every release. An honest forked site fails by its pauses, and a liar by the date |
 
-**What remains.** A liar passes with a lost version whose height and date both fall within the export's own few moments. That takes a cluster that was restored with its clocks set back to those dates.
+**At level 7** a liar passes with a lost version whose height and date both fall within the export's own few moments. That takes a cluster that was restored with its clocks set back to those dates.
+So new sites send the version's own pauses in a header of the export, which old clients ignore. At level 8 every site does, and no later seal counts any more.
 
-**Cost.** Two more small requests in a row.
+**Cost.** One more small request, and two with a site of 0.1.0.
 
-**Test.** `a_history_that_a_rollback_has_lost_is_not_taken_for_the_present_one`.
+**Tests.** `a_history_that_a_rollback_has_lost_is_not_taken_for_the_present_one` and `nor_is_a_lost_version_whose_height_and_date_fit_the_present_history`.

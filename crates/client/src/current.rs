@@ -5,8 +5,8 @@
 //! So f + 1 sites with a lease, which a forked site lacks, each show a fence and their newest seal.
 //!
 //! Rule: a version is current if, for each of f + 1 such sites, it covers the fence, and lies between
-//! that seal and a later one of the same history, by height and by date. The version's own
-//! [pauses](SealedPauses) would say the same without dates, but no site sends them with the zone.
+//! that seal and a later one of the same history, by height and by date. From level 8 on the later seal
+//! must be the version's own, so that its [pauses](SealedPauses) decide, whatever the clocks did.
 
 use crate::{Cluster, ReplicaEntry, http};
 use septet_ledger::{
@@ -72,7 +72,7 @@ impl Present {
         self.is_said_by_enough(|it| it.newest.agrees_with(sealed))
     }
 
-    /// Whether `version` is current. `later` is any seal that its source has shown afterwards.
+    /// Whether `version` is current. `later` is its own seal, or one that its source has shown afterwards.
     pub fn vouches_for(&self, version: &Claim, later: &SealedPauses) -> bool {
         may_precede(version, &later.seal.claim)
             && self.is_said_by_enough(|Statement { fence, newest, .. }| {

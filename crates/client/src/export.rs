@@ -161,7 +161,7 @@ pub fn fetch(
 }
 
 /// As [`fetch`], of a version that is current by `present`, and at `least_height` or above, if one can
-/// be had. It comes with a later seal of its source, which shows its history.
+/// be had. It comes with its own seal or a later one of its source, which shows its history.
 pub(crate) fn fetch_since(
     cluster: &Cluster,
     present: Option<&Present>,
@@ -264,7 +264,7 @@ impl Fetcher<'_> {
         &self,
         replica: &ReplicaEntry,
         turn: Duration,
-    ) -> Result<impl Read + use<>, ureq::Error> {
+    ) -> Result<(impl Read + use<>, Option<PausesProof>), ureq::Error> {
         let agent = http::patient_agent(turn, self.tick_wait);
         let url = http::url(replica, self.path);
         let is_brief = self.revisions.len() <= 1 && turn == FIRST_TURN;
@@ -275,16 +275,26 @@ impl Fetcher<'_> {
                 agent.get(format!("{url}?{}", hex::encode(has.as_bytes()))).call()
             }
             Some(has) => agent.post(url).send(has.as_bytes()),
-        };
-        Ok(reply?.into_body().into_reader())
+        }?;
+        let history = reply.headers().get(PausesProof::HEADER);
+        let history = history.and_then(|it| borsh::from_slice(&hex::decode(it).ok()?).ok());
+        Ok((BufReader::new(reply.into_body().into_reader()), history))
     }
 
-    /// The newest seal of a site that has offered the version at `height`, and the level under that
-    /// seal. The version's is no higher.
-    fn later_seal(&self, replica: &ReplicaEntry, height: u64) -> Option<(SealedPauses, Level)> {
-        let proof: PausesProof = http::ask_encoded(replica, "/seal")?;
-        let level = proof.level().filter(|_| proof.claimed_height() >= height)?;
-        Some((proof.verify(self.origin, &self.key)?, level))
+    /// The seal that shows the history of `version`, and the level under that seal. The version's is no higher.
+    ///
+    /// Rule: from level 8 on that is the version's own. A site of release 0.1.0 sends no proof with the
+    /// zone, and is asked for its newest.
+    fn later_seal(
+        &self,
+        replica: &ReplicaEntry,
+        version: &Seal,
+        sent: Option<PausesProof>,
+    ) -> Option<(SealedPauses, Level)> {
+        let proof = sent.or_else(|| http::ask_encoded(replica, "/seal"))?;
+        let level = proof.level().filter(|_| proof.claimed_height() >= version.claim.height)?;
+        let sealed = proof.verify(self.origin, &self.key)?;
+        (level < Level::V8 || sealed.seal.claim == version.claim).then_some((sealed, level))
     }
 
     fn fetch(
@@ -293,9 +303,9 @@ impl Fetcher<'_> {
         least_height: u64,
         turn: Duration,
     ) -> Result<Traced, Failure> {
-        let mut body = match self.ask(replica, turn) {
+        let (mut body, history) = match self.ask(replica, turn) {
             Err(ureq::Error::StatusCode(403)) => return Err(Failure::Forbidden),
-            reply => BufReader::new(reply?),
+            reply => reply?,
         };
         let (seal, books) = <(Seal, Hash)>::deserialize_reader(&mut body)?;
         if !seal.verify(self.origin, &self.key) {
@@ -303,7 +313,7 @@ impl Fetcher<'_> {
         } else if !seal.claim.whole {
             return Err(Failure::NotWhole);
         }
-        let (later, level) = self.later_seal(replica, seal.claim.height).unzip();
+        let (later, level) = self.later_seal(replica, &seal, history).unzip();
         let both = self.present.zip(later.as_ref());
         let is_fresh = both.is_some_and(|(present, later)| present.vouches_for(&seal.claim, later));
         if both.is_some_and(|(present, later)| !present.agrees_with(later)) {

@@ -159,6 +159,9 @@ pub struct PausesProof {
 }
 
 impl PausesProof {
+    /// The HTTP header in which an export has that of its version, in hexadecimal.
+    pub const HEADER: &str = "septet-history";
+
     /// The proof for `version`.
     pub fn of(version: &Version) -> Option<Self> {
         let state = version.state();

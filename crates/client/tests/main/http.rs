@@ -305,6 +305,17 @@ fn a_history_that_a_rollback_has_lost_is_not_taken_for_the_present_one() {
     }
 }
 
+/// The clocks were set back with the rollback, so a lost version lies between two present seals.
+#[test]
+fn nor_is_a_lost_version_whose_height_and_date_fit_the_present_history() {
+    let at = |height| Sealed { level: Level::V8, ..Sealed::at(height) };
+    let lost = Sealed { pause_ms: 1, ..at(6) };
+    let first = fenced_replica((1, 50), |_| "null".into(), (at(7), lost.image(), at(7)));
+    let [second, third] = [2, 3].map(|id| serving(id, at(5), at(5).image()));
+    let exported = export(&cluster([first, second, third, DEAD]), Vec::new()).unwrap();
+    assert_eq!((exported.seal.claim.height, exported.is_fresh), (5, true));
+}
+
 /// Bug 892. A request to a silent site fails after 3 s.
 #[test]
 fn an_export_does_not_wait_for_a_silent_site() {

@@ -352,6 +352,8 @@ async fn send_zone(
     let Some(version) = version.await else {
         return (StatusCode::SERVICE_UNAVAILABLE, "no zone yet\n").into_response();
     };
+    let history =
+        PausesProof::of(&version).map(|it| [(PausesProof::HEADER, hex::encode(encode(&it)))]);
     let (sender, mut pieces) = mpsc::channel(2);
     tokio::task::spawn_blocking(move || {
         // The reader sees a failure as a short body.
@@ -365,7 +367,7 @@ async fn send_zone(
         drop(turn);
     });
     let pieces = futures::stream::poll_fn(move |task| pieces.poll_recv(task));
-    Body::from_stream(pieces).into_response()
+    (history, Body::from_stream(pieces)).into_response()
 }
 
 /// Rule: an export waits for the next exact version, since that of the last tick lacks saved updates.
