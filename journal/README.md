@@ -433,6 +433,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bugs 510 and 511](bug-510-snapshot-before-a-restart.md): a snapshot from before a restart got past the witness.
 - [Bugs 520 and 521](bug-520-verdicts-stop-a-far-registrar.md): far sites closed the connection of a large registrar.
 - [Bug 492](bug-492-guard-with-one-socket.md): a guard with one socket lost queries.
+- [Bug 502](bug-502-benched-site-waits-for-its-turn.md): a benched site withheld its vote after a step of the clocks.
 - [Bugs 550 to 552](bug-550-first-deployment.md): a false warning, a wrong default folder and a bare 403 in a first deployment.
 - [Bug 600](bug-600-name-of-256-octets.md): a name of 256 octets aborted every replica.
 - [Bug 601](bug-601-delegation-over-a-record.md): a name was delegated over a record that stayed.
