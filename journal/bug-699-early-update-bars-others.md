@@ -14,6 +14,8 @@
 Skipping every update that is sure to be refused would have been a second copy of the ledger's rules.
 
 **What remains.** An update that requires one value of the SOA does depend on all others. Behind an early one it still bars its connection.
+The [promised order](../docs/updates.md#their-order) leaves no choice: it may not pass the early update, which can still take effect, and no later one may pass it. So this was left.
+`known_bug_699_a_test_of_the_serial_behind_an_early_update_holds_up_no_other_name` shows it.
 
 **Cost.** Near a quota, a valid update can now take the room that an earlier one would have had once it became valid.
 

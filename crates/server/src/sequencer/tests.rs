@@ -364,3 +364,15 @@ fn nor_does_it_at_a_guard_that_has_not_learned_the_room() {
     let second = claiming(&sequencer, "r1.", &deleting(&["pen"]));
     assert_eq!(turns([&first, &second]), [Some(true); 2]);
 }
+
+#[test]
+#[should_panic(expected = "a valid update of another name is refused")]
+fn known_bug_699_a_test_of_the_serial_behind_an_early_update_holds_up_no_other_name() {
+    let sequencer = Sequencer::of_connection();
+    let may_go = |message: Vec<u8>, dated| {
+        sequencer.enter_at_site(&message, Stakes { dated, ..Stakes::NONE }).turn_now().unwrap()
+    };
+    let valid = Dated::ValidFrom(1);
+    assert!(may_go(deleting(&["ink"]), Dated::Early) && !may_go(testing_the_serial(), valid));
+    assert!(may_go(deleting(&["pen"]), valid), "a valid update of another name is refused");
+}
