@@ -23,7 +23,7 @@ All else falls under [the usual rule](bug-94-cold-candidate-erases-a-history.md)
 
 **An attempt to break it,** by reading only, found no loss beyond those limits. It tried a candidate that runs before the order, a second order, and errors in listing or reading the folders.
 If the lost history was dated ahead, a thief that hides its seals before each order and plants them afterwards can make each fail. It can do so only while its process runs.
-That remains, and no fix was tried. `known_bug_221_a_planted_seal_that_is_dated_ahead_undoes_an_order_to_erase_a_fork` shows that the order does not cover such a seal.
+That was fixed later, with [bug 769](bug-769-erase-fork-went-by-the-date.md), which removed the date and its unit tests.
 
 Two cures were considered later, by reading. The order could cover any seal that is dated ahead of the machine's clock, but with a clock that is behind it would then cover what is saved after it.
 Or the warden could end the replica before it reads the folders. That looks sound, and was not built for lack of time.

@@ -67,30 +67,11 @@ fn seals_in(
     files.into_iter().filter_map(|file| read(&file, cluster).transpose())
 }
 
-/// What an operator has given up with `--erase-fork`.
+/// The data folders that an operator has given up with `--erase-fork`.
 ///
-/// Rule: the order covers the folders that were there, as far as they had been sealed by then. What
-/// is saved later is safe from it, however long its recovery takes. The date decides, and not the
-/// seals that were found, since a thief could hide its own until the order has been given.
-#[derive(Default)]
-pub(super) struct GivenUp {
-    folders: BTreeSet<u64>,
-    until_ms: u64,
-}
-
-impl GivenUp {
-    /// All that is in `folder` at `now_ms`, also if it is dated ahead.
-    pub fn all_in(folder: &Folder, cluster: &Cluster, now_ms: u64) -> Self {
-        let folders = folder.data_numbers().unwrap_or_default();
-        let seals = folders.iter().flat_map(|it| seals_in(folder, *it, cluster)).flatten();
-        Self { until_ms: seals.map(|it| it.seal.claim.time_ms).fold(now_ms, u64::max), folders }
-    }
-
-    fn covers(&self, number: u64, seal: &Result<SealedPauses>) -> bool {
-        self.folders.contains(&number)
-            && !seal.as_ref().is_ok_and(|it| it.seal.claim.time_ms > self.until_ms)
-    }
-}
+/// Rule: no process runs on such a folder while the order stands. So nothing is saved there after the
+/// order, and it covers whatever the folder holds, of any date.
+pub(super) type GivenUp = BTreeSet<u64>;
 
 impl Warden {
     /// The seals in the folders that would be deleted for incarnation `number`, and are not given up.
@@ -101,11 +82,9 @@ impl Warden {
             let seals = seals_in(&self.folder, number, self.releases.cluster());
             let followed = self.followed.as_ref().filter(move |it| it.0 == number);
             let is_planted = move |seal: &_| followed.is_some_and(|it| !it.1.agrees_with(seal));
-            seals.filter(move |seal| {
-                !self.given_up.covers(number, seal) && !seal.as_ref().is_ok_and(is_planted)
-            })
+            seals.filter(move |seal| !seal.as_ref().is_ok_and(is_planted))
         };
-        earlier.flat_map(kept_in).collect()
+        earlier.filter(|it| !self.given_up.contains(it)).flat_map(kept_in).collect()
     }
 
     /// The height of the site's history, unless a seal cannot be read.
@@ -132,10 +111,8 @@ impl Warden {
             }
         };
         // It speaks for its folder also if the seals there are destroyed.
-        let followed = self.followed.as_ref().filter(|(of, seal)| {
-            *of < number
-                && self.folder.data_of(*of).exists()
-                && !self.given_up.covers(*of, &Ok(seal.clone()))
+        let followed = self.followed.as_ref().filter(|(of, _)| {
+            *of < number && self.folder.data_of(*of).exists() && !self.given_up.contains(of)
         });
         let Some(shown) = self.shown_by(number) else {
             return kept.is_empty() && followed.is_none();
@@ -272,42 +249,6 @@ mod tests {
             SEAL_FILES.iter().for_each(|name| trap(&folder.data_of(number).join(name)));
         }
         assert_eq!((0..6).flat_map(|it| seals_in(&folder, it, &log.cluster)).count(), 0);
-    }
-
-    /// A thief hides the seal before the order, and puts it back afterwards.
-    #[test]
-    #[should_panic(expected = "the order fails")]
-    fn known_bug_221_a_planted_seal_that_is_dated_ahead_undoes_an_order_to_erase_a_fork() {
-        let (dir, log) = (tempfile::tempdir().unwrap(), septet_ledger::testing::Log::serving(1, 0));
-        let (folder, lost) = (Folder::new(dir.path()), &log.versions.last().unwrap().0);
-        fs::create_dir_all(folder.data_of(1)).unwrap();
-        let sealed_ms = lost.seal().claim.time_ms;
-        let [later, earlier] = [sealed_ms + 1, sealed_ms - 3_600_000]
-            .map(|now_ms| GivenUp::all_in(&folder, &log.cluster, now_ms));
-        let seal = borsh::to_vec(&StoredSeal::of(lost).unwrap()).unwrap();
-        fs::write(folder.data_of(1).join(SEAL_FILES[0]), seal).unwrap();
-        let planted = seals_in(&folder, 1, &log.cluster).next().unwrap();
-        assert!(later.covers(1, &planted), "it needs no wrong date");
-        assert!(earlier.covers(1, &planted), "the order fails");
-    }
-
-    #[test]
-    fn a_wrong_date_neither_spares_what_was_given_up_nor_gives_up_a_later_folder() {
-        let mut log = septet_ledger::testing::Log::serving(1, 0);
-        let dir = tempfile::tempdir().unwrap();
-        let (folder, cluster) = (Folder::new(dir.path()), log.cluster.clone());
-        let mut store = |number| {
-            while log.idle(500).is_none() {}
-            let seal = StoredSeal::of(&log.versions.last().unwrap().0).unwrap();
-            fs::create_dir_all(folder.data_of(number)).unwrap();
-            let file = folder.data_of(number).join(SEAL_FILES[0]);
-            fs::write(file, borsh::to_vec(&seal).unwrap()).unwrap();
-            seals_in(&folder, number, &cluster).next().unwrap()
-        };
-        let found = store(1);
-        let [behind, ahead] = [0, u64::MAX].map(|now| GivenUp::all_in(&folder, &cluster, now));
-        assert!(behind.covers(1, &found) && !behind.covers(1, &store(1)));
-        assert!(ahead.covers(1, &found) && !ahead.covers(2, &store(2)));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! What the warden does for `septet site start`, `stop` and `recover`.
 
-use super::{Warden, history::GivenUp, release::Release, unix_ms};
+use super::{Warden, release::Release};
 use crate::{
     control::{Call, Request},
     machine::{Event, Reason},
@@ -31,6 +31,9 @@ impl Warden {
         self.releases.forget_rejection();
         self.releases.reload(&self.folder, None);
         self.open_sockets()?;
+        if !std::mem::take(&mut self.given_up).is_empty() {
+            warn!("the old replica runs again, so --erase-fork no longer holds");
+        }
         self.step(Event::Start);
         match self.children.get(&self.machine.active()) {
             Some(replica) => Ok(format!("the replica runs, as process {}", replica.pid())),
@@ -67,11 +70,12 @@ impl Warden {
             return call.reply(Err(anyhow!("{problem}")));
         }
         if call.request == Request::EraseFork {
-            self.given_up = GivenUp::all_in(&self.folder, self.releases.cluster(), unix_ms());
+            self.given_up = self.folder.data_numbers().unwrap_or_default();
         }
         self.calls.push((u64::MAX, call));
         self.set_holds_fork(cold.then_some(false).or(self.holds_fork));
         self.step(Event::Recover { cold });
+        self.end_what_is_given_up();
         // The machine does not know that a fork has kept its cold candidate warm.
         let candidate = self.machine.cold_candidate().filter(|_| cold);
         if let Some(child) =

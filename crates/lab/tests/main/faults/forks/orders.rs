@@ -157,14 +157,19 @@ fn an_order_to_erase_a_fork_spares_a_successor_that_is_never_established() {
     orders.into_iter().for_each(|mut it| drop(it.kill().and_then(|()| it.wait())));
 }
 
-/// The candidates find their port taken, and the old replica goes on meanwhile.
+/// The candidates find their port taken, and an operator starts the old replica again meanwhile.
 #[test]
 fn an_order_to_erase_a_fork_spares_what_the_old_replica_stores_after_it() {
     let mut order = None;
     let (cluster, _) = restore_after(&[1, 2, 3], |cluster| {
         let port = std::net::TcpListener::bind(cluster.genesis().sites[3].transfer_address(2));
+        let old = cluster.replica(4).unwrap().pid();
         order = Some((port.unwrap(), order_to_erase(cluster, 4)));
         wait_until("the order is taken", || cluster.log(4).contains("cold=true"));
+        wait_until("the old replica has ended", || {
+            cluster.replica(4).is_none_or(|it| it.pid() != old)
+        });
+        cluster.start(4);
         add(cluster, "last.quill.");
         wait_for_later_seals(cluster, "data/1");
         (1..=3).for_each(|site| cluster.stop(site));
@@ -191,6 +196,31 @@ fn a_seal_that_is_planted_after_an_order_to_erase_a_fork_does_not_undo_it() {
     wait_until("the order is taken", || cluster.log(4).contains("cold=true"));
     shell(&cluster, 4, "mv seal-* data/1");
     drop(port.unwrap());
+    let output = cold.wait_with_output().unwrap();
+    assert!(output.status.success() && !cluster.site_dir(4).join("data/1").exists(), "{output:?}");
+}
+
+/// The thief's seals are those of site 1, from a history that is lost after the order.
+#[test]
+fn a_planted_seal_that_is_dated_after_an_order_to_erase_a_fork_does_not_undo_it() {
+    let mut order = None;
+    let (cluster, _) = restore_after(&[1, 2, 3], |cluster| {
+        cluster.stop(4);
+        let port = std::net::TcpListener::bind(cluster.genesis().sites[3].transfer_address(2));
+        let cold = order_to_erase(cluster, 4);
+        wait_until("the order is taken", || cluster.log(4).contains("cold=true"));
+        add(cluster, "last.quill.");
+        let height = status(cluster, 1).height;
+        wait_until("it has stored idle versions", || status(cluster, 1).height > height + 5);
+        (1..=3).for_each(|site| cluster.stop(site));
+        let seal = fs::read(cluster.site_dir(1).join("data/1/seal-0")).unwrap();
+        order = Some((port.unwrap(), cold, seal));
+    });
+    let (port, cold, seal) = order.unwrap();
+    fs::write(cluster.site_dir(4).join("data/1/seal-0"), seal).unwrap();
+    (1..=3).for_each(|site| cluster.start(site));
+    add(&cluster, NEWER);
+    drop(port);
     let output = cold.wait_with_output().unwrap();
     assert!(output.status.success() && !cluster.site_dir(4).join("data/1").exists(), "{output:?}");
 }

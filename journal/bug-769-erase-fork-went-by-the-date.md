@@ -1,0 +1,16 @@
+# Bug 769: `--erase-fork` went by the date
+
+**Found by** a model that read the journal of [bug 221](bug-221-cold-order-passes-to-the-next-recovery.md) for limits that no list named.
+
+**How it showed.** By reading. At a machine whose clock was ahead, the order also gave up what the old replica stored afterwards. And a seal that was dated after the order, and planted after it, made the order fail. That was the open part of bug 221.
+
+**Cause.** The old replica ran on, so the warden had to tell what it stored later from what a thief planted. It did so by the date, which cannot tell them apart.
+
+**Fix.** The order gives up whole folders, and no process runs on those while it stands. To the warden's machine such an incarnation is unfit. `site start` runs it again, and turns the order into a plain cold recovery, which erases no only copy.
+Ending the replica only while the warden reads the seals would not do, since its files may let the thief into the next process.
+
+**Tests.** lab: `a_planted_seal_that_is_dated_after_an_order_to_erase_a_fork_does_not_undo_it`. `an_order_to_erase_a_fork_spares_what_the_old_replica_stores_after_it` now also expects the old replica to end, and starts it again. Both were seen to fail without the fix. No test sets a clock, since none is read any more.
+
+**Cost.** The site neither votes nor answers from the order until its successor is in force, so that recovery needs five other sites. A forked site did neither before.
+
+**What remains.** A folder whose two seal files are destroyed while its site is down is [protected only as far as a candidate can load it](bug-94-cold-candidate-erases-a-history.md).
