@@ -169,6 +169,10 @@ fn an_order_to_erase_a_fork_spares_what_the_old_replica_stores_after_it() {
         wait_until("the old replica has ended", || {
             cluster.replica(4).is_none_or(|it| it.pid() != old)
         });
+        let seal = || fs::read(cluster.site_dir(4).join("data/1/seal-0")).unwrap();
+        let (given_up, height) = (seal(), status(cluster, 1).height);
+        wait_until("the others go on", || status(cluster, 1).height > height + 20);
+        assert!(seal() == given_up, "it stores versions in a folder that is given up");
         cluster.start(4);
         add(cluster, "last.quill.");
         wait_for_later_seals(cluster, "data/1");
