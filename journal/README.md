@@ -506,6 +506,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 690](bug-690-scout-pauses-three-survivors.md): three survivors refused at each overdue recovery.
 - [Bug 691](bug-691-failed-secrets-volume.md): a failed `secrets/` volume ended a replica that could serve an outage.
 - [Bug 692](bug-692-stalled-log-reader.md): a reader of standard error that stalled hung the warden.
+- [Bug 693](bug-693-no-restart-after-a-full-disk.md): under `--no-restart`, a site went down when its disk had room again.
 - [Bug 696](bug-696-validating-knot-and-foreign-keys.md): foreign keys stop a Knot secondary that validates.
 - [Bug 692, in part](bug-692-hung-witness.md): a hung witness kept a killed warden's lock.
 - [Bug 684](bug-684-mirrors-refuse-at-a-recovery.md): mirrors refused all queries at a recovery, and at a renewal in a rescue.

@@ -188,6 +188,8 @@ pub enum Report {
     FilesLost,
     /// The disk has no room for it. One that has loaded a version waits for room, and then ends.
     NoRoom,
+    /// Its disk takes no writes. It ends when that has passed, in order to be restarted.
+    WaitsForDisk,
     /// Its disk does not let it go on as this incarnation. It ends, and says why.
     Unfit,
     /// From a scout: it has heard too few sites, and waits for [`Order::Alone`] to ask them again.

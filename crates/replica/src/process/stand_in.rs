@@ -120,6 +120,7 @@ pub fn while_disk_fails(setup: Setup, failure: anyhow::Error) -> Result<()> {
     let is_unfit = || own.iter().any(|folder| is_failing(folder));
     if is_unfit() {
         tracing::warn!("{failure:#}; until the disk takes writes, this incarnation only stands in");
+        warden::report(Report::WaitsForDisk);
         let version = newest(&setup)?.inspect(|_| warden::report(Report::Loaded));
         run(setup, version, is_unfit)?;
     }

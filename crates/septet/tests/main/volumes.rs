@@ -314,3 +314,26 @@ fn a_replica_whose_secrets_volume_has_gone_stays_and_counts_for_an_outage() {
     rig.shell("mount --bind volumes/secrets c/site-1/secrets");
     rig.expect_vote_of_first_incarnation();
 }
+
+#[test]
+fn a_site_returns_after_a_full_disk_even_under_no_restart() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let options = format!("--dir c --sites 4 --port {} --refresh off --no-restart", ports.base);
+    machine.up(&options).stop(Signal::SIGTERM);
+    let script =
+        "mv c/site-1/data .; mkdir c/site-1/data; mount -t tmpfs -o size=32m none c/site-1/data
+        cp -a data/. c/site-1/data; exec \"$@\"";
+    machine.write("mount.sh", script);
+    let wrappers = "unshare --map-root-user --mount sh -e mount.sh";
+    let up = machine.spawn_under(wrappers, &format!("up {options}"));
+    wait_for("`ready`", || up.stdout().starts_with("ready").then_some(()));
+    let rig = Rig { up, machine, ports };
+    wait_for("a write to fail", || {
+        rig.shell("cat /dev/zero >> c/site-1/data/filler || true");
+        rig.machine.read("c/site-1/site.log").contains("until the disk takes writes").then_some(())
+    });
+    rig.shell("rm c/site-1/data/filler");
+    rig.wait_for_log("the replica ended");
+    assert!(!rig.up.stderr().contains("it stays down"), "{}", rig.up.stderr());
+    rig.expect_vote_of_first_incarnation();
+}

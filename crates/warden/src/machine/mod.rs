@@ -164,8 +164,10 @@ impl Report {
 pub enum Exit {
     /// By a signal from an operator.
     Killed,
-    /// With an error that may pass, such as a full disk.
+    /// With an error that may pass.
     Failed,
+    /// After its disk was full or failing. Only a new process can vote again, so one always follows.
+    DiskFailed,
     /// In a way that suggests damaged files, but could also be a bug at all sites at once.
     Suspect,
     /// It found that its votes or secrets are lost or damaged.
@@ -405,10 +407,10 @@ impl Machine {
         if exit == Exit::Suspect {
             self.recover(Reason::Repair, "the replica panicked before it voted");
         }
-        if exit == Exit::Failed && self.active.exits == MAX_EXITS {
+        if matches!(exit, Exit::Failed | Exit::DiskFailed) && self.active.exits == MAX_EXITS {
             self.recover(Reason::Repair, "the replica keeps failing");
         }
-        if self.policy.restart {
+        if self.policy.restart || exit == Exit::DiskFailed {
             tracing::warn!("incarnation {number} restarts in {pause:?}");
         } else {
             self.active.stay_down();
