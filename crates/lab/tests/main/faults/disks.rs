@@ -16,16 +16,19 @@ fn expect_refusals(cluster: &Cluster, load: &Load, site: Site) {
     assert!(is_failing() && process.is_some() && cluster.replica(site) == process);
 }
 
-/// The replica has stopped, its warden has said why, and the others go on.
+/// The replica has stopped, its warden has said why and has restarted it, and the others go on.
 fn expect_clear_stop(cluster: &Cluster, load: &Load, site: Site, stops_before: usize) {
     let last_words = || {
         let log = cluster.log(site);
-        log.lines().filter(|line| line.contains("stays down")).nth(stops_before).map(String::from)
+        log.lines()
+            .filter(|line| line.contains("the replica ended"))
+            .nth(stops_before)
+            .map(String::from)
     };
     wait_until("the replica has stopped", || last_words().is_some());
     let words = last_words().unwrap();
     assert!(words.contains("is the disk full?") && !words.contains("bug"), "{words}");
-    assert!(cluster.replica(site).is_none());
+    wait_until_serving(cluster, site);
     load.wait_for_rounds(2);
 }
 
@@ -136,7 +139,6 @@ fn a_failed_write_stops_that_replica_with_a_clear_error() {
         expect_refusals(&cluster, &load, 4);
         limit_file_size(&cluster, 4, "unlimited");
         expect_clear_stop(&cluster, &load, 4, stops);
-        cluster.start(4);
     }
     prove_needed(&cluster, &load, 4);
     load.audit(&cluster);
@@ -191,7 +193,6 @@ fn a_full_disk_stops_that_replica_until_there_is_room() {
         }
     }
     expect_clear_stop(&cluster, &load, 4, 0);
-    cluster.start(4);
     prove_needed(&cluster, &load, 4);
     load.audit(&cluster);
 }

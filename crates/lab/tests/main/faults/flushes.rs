@@ -95,7 +95,7 @@ fn a_read_only_disk_is_named_and_not_taken_for_a_bug() {
     // Site 1 is down too, so this is an outage.
     wait_until("it answers marked", || serves_marked(&cluster, 4));
     assert!(disk.run(r#"mount -o remount,rw "$0""#));
-    wait_until("the warden has said why", || cluster.log(4).contains("stays down"));
+    wait_until("the warden has said why", || cluster.log(4).contains("the replica ended"));
     let log = cluster.log(4);
     assert!(log.contains("Read-only file system") && !log.contains("panicked"), "{log}");
 }
