@@ -172,6 +172,8 @@ pub enum Exit {
     Suspect,
     /// It found that its votes or secrets are lost or damaged.
     Unfit,
+    /// An operator has given its data up, for as long as the recovery lasts.
+    GivenUp,
 }
 
 /// What the driver is to do, in the order given. A number names an incarnation.
@@ -400,6 +402,9 @@ impl Machine {
             return self.on_candidate_exit(exit);
         }
         let pause = self.active.on_exit();
+        if exit == Exit::GivenUp {
+            return self.active.set_unfit();
+        }
         if exit == Exit::Unfit {
             self.active.set_unfit();
             return self.recover(Reason::Repair, "the replica is unfit");

@@ -224,7 +224,7 @@ impl Machine {
             self.drop_candidate();
             self.end_suspension();
             (self.request, self.recovery) = (None, None);
-            if self.policy.stop_first && !self.is_stopped {
+            if (self.policy.stop_first || self.active.is_unfit) && !self.is_stopped {
                 self.active.revive();
             }
         }
@@ -418,7 +418,9 @@ impl Machine {
             || (new.has_lacked_room && is_suspended && !had_loaded);
         new.replica.on_exit();
         let costs_nothing = new.is_fresh && exit != Exit::Killed && !has_found_room;
-        let is_given_up = costs_nothing || exit == Exit::Unfit || new.replica.exits == MAX_EXITS;
+        let is_given_up = costs_nothing
+            || matches!(exit, Exit::Unfit | Exit::GivenUp)
+            || new.replica.exits == MAX_EXITS;
         if has_found_room && !is_given_up {
             self.limit_suspension(self.time_to_load());
         } else {
