@@ -16,9 +16,11 @@
 //! | `recovery` | when a candidate is begun, given up or handed the site |
 //! | `suspension` | when the active replica is kept down for a candidate, and both for a scout |
 //! | `overdue`  | what is done about a recovery that takes too long |
+//! | `bar`      | which incarnations stay down, when that has failed again and again |
 //! | `folders`  | what is deleted. Nothing else deletes anything |
 //! | `schedule` | when it is the site's turn |
 
+mod bar;
 mod folders;
 mod overdue;
 mod recovery;
@@ -293,6 +295,7 @@ impl Machine {
             Event::Exited(number, exit) => self.on_exit(number, exit),
         }
         self.begin_candidate_if_due();
+        self.enforce_bar();
         self.run_what_is_due();
         let deletions = self.folders.delete_what_is_needless(&self.ending);
         self.actions.extend(deletions);
@@ -347,6 +350,7 @@ impl Machine {
     fn start(&mut self) {
         self.is_stopped = false;
         self.end_suspension();
+        self.lift_bar();
         self.active.start_afresh();
         self.resume_recovery();
     }

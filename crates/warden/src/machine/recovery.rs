@@ -88,6 +88,10 @@ pub(super) struct Recovery {
     pub quarantine: Quarantine,
     /// While its time limit is doubled: when the active replica has had another period.
     pub period_in: Option<Duration>,
+    /// How often it has been overdue while a quorum of other sites sealed.
+    pub wasted_rounds: u8,
+    /// The incarnations up to this one are [barred](super::bar).
+    pub barred_up_to: Option<u64>,
 }
 
 impl Candidate {
@@ -160,6 +164,8 @@ impl Machine {
                 suspension: None,
                 quarantine: Quarantine::Unused,
                 period_in: None,
+                wasted_rounds: 0,
+                barred_up_to: None,
             }
         });
         if recovery.reason != reason {
@@ -223,6 +229,7 @@ impl Machine {
             info!("recovery is called off");
             self.drop_candidate();
             self.end_suspension();
+            self.lift_bar();
             (self.request, self.recovery) = (None, None);
             if (self.policy.stop_first || self.active.is_unfit) && !self.is_stopped {
                 self.active.revive();

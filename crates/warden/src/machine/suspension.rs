@@ -146,6 +146,7 @@ impl Machine {
     /// Rule: a replica is kept down only while the other sites can do without it. A hostile one gains
     /// nothing by that: as one of at most f faults, it cannot stop the log by its absence.
     pub(super) fn on_log_stands(&mut self) {
+        self.lift_bar();
         if self.is_suspended() {
             tracing::warn!(
                 "the log stands still, so incarnation {} runs again",

@@ -647,17 +647,72 @@ fn only_so_many_candidates_are_parked_for_being_overdue_and_none_without_room() 
     }
 }
 
-#[test]
-#[should_panic(expected = "the third hostile candidate stays")]
-fn known_bug_41_three_hostile_candidates_with_tickets_hold_a_recovery_up() {
-    let mut site = Site::ticketed();
-    for number in [4, 6, 6, 6, 6] {
-        site.wait_s(480);
-        site.on(LOG_MOVES);
-        site.wait_s(1);
-        site.hear(number, &[Loaded, Ready]);
+impl Site {
+    /// The recovery is overdue once more, a scout sees the log move, and the candidate then makes `reports`.
+    fn waste_round(&mut self, has_room: bool, reports: &[Report]) -> Vec<Action> {
+        let mut actions =
+            [self.wait_s(480), self.on(Event::LogMoves { has_room }), self.wait_s(1)].concat();
+        actions.extend(self.hear(self.0.candidate.unwrap().replica.number, reports));
+        actions
     }
-    assert_ne!(site.0.stage(), Some(Stage::Ticketed(6)), "the third hostile candidate stays");
+
+    /// The incarnations that run at any time in the next hour.
+    fn running(&mut self) -> BTreeSet<u64> {
+        let mut running = BTreeSet::new();
+        for _ in 0..3_600 {
+            running.extend(self.0.replicas().filter(|it| it.run.is_some()).map(|it| it.number));
+            self.wait_s(1);
+        }
+        running
+    }
+}
+
+#[test]
+fn a_thief_in_three_candidates_with_tickets_keeps_no_process() {
+    let mut site = Site::ticketed();
+    (0..3).for_each(|_| assert_eq!(deletions(&site.waste_round(true, &[Loaded, Ready])), []));
+    assert_eq!(site.running(), [].into());
+    assert_eq!(site.on(Event::Start), [start(1, true), start(6, false), Alone(1)]);
+}
+
+#[test]
+fn a_site_that_is_kept_down_on_a_full_disk_recovers_when_there_is_room() {
+    let mut site = Site::ticketed();
+    (0..3).for_each(|_| drop(site.waste_round(false, &[Loaded, Ready])));
+    assert_eq!(site.running(), [].into());
+    let actions = site.waste_round(true, &[Loaded, Ready, Active, Established]);
+    assert!(actions.contains(&Recovered(4)), "{actions:?}");
+}
+
+/// Beside the seal of another history, no candidate's request for a ticket reaches the machine.
+#[test]
+fn a_replica_whose_folder_holds_up_every_candidate_runs_only_when_the_log_stands() {
+    let mut site = Site::serving(POLICY);
+    site.on(Event::Turn);
+    (0..3).for_each(|_| assert!(!site.waste_round(true, &[Loaded]).contains(&DeleteData(1))));
+    site.hear(site.0.candidate.unwrap().replica.number, &[NoSource]);
+    site.on(Event::Recover { cold: true });
+    assert!(!site.running().contains(&1));
+    site.on(Event::LogStands);
+    assert!(site.running().contains(&1));
+}
+
+#[test]
+fn a_replica_whose_vote_is_needed_is_never_kept_down_for_good() {
+    let mut site = Site::ticketed();
+    site.on(Event::Vote(Vote::Needed));
+    (0..5).for_each(|_| drop(site.waste_round(true, &[Loaded, Ready])));
+    assert!(site.running().contains(&1));
+}
+
+#[test]
+#[should_panic(expected = "it stays for over two periods")]
+fn known_bug_779_a_candidate_that_never_loads_is_restarted_after_each_period() {
+    let mut site = Site::serving(POLICY);
+    site.on(Event::Recover { cold: true });
+    site.wait_s(60 + 120 + 240);
+    assert_eq!(site.0.stage(), Some(Stage::CatchingUp(2)));
+    assert!(site.wait_s(121).contains(&Retire(2)), "it stays for over two periods");
 }
 
 /// Both processes keep from the warden that they have loaded the zone.
