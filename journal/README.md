@@ -532,6 +532,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 864](bug-864-history-omits-a-change.md): `septet history` left out a saved change.
 - [Bug 940](bug-940-roster-of-a-lost-history.md): commands took the roster and the zone keys of a lost history.
 - [Bug 800](bug-800-failing-execution.md): a block whose execution panicked ended every replica.
+- [Bug 870](bug-870-left-out-site-stays-out.md): a site that was left out of a raise stayed out after its upgrade. Also bug 871.
 - [Bug 880](bug-880-held-above-an-overlooked-record.md): a held name above an overlooked address spoiled every backup.
 - [Bug 881](bug-881-silent-deletion-at-the-raise.md): the raise to level 8 deleted a hidden delegation in silence.
 - [Bug 882](bug-882-export-of-an-earlier-cluster.md): `sync` with an export of an earlier cluster undid saved updates.

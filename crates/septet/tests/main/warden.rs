@@ -299,3 +299,47 @@ fn a_warden_goes_on_when_nobody_reads_its_standard_error() {
     wait_for("a restart", || pid().filter(|pid| *pid != first));
     assert!(warden.stop(Signal::SIGTERM).success());
 }
+
+fn is_pinned(pid: i32) -> Option<bool> {
+    Some(fs::read_link(format!("/proc/{pid}/exe")).ok()?.to_str()?.starts_with("/memfd:"))
+}
+
+/// No peer runs, so the first candidate never catches up, like one that lacks the cluster's level.
+#[test]
+fn a_recovery_that_is_under_way_changes_to_the_executable_that_an_operator_asks_for() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    last_worked_with(&machine, &ports, env!("CARGO_BIN_EXE_septet"));
+    let _warden = machine.spawn("site run --dir c/site-1");
+    wait_for("a replica", || machine.pid_in("c/site-1/replica.pid"));
+    let candidate = || is_pinned(machine.pid_in("c/site-1/candidate.pid")?);
+    let _first = machine.spawn("site recover 1 --dir c");
+    wait_for("a candidate on the pin", || candidate().filter(|is_pinned| *is_pinned));
+    machine.shell("sed -i 1d c/site-1/site.toml");
+    let _second = machine.spawn("site recover 1 --dir c");
+    wait_for("a candidate on the new executable", || candidate().filter(|is_pinned| !is_pinned));
+}
+
+/// The warden's record says that the pin knows only level 7, and it finds no seal at its start.
+#[test]
+fn a_replica_that_lacks_the_level_is_restarted_on_the_new_executable_for_its_successors_ticket() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let options = last_worked_with(&machine, &ports, env!("CARGO_BIN_EXE_septet"));
+    let folder = septet_warden::Folder::new(machine.path("c/site-1"));
+    let mut good: serde_json::Value = machine.json("c/site-1/line");
+    good["pinned_max_level"] = 7.into();
+    fs::write(folder.path().join("line"), format!("{good}\n")).unwrap();
+    machine.shell(
+        "cd c/site-1; rm data/1/seal-*
+        { sha256sum < line | cut -d' ' -f1; cat line; } > warden/last-good-settings",
+    );
+    let _up = machine.up(&options);
+    let old = machine.pid_in("c/site-1/replica.pid").unwrap();
+    let warden = parent(old).unwrap();
+    assert_eq!(is_pinned(old), Some(true));
+    [3, 4].iter().for_each(|site| drop(machine.succeed(&format!("site stop {site} --dir c"))));
+    machine.shell("sed -i 1d c/site-1/site.toml");
+    let _recovery = machine.spawn("site recover 1 --dir c");
+    wait_for("the old incarnation on the new executable", || {
+        is_pinned(crate::liars::process_of(warden, 1)?).filter(|is_pinned| !is_pinned)
+    });
+}

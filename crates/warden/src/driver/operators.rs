@@ -3,7 +3,7 @@
 use super::{Warden, release::Release};
 use crate::{
     control::{Call, Request},
-    machine::{Event, Reason},
+    machine::{Event, Reason, Stage},
 };
 use anyhow::{Context, Result, anyhow, bail};
 use septet_ledger::handover::Order;
@@ -80,6 +80,13 @@ impl Warden {
         let candidate = self.machine.cold_candidate().filter(|_| cold);
         if let Some(child) =
             candidate.and_then(|it| self.children.get_mut(&it)).filter(|it| !it.is_cold)
+        {
+            child.kill();
+        }
+        // One on an earlier executable may never catch up.
+        if let Some(Stage::CatchingUp(number)) = self.machine.stage()
+            && let Some(child) = self.children.get_mut(&number)
+            && !Arc::ptr_eq(&child.release.binary, &self.releases.newest().binary)
         {
             child.kill();
         }

@@ -1,0 +1,13 @@
+# Bugs 870 and 871: a site that was left out of a raise stayed out after its upgrade
+
+**Found by** a model that checked a record of requests during an upgrade.
+
+**How it showed.** Sites were left out of `raise-level 8`, and then got a new pin and `site recover`. If the cluster needed their votes, updates still waited (870). If a routine recovery had begun before, the site went on refusing (871). Both lasted until the recovery was overdue.
+
+**Cause.** The candidate's ticket needed the vote of the old replica, which stayed on an executable that could never vote. And a candidate that ran already was taken to serve the operator's request, whatever its executable.
+
+**Fix.** When a candidate gets its ticket, and a seal shows a level that the old replica's executable lacks, the warden restarts that replica on the new one. An operator's request ends a candidate that is catching up on another executable.
+
+**Tests.** septet: `a_replica_that_lacks_the_level_is_restarted_on_the_new_executable_for_its_successors_ticket` and `a_recovery_that_is_under_way_changes_to_the_executable_that_an_operator_asks_for`.
+
+**What remains.** A pin does not replace the warden. Under a warden of 0.1.0 both still happen, and the manual says to restart the service.
