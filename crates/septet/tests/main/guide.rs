@@ -149,6 +149,16 @@ fn build_package(builder: &Machine) -> String {
 }
 
 #[test]
+fn an_upgrade_of_the_package_leaves_a_sites_folder_as_it_is() {
+    let machine = Machine::new();
+    let script = std::fs::read_to_string(repository().join("packaging/debian/postinst")).unwrap();
+    let stand_ins = "id() { echo 1; }; systemctl() { :; }; install() { echo \"$@\"; }\n";
+    machine.write("postinst", &(stand_ins.to_owned() + &script.replace("/var/lib/", "./")));
+    let made = machine.shell("mkdir septet; touch septet/site.toml; sh postinst configure 0.1.0");
+    assert_eq!(made, "-d -o septet -g 1 -m 700 ./septet-mirror\n");
+}
+
+#[test]
 fn the_package_has_the_units_alerts_manuals_completions_and_licences() {
     let machine = Machine::new();
     machine.shell(&format!(
@@ -157,6 +167,7 @@ fn the_package_has_the_units_alerts_manuals_completions_and_licences() {
     ));
     for (path, text) in [
         ("DEBIAN/control", "libc6"),
+        ("etc/needrestart/conf.d/septet.conf", "override_rc"),
         ("usr/lib/systemd/system/septet-mirror.service", "ExecStart=septet mirror run"),
         ("usr/share/septet/alerts.yml", "SeptetSiteNotRecovered"),
         ("usr/share/man/man1/septet-site-join.1", "founding.tar"),

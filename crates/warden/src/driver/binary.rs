@@ -110,9 +110,33 @@ impl Binary {
 
 fn sealed_copy(bytes: &[u8]) -> Result<File> {
     let flags = MFdFlags::MFD_CLOEXEC | MFdFlags::MFD_ALLOW_SEALING;
-    let mut copy = File::from(memfd_create("septet", flags)?);
+    // Under `vm.memfd_noexec`, only a file with this flag can be run. Linux knows it since 6.3.
+    let executable = flags | MFdFlags::from_bits_retain(nix::libc::MFD_EXEC);
+    let mut copy = File::from(match memfd_create("septet", executable) {
+        Err(nix::Error::EINVAL) => memfd_create("septet", flags)?,
+        made => made.context("is vm.memfd_noexec set to 2?")?,
+    });
     copy.write_all(bytes)?;
     let seals = SealFlag::F_SEAL_WRITE | SealFlag::F_SEAL_GROW | SealFlag::F_SEAL_SHRINK;
     fcntl(&copy, FcntlArg::F_ADD_SEALS(seals | SealFlag::F_SEAL_SEAL))?;
     Ok(copy)
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::sandbox::tests::with_refusal;
+    use nix::libc::{EACCES, EINVAL, MFD_EXEC, SYS_memfd_create};
+    use seccompiler::{
+        SeccompCmpArgLen::Dword, SeccompCmpOp::MaskedEq, SeccompCondition, SeccompRule,
+    };
+
+    #[test]
+    fn a_pin_is_kept_where_the_kernel_needs_the_flag_to_run_it_and_where_it_lacks_that() {
+        for (flag, error) in [(0, EACCES), (MFD_EXEC, EINVAL)] {
+            let test = SeccompCondition::new(1, Dword, MaskedEq(MFD_EXEC.into()), flag.into());
+            let rules = vec![SeccompRule::new(vec![test.unwrap()]).unwrap()];
+            with_refusal((SYS_memfd_create, rules), error, || super::sealed_copy(b"program"))
+                .unwrap();
+        }
+    }
 }

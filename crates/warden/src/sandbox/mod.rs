@@ -175,7 +175,7 @@ fn apply_landlock(grants: &[Grant], calls: Option<&[u16]>) -> Result<ABI> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::Gap;
     use nix::{libc::MSG_FASTOPEN, sys::socket::*};
     use std::{
@@ -183,6 +183,26 @@ mod tests {
         net::{TcpListener, TcpStream},
         os::fd::AsRawFd,
     };
+
+    /// Runs `work` on a thread where a system `call` fails with `error`, as on another kernel.
+    pub fn with_refusal<T: Send>(
+        call: (i64, Vec<seccompiler::SeccompRule>),
+        error: i32,
+        work: impl FnOnce() -> T + Send,
+    ) -> T {
+        use seccompiler::{
+            BpfProgram,
+            SeccompAction::{Allow, Errno},
+            SeccompFilter,
+        };
+        let machine = std::env::consts::ARCH.try_into().unwrap();
+        let filter = SeccompFilter::new([call].into(), Allow, Errno(error as u32), machine);
+        let filtered = || {
+            seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
+            work()
+        };
+        std::thread::scope(|scope| scope.spawn(filtered).join().unwrap())
+    }
 
     /// A token on the network locks itself after a few wrong PINs, from whoever they come.
     #[test]
