@@ -518,6 +518,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 697](bug-697-repeated-list-and-old-limit.md): a corrected list was refused, and the brake's warning came back.
 - [Bug 698](bug-698-units-under-systemd.md): the units under a real systemd (open).
 - [Bug 699](bug-699-early-update-bars-others.md): an update that was not valid yet barred its whole connection.
+- [Bug 759](bug-759-no-sandbox.md): without Landlock or seccomp, an intruder outlasted every recovery.
 - [Bug 762](bug-762-nonce-point-calculated-once.md): a nonce point was calculated only once without SIMD.
 - [Bug 763](bug-763-share-with-a-second-name.md): a share with a second name was not overwritten.
 - [Bug 766](bug-766-guard-goes-back.md): a guard can go back behind what it has shown (open).

@@ -1,7 +1,7 @@
 //! Finds what would keep a site from starting, without disturbing one that runs.
 
 use crate::{
-    Config, Folder, Handout, confine,
+    Config, Folder, Handout,
     driver::{Binary, reserve},
     files,
     routes::{self, is_own},
@@ -13,7 +13,6 @@ use std::{
     io::ErrorKind,
     net::{SocketAddr, TcpListener, UdpSocket},
     os::unix::fs::{MetadataExt, PermissionsExt},
-    thread,
 };
 
 /// Fails on what the warden would refuse or set aside, and on routes with which no recovery could end.
@@ -70,8 +69,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
             ));
         }
     }
-    let tried = thread::scope(|scope| scope.spawn(|| confine(folder, 0, &[], &[])).join());
-    let gaps = tried.expect("a panic ends the process")?;
+    let gaps = crate::sandbox::check(config)?;
     // This process's limit on locked memory may not be the unit's, so it counts only if a large zone
     // is without segments.
     let is_copied = folder.incarnation().is_ok_and(|active| {

@@ -48,6 +48,11 @@ pub struct Config {
     /// virtual (journal/bug-25-frozen-with-its-clock.md).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub never_paused: Option<bool>,
+    /// The administrator's consent to run beyond loopback on a kernel without Landlock or seccomp.
+    ///
+    /// It is off because an intruder there outlasts every recovery (journal/bug-759-no-sandbox.md).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub allow_no_sandbox: Option<bool>,
     /// The folder of the site's [witness](crate::witness). A relative path starts at the site's folder.
     ///
     /// With one, a restored disk is found out without any peer, and three survivors serve after a

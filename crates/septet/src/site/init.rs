@@ -109,6 +109,7 @@ pub(super) fn run(options: Options) -> Result<()> {
         workers: None,
         export_to: Vec::new(),
         never_paused: never_paused.then_some(true),
+        allow_no_sandbox: None,
         serve_stale: false,
         witness: witness.map(std::path::absolute).transpose()?,
         no_witness,

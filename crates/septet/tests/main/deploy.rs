@@ -245,3 +245,26 @@ fn whoever_answers_at_the_sites_addresses_cannot_name_the_zone_key() {
     sites[0].fail("cluster-file --genesis genesis.json --timeout 1s", "4 of 4 sites answer");
     assert!(!sites[0].path("cluster.json").exists());
 }
+
+/// A filter on the test's thread plays a kernel without Landlock for all that it starts.
+#[test]
+fn a_site_does_not_start_without_a_sandbox_unless_its_administrator_allows_that() {
+    use nix::libc::{ENOSYS, SYS_landlock_create_ruleset};
+    use seccompiler::{
+        BpfProgram,
+        SeccompAction::{Allow, Errno},
+        SeccompFilter,
+    };
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    machine.up(&format!("--dir c --sites 4 --port {}", ports.base)).stop(nix::sys::signal::SIGTERM);
+    machine.shell("sed -i 's/^peer_listen.*/peer_listen = \"0.0.0.0\"/' c/site-1/site.toml");
+    let (calls, cpu) = ([(SYS_landlock_create_ruleset, Vec::new())], std::env::consts::ARCH);
+    let filter =
+        SeccompFilter::new(calls.into(), Allow, Errno(ENOSYS as u32), cpu.try_into().unwrap());
+    seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
+    machine.fail("site check --dir c/site-1", "allow_no_sandbox");
+    machine.fail("site run --dir c/site-1", "allow_no_sandbox");
+    machine.shell("sed -i '1i allow_no_sandbox = true' c/site-1/site.toml");
+    let _warden = machine.spawn("site run --dir c/site-1");
+    crate::harness::wait_for("a replica", || machine.pid_in("c/site-1/replica.pid"));
+}

@@ -65,6 +65,21 @@ impl Gap {
     }
 }
 
+/// What this kernel does not enforce. Fails if an intruder would outlast every recovery, unless the
+/// site is on loopback or its administrator has agreed.
+pub(crate) fn check(config: &crate::Config) -> Result<Vec<Gap>> {
+    let tried = std::thread::spawn(|| confine_to_network(&[])).join();
+    let gaps = tried.expect("a panic ends the process")?;
+    if let Some(gap) = gaps.iter().find(|gap| matches!(gap, Gap::Files | Gap::SystemCalls)) {
+        anyhow::ensure!(
+            config.allow_no_sandbox.unwrap_or(config.peer_listen.is_loopback()),
+            "{}, or set allow_no_sandbox = true in site.toml",
+            gap.warning()
+        );
+    }
+    Ok(gaps)
+}
+
 /// Why this process must not share segments with other replicas, if its sandbox has `gaps` and it may
 /// take `memory_bytes`. Without seccomp, a call of `truncate` that Landlock refuses would still break
 /// the lease of a successor, and end it.
