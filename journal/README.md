@@ -514,6 +514,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 686](bug-686-dark-mirrors-look-sound.md): mirrors stayed dark while the status said OK.
 - [Bug 687](bug-687-mirror-forgets-its-past.md): a mirror forgot its past for IXFR.
 - [Bug 688](bug-688-mirrors-falsify-alerts.md): scraped mirrors raised a false alert, and silenced the brake's.
+- [Bug 694](bug-694-tight-disks.md): on a tight disk, recoveries waited, looped or left the zone outside segments.
 - [Bug 695](bug-695-package-and-pin.md): the package took a site's folder, and a pinned program could not run.
 - [Bug 697](bug-697-repeated-list-and-old-limit.md): a corrected list was refused, and the brake's warning came back.
 - [Bug 698](bug-698-units-under-systemd.md): the units under a real systemd (open).

@@ -83,8 +83,10 @@ impl<E: Runtime> Store<E> {
                 self.is_damaged = true;
             }
         }
+        // There is one such round, and its room may come only when the predecessor's files are freed.
+        let is_first_due = || occasion == Occasion::Loaded && self.check_room(&version).is_ok();
         let is_due = match version.seal().claim.whole {
-            true => occasion == Occasion::Loaded || self.is_damaged || self.has_grown(&version),
+            true => is_first_due() || self.is_damaged || self.has_grown(&version),
             false => is_glance_due,
         };
         if !is_due {

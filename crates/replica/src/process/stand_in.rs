@@ -19,7 +19,7 @@ use septet_follower::{
 };
 use septet_ledger::{
     Block, CannotVote, Cluster, Site, Status, Version,
-    handover::{Order, Report},
+    handover::{Order, Report, SEGMENTS},
 };
 use septet_protocol::timing::as_ms;
 use septet_server::{Grace, NoUpdates, Options, since_boot, uptime};
@@ -62,8 +62,12 @@ fn disks(setup: &Setup) -> [PathBuf; 2] {
     [setup.data_dir.clone(), setup.secrets_dir.clone()]
 }
 
-fn image_bytes(version: &Version) -> u64 {
-    store::image_bytes([&version.state().zone, &version.state().books])
+/// What this process would write of `version`: all but the segments that it can share.
+fn image_bytes(setup: &Setup, version: &Version) -> u64 {
+    let (zone, books) = (&version.state().zone, &version.state().books);
+    let shared = if setup.segments.is_some() { zone.segments() } else { Vec::new() };
+    let shared_bytes = shared.iter().map(|segment| segment.entries().size_bytes()).sum();
+    store::image_bytes([zone, books]).saturating_sub(shared_bytes).max(books.size_bytes())
 }
 
 fn file_bytes(folder: &FolderOnDisk) -> u64 {
@@ -76,10 +80,16 @@ pub fn version_without_room(setup: &Setup) -> Result<Option<Arc<Version>>> {
     let sources: Vec<_> = setup.sources.iter().cloned().map(FolderOnDisk).collect();
     let own = FolderOnDisk(setup.data_dir.join(setup.incarnation.to_string()));
     let most_bytes = sources.iter().map(file_bytes).max().unwrap_or(0);
-    if !setup.is_new || file_bytes(&own) > 0 || check_room(&disks(setup), most_bytes).is_ok() {
+    // Those files say nothing of the size of segments that it would have to copy.
+    let must_copy = setup.segments.is_none()
+        && std::fs::read_dir(setup.data_dir.join(SEGMENTS))
+            .is_ok_and(|mut links| links.next().is_some());
+    let surely_fits = !must_copy && check_room(&disks(setup), most_bytes).is_ok();
+    if !setup.is_new || file_bytes(&own) > 0 || surely_fits {
         return Ok(None);
     }
-    let is_too_large = |it: &Arc<Version>| check_room(&disks(setup), image_bytes(it)).is_err();
+    let is_too_large =
+        |it: &Arc<Version>| check_room(&disks(setup), image_bytes(setup, it)).is_err();
     Ok(newest(setup)?.filter(is_too_large))
 }
 
@@ -103,7 +113,7 @@ pub fn newest_version(cluster: &Cluster, folders: Vec<PathBuf>) -> Result<Option
 
 /// Stands in until the disk has room for `version`.
 pub fn until_there_is_room(setup: Setup, version: Arc<Version>) -> Result<()> {
-    let (disks, bytes) = (disks(&setup), image_bytes(&version));
+    let (disks, bytes) = (disks(&setup), image_bytes(&setup, &version));
     if let Err(error) = check_room(&disks, bytes) {
         tracing::warn!("{error:#}; until there is room, this incarnation only stands in");
     }

@@ -129,3 +129,61 @@ fn a_last_site_writes_a_deleted_segment_anew() {
         septet_replica::process::newest_version(&genuine, data).unwrap().is_some()
     });
 }
+
+/// The data of site 1 on a file system whose free room a test can set.
+struct TightDisk(PathBuf);
+
+impl TightDisk {
+    /// Nothing, for a user who may not mount or a machine that cannot protect segments.
+    fn under_cluster() -> Option<(Cluster, Self)> {
+        let builder = Cluster::builder().zone(&Zone::new(230_000)).sites(4);
+        let cluster =
+            Some(builder.args(["--refresh", "off"]).start()).filter(can_protect_segments)?;
+        wait_until("the zone is in segments", || is_segmented(&cluster, 1));
+        cluster.stop(1);
+        let disk = Self(cluster.site_dir(1).join("data"));
+        let script = r#"cp -a "$0" "$0.old" && mount -t tmpfs -o size=200m tmpfs "$0" &&
+            cp -a "$0.old/." "$0""#;
+        disk.run(script).then_some(())?;
+        cluster.start(1);
+        wait_until_serving(&cluster, 1);
+        Some((cluster, disk))
+    }
+
+    fn run(&self, script: &str) -> bool {
+        Command::new("sh").args(["-c", script]).arg(&self.0).status().unwrap().success()
+    }
+
+    fn leave_free(&self, bytes: u64) {
+        let script =
+            r#"rm -f "$0/filler"; fallocate "$0/filler" -l $(($(stat -f -c '%a * %S' "$0")"#;
+        assert!(self.run(&format!("{script} - {bytes}))")));
+    }
+}
+
+impl Drop for TightDisk {
+    fn drop(&mut self) {
+        self.run(r#"umount --lazy "$0""#);
+    }
+}
+
+#[test]
+fn on_a_tight_disk_the_segments_are_written_once_the_predecessor_is_gone() {
+    let Some((cluster, _disk)) = TightDisk::under_cluster() else { return };
+    assert!(cluster.site_command("recover", 1).arg("--cold").status().unwrap().success());
+    wait_until("the zone is in segments again", || is_segmented(&cluster, 2));
+}
+
+/// Site 4 is down, so the warden suspends nothing.
+#[test]
+fn on_a_tight_disk_a_candidate_waits_only_for_the_room_that_it_needs() {
+    let Some((cluster, disk)) = TightDisk::under_cluster() else { return };
+    cluster.stop(4);
+    disk.leave_free(30 << 20);
+    assert!(disk.run(r#"fallocate -l 28M "$0/more""#));
+    let mut order = cluster.site_command("recover", 1).spawn().unwrap();
+    wait_until("it has no room", || cluster.log(1).contains("only stands in"));
+    fs::remove_file(disk.0.join("more")).unwrap();
+    wait_until("it has taken over", || order.try_wait().unwrap().is_some());
+    assert!(order.wait().unwrap().success());
+}
