@@ -257,7 +257,9 @@ fn a_site_does_not_start_without_a_sandbox_unless_its_administrator_allows_that(
     };
     let (ports, machine) = (Ports::claim(), Machine::new());
     machine.up(&format!("--dir c --sites 4 --port {}", ports.base)).stop(nix::sys::signal::SIGTERM);
-    machine.shell("sed -i 's/^peer_listen.*/peer_listen = \"0.0.0.0\"/' c/site-1/site.toml");
+    machine.shell(
+        "sed -i '/^witness/d; s/^peer_listen.*/peer_listen = \"0.0.0.0\"/' c/site-1/site.toml",
+    );
     let (calls, cpu) = ([(SYS_landlock_create_ruleset, Vec::new())], std::env::consts::ARCH);
     let filter =
         SeccompFilter::new(calls.into(), Allow, Errno(ENOSYS as u32), cpu.try_into().unwrap());
