@@ -7,9 +7,10 @@
 **Cause.** The old replica ran on, so the warden had to tell what it stored later from what a thief planted. It did so by the date, which cannot tell them apart.
 
 **Fix.** The order gives up whole folders, and no process runs on those while it stands. The old replica returns if the recovery is called off. `site start` runs it again too, and turns the order into a plain cold recovery, which erases no only copy.
+The warden does the same when its scout sees the log stand still. Without that, the order darkened a cluster whose sites all got it at once, as an older test showed.
 Ending the replica only while the warden reads the seals would not do, since its files may let the thief into the next process.
 
-**Tests.** lab: `a_planted_seal_that_is_dated_after_an_order_to_erase_a_fork_does_not_undo_it`. `an_order_to_erase_a_fork_spares_what_the_old_replica_stores_after_it` now also expects the old replica to end, and starts it again. Both were seen to fail without the fix. No test sets a clock, since none is read any more.
+**Tests.** lab: `a_planted_seal_that_is_dated_after_an_order_to_erase_a_fork_does_not_undo_it`. `an_order_to_erase_a_fork_spares_what_the_old_replica_stores_after_it` now also expects that the old replica stores nothing until it is started again. The first was seen to fail without the fix. No test sets a clock, since none is read any more.
 
 **Cost.** The site neither votes nor answers from the order until its successor is in force, so that recovery needs five other sites. A forked site did neither before.
 

@@ -337,6 +337,11 @@ impl Machine {
         self.recovery.as_ref().is_some_and(Recovery::is_overdue)
     }
 
+    /// Whether an operator has stopped the active replica.
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped
+    }
+
     /// Whether no process runs, and none will until an operator or the schedule asks for one.
     pub fn is_down(&self) -> bool {
         self.recovery.is_none() && !self.active.is_coming() && self.ending.is_empty()

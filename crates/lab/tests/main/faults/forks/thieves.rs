@@ -20,6 +20,9 @@ fn a_thief_with_the_proof_of_a_fork_cannot_undo_an_operators_cold_recovery() {
     let mut command = cluster.site_command("recover", 4);
     let mut cold = command.args(["--cold", "--erase-fork"]).stderr(Stdio::null()).spawn().unwrap();
     let (candidate, is_warm) = process_of(&cluster, "2");
+    wait_until("the old replica has ended, and the thief has only the candidate", || {
+        cluster.replica(4).is_some_and(|it| it.pid() == candidate.pid())
+    });
     report_as_thief(&cluster, 4, &[Report::Established, forked]);
     let stays_cold = !is_warm && candidate.is_alive();
     (1..=3).for_each(|site| cluster.resume(site));
