@@ -527,6 +527,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 770](bug-770-signatures-of-a-future-date.md): what was signed under a future date can be replayed then.
 - [Bug 767](bug-767-young-snapshot.md): a rollback to a young snapshot went unnoticed (partly open).
 - [Bug 772](bug-772-raise-behind-a-new-operator.md): a raise behind a change of operator aborted a replica that lacked the level.
+- [Bug 779](bug-779-thief-in-a-slow-candidate.md): a thief in a clean candidate can stay for eight periods (open).
 - [Bug 780](bug-780-parent-has-a-lost-key.md): the parent can be left with the DS of a key that is gone.
 - [Bug 850](bug-850-status-misses-stopped-updates.md): the status counted no fault while updates stood still.
 - [Bug 860](bug-860-repeated-nsupdate-is-dropped.md): `nsupdate` got NOERROR for an update that was not applied.

@@ -35,3 +35,5 @@ At a start the warden sees just what it would see if an operator had put the sit
 | A thief reports again that it is established, or shows a higher seal of the lost history | Read | Neither changes the followed seal |
 | A thief makes the warden stop following, by ending or by changing folders | Read | A replica that is to be restarted does not count as down, and it cannot exchange its folder |
 | A thief makes the folder's true seals pass for planted ones | Read | Only at a site that is really forked, whose files it could delete anyway |
+
+**Since then,** the thief's replica is [kept down](bug-41-thief-holds-on.md#the-bar) once the recovery has been overdue three times. The site still needs its operator, so the expected failure remains.

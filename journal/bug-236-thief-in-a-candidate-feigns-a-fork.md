@@ -18,3 +18,5 @@ It could begin a cold candidate at each turn all the same. That was not built: a
 The alert `recovery-overdue` fires, and `septet site recover --cold --erase-fork` puts the thief out.
 
 **An attempt to break it,** by reading only, found nothing new. A warm candidate's seal that disagrees still gets it no ticket, and a warden that follows no history still notes the fork at once.
+
+**Since then,** the thief's replica is [kept down](bug-41-thief-holds-on.md#the-bar) once the recovery has been overdue three times. The site still needs its operator, so the expected failure remains.

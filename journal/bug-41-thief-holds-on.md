@@ -1,6 +1,6 @@
 # Bug 41: a thief holds up its own replacement
 
-It has six parts, which were found by reading. Five are fixed, and one is open.
+It has six parts, which were found by reading. Five are fixed, and one is [narrowed](#the-bar).
 
 **A disk of the advised size had no reserve: fixed.** A share was taken only if eight times as much was free, and docs/deploy.md advises five times the state. So one break-in could fill the disk for good. The first share is
 now taken if twice as much is free. septet: `a_replica_that_fills_a_disk_of_100_mb_is_replaced_all_the_same` fails at `91a8ce8`. The cost is that on a small disk up to half of the free room is set aside. ZFS still sets none aside.
@@ -25,7 +25,7 @@ This was not played on processes. warden: `a_token_that_times_out_keeps_no_repli
 **Eight periods for a process that never loads: fixed.** The time limit doubles so that a slow transfer can end, and the old replica gained as much. It is now restarted after each period while five other sites show new seals. warden:
 `a_replica_that_never_loads_is_restarted_after_each_period` failed as a known bug at `53f28cc`. A clean candidate that is broken into, and never loads, still gets up to eight periods. It holds no share, and SECURITY.md states that bound.
 
-**Hostile candidates with tickets: open.** `known_bug_41_three_hostile_candidates_with_tickets_hold_a_recovery_up` shows it. Each keeps the room that it was lent, so the reserve runs out after three, or after one on a disk of the advised size.
+**Hostile candidates with tickets: narrowed.** Each keeps the room that it was lent, so the reserve runs out after three, or after one on a disk of the advised size.
 We worked through three cures, and built none.
 
 | Cure | Why it fails |
@@ -41,3 +41,16 @@ The last trades a hole for lost data, and the hole needs a thief who can break i
 An independent reviewer kept a replica in place with two silent sites, which is [bug 69](bug-69-silent-sites.md). The reviewer also found three mended tests as strict as before: that of the filled share, the search of a replica's memory,
 and that of a withdrawal. A second reviewer played the scene without local ports again, and the replica was replaced after 157 s. That reviewer read the quarantine and the three fixes after it,
 and found no way for a peer to begin a quarantine. But one peer could mislead the scouts in other ways, which is [bug 113](bug-113-scouts-believed-one-site.md).
+
+## The bar
+
+A model that reviewed the open bugs saw that all three cures try to make the recovery end. But a warden that must not delete a folder need not run it.
+
+When a recovery has been overdue three times while five other sites sealed, the old replica stays down. So does a candidate that cannot be parked. Clean candidates go on, and the bar is lifted when the log stands still, or by `site start`.
+The rule asks for no cause. One that went by `warden/forked` or by the reserve would depend on what the thief reports or frees. So it also covers [bug 111](bug-111-replayed-fork.md), [bug 236](bug-236-thief-in-a-candidate-feigns-a-fork.md) and a full disk on ZFS.
+
+warden: `a_thief_in_three_candidates_with_tickets_keeps_no_process` and `a_replica_whose_folder_holds_up_every_candidate_runs_only_when_the_log_stands`. Two more test its end and its limit. No thief was played on processes.
+
+**Cost.** A site whose recoveries keep failing for an innocent cause, such as a small disk or a closed port, stops serving after about 25 minutes. It returns unaided when the cause ends, unless three candidates have had tickets. If its vote is needed meanwhile, updates wait 5 s and a load of the zone.
+
+**What remains.** The thief keeps its replica for those three rounds, and the site stays a fault until its administrator acts, as `known_bug_41_three_hostile_candidates_with_tickets_hold_a_recovery_up` shows. A restart of the warden begins the count anew.

@@ -830,3 +830,21 @@ fn known_bug_173_overdue_recoveries_of_a_large_zone_leave_three_replicas_running
     };
     assert!((1..=7).filter(runs_on).count() >= 3, "too few are left to pledge");
 }
+
+/// The other two survivors refuse meanwhile. A candidate has no key that they know.
+#[test]
+#[should_panic(expected = "nobody pledges")]
+fn known_bug_781_a_survivor_of_an_outage_always_has_a_process_that_can_pledge() {
+    let mut site = Site::ticketed();
+    site.on(Event::Vote(Vote::Undecided));
+    site.wait_s(60);
+    assert!(site.0.active.is_loaded(), "nobody pledges");
+}
+
+#[test]
+#[should_panic(expected = "the site stays a fault")]
+fn known_bug_41_three_hostile_candidates_with_tickets_hold_a_recovery_up() {
+    let mut site = Site::ticketed();
+    (0..5).for_each(|_| drop(site.waste_round(true, &[Loaded, Ready])));
+    assert_ne!(site.0.stage(), Some(Stage::Ticketed(6)), "the site stays a fault");
+}
