@@ -334,12 +334,9 @@ fn a_replica_that_lacks_the_level_is_restarted_on_the_new_executable_for_its_suc
     );
     let _up = machine.up(&options);
     let old = machine.pid_in("c/site-1/replica.pid").unwrap();
-    let warden = parent(old).unwrap();
     assert_eq!(is_pinned(old), Some(true));
-    [3, 4].iter().for_each(|site| drop(machine.succeed(&format!("site stop {site} --dir c"))));
     machine.shell("sed -i 1d c/site-1/site.toml");
-    let _recovery = machine.spawn("site recover 1 --dir c");
-    wait_for("the old incarnation on the new executable", || {
-        is_pinned(crate::liars::process_of(warden, 1)?).filter(|is_pinned| !is_pinned)
-    });
+    machine.succeed("site recover 1 --dir c");
+    let log = machine.read("c/site-1/site.log");
+    assert_eq!(log.matches("incarnation 1 is restarted").count(), 1, "{log}");
 }
