@@ -49,7 +49,7 @@ A model that reviewed the open bugs saw that all three cures try to make the rec
 When a recovery has been overdue three times while five other sites sealed, the old replica stays down. So does a candidate that cannot be parked. Clean candidates go on, and the bar is lifted when the log stands still, or by `site start`.
 The rule asks for no cause. One that went by `warden/forked` or by the reserve would depend on what the thief reports or frees. So it also covers [bug 111](bug-111-replayed-fork.md), [bug 236](bug-236-thief-in-a-candidate-feigns-a-fork.md) and a full disk on ZFS.
 
-warden: `a_thief_in_three_candidates_with_tickets_keeps_no_process` and `a_replica_whose_folder_holds_up_every_candidate_runs_only_when_the_log_stands`. Two more test its end and its limit. No thief was played on processes.
+warden: `a_thief_in_three_candidates_with_tickets_keeps_no_process` and `a_replica_whose_folder_holds_up_every_candidate_runs_only_when_the_log_stands`. Two more test its end and its limit. No thief was played on processes, and neither the model nor the simulator has the bar yet.
 
 **Cost.** A site whose recoveries keep failing for an innocent cause, such as a small disk or a closed port, stops serving after about 25 minutes. It returns unaided when the cause ends, unless three candidates have had tickets. If its vote is needed meanwhile, updates wait 5 s and a load of the zone.
 

@@ -20,10 +20,15 @@ impl Machine {
         self.recovery.is_some_and(|recovery| Some(number) <= recovery.barred_up_to)
     }
 
-    /// A candidate that is still there could not be parked, and is barred too.
+    /// A candidate that is not fresh by now could not be parked, and is barred too.
     pub(super) fn count_wasted_round(&mut self) {
-        let last = self.replicas().map(|replica| replica.number).max();
-        let Some(recovery) = self.recovery.as_mut().filter(|_| self.vote == Vote::Spare) else {
+        let counts = self.vote == Vote::Spare && !self.cannot_start;
+        let last = self
+            .candidate
+            .filter(|new| !new.is_fresh)
+            .map_or(self.active, |new| new.replica)
+            .number;
+        let Some(recovery) = self.recovery.as_mut().filter(|it| it.is_overdue() && counts) else {
             return;
         };
         recovery.wasted_rounds = MAX_WASTED_ROUNDS.min(recovery.wasted_rounds + 1);
@@ -33,7 +38,7 @@ impl Machine {
                  without it; `septet site start` runs it again",
                 self.active.number
             );
-            recovery.barred_up_to = last;
+            recovery.barred_up_to = Some(last);
         }
     }
 

@@ -89,6 +89,8 @@ pub enum Event {
         /// The disk has room for one more copy of the zone, if the reserve is counted.
         has_room: bool,
     },
+    /// Follows [`Self::LogMoves`], and counts towards the bar on the old incarnations.
+    RoundWasted,
     /// What a scout sees now of the other sites.
     Vote(Vote),
     /// A scout has seen no new seal for some seconds of a suspension.
@@ -287,6 +289,7 @@ impl Machine {
             Event::Turn if self.is_stopped => {}
             Event::Turn => self.take_turn(),
             Event::LogMoves { has_room } => self.on_log_moves(has_room),
+            Event::RoundWasted => self.count_wasted_round(),
             Event::Vote(vote) => self.on_vote(vote),
             Event::LogStands => self.on_log_stands(),
             Event::Outdated => self.restart_active(),

@@ -119,6 +119,5 @@ impl Machine {
         }
         self.recovery.iter_mut().for_each(|recovery| recovery.suspension = None);
         self.suspend_active_once();
-        self.count_wasted_round();
     }
 }

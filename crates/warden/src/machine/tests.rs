@@ -650,8 +650,13 @@ fn only_so_many_candidates_are_parked_for_being_overdue_and_none_without_room() 
 impl Site {
     /// The recovery is overdue once more, a scout sees the log move, and the candidate then makes `reports`.
     fn waste_round(&mut self, has_room: bool, reports: &[Report]) -> Vec<Action> {
-        let mut actions =
-            [self.wait_s(480), self.on(Event::LogMoves { has_room }), self.wait_s(1)].concat();
+        let mut actions = [
+            self.wait_s(480),
+            self.on(Event::LogMoves { has_room }),
+            self.on(Event::RoundWasted),
+            self.wait_s(1),
+        ]
+        .concat();
         actions.extend(self.hear(self.0.candidate.unwrap().replica.number, reports));
         actions
     }
