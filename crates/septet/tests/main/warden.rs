@@ -314,7 +314,7 @@ fn a_recovery_that_is_under_way_changes_to_the_executable_that_an_operator_asks_
     let candidate = || is_pinned(machine.pid_in("c/site-1/candidate.pid")?);
     let _first = machine.spawn("site recover 1 --dir c");
     wait_for("a candidate on the pin", || candidate().filter(|is_pinned| *is_pinned));
-    machine.shell("sed -i 1d c/site-1/site.toml");
+    machine.shell("sed -i /^binary/d c/site-1/site.toml");
     let _second = machine.spawn("site recover 1 --dir c");
     wait_for("a candidate on the new executable", || candidate().filter(|is_pinned| !is_pinned));
 }
@@ -335,7 +335,7 @@ fn a_replica_that_lacks_the_level_is_restarted_on_the_new_executable_for_its_suc
     let _up = machine.up(&options);
     let old = machine.pid_in("c/site-1/replica.pid").unwrap();
     assert_eq!(is_pinned(old), Some(true));
-    machine.shell("sed -i 1d c/site-1/site.toml");
+    machine.shell("sed -i /^binary/d c/site-1/site.toml");
     machine.succeed("site recover 1 --dir c");
     let log = machine.read("c/site-1/site.log");
     assert_eq!(log.matches("incarnation 1 is restarted").count(), 1, "{log}");
