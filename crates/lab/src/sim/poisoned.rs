@@ -22,10 +22,12 @@ async fn tell(world: &World) -> Result<(), Violation> {
         reasons.filter(|it| *it == Some(CannotVote::ExecutionFailed)).count() >= struck.len().min(3)
     };
     world.wait_for("the report of the failed block", have_stopped).await?;
-    if struck.len() == world.sites().count() {
+    // Too few may be left to seal the block, and then the administrators must restart the others.
+    if struck.len() > world.setup.cluster.faults() {
+        let are_all = struck.len() == world.sites().count();
         world.time.sleep(Duration::from_secs(5)).await;
         for site in struck {
-            if !world.warden(site).incarnation().is_poisoned.take() {
+            if !world.warden(site).incarnation().is_poisoned.take() && are_all {
                 let problem = format!("site {site} has not stayed to report the failed block");
                 return Err(Violation { promise: Promise::Live, problem });
             }

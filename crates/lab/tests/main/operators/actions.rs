@@ -217,8 +217,12 @@ fn moves_and_the_registrys_own_records_validate_and_are_in_the_history() {
         let (security, reply) = unbound.resolve(name, rtype);
         assert_eq!((security, reply.records(rtype).count()), (Security::Secure, count), "{name}");
     }
+    let shell = shell.with("NAME", "moved.quill.");
+    let told = shell.succeed(&step(GUIDE, "history"));
+    // Now it takes site 1's word. Without a lease the two cannot vouch that nothing is missing.
     cluster.stop(4);
-    let told = shell.with("NAME", "moved.quill.").succeed(&step(GUIDE, "history"));
+    let (code, in_outage) = shell.run(&step(GUIDE, "history"));
+    assert!(matches!(code, Some(0 | 2)) && in_outage.starts_with(&told), "{in_outage}");
     let expected = ["created by r1", "moved to r2 by the operators", "changed by r2", ": 3"];
     assert!(
         told.lines().zip(expected).filter(|(line, it)| line.contains(it)).count() == 4,
