@@ -7,7 +7,7 @@
 **Cause.** Only the site key could sign a testimony.
 
 **Fix.** If that key fails, the identity of each of the site's incarnations signs. `rescue settle` accepts the one that the estate's roster names. Whoever has that key has the site's share too, so nobody gains a voice.
-An identity that was stolen before a recovery is in no such roster.
+An identity that was stolen before a recovery is in no such roster. At first another site's key counted as a lost one too. It is refused again, since it may show a wrong folder (`another_sites_token_file_costs_no_key_and_no_withdrawal`).
 
 **Cost.** That survivor serves no mirrors, which need the site key's warrant. Release 0.1.0 cannot settle such a testimony.
 

@@ -50,7 +50,11 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
     paths::ensure_free(out)?;
     let survivor = Survivor::before_withdrawal(dir)?;
     let Survivor { folder, config, .. } = &survivor;
-    let key = SiteKey::load_checked(folder).and_then(|key| key.test().map(|_| key));
+    let key = match SiteKey::load(folder) {
+        // Another's key is no lost one. It may show that this is the wrong folder, or a replaced machine.
+        Ok(_) => SiteKey::load_checked(folder).map(|key| key.test().map(|_| key))?,
+        lost => lost,
+    };
     survivor.check_steps()?;
     let mut next = "start";
     if !folder.has_withdrawn()? || !files::exists(&survivor.path(TESTIMONY))? {
