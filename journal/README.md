@@ -558,3 +558,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1000](bug-1000-names-below-a-stray-cut.md): one stray NS line made `sync` delete all names below it.
 - [Bug 1001](bug-1001-swallowed-records.md): a bad DS swallowed other names' records, and `sync` deleted those.
 - [Bug 1002](bug-1002-file-older-than-the-cluster.md): bug 882 remained for exports of 0.1.0.
+- [Bug 1003](bug-1003-empty-deletions-wipe-the-history.md): any key could wipe the history.
+- [Bug 1004](bug-1004-half-changed-hoster.md): `sync` half changed a large hoster at level 7.

@@ -48,7 +48,8 @@ pub(super) fn edits<'a>(
                 records_after(&mut edits, cut, owner, found)
             }
             None => {
-                if change.class != Class::IN {
+                // Any other key could push the whole history out with names that cost it nothing.
+                if change.class != Class::IN && sender.role == Role::Backend {
                     note_mention(name);
                 }
                 &mut unclaimed

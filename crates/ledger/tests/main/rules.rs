@@ -295,3 +295,12 @@ fn known_bug_611_the_raise_from_level_6_counts_every_host_in_one_block() {
     });
     assert!(large < 2 * small, "one block's work grows with the zone");
 }
+
+/// Bug 1003.
+#[test]
+fn a_registrar_cannot_fill_the_history_with_names_that_do_not_exist() {
+    let mut it = Registry::of(Level::V8, "ink NS a.\n");
+    it.send(1, "delete absent~").unwrap();
+    let history = septet_ledger::history::History::of(it.log.state(), &name("absent.quill."));
+    assert_eq!(history.events, []);
+}

@@ -101,7 +101,8 @@ impl Change {
         parts.sort_by_key(|(_, growth)| if old.has_ns() { *growth } else { 0 });
         let is_large = new.records.iter().filter(|it| is_glue(it)).count() > MAX_GLUE
             && lacking(new, old).any(is_glue);
-        let middle = if is_large { balance(&mut parts)? } else { parts.len() / 2 };
+        let added = BTreeSet::from_iter(lacking(new, old).filter(|it| is_glue(it)).map(part));
+        let middle = if is_large { balance(&mut parts, &added)? } else { parts.len() / 2 };
         let first = BTreeSet::from_iter(parts.drain(..middle).map(|it| it.0));
         let changed = new.records.iter().filter(|it| first.contains(&part(it)));
         let kept = old.records.iter().filter(|it| !first.contains(&part(it)));
@@ -172,14 +173,20 @@ impl Change {
 
 /// Mixes `parts`, which are sorted by their growth. Gives a place near the middle on neither side of
 /// which the glue grows, since the sites refuse that beyond [`MAX_GLUE`].
-fn balance<T>(parts: &mut Vec<(T, i32)>) -> Option<usize> {
+///
+/// Rule: one that has an `added` address stays before that place. Level 7 then refuses the first update.
+fn balance<T: Ord>(parts: &mut Vec<(T, i32)>, added: &BTreeSet<T>) -> Option<usize> {
+    if let Some(at) = parts.iter().position(|it| it.1 <= 0 && added.contains(&it.0)) {
+        parts[..=at].rotate_right(1);
+    }
     let (mut left, mut sums) = (VecDeque::from(std::mem::take(parts)), vec![0]);
     while let Some(part) = if sums[parts.len()] < 0 { left.pop_back() } else { left.pop_front() } {
         sums.push(sums[parts.len()] + part.1);
         parts.push(part);
     }
     let fits = |at: &usize| (sums[parts.len()]..=0).contains(&sums[*at]);
-    (1..parts.len()).filter(fits).min_by_key(|at| at.abs_diff(parts.len() / 2))
+    let first = parts.iter().position(|it| added.contains(&it.0))?;
+    (first + 1..parts.len()).filter(fits).min_by_key(|at| at.abs_diff(parts.len() / 2))
 }
 
 /// The records of `domain` that `other` lacks.

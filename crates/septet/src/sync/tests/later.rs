@@ -100,3 +100,14 @@ fn an_export_that_names_no_version_may_be_older_than_the_cluster() {
 fn known_bug_1002_so_may_a_file_without_a_stamp() {
     assert_eq!(changes_in_a_restored_cluster(|_| format!("{APEX}{NAMES}")), [""; 0]);
 }
+
+#[test]
+#[should_panic(expected = "create missed")]
+fn known_bug_883_a_registrars_later_deletion_of_a_missing_name_stays() {
+    let mut it = Registry::new(Level::NEWEST, NAMES);
+    let stamp = last_changes(&it).stamp();
+    let deletion = script::parse("delete missed.quill.\nsend\n", &origin()).unwrap();
+    assert_eq!(it.send(0, &deletion), [Ok(())]);
+    let found = plan(&it, &format!("{stamp}\n{APEX}{NAMES}missed NS a.\n"), None).unwrap();
+    assert_eq!(changes(&found), [""; 0]);
+}

@@ -209,3 +209,16 @@ fn an_entry_that_may_have_swallowed_others_stops_the_run() {
         assert!(files(&format!("{APEX}a NS a.\n{lines}\n"), None).is_err(), "{lines}");
     }
 }
+
+/// Bug 1004.
+#[test]
+fn level_7_refuses_the_very_first_part_of_a_large_hosters_new_address() {
+    let hoster = |count: usize, first: u8| {
+        let hosts = (1..count).map(|k| format!("h{k}.d A 192.0.2.1\n"));
+        format!("d NS a.\nh0.d A 192.0.2.{first}\n{}", String::from_iter(hosts))
+    };
+    let mut it = Registry::new(Level::V7, &hoster(1_600, 1));
+    let (before, plan) = (it.content(), it.plan(BACKEND, &hoster(100, 2), None));
+    assert!(it.carry_out(BACKEND, &plan)[0].is_err());
+    assert!(it.content() == before, "the name is half changed");
+}
