@@ -9,7 +9,7 @@
 **Fix.** The store also looks after 2 s without a version, and then writes the segment and an image from memory. That takes time and room, so the warden also notes which segments each process has got from it.
 If one has gone unasked, a held-up recovery does not restart that replica until a candidate has loaded the zone. No replica can feign this, since only its warden can unlink a segment.
 
-**Test.** lab: `a_last_site_writes_a_deleted_segment_anew` was seen to fail without the fix.
+**Test.** lab: `a_last_site_writes_a_deleted_segment_anew` was seen to fail without the fix. warden: `only_a_segment_that_goes_unasked_counts_as_lost` tests the warden's record.
 
 **Cost.** One listing of the segments every 2 s in an outage.
 

@@ -8,15 +8,15 @@ const BYTES: usize = *SEGMENT_BYTES.start() as usize;
 
 struct Replica {
     channel: UnixStream,
-    _keeper: Keeper,
+    keeper: Keeper,
 }
 
 impl Replica {
     fn new(folder: &Folder, number: u64, sources: &[u64]) -> Self {
         fs::create_dir_all(folder.data_of(number)).unwrap();
         let (channel, wardens) = UnixStream::pair().unwrap();
-        let _keeper = Keeper::start(wardens, folder, number, sources, std::process::id()).unwrap();
-        Self { channel, _keeper }
+        let keeper = Keeper::start(wardens, folder, number, sources, std::process::id()).unwrap();
+        Self { channel, keeper }
     }
 
     fn ask(&self, request: SegmentRequest, bytes: &[u8]) -> (SegmentReply, Option<File>) {
@@ -128,4 +128,16 @@ fn a_renamed_data_folder_finds_its_segments_when_it_is_put_back() {
         fs::rename(aside, own).unwrap();
         assert!(Replica::new(folder, 1, &[]).open(name).is_some(), "its segment is gone");
     }
+}
+
+#[test]
+fn only_a_segment_that_goes_unasked_counts_as_lost() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = &Folder::new(dir.path());
+    let replica = Replica::new(folder, 1, &[]);
+    let [removed, deleted] = [(); 2].map(|()| replica.write(BYTES).unwrap());
+    replica.ask(SegmentRequest::Remove(removed), &[]);
+    assert!(replica.open(removed).is_none() && !replica.keeper.has_lost_a_segment());
+    fs::remove_file(folder.segments_of(1).join(segment_file_name(deleted))).unwrap();
+    assert!(replica.keeper.has_lost_a_segment());
 }
