@@ -316,6 +316,21 @@ fn nor_is_a_lost_version_whose_height_and_date_fit_the_present_history() {
     assert_eq!((exported.seal.claim.height, exported.is_fresh), (5, true));
 }
 
+#[test]
+#[should_panic(expected = "the lost version is exported as fresh")]
+fn known_bug_632_nor_at_level_7() {
+    let at = |height| Sealed { level: Level::V7, ..Sealed::at(height) };
+    let lost = Sealed { pause_ms: 1, ..at(6) };
+    let first = fenced_replica((1, 50), |_| "null".into(), (at(7), lost.image(), at(7)));
+    let [second, third] = [2, 3].map(|id| serving(id, at(5), at(5).image()));
+    let exported = export(&cluster([first, second, third, DEAD]), Vec::new()).unwrap();
+    assert_ne!(
+        (exported.seal.claim.height, exported.is_fresh),
+        (6, true),
+        "the lost version is exported as fresh"
+    );
+}
+
 /// Bug 892. A request to a silent site fails after 3 s.
 #[test]
 fn an_export_does_not_wait_for_a_silent_site() {

@@ -34,6 +34,14 @@ fn with_a_period_of_three_seconds_few_denials_wait() {
 }
 
 #[test]
+#[should_panic(expected = "most denials wait")]
+fn known_bug_393_without_a_period_most_denials_are_answered_at_once() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let waiting = waiting_permille(SerialPeriod::OFF, map);
+    assert!(waiting < 500, "most denials wait: {waiting} in a thousand");
+}
+
+#[test]
 fn seeds_keep_every_promise_while_the_serial_ticks() {
     (0..3).for_each(|seed| drop(holds(SHORT, || sim::simulate(seed, None, None))));
 }

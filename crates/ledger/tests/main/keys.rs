@@ -415,8 +415,8 @@ fn time_to_next_step(log: &mut Log, rebooted: u8, gap_ms: u64) -> u64 {
 }
 
 /// Both keys are active, and all sites have led.
-fn ready_to_retire() -> (Log, [PublicKey; 2]) {
-    let mut log = Log::serving(16, 0);
+fn ready_to_retire(level: Level) -> (Log, [PublicKey; 2]) {
+    let mut log = Log::serving_at(level, 16, 0);
     let keys = begin(&mut log, None);
     walk(&mut log);
     log.idle(8 * DAY_MS);
@@ -427,7 +427,7 @@ fn ready_to_retire() -> (Log, [PublicKey; 2]) {
 #[test]
 fn an_outage_before_the_order_is_no_part_of_the_wait_for_the_ds() {
     for rebooted in [0, 3, 4] {
-        let (mut log, [old, _]) = ready_to_retire();
+        let (mut log, [old, _]) = ready_to_retire(Level::NEWEST);
         log.time_ms += 3_600_000;
         retire(&mut log, old).unwrap();
         let waited_ms = time_to_next_step(&mut log, rebooted, 2_000);
@@ -436,8 +436,20 @@ fn an_outage_before_the_order_is_no_part_of_the_wait_for_the_ds() {
 }
 
 #[test]
+#[should_panic(expected = "the key goes before its DS has left the caches")]
+fn known_bug_660_nor_at_level_7() {
+    let (mut log, [old, _]) = ready_to_retire(Level::V7);
+    log.time_ms += 3_600_000;
+    retire(&mut log, old).unwrap();
+    assert!(
+        time_to_next_step(&mut log, 0, 2_000) >= 600_000,
+        "the key goes before its DS has left the caches"
+    );
+}
+
+#[test]
 fn two_false_uptimes_end_no_wait() {
-    let (mut log, [old, _]) = ready_to_retire();
+    let (mut log, [old, _]) = ready_to_retire(Level::NEWEST);
     // Only site 1 has shown this stall when the order comes, and the liars confirm it afterwards.
     log.time_ms += 3_600_000;
     retire(&mut log, old).unwrap();
@@ -449,7 +461,7 @@ fn two_false_uptimes_end_no_wait() {
 
 #[test]
 fn an_outage_in_which_a_step_may_lack_its_seal_is_no_part_of_its_wait() {
-    let (mut log, [old, _]) = ready_to_retire();
+    let (mut log, [old, _]) = ready_to_retire(Level::NEWEST);
     retire(&mut log, old).unwrap();
     time_to_next_step(&mut log, 0, 4_000);
     log.lead(1..=7, 0);
@@ -472,6 +484,16 @@ fn a_key_that_the_parent_may_have_read_in_the_cds_stays_until_a_second_order() {
         assert_eq!(dnskeys(&log, newest(&log)).contains(&new), is_published);
     }
     assert_every_published_key_always_signed_all(&log);
+}
+
+#[test]
+#[should_panic(expected = "the key that the CDS named is gone")]
+fn known_bug_662_it_does_so_at_level_7_too() {
+    let (mut log, [_, new]) = ready_to_retire(Level::V7);
+    assert_eq!(at_apex(&log, newest(&log), Rtype::CDNSKEY), [new]);
+    retire(&mut log, new).unwrap();
+    (0..2).for_each(|_| drop(log.idle(30 * DAY_MS)));
+    assert!(dnskeys(&log, newest(&log)).contains(&new), "the key that the CDS named is gone");
 }
 
 /// What is left of the wait that is under way.
@@ -500,6 +522,40 @@ fn the_waits_outlast_a_dnskey_set_that_is_cached_as_its_signature_ends() {
         walk(&mut log);
         assert!(log.time_ms / 1000 + wait_s(&log) >= until_s, "after a step of {step_ms} ms");
     }
+}
+
+/// Whether a rollover at level 7 waits out a DNSKEY set that was cached with the clocks so far ahead.
+fn level_7_outwaits(step_ms: u64) -> bool {
+    let mut log = Log::serving_at(Level::V7, 18, 0);
+    log.lead(1..=7, 0);
+    for leader in (1..=7).cycle().take(21) {
+        log.append(|block| (block.leader, block.time_ms) = (leader, block.time_ms + step_ms));
+    }
+    let apex = Node::decode(log.cluster.apex(&log.state().zone).unwrap());
+    let cached = apex.rrset(Rtype::DNSKEY).unwrap();
+    let until_s = u64::from(cached.signature.unwrap().validity().expiration);
+    log.lead((1..=7).cycle().take(21), 0);
+    begin(&mut log, None);
+    walk(&mut log);
+    log.time_ms / 1000 + wait_s(&log) >= until_s
+}
+
+#[test]
+#[should_panic(expected = "the old set is still valid")]
+fn known_bug_661_at_level_7_they_outlast_a_signature_of_a_date_ahead() {
+    assert!(level_7_outwaits(0));
+    assert!(level_7_outwaits(1_800_000), "the old set is still valid");
+}
+
+#[test]
+#[should_panic(expected = "the old set is still cached")]
+fn known_bug_863_at_level_7_they_outlast_a_ttl_that_is_longer_than_a_signature() {
+    let mut log = Log::serving_at(Level::V7, 18, 0);
+    let apex = Node::decode(log.cluster.apex(&log.state().zone).unwrap());
+    let ttl_s = apex.rrset(Rtype::DNSKEY).unwrap().ttl;
+    begin(&mut log, None);
+    walk(&mut log);
+    assert!(wait_s(&log) >= ttl_s.into(), "the old set is still cached");
 }
 
 #[test]

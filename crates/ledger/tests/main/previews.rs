@@ -116,6 +116,20 @@ fn an_order_that_was_left_over_undoes_no_later_one() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the newer lock is gone")]
+fn known_bug_664_nor_at_level_7() {
+    let names = |verb| Action::ForNames { verb, names: vec!["d0.quill.".into()] };
+    let mut log = Log::serving_at(septet_ledger::Level::V7, 1, 1);
+    order(&mut log, names(Verb::Lock)).unwrap();
+    let left_over = names(Verb::Unlock);
+    assert!(Preview::of(&log.cluster, log.state(), left_over.clone()).prior.is_none());
+    for verb in [Verb::Unlock, Verb::Lock] {
+        order(&mut log, names(verb)).unwrap();
+    }
+    assert!(order(&mut log, left_over).is_err(), "the newer lock is gone");
+}
+
 /// Bug 981.
 #[test]
 fn a_release_lifts_no_hold_that_a_registrar_has_lifted_and_made_anew() {

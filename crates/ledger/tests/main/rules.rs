@@ -176,12 +176,29 @@ fn no_delegation_grows_beyond_what_an_import_takes() {
 }
 
 #[test]
+#[should_panic(expected = "the delegation has grown too large")]
+fn known_bug_628_nor_at_level_7() {
+    let hosts = String::from_iter((0..4_137).map(|k| format!("h{k:04}.d A 192.0.2.1\n")));
+    let mut it = Registry::of(Level::V7, &format!("d NS a.\n{hosts}"));
+    let outcome = it.send(1, &format!("add d~ 60 DS 1 15 1 {}", "01".repeat(20)));
+    assert!(outcome.is_err(), "the delegation has grown too large");
+}
+
+#[test]
 fn an_apex_that_the_import_takes_can_be_changed() {
     let text = format!("\"{}\" ", "x".repeat(199)).repeat(22);
     for (level, decision) in [(Level::V7, Err(Objection::TooManyRecords)), (Level::V8, Ok(()))] {
         let mut it = Registry::of(level, &format!("@ NS b.\n@ TXT {text}\n"));
         assert_eq!(set(&mut it.log, "quill.", "NS", &["c."]), decision);
     }
+}
+
+#[test]
+#[should_panic(expected = "the apex cannot shrink")]
+fn known_bug_610_it_can_at_level_7_too() {
+    let text = format!("\"{}\" ", "x".repeat(199)).repeat(22);
+    let mut it = Registry::of(Level::V7, &format!("@ NS b.\n@ TXT {text}\n"));
+    assert_eq!(set(&mut it.log, "quill.", "NS", &["c."]), Ok(()), "the apex cannot shrink");
 }
 
 #[test]
@@ -235,6 +252,15 @@ fn a_hold_does_not_close_a_reserved_suffix_and_a_reservation_does_not_open_one()
     it.send(2, "add c.co~ 60 NS a.").unwrap();
     it.send(2, "delete b.co~\ndelete c.co~").unwrap();
     assert_eq!(it.send(2, "add d.co~ 60 NS a."), Err(Refusal::Reserved));
+}
+
+#[test]
+#[should_panic(expected = "the suffix is closed")]
+fn known_bug_608_a_hold_closes_no_reserved_suffix_at_level_7() {
+    let mut it = Registry::of(Level::V7, "a.co NS a.\n");
+    it.order(Verb::Reserve, &["co"]).unwrap();
+    it.send(1, "hold a.co~").unwrap();
+    assert_eq!(it.send(2, "add b.co~ 60 NS a."), Ok(()), "the suffix is closed");
 }
 
 #[test]

@@ -729,6 +729,15 @@ fn known_bug_91_a_machine_that_is_being_replaced_counts_among_three_survivors() 
     assert_eq!(served_on(&words, 9), EVERYTHING, "three survivors refuse");
 }
 
+/// Only a site that withdraws while it runs leaves a pledge for good.
+#[test]
+#[should_panic(expected = "the other two refuse")]
+fn known_bug_380_two_survivors_serve_beside_one_that_was_stopped_before_its_withdrawal() {
+    let beside = |third| served_on(&[pledge(9, &[]), pledge(9, &[]), third], 9);
+    assert_eq!(beside(pledge(9, &[])), EVERYTHING);
+    assert_eq!(beside(Word::Nothing), EVERYTHING, "the other two refuse");
+}
+
 /// Version 10 was saved while the site was down. It and two liars pledge first, and the liars keep the
 /// leases from the other four. Three sites that are back with old disks would say the same.
 #[test]

@@ -214,6 +214,23 @@ fn summands_go_when_a_version_of_a_later_period_is_stored_and_no_sooner() {
     site.decrypt();
 }
 
+/// With two shares that were stolen before the resharing, that makes the key.
+#[test]
+#[should_panic(expected = "the thief has a share of a period that has ended")]
+fn known_bug_761_a_site_that_is_cut_off_during_a_resharing_gives_a_thief_no_old_share() {
+    let mut site = Site1::new();
+    let old = site.log.period();
+    site.decrypt();
+    site.log_next_key();
+    site.log.open_refresh(3);
+    let last_heard = site.log.state().affairs.clone();
+    site.log.finish_resharing();
+    assert!(site.log.period().number > old.number);
+    site.keyring.erase_old(1, &last_heard).unwrap();
+    let stolen = Keyring::open(site.vault.clone()).unwrap();
+    assert!(stolen.share(1, &old).is_err(), "the thief has a share of a period that has ended");
+}
+
 #[test]
 fn a_one_time_key_stays_until_its_successor_is_on_the_log() {
     let mut site = Site1::new();

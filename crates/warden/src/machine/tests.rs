@@ -238,6 +238,17 @@ fn a_cold_candidate_that_no_peer_helps_reads_the_disk_once_it_is_overdue() {
     assert!(site.wait_s(60).contains(&begin(4, false)));
 }
 
+/// No report tells the warden that a candidate is still fetching the zone.
+#[test]
+#[should_panic(expected = "its recovery begins anew")]
+fn known_bug_774_a_slow_transfer_outlasts_the_period() {
+    let mut site = Site::serving(POLICY);
+    assert!(site.on(Event::Recover { cold: true }).contains(&begin(2, true)));
+    assert_eq!(site.wait_s(59), []);
+    let begins = |action: &Action| matches!(action, Start { is_new: true, .. });
+    assert!(!site.wait_s(2).iter().any(begins), "its recovery begins anew");
+}
+
 #[test]
 fn a_wrong_mark_deletes_nothing_and_hides_no_incarnation() {
     for (folders, marked) in [(&[5][..], 1), (&[5], 9), (&[5, 6], 1), (&[5, 8], 1), (&[5, 7], 7)] {

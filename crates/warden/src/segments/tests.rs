@@ -141,3 +141,23 @@ fn only_a_segment_that_goes_unasked_counts_as_lost() {
     fs::remove_file(folder.segments_of(1).join(segment_file_name(deleted))).unwrap();
     assert!(replica.keeper.has_lost_a_segment());
 }
+
+#[test]
+#[should_panic(expected = "the moved folder has lost its segment")]
+fn known_bug_643_so_does_one_that_was_moved_out_of_data() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = &Folder::new(dir.path());
+    let name = Replica::new(folder, 1, &[]).write(BYTES).unwrap();
+    let (own, aside) = (folder.data_of(1), dir.path().join("aside"));
+    fs::create_dir(own.join("images")).unwrap();
+    fs::rename(&own, &aside).unwrap();
+    let restored = Replica::new(folder, 1, &[]);
+    assert!(restored.open(name).is_some());
+    assert_eq!(restored.ask(SegmentRequest::Remove(name), &[]).0, SegmentReply::Removed);
+    drop(restored);
+    fs::rename(aside, own).unwrap();
+    assert!(
+        Replica::new(folder, 1, &[]).open(name).is_some(),
+        "the moved folder has lost its segment"
+    );
+}

@@ -159,6 +159,20 @@ fn a_long_lost_history_is_no_successor_and_hides_none() {
     assert_eq!(site.verdict().0, Some(Superseded::BySuccessor));
 }
 
+#[test]
+#[should_panic(expected = "a replayed seal makes the site refuse")]
+fn known_bug_420_nor_is_one_that_was_dated_in_the_future() {
+    let mut log = Log::serving(1, 0);
+    let mut site = Listener::at(&log, &newest(&log));
+    let mut claim = site.1.seal().claim;
+    site.1 = advance(&mut log, 0);
+    (claim.serial, claim.height) = (claim.serial + 20_000_000, claim.height + 20_000_100);
+    claim.time_ms = log.time_ms + 86_400_000;
+    assert_eq!(site.verdict(), (None, false));
+    site.hear(6, Seals { successor: Some(log.seal_of(claim)), ..Seals::default() });
+    assert_eq!(site.verdict().0, None, "a replayed seal makes the site refuse");
+}
+
 /// What an old site and a new one conclude from each other, after a founding above `named`.
 fn verdicts_after_a_founding_above(named: u32) -> [(Option<Superseded>, bool); 2] {
     let mut log = Log::serving(1, 0);

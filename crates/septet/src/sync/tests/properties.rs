@@ -148,8 +148,7 @@ fn a_backup_of_what_level_7_has_let_in_can_be_restored() {
     assert!(before != after && without_keys(&it) == after, "only the hidden record is dropped");
 }
 
-#[test]
-fn the_zones_own_server_keeps_its_address_in_a_name_that_level_7_has_imported_on_hold() {
+fn with_its_own_server_on_hold_at_level_7() -> Registry {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, "nic r1 held\n").unwrap();
     let strangers = crate::owners::Strangers::Admit;
@@ -157,7 +156,12 @@ fn the_zones_own_server_keeps_its_address_in_a_name_that_level_7_has_imported_on
     let text = format!("{APEX}@ NS ns.nic\nnic NS ns.nic\nns.nic A 192.0.2.1\n");
     let flaws = crate::import::Flaws::Warn;
     let zone = crate::import::from_text(text.as_bytes(), "", &origin(), &owners.unwrap(), flaws);
-    let mut it = Registry::of_zone(Level::V7, zone.unwrap().trie);
+    Registry::of_zone(Level::V7, zone.unwrap().trie)
+}
+
+#[test]
+fn the_zones_own_server_keeps_its_address_in_a_name_that_level_7_has_imported_on_hold() {
+    let mut it = with_its_own_server_on_hold_at_level_7();
     let use_and_drop = |it: &mut Registry| {
         update(it, "add user.quill. 60 NS ns.nic.quill.");
         update(it, "delete user.quill.");
@@ -167,6 +171,16 @@ fn the_zones_own_server_keeps_its_address_in_a_name_that_level_7_has_imported_on
     it.order(Action::RaiseLevel { level: Level::V8, without: Vec::new() });
     assert_eq!([disagreement(&it), use_and_drop(&mut it)], [None; 2]);
     assert_eq!(flaws_of_backup(&it), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "a name server has no address")]
+fn known_bug_607_it_does_so_before_the_raise_too() {
+    let mut it = with_its_own_server_on_hold_at_level_7();
+    update(&mut it, "add user.quill. 60 NS ns.nic.quill.");
+    assert!(disagreement(&it).is_none());
+    update(&mut it, "delete user.quill.");
+    assert_eq!(disagreement(&it), None);
 }
 
 /// Bug 880.
