@@ -417,6 +417,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 392](bug-392-backlog.md): work for a block that does not grow with the backlog, and one task for a connection.
 - [Bug 392](bug-392-overload.md): a congestion window in the client, and a flood that is cut at once.
 - [Bug 392](bug-392-saturation.md): why queries waited in an overload; small blocks, late fences and thread priorities.
+- [Bug 454](bug-454-new-links.md): a peak that begins on new links makes updates late (open).
 - [Bug 455](bug-455-stampede.md): resent attempts in a race were checked and signed one by one.
 - [final-audit](final-audit.md): how the benchmark looks for a million saved updates.
 - [Bug 396](bug-396-behind-an-expired-update.md): an update without a verdict held up its whole connection.
@@ -520,12 +521,14 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 698](bug-698-units-under-systemd.md): the units under a real systemd (open).
 - [Bug 699](bug-699-early-update-bars-others.md): an update that was not valid yet barred its whole connection.
 - [Bug 759](bug-759-no-sandbox.md): without Landlock or seccomp, an intruder outlasted every recovery.
+- [Bug 761](bug-761-old-share-of-a-site-that-is-cut-off.md): a site that is cut off keeps its old share (open).
 - [Bug 762](bug-762-nonce-point-calculated-once.md): a nonce point was calculated only once without SIMD.
 - [Bug 763](bug-763-share-with-a-second-name.md): a share with a second name was not overwritten.
 - [Bug 766](bug-766-guard-goes-back.md): a guard can go back behind what it has shown (open).
 - [Bug 769](bug-769-erase-fork-went-by-the-date.md): `--erase-fork` went by the date, and so erased too much or too little.
 - [Bug 770](bug-770-signatures-of-a-future-date.md): what was signed under a future date can be replayed then.
 - [Bug 767](bug-767-young-snapshot.md): a rollback to a young snapshot went unnoticed (partly open).
+- [Bug 774](bug-774-slow-recovery-begins-anew.md): a slow recovery begins anew, and recoveries cut transfers off (open).
 - [Bug 772](bug-772-raise-behind-a-new-operator.md): a raise behind a change of operator aborted a replica that lacked the level.
 - [Bug 779](bug-779-thief-in-a-slow-candidate.md): a thief in a clean candidate can stay for eight periods (open).
 - [Bug 780](bug-780-parent-has-a-lost-key.md): the parent can be left with the DS of a key that is gone.
@@ -560,3 +563,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1002](bug-1002-file-older-than-the-cluster.md): bug 882 remained for exports of 0.1.0.
 - [Bug 1003](bug-1003-empty-deletions-wipe-the-history.md): any key could wipe the history.
 - [Bug 1004](bug-1004-half-changed-hoster.md): `sync` half changed a large hoster at level 7.
+- [Bug 1005](bug-1005-far-mirror-under-bbr.md): under BBR, a far mirror refuses queries (open).

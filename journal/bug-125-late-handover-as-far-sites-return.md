@@ -26,4 +26,4 @@ One of three runs with slow flushes and no handover was late too, at 2.09 s. So 
 **Since then** [leaders that vote late](ordinary-faults.md#leaders-that-vote-late) are passed over, and a view takes fewer flushes. With both, none of the test's 30 seeds had a late update. The two were not tried apart.
 Thirty seeds take a quarter of an hour, so the test, which has lost its `known_bug_125_`, plays six.
 
-**With cores of their own** real processes [were on time](the-peak.md#ordinary-faults). So this is now listed as a limit of sizing.
+**With cores of their own** real processes [were on time](the-peak.md#ordinary-faults). So what is left is a matter of sizing.

@@ -1,6 +1,6 @@
 # Bug 455: a large race for names made verdicts late
 
-**Much smaller. What is left is listed as a limit of sizing.** In `stampede` of [the promise check](promise-check.md), 400 registrars make 5,000 attempts a second while two sites are paused and then two are killed, with a recovery every 6 s.
+**Much smaller, and still open.** In `stampede` of [the promise check](promise-check.md), 400 registrars make 5,000 attempts a second while two sites are paused and then two are killed, with a recovery every 6 s.
 [An eighth of all updates was late](stricter-check.md), and queries were lost.
 
 ## The causes

@@ -1,0 +1,11 @@
+# Bug 454: a peak that begins on new links makes updates late (open)
+
+**Found in** the runs on [seven machines](seven-machines.md#bug-454-a-peak-that-begins-on-new-links).
+
+**How it showed.** Between continents, the load leapt to 10,000 updates a second, and the first ones took up to 3 s.
+
+**Cause.** TCP's windows start small.
+
+**Fix.** The sockets between sites start with a wide receive window. With packets of 1,500 bytes, slow start remains. [The journal of the peak](the-peak.md#bug-454-new-links) has the figures, and the options that are left.
+
+**Test.** None. The simulator has no TCP windows.
