@@ -23,3 +23,5 @@ The wait counts towards a query's 500 ms (D8), so less is left for a name that i
 
 **Tests.** In the simulator, `a_machine_that_is_frozen_with_its_clocks_gives_no_stale_answer` freezes a site that has a lease, and one that has pledges. It also requires a stale answer in both scenes if the sites do not allow for a freeze.
 `sites_that_allow_for_a_freeze_keep_all_promises` plays other faults. On real processes: `sites_that_may_be_paused_answer_only_after_their_peers_have`.
+
+`known_bug_25_nor_does_one_that_is_said_never_to_be_paused` shows what remains.

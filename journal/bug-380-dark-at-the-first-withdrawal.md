@@ -21,3 +21,5 @@ The others keep such a pledge when its giver falls silent. A second later the re
 
 **Attempts to break it,** by a model that had not written it, by reading, found no vote or release after a testimony. The warden answers `stop` only when it has killed and reaped every child, a candidate too.
 It starts none once the withdrawal is on disk, and a replica ends with its warden. A replica may vote in the second before it is stopped, but its testimony is read afterwards.
+
+`known_bug_380_two_survivors_serve_beside_one_that_was_stopped_before_its_withdrawal` shows what remains.

@@ -35,3 +35,5 @@ That delay was not measured. Above about 250 million names, and while renewal ca
 Level 6 gets only the first fix.
 
 With a lifetime of a minute, leaves were gathered for a sixth of a lap, and so expired in five lumps. On a busy machine one lump grew to over a quarter, and the test of an even spread failed. The limit is now a tenth of a lap, which changes nothing for lifetimes of four minutes or more.
+
+`known_bug_393_without_a_period_most_denials_are_answered_at_once` shows what remains.

@@ -54,3 +54,5 @@ There an expired update can still take effect, but no longer after one that was 
 
 **Cost.** One write a second for each busy registrar. A registrar that saves an update under a step forward gets SERVFAIL afterwards, until the step is made up for or it has a new key (B11).
 Its new updates look just like those that it gave up. The tests that demand service there now run at level 7.
+
+`known_bug_396_nor_at_level_7` shows what remains below level 8.

@@ -43,3 +43,5 @@ All were made by reading.
 | A seal of another zone key, or a changed one | Each is verified before it is kept |
 | Cost a site work through `Request::Seals` | At most one signature check each. A stranger gets one request for a connection, and a site's are charged to its allowance. One seal of each kind is kept |
 | A withdrawn site answers in the moment after a handover, when it has heard nobody | It still refuses what has changed in the version that brought the handover |
+
+`known_bug_420_nor_is_one_that_was_dated_in_the_future` shows what remains.

@@ -9,3 +9,5 @@
 **Fix.** All three ask `rules::covers_name_server`. An unchanged export still imports. From level 8 the apex counts as a user, and the raise restores a lost address.
 
 **Test.** `the_name_of_the_zones_own_server_cannot_be_held`.
+
+`known_bug_607_it_does_so_before_the_raise_too` shows what remains below level 8.

@@ -9,3 +9,5 @@
 **Fix.** From level 8 both use `zone/src/rules.rs`, and only glue that is served is charged. A name with about 480 hosts that others use still needs an order to be held or released.
 
 **Test.** `an_apex_that_the_import_takes_can_be_changed`, `a_held_name_with_many_hosts_can_be_shrunk_and_released`.
+
+`known_bug_610_it_can_at_level_7_too` shows what remains below level 8.

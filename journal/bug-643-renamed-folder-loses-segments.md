@@ -14,3 +14,5 @@ Links inside the renamed folder would travel with it, but once it is put back it
 **What remains.** A single `data/N` that is moved out of `data/` before a warden has seen it is not protected. The warden cannot tell it from a deleted one.
 
 **Test.** warden: `a_renamed_data_folder_finds_its_segments_when_it_is_put_back`.
+
+`known_bug_643_so_does_one_that_was_moved_out_of_data` shows what remains.

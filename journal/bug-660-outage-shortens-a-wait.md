@@ -22,3 +22,5 @@ A first draft held the wait until all but f sites had led again. But a rebooted 
 `an_outage_before_a_tick_is_no_part_of_its_period` and `an_outage_before_a_deletion_is_no_part_of_its_hour`.
 
 **Cost.** A wait lasts a lap of leaders longer, and somewhat more for each recovery (D88). Deletions just before an outage count for an hour after it.
+
+`known_bug_660_nor_at_level_7` shows what remains below level 8.

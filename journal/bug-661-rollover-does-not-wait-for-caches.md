@@ -13,3 +13,5 @@ The books keep the longest TTL since the import. A cluster that was founded belo
 **Tests.** `the_waits_outlast_a_dnskey_set_that_is_cached_as_its_signature_ends` and `a_new_key_waits_for_the_longest_ttl_that_the_zone_has_had`.
 
 **Cost.** In an upgraded cluster a rollover takes two weeks in place of one (D88). For a week or more after `take-date-back`, short signatures shorten no wait.
+
+`known_bug_661_at_level_7_they_outlast_a_signature_of_a_date_ahead` shows what remains below level 8.

@@ -12,3 +12,5 @@ A longer wait would be a guess at how often the parent reads.
 **Test.** `a_key_that_the_parent_may_have_read_in_the_cds_stays_until_a_second_order`.
 
 **Cost.** A late cancellation takes two orders (D88).
+
+`known_bug_662_it_does_so_at_level_7_too` shows what remains below level 8.

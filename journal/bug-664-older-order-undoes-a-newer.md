@@ -12,3 +12,5 @@
 **Tests.** `an_order_that_was_left_over_undoes_no_later_one` and `a_release_lifts_no_hold_that_a_registrar_has_made_since`.
 
 **Cost.** The books keep an entry for each name and kind of order. The commands of 0.1.0 bind these orders too, but word the condition as if it were about records (D67).
+
+`known_bug_664_nor_at_level_7` shows what remains below level 8.

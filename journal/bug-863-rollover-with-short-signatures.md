@@ -11,3 +11,5 @@
 **Test.** `the_waits_outlast_a_dnskey_set_that_is_cached_as_its_signature_ends`.
 
 **Cost.** With signatures of 30 s each wait takes 47 s, or an hour in an upgraded cluster (D88).
+
+`known_bug_863_at_level_7_they_outlast_a_ttl_that_is_longer_than_a_signature` shows what remains below level 8.
