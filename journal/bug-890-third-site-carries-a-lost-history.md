@@ -24,3 +24,4 @@
 just as the five come to that view, which is about 2 s of an idle log.
 
 **Tests.** replica: `two_sites_cannot_make_an_engine_leap_into_a_lost_history` and `a_replica_from_before_a_fork_does_not_start_from_a_finalization_of_the_lost_history`.
+The simulator's attack on a sleeping site had forged view 5,000, which no longer reached the engine. It now forges a view eight ahead, and its checks are unchanged.

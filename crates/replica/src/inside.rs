@@ -126,6 +126,11 @@ impl Inside {
         self.chain.sealed.get()
     }
 
+    /// The latest view of its head's epoch that it knows to be finalized.
+    pub fn finalized_view(&self) -> u64 {
+        self.blocks.finalized_view(self.head().0.epoch)
+    }
+
     /// A block that it has proposed or accepted.
     pub fn block(&self, digest: &Hash) -> Option<Arc<Block>> {
         self.blocks.get(digest).map(|held| held.block.clone())
