@@ -564,3 +564,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1003](bug-1003-empty-deletions-wipe-the-history.md): any key could wipe the history.
 - [Bug 1004](bug-1004-half-changed-hoster.md): `sync` half changed a large hoster at level 7.
 - [Bug 1005](bug-1005-far-mirror-under-bbr.md): under BBR, a far mirror refuses queries (open).
+- [Bug 1020](bug-1020-damaged-witness-slot.md): a damaged witness falls back on its older record (open).

@@ -488,3 +488,50 @@ A reviewer who wrote none of those changes read them, beside the tests as they w
 | `three_survivors_renew_…` | Accepted. A lost query, a wrong code or a missing record fails at once, as in the original, and the comparison is the same. **It is looser in time, by 5 s** of empty SERVFAILs for both queries together. That bound is the one for a site after a fault, applied to one that has just been founded. |
 | `known_bug_366_a_second_founding_begins_above_the_serials_of_the_first`, now an ordinary test | Stricter: the same two foundings must be 16 million apart, in place of 2, and four more steps are checked. Beyond step 64 it requires only that the serial does not fall. |
 | The new `known_bug_366_…_that_has_served_for_long` | It fails by its own assertion, since 19.4 million versions exceed the lead. It does not show the lost updates, nor [the two cases found since](bug-366-second-founding.md#what-the-first-fix-left). |
+
+## The tests that changed from `b2b63fa8` to `fc0fb532`
+
+A model that wrote none of the changes read them, and ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `an_update_that_was_forgotten_ahead_…`, `only_an_open_update_…` | Only level 7 | **Too loose:** neither demands availability |
+| Four other tests of shared steps | Only level 7 | Right: level 8 gives that up |
+| `known_bug_501_…` | Now a unit test | **Its seed has no successor** |
+| `known_bug_502_…` | Its seed passes by another course | **No simulated successor** for an open bug, only a unit test |
+| `a_damaged_witness_counts_as_none` | Damages a file with one record | **Too loose:** with two, the older is believed |
+| `a_survivor_that_cannot_tell_whether_a_new_…` | A fellow, not awaited | **Too loose:** alone it refuses anyway |
+| Other lone survivors, and the scene `behind` | A fellow, `serve_stale`, or refusals | Right: given up on purpose |
+| `settle` in `estates.rs` | Always `--accept-loss` | **Too loose** for sound disks |
+| `with_old_folders` | Must not serve | Right, but **one look replaces a second of queries** |
+| `Tap::feign` | Hides seals | Harder, but **the fixed scene of bug 9 is no longer simulated** |
+| `an_older_soa_that_two_sites_share_…` | Scripted, with a control | **Drops the check of replay** |
+| `moves_and_the_registrys_…` | Status 0 or 2 | **Too loose:** never requires 2 |
+| `old_release` | Excuses `retire-key` | **Too loose** without a rollover |
+| `flaws_of_backup` | Omits keys | **Too loose:** only their TTL changed |
+| P5's checker, `three_confirmed_disks_…`, `a_restored_quorum_…`, `known_bug_71_…`, found-out replicas, the upgrade | Only confirmed disks count | Right: given up on purpose. Bug 71's darkness need no longer end |
+| The paused warden, scouts, salvage, the token, `--erase-fork`, failed disks | Demand the new behaviour | Rightly replaced |
+| Checkers and judge | Excuse poisoned sites and hung witnesses | As strict: only new scenes have those |
+| Witness lag, `GivenUp` | Removed with their code | Right: they have successors |
+| Bugs 25, 127, 221, 352, 402, 635; `old_disks_…`, `restored.rs` | Ordinary tests, or more cases | As strict or stricter |
+| Rollovers, pledges, pauses, counts, fuzzing, fixtures, alerts, flags, bug 41 | Adapted | As strict |
+
+### What was mended
+
+Another model made these changes, and saw each test pass. It planted no bugs to see them fail.
+
+| Test | Now |
+|---|---|
+| `a_damaged_witness_counts_as_none` | Unchanged. The case of two records is [bug 1020](bug-1020-damaged-witness-slot.md), whose test expects its failure |
+| `an_update_that_was_forgotten_ahead_…`, `only_an_open_update_…` | They run at level 8 too |
+| The seed of bug 501 | It must break no promise, though it takes another course than it did |
+| `a_survivor_that_cannot_tell_whether_a_new_…` | It waits for the fellow's first reply |
+| `settle` in `estates.rs` | No `--accept-loss` for sites 3 and 4. It says `--not-restored 3,4`, since the scenes do not wait for the witnesses to confirm those disks |
+| `with_old_folders` | It looks 50 times in that second |
+| `Tap::feign` | Both scenes of bug 9 also run with liars that show their seals, and must then break no promise |
+| `an_older_soa_that_two_sites_share_…` | Two runs must be equal |
+| `moves_and_the_registrys_…` | It waits for status 2 |
+| `old_release` | It excuses `retire-key` only where `rolling.saved` was unpacked |
+| `flaws_of_backup` | It compares the keys, without their TTL |
+
+**Not mended.** Bug 502 still has only a unit test. Bug 1020 is open.

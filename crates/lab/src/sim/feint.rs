@@ -29,20 +29,30 @@ const CUT: Duration = Duration::from_secs(6);
 pub fn during_stalls(seed: u64) -> Outcome {
     super::play(
         seed,
-        Plot::Story(|world| Box::pin(tell(world, TWO_LIARS, &[STALL; 3]))),
+        Plot::Story(|world| Box::pin(tell(world, TWO_LIARS, &[STALL; 3], false))),
         None,
         None,
     )
 }
 
 /// The victim is cut off, which is a third fault.
-pub fn during_a_cut(seed: u64) -> Outcome {
-    super::play(seed, Plot::Story(|world| Box::pin(tell(world, TWO_LIARS, &[CUT]))), None, None)
+pub fn during_a_cut<const SHOWS_SEALS: bool>(seed: u64) -> Outcome {
+    super::play(
+        seed,
+        Plot::Story(|world| Box::pin(tell(world, TWO_LIARS, &[CUT], SHOWS_SEALS))),
+        None,
+        None,
+    )
 }
 
 /// Two victims are cut off together with one hostile site, which is three faults too.
-pub fn during_a_cut_of_two(seed: u64) -> Outcome {
-    super::play(seed, Plot::Story(|world| Box::pin(tell(world, ONE_LIAR, &[CUT]))), None, None)
+pub fn during_a_cut_of_two<const SHOWS_SEALS: bool>(seed: u64) -> Outcome {
+    super::play(
+        seed,
+        Plot::Story(|world| Box::pin(tell(world, ONE_LIAR, &[CUT], SHOWS_SEALS))),
+        None,
+        None,
+    )
 }
 
 /// No packet is lost, but a round trip between the victim and the honest sites takes `ROUND_TRIP_MS`.
@@ -79,10 +89,16 @@ async fn recruit(world: &World, (victims, liars): Cast) -> Result<(), Violation>
     Ok(())
 }
 
-async fn tell(world: &World, cast: Cast, silences: &[Duration]) -> Result<(), Violation> {
+async fn tell(
+    world: &World,
+    cast: Cast,
+    silences: &[Duration],
+    shows_seals: bool,
+) -> Result<(), Violation> {
     let (victims, liars) = cast;
     recruit(world, cast).await?;
     let replica = |site| world.warden(site).replica().expect("it runs").clone();
+    liars.iter().for_each(|site| replica(*site).tap.shows_seals.store(shows_seals, Relaxed));
     for silence in silences {
         let end = world.time.now() + *silence;
         for other in world.sites().filter(|site| !victims.contains(site) && !liars.contains(site)) {

@@ -147,10 +147,13 @@ async fn tell_old_folders(world: &World) -> Result<(), Violation> {
     world.time.sleep(4 * SECOND).await;
     // The two are too few to show that they have missed nothing (bug 511).
     let view = |site| world.warden(site).answering().map(|it| it.replica.exposed().view());
-    world.time.sleep(SECOND).await;
-    if let Some(site) = world.sites().find(|it| view(*it).is_some_and(|it| it.outage.is_some())) {
-        let problem = format!("site {site} serves on the pledges of old disks");
-        return Err(Violation { promise: Promise::Saved, problem });
+    for _ in 0..50 {
+        world.time.sleep(SECOND / 50).await;
+        if let Some(site) = world.sites().find(|it| view(*it).is_some_and(|it| it.outage.is_some()))
+        {
+            let problem = format!("site {site} serves on the pledges of old disks");
+            return Err(Violation { promise: Promise::Saved, problem });
+        }
     }
     Ok(())
 }

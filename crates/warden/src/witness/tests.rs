@@ -164,6 +164,22 @@ fn a_damaged_witness_counts_as_none() {
     }
 }
 
+/// A write that was torn looks the same.
+#[test]
+#[should_panic(expected = "the older record is believed")]
+fn known_bug_1020_a_witness_whose_newer_slot_is_damaged_counts_as_none() {
+    let (_dir, file, older) = site_with_witness("../witness", "127.0.0.1");
+    let mut newer = older.clone();
+    newer.note(1, report_of(&older, (0, 10)).unwrap());
+    file.write(&newer).unwrap();
+    assert_eq!(file.recall(), newer);
+    let mut bytes = fs::read(file.path()).unwrap();
+    bytes[20] ^= 0x80;
+    fs::write(file.path(), bytes).unwrap();
+    assert_ne!(file.recall(), older, "the older record is believed");
+    assert_eq!(file.recall(), Record::default());
+}
+
 #[test]
 fn a_witness_that_hangs_holds_nothing_up_and_is_heard_when_it_answers() {
     let (dir, file, record) = site_with_witness("../witness", "127.0.0.1");

@@ -228,6 +228,7 @@ fn moves_and_the_registrys_own_records_validate_and_are_in_the_history() {
         told.lines().zip(expected).filter(|(line, it)| line.contains(it)).count() == 4,
         "{told}"
     );
+    wait_until("it warns", || shell.run(&step(GUIDE, "history")).0 == Some(2));
 }
 
 #[test]

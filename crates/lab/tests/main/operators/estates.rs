@@ -66,7 +66,9 @@ pub(super) fn store_everywhere(cluster: &Cluster, label: &str) {
 }
 
 fn settle([first, second]: [Site; 2]) -> String {
-    format!("rescue settle --dir $DIR --accept-loss testimony-{first} testimony-{second}")
+    // 3 and 4 lack nothing, but may be killed before their witnesses have confirmed that.
+    let flag = if [first, second] == [3, 4] { "--not-restored 3,4" } else { "--accept-loss" };
+    format!("rescue settle --dir $DIR {flag} testimony-{first} testimony-{second}")
 }
 
 /// Has a renewal of the first signer's estate approved, and gives the command that signs it.

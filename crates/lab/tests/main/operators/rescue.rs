@@ -425,6 +425,7 @@ fn a_site_that_cannot_tell_whether_it_has_withdrawn_runs_no_replica() {
 fn a_survivor_that_cannot_tell_whether_a_new_cluster_serves_refuses() {
     let (cluster, shell) = survivor_with_a_bad("rescue/succeeded");
     let _fellow = shell.at(2).spawn("site run --dir $DIR");
+    cluster.first_reply(2, "quill.", Rtype::DNSKEY);
     let _server = shell.spawn(&step(RENEW, "site run"));
     assert_eq!(cluster.first_reply(1, "quill.", Rtype::DNSKEY).rcode, Rcode::SERVFAIL);
     fs::remove_file(cluster.site_dir(1).join("rescue/succeeded")).unwrap();

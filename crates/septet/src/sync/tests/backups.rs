@@ -65,10 +65,14 @@ pub(super) fn flaws_of_backup(it: &Registry) -> Vec<String> {
     let [zone, owners] = it.export();
     // An import gives the registry the names of its own addresses that a delegation uses.
     let as_imported = |it: &Registry| {
-        let mut lines = it.content();
-        // Each cluster chooses its own keys, and their TTL.
-        lines.retain(|line| !line.contains("DNSKEY\t") && !line.contains("\tCDS\t"));
-        Vec::from_iter(lines.iter().map(|line| line.replace("- reserved", "@ reserved")))
+        Vec::from_iter(it.content().iter().map(|line| {
+            let mut fields = Vec::from_iter(line.split('\t'));
+            // Each cluster chooses the TTL of its keys.
+            if let [_, ttl, _, "DNSKEY" | "CDNSKEY" | "CDS", ..] = &mut fields[..] {
+                *ttl = "";
+            }
+            fields.join("\t").replace("- reserved", "@ reserved")
+        }))
     };
     let (old, mut new) = match restored(&zone, &owners) {
         Ok(new) => (as_imported(it), as_imported(&new)),

@@ -40,13 +40,18 @@ fn take_ports() -> File {
 fn resume(machine: &Machine) -> Running {
     let up = machine.up("--dir c --refresh off --confirm-date");
     let is_settled = |line: &Value| {
-        ["raise-level", "retire-key"].iter().any(|it| line.as_str().unwrap().contains(it))
+        line.as_str().unwrap().contains("raise-level") || is_of_rollover(machine, line)
     };
     wait_for("no other warning than those of the level and of a rollover", || {
         let status = status(machine, "");
         status["advice"].as_array().unwrap().iter().all(is_settled).then_some(())
     });
     up
+}
+
+/// Only the fixtures that have a rollover may get this advice.
+fn is_of_rollover(machine: &Machine, advice: &Value) -> bool {
+    machine.path("rolling.saved").exists() && advice.as_str().unwrap().contains("retire-key")
 }
 
 fn status(machine: &Machine, options: &str) -> Value {
@@ -70,7 +75,8 @@ fn raise_level(machine: &Machine) {
         .succeed("operator submit proposal.json --genesis c/genesis.json --cluster c/cluster.json");
     wait_for("the warning to end", || {
         let status = status(machine, "");
-        let awaits_parent = matches!(&status["advice"].as_array()?[..], [only] if only.as_str()?.contains("retire-key"));
+        let awaits_parent =
+            matches!(&status["advice"].as_array()?[..], [only] if is_of_rollover(machine, only));
         (status["level"] == 8 && (status["health"] == "ok" || awaits_parent)).then_some(())
     });
 }
