@@ -138,12 +138,13 @@ pub(crate) fn note(books: &mut Overlay, time_ms: u64, by: Author, name: &Name, c
     books.put(books::HISTORY, Some(books::encode(&totals)));
 }
 
-/// The number and the time of the last change of the holds of `name` that is retained.
-pub(crate) fn last_change_of_holds(books: &Overlay, name: &[u8]) -> Option<(u64, u32)> {
-    let page: Page = books::decode(books.get(&page_key_of(&nsec3::hash(name)))?);
-    let of_holds =
-        (page.dropped..).zip(page.entries).filter(|it| matches!(it.1.2, Change::Holds(_)));
-    of_holds.last().map(|(number, (time_s, ..))| (number, time_s))
+/// The number and the time of the last change of the holds of `name`. If none is retained, any that
+/// has dropped off may have been one, so their count stands for it.
+pub(crate) fn last_change_of_holds(books: &Overlay, name: &[u8]) -> (u64, u32) {
+    let page = books.get(&page_key_of(&nsec3::hash(name))).map(books::decode);
+    let Some(Page { dropped, entries, .. }) = page else { return (0, 0) };
+    let of_holds = (dropped..).zip(entries).filter(|it| matches!(it.1.2, Change::Holds(_)));
+    of_holds.last().map_or((dropped, 0), |(number, (time_s, ..))| (number, time_s))
 }
 
 /// Drops the oldest pages until [`NAMES`] are left. Each version ends with this.

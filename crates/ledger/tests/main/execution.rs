@@ -110,8 +110,8 @@ fn an_update_applies_once_and_is_forgotten_only_when_it_has_expired() {
     log.idle(70_000);
     assert_eq!(
         log.state().books.len(),
-        books + 9,
-        "only two names' histories, a replay floor, usage, the log of the brake and the pool stay"
+        books + 7,
+        "only one history, a replay floor, usage, the log of the brake and the pool stay"
     );
 }
 

@@ -130,6 +130,22 @@ fn known_bug_664_nor_at_level_7() {
     assert!(order(&mut log, left_over).is_err(), "the newer lock is gone");
 }
 
+/// Bug 1012.
+#[test]
+fn a_release_lifts_no_newer_hold_that_has_left_the_names_history() {
+    let mut it = crate::registry::Registry::of(septet_ledger::Level::V8, "d0 NS a.\n");
+    let hold_and_bury = |it: &mut crate::registry::Registry| {
+        it.send(1, "hold d0~").unwrap();
+        (0..16).for_each(|k| it.send(1, &format!("delete d0~ NS\nadd d0~ 60 NS n{k}.")).unwrap());
+    };
+    hold_and_bury(&mut it);
+    let names = vec!["d0.quill.".into()];
+    let release = bound(&it.log, Action::ForNames { verb: Verb::Release, names });
+    it.send(1, "release d0~").unwrap();
+    hold_and_bury(&mut it);
+    assert_eq!(order(&mut it.log, release), Err(Objection::Changed));
+}
+
 /// Bug 981.
 #[test]
 fn a_release_lifts_no_hold_that_a_registrar_has_lifted_and_made_anew() {

@@ -151,9 +151,14 @@ impl Plan {
         names.dedup();
         let unusable: HashSet<Name> =
             files.unusable.iter().flat_map(|it| it.name.iter_suffixes()).collect();
-        let tops: HashSet<&Name> = files.unusable.iter().map(|it| &it.name).collect();
+        let is_cut = |it: &&Name| {
+            files.zone.draft.leaf(it.as_slice()).is_some_and(|it| it.is_delegation())
+                || files.zone.marks(it).holds.any()
+        };
+        let tops: HashSet<&Name> =
+            files.unusable.iter().map(|it| &it.name).filter(is_cut).collect();
         let is_below_one = |name: &Name| name.iter_suffixes().any(|it| tops.contains(&it));
-        names.retain(|name| tops.is_empty() || !unusable.contains(name) && !is_below_one(name));
+        names.retain(|name| unusable.is_empty() || !unusable.contains(name) && !is_below_one(name));
         plan.skipped
             .extend(files.unusable.iter().map(|it| (it.name.clone(), Obstacle::Unusable(it.line))));
         for name in names {

@@ -222,3 +222,22 @@ fn level_7_refuses_the_very_first_part_of_a_large_hosters_new_address() {
     assert!(it.carry_out(BACKEND, &plan)[0].is_err());
     assert!(it.content() == before, "the name is half changed");
 }
+
+/// Bug 1010.
+#[test]
+fn an_unusable_record_that_hides_nothing_holds_up_no_name_below_it() {
+    let it = Registry::new(Level::NEWEST, "shop.co NS a.\n");
+    for top in ["@", "co"] {
+        let plan = it.plan(BACKEND, &format!("{top} {DS}\nshop.co NS b.\n"), None);
+        assert_eq!(changes(&plan), ["change shop"], "{top}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "delete b")]
+fn known_bug_1011_a_dropped_record_without_its_newline_swallows_no_name() {
+    let it = Registry::new(Level::NEWEST, "b NS a.\n");
+    if let Ok(files) = files(&format!("{APEX}@ NSEC3PARAM 1 0 0 -b NS a.\n"), None) {
+        assert_eq!(changes(&it.plan_for(BACKEND, &files)), [""; 0]);
+    }
+}
