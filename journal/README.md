@@ -569,3 +569,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1011](bug-1011-dropped-records-swallow-others.md): bug 1001 remains for records that are dropped (open).
 - [Bug 1012](bug-1012-hold-beyond-the-history.md): bug 981 remained once the hold had left the name's history.
 - [What the fixes since 0.1.0 cost](cost-of-level-8.md).
+- [Bug 990](bug-990-snapshot-from-before-the-upgrade.md): a snapshot from before the upgrade ignores its witness (open).

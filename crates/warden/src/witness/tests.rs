@@ -164,6 +164,17 @@ fn a_damaged_witness_counts_as_none() {
     }
 }
 
+/// That release takes a file as damaged unless it ends in the checksum of all before.
+#[test]
+#[should_panic(expected = "it counts as no witness")]
+fn known_bug_990_a_machine_that_is_restored_with_release_0_1_0_can_read_its_witness() {
+    use sha2::{Digest, Sha256};
+    let (_dir, file, _) = site_with_witness("../witness", "127.0.0.1");
+    let bytes = fs::read(file.path()).unwrap();
+    let (content, checksum) = bytes.split_last_chunk::<32>().unwrap();
+    assert!(Sha256::digest(content)[..] == checksum[..], "it counts as no witness");
+}
+
 /// A write that was torn looks the same.
 #[test]
 #[should_panic(expected = "the older record is believed")]
