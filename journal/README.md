@@ -570,3 +570,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1012](bug-1012-hold-beyond-the-history.md): bug 981 remained once the hold had left the name's history.
 - [What the fixes since 0.1.0 cost](cost-of-level-8.md).
 - [Bug 990](bug-990-snapshot-from-before-the-upgrade.md): a snapshot from before the upgrade ignores its witness (open).
+- [Bug 1013](bug-1013-barred-survivor.md): a survivor whose replica was kept down darkens an outage (open).
+- [Bug 1014](bug-1014-erase-fork-at-a-needed-site.md): `--erase-fork` at a site whose vote is needed stops updates for 14 s (open).
