@@ -356,8 +356,11 @@ fn a_copy_of_an_earlier_renewal_does_not_displace_a_later_one() {
     wait_until("it serves", || rescue::serves(cluster.dns_address(2)));
     assert_eq!(rcode("last.quill."), Rcode::NXDOMAIN);
     give("site-3/rescue/version");
-    let is_later =
-        || ["first.quill.", "last.quill."].map(rcode) == [Rcode::NOERROR, Rcode::SERVFAIL];
+    // The site refuses all for a second before it switches, which can begin between two queries.
+    let is_later = || {
+        ["first.quill.", "last.quill.", "first.quill."].map(rcode)
+            == [Rcode::NOERROR, Rcode::SERVFAIL, Rcode::NOERROR]
+    };
     wait_until("it has the later one", is_later);
     give("earlier");
     wait_until("it has read the earlier one", || {
