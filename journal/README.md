@@ -564,12 +564,12 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1003](bug-1003-empty-deletions-wipe-the-history.md): any key could wipe the history.
 - [Bug 1004](bug-1004-half-changed-hoster.md): `sync` half changed a large hoster at level 7.
 - [Bug 1005](bug-1005-far-mirror-under-bbr.md): under BBR, a far mirror refuses queries (open).
-- [Bug 1020](bug-1020-damaged-witness-slot.md): a damaged witness falls back on its older record (open).
+- [Bug 1020](bug-1020-damaged-witness-slot.md): a damaged witness falls back on its older record.
 - [Bug 1010](bug-1010-unusable-apex.md): one unusable record at the apex made `sync` skip the whole zone.
 - [Bug 1011](bug-1011-dropped-records-swallow-others.md): bug 1001 remains for records that are dropped (open).
 - [Bug 1012](bug-1012-hold-beyond-the-history.md): bug 981 remained once the hold had left the name's history.
 - [What the fixes since 0.1.0 cost](cost-of-level-8.md).
-- [Bug 990](bug-990-snapshot-from-before-the-upgrade.md): a snapshot from before the upgrade ignores its witness (open).
+- [Bug 990](bug-990-snapshot-from-before-the-upgrade.md): a snapshot from before the upgrade ignores its witness.
 - [Bug 1013](bug-1013-barred-survivor.md): a survivor whose replica was kept down darkens an outage (open).
 - [Bug 1014](bug-1014-erase-fork-at-a-needed-site.md): `--erase-fork` at a site whose vote is needed stops updates for 14 s (open).
 - [Bug 1015](bug-1015-stalls-on-small-disks.md): updates stall if every disk is too small for a recovery (open).

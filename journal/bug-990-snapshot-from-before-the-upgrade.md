@@ -1,4 +1,4 @@
-# Bug 990: a snapshot from before the upgrade ignores its witness (open)
+# Bug 990: a snapshot from before the upgrade ignores its witness
 
 **Found by** a model that tested the fixes of the witness.
 
@@ -6,6 +6,13 @@
 
 **Cause.** The fix of 402 gave the witness's file a new format. Release 0.1.0 takes it as damaged, and writes it anew.
 
-**Fix.** None yet. No one file can suit both releases, since 0.1.0 wants a checksum at the very end and no padding. The slots could move to a second file, with the first kept up to date in the old format. The two must then be merged after 0.1.0 has run. The fix of 402 stays, since that bug needed no older program.
+**Fix.** No one file can suit both releases, since 0.1.0 wants a checksum at the very end and no padding. So the main file has the format of 0.1.0 again, and the slots have moved to a second one. A vote waits for both.
 
-**Test.** `known_bug_990_a_machine_that_is_restored_with_release_0_1_0_can_read_its_witness` shows the format, and not the loss.
+The main file is written first. A crash between the two writes then looks like a run of 0.1.0, and one rule covers both: the main file is the record, and the slots add the place of the last vote if they name the same view.
+Slots that are ahead count too, but confirm no disk. A restored kernel may find that, since the main file is replaced when its length changes. Without the main file the slots are ignored, so the runbook of 0.1.0 still works.
+
+Flushing both at once was rejected: a power cut could tear both, or leave the slots ahead.
+
+**Cost.** Most votes wait for a second flush of the witness's volume. If only the main file is deleted for a deliberate rollback, and 0.1.0 runs next, the old slots can make the site unfit at its upgrade.
+
+**Tests.** `a_machine_that_is_restored_with_release_0_1_0_can_read_its_witness` was the expected failure. `what_release_0_1_0_has_written_since_counts_after_the_next_upgrade` and `a_witness_whose_main_file_is_deleted_knows_nothing` are new.

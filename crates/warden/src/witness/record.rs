@@ -31,6 +31,26 @@ impl Record {
         Some(Self { in_force, watermarks: short.into_iter().map(whole).collect(), rescue_steps })
     }
 
+    /// What release 0.1.0 can read.
+    pub(super) fn encode_short(&self) -> Vec<u8> {
+        let short =
+            self.watermarks.iter().map(|(n, it)| (n, it.identity, it.round, &it.stored, it.disk));
+        borsh::to_vec(&(self.in_force, Vec::from_iter(short), self.rescue_steps))
+            .expect("a vector takes any input")
+    }
+
+    /// Adds what the short encoding has left out, from a `whole` record that may be older or newer.
+    pub(super) fn completed_by(mut self, whole: Self) -> Self {
+        for (number, own) in &mut self.watermarks {
+            let is_same = |it: &&Watermark| (it.identity, it.round) == (own.identity, own.round);
+            if let Some(same) = whole.watermark(*number).filter(is_same) {
+                own.last_vote = own.last_vote.max(same.last_vote);
+            }
+        }
+        self.catch_up_with(whole);
+        self
+    }
+
     /// Takes the word of the process that runs incarnation `number`.
     pub fn note(&mut self, number: u64, new: Watermark) {
         // After a restore, a candidate gets the number of an incarnation that the disk has forgotten.

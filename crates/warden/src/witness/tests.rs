@@ -49,13 +49,27 @@ fn report_of(record: &Record, round: (u64, u64)) -> Option<Watermark> {
     Some(Watermark { round, ..record.watermark(1)?.clone() })
 }
 
-/// Leaves the file as release 0.1.0 does. The next write has to replace it.
-fn write_in_first_format(file: &WitnessFile, record: &Record) {
+/// What release 0.1.0 writes, and all that it can read.
+fn in_first_format(record: &Record) -> Vec<u8> {
     let watermark = record.watermark(1).unwrap().encode_short();
     let mut bytes = borsh::to_vec(&(1_u8, 0_u64, 1_u32, 1_u64)).unwrap();
     bytes.extend(watermark.into_iter().chain([0; 8]));
     bytes.extend(Sha256::digest(&bytes));
-    fs::write(file.path(), bytes).unwrap();
+    bytes
+}
+
+/// Leaves the witness as if only release 0.1.0 had run. The next write has to make the slots file.
+fn write_in_first_format(file: &WitnessFile, record: &Record) {
+    fs::write(file.path(), in_first_format(record)).unwrap();
+    fs::remove_file(slots::beside(file.path())).unwrap();
+}
+
+/// `record` after a vote in `view`, which leaves so many `records` in the journal.
+fn with_vote(record: &Record, view: u64, records: u64) -> Record {
+    let (mut record, mut watermark) = (record.clone(), report_of(record, (0, view)).unwrap());
+    watermark.last_vote.records = records;
+    record.note(1, watermark);
+    record
 }
 
 /// Plays a process of incarnation 1, all of whose votes are in one view. Each order that it gets
@@ -144,7 +158,7 @@ fn a_witness_that_takes_no_writes_confirms_no_disk() {
     let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
     write_in_first_format(&file, &record);
     // Unlike a mode, this stops root too.
-    fs::create_dir(file.path().with_added_extension("new")).unwrap();
+    fs::create_dir(slots::beside(file.path()).with_added_extension("new")).unwrap();
     let witness = Witness::start(Some(file));
     assert_eq!(record_of(&witness), record.without_confirmations());
     wait_until(|| witness.problem().is_some());
@@ -152,43 +166,75 @@ fn a_witness_that_takes_no_writes_confirms_no_disk() {
 
 #[test]
 fn a_damaged_witness_counts_as_none() {
-    let (_dir, file, _) = site_with_witness("../witness", "127.0.0.1");
+    let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
     let whole = fs::read(file.path()).unwrap();
-    for at in slots::SLOT_BYTES..=whole.iter().rposition(|byte| *byte != 0).unwrap() {
-        let mut flipped = whole.clone();
-        flipped[at] ^= 0x80;
-        for bytes in [&flipped[..], &whole[..at]] {
-            fs::write(file.path(), bytes).unwrap();
-            assert_eq!(file.recall(), Record::default());
+    // With whole slots, and then with none.
+    for left in [record.without_confirmations(), Record::default()] {
+        for at in 0..whole.len() {
+            let mut flipped = whole.clone();
+            flipped[at] ^= 0x80;
+            for bytes in [&flipped[..], &whole[..at]] {
+                fs::write(file.path(), bytes).unwrap();
+                assert_eq!(file.recall(), left);
+            }
         }
+        fs::write(slots::beside(file.path()), [0xff; 2 * slots::SLOT_BYTES]).unwrap();
     }
 }
 
-/// That release takes a file as damaged unless it ends in the checksum of all before.
+/// Bug 990.
 #[test]
-#[should_panic(expected = "it counts as no witness")]
-fn known_bug_990_a_machine_that_is_restored_with_release_0_1_0_can_read_its_witness() {
-    use sha2::{Digest, Sha256};
-    let (_dir, file, _) = site_with_witness("../witness", "127.0.0.1");
-    let bytes = fs::read(file.path()).unwrap();
-    let (content, checksum) = bytes.split_last_chunk::<32>().unwrap();
-    assert!(Sha256::digest(content)[..] == checksum[..], "it counts as no witness");
+fn a_machine_that_is_restored_with_release_0_1_0_can_read_its_witness() {
+    let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
+    for view in 9..12 {
+        let record = with_vote(&record, view, view);
+        file.write(&record).unwrap();
+        assert_eq!(fs::read(file.path()).unwrap(), in_first_format(&record));
+        assert_eq!(file.recall(), record);
+    }
 }
 
-/// A write that was torn looks the same.
+/// A crash between the writes of the two files leaves the same.
 #[test]
-#[should_panic(expected = "the older record is believed")]
-fn known_bug_1020_a_witness_whose_newer_slot_is_damaged_counts_as_none() {
-    let (_dir, file, older) = site_with_witness("../witness", "127.0.0.1");
-    let mut newer = older.clone();
-    newer.note(1, report_of(&older, (0, 10)).unwrap());
-    file.write(&newer).unwrap();
-    assert_eq!(file.recall(), newer);
-    let mut bytes = fs::read(file.path()).unwrap();
-    bytes[20] ^= 0x80;
-    fs::write(file.path(), bytes).unwrap();
-    assert_ne!(file.recall(), older, "the older record is believed");
+fn what_release_0_1_0_has_written_since_counts_after_the_next_upgrade() {
+    let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
+    let (earlier, later) = (with_vote(&record, 10, 5), with_vote(&record, 11, 0));
+    file.write(&earlier).unwrap();
+    fs::write(file.path(), in_first_format(&later)).unwrap();
+    assert_eq!(file.recall(), later);
+    // A restored kernel can find a main file that was replaced long ago.
+    fs::write(file.path(), in_first_format(&record)).unwrap();
+    assert_eq!(file.recall(), earlier.without_confirmations());
+}
+
+#[test]
+fn a_witness_whose_main_file_is_deleted_knows_nothing() {
+    let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
+    fs::remove_file(file.path()).unwrap();
     assert_eq!(file.recall(), Record::default());
+    let restored = with_vote(&record, 3, 1);
+    file.write(&restored).unwrap();
+    assert_eq!(file.recall(), restored);
+}
+
+/// Bug 1020. Only the slots tell two votes of one view apart.
+#[test]
+fn a_witness_whose_newer_slot_is_damaged_confirms_no_disk_and_keeps_its_view() {
+    for view in [9, 10] {
+        let (_dir, file, older) = site_with_witness("../witness", "127.0.0.1");
+        file.write(&older).unwrap();
+        file.write(&with_vote(&older, view, 1)).unwrap();
+        let path = slots::beside(file.path());
+        let whole = fs::read(&path).unwrap();
+        for at in slots::SLOT_BYTES..=whole.iter().rposition(|byte| *byte != 0).unwrap() {
+            let mut flipped = whole.clone();
+            flipped[at] ^= 0x80;
+            for bytes in [&flipped[..], &whole[..at]] {
+                fs::write(&path, bytes).unwrap();
+                assert_eq!(file.recall(), with_vote(&older, view, 0).without_confirmations());
+            }
+        }
+    }
 }
 
 #[test]
@@ -285,19 +331,20 @@ fn a_machine_that_is_restored_with_its_memory_sends_no_vote() {
 
 /// A restored kernel remembers which blocks the file had.
 #[test]
-fn the_file_is_overwritten_in_place_and_a_torn_write_leaves_the_record_before() {
+fn the_slots_are_overwritten_in_place_and_a_torn_write_leaves_the_vote_before() {
     let (_dir, file, mut record) = site_with_witness("../witness", "127.0.0.1");
-    let first = fs::File::open(file.path()).unwrap();
-    for steps in 1..=3 {
-        let (before, old_bytes) = (record.clone(), fs::read(file.path()).unwrap());
-        record.rescue_steps = steps;
+    let path = slots::beside(file.path());
+    let first = fs::File::open(&path).unwrap();
+    for records in 1..=3 {
+        let (before, old_bytes) = (record.clone(), fs::read(&path).unwrap());
+        record = with_vote(&record, 9, records);
         file.write(&record).unwrap();
         assert_eq!(first.metadata().unwrap().nlink(), 1, "it was replaced");
-        let mut torn = fs::read(file.path()).unwrap();
+        let mut torn = fs::read(&path).unwrap();
         let last = (0..torn.len()).rfind(|at| torn[*at] != old_bytes[*at]).unwrap();
         torn[last] = old_bytes[last];
-        fs::write(file.path(), torn).unwrap();
-        assert_eq!(file.recall(), before);
+        fs::write(&path, torn).unwrap();
+        assert_eq!(file.recall(), before.without_confirmations());
         file.write(&record).unwrap();
         assert_eq!(file.recall(), record);
     }

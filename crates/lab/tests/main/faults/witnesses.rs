@@ -118,7 +118,7 @@ fn what_waits_for_a_hung_witness_holds_nothing_that_the_next_warden_needs() {
     let cluster = small_cluster().sites(4).start();
     add(&cluster, "earlier.quill.");
     let mut files = std::fs::read_dir(cluster.dir().join("witnesses")).unwrap();
-    let path = files.next().unwrap().unwrap().path().canonicalize().unwrap();
+    let path = files.next().unwrap().unwrap().path().with_extension("").canonicalize().unwrap();
     let hold = std::fs::File::open(&path).unwrap();
     hold.lock().unwrap();
     let open_files = |pid| {
