@@ -49,6 +49,14 @@ pub fn running(cluster: &Cluster, cards: &[SiteCard]) -> Vec<Site> {
     cards.par_iter().filter(listens).map(|card| card.id).collect()
 }
 
+/// The sites that give their status, and have not withdrawn. A site does so while it starts or
+/// changes its process, when nothing may listen on its peer ports.
+fn reporting(cluster: &Cluster, cards: &[SiteCard]) -> Vec<Site> {
+    let reports = septet_client::status(&roster::sites_at(cluster, cards));
+    let reports = cards.iter().zip(reports).filter_map(|(card, it)| Some((card.id, it?)));
+    reports.filter(|(_, report)| !report.has_withdrawn).map(|(site, _)| site).collect()
+}
+
 /// A site that has withdrawn or only stands in listens too, and says that it has no identity.
 fn has_no_keys(cluster: &Cluster, mut stream: TcpStream) -> io::Result<bool> {
     let frame = |body: &[u8]| [&(body.len() as u32).to_be_bytes(), body].concat();
@@ -68,7 +76,9 @@ pub fn check_withdrawal(
     losses: &Losses,
 ) -> Result<()> {
     let others: Vec<_> = roster.sites.iter().filter(|card| card.id != me).cloned().collect();
-    let (running, faults) = (running(cluster, &others), cluster.faults());
+    let faults = cluster.faults();
+    let (running, reporting) =
+        rayon::join(|| running(cluster, &others), || reporting(cluster, &others));
     let Losses { lost, hostile, .. } = losses;
     let given_up: BTreeSet<Site> = lost.iter().chain(hostile).copied().collect();
     let is_other = |site: &Site| others.iter().any(|card| card.id == *site);
@@ -81,7 +91,8 @@ pub fn check_withdrawal(
         "the cluster is alive: sites {} run, and with this one they are a quorum. {IF_UNFIT}",
         list(&alive)
     );
-    if let Some(site) = lost.iter().find(|site| running.contains(site)) {
+    if let Some(site) = lost.iter().find(|site| running.contains(site) || reporting.contains(site))
+    {
         anyhow::bail!("site {site} is not lost: its replica is running. {IF_UNFIT}");
     }
     let is_silent = |site: &Site| !running.contains(site) && !given_up.contains(site);

@@ -1,6 +1,7 @@
 //! Commands that are run on a site's folder by root, at the wrong time, or after a break-in.
 
 use super::*;
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::{
     fs::{MetadataExt, PermissionsExt, symlink},
     net::UnixDatagram,
@@ -98,17 +99,44 @@ fn a_site_withdraws_only_from_a_cluster_that_cannot_come_back() {
     wait_until("an update is saved", || cluster.update("r1", &add("after")).status.success());
 }
 
-/// docs/runbooks/unfit-sites.md, for more sites than the cluster can replace.
+/// A site gives its status while it starts, which is before it listens on a peer port.
+#[test]
+fn a_site_that_gives_its_status_is_not_lost() {
+    let mut cluster = cluster();
+    let shell = Shell::of(&cluster).at(1);
+    cluster.terminate();
+    let card = &cluster.genesis().sites[2];
+    let port = std::net::TcpListener::bind((card.host, card.http_port)).unwrap();
+    let starting = septet_ledger::Status { id: 3, ..Default::default() };
+    let starting = serde_json::to_string(&starting).unwrap();
+    let site = std::thread::spawn(move || {
+        let (mut stream, _) = port.accept().unwrap();
+        BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+        write!(stream, "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{starting}", starting.len())
+    });
+    shell.fail(WITHDRAW, "site 3 is not lost");
+    site.join().unwrap().unwrap();
+    shell.succeed(WITHDRAW);
+}
+
+/// docs/runbooks/unfit-sites.md, for more sites than the cluster can replace. They lose their keys
+/// with their data, or else they would rejoin by themselves.
 #[test]
 fn unfit_sites_get_their_own_folders_back_or_else_the_others_withdraw() {
     let mut cluster = cluster();
     let shell = Shell::of(&cluster);
     cluster.terminate();
     let run = |site| shell.spawn(&format!("site run --dir site-{site} --refresh off"));
-    let run_without_data = |site| {
-        let data = cluster.site_dir(site).join("data");
-        fs::rename(&data, cluster.dir().join(format!("data-{site}"))).unwrap();
-        fs::create_dir(data).unwrap();
+    let run_with_other_folders = |site, from: Option<&str>, to: &str| {
+        for name in ["data", "secrets"] {
+            let folder = cluster.site_dir(site).join(name);
+            let place = |place: &str| cluster.dir().join(format!("{place}-{name}-{site}"));
+            fs::rename(&folder, place(to)).unwrap();
+            match from {
+                Some(from) => fs::rename(place(from), folder).unwrap(),
+                None => fs::create_dir(folder).unwrap(),
+            }
+        }
         run(site)
     };
     let wait_until_stuck = || {
@@ -118,20 +146,15 @@ fn unfit_sites_get_their_own_folders_back_or_else_the_others_withdraw() {
         })
     };
     let (first, second) = (run(1), run(2));
-    let unfit = [3, 4].map(run_without_data);
+    let unfit = [3, 4].map(|site| run_with_other_folders(site, None, "own"));
     wait_until_stuck();
     drop(unfit);
-    let mended = [3, 4].map(|site| {
-        let data = cluster.site_dir(site).join("data");
-        fs::rename(&data, cluster.dir().join(format!("aside-{site}"))).unwrap();
-        fs::rename(cluster.dir().join(format!("data-{site}")), data).unwrap();
-        run(site)
-    });
+    let mended = [3, 4].map(|site| run_with_other_folders(site, Some("own"), "aside"));
     wait_until("an update is saved", || cluster.update("r1", &add("after")).status.success());
     shell.wait_until_all_serve("cluster.json");
 
     drop(mended);
-    let unfit = [3, 4].map(run_without_data);
+    let unfit = [3, 4].map(|site| run_with_other_folders(site, None, "own"));
     wait_until_stuck();
     drop(first);
     shell.at(1).fail(WITHDRAW, "until its warden is stopped");
