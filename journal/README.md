@@ -566,7 +566,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1005](bug-1005-far-mirror-under-bbr.md): under BBR, a far mirror refuses queries (open).
 - [Bug 1020](bug-1020-damaged-witness-slot.md): a damaged witness falls back on its older record.
 - [Bug 1010](bug-1010-unusable-apex.md): one unusable record at the apex made `sync` skip the whole zone.
-- [Bug 1011](bug-1011-dropped-records-swallow-others.md): bug 1001 remains for records that are dropped (open).
+- [Bug 1011](bug-1011-dropped-records-swallow-others.md): bug 1001 remained for records that are dropped.
 - [Bug 1012](bug-1012-hold-beyond-the-history.md): bug 981 remained once the hold had left the name's history.
 - [What the fixes since 0.1.0 cost](cost-of-level-8.md).
 - [Bug 990](bug-990-snapshot-from-before-the-upgrade.md): a snapshot from before the upgrade ignores its witness.

@@ -1,4 +1,4 @@
-# Bug 1011: bug 1001 remains for records that are dropped (open)
+# Bug 1011: bug 1001 remained for records that are dropped
 
 **Found by** a model that tested the fixes of `sync` and of orders.
 
@@ -6,6 +6,12 @@
 
 **Cause.** Another signer's records are dropped unread, and a hidden TXT may have any text.
 
-**Fix.** None was tried. Reading those to their end would mend the first case, at the cost of parsing every signature.
+**Fix.** One check comes before the reader decides what to do with an entry: its unquoted data may not hold the type of a delegation's record with data for it, or a directive. Otherwise `sync` sends nothing, and the import refuses the file.
 
-**Test.** `known_bug_1011_a_dropped_record_without_its_newline_swallows_no_name`.
+Reading dropped records to their end would not have been enough. `bb NS host` is valid Base64, and a TXT that is kept, such as one at the apex, swallowed names too.
+
+A line that is joined to a comment is part of that comment. Nothing tells it from a record that someone has commented out.
+
+**Cost.** An unquoted text such as `TXT see NS records` needs quotes now (S1).
+
+**Test.** `no_entry_hides_the_line_after_it`.

@@ -18,6 +18,7 @@ mod reader;
 mod scan;
 mod signatures;
 mod svcb;
+mod swallowed;
 mod table;
 
 use std::io::{self, BufRead};
@@ -211,7 +212,7 @@ fn build(
     {
         return Err(gap.unwrap_or(fault));
     }
-    Ok((Imported { frame, ..zone }, gap.or(unloadable)))
+    Ok((Imported { frame, ..zone }, gap.or(contents.swallowed).or(unloadable)))
 }
 
 /// The DNSKEY records of `origin` in a zone file, with their lines. A malformed one has no data.

@@ -14,7 +14,7 @@ use super::entry::{Entries, Entry};
 use super::scan::{FileName, Tokens};
 use super::signatures::Signatures;
 use super::table::{Row, Tables, labels};
-use super::{Fault, OnUnusable, Reason, Unusable, rdata};
+use super::{Fault, OnUnusable, Reason, Unusable, rdata, swallowed};
 use crate::frame::Frame;
 use crate::seal::SEAL_LABEL;
 use crate::{Name, loadable, names};
@@ -32,6 +32,8 @@ pub(super) struct Contents {
     pub dropped: BTreeMap<Rtype, u64>,
     /// The first record that other servers would not load.
     pub unloadable: Option<Fault>,
+    /// The first entry that has taken in another.
+    pub swallowed: Option<Fault>,
     /// The line of each NS record at the apex, by its data.
     pub server_lines: BTreeMap<Vec<u8>, u64>,
     pub signatures: Signatures,
@@ -100,7 +102,9 @@ impl Reader<'_> {
             let is_directive = entry.token(0).is_some_and(|token| token.text.starts_with(b"$"));
             match is_directive && !entry.indented {
                 true => self.directive(entry),
-                false if is_tsig(entry) => Ok(()),
+                false if is_tsig(entry) => {
+                    swallowed::check(Rtype::TSIG, &Tokens::new(entry, &self.origin))
+                }
                 false => self.record(entry),
             }
             .map_err(|reason| reason.at(entry.line))?;
@@ -139,6 +143,9 @@ impl Reader<'_> {
         let (ttl, rtype) = ttl_and_type(&mut tokens)?;
         (self.last_ttl, self.last_type) = (ttl.or(self.last_ttl), Some(rtype));
         let (contents, line) = (&mut self.contents, entry.line);
+        if let Err(reason) = swallowed::check(rtype, &tokens) {
+            contents.swallowed.get_or_insert(reason.at(line));
+        }
         if is_leftover(owner, rtype) {
             *contents.dropped.entry(rtype).or_default() += 1;
             contents.signatures.take(line, owner, self.apex, rtype, tokens.clone());

@@ -233,11 +233,33 @@ fn an_unusable_record_that_hides_nothing_holds_up_no_name_below_it() {
     }
 }
 
+/// Bug 1011. Each kind of entry that is dropped, unusable or the registry's takes in each kind of line.
 #[test]
-#[should_panic(expected = "delete b")]
-fn known_bug_1011_a_dropped_record_without_its_newline_swallows_no_name() {
-    let it = Registry::new(Level::NEWEST, "b NS a.\n");
-    if let Ok(files) = files(&format!("{APEX}@ NSEC3PARAM 1 0 0 -b NS a.\n"), None) {
-        assert_eq!(changes(&it.plan_for(BACKEND, &files)), [""; 0]);
+fn no_entry_hides_the_line_after_it() {
+    let entries = [
+        "@ DNSKEY 257 3 15 AAAA",
+        "@ NSEC3PARAM 1 0 0 -",
+        "@ CDS 1 15 1 00",
+        "@ ZONEMD 1 1 1 00",
+        "@ TYPE65534 \\# 1 00",
+        "a NSEC b NS DS RRSIG",
+        "key. 0 ANY TSIG hmac-sha256. 1 300 3 AAAA 1 NOERROR 0",
+        "_seal TXT x",
+        "a TXT hidden",
+        "a DNSKEY 257 3 15 AAAA",
+        "* TXT \"see NS b.\"",
+        "@ TXT this is a text",
+    ];
+    let ds = format!("b {DS}");
+    let lines = ["bb NS host", " 60 IN ns b.", &ds, "b A 192.0.2.1", "b AAAA ::1", "$ORIGIN co"];
+    for (entry, line) in entries.iter().flat_map(|it| lines.map(|line| (it, line))) {
+        let zone = |joint, end| format!("{APEX}a NS a.\nb NS a.\n{entry}{joint}{line}{end}\n");
+        if !line.starts_with(' ') {
+            files(&zone("\n", ""), None).unwrap();
+        }
+        for zone in [zone("", ""), zone(" ", ""), zone("(\n", "\nc TXT x)")] {
+            assert!(files(&zone, None).is_err(), "{zone}");
+            assert!(restored(&zone, "a r1\n").is_err(), "{zone}");
+        }
     }
 }
