@@ -65,6 +65,12 @@ pub(crate) const HOST_USERS: Key = key(0x7e);
 /// From level 8 on, for each name that has held names below it, how many.
 pub(crate) const HELD_BELOW: Key = key(0x7f);
 pub(crate) const HISTORY: Key = key(0x80);
+/// Present if the zone may have had changes in an earlier cluster. One proof covers this and [`HISTORY`].
+pub(crate) const EARLIER_LIFE: Key = {
+    let mut key = HISTORY;
+    key[19] = 1;
+    key
+};
 pub(crate) const HISTORY_QUEUE: Key = key(0x88);
 pub(crate) const HISTORY_PAGES: Key = key(0x90);
 /// A re-founded cluster carries it over, so that its seals agree with its predecessor's.

@@ -138,6 +138,11 @@ pub(crate) fn note(books: &mut Overlay, time_ms: u64, by: Author, name: &Name, c
     books.put(books::HISTORY, Some(books::encode(&totals)));
 }
 
+/// Notes that the zone may have had changes before this history began.
+pub(crate) fn note_earlier_life(books: &mut Overlay) {
+    books.put(books::EARLIER_LIFE, Some(books::encode(&true)));
+}
+
 /// The number and the time of the last change of the holds of `name`. If none is retained, any that
 /// has dropped off may have been one, so their count stands for it.
 pub(crate) fn last_change_of_holds(books: &Overlay, name: &[u8]) -> (u64, u32) {
@@ -249,10 +254,11 @@ impl LastChangesProof {
     pub fn verify(&self, origin: &Name, key: &ZoneKey) -> Option<LastChanges> {
         let (Self { seal, roots: [zone, root], excerpts }, claim) = (self, self.seal.claim);
         (seal.verify(origin, key) && seal::root(zone, root) == claim.root).then_some(())?;
-        let [totals, pages] = [0, 1].map(|at| excerpts[at].verify(root, prefixes()[at]));
-        let (totals, cluster) =
-            (Totals::read(totals?.get(&books::HISTORY)), Stamp::cluster_of(key));
-        Some(LastChanges { claim, cluster, totals, pages: pages? })
+        let [head, pages] = [0, 1].map(|at| excerpts[at].verify(root, prefixes()[at]));
+        let (head, cluster) = (head?, Stamp::cluster_of(key));
+        let totals = Totals::read(head.get(&books::HISTORY));
+        let has_earlier_life = head.get(&books::EARLIER_LIFE).is_some();
+        Some(LastChanges { claim, has_earlier_life, cluster, totals, pages: pages? })
     }
 }
 
@@ -260,6 +266,8 @@ impl LastChangesProof {
 pub struct LastChanges {
     /// That of the seal.
     pub claim: Claim,
+    /// The cluster may have begun with a backup, and then lacks the changes that led to it.
+    pub has_earlier_life: bool,
     cluster: [u8; 8],
     totals: Totals,
     pages: Trie,

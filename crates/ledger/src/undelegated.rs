@@ -300,6 +300,7 @@ pub(crate) fn take_from_import(books: &mut Overlay, zone: &mut Draft) -> u32 {
     for entry in zone.take_attached() {
         match entry {
             Attached::Undelegated(name) => add(books, zone.origin(), [name]),
+            Attached::Restore => crate::history::note_earlier_life(books),
             Attached::Marked(leaf) => {
                 let Marked { name, marks, records } = Marked::decode(&leaf);
                 longest_s = records.iter().map(|record| record.ttl).fold(longest_s, u32::max);

@@ -136,6 +136,9 @@ pub(crate) fn from_text(
     let (Parts { mut zone, undelegated, marked }, flaw) = read(text, name, origin, owners)?;
     zone.trie = septet_zone::undelegated::attach(&zone.trie, &undelegated);
     zone.trie = septet_zone::marks::attach(&zone.trie, &marked);
+    if zone.was_sealed && owners.level >= Level::V8 {
+        zone.trie = septet_zone::undelegated::attach_restore(&zone.trie, origin);
+    }
     match (flaw.or_else(|| owners.check_whole(&zone).err()), flaws) {
         (Some(flaw), Flaws::Refuse) => return Err(flaw),
         (Some(flaw), Flaws::Warn) => note(format_args!("warning: {flaw:#}")),

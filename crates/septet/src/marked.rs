@@ -221,7 +221,10 @@ mod tests {
             &mut owners,
         )
         .unwrap();
-        [zone, owners].map(|it| String::from_utf8(it).unwrap())
+        // The books of a restored cluster note that it is one, so its root differs.
+        let root = hex::encode(version.seal().claim.root) + "\n";
+        [zone, owners]
+            .map(|it| String::from_utf8(it).unwrap().replace(&root, &format!("{:064}\n", 0)))
     }
 
     #[test]

@@ -19,6 +19,8 @@ use crate::{Leaf, Name, Node, Owner, Record, Trie};
 const ENTRY_PREFIX: [u8; 12] = [0; 12];
 /// The entries from this one on are for holds, locks and reservations.
 const FIRST_OTHER_INDEX: u64 = 1 << 63;
+/// This last one says that the import is a restore.
+const RESTORE_INDEX: u64 = u64::MAX;
 
 /// In an owners file, this word after a registrar says that the name is its own without a delegation.
 pub const KEYWORD: &str = "undelegated";
@@ -59,6 +61,12 @@ pub(crate) fn attach_others(zone: &Trie, leaves: impl Iterator<Item = Bytes>) ->
     zone.apply(&leaves.zip(FIRST_OTHER_INDEX..).map(entry).collect::<Changes>())
 }
 
+/// The same with the entry that says that an earlier cluster has served this zone, whose apex is `origin`.
+pub fn attach_restore(zone: &Trie, origin: &Name) -> Trie {
+    let entry = (entry_key(RESTORE_INDEX), Some(Node::new(origin.clone()).encode()));
+    zone.apply(&Changes::from_iter([entry]))
+}
+
 fn entry_key(index: u64) -> Key {
     let mut key = Key::default();
     key[ENTRY_PREFIX.len()..].copy_from_slice(&index.to_be_bytes());
@@ -71,11 +79,15 @@ pub enum Attached {
     Undelegated(Undelegated),
     /// From [`marks::attach`](crate::marks::attach), for [`Marked::decode`](crate::marks::Marked::decode).
     Marked(Bytes),
+    /// From [`attach_restore`].
+    Restore,
 }
 
 pub(crate) fn attached(key: &Key, value: &[u8]) -> Option<Attached> {
     key.starts_with(&ENTRY_PREFIX).then(|| {
-        if *key >= entry_key(FIRST_OTHER_INDEX) {
+        if *key == entry_key(RESTORE_INDEX) {
+            return Attached::Restore;
+        } else if *key >= entry_key(FIRST_OTHER_INDEX) {
             return Attached::Marked(Bytes::copy_from_slice(value));
         }
         let Node { name, owner, glue, .. } = Node::decode(value);

@@ -396,6 +396,8 @@ impl Ledger {
         {
             let is_raise = |it: &&Mandate| matches!(it.proposal.action, Action::RaiseLevel { .. });
             if let Some(by) = block.mandates.iter().rfind(is_raise).map(Office::author) {
+                // Lower levels do not note whether the cluster began with a backup.
+                history::note_earlier_life(&mut self.books);
                 for name in &deleted {
                     history::note(
                         &mut self.books,

@@ -1,7 +1,7 @@
 //! Which names may have changed since the files' data was read.
 //!
 //! Rule: a name is changed only if a seal proves that the files are newer than its last change. A
-//! file that does not say how old it is may be as old as the cluster.
+//! file that does not say how old it is may be older than all changes, those before a restore too.
 
 use super::plan::Obstacle;
 use anyhow::{Result, ensure};
@@ -70,6 +70,7 @@ impl Later {
         self.ages.iter().find_map(|age| {
             let (count, time_ms) = match age {
                 Age::OldExport => return Some(Obstacle::NoStamp),
+                Age::Unknown if self.changes.has_earlier_life => return Some(Obstacle::NoStamp),
                 Age::Unknown => (None, 0),
                 Age::Stamped(stamp) => (Some(stamp.changes), stamp.time_ms),
                 Age::Exported(version) => (None, version.time_ms),

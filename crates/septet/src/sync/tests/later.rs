@@ -96,9 +96,20 @@ fn an_export_that_names_no_version_may_be_older_than_the_cluster() {
 }
 
 #[test]
-#[should_panic(expected = "delete new")]
-fn known_bug_1002_so_may_a_file_without_a_stamp() {
+fn so_may_a_file_without_a_stamp() {
+    let mut it = Registry::new(Level::V7, NAMES);
+    it.order(Action::RaiseLevel { level: Level::V8, without: Vec::new() });
+    assert_eq!(changes(&plan(&it, APEX, None).unwrap()), [""; 0], "it may have been restored");
     assert_eq!(changes_in_a_restored_cluster(|_| format!("{APEX}{NAMES}")), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "delete new")]
+fn known_bug_1002_level_7_does_not_know_of_a_restore() {
+    let [backup, _] = Registry::new(Level::V7, &format!("{NAMES}new NS a.\n")).export();
+    let zone = septet_zone::import(&origin(), "", backup.as_bytes(), |_| Owner(1)).unwrap();
+    let it = Registry::of_zone(Level::V7, zone.trie);
+    assert_eq!(changes(&plan(&it, &format!("{APEX}{NAMES}"), None).unwrap()), [""; 0]);
 }
 
 #[test]
