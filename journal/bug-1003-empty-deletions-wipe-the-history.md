@@ -6,6 +6,6 @@
 
 **Cause.** The fix of 883 gave each such name a page, outside roles and quotas.
 
-**Fix.** Only a back end's deletion of a free name is noted. That key can change every name anyway. So 883 stays open for a registrar's deletion of a name that the cluster lacks.
+**Fix.** Only a back end's deletion of a free name is noted. That key can change every name anyway. A registrar's goes into [a list of its own](bug-883-update-that-changed-nothing.md).
 
-**Test.** `a_registrar_cannot_fill_the_history_with_names_that_do_not_exist`, `known_bug_883_a_registrars_later_deletion_of_a_missing_name_stays`.
+**Test.** `a_registrar_cannot_fill_the_history_with_names_that_do_not_exist`.

@@ -8,4 +8,7 @@
 
 **Fix.** Level 8 notes such an update as `confirmed`. Repeated ones take one entry. The cost is one write to the history for each.
 
-**Test.** `a_later_update_stays_even_if_it_found_nothing_to_change`.
+A page for each free name let any key wipe the history ([1003](bug-1003-empty-deletions-wipe-the-history.md)). So each registrar has a list of its own, of its last 64 deletions of free names, and of when the last one dropped off.
+If that was after the stamp, `sync` creates none of that registrar's names. Without an owners file, a back end's run then creates none at all. Each such update rewrites up to 1.3 kB.
+
+**Tests.** `a_later_update_stays_even_if_it_found_nothing_to_change`, `a_registrars_later_deletion_of_a_missing_name_stays`.

@@ -71,6 +71,12 @@ pub(crate) const EARLIER_LIFE: Key = {
     key[19] = 1;
     key
 };
+/// From level 8 on, each registrar's last deletions of names that were free. That proof covers these too.
+pub(crate) const IDLE_DELETIONS: Key = {
+    let mut key = HISTORY;
+    key[19] = 2;
+    key
+};
 pub(crate) const HISTORY_QUEUE: Key = key(0x88);
 pub(crate) const HISTORY_PAGES: Key = key(0x90);
 /// A re-founded cluster carries it over, so that its seals agree with its predecessor's.

@@ -21,6 +21,8 @@ use std::collections::BTreeMap;
 pub const NAMES: u32 = 250_000;
 /// How many changes a page holds.
 pub const CHANGES: usize = 16;
+/// How many [`IdleDeletions`] are kept for each registrar.
+const IDLE_DELETIONS: usize = 64;
 /// The [`Event::what`] of a name that had no records before.
 const CREATED: &str = "created";
 
@@ -84,6 +86,23 @@ impl Page {
     }
 }
 
+/// A change's place in the queue, and its Unix time.
+type Moment = (u64, u32);
+
+/// One registrar's last deletions at names that were free. They have changed nothing, but older files
+/// may have those names. With pages, which cost it no quota, it could push all others out.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct IdleDeletions {
+    /// The oldest first, each name by its [`short_key`].
+    names: Vec<([u8; 8], Moment)>,
+    /// That of the last to have dropped off.
+    dropped: Option<Moment>,
+}
+
+fn short_key(name: &Name) -> [u8; 8] {
+    *page_key(name).last_chunk().expect("a key is longer")
+}
+
 fn page_key(name: &Name) -> Key {
     page_key_of(&nsec3::hash(&name.as_slice().to_ascii_lowercase()))
 }
@@ -135,6 +154,26 @@ pub(crate) fn note(books: &mut Overlay, time_ms: u64, by: Author, name: &Name, c
     books.put(key, Some(books::encode(&page)));
     books.put(place_key(page.place), Some(books::encode(&Queued { page: key, time_s })));
     totals.changes += 1;
+    books.put(books::HISTORY, Some(books::encode(&totals)));
+}
+
+/// Notes that one update `by` a registrar has deleted records at these `names`, which were free.
+pub(crate) fn note_idle_deletions(books: &mut Overlay, time_ms: u64, by: Owner, names: &[Name]) {
+    if names.is_empty() {
+        return;
+    }
+    let mut totals = Totals::read(books.get(&books::HISTORY));
+    let key = books::owner_key(books::IDLE_DELETIONS, by);
+    let mut list: IdleDeletions = books.get(&key).map(books::decode).unwrap_or_default();
+    for name in names.iter().map(short_key) {
+        list.names.retain(|it| it.0 != name);
+        list.names.push((name, (totals.changes, (time_ms / 1000) as u32)));
+        if list.names.len() > IDLE_DELETIONS {
+            list.dropped = Some(list.names.remove(0).1);
+        }
+    }
+    totals.changes += 1;
+    books.put(key, Some(books::encode(&list)));
     books.put(books::HISTORY, Some(books::encode(&totals)));
 }
 
@@ -258,7 +297,19 @@ impl LastChangesProof {
         let (head, cluster) = (head?, Stamp::cluster_of(key));
         let totals = Totals::read(head.get(&books::HISTORY));
         let has_earlier_life = head.get(&books::EARLIER_LIFE).is_some();
-        Some(LastChanges { claim, has_earlier_life, cluster, totals, pages: pages? })
+        let read = |owner| {
+            let list = head.get(&books::owner_key(books::IDLE_DELETIONS, owner))?;
+            Some((owner, books::decode(list)))
+        };
+        let idle_deletions = books::owners_with(&head, books::HISTORY).filter_map(read).collect();
+        Some(LastChanges {
+            claim,
+            has_earlier_life,
+            cluster,
+            totals,
+            pages: pages?,
+            idle_deletions,
+        })
     }
 }
 
@@ -271,6 +322,7 @@ pub struct LastChanges {
     cluster: [u8; 8],
     totals: Totals,
     pages: Trie,
+    idle_deletions: BTreeMap<Owner, IdleDeletions>,
 }
 
 impl LastChanges {
@@ -289,9 +341,32 @@ impl LastChanges {
             let end_s = time_s + u64::from(changes.is_some_and(are_few));
             return (u64::from(self.totals.since_s) <= end_s).then_some(false);
         };
-        let last_s = u64::from(page.entries.last()?.0);
-        Some(changes.map_or(last_s >= time_s, |count| page.place >= count || last_s > time_s))
+        Some(is_after((page.place, page.entries.last()?.0), changes, time_ms))
     }
+
+    /// The same for a deletion that has found `name` free. Of the deletions that are forgotten, only
+    /// those count whose registrar `may_own` the name. So no registrar can put others' names in doubt.
+    pub fn was_deleted_while_free(
+        &self,
+        name: &Name,
+        may_own: impl Fn(Owner) -> bool,
+        changes: Option<u64>,
+        time_ms: u64,
+    ) -> Option<bool> {
+        let (key, is_later) = (short_key(name), |moment| is_after(moment, changes, time_ms));
+        let mut known = self.idle_deletions.values().flat_map(|list| &list.names);
+        let is_known = known.any(|it| it.0 == key && is_later(it.1));
+        let mut lists = self.idle_deletions.iter();
+        let is_in_doubt =
+            lists.any(|(by, list)| list.dropped.is_some_and(is_later) && may_own(*by));
+        (is_known || !is_in_doubt).then_some(is_known)
+    }
+}
+
+/// See [`LastChanges::has_changed`].
+fn is_after((place, at_s): Moment, changes: Option<u64>, time_ms: u64) -> bool {
+    let (at_s, time_s) = (u64::from(at_s), time_ms / 1000);
+    changes.map_or(at_s >= time_s, |count| place >= count || at_s > time_s)
 }
 
 #[cfg(test)]

@@ -213,6 +213,7 @@ impl Run<'_> {
         for &(owner, bytes) in &plan.growth_bytes {
             budget(budgets, owner).change(pool, |usage| usage.growth_bytes += bytes);
         }
+        history::note_idle_deletions(books, progress.time_ms, sender, &plan.idle_deletions);
         plan.carry_out(zone, books, |books, name, change| {
             history::note(books, progress.time_ms, Author::Registrar(sender), name, change);
         });

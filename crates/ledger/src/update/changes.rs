@@ -15,17 +15,26 @@ use super::{
 use crate::registry::Role;
 use domain::base::iana::{Class, Rtype};
 use septet_zone::Owner;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Keyed by the cut.
 type Edits<'a> = BTreeMap<&'a [u8], Edit<'a>>;
+
+/// The names that an update speaks of, whether it changes them or not.
+#[derive(Default)]
+pub(super) struct Mentions<'a> {
+    /// Those that may get a page in the history.
+    pub for_pages: BTreeSet<&'a [u8]>,
+    /// The others, which are free, and at which it deletes records.
+    pub free: BTreeSet<&'a [u8]>,
+}
 
 /// Works out the net change to each delegation, if `sender` may touch all that it names.
 pub(super) fn edits<'a>(
     changes: impl Iterator<Item = Entry<'a>> + Clone,
     sender: Authority,
     zone: &mut View<'a>,
-    mut note_mention: impl FnMut(&'a [u8]),
+    mentions: &mut Mentions<'a>,
 ) -> Result<Vec<Edit<'a>>, Refusal> {
     changes.clone().try_for_each(|change| prescan(&change, zone.origin()))?;
     let mut edits = Edits::new();
@@ -44,14 +53,16 @@ pub(super) fn edits<'a>(
                 Refusal::NotOwner
                     .unless(owner == sender.owner || sender.role != Role::Registrar)?;
                 Refusal::Locked.unless(!found.marks.is_locked)?;
-                note_mention(cut);
+                mentions.for_pages.insert(cut);
                 records_after(&mut edits, cut, owner, found)
             }
             None => {
                 // Any other key could push the whole history out with names that cost it nothing.
-                if change.class != Class::IN && sender.role == Role::Backend {
-                    note_mention(name);
-                }
+                let names = match sender.role {
+                    Role::Backend => &mut mentions.for_pages,
+                    _ => &mut mentions.free,
+                };
+                names.extend((change.class != Class::IN).then_some(name));
                 &mut unclaimed
             }
         };

@@ -2,8 +2,14 @@
 //! judge this, so they see only the update's result.
 
 use super::{
-    Refusal, changes, directive::Authority, edit::Edit, held_bytes, policy, prerequisites,
-    records::to_name, view::View, wire::Sections,
+    Refusal,
+    changes::{self, Mentions},
+    directive::Authority,
+    edit::Edit,
+    held_bytes, policy, prerequisites,
+    records::to_name,
+    view::View,
+    wire::Sections,
 };
 use crate::{
     Level,
@@ -11,7 +17,6 @@ use crate::{
     registry::registration::{Registration, Write},
 };
 use septet_zone::{Draft, Name, Owner, trie::Overlay};
-use std::collections::BTreeSet;
 
 /// An update that its prerequisites and the zone's rules allow.
 #[derive(Default)]
@@ -20,6 +25,8 @@ pub(crate) struct Plan {
     writes: Vec<(Write, [Option<Change>; 3])>,
     /// The names that are already as the update would have them.
     confirmed: Vec<Name>,
+    /// The same for free names, if the sender is no back end.
+    pub idle_deletions: Vec<Name>,
     /// By how much each owner's delegations grow. No owner is there twice.
     pub growth_bytes: Vec<(Owner, i64)>,
     /// How many more delegations leave the DNS than enter it.
@@ -35,17 +42,20 @@ impl Plan {
         rewrite_bytes: &mut i64,
     ) -> Result<Self, Refusal> {
         let mut zone = View::new(draft, books, *rewrite_bytes);
-        let (mut mentioned, notes_all) = (BTreeSet::new(), sender.level >= Level::V8);
-        let edits =
-            edits(update, sender, &mut zone, |it| mentioned.extend(notes_all.then_some(it)));
+        let mut mentions = Mentions::default();
+        let edits = edits(update, sender, &mut zone, &mut mentions);
         *rewrite_bytes = zone.rewrite_bytes;
         Refusal::TooMuchRewriting.unless(*rewrite_bytes >= 0)?;
         let mut plan = Self::default();
         for edit in &edits? {
-            mentioned.remove(edit.cut);
+            mentions.for_pages.remove(edit.cut);
+            edit.after.iter().for_each(|record| _ = mentions.free.remove(record.name));
             plan.add(edit, zone.origin());
         }
-        plan.confirmed = mentioned.into_iter().map(to_name).collect();
+        if sender.level >= Level::V8 {
+            plan.confirmed = mentions.for_pages.into_iter().map(to_name).collect();
+            plan.idle_deletions = mentions.free.into_iter().map(to_name).collect();
+        }
         Ok(plan)
     }
 
@@ -90,10 +100,10 @@ fn edits<'a>(
     update: &'a Sections,
     sender: Authority,
     zone: &mut View<'a>,
-    note_mention: impl FnMut(&'a [u8]),
+    mentions: &mut Mentions<'a>,
 ) -> Result<Vec<Edit<'a>>, Refusal> {
     prerequisites::check(update.prerequisites(), sender, zone)?;
-    let edits = changes::edits(update.changes(), sender, zone, note_mention)?;
+    let edits = changes::edits(update.changes(), sender, zone, mentions)?;
     policy::check(&edits, sender, zone)?;
     edits.iter().for_each(|edit| zone.count_rewriting(edit));
     zone.count_own_held_glue(&edits, sender.level);

@@ -7,7 +7,7 @@ use super::plan::Obstacle;
 use anyhow::{Result, ensure};
 use septet_ledger::history::LastChanges;
 use septet_zone::{
-    Claim, Name,
+    Claim, Name, Owner,
     frame::{Frame, Version},
     stamp::Stamp,
 };
@@ -67,6 +67,21 @@ impl Later {
 
     /// Why `name` must be left alone, if it must.
     pub fn obstacle(&self, name: &Name) -> Option<Obstacle> {
+        self.judge(|count, time_ms| self.changes.has_changed(name, count, time_ms))
+    }
+
+    /// The same for a name that is to be created, and that the registrars `may_own`.
+    pub fn obstacle_to_creation(
+        &self,
+        name: &Name,
+        may_own: impl Fn(Owner) -> bool,
+    ) -> Option<Obstacle> {
+        self.judge(|count, time_ms| {
+            self.changes.was_deleted_while_free(name, &may_own, count, time_ms)
+        })
+    }
+
+    fn judge(&self, has_changed: impl Fn(Option<u64>, u64) -> Option<bool>) -> Option<Obstacle> {
         self.ages.iter().find_map(|age| {
             let (count, time_ms) = match age {
                 Age::OldExport => return Some(Obstacle::NoStamp),
@@ -75,7 +90,7 @@ impl Later {
                 Age::Stamped(stamp) => (Some(stamp.changes), stamp.time_ms),
                 Age::Exported(version) => (None, version.time_ms),
             };
-            match self.changes.has_changed(name, count, time_ms) {
+            match has_changed(count, time_ms) {
                 Some(false) => None,
                 _ if *age == Age::Unknown => Some(Obstacle::NoStamp),
                 Some(true) => Some(Obstacle::ChangedLater),

@@ -202,7 +202,12 @@ impl Plan {
             let obstacle = first_of(obstacles).or(sender.obstacle(&change, marks, files));
             // The history has an order for a host under the host's name.
             let hosts = old.records.iter().chain(&new.records).map(|it| &it.name);
-            let of_age = [name].into_iter().chain(hosts).find_map(|it| later?.obstacle(it));
+            let known_owner = files.listed(name).or((!is_backend).then_some(&new.owner));
+            let may_own = |it| known_owner.is_none_or(|known| registrars[&it] == known);
+            let of_age = [name].into_iter().chain(hosts).find_map(|it| {
+                let if_new = later.filter(|_| old.owner.is_empty());
+                later?.obstacle(it).or_else(|| if_new?.obstacle_to_creation(it, may_own))
+            });
             let obstacle = of_age.or(obstacle.filter(|_| old != new));
             plan.skipped.extend(obstacle.or(rest).map(|it| (name.clone(), it)));
             if obstacle.is_none() && old != new {

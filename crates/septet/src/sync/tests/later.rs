@@ -112,13 +112,23 @@ fn known_bug_1002_level_7_does_not_know_of_a_restore() {
     assert_eq!(changes(&plan(&it, &format!("{APEX}{NAMES}"), None).unwrap()), [""; 0]);
 }
 
+/// Bug 883. A registrar that deletes more such names than are kept holds up only its own.
 #[test]
-#[should_panic(expected = "create missed")]
-fn known_bug_883_a_registrars_later_deletion_of_a_missing_name_stays() {
+fn a_registrars_later_deletion_of_a_missing_name_stays() {
     let mut it = Registry::new(Level::NEWEST, NAMES);
+    let delete = |it: &mut Registry, lines: &str| {
+        let deletion = script::parse(&format!("{lines}send\n"), &origin()).unwrap();
+        assert_eq!(it.send(REGISTRAR, &deletion), [Ok(())]);
+    };
+    delete(&mut it, "delete early.quill.\n");
     let stamp = last_changes(&it).stamp();
-    let deletion = script::parse("delete missed.quill.\nsend\n", &origin()).unwrap();
-    assert_eq!(it.send(0, &deletion), [Ok(())]);
-    let found = plan(&it, &format!("{stamp}\n{APEX}{NAMES}missed NS a.\n"), None).unwrap();
-    assert_eq!(changes(&found), [""; 0]);
+    let zone = format!("{stamp}\n{APEX}{NAMES}missed NS a.\nearly NS a.\nother NS a.\n");
+    let owners = format!("{stamp}\nmissed r1\nearly r1\nother r3\n");
+    let created = |it: &Registry, owners| changes(&plan(it, &zone, owners).unwrap());
+
+    delete(&mut it, "delete missed.quill.\n");
+    assert_eq!(created(&it, None), ["create early", "create other"]);
+    delete(&mut it, &String::from_iter((0..100).map(|k| format!("delete x{k}.quill.\n"))));
+    assert_eq!(created(&it, None), [""; 0]);
+    assert_eq!(created(&it, Some(&owners)), ["create other"]);
 }
