@@ -8,6 +8,9 @@
 
 **Fix.** An export now removes the glue that it lacks. A change that fits no update is halved until it does, and is then not atomic (D93). Whatever still differs is listed, with status 1.
 
-**Partly open.** No update gives a name an owner without NS records. Such a name that was deleted is only reported, and one that a thief has delegated stays on hold with the thief's NS records. The runbook says what to do.
+No update could give a name an owner without NS records. From level 8 a back end's can, with the directive `undelegated`, and can free a name that has only an owner.
+That key could already have any address signed, as used glue of a held name, and it pays as much for each host. A name without records counts against the quota.
 
-**Tests.** `an_undo_takes_a_thiefs_glue_out_and_reports_what_no_update_can_restore`, `a_change_that_fits_no_update_is_made_in_several` and `known_bug_627_an_undo_does_not_restore_a_deleted_name_that_had_only_glue`. The reproducers were rerun with `--undo-later-changes`.
+**Open** below level 8. There such a name that was deleted is only reported, and one that a thief has delegated stays on hold with the thief's NS records.
+
+**Tests.** `an_undo_restores_a_name_that_had_an_owner_and_no_delegation`, `a_change_that_fits_no_update_is_made_in_several` and `known_bug_627_it_does_at_level_7_too`. The reproducers were rerun with `--undo-later-changes`.

@@ -136,6 +136,14 @@ impl Update {
         self.add(&directive(name, Directive::Owner(registrar.into())))
     }
 
+    /// Registers `name`, or keeps it registered, although this update leaves it no NS records. Its
+    /// addresses are then orphan glue. With `false`, frees a name that has an owner and no records.
+    /// Only a back end can do either, from level 8 on.
+    pub fn set_undelegated(&mut self, name: &Name, is_registered: bool) -> &mut Self {
+        let record = directive(name, Directive::Undelegated);
+        if is_registered { self.add(&record) } else { self.delete(&record) }
+    }
+
     /// Requires that `name` is this registrar's. Otherwise NXRRSET.
     pub fn require_owner(&mut self, name: &Name, registrar: &str) -> &mut Self {
         self.require_record(&directive(name, Directive::Owner(registrar.into())))

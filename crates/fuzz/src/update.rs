@@ -93,6 +93,7 @@ pub fn messages() -> Vec<Vec<u8>> {
         "prereq nxrrset d2.quill. TXT\nhold d2.quill.\nadd d1.quill. 60 NS ns.d2.quill.",
         "prereq yxrrset d2.quill. TXT owner=r1\nrelease d2.quill.\ntransfer d2.quill. r1",
         "add h.quill. 60 NS h.quill.\nadd h.quill. 60 A 192.0.2.3\nadd h.quill. 0 TXT hold=registrar",
+        "delete d2.quill.\nadd d2.quill. 0 TXT undelegated\ndelete u.quill. TXT undelegated",
         "delete d3.quill. NS\nadd www.quill. 60 NS ns.example.",
     ];
     let stranger = RegistrarKey::generate(name("r1."));

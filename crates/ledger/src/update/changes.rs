@@ -71,7 +71,10 @@ pub(super) fn edits<'a>(
             None => perform(change, records),
         }
     }
-    claim(&unclaimed, sender.owner, &mut edits, zone)?;
+    let undelegated = || directives.iter().filter(|it| it.2 == Directive::Undelegated);
+    Refusal::ForbiddenType.unless(undelegated().count() == 0 || sender.role == Role::Backend)?;
+    let undelegated = undelegated().filter(|it| it.1 == Class::IN).map(|it| it.0).collect();
+    claim(&unclaimed, &undelegated, sender.owner, &mut edits, zone)?;
     // Only now is it known which delegations the update creates.
     for (name, class, directive) in directives {
         let (edit, rank) = (edits.get_mut(name).ok_or(Refusal::NoSuchDelegation)?, sender.holder());
@@ -84,6 +87,8 @@ pub(super) fn edits<'a>(
                     .unless(sender.role == Role::Backend || owner == Ok(sender.owner))?;
                 edit.owner = owner?;
             }
+            (Class::IN, Directive::Undelegated) => edit.undelegates = true,
+            (_, Directive::Undelegated) => edit.disowns = edit.is_undelegated,
             (_, Directive::Owner(_)) => return Err(Refusal::ForbiddenType),
         }
     }
@@ -117,16 +122,21 @@ fn perform<'a>(Entry { class, record }: Entry<'a>, records: &mut Records<'a>) {
 }
 
 /// Makes new delegations of the records that were added outside all existing ones. Each record
-/// goes to the highest NS at or above it.
+/// goes to the highest name at or above it that has an NS, or is to be registered as `undelegated`.
 fn claim<'a>(
     unclaimed: &Records<'a>,
+    undelegated: &BTreeSet<&'a [u8]>,
     sender: Owner,
     edits: &mut Edits<'a>,
     zone: &mut View<'a>,
 ) -> Result<(), Refusal> {
-    for rrset in unclaimed.rrsets() {
-        let cut = path(rrset[0].name, zone.origin())
-            .find(|name| !unclaimed.rrset(name, Rtype::NS).is_empty())
+    let rrsets = unclaimed.rrsets().map(|rrset| (rrset[0].name, rrset));
+    for (name, rrset) in rrsets.chain(undelegated.iter().map(|name| (*name, &[][..]))) {
+        if rrset.is_empty() && edits.contains_key(name) {
+            continue;
+        }
+        let cut = path(name, zone.origin())
+            .find(|name| !unclaimed.rrset(name, Rtype::NS).is_empty() || undelegated.contains(name))
             .ok_or(Refusal::WithoutNs)?;
         let found = zone.find(cut);
         Refusal::Reserved.unless(!matches!(found.standing, Standing::Reserved))?;
@@ -148,6 +158,9 @@ fn records_after<'a, 'e>(
         after: Records::clone(&before),
         before,
         is_undelegated: matches!(standing, Standing::Undelegated { .. }),
+        is_new: matches!(standing, Standing::Free),
+        undelegates: false,
+        disowns: false,
         owner_before: owner,
         owner,
         marks,

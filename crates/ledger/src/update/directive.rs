@@ -5,7 +5,7 @@
 use super::{Refusal, records::Record};
 use crate::{Level, books, registry::Role};
 use domain::base::iana::Rtype;
-use septet_zone::{Owner, marks::Holder, trie::Overlay};
+use septet_zone::{Owner, marks::Holder, trie::Overlay, undelegated::KEYWORD};
 use std::{cell::OnceCell, collections::HashMap, fmt};
 
 /// Stands for the registry where a registrar is named.
@@ -18,16 +18,20 @@ pub enum Directive {
     Hold(Option<Holder>),
     /// `owner=REGISTRAR`.
     Owner(String),
+    /// `undelegated`, from level 8 on: the name has an owner and no NS records.
+    Undelegated,
 }
 
 impl Directive {
-    fn parse(rdata: &[u8]) -> Option<Self> {
+    fn parse(rdata: &[u8], level: Level) -> Option<Self> {
         let (_, text) = rdata.split_first().filter(|it| usize::from(*it.0) == it.1.len())?;
         let text = str::from_utf8(text).ok()?.to_ascii_lowercase();
         match text.split_once('=') {
             None if text == "hold" => Some(Self::Hold(None)),
             Some(("hold", holder)) => Some(Self::Hold(Some(holder.parse().ok()?))),
             Some(("owner", name)) => Some(Self::Owner(name.trim_end_matches('.').into())),
+            _ if level < Level::V8 => None,
+            None if text == KEYWORD => Some(Self::Undelegated),
             _ => None,
         }
     }
@@ -39,6 +43,7 @@ impl fmt::Display for Directive {
             Self::Hold(None) => f.write_str("hold"),
             Self::Hold(Some(holder)) => write!(f, "hold={}", holder.as_str()),
             Self::Owner(registrar) => write!(f, "owner={registrar}"),
+            Self::Undelegated => f.write_str(KEYWORD),
         }
     }
 }
@@ -77,6 +82,6 @@ impl Authority<'_> {
     /// What `record` asks for, if it is a directive.
     pub(super) fn directive(&self, record: &Record) -> Option<Directive> {
         (record.rtype == Rtype::TXT && self.level >= Level::V7)
-            .then(|| Directive::parse(record.rdata))?
+            .then(|| Directive::parse(record.rdata, self.level))?
     }
 }

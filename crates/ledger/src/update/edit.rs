@@ -15,6 +15,12 @@ pub(super) struct Edit<'a> {
     pub after: Records<'a>,
     /// The name has an owner and no NS records, not even on hold. `before` is then its orphan glue.
     pub is_undelegated: bool,
+    /// The name has no owner yet.
+    pub is_new: bool,
+    /// A back end asks that the name is to have an owner and no NS records.
+    pub undelegates: bool,
+    /// It asks that such a name is to be free if it has no records.
+    pub disowns: bool,
     /// For a new name, the sender.
     pub owner_before: Owner,
     pub owner: Owner,
@@ -27,11 +33,13 @@ impl Edit<'_> {
     pub fn changes_anything(&self) -> bool {
         self.after != *self.before
             || (self.owner, self.holds) != (self.owner_before, self.marks.holds)
+            || self.undelegates && !self.is_undelegated
+            || self.deletes()
     }
 
     /// Whether it leaves the name free.
     pub fn deletes(&self) -> bool {
-        self.after.is_empty() && !self.before.is_empty()
+        self.after.is_empty() && (!self.before.is_empty() || self.disowns) && !self.undelegates
     }
 
     /// Whether the name has NS records, before and after.

@@ -76,7 +76,8 @@ impl Plan {
     fn add(&mut self, edit: &Edit, origin: &[u8]) {
         let &Edit { cut, owner_before, owner, marks, holds, .. } = edit;
         self.grow(owner_before, -held_bytes(cut, origin, edit.before.bytes()));
-        self.grow(owner, held_bytes(cut, origin, edit.after.bytes()));
+        // A name that has only an owner takes room too.
+        self.grow(owner, held_bytes(cut, origin, edit.after.bytes().max(edit.undelegates.into())));
         self.net_deletions += edit.net_deletions();
         let name = to_name(cut);
         let after = || Registration { owner, holds, records: edit.after.to_owned(&name) };
@@ -108,6 +109,7 @@ fn edits<'a>(
     edits.iter().for_each(|edit| zone.count_rewriting(edit));
     zone.count_own_held_glue(&edits, sender.level);
     zone.count_held_glue(&edits);
+    zone.count_new_orphan_glue(&edits);
     Ok(edits)
 }
 
@@ -118,7 +120,7 @@ fn history_of(edit: &Edit) -> [Option<Change>; 3] {
     let [had_ns, has_ns] = edit.has_ns();
     let existed = !edit.before.is_empty() && (had_ns || !has_ns);
     [
-        (edit.after != *edit.before).then_some(Change::between(existed, true)),
+        (edit.after != *edit.before || edit.is_new).then_some(Change::between(existed, true)),
         (edit.owner != edit.owner_before).then_some(Change::MovedTo(edit.owner)),
         (edit.holds != edit.marks.holds).then_some(Change::Holds(edit.holds)),
     ]

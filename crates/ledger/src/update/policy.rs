@@ -34,11 +34,19 @@ pub(super) fn check(edits: &[Edit], sender: Authority, zone: &View) -> Result<()
         Refusal::CoversNameServer.unless(!rules::covers_name_server(zone.draft, edit.cut))?;
 
         check_shape(edit)?;
+        if edit.undelegates {
+            // No update could change such a name of the registry's again.
+            Refusal::RegistryName
+                .unless(![edit.owner_before, edit.owner].contains(&Owner::REGISTRY))?;
+            if edit.is_new {
+                check_name(edit.cut, origin)?;
+            }
+        }
         check_marks(edit, sender.holder())?;
         check_counts(edit, sender.level)?;
         check_size(edit, sender.level)?;
         let had_owner = edit.is_undelegated || edit.marks.holds.any();
-        if sender.level >= Level::V8 && had_owner && edit.has_ns()[1] {
+        if sender.level >= Level::V8 && had_owner && (edit.has_ns()[1] || edit.undelegates) {
             Refusal::AboveOtherNames.unless(zone.is_delegable(edit.cut, sender.level))?;
         }
         for record in edit.after.iter() {
@@ -48,10 +56,16 @@ pub(super) fn check(edits: &[Edit], sender: Authority, zone: &View) -> Result<()
     Ok(())
 }
 
-fn check_shape(Edit { cut, before, after, is_undelegated, .. }: &Edit) -> Result<(), Refusal> {
+fn check_shape(edit: &Edit) -> Result<(), Refusal> {
+    let Edit { cut, before, after, is_undelegated, .. } = edit;
     let mut below_cut = after.iter().filter(|record| record.name != *cut);
     Refusal::Nested.unless(below_cut.all(|it| rules::fits_delegation(it.rtype, false)))?;
-    // Orphan glue is signed, so it may change and shrink, and gains no hosts.
+    if edit.undelegates {
+        Refusal::NoSuchDelegation.unless(!edit.holds.any())?;
+        return Refusal::ForbiddenType
+            .unless(after.iter().all(|it| rules::fits_delegation(it.rtype, false)));
+    }
+    // Orphan glue is signed, so otherwise it may change and shrink, and gains no hosts.
     let is_orphan_glue = |it: &Record| {
         *is_undelegated && matches!(it.rtype, Rtype::A | Rtype::AAAA) && before.has_name(it.name)
     };
@@ -120,13 +134,17 @@ fn check_record(record: &Record, before: &Records, origin: &[u8]) -> Result<(), 
     if before.contains(record) {
         return Ok(());
     }
-    Refusal::NotHostName.unless(is_host_name(name, origin))?;
-    names::check(&name[..name.len() - origin.len()], origin.len())?;
+    check_name(name, origin)?;
     match rtype {
         Rtype::NS => Refusal::NotHostName.unless(is_host_name(rdata, origin)),
         Rtype::DS => Refusal::BadDs.unless(is_sound_ds(rdata)),
         _ => Ok(()),
     }
+}
+
+fn check_name(name: &[u8], origin: &[u8]) -> Result<(), Refusal> {
+    Refusal::NotHostName.unless(is_host_name(name, origin))?;
+    Ok(names::check(&name[..name.len() - origin.len()], origin.len())?)
 }
 
 /// RFC 1123 section 2.1. The origin's own labels are not the registrar's choice, and may be any.

@@ -7,7 +7,7 @@ use super::{
     Refusal,
     directive::{Authority, Directive},
     records::{Record, Records},
-    view::{View, is_within},
+    view::{Standing, View, is_within},
     wire::Entry,
 };
 use domain::base::iana::{Class, Rtype};
@@ -67,5 +67,6 @@ fn is_met<'a>(record: &Record<'a>, sender: Authority, zone: &mut View<'a>) -> Op
         Directive::Hold(None) => found.marks.holds.any(),
         Directive::Hold(Some(holder)) => found.marks.holds.has(holder),
         Directive::Owner(name) => sender.directory.owner(zone.books, &name) == Ok(owner),
+        Directive::Undelegated => matches!(found.standing, Standing::Undelegated { .. }),
     })
 }

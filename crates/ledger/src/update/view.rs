@@ -152,6 +152,16 @@ impl<'a> View<'a> {
         }
     }
 
+    /// Counts the glue that `edits` turn into orphan glue, or add to it. It costs as much as a held name's.
+    pub fn count_new_orphan_glue(&mut self, edits: &[Edit]) {
+        for edit in edits.iter().filter(|it| it.undelegates) {
+            let new =
+                edit.after.iter().filter(|it| !edit.is_undelegated || !edit.before.contains(it));
+            self.rewrite_bytes -=
+                (glue_leaves(edit.cut, new.map(|it| it.name)) * HELD_GLUE_BYTES) as i64;
+        }
+    }
+
     /// Whether a delegation of `name`, which has an owner and is not in the DNS, would hide nothing.
     pub fn is_delegable(&self, name: &[u8], level: Level) -> bool {
         Entry::read(self.books, name).is_delegable(self.draft, level)

@@ -6,7 +6,7 @@
 use super::zone::{Domain, is_glue, sorted};
 use domain::base::iana::Rtype;
 use septet_client::Update;
-use septet_ledger::update::limits::MAX_GLUE;
+use septet_ledger::{Level, update::limits::MAX_GLUE};
 use septet_zone::{Name, Record, rdata_text};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -20,6 +20,8 @@ pub(super) struct Change {
     pub name: Name,
     pub old: Domain,
     pub new: Domain,
+    /// The name is to be registered even without NS records.
+    pub undelegates: bool,
 }
 
 /// The most important thing that a change does.
@@ -30,6 +32,7 @@ pub(super) enum Kind {
     Transfer,
     Hold,
     Release,
+    Undelegate,
     Delete,
 }
 
@@ -44,7 +47,8 @@ impl Change {
         let Self { old, new, .. } = self;
         match () {
             () if new.owner.is_empty() => Kind::Delete,
-            () if new.has_ns() && !old.has_ns() => Kind::Create,
+            () if old.owner.is_empty() || new.has_ns() && !old.has_ns() => Kind::Create,
+            () if old.has_ns() && !new.has_ns() => Kind::Undelegate,
             () if new.holds != old.holds && new.holds.any() => Kind::Hold,
             () if new.holds != old.holds => Kind::Release,
             () if new.owner != old.owner => Kind::Transfer,
@@ -69,18 +73,16 @@ impl Change {
     pub fn updates(
         &self,
         origin: &Name,
-        has_roles: bool,
+        level: Level,
         fits: &impl Fn(&Update) -> bool,
     ) -> Vec<Update> {
-        let whole = self.update(origin, has_roles, true);
+        let whole = self.update(origin, level, true);
         if self.old.records.len() + self.new.records.len() <= FEW_RECORDS || fits(&whole) {
             return vec![whole];
         }
-        let brief = self.update(origin, has_roles, false);
+        let brief = self.update(origin, level, false);
         match self.halves().filter(|_| !fits(&brief)) {
-            Some(halves) => {
-                halves.iter().flat_map(|it| it.updates(origin, has_roles, fits)).collect()
-            }
+            Some(halves) => halves.iter().flat_map(|it| it.updates(origin, level, fits)).collect(),
             None => vec![brief],
         }
     }
@@ -88,7 +90,7 @@ impl Change {
     /// Two changes that make this one. The hosts that lose addresses come first, then the name
     /// itself, and then the other hosts, so that no state between has too much glue.
     fn halves(&self) -> Option<[Self; 2]> {
-        let Self { name, old, new } = self;
+        let Self { name, old, new, .. } = self;
         let part = |it: &Record| is_glue(it).then(|| it.name.clone());
         let mut growth = BTreeMap::from([(None, 0)]);
         for (records, sign) in [(lacking(old, new), -1), (lacking(new, old), 1)] {
@@ -110,14 +112,15 @@ impl Change {
         let between =
             Domain { records: sorted(changed.chain(kept).cloned().collect()), ..status.clone() };
         let halves = [(old.clone(), between.clone()), (between, new.clone())];
-        (!first.is_empty()).then(|| halves.map(|(old, new)| Self { name: name.clone(), old, new }))
+        (!first.is_empty())
+            .then(|| halves.map(|(old, new)| Self { name: name.clone(), old, new, ..*self }))
     }
 
-    /// Owners and holds can be required only of a cluster that `has_roles`.
-    fn update(&self, origin: &Name, has_roles: bool, requires_all_glue: bool) -> Update {
-        let (Self { name, old, new }, mut update) = (self, Update::new(origin));
+    /// Owners and holds can be required only from `level` 7 on.
+    fn update(&self, origin: &Name, level: Level, requires_all_glue: bool) -> Update {
+        let (Self { name, old, new, .. }, mut update) = (self, Update::new(origin));
         self.require_old_records(&mut update, requires_all_glue);
-        if has_roles && !old.owner.is_empty() {
+        if level >= Level::V7 && !old.owner.is_empty() {
             update.require_owner(name, &old.owner).require_held(name, old.holds.any());
         }
 
@@ -133,7 +136,12 @@ impl Change {
                 update.add(record);
             }
         }
-        if has_roles && self.kind() != Kind::Delete {
+        if self.undelegates && !new.has_ns() {
+            update.set_undelegated(name, true);
+        } else if old.records.is_empty() && new.owner.is_empty() {
+            update.set_undelegated(name, false);
+        }
+        if level >= Level::V7 && self.kind() != Kind::Delete {
             if new.owner != old.owner {
                 update.set_owner(name, &new.owner);
             }
@@ -146,7 +154,7 @@ impl Change {
     }
 
     fn require_old_records(&self, update: &mut Update, requires_all_glue: bool) {
-        let Self { name, old, new } = self;
+        let Self { name, old, new, .. } = self;
         if old.owner.is_empty() {
             update.require_no_name(name);
             return;

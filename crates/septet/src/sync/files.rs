@@ -2,7 +2,7 @@
 
 use super::{
     age::Age,
-    plan::{Obstacle, first_of},
+    plan::{Obstacle, Sender, first_of},
     zone::{Domain, Zone, is_glue, sorted},
 };
 use crate::{
@@ -13,7 +13,7 @@ use anyhow::Result;
 use septet_zone::{
     Name, Owner,
     import::{Note, Unusable},
-    marks::{Holder, Holds},
+    marks::Holds,
     undelegated::hosts_by_name,
 };
 use std::{
@@ -105,10 +105,17 @@ impl Files {
             && !self.zone.marks(name).holds.any()
     }
 
+    /// Whether `sender` is to make `name` such a name of a registrar's, whatever it is now.
+    pub fn undelegates(&self, name: &Name, sender: &Sender) -> bool {
+        sender.can_undelegate()
+            && self.has_only_glue(name)
+            && self.zone.owner(name) != Some(Owner::REGISTRY)
+    }
+
     /// What `name` should be, which is now `old`. `sender` gets a new name that is not listed, and a
-    /// hold that the files only imply is that of `holder`.
-    pub fn wish(&self, name: &Name, old: &Domain, sender: &str, holder: Holder) -> Domain {
-        let unlisted = if old.owner.is_empty() { sender } else { &old.owner };
+    /// hold that the files only imply.
+    pub fn wish(&self, name: &Name, old: &Domain, sender: &Sender) -> Domain {
+        let unlisted = if old.owner.is_empty() { &sender.standing.registrar } else { &old.owner };
         let listed = self.listed(name);
         let owner = listed.unwrap_or(unlisted).to_owned();
         let (records, holds) = (self.zone.delegation(name), self.zone.marks(name).holds);
@@ -116,6 +123,11 @@ impl Files {
             return Domain { owner, records, holds };
         }
 
+        // Its addresses are then the orphan glue of the name above it.
+        if name.iter_suffixes().skip(1).any(|it| self.undelegates(&it, sender)) && listed.is_none()
+        {
+            return Domain::default();
+        }
         let mut glue = self.zone.orphan_glue(self.orphan_hosts.get(name));
         // At level 7 a name without a delegation also has the hosts of lower ones.
         glue.retain(|record| {
@@ -123,8 +135,13 @@ impl Files {
             !lower.any(|it| self.zone.undelegated.contains_key(&it))
                 || !old.has_ns() && old.records.iter().any(|it| it.name == record.name)
         });
-        if !old.has_ns() {
-            return match old.owner.is_empty() || (glue.is_empty() && !old.records.is_empty()) {
+        if self.undelegates(name, sender) {
+            return Domain { owner, records: glue, holds };
+        } else if !old.has_ns() {
+            let is_left_over =
+                self.owners.is_export() && listed.is_none() && sender.can_undelegate();
+            let goes = glue.is_empty() && (!old.records.is_empty() || is_left_over);
+            return match old.owner.is_empty() || goes {
                 true => Domain::default(),
                 false => Domain { owner, records: glue, holds: Holds::NONE },
             };
@@ -146,7 +163,7 @@ impl Files {
         };
         let kept = old.records.iter().filter(|it| !is_glue(it) || !is_stated(&it.name));
         let records = sorted(kept.chain(&glue).cloned().collect());
-        Domain { owner, records, holds: holds.unwrap_or(Holds::NONE.with(holder)) }
+        Domain { owner, records, holds: holds.unwrap_or(Holds::NONE.with(sender.holder())) }
     }
 
     /// How the [wish](Self::wish), which is all that an update can do, falls short of the files.

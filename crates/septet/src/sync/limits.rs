@@ -48,7 +48,7 @@ pub(super) fn check_size(plan: &Plan, standing: &Standing, max_percent: Option<f
 /// Rule: absence from a file removes nothing, unless all files prove that they are whole, or the
 /// operator has `stated` just how many records and holds are to go.
 pub(super) fn check_removals(plan: &Plan, files: &Files, stated: Option<usize>) -> Result<()> {
-    let removals = |change @ Change { name, old, new }: &Change| {
+    let removals = |change @ Change { name, old, new, .. }: &Change| {
         let is_implied_hold = change.net_deletions() > 0 && !files.zone.marks(name).holds.any();
         let records =
             if is_implied_hold { old.records.len() } else { change.removed_records().count() };

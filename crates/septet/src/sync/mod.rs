@@ -125,7 +125,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
     }
 
     let Outcomes { saved, overtaken, refused, unknown } =
-        send::send(&cluster, (key, sender.has_roles), plan.rounds, timeout)?;
+        send::send(&cluster, (key, sender.level), plan.rounds, timeout)?;
     let different = still_different(&overtaken, &cluster, &files, &sender);
     for name in &different {
         say(format_args!("skipped {}: {}", name.fmt_with_dot(), Obstacle::ChangedLater));
@@ -230,12 +230,13 @@ fn sender(
     if is_so(|it| it.level >= Level::V7) {
         let standing =
             standing.context("too few sites tell this key's role: see `septet status`")?;
-        return Ok(Sender { standing, has_roles: true });
+        let level = if is_so(|it| it.level >= Level::V8) { Level::V8 } else { Level::V7 };
+        return Ok(Sender { standing, level });
     }
     ensure!(is_so(|it| it.level < Level::V7), "too few sites answer: see `septet status`");
     let (registrar, role) = (zone.registrars[owner].clone(), Role::Registrar);
     let standing = Standing { registrar, role, deletions_per_hour: None, net_deletions: 0 };
-    Ok(Sender { standing, has_roles: false })
+    Ok(Sender { standing, level: Level::V6 })
 }
 
 fn report_what_stays(plan: &Plan) {

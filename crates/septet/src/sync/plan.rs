@@ -9,7 +9,7 @@ use super::{
 use domain::base::iana::Rtype;
 use rayon::prelude::*;
 use septet_client::{Fetched, REGISTRY_AS_OWNER};
-use septet_ledger::{Role, Standing};
+use septet_ledger::{Level, Role, Standing};
 use septet_zone::{
     Name, Owner, Place,
     marks::{Holder, Marks},
@@ -19,8 +19,8 @@ use std::collections::{BTreeMap, HashSet};
 /// The key that sends the updates.
 pub(super) struct Sender {
     pub standing: Standing,
-    /// False below level 7, which has no holds either.
-    pub has_roles: bool,
+    /// The cluster's. Level 6 has neither roles nor holds.
+    pub level: Level,
 }
 
 /// Why a name cannot be made to match.
@@ -53,10 +53,12 @@ pub(super) enum Obstacle {
          or has `undelegated` or `held` on its line"
     )]
     Line(u32),
-    #[error("it has no NS records, and without any no update can register or hold a name")]
+    #[error(
+        "it has no NS records. Such a name cannot be held, and only a back end restores one, from an export at level 8"
+    )]
     NoServers,
     #[error(
-        "in the export it has no NS records. An update can only put it on hold, so delete or correct \
+        "in the export it has no NS records. This key can only put it on hold, so delete or correct \
          those before it is released"
     )]
     KeepsServers,
@@ -123,7 +125,9 @@ impl Plan {
         let is_moved = |old, new| files.registrar(new).is_some_and(|it| it != registrars[&old]);
         let (sides, mut names) = ([&zone, &files.zone], zone.differences(&files.zone, is_moved));
         let is_backend = sender.standing.role == Role::Backend;
-        for name in names.iter().filter(|it| is_registrys(it, sides)) {
+        let is_restored =
+            |name: &Name| name.iter_suffixes().any(|it| files.undelegates(&it, sender));
+        for name in names.iter().filter(|it| is_registrys(it, sides) && !is_restored(it)) {
             // Every zone file has to have an apex, and may leave the registry's other records out.
             let is_stated = name != zone.draft.origin()
                 && matches!(files.zone.draft.find(name), Place::Registry(_));
@@ -169,7 +173,7 @@ impl Plan {
                 plan.other_marks.push(name.clone());
             }
             let old = domain(&zone, &registrars, &name);
-            let wish = files.wish(&name, &old, &sender.standing.registrar, sender.holder());
+            let wish = files.wish(&name, &old, sender);
             let new = sender.part_of(&old, &wish);
             plan.out_of_scope += usize::from(new != wish);
 
@@ -185,8 +189,8 @@ impl Plan {
                 continue;
             }
 
-            let change = Change { name, old, new };
-            let Change { name, old, new } = &change;
+            let change = Change { undelegates: files.undelegates(&name, sender), name, old, new };
+            let Change { name, old, new, .. } = &change;
             let is_unlisted = old.owner.is_empty()
                 && files.listed(name).is_none()
                 && files.owners.frame().is_some_and(|it| !it.is_proven_whole());
@@ -285,7 +289,12 @@ fn in_rounds(changes: Vec<Change>) -> [Vec<Change>; 3] {
 }
 
 impl Sender {
-    fn holder(&self) -> Holder {
+    /// Whether it can register a name without NS records.
+    pub fn can_undelegate(&self) -> bool {
+        self.standing.role == Role::Backend && self.level >= Level::V8
+    }
+
+    pub fn holder(&self) -> Holder {
         if self.standing.role == Role::Backend { Holder::Backend } else { Holder::Registrar }
     }
 
@@ -333,7 +342,7 @@ impl Sender {
             (marks.is_reserved && change.kind() == Kind::Create, Obstacle::Reserved),
             (old.holds.iter().chain(new.holds.iter()).any(outranks), Obstacle::HoldOutranks),
             (lifts_a_hold && change.kind() != Kind::Delete && !files.releases, Obstacle::Held),
-            (new.holds.any() && !self.has_roles, Obstacle::NoHolds),
+            (new.holds.any() && self.level < Level::V7, Obstacle::NoHolds),
         ];
         first_of(obstacles)
     }

@@ -5,7 +5,10 @@ use crate::{process::say, progress::Progress};
 use anyhow::Result;
 use domain::base::iana::Rcode;
 use septet_client::{Cluster, DEFAULT_LIFETIME, Finished, Outcome, Pipeline, RegistrarKey, Update};
-use septet_ledger::update::{Refusal, Request};
+use septet_ledger::{
+    Level,
+    update::{Refusal, Request},
+};
 use septet_zone::Name;
 use std::{
     sync::Arc,
@@ -28,7 +31,7 @@ pub(super) struct Outcomes {
 
 pub(super) fn send(
     cluster: &Cluster,
-    (key, has_roles): (RegistrarKey, bool),
+    (key, level): (RegistrarKey, Level),
     rounds: [Vec<Change>; 3],
     timeout: Duration,
 ) -> Result<Outcomes> {
@@ -47,7 +50,7 @@ pub(super) fn send(
         let (feeding, origin, key) = (pipeline.clone(), cluster.origin.clone(), dummy.clone());
         tokio::spawn(async move {
             for change in round {
-                let mut updates = change.updates(&origin, has_roles, &|it| fits(it, &origin, &key));
+                let mut updates = change.updates(&origin, level, &|it| fits(it, &origin, &key));
                 let first = updates.remove(0);
                 tokio::select! {
                     biased;

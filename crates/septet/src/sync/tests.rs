@@ -105,7 +105,7 @@ impl Registry {
 
     fn sender(&self, key: usize) -> Sender {
         let standing = self.log.state().standing(self.keys[key].name()).unwrap();
-        Sender { standing, has_roles: self.log.state().progress.level >= Level::V7 }
+        Sender { standing, level: self.log.state().progress.level }
     }
 
     fn plan(&self, key: usize, names: &str, owners: Option<&str>) -> Plan {
@@ -133,9 +133,9 @@ impl Registry {
     }
 
     fn carry_out(&mut self, key: usize, plan: &Plan) -> Vec<Outcome> {
-        let has_roles = self.sender(key).has_roles;
+        let level = self.sender(key).level;
         let fits = |it: &Update| send::fits(it, &origin(), &self.keys[key]);
-        let all = Vec::from_iter(plan.changes().map(|it| it.updates(&origin(), has_roles, &fits)));
+        let all = Vec::from_iter(plan.changes().map(|it| it.updates(&origin(), level, &fits)));
         let mut outcomes = self.send(key, &Vec::from_iter(all.iter().map(|it| it[0].clone())));
         for (outcome, updates) in outcomes.iter_mut().zip(all) {
             for update in updates.chunks(1).skip(1) {

@@ -52,12 +52,17 @@ fn random_step(it: &mut Registry, rng: &mut StdRng) {
 }
 
 pub(super) fn restored(zone: &str, owners: &str) -> anyhow::Result<Registry> {
+    restored_at(Level::NEWEST, zone, owners)
+}
+
+pub(super) fn restored_at(level: Level, zone: &str, owners: &str) -> anyhow::Result<Registry> {
     let file = tempfile::NamedTempFile::new()?;
     std::fs::write(&file, owners)?;
     let registrars = ["r1", "r2", "r3"].map(String::from).into();
-    let owners = Owners::load(Some(file.path()), &origin(), registrars, Strangers::Refuse)?;
+    let mut owners = Owners::load(Some(file.path()), &origin(), registrars, Strangers::Refuse)?;
+    owners.level = level;
     let zone = import::from_text(zone.as_bytes(), "zone", &origin(), &owners, Flaws::Refuse)?;
-    Ok(Registry::of_zone(Level::NEWEST, zone.trie))
+    Ok(Registry::of_zone(level, zone.trie))
 }
 
 /// What an import of its backup lacks or adds, and what `sync` would do with that backup.

@@ -1,6 +1,9 @@
 //! Whatever differs from the files is either mended or reported.
 
-use super::{backups::restored, *};
+use super::{
+    backups::{flaws_of_backup, restored, restored_at},
+    *,
+};
 
 /// Bug 623.
 #[test]
@@ -80,13 +83,12 @@ fn a_name_of_which_a_registrars_file_has_only_glue_is_held() {
 
 /// Bug 627.
 #[test]
-fn an_undo_takes_a_thiefs_glue_out_and_reports_what_no_update_can_restore() {
-    let zone = format!("{APEX}bank NS ns1.ink\nbank NS ns2.ink\nns1.ink A 192.0.2.1\n");
+fn at_level_7_an_undo_takes_a_thiefs_glue_out_and_reports_what_no_update_can_restore() {
     for (theft, expected) in [
         ("add ink~ 60 NS ns2.ink~\nadd ns2.ink~ 60 A 203.0.113.66", Obstacle::KeepsServers),
         ("delete ns1.ink~", Obstacle::NoServers),
     ] {
-        let mut it = restored(&zone, "ink r1\n").unwrap();
+        let mut it = with_undelegated_names(Level::V7);
         let [zone, owners] = it.export();
         it.script(theft);
         it.sync(BACKEND, &zone, Some(&owners));
@@ -94,6 +96,12 @@ fn an_undo_takes_a_thiefs_glue_out_and_reports_what_no_update_can_restore() {
         let plan = it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap());
         assert!(skipped(&plan).contains(&("ink".into(), expected)), "{:?}", plan.skipped);
     }
+}
+
+fn with_undelegated_names(level: Level) -> Registry {
+    let hosts = "ns1.ink A 192.0.2.1\ntwo A 192.0.2.2\na.b.two A 192.0.2.3\n";
+    let zone = format!("{APEX}bank NS ns1.ink\nbank NS ns2.ink\n{hosts}");
+    restored_at(level, &zone, "ink r1\ntwo r1 undelegated\nbare r1 undelegated\n").unwrap()
 }
 
 /// Bug 627.
@@ -114,15 +122,64 @@ fn a_change_that_fits_no_update_is_made_in_several() {
     assert_eq!(it.content(), before);
 }
 
+fn undo_thefts_of_undelegated_names(level: Level) {
+    for theft in [
+        &["delete ns1.ink~"][..],
+        &["add ink~ 60 NS ns2.ink~\nadd ns2.ink~ 60 A 203.0.113.66"],
+        &["add ink~ 60 NS thief.\nhold ink~\ntransfer ink~ r3"],
+        &["delete ns1.ink~", "add x.ink~ 60 NS thief."],
+        &["delete ns1.ink~", "add ns1.ink~ 60 NS thief."],
+        &["delete a.b.two~"],
+        &["add bare~ 60 NS thief."],
+        &["add bare~ 60 NS thief.", "delete bare~"],
+        &["add ns.bare~ 60 A 203.0.113.66\nadd bare~ 0 TXT undelegated"],
+        &["add ns.new~ 60 A 203.0.113.66\nadd new~ 0 TXT undelegated"],
+        &["add new~ 0 TXT undelegated"],
+        &["delete bank~\nadd bank~ 0 TXT undelegated"],
+    ] {
+        let mut it = with_undelegated_names(level);
+        let ([zone, owners], before) = (it.export(), it.content());
+        theft.iter().for_each(|lines| it.script(lines));
+        assert_eq!(flaws_of_backup(&it), [""; 0], "{theft:?}");
+        it.sync(BACKEND, &zone, Some(&owners));
+        assert_eq!(it.content(), before, "the undo falls short of the export: {theft:?}");
+        let plan = it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap());
+        assert_eq!(skipped(&plan), [], "{theft:?}");
+    }
+}
+
+/// Bug 627.
 #[test]
-#[should_panic(expected = "the name stays free")]
-fn known_bug_627_an_undo_does_not_restore_a_deleted_name_that_had_only_glue() {
-    let zone = format!("{APEX}bank NS ns1.ink\nns1.ink A 192.0.2.1\n");
-    let mut it = restored(&zone, "ink r1\n").unwrap();
-    let [zone, owners] = it.export();
-    it.script("delete ns1.ink~");
-    it.sync(BACKEND, &zone, Some(&owners));
-    assert!(it.export()[1].contains("ink.quill. r1"), "the name stays free");
+fn an_undo_restores_a_name_that_had_an_owner_and_no_delegation() {
+    undo_thefts_of_undelegated_names(Level::V8);
+}
+
+#[test]
+#[should_panic(expected = "the undo falls short")]
+fn known_bug_627_it_does_at_level_7_too() {
+    undo_thefts_of_undelegated_names(Level::V7);
+}
+
+#[test]
+fn only_a_back_end_registers_a_name_without_ns_records_and_only_where_it_could_delegate() {
+    use septet_ledger::update::Refusal::*;
+    for (level, key, name, more, refusal) in [
+        (Level::V7, BACKEND, "new", "", ForbiddenType),
+        (Level::V8, REGISTRAR, "new", "", ForbiddenType),
+        (Level::V8, BACKEND, "bank", "", ForbiddenType),
+        (Level::V8, BACKEND, "x.bank", "", AboveOtherNames),
+        (Level::V8, BACKEND, "b.two", "", AboveOtherNames),
+        (Level::V8, BACKEND, "_x", "", NotHostName),
+        (Level::V8, BACKEND, "_seal", "", RegistryName),
+        (Level::V8, BACKEND, "new", "transfer new.quill. @\n", RegistryName),
+        (Level::V8, BACKEND, "new", "hold new.quill.\n", NoSuchDelegation),
+        (Level::V8, BACKEND, "new", "add x.new.quill. 60 NS a.\n", Nested),
+        (Level::V8, BACKEND, "x.new", "add new.quill. 60 NS a.\n", NoSuchDelegation),
+    ] {
+        let lines = format!("add {name}.quill. 0 TXT undelegated\n{more}send\n");
+        let updates = script::parse(&lines, &origin()).unwrap();
+        assert_eq!(with_undelegated_names(level).send(key, &updates), [Err(refusal)], "{lines}");
+    }
 }
 
 /// Bug 635.

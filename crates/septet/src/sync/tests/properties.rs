@@ -70,6 +70,9 @@ fn random_step(it: &mut Registry, rng: &mut StdRng) {
                 format!("delete user.quill.\nadd user.quill. 60 NS {other}"),
                 format!("delete user.quill.\nadd user.quill. 60 NS {other}"),
                 format!("delete {name}\ndelete ns.{name}"),
+                pick(rng, &["delete ~ NS\nadd ~ 0", "add ns.~ 9 AAAA ::1\nadd ~ 0", "delete ~"])
+                    .replace('~', &name)
+                    + " TXT undelegated",
                 format!("{} {name}", pick(rng, &["hold", "release"])),
             ];
             return update(it, &pick(rng, &lines));
