@@ -157,6 +157,13 @@ impl Update {
         }
     }
 
+    /// Requires that `name` has the hold of `holder`, or from level 8 on that it has not. Otherwise NXRRSET.
+    pub fn require_hold(&mut self, name: &Name, holder: Holder, is_held: bool) -> &mut Self {
+        let wanted =
+            if is_held { Directive::Hold(Some(holder)) } else { Directive::NoHold(holder) };
+        self.require_record(&directive(name, wanted))
+    }
+
     /// Each signing makes a new update, which takes effect once. So to try again, submit the
     /// result again: do not sign again.
     pub fn sign(&self, key: &RegistrarKey, now: SystemTime, lifetime: Duration) -> SignedUpdate {

@@ -33,7 +33,8 @@ pub enum Holder {
 }
 
 impl Holder {
-    const ALL: [Self; 3] = [Self::Registrar, Self::Backend, Self::Operators];
+    /// From the lowest rank up.
+    pub const ALL: [Self; 3] = [Self::Registrar, Self::Backend, Self::Operators];
 
     /// What files and updates call it.
     pub fn as_str(self) -> &'static str {

@@ -20,6 +20,8 @@ pub enum Directive {
     Owner(String),
     /// `undelegated`, from level 8 on: the name has an owner and no NS records.
     Undelegated,
+    /// `no-hold=HOLDER`, from level 8 on, and only as a prerequisite.
+    NoHold(Holder),
 }
 
 impl Directive {
@@ -31,6 +33,7 @@ impl Directive {
             Some(("hold", holder)) => Some(Self::Hold(Some(holder.parse().ok()?))),
             Some(("owner", name)) => Some(Self::Owner(name.trim_end_matches('.').into())),
             _ if level < Level::V8 => None,
+            Some(("no-hold", holder)) => Some(Self::NoHold(holder.parse().ok()?)),
             None if text == KEYWORD => Some(Self::Undelegated),
             _ => None,
         }
@@ -43,6 +46,7 @@ impl fmt::Display for Directive {
             Self::Hold(None) => f.write_str("hold"),
             Self::Hold(Some(holder)) => write!(f, "hold={}", holder.as_str()),
             Self::Owner(registrar) => write!(f, "owner={registrar}"),
+            Self::NoHold(holder) => write!(f, "no-hold={}", holder.as_str()),
             Self::Undelegated => f.write_str(KEYWORD),
         }
     }

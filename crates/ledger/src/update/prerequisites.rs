@@ -66,6 +66,7 @@ fn is_met<'a>(record: &Record<'a>, sender: Authority, zone: &mut View<'a>) -> Op
     Some(match directive {
         Directive::Hold(None) => found.marks.holds.any(),
         Directive::Hold(Some(holder)) => found.marks.holds.has(holder),
+        Directive::NoHold(holder) => !found.marks.holds.has(holder),
         Directive::Owner(name) => sender.directory.owner(zone.books, &name) == Ok(owner),
         Directive::Undelegated => matches!(found.standing, Standing::Undelegated { .. }),
     })

@@ -7,7 +7,7 @@ use super::zone::{Domain, is_glue, sorted};
 use domain::base::iana::Rtype;
 use septet_client::Update;
 use septet_ledger::{Level, update::limits::MAX_GLUE};
-use septet_zone::{Name, Record, rdata_text};
+use septet_zone::{Name, Record, marks::Holder, rdata_text};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     fmt,
@@ -122,6 +122,11 @@ impl Change {
         self.require_old_records(&mut update, requires_all_glue);
         if level >= Level::V7 && !old.owner.is_empty() {
             update.require_owner(name, &old.owner).require_held(name, old.holds.any());
+            for holder in Holder::ALL {
+                if old.holds.has(holder) || old.holds.any() && level >= Level::V8 {
+                    update.require_hold(name, holder, old.holds.has(holder));
+                }
+            }
         }
 
         if new.records.is_empty() {

@@ -132,3 +132,25 @@ fn a_registrars_later_deletion_of_a_missing_name_stays() {
     assert_eq!(created(&it, None), [""; 0]);
     assert_eq!(created(&it, Some(&owners)), ["create other"]);
 }
+
+fn add_a_second_hold_during_a_run(level: Level) {
+    let mut it = Registry::new(level, "a NS a.\n");
+    it.script("add a~ 0 TXT hold=registrar");
+    let plan = it.plan_for(BACKEND, &Files { deletes_held: true, ..files(APEX, None).unwrap() });
+    assert_eq!(changes(&plan), ["delete a"]);
+    it.script("hold a~");
+    let rcode = it.carry_out(BACKEND, &plan)[0].map_err(|it| it.rcode());
+    assert_eq!(rcode, Err(Rcode::NXRRSET), "the name is deleted");
+}
+
+/// Bug 1040.
+#[test]
+fn a_held_name_that_gets_a_further_hold_during_the_run_stays() {
+    add_a_second_hold_during_a_run(Level::V8);
+}
+
+#[test]
+#[should_panic(expected = "the name is deleted")]
+fn known_bug_1040_it_does_at_level_7_too() {
+    add_a_second_hold_during_a_run(Level::V7);
+}
