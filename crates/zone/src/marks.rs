@@ -196,5 +196,5 @@ fn parse_record(origin: &Name, cut: &Name, text: &str) -> Result<Record, String>
     if !(name.ends_with(cut) && rules::fits_delegation(rtype, name == *cut)) {
         return Err(fail(&"a held name has only its own NS and DS records, and glue"));
     }
-    import::held_record(origin, &name, ttl, rtype, &data.join(" ")).map_err(|why| fail(&why))
+    import::typed_record(origin, &name, ttl, rtype, &data.join(" ")).map_err(|why| fail(&why))
 }

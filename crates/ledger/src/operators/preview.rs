@@ -168,7 +168,7 @@ impl Action {
             Self::SetRecords { name, rtype, ttl, data } => {
                 let seal = [SEAL_LABEL, origin.as_slice()].concat();
                 is_name(name)
-                    && Rrset::read(origin, name, rtype, *ttl, data)
+                    && Rrset::read(origin, name, rtype, *ttl, data, Level::NEWEST)
                         .is_ok_and(|it| !it.name.as_slice().eq_ignore_ascii_case(&seal))
             }
             _ => true,
@@ -186,7 +186,9 @@ impl Office<'_> {
         };
         Some(match action {
             Action::SetRecords { name, rtype, .. } => {
-                let rrset = Rrset::read(self.zone.origin(), name, rtype, 0, &[]).ok()?;
+                let rrset =
+                    Rrset::read(self.zone.origin(), name, rtype, 0, &[], self.progress.level)
+                        .ok()?;
                 let (.., mut records) = self.place_of(&rrset).ok()?;
                 records.retain(|record| rrset.replaces(record));
                 let data = Vec::from_iter(records.iter().map(without_serial));

@@ -28,12 +28,14 @@ impl Rrset {
         rtype: &str,
         ttl: u32,
         data: &[String],
+        level: Level,
     ) -> Result<Self, Objection> {
         let name = books::parse_name(name).filter(|name| name.ends_with(origin));
         let (name, rtype) = name.zip(rtype.parse::<Rtype>().ok()).ok_or(Objection::Invalid)?;
         let kept_by_signing = [Rtype::DNSKEY, Rtype::NSEC3PARAM, Rtype::CDS, Rtype::CDNSKEY];
         Objection::Invalid.unless(!kept_by_signing.contains(&rtype))?;
-        let read = |data: &String| import::record(origin, &name, ttl, rtype, data).ok();
+        let record = if level >= Level::V8 { import::record_of_any_name } else { import::record };
+        let read = |data: &String| record(origin, &name, ttl, rtype, data).ok();
         let records = data.iter().map(read).collect::<Option<_>>().ok_or(Objection::Invalid)?;
         Ok(Self { name, rtype, records })
     }
@@ -52,7 +54,7 @@ impl Office<'_> {
         ttl: u32,
         data: &[String],
     ) -> Result<(Name, Change), Objection> {
-        let mut new = Rrset::read(self.zone.origin(), name, rtype, ttl, data)?;
+        let mut new = Rrset::read(self.zone.origin(), name, rtype, ttl, data, self.progress.level)?;
         if self.progress.level >= Level::V7 {
             // An escape can spell a capital, and the books know names only in lower case.
             new.name = new.name.to_canonical_name();

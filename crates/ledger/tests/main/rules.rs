@@ -330,3 +330,16 @@ fn a_registrar_cannot_fill_the_history_with_names_that_do_not_exist() {
     let history = septet_ledger::history::History::of(it.log.state(), &name("absent.quill."));
     assert_eq!(history.events, []);
 }
+
+/// Bug 1041.
+#[test]
+fn an_order_sets_records_at_a_name_with_any_bytes() {
+    for (level, decision) in [(Level::V7, Err(Objection::Invalid)), (Level::V8, Ok(()))] {
+        let mut it = Registry::of(level, "");
+        for text in ["a\\059b.quill.", "a\\034b.quill.", "a\\040b.quill.", "\\036a.quill."] {
+            assert_eq!(set(&mut it.log, text, "A", &["192.0.2.1"]), decision, "{text}");
+            let zone = Draft::new(name("quill."), it.log.state().zone.clone());
+            assert_eq!(zone.leaf(name(text).as_slice()).is_some(), decision.is_ok());
+        }
+    }
+}

@@ -32,6 +32,7 @@ use self::reader::{Contents, Mnemonics};
 use self::scan::{FileName, Tokens};
 pub(crate) use self::table::labels;
 use crate::draft::lower_case;
+use crate::export::name_text;
 use crate::frame::{Frame, Incomplete};
 use crate::loadable::{self, Unloadable};
 use crate::names::UnsafeName;
@@ -236,7 +237,7 @@ pub fn apex_dnskeys(
     Ok(contents.signatures.dnskeys.into_iter().map(|(line, it)| (line - 1, record(it))).collect())
 }
 
-/// One record of an order for the zone `origin`, as execution reads it at every level. Every name
+/// One record of an order for the zone `origin`, as execution reads it below level 8. Every name
 /// in `data` is absolute, with or without its final dot, as in `nsupdate`.
 pub fn record(
     origin: &Name,
@@ -256,24 +257,21 @@ pub fn typed_record(
     rtype: Rtype,
     data: &str,
 ) -> Result<Record, Reason> {
-    let record =
-        read_record(origin, (name, &name.fmt_with_dot()), ttl, rtype, data, Mnemonics::Read)?;
+    let text = name_text(name.as_slice());
+    let record = read_record(origin, (name, &text), ttl, rtype, data, Mnemonics::Read)?;
     loadable::check_data(rtype, &record.rdata)?;
     Ok(record)
 }
 
-/// As [`typed_record`], for a held name. Unlike that of an order, its `name` may have any bytes.
-pub(crate) fn held_record(
+/// As [`record`], and as execution reads it from level 8 on: `name` may have any bytes.
+pub fn record_of_any_name(
     origin: &Name,
     name: &Name,
     ttl: u32,
     rtype: Rtype,
     data: &str,
 ) -> Result<Record, Reason> {
-    let text = crate::export::name_text(name.as_slice());
-    let record = read_record(origin, (name, &text), ttl, rtype, data, Mnemonics::Read)?;
-    loadable::check_data(rtype, &record.rdata)?;
-    Ok(record)
+    read_record(origin, (name, &name_text(name.as_slice())), ttl, rtype, data, Mnemonics::Refuse)
 }
 
 fn read_record(
