@@ -6,6 +6,8 @@
 
 **Cause.** The entry listed all delegations below it as hosts. Each update decoded it, and beyond 16 MiB it fitted no reply.
 
-**Fix.** From level 8 a list has no delegations and no hosts of lower names with an owner, and one of the registry's has at most 8,192. The raise trims old lists. A cluster at level 7 keeps its entry until then. The list of a registrar's name above orphan glue is still unbounded.
+**Fix.** From level 8 a list has no delegations and no hosts of lower names with an owner, and one of the registry's has at most 8,192. The raise trims old lists. A cluster at level 7 keeps its entry until then.
 
-**Test.** `a_name_of_the_registrys_lists_none_of_the_registered_names_below_it`.
+Only an import could give a registrar's name more hosts than that, and it now refuses to. A list that 0.1.0 has let in is not cut, since its owner could no longer name each host, and its unchanged export imports.
+
+**Test.** `a_name_of_the_registrys_lists_none_of_the_registered_names_below_it`, `the_list_of_a_names_orphan_hosts_is_bounded`.

@@ -13,12 +13,10 @@ use septet_zone::{
     marks::{Holds, Marked, Marks},
     names::suffixes,
     trie::{Excerpt, Hash, Key, Overlay, Prefix, Trie},
-    undelegated::{Attached, Undelegated, above_orphan_glue},
+    undelegated::{Attached, MAX_HOSTS, Undelegated, above_orphan_glue},
 };
 use std::collections::BTreeSet;
 
-/// A name of the registry's lists no more hosts than this, which no delegation has room for.
-const MAX_REGISTRY_HOSTS: usize = 8192;
 /// RFC 1035 section 2.3.4.
 const MAX_NAME_BYTES: usize = 255;
 
@@ -107,10 +105,10 @@ impl Entry {
             && (self.below == 0 || lower.all(|it| Self::read(books, it).owner.is_none()))
     }
 
-    /// A registrar's name gains no hosts, and its owner must be able to name each.
+    /// A registrar must be able to name each of its hosts. The import and updates limit their number.
     fn max_hosts(&self) -> usize {
         let is_open = self.owner == Some(Owner::REGISTRY) && !self.marks.holds.any();
-        if is_open { MAX_REGISTRY_HOSTS } else { usize::MAX }
+        if is_open { MAX_HOSTS } else { usize::MAX }
     }
 
     /// The records of its hosts.

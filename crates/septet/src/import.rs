@@ -121,6 +121,7 @@ fn read(
     }
     let flaw = flaw.map(anyhow::Error::from);
     let flaw = flaw.or_else(|| crate::marked::check_servers(origin, &zone, owners, &marked).err());
+    let flaw = flaw.or_else(|| crate::undelegated::check_hosts(&undelegated, &zone, owners).err());
     Ok((Parts { zone, undelegated, marked }, flaw))
 }
 

@@ -5,7 +5,7 @@ use septet_ledger::Level;
 use septet_zone::{
     Draft, Imported, Name, Owner, Place, names,
     seal::SEAL_LABEL,
-    undelegated::{Undelegated, above_orphan_glue, hosts_by_name},
+    undelegated::{MAX_HOSTS, Undelegated, above_orphan_glue, hosts_by_name},
 };
 use std::collections::BTreeSet;
 
@@ -46,6 +46,25 @@ pub(crate) fn find(origin: &Name, zone: &Imported, owners: &Owners) -> Vec<Undel
     found.extend(unlisted);
     found.sort_by(|a, b| a.name.cmp(&b.name));
     found
+}
+
+/// Fails if a registrar's name has too many hosts, unless a backup has it so. The list of one of the
+/// registry's is cut to size instead.
+pub(crate) fn check_hosts(
+    names: &[Undelegated],
+    zone: &Imported,
+    owners: &Owners,
+) -> anyhow::Result<()> {
+    let is_excused = owners.is_to_compare || owners.is_as_exported() && zone.is_as_exported;
+    for Undelegated { name, owner, hosts } in names {
+        anyhow::ensure!(
+            is_excused || *owner == Owner::REGISTRY || hosts.len() <= MAX_HOSTS,
+            "{name} has no NS records and {} hosts, and a registrar's name may have {MAX_HOSTS}. \
+             Remove some, or give it to the registry with the owners line `{name} @`",
+            hosts.len()
+        );
+    }
+    Ok(())
 }
 
 /// The names at or below `top` that have records of any type, but for delegations. A genesis

@@ -22,6 +22,9 @@ const FIRST_OTHER_INDEX: u64 = 1 << 63;
 /// This last one says that the import is a restore.
 const RESTORE_INDEX: u64 = u64::MAX;
 
+/// Such a name lists no more hosts than this, which no delegation has room for.
+pub const MAX_HOSTS: usize = 8192;
+
 /// In an owners file, this word after a registrar says that the name is its own without a delegation.
 pub const KEYWORD: &str = "undelegated";
 

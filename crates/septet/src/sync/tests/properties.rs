@@ -220,11 +220,22 @@ fn a_backup_is_restored_though_an_order_had_deleted_the_record_of_the_cluster_ke
     assert_eq!(without_keys(&restored(&zone, &owners).unwrap()), without_keys(&it));
 }
 
+/// Bug 604.
+#[test]
+fn the_list_of_a_names_orphan_hosts_is_bounded() {
+    let hosts = String::from_iter((0..20_000).map(|k| format!("h{k}.d A 192.0.2.1\n")));
+    let refusal = restored(&format!("{APEX}{hosts}"), "d r1 undelegated\n").err();
+    assert!(refusal.is_some_and(|it| it.to_string().contains("`d.quill @`")));
+    let it = restored(&format!("{APEX}{hosts}"), "d.quill @\n").unwrap();
+    let most = it.fetch().undelegated.iter().map(|it| it.hosts.len()).max().unwrap();
+    assert!(most <= 8_192, "one entry has {most} hosts");
+}
+
 #[test]
 #[should_panic(expected = "one entry has")]
-fn known_bug_604_the_list_of_a_registrars_orphan_hosts_is_bounded() {
-    let hosts = String::from_iter((0..20_000).map(|k| format!("h{k}.d A 192.0.2.1\n")));
-    let it = restored(&format!("{APEX}{hosts}"), "d r1 undelegated\n").unwrap();
-    let most = it.fetch().undelegated.iter().map(|it| it.hosts.len()).max().unwrap();
+fn known_bug_604_it_is_at_level_7_too() {
+    let hosts = String::from_iter((0..9_000).map(|k| format!("h{k}.d A 192.0.2.1\n")));
+    let it = super::backups::restored_at(Level::V7, &format!("{APEX}{hosts}"), "d @\n").unwrap();
+    let most = it.fetch().undelegated[0].hosts.len();
     assert!(most <= 8_192, "one entry has {most} hosts");
 }
