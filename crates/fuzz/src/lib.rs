@@ -38,6 +38,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "zonefile", run: zone::file, seeds: zone::file_seeds },
     Target { name: "block", run: log::blocks, seeds: log::block_seeds },
     Target { name: "mandate", run: log::mandates, seeds: log::mandate_seeds },
+    Target { name: "preview", run: log::previews, seeds: log::preview_seeds },
     Target { name: "peer", run: peer::message, seeds: peer::message_seeds },
     Target { name: "chunk", run: peer::chunk, seeds: peer::chunk_seeds },
     Target { name: "signing", run: signing::run, seeds: signing::seeds },

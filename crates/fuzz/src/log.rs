@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
-use septet_ledger::operators::{Action, Mandate, Verb};
+use septet_ledger::operators::{Action, Mandate, Preview, Verb};
 use septet_ledger::testing::{self, Log, site_key};
-use septet_ledger::{Affairs, Block, Finalized, Ledger, Notice, Registrar, State, Statement};
+use septet_ledger::{
+    Affairs, Block, Finalized, Ledger, Level, Notice, Registrar, State, Statement,
+};
 use septet_zone::Validity;
 
 use crate::{SEPARATOR, audit, decode, encode, parts, update};
@@ -141,6 +143,33 @@ pub fn mandates(input: &[u8]) -> bool {
     let blocks =
         actions.map(|action| Block { mandates: vec![approve(action)], ..Block::default() });
     Replicas::at(&HISTORY.stages[1].0).run(blocks)
+}
+
+/// Actions as a stranger sends them for a preview. Each is tried at level 7 too. It is then ordered, so
+/// that the next meets what it has left.
+pub fn previews(input: &[u8]) -> bool {
+    static OLD: LazyLock<Log> = LazyLock::new(|| Log::serving_at(Level::V7, 1, 4));
+    let (mut replicas, mut is_any_allowed) = (Replicas::at(&HISTORY.stages[1].0), false);
+    for action in parts(input).filter_map(decode::<Action>).take(MAX_BLOCKS) {
+        let _is_well_formed = action.check_form(&crate::origin());
+        for (log, state) in [(&*OLD, OLD.state()), (&HISTORY.log, &replicas.state)] {
+            let preview = || Preview::of(&log.cluster, state, action.clone());
+            let first = preview();
+            assert_eq!(decode(&encode(&first)), Some(preview()), "two sites' previews differ");
+            is_any_allowed |= first.decision.is_ok();
+        }
+        let mandate = Mandate { approvals: Vec::new(), ..HISTORY.log.mandate(action) };
+        let block = Block { mandates: vec![mandate], ..Block::default() };
+        if block.is_within_limits() {
+            replicas.execute(block);
+        }
+    }
+    is_any_allowed
+}
+
+pub fn preview_seeds() -> Vec<Vec<u8>> {
+    let actions = Vec::from_iter(actions().iter().map(encode));
+    actions.windows(3).chain(actions.chunks(8)).map(|run| run.join(SEPARATOR)).collect()
 }
 
 fn actions() -> Vec<Action> {
