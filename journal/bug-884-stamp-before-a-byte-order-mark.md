@@ -7,5 +7,6 @@
 **Cause.** The script put the stamp before the mark, and the closing line right behind the last record.
 
 **Fix.** It takes the stamp first, and appends it after a newline. A dump in UTF-16 must be converted first.
+Other scripts can still make all three mistakes, and the error now names each.
 
-**Test.** `the_nightly_run_mends_drift_and_keeps_later_updates_and_what_a_failed_dump_lacks` runs the manual's script with such a dump.
+**Test.** `the_nightly_run_mends_drift_and_keeps_later_updates_and_what_a_failed_dump_lacks` runs the manual's script with such a dump. `a_dump_that_a_script_has_spoilt_is_refused_with_the_cause` has the errors.

@@ -124,7 +124,7 @@ impl Owners {
             }
             frame.take_line(&bytes);
             let mut take_line = || {
-                septet_zone::frame::check_line_ends(&bytes).map_err(anyhow::Error::msg)?;
+                septet_zone::frame::check_line(&bytes).map_err(anyhow::Error::msg)?;
                 ensure!(bytes.len() <= MAX_LINE_BYTES, "the line has over {MAX_LINE_BYTES} bytes");
                 if frame.ends_in_mid_line() {
                     frame.check()?;

@@ -49,11 +49,29 @@ pub enum Incomplete {
     BrokenTransfer,
 }
 
-/// Explains a `line` that is really many, because carriage returns alone end them.
-pub fn check_line_ends(line: &[u8]) -> Result<(), &'static str> {
-    match !line.ends_with(b"\n") && line.trim_ascii().contains(&b'\r') {
-        true => Err("the lines end in carriage returns alone: save the file with LF or CRLF"),
-        false => Ok(()),
+/// Explains a `line` that is really many, or that a script has joined to text in another encoding.
+pub fn check_line(line: &[u8]) -> Result<(), &'static str> {
+    let is_last = !line.ends_with(b"\n");
+    // That is how plain text reads behind text in UTF-16.
+    let hides_our_comment = |bytes_of: fn(u16) -> [u8; 2]| {
+        let bytes = Vec::from_iter(String::from_utf8_lossy(line).encode_utf16().flat_map(bytes_of));
+        String::from_utf8_lossy(&bytes).contains("; septet")
+    };
+    let mixed = "plain text is joined to text in UTF-16: first convert that with `iconv -f UTF-16 -t UTF-8`";
+    match line {
+        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => Err(mixed),
+        [0xef, 0xbb, 0xbf, ..] => {
+            Err("a byte order mark in the middle of the file: remove it, or put nothing before it")
+        }
+        _ if is_last
+            && (hides_our_comment(u16::to_le_bytes) || hides_our_comment(u16::to_be_bytes)) =>
+        {
+            Err(mixed)
+        }
+        _ if is_last && line.trim_ascii().contains(&b'\r') => {
+            Err("the lines end in carriage returns alone: save the file with LF or CRLF")
+        }
+        _ => Ok(()),
     }
 }
 
@@ -147,6 +165,8 @@ pub struct Frame {
     /// What the [`END`] line says, and whether just so many lines stand before it.
     end: Option<(u64, bool)>,
     has_records_after_end: bool,
+    /// The last record has the [`END`] line as its comment.
+    is_end_joined: bool,
     dump: Dump,
     is_edited: bool,
     ends_in_mid_line: bool,
@@ -166,6 +186,8 @@ impl Frame {
             Some(_) => {
                 self.sum += Sum::of_line(line);
                 self.ends_in_mid_line = !is_ended;
+                self.is_end_joined =
+                    line.ends_with(b" lines") && String::from_utf8_lossy(line).contains(END);
                 (self.is_edited, self.has_records_after_end) = (false, true);
             }
         }
@@ -281,7 +303,7 @@ impl Frame {
     }
 
     fn count_gap(&self) -> Option<String> {
-        if self.dump.is_all_there() && self.ends_in_mid_line {
+        if self.dump.is_all_there() && self.ends_in_mid_line || self.is_end_joined {
             return Some(
                 "it has no newline after the last record that its writer has counted".into(),
             );

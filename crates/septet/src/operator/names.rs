@@ -88,7 +88,7 @@ fn read_file(path: &Path, origin: &Name) -> Result<Vec<(String, String)>> {
 }
 
 fn read_line(bytes: &[u8], origin: &Name) -> Result<Option<String>> {
-    septet_zone::frame::check_line_ends(bytes).map_err(anyhow::Error::msg)?;
+    septet_zone::frame::check_line(bytes).map_err(anyhow::Error::msg)?;
     ensure!(bytes.len() <= MAX_LINE_BYTES, "the line is longer than {MAX_LINE_BYTES} bytes");
     ensure!(
         !bytes.contains(&0),

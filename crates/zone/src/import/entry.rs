@@ -7,7 +7,7 @@ use std::io::{BufRead, Read};
 use std::ops::Range;
 
 use super::{Fault, Reason};
-use crate::frame::{Frame, check_line_ends};
+use crate::frame::{Frame, check_line};
 
 /// Keeps a file without line ends, or an open parenthesis, from filling the memory.
 const MAX_ENTRY_BYTES: usize = 60_000;
@@ -129,7 +129,7 @@ impl<R: BufRead> Entries<R> {
                     _ => Err(Reason::syntax("a parenthesis is never closed")),
                 };
             }
-            check_line_ends(&self.entry.text[start..]).map_err(Reason::syntax)?;
+            check_line(&self.entry.text[start..]).map_err(Reason::syntax)?;
             if self.entry.text.len() > MAX_ENTRY_BYTES {
                 return Err(Reason::Oversized { what: "this entry", max_bytes: MAX_ENTRY_BYTES });
             }

@@ -320,3 +320,22 @@ fn no_entry_hides_the_line_after_it() {
         }
     }
 }
+
+/// Bug 884.
+#[test]
+fn a_dump_that_a_script_has_spoilt_is_refused_with_the_cause() {
+    let (dump, end) = (format!("\u{feff}{APEX}"), b"; septet: end of 3 lines\n");
+    let utf16 = |bytes: fn(u16) -> [u8; 2]| Vec::from_iter(dump.encode_utf16().flat_map(bytes));
+    for (parts, cause) in [
+        ([&utf16(u16::to_le_bytes)[..], end], "iconv"),
+        ([&utf16(u16::to_be_bytes), end], "iconv"),
+        ([b"; stamp\n", &utf16(u16::to_le_bytes)], "iconv"),
+        ([b"; stamp\n", dump.as_bytes()], "byte order mark"),
+        ([dump.trim_end().as_bytes(), end], "no newline"),
+    ] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, parts.concat()).unwrap();
+        let error = Files::read(&origin(), file.path(), None).err().map(|it| format!("{it:#}"));
+        assert!(error.as_ref().is_some_and(|it| it.contains(cause)), "{cause}: {error:?}");
+    }
+}
