@@ -13,9 +13,11 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 /// Fails if the import would not take a held name's records in the zone file.
 ///
-/// Rule: every backup can be restored. A cluster may have such records from a lower level.
+/// Rule: every backup can be restored. A cluster may have such records from a lower level. For `sync`,
+/// the sites judge each name that is to change.
 pub(crate) fn check_records(owners: &Owners) -> Result<()> {
-    for Marked { name, records, .. } in owners.marked().filter(|_| !owners.is_as_exported()) {
+    let is_excused = owners.is_as_exported() || owners.is_to_compare;
+    for Marked { name, records, .. } in owners.marked().filter(|_| !is_excused) {
         rules::check_size(true, rules::parts(records)).with_context(|| owners.line_of(name))?;
         loadable::check_counts(records).with_context(|| owners.line_of(name))?;
     }

@@ -339,3 +339,16 @@ fn a_dump_that_a_script_has_spoilt_is_refused_with_the_cause() {
         assert!(error.as_ref().is_some_and(|it| it.contains(cause)), "{cause}: {error:?}");
     }
 }
+
+/// Bug 1042.
+#[test]
+fn a_name_that_has_outgrown_the_import_does_not_stop_an_undo_with_edited_files() {
+    let hosts = String::from_iter((0..4_137).map(|k| format!("h{k:04}.d A 192.0.2.1\n")));
+    let mut it = Registry::new(Level::V7, &format!("d NS a.\n{hosts}"));
+    it.script(&format!("add d~ 60 {DS}"));
+    it.order(Action::ForNames { verb: Verb::Hold, names: vec!["d.quill.".into()] });
+    let [zone, owners] = it.export().map(|text| text + "; septet: edited\n");
+    assert!(owners.contains("d.quill. r1 held"));
+    it.script("add thief~ 60 NS a.");
+    assert_eq!(it.sync(BACKEND, &zone, Some(&owners)), ["delete thief"]);
+}
