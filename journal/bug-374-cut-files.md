@@ -33,6 +33,11 @@ An older owners file has no frame, but it lists names in the order of their hash
 Without a frame, nothing shows the loss of one record of an RRset, of further glue, or of a delegation that opt-out skips, if no link or signature went with it.
 `known_bug_374_a_signed_file_that_has_lost_only_a_second_glue_record_is_taken` has a case. Nor does the loss of one of two signatures of an RRset show, which loses no data.
 
+The import shares `sync`'s test of the last line: a file without a count or checksum is refused if its last record has no newline. That catches nearly every cut by a full disk or a broken copy,
+and costs whoever wrote a whole file so one newline (S1, S3). `a_file_without_a_count_that_is_cut_within_a_line_is_refused` tests it.
+
+A plain file that is cut at the end of a line is, byte for byte, the whole file of a smaller zone. Only refusing every file without a count would close that. We did not, since most zone files have none, and an import destroys nothing.
+
 **Tests.** `zone/tests/main/cuts.rs` cuts new and older exports, and files signed by BIND and ldns, at every byte. `an_exported_file_that_is_cut_at_any_byte_is_refused` does so for owners files.
 
 **Cost.** A CRC of each line, at both ends. Whoever edits an export must add one line.

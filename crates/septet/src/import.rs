@@ -1,7 +1,7 @@
 //! Reads a zone file, for each of the commands that need one.
 
 use crate::{owners::Owners, process::note, progress::Metered};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
 use septet_ledger::Level;
 use septet_server::text_file;
@@ -67,12 +67,21 @@ pub(crate) fn from_file(
     flaws: Flaws,
 ) -> Result<Imported> {
     let zone = from_text(open(path)?, &path.display().to_string(), origin, owners, flaws)?;
-    for (frame, file) in [(Some(&zone.frame), "zone"), (owners.frame(), "owners")] {
-        if matches!(flaws, Flaws::Refuse) && frame.is_some_and(|it| !it.is_proven_whole()) {
-            note(format_args!(
-                "no count or checksum shows that the {file} file is whole: compare these numbers with your own"
-            ));
-        }
+    let files = [(Some(&zone.frame), "zone"), (owners.frame(), "owners")];
+    let unproven = files
+        .into_iter()
+        .filter_map(|(frame, file)| Some((frame?, file)))
+        .filter(|it| !it.0.is_proven_whole());
+    for (frame, file) in unproven.filter(|_| matches!(flaws, Flaws::Refuse)) {
+        // What is left of a name or an address is often another valid one.
+        ensure!(
+            !frame.ends_in_mid_line(),
+            "the {file} file has no newline after its last line, so it may be cut short. If it is \
+                 whole, add the newline"
+        );
+        note(format_args!(
+            "no count or checksum shows that the {file} file is whole: compare these numbers with your own"
+        ));
     }
     Ok(zone)
 }
@@ -183,6 +192,32 @@ pub(crate) fn from_text(
 
 #[cfg(test)]
 mod tests {
+    use crate::owners::{Owners, Strangers};
+
+    /// Bug 374.
+    #[test]
+    fn a_file_without_a_count_that_is_cut_within_a_line_is_refused() {
+        let (folder, origin) = (tempfile::tempdir().unwrap(), "quill.".parse().unwrap());
+        let paths = ["zone", "owners"].map(|name| folder.path().join(name));
+        let is_taken = |texts: [&str; 2]| {
+            paths.iter().zip(texts).for_each(|(path, text)| std::fs::write(path, text).unwrap());
+            Owners::load(Some(&paths[1]), &origin, Vec::new(), Strangers::Admit)
+                .and_then(|it| super::from_file(&paths[0], &origin, &it, super::Flaws::Refuse))
+                .is_ok()
+        };
+        let whole = ["@ 9 SOA a. b. 1 1 1 1 1\n@ NS a.\nink NS ns.example.net.\n", "ink r12\n"];
+        for (file, len) in (0..2).flat_map(|file| (1..=whole[file].len()).map(move |it| (file, it)))
+        {
+            let mut texts = whole;
+            texts[file] = &whole[file][..len];
+            assert_eq!(
+                is_taken(texts),
+                texts[file].ends_with('\n') && texts[0].contains("NS"),
+                "{texts:?}"
+            );
+        }
+    }
+
     #[test]
     fn a_file_that_is_no_text_is_refused_with_the_cause() {
         for (bytes, cause) in [(b"\x1f\x8b\x08\0", "compressed"), (b"$\0T\0", "UTF-16")] {
