@@ -6,8 +6,15 @@
 
 **Cause.** Any panic ends the process, and all sites execute the same blocks.
 
-**Fix.** Execution and both kinds of rehearsal run under `attempt`, which catches the panic. A failed rehearsal is dropped. After a failed final block the stages end as on a failing disk: the replica reports that, serves transfers, and restarts once peers have handed it a later version. In an outage such a block counts as missing, so the site does not pledge.
+**Fix.** Execution and both kinds of rehearsal run under `attempt`, which catches the panic. A failed rehearsal is dropped. After a failed final block the stages end as on a failing disk: the replica reports that, serves transfers, and restarts once peers have handed it a later version.
 
-**Open.** No bound on the block's changes is worked out, so the zone is dark if all sites fail. Leaving the block out of a pledge was rejected: an earlier run or another site may have executed and released it. A bound from the updates' names would have to cover ancestors, NSEC3 neighbours and the glue of held names. A panic while signatures are put into the trie still ends the process.
+At first such a site gave no pledge, so the zone was dark if all sites failed. Leaving the block out of a pledge was rejected: an earlier run or another site may have executed and released it.
+The site now doubts a superset of what all its blocks above the seal can change, read from their names and the sealed state (`ledger/src/reach.rs`). That covers ancestors, NSEC3 neighbours, glue, the servers in held names, and in a rollover the apex.
+The superset goes out as one ordinary version with another serial, so sites of 0.1.0 count the pledge. A handover in those blocks needs no bound, since a site notes a lineup on disk before it releases it.
 
-**Test.** `a_block_that_cannot_be_executed_ends_no_process_and_breaks_no_promise` plants a panic at one, three and seven sites. `known_bug_800_names_that_the_failed_block_cannot_change_are_served` shows the rest.
+**Cost** (B16). Refused and forged updates put their names in doubt too. In a rollover, the apex and so nearly all denials are in doubt.
+
+**Open.** Nothing bounds an approved order that raises the level, replaces a site, or changes an operator or administrator, nor a notice while a site moves. Beside those the site gives no pledge. A panic while signatures are put into the trie still ends the process.
+
+**Test.** `a_block_that_cannot_be_executed_ends_no_process_and_breaks_no_promise` plants a panic at one, three and seven sites. `names_that_the_failed_block_cannot_change_are_served` expected its failure before.
+`no_blocks_change_more_than_is_found_without_executing_them` holds the bound against random updates and orders at levels 7 and 8. `known_bug_800_it_pledges_beside_a_raise_of_the_level` shows the rest.

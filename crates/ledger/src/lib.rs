@@ -34,6 +34,7 @@ mod problem;
 mod protocols;
 mod purpose;
 mod quota;
+mod reach;
 mod recent_soas;
 mod reckoning;
 mod registry;

@@ -16,6 +16,7 @@ mod verb;
 
 pub(crate) use apply::{Office, is_key};
 pub use preview::{Preview, Prior};
+pub(crate) use records::Rrset;
 pub use verb::{NameObjection, Verb};
 
 use crate::{

@@ -15,10 +15,10 @@ use septet_zone::{
 };
 
 /// The RRset in an order.
-pub(super) struct Rrset {
+pub(crate) struct Rrset {
     pub name: Name,
     pub rtype: Rtype,
-    records: Vec<Record>,
+    pub records: Vec<Record>,
 }
 
 impl Rrset {

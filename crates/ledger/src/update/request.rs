@@ -140,6 +140,13 @@ impl Request {
         below(&name, origin.as_slice()).last().map(nsec3::hash)
     }
 
+    /// Gives `visit` the name, type and data of each record of the update section, unless it is malformed.
+    pub(crate) fn for_each_change(&self, mut visit: impl FnMut(&[u8], Rtype, &[u8])) {
+        for change in self.sections().iter().flat_map(Sections::changes) {
+            visit(change.record.name, change.record.rtype, change.record.rdata);
+        }
+    }
+
     fn sections(&self) -> Result<Sections, Refusal> {
         Sections::read(&self.0.bytes[..self.0.body_bytes])
     }

@@ -9,9 +9,9 @@ use crate::{
     mempool::Held,
 };
 use septet_follower::Hooks;
-use septet_ledger::{Affairs, Cluster, Ledger, Progress, Rehearsal, Version};
+use septet_ledger::{Affairs, Cluster, Ledger, Progress, Rehearsal, Version, contained};
 use septet_protocol::outage::{Change, MAX_BLOCKS};
-use septet_zone::trie::Hash;
+use septet_zone::{Revision, trie::Hash};
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
 
 /// So many small blocks count as one. Thousands pile up while no view is finalized.
@@ -108,7 +108,8 @@ impl Branches {
     }
 
     /// Executes those that descend from `sealed`, unless they are `rehearsed` already. The others can
-    /// never be final. Also gives a block whose execution has failed, so that nothing bounds the changes.
+    /// never be final. Also gives a block whose execution has failed, if nothing [bounds](Self::bound)
+    /// the changes.
     pub fn changes_and_failure(
         &self,
         hooks: &dyn Hooks,
@@ -118,10 +119,6 @@ impl Branches {
     ) -> (Vec<Change>, Option<Hash>) {
         let root = Ledger::new(cluster.clone(), sealed.state());
         let mut earlier = std::mem::take(rehearsed);
-        // A journal also holds the site's own proposals, which no voter has judged.
-        let may_be_final = |held: &&Arc<Held>| {
-            DATES_MS.contains(&held.block.time_ms) && held.block.is_within_limits()
-        };
         let blocks = in_order(self.blocks.values().filter(may_be_final));
         let (last_uses, mut failed) = (last_uses(&blocks), None);
         for (place, held) in blocks.into_iter().enumerate() {
@@ -157,8 +154,27 @@ impl Branches {
             }
         }
         let changes = self.blocks.keys().filter_map(|(_, it)| rehearsed.get(it)?.change.clone());
-        (changes.collect(), failed)
+        let bound = failed.and_then(|_| self.bound(cluster, sealed));
+        let unbounded = failed.filter(|_| bound.is_none());
+        (changes.chain(bound).collect(), unbounded)
     }
+
+    /// All that the blocks may change, judged without executing them, as one version after the last.
+    ///
+    /// Its serial lies below the seal's. That puts the serial in doubt, and accounts for no later seal.
+    fn bound(&self, cluster: &Cluster, sealed: &Version) -> Option<Change> {
+        let blocks = self.blocks.values().filter(may_be_final).map(|held| &*held.block);
+        Some(Change {
+            height: self.blocks.last_key_value()?.0.0,
+            revision: Revision::exact(sealed.seal().claim.serial.wrapping_sub(1)),
+            facts: contained::run(|| sealed.state().reach_of(cluster, blocks))??,
+        })
+    }
+}
+
+/// A journal also holds the site's own proposals, which no voter has judged.
+fn may_be_final(held: &&Arc<Held>) -> bool {
+    DATES_MS.contains(&held.block.time_ms) && held.block.is_within_limits()
 }
 
 /// A block that has led to a level which this release does not know. [`Branches::of`] overlooks one
@@ -219,7 +235,7 @@ mod tests {
         update::sign,
     };
     use septet_protocol::outage::Position;
-    use septet_zone::Validity;
+    use septet_zone::{Fact, Validity, differences};
 
     impl Branches {
         fn changes(
@@ -330,6 +346,84 @@ mod tests {
         let message = [header.as_flattened(), zone, &[label.len() as u8], label, record].concat();
         let validity = Validity { inception: now_s, expiration: now_s + 60 };
         sign(message, &"r1.".parse().unwrap(), &registrar_key(), validity).into()
+    }
+
+    struct FailsOnUpdates;
+
+    impl Hooks for FailsOnUpdates {
+        fn execute(&self, block: &Block) {
+            assert!(block.updates.is_empty(), "a planted bug");
+        }
+    }
+
+    /// Other sites execute an update, whatever `go_on` adds, and another update. Gives what they change,
+    /// and the doubts of a site that fails at the first update.
+    fn changed_and_doubted(go_on: impl FnOnce(&mut Log)) -> (Vec<Fact>, Option<Vec<Fact>>) {
+        let mut log = Log::serving(1, 200);
+        let (sealed, first) = (log.versions.last().unwrap().0.clone(), log.blocks.len());
+        let add = |log: &mut Log, label| {
+            let update = addition_of(label, (log.time_ms / 1000) as u32);
+            log.append(|block| block.updates.push(update));
+        };
+        add(&mut log, b"a");
+        go_on(&mut log);
+        add(&mut log, b"b");
+        let held = log.blocks[first..].iter().map(|it| Held::new(it.block().clone().into()));
+        let blocks = held.map(|it| ((it.block.height, it.digest), it)).collect();
+        let (branches, rehearsed) = (Branches { blocks, missing: None }, &mut Rehearsed::new());
+        let (mut changes, failed) =
+            branches.changes_and_failure(&FailsOnUpdates, &log.cluster, &sealed, rehearsed);
+        assert_eq!(changes.len(), usize::from(failed.is_none()));
+        let doubted = changes.pop().map(|Change { height, revision, facts }| {
+            assert!(
+                height == log.state().height() && revision.serial != sealed.seal().claim.serial
+            );
+            facts
+        });
+        let mut changed = differences(&sealed.state().zone, &log.state().zone);
+        changed.sort();
+        (changed, doubted)
+    }
+
+    /// Bug 800.
+    #[test]
+    fn a_site_that_cannot_execute_a_block_doubts_what_that_and_later_ones_change() {
+        let (changed, doubted) = changed_and_doubted(|log| {
+            log.open_refresh(2);
+            log.finish_resharing();
+        });
+        assert_eq!((changed.len(), doubted), (6, Some(changed)));
+
+        let (changed, doubted) = changed_and_doubted(|log| {
+            let order = log.mandate(Action::RollKey { algorithm: None });
+            log.append(|block| block.mandates.push(order));
+            log.idle(5_000);
+            log.finish_resharing();
+            (0..30).for_each(|_| drop(log.idle(5_000)));
+        });
+        assert!(changed.contains(&Fact::Records(septet_zone::nsec3::hash(b"\x05quill\0"))));
+        assert!(doubted.is_some_and(|doubted| changed.iter().all(|it| doubted.contains(it))));
+    }
+
+    fn pledges_beside_a_raise(approvals: usize) -> bool {
+        let (_, doubted) = changed_and_doubted(|log| {
+            let mut order =
+                log.mandate(Action::RaiseLevel { level: Level::NEWEST, without: Vec::new() });
+            order.approvals.truncate(approvals);
+            log.append(|block| block.mandates.push(order));
+        });
+        doubted.is_some()
+    }
+
+    #[test]
+    fn an_order_that_lacks_its_approvals_does_not_keep_it_from_pledging() {
+        assert!(pledges_beside_a_raise(1));
+    }
+
+    #[test]
+    #[should_panic(expected = "the zone is dark")]
+    fn known_bug_800_it_pledges_beside_a_raise_of_the_level() {
+        assert!(pledges_beside_a_raise(usize::MAX), "the zone is dark");
     }
 
     /// The seal trails by ten blocks, each of which adds a name.

@@ -129,6 +129,34 @@ fn no_imports_updates_and_orders_set_the_zone_the_books_and_the_backup_apart() {
     }
 }
 
+/// Bug 800. It tries each run of up to four blocks.
+#[test]
+fn no_blocks_change_more_than_is_found_without_executing_them() {
+    let mut changed = 0;
+    for seed in 0..150 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let old = || Registry::new(Level::V7, "a A 192.0.2.1\nns.a A 192.0.2.1\n");
+        let Some(mut it) = (seed % 3 == 0).then(old).or_else(|| random_import(&mut rng)) else {
+            continue;
+        };
+        let first = it.log.versions.len() - 1;
+        // So that the names are not all each other's neighbours.
+        update(&mut it, &String::from_iter((0..40).map(|k| format!("add n{k}.quill. 60 NS a.\n"))));
+        (0..80).for_each(|_| random_step(&mut it, &mut rng));
+        let states = Vec::from_iter(it.log.versions[first..].iter().map(|it| it.0.state()));
+        for run in (2..=5).flat_map(|length| states.windows(length)) {
+            let (from, to) = (run[0], run[run.len() - 1]);
+            let blocks = &it.log.blocks[from.height() as usize..to.height() as usize];
+            let reach = from.reach_of(&it.log.cluster, blocks.iter().map(|it| it.block())).unwrap();
+            for fact in septet_zone::differences(&from.zone, &to.zone) {
+                assert!(reach.contains(&fact), "seed {seed}, height {}", to.height());
+                changed += 1;
+            }
+        }
+    }
+    assert!(changed > 10_000, "only {changed} facts have changed");
+}
+
 /// With the tests' short signatures, the keys' TTL depends on the level at which a cluster began.
 fn without_keys(it: &Registry) -> Vec<String> {
     it.content()
