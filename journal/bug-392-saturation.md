@@ -77,7 +77,9 @@ Neither was looked into. In the first row replicas and load took 27 of the 32 co
 - The start of a flood still lets 20,000 updates in, which a small machine needs seconds for (`known_bug_392_...`).
 - At five times its best the load generator takes 4 to 6 of the 32 cores.
 
-## One false acknowledgment ends the client's back-off
+## One false acknowledgment ended the client's back-off
 
-Once any site has signed a verdict, the client takes the update as decided, and no longer counts the others' "busy" replies (`is_decided` in `client.rs`).
-A hostile site can thus keep a client from slowing down in an overload. Verdicts still take three sites. This was found by reading, and has neither a fix nor a test.
+A model found this by reading. Once any site had signed a verdict, the client took the update as decided, and no longer counted the others' "busy" replies. So a hostile site could keep it from slowing down.
+
+An update now counts as decided when f + 1 sites have signed. Each earlier signer is worth one more round of asks without a permit, so that an update which has an outcome does not queue for it.
+The cost is that two hostile sites can have a turned-away update sent twice more. `full_sites_are_spared_most_further_updates_and_a_hostile_one_holds_none_back` has the case.

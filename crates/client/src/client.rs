@@ -171,7 +171,8 @@ impl Client {
         let send = |to: usize| self.links[to].1.send(update, ReplyTo::new(to, sender.clone()));
         (0..self.links.len()).for_each(send);
 
-        let (mut permit, mut retry, mut is_decided) = (Some(permit), None, false);
+        let (mut permit, mut retry) = (Some(permit), None);
+        let (mut signers, mut has_new_signer) = (Vec::new(), false);
         let (mut have_signed, mut are_full, mut obstacles) = (Vec::new(), Vec::new(), 0);
         let (mut backoffs, mut pauses) = (Vec::new(), FuturesUnordered::new());
         let mut timer = pin!(sleep_until(deadline.min(start + SIGN_AGAIN)));
@@ -192,13 +193,18 @@ impl Client {
                         congestion.note_outcome();
                         return Some(settled);
                     } else if is_signed {
-                        // The others need no room to say the same.
-                        is_decided = true;
-                        are_full.drain(..).for_each(pause);
+                        if !signers.contains(&from) {
+                            signers.push(from);
+                            has_new_signer = true;
+                        }
+                        // An honest site has decided it, and the others need no room to say the same.
+                        if signers.len() >= threshold {
+                            are_full.drain(..).for_each(pause);
+                        }
                         have_signed.push((from, Instant::now() + SIGNATURES_APART));
-                    } else if is_busy == Some(true) && !is_decided {
+                    } else if is_busy == Some(true) && signers.len() < threshold {
                         are_full.push(from);
-                        // Rule: hostile sites alone cannot slow the client down.
+                        // Rule: hostile sites alone can neither slow the client down nor keep it from that.
                         if are_full.len() >= threshold && retry.is_none() {
                             let kept = permit.take().and_then(|it| congestion.note_turned_away(it));
                             retry = Some(Box::pin(congestion.next_permit(kept, deadline)));
@@ -213,7 +219,8 @@ impl Client {
                 () = &mut timer => {
                     let now = Some(Instant::now()).filter(|now| *now < deadline)?;
                     have_signed.extract_if(.., |(_, due)| *due <= now).for_each(|(to, _)| send(to));
-                    if retry.is_none() {
+                    // That site may be honest, so its word is worth one round without a permit.
+                    if std::mem::take(&mut has_new_signer) || retry.is_none() {
                         are_full.drain(..).for_each(send);
                     }
                     let pause = if have_signed.is_empty() { SIGN_AGAIN } else { SIGNATURES_APART };

@@ -142,7 +142,8 @@ async fn full_sites_are_spared_most_further_updates_and_a_hostile_one_holds_none
     let full = (Rcode::SERVFAIL, septet_server::BUSY_ERROR, septet_server::BUSY);
     // No two of these agree, so all updates stay open.
     let open = [SAVED, (Rcode::REFUSED, 0, ""), (Rcode::YXDOMAIN, 0, ""), full];
-    for (answers, are_all_sent) in [([full; 4], false), (open, true)] {
+    let with_a_liar = [SAVED, full, full, full];
+    for (answers, are_all_sent) in [([full; 4], false), (with_a_liar, false), (open, true)] {
         let seen = std::sync::Arc::new(std::sync::Mutex::new(std::collections::BTreeSet::new()));
         let site = |(site, answer)| {
             let seen = seen.clone();
