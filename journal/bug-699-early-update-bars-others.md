@@ -13,11 +13,14 @@
 **The fix.** A record counts only if some update can change what it is about. At the apex that is only the SOA's serial. An update that is signed for a later time makes no claim, and nor does one that waits for it.
 Skipping every update that is sure to be refused would have been a second copy of the ledger's rules.
 
-**What remains.** An update that requires one value of the SOA does depend on all others. Behind an early one it still bars its connection.
-The [promised order](../docs/updates.md#their-order) leaves no choice: it may not pass the early update, which can still take effect, and no later one may pass it. So this was left.
-`known_bug_699_a_test_of_the_serial_behind_an_early_update_holds_up_no_other_name` shows it.
+An update that requires one value of the SOA still overlapped all others, so behind an early one it barred its connection. But if the zone has reached that serial, it can take effect after no other change.
+So it now holds back only its own names. A site goes by the serial that it shows, and a guard by the last that it has passed on.
+
+**What remains.** If the serial is yet to come, a later update could bring it about, and so take effect first. The [promised order](../docs/updates.md#their-order) forbids that, so such an update still bars its connection.
+`known_bug_699_nor_does_a_test_of_a_serial_that_is_yet_to_come` shows it.
 
 **Cost.** Near a quota, a valid update can now take the room that an earlier one would have had once it became valid.
 
 **Tests.** In `server/src/sequencer/tests.rs`: `of_all_that_names_the_apex_only_a_test_of_the_serial_overlaps_other_names`, `an_early_update_holds_up_no_other_name_even_near_a_quota` and `nor_does_it_at_a_guard_that_has_not_learned_the_room`.
+`a_test_of_the_serial_behind_an_early_update_holds_up_no_other_name` has the SOA.
 Two older tests used a deletion at the apex as their update that overlaps all. A test of the serial has taken its place.

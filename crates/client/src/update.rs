@@ -287,7 +287,7 @@ pub(crate) fn claim_of(message: &[u8], origin: &Name) -> Option<Claim> {
     let (signer, validity) = signature.unzip();
     let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     let is_early = validity.is_some_and(|it| septet_ledger::is_early(it, now_ms));
-    Some(Claim { signer, most_bytes, expiry_s: None, is_early })
+    Some(Claim { signer, most_bytes, expiry_s: None, is_early, zone_serial: None })
 }
 
 fn next_message_id() -> u16 {

@@ -23,6 +23,8 @@ pub struct Claim {
     /// It is signed for a later time, when the room may be any. So it keeps none from others, and
     /// nor do the updates that wait for it.
     pub is_early: bool,
+    /// A serial that the zone has reached, if one is known.
+    pub zone_serial: Option<u32>,
 }
 
 /// One update, by its number in the sender's order.

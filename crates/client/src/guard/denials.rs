@@ -98,6 +98,10 @@ impl PassedSoa {
         }
     }
 
+    pub fn serial(&self) -> Option<u32> {
+        self.newest().map(|it| it.serial)
+    }
+
     fn newest(&self) -> MutexGuard<'_, Option<SignedSerial>> {
         self.newest.lock().unwrap_or_else(PoisonError::into_inner)
     }

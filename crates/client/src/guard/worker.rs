@@ -109,7 +109,8 @@ impl Worker {
     }
 
     pub fn claim(&self, message: &[u8]) -> Option<septet_server::Claim> {
-        self.core.gateway.claim(message)
+        let zone_serial = self.core.passed_soa.serial();
+        Some(septet_server::Claim { zone_serial, ..self.core.gateway.claim(message)? })
     }
 
     /// The replies to a message that came by TCP, if it asks for the zone and may have it.

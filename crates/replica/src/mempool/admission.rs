@@ -107,6 +107,7 @@ impl Mempool {
             most_bytes: request.most_growth_bytes(),
             left_bytes: exposed.room_bytes(account.owner),
             dated,
+            zone_serial: Some(exposed.revision(&self.node.cluster.origin).serial),
         })
     }
 

@@ -25,7 +25,7 @@ use septet_zone::Name;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
-use self::paths::{Path, cut, paths};
+use self::paths::{APEX, Path, cut, paths};
 use crate::quota_order::{Account, Claim, Ticket};
 
 /// A connection is also spent when its updates without an outcome keep more names than this.
@@ -49,12 +49,19 @@ pub struct Stakes {
     pub left_bytes: i64,
     /// How its signature's times stand to the log's date.
     pub dated: Dated,
+    /// See [`Claim::zone_serial`].
+    pub zone_serial: Option<u32>,
 }
 
 impl Stakes {
     /// For an update of no registrar.
-    pub const NONE: Self =
-        Self { signer: None, most_bytes: 0, left_bytes: i64::MAX, dated: Dated::InDoubt };
+    pub const NONE: Self = Self {
+        signer: None,
+        most_bytes: 0,
+        left_bytes: i64::MAX,
+        dated: Dated::InDoubt,
+        zone_serial: None,
+    };
 }
 
 /// The log's date may be wrong, and an update that has expired by it may become valid again.
@@ -148,8 +155,14 @@ impl Sequencer {
 
     /// The same at a site, which knows more.
     pub(crate) fn enter_at_site(&self, message: &[u8], stakes: Stakes) -> Place {
-        let Stakes { signer, most_bytes, left_bytes, dated } = stakes;
-        let claim = Claim { signer, most_bytes, expiry_s: None, is_early: dated == Dated::Early };
+        let Stakes { signer, most_bytes, left_bytes, dated, zone_serial } = stakes;
+        let claim = Claim {
+            signer,
+            most_bytes,
+            expiry_s: None,
+            is_early: dated == Dated::Early,
+            zone_serial,
+        };
         let place = self.enter_knowing(message, Some(claim), Some(left_bytes), dated);
         // It will get no outcome. By ending now, it can give its names up to the very next update.
         let is_in_vain = matches!(dated, Dated::ExpiredAt(_)) && place.turn_now() == Some(true);
@@ -173,7 +186,8 @@ impl Sequencer {
         left_bytes: Option<i64>,
         dated: Dated,
     ) -> Place {
-        let Some(mut paths) = paths(&self.hasher, message).filter(|paths| !paths.is_empty()) else {
+        let Some((mut paths, serial)) = paths(&self.hasher, message).filter(|it| !it.0.is_empty())
+        else {
             return Place(None);
         };
         paths.sort_unstable();
@@ -199,6 +213,14 @@ impl Sequencer {
         let mut earlier = Vec::from_iter(earlier.into_iter().map(|(_, end)| end));
         if is_early {
             table.early.insert(number);
+            // Rule: an update that requires a serial which the zone has reached cannot take effect after
+            // any other change. So those of other names need not wait for it to keep the order.
+            let serials = claim.as_ref().and_then(|it| it.zone_serial).zip(serial);
+            if serials
+                .is_some_and(|(zone, required)| zone.wrapping_sub(required).cast_signed() >= 0)
+            {
+                paths.retain(|path| *path != APEX);
+            }
         }
         table.open.extend(paths.iter().map(|path| ((*path, number), end.clone())));
         let claim = claim.and_then(|Claim { signer, most_bytes, expiry_s, .. }| {
@@ -255,7 +277,7 @@ impl Table {
 
     fn take_kept(&mut self, message: u64) -> Option<Kept> {
         let kept = self.kept.as_mut()?.remove(&message)?;
-        self.kept_names -= kept.paths.len();
+        self.kept_names -= kept.paths.len().max(1);
         self.close(kept.number, &kept.paths);
         kept.expired_s.map(|expiry_s| self.expired.remove(&(expiry_s, message)));
         Some(kept)
@@ -348,7 +370,7 @@ impl Drop for Entry {
         }
         match table.kept.as_mut().filter(|_| lacks_outcome) {
             Some(kept) => {
-                table.kept_names += self.paths.len();
+                table.kept_names += self.paths.len().max(1);
                 let Self { message, number, expired_s, .. } = *self;
                 let (paths, signer) =
                     (std::mem::take(&mut self.paths), self.claim.take().and_then(|it| it.0));

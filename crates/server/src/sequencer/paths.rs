@@ -11,15 +11,21 @@ const DEPTH: usize = 4;
 const MAX_RECORDS: usize = 1024;
 const MAX_STEPS: usize = 32 * 1024;
 const HEADER_BYTES: usize = 12;
+/// The five numbers that end an SOA. The serial is the first.
+const SOA_NUMBERS_BYTES: usize = 20;
 
 /// Hashes of a name's labels from the zone down, and then zeros. So those below it follow it.
 pub type Path = [u32; DEPTH];
 
-/// Those of the prerequisites and changes. A stranger may have made `message`.
+/// That of the apex, which lies above all others.
+pub const APEX: Path = [0; DEPTH];
+
+/// Those of the prerequisites and changes, and any serial that is required. A stranger may have made
+/// `message`.
 ///
 /// Rule: a record counts only if some update can change what it is about. None changes anything outside
 /// its zone, or anything at the apex but the SOA's serial.
-pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<Vec<Path>> {
+pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<(Vec<Path>, Option<u32>)> {
     let u16_at = |at: usize| Some(u16::from_be_bytes(*message.get(at..)?.first_chunk()?));
     let records = usize::from(u16_at(6)?) + usize::from(u16_at(8)?);
     let is_update = message[2] & 0xf8 == 0x28 && u16_at(4)? == 1;
@@ -29,6 +35,7 @@ pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<Vec<Path>> {
     let zone = Vec::from_iter(labels.iter().map(|it| it.to_ascii_lowercase()));
     let zone_hash = hasher.hash_one(&zone);
     let (mut paths, mut cuts, mut glue) = (Vec::new(), BTreeSet::new(), Vec::new());
+    let mut serial = None;
     for index in 0..records {
         at = read_name(message, at, &mut labels, &mut steps_left)?;
         let (rtype, class) = (Rtype::from_int(u16_at(at)?), Class::from_int(u16_at(at + 2)?));
@@ -40,6 +47,10 @@ pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<Vec<Path>> {
         let tests_serial = !is_change && (rtype, class) == (Rtype::SOA, Class::IN);
         if !is_in_zone || (depth == 0 && !tests_serial) {
             continue;
+        }
+        if depth == 0 {
+            let numbers = message.get(..at).and_then(<[u8]>::last_chunk::<SOA_NUMBERS_BYTES>);
+            serial = numbers.map(|&[a, b, c, d, ..]| u32::from_be_bytes([a, b, c, d]));
         }
         let mut hashes =
             below_zone.iter().rev().map(|it| hasher.hash_one((zone_hash, it.to_ascii_lowercase())));
@@ -54,7 +65,7 @@ pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<Vec<Path>> {
     // Unless the update shows where the delegation begins, that may be just below the zone.
     glue.retain(|path| !(1..=DEPTH).any(|depth| cuts.contains(&cut(*path, depth, 0))));
     paths.extend(glue.into_iter().map(|path| cut(path, 1, 0)));
-    Some(paths)
+    Some((paths, serial))
 }
 
 /// The first labels of `path`, and then `fill`.

@@ -88,8 +88,13 @@ fn an_update_that_adds_glue_keeps_its_order_with_all_others_of_its_delegation() 
 
 /// As a guard and the client library do, with a claim of 10 bytes.
 fn claiming(sequencer: &Sequencer, signer: &str, message: &[u8]) -> Place {
-    let claim =
-        Claim { signer: signer.parse().ok(), most_bytes: 10, expiry_s: None, is_early: false };
+    let claim = Claim {
+        signer: signer.parse().ok(),
+        most_bytes: 10,
+        expiry_s: None,
+        is_early: false,
+        zone_serial: None,
+    };
     sequencer.enter(message, Some(claim))
 }
 
@@ -127,8 +132,13 @@ fn an_update_without_an_outcome_keeps_its_claim_and_tells_no_room_when_it_comes_
 #[test]
 fn a_claim_ends_when_its_update_has_expired() {
     let sequencer = Sequencer::default();
-    let claim =
-        Claim { signer: "r1.".parse().ok(), most_bytes: 1_000, expiry_s: Some(1), is_early: false };
+    let claim = Claim {
+        signer: "r1.".parse().ok(),
+        most_bytes: 1_000,
+        expiry_s: Some(1),
+        is_early: false,
+        zone_serial: None,
+    };
     drop(sequencer.enter(&deleting(&["a"]), Some(claim)));
     let enter = |name| claiming(&sequencer, "r1.", &deleting(&[name]));
     enter("b").leave_with(true, Some(30));
@@ -339,7 +349,13 @@ fn of_all_that_names_the_apex_only_a_test_of_the_serial_overlaps_other_names() {
 fn an_early_update_holds_up_no_other_name_even_near_a_quota() {
     let sequencer = Sequencer::of_connection();
     let play = |name: &str, dated| {
-        let stakes = Stakes { signer: "r1.".parse().ok(), most_bytes: 10, left_bytes: 15, dated };
+        let stakes = Stakes {
+            signer: "r1.".parse().ok(),
+            most_bytes: 10,
+            left_bytes: 15,
+            dated,
+            ..Stakes::NONE
+        };
         let place = sequencer.enter_at_site(&deleting(&[name]), stakes);
         let may_go = place.turn_now().unwrap();
         place.leave(may_go && dated != Dated::Early);
@@ -358,21 +374,46 @@ fn an_early_update_holds_up_no_other_name_even_near_a_quota() {
 #[test]
 fn nor_does_it_at_a_guard_that_has_not_learned_the_room() {
     let sequencer = Sequencer::of_connection();
-    let early =
-        Claim { signer: "r1.".parse().ok(), most_bytes: 10, expiry_s: None, is_early: true };
+    let early = Claim {
+        signer: "r1.".parse().ok(),
+        most_bytes: 10,
+        expiry_s: None,
+        is_early: true,
+        zone_serial: None,
+    };
     let first = sequencer.enter(&deleting(&["ink"]), Some(early));
     let second = claiming(&sequencer, "r1.", &deleting(&["pen"]));
     assert_eq!(turns([&first, &second]), [Some(true); 2]);
 }
 
+/// The zone's serial is 7. Whether an update may pass one that requires `serial`, and that is early
+/// itself or waits for an early one.
+fn passes_a_test_of(serial: u32) -> [bool; 2] {
+    let mut test = testing_the_serial();
+    let header_end = test.len() - test.windows(4).rev().position(|it| it == [0, 6, 0, 1]).unwrap();
+    test.truncate(header_end);
+    test.extend([&[0, 0, 0, 0, 0, 22, 0, 0][..], &serial.to_be_bytes(), &[0; 16]].concat());
+    let valid = Dated::ValidFrom(1);
+    [Dated::Early, valid].map(|dated| {
+        let sequencer = Sequencer::of_connection();
+        let may_go = |message: &[u8], dated| {
+            let stakes = Stakes { dated, zone_serial: Some(7), ..Stakes::NONE };
+            sequencer.enter_at_site(message, stakes).turn_now().unwrap()
+        };
+        assert!(dated == Dated::Early || may_go(&deleting(&["ink"]), Dated::Early));
+        assert_eq!(may_go(&test, dated), dated == Dated::Early);
+        may_go(&deleting(&["pen"]), valid)
+    })
+}
+
+#[test]
+fn a_test_of_the_serial_behind_an_early_update_holds_up_no_other_name() {
+    assert_eq!([u32::MAX, 7].map(passes_a_test_of), [[true; 2]; 2]);
+}
+
+/// The later update would bring that serial about, and so take effect first.
 #[test]
 #[should_panic(expected = "a valid update of another name is refused")]
-fn known_bug_699_a_test_of_the_serial_behind_an_early_update_holds_up_no_other_name() {
-    let sequencer = Sequencer::of_connection();
-    let may_go = |message: Vec<u8>, dated| {
-        sequencer.enter_at_site(&message, Stakes { dated, ..Stakes::NONE }).turn_now().unwrap()
-    };
-    let valid = Dated::ValidFrom(1);
-    assert!(may_go(deleting(&["ink"]), Dated::Early) && !may_go(testing_the_serial(), valid));
-    assert!(may_go(deleting(&["pen"]), valid), "a valid update of another name is refused");
+fn known_bug_699_nor_does_a_test_of_a_serial_that_is_yet_to_come() {
+    assert!(passes_a_test_of(8).contains(&true), "a valid update of another name is refused");
 }
