@@ -1,6 +1,6 @@
 //! The roster with a proof, for those who hold no state: where the sites are, and who may approve.
 
-use crate::{Cluster, Roster, Summary, Version, books};
+use crate::{Cluster, MAX_CLOCK_SKEW_MS, Roster, Summary, Version, books};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{Name, ZoneKey, seal, trie::Path};
 
@@ -28,9 +28,15 @@ impl RosterProof {
 
     /// Whether it may be of a later version than `other`. Either test alone could fail for long: after
     /// a rollback the height has gone back, and after a wrong date the time.
-    pub fn may_follow(&self, other: &Self) -> bool {
-        let time_ms = |it: &Self| it.summary.seal.claim.time_ms;
-        self.height() > other.height() || time_ms(self) > time_ms(other)
+    ///
+    /// After both, a seal from the future gives way to one that is current by the caller's `date_ms`.
+    pub fn may_follow(&self, other: &Self, date_ms: u64) -> bool {
+        let [own_ms, other_ms] = [self, other].map(|it| it.summary.seal.claim.time_ms);
+        let is_current = |time_ms: u64| time_ms.abs_diff(date_ms) <= MAX_CLOCK_SKEW_MS;
+        let is_from_future = other_ms > date_ms + 2 * MAX_CLOCK_SKEW_MS;
+        self.height() > other.height()
+            || own_ms > other_ms
+            || (is_from_future && is_current(own_ms))
     }
 
     /// The roster, if `cluster` has sealed it.

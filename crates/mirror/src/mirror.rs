@@ -108,7 +108,7 @@ impl Mirror {
 
     /// Shows it a roster, which counts if it is sealed and the latest so far. False if it is not sealed.
     pub fn see(&self, roster: RosterProof) -> bool {
-        self.state.with(|state| state.voices.see(roster))
+        self.state.with(|state| state.voices.see(roster, self.node.date_ms()))
     }
 
     /// That latest roster.
@@ -120,10 +120,11 @@ impl Mirror {
     pub fn bequeath(&self, mut out: impl Write) -> io::Result<()> {
         let leaves = self.state.with(|state| state.newest_leaves());
         leaves.write_to(&mut out)?;
-        self.journal.iter().try_for_each(|journal| journal.write_head(&leaves, &mut out))?;
+        let Some(journal) = &self.journal else { return out.flush() };
+        let head = journal.write_head(&leaves, &mut out)?;
         drop(leaves);
         out.flush()?;
-        self.journal.as_ref().map_or(Ok(()), |journal| journal.hand_over(out))
+        journal.hand_over(head, out)
     }
 
     /// Reads those leaves, before it runs. It keeps only the parts whose hashes its replica's seal confirms.
@@ -212,7 +213,7 @@ impl Mirror {
             session.sealed_leaves().inspect(|leaves| state.leaves = Trie::clone(leaves));
             // After a wrong date, the roster of the link that has ended may have displaced a later one.
             for other in state.sessions.iter().flatten() {
-                state.voices.see(other.roster.clone());
+                state.voices.see(other.roster.clone(), self.node.date_ms());
             }
             self.publish(state);
             session.view().is_some()
@@ -338,13 +339,17 @@ impl Mirror {
         if let ToMirror::Roster(roster) = message {
             linked.is_in_force = self.puts_in_force(&roster, linked.identity);
             linked.roster = roster.into();
-            ensure!(state.voices.see(linked.roster.clone()), "it shows a false roster");
+            ensure!(
+                state.voices.see(linked.roster.clone(), self.node.date_ms()),
+                "it shows a false roster"
+            );
         } else if let ToMirror::Warrant(warrant) = message {
             state.voices.see_warrant(port, warrant);
         } else if linked.session.receive(message)? {
             state.voices.hear(linked.identity);
             state.is_fetching[port] = false;
             let (now, is_heeded) = (self.node.meter.now(), state.voices.heeds(linked.identity));
+            linked.session.time_reply(now);
             let since = linked.unheeded_since.unwrap_or(now);
             linked.unheeded_since = (linked.is_in_force && !is_heeded).then_some(since);
             ensure!(

@@ -64,9 +64,17 @@ fn with_site(delegations: usize, test: impl AsyncFnOnce(Site)) {
 }
 
 fn node(ctx: &Context, cluster: &Arc<septet_ledger::Cluster>) -> Node {
+    node_with_date(ctx, cluster, SystemTime::now)
+}
+
+fn node_with_date(
+    ctx: &Context,
+    cluster: &Arc<septet_ledger::Cluster>,
+    date: impl Fn() -> SystemTime + Send + Sync + 'static,
+) -> Node {
     let clock = ctx.child("clock");
     let uptime = move || SECOND + clock.current().duration_since(SystemTime::UNIX_EPOCH).unwrap();
-    Node::new(cluster.clone(), 1, Arc::new(uptime), Arc::new(SystemTime::now)).unwrap()
+    Node::new(cluster.clone(), 1, Arc::new(uptime), Arc::new(date)).unwrap()
 }
 
 impl Site {
@@ -173,16 +181,52 @@ fn is_reported_as_serving(site: &Site) -> bool {
     status.mirrors[0].silent_ms.is_some_and(|ms| ms < 500)
 }
 
-/// Bug 652. In the lost history the site had recovered.
-#[test]
-fn a_mirror_that_links_before_the_first_seal_after_a_rollback_is_reported_and_then_follows() {
+/// That of a lost history, in which the site has recovered after `ahead_ms`.
+fn lost_roster(ahead_ms: u64) -> RosterProof {
     let mut lost = founded(1);
+    lost.time_ms += ahead_ms;
     lost.log_keys(1..=7);
     lost.open_refresh(1);
     lost.finish_resharing();
+    RosterProof::of(&lost.versions.last().unwrap().0)
+}
+
+/// A mirror that has seen a [`lost_roster`], and by whose clock the site's seal is `age` old.
+async fn mirror_after_a_rollback(site: &Site, ahead_ms: u64, age: Duration) -> Arc<Mirror> {
+    let date = SystemTime::UNIX_EPOCH + Duration::from_millis(site.log.time_ms) + age;
+    let node = node_with_date(&site.ctx, &site.feed.node.cluster, move || date);
+    let mirror = Mirror::new(node, &key(1), address());
+    assert!(mirror.see(lost_roster(ahead_ms)));
+    let mirror = site.run(mirror).await;
+    site.ctx.sleep(3 * SECOND).await;
+    mirror
+}
+
+/// Bug 652. A thief of an old identity has only old seals.
+#[test]
+fn a_roster_from_the_future_gives_way_to_one_that_has_just_been_sealed() {
+    for (age, is_heeded) in [(2 * SECOND, true), (600 * SECOND, false)] {
+        with_site(1, async |site| {
+            assert_eq!(mirror_after_a_rollback(&site, 86_400_000, age).await.serves(), is_heeded);
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the mirror is dark")]
+fn known_bug_652_a_mirror_follows_restored_sites_that_are_too_few_to_seal() {
+    with_site(1, async |site| {
+        let mirror = mirror_after_a_rollback(&site, 0, 600 * SECOND).await;
+        assert!(mirror.serves(), "the mirror is dark");
+    });
+}
+
+/// Bug 652.
+#[test]
+fn a_mirror_that_links_before_the_first_seal_after_a_rollback_is_reported_and_then_follows() {
     with_site(1, async |mut site| {
         let mirror = Mirror::new(node(&site.ctx, &site.feed.node.cluster), &key(1), address());
-        assert!(mirror.see(RosterProof::of(&lost.versions.last().unwrap().0)));
+        assert!(mirror.see(lost_roster(0)));
         let mirror = site.run(mirror).await;
         assert!(!mirror.status().has_lease);
         let was_reported = is_reported_as_serving(&site);
@@ -194,7 +238,7 @@ fn a_mirror_that_links_before_the_first_seal_after_a_rollback_is_reported_and_th
     });
 }
 
-/// Passes on each byte after `delay`.
+/// Passes on each byte after `delay`. After ten seconds it stalls for a round trip.
 async fn carry(
     ctx: Context,
     mut from: StreamOf<Context>,
@@ -208,8 +252,9 @@ async fn carry(
         }
     };
     let writing = async {
+        let stall = ctx.current() + 10 * SECOND..ctx.current() + 10 * SECOND + 2 * delay;
         while let Some((due, bytes)) = under_way.next().await {
-            ctx.sleep_until(due).await;
+            ctx.sleep_until(if stall.contains(&due) { stall.end } else { due }).await;
             let _closed = to.send(bytes).await;
         }
     };
@@ -246,6 +291,24 @@ fn a_far_mirror_fetches_in_a_few_round_trips_and_a_query_waits_for_one() {
         }
         // With no query it asks every 100 ms.
         assert!(fetch < 3 * SECOND && wait < SECOND * 42 / 100, "{fetch:?} and {wait:?}");
+    });
+}
+
+/// Bug 1005.
+#[test]
+fn a_far_mirror_refuses_no_query_while_its_link_stalls_for_a_round_trip() {
+    with_site(1, async |site| {
+        let (mirror, mut longest) = (far_mirror(&site).await, Duration::ZERO);
+        site.ctx.sleep(5 * SECOND).await;
+        for _ in 0..1_000 {
+            site.ctx.sleep(SECOND / 100).await;
+            let view = mirror.exposed.view();
+            let wait = mirror.node.meter.now() - view.lease_until;
+            assert!(!view.cut_off && wait < view.wait_limit, "a query is refused");
+            longest = longest.max(wait);
+        }
+        assert!(longest > site.view.wait_limit, "the link has not stalled");
+        assert_eq!(site.mirror(1).await.exposed.view().wait_limit, site.view.wait_limit);
     });
 }
 

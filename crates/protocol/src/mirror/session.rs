@@ -11,6 +11,10 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// Only the oldest and the last are remembered.
 const MAX_OPEN_ASKS: usize = 256;
+/// What a far mirror allows for all that is not distance.
+const SLACK: Duration = Duration::from_millis(100);
+/// Distance makes no query wait for longer. Resolvers would have given up.
+const MAX_FAR_WAIT: Duration = Duration::from_millis(1_500);
 
 /// What no honest replica sends. It ends the link.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -41,6 +45,8 @@ pub struct Session {
     /// The asks that have had no reply, the oldest first.
     open: VecDeque<Stamp>,
     cover: Cover,
+    /// The shortest time from an ask to its reply.
+    round_trip: Option<Duration>,
 }
 
 impl Session {
@@ -59,6 +65,7 @@ impl Session {
             asked,
             open: VecDeque::new(),
             cover,
+            round_trip: None,
         }
     }
 
@@ -73,6 +80,21 @@ impl Session {
     /// When the oldest ask was made that has had no reply yet.
     pub fn unanswered_since(&self) -> Option<Duration> {
         self.open.front().map(|it| Duration::from_nanos(it.0))
+    }
+
+    /// The last cover has just been [received](Self::receive).
+    pub fn time_reply(&mut self, now: Duration) {
+        let taken = now.saturating_sub(Duration::from_nanos(self.cover.asked.0));
+        self.round_trip = Some(self.round_trip.map_or(taken, |it| it.min(taken)));
+    }
+
+    /// How long a query may wait under `view`, and the replica be silent.
+    ///
+    /// Rule: each direction of a sound TCP link may stall for a round trip, as after a lost packet or
+    /// whenever BBR measures the route.
+    pub(super) fn wait_limit(&self, view: &View) -> Duration {
+        let far = self.round_trip.map(|it| (3 * it + SLACK).min(MAX_FAR_WAIT));
+        view.wait_limit.max(far.unwrap_or_default())
     }
 
     /// What queries may see, once the replica has replied.
@@ -146,6 +168,7 @@ impl Session {
     /// `view`, in which a query may wait for the next ask if the last one was covered. A replica
     /// that is cut off decides each query at once, but it has no ask to wait for.
     pub(super) fn with_hope(&self, mut view: View) -> View {
+        view.wait_limit = self.wait_limit(&view);
         view.awaits_grants |= self.cover.leased == self.cover.asked;
         view.awaits_pledges |= self.cover.pledged == self.cover.asked;
         view

@@ -34,12 +34,12 @@ impl Voices {
         Self { cluster, site, newest: None, last_heard: None, warrants: [None; 2] }
     }
 
-    /// Takes a roster from anywhere. False unless the cluster has sealed it.
-    pub fn see(&mut self, proof: impl Into<Arc<RosterProof>>) -> bool {
+    /// Takes a roster from anywhere, at `date_ms` by the mirror's clock. False unless the cluster has sealed it.
+    pub fn see(&mut self, proof: impl Into<Arc<RosterProof>>, date_ms: u64) -> bool {
         let proof = proof.into();
         let Some(roster) = proof.verify(&self.cluster) else { return false };
         if let Some(card) = roster.card(self.site)
-            && self.roster().is_none_or(|known| proof.may_follow(known))
+            && self.roster().is_none_or(|known| proof.may_follow(known, date_ms))
         {
             let candidate = roster.waiting.get(&self.site).map(|it| it.identity);
             let holds = |it: &Warrant| it.holds(&self.cluster, self.site, roster);
@@ -93,7 +93,7 @@ pub fn best_view<'a>(sessions: impl Iterator<Item = &'a Session>, now: Duration)
         (serves, !view.cut_off, height, covered, view.lease_until, view.awaits_pledges)
     };
     let views = sessions.filter_map(|it| Some((it, it.view()?)));
-    match views.filter(|(it, view)| silence(it) < Some(view.wait_limit)).max_by_key(rank) {
+    match views.filter(|(it, view)| silence(it) < Some(it.wait_limit(view))).max_by_key(rank) {
         Some((session, view)) => session.with_hope(view.clone()),
         None => View { cut_off: true, ..View::default() },
     }

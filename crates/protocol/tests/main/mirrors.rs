@@ -188,16 +188,16 @@ fn a_mirror_heeds_its_own_site_and_drops_an_incarnation_for_good_when_its_succes
 
     let mut forged = proof(&log);
     forged.summary.seal.claim.height += 1;
-    assert!(!voices.see(forged) && voices.see(before.clone()));
+    assert!(!voices.see(forged, 0) && voices.see(before.clone(), 0));
     [old, new, stranger].into_iter().for_each(|it| voices.hear(it));
     assert_eq!(heeded(&voices), [true, false, false]);
-    voices.see(proof(&log));
+    voices.see(proof(&log), 0);
     assert_eq!(heeded(&voices), [true, true, false]);
     log.finish_resharing();
-    voices.see(proof(&log));
+    voices.see(proof(&log), 0);
     assert_eq!(heeded(&voices), [true, true, false]);
     voices.hear(new);
-    voices.see(before);
+    voices.see(before, 0);
     voices.hear(old);
     assert_eq!(heeded(&voices), [false, true, false]);
 }
@@ -214,7 +214,7 @@ fn a_warrant_counts_only_under_the_sites_own_key_and_until_the_next_incarnation(
     let warrants = [warrant(1, 1, 1), warrant(2, 1, 2), warrant(2, 2, 3), prolonged];
     let mut voices = Voices::new(log.cluster.clone(), 1);
     let mut heeded = |log: &Log| {
-        voices.see(proof(log));
+        voices.see(proof(log), 0);
         assert!(!voices.heeds(warrants[0].key));
         let heeded = warrants.map(|it| {
             voices.see_warrant(usize::from(it != warrants[0]), it);
@@ -238,7 +238,7 @@ fn a_roster_from_before_a_rollback_does_not_outrank_later_ones() {
     let (new, mut voices) = (after.open_refresh(1).identity, Voices::new(after.cluster.clone(), 1));
     let [old, later] = [before, after].map(|log| RosterProof::of(&log.versions.last().unwrap().0));
     assert!(old.height() > later.height());
-    assert!(voices.see(old) && voices.see(later) && voices.heeds(new));
+    assert!(voices.see(old, 0) && voices.see(later, 0) && voices.heeds(new));
 }
 
 #[test]

@@ -104,8 +104,7 @@ fn inherit(mirror: &Arc<Mirror>, mut pipe: BufReader<File>, inheriting: Arc<()>)
         (Ok(head), Some(journal)) => {
             let (mirror, mut progress) = (mirror.clone(), Progress::default());
             thread::spawn(move || {
-                let outcome = journal.take_over_until(pipe, || progress.is_over(&mirror));
-                head.inspect(|head| journal.adopt(head));
+                let outcome = journal.take_over_until(pipe, head, || progress.is_over(&mirror));
                 let (bytes, span) = journal.extent();
                 tracing::info!(bytes, ?span, ?outcome, "it has taken over the journal for IXFR");
                 drop(inheriting);

@@ -80,6 +80,10 @@ impl Entry {
         ENTRY_BYTES + self.undo.len() + borsh::object_length(&self.pauses).unwrap_or(0)
     }
 
+    fn can_be_handed(&self) -> bool {
+        2 * self.bytes() as u64 <= MAX_HANDED_ENTRY_BYTES
+    }
+
     /// Its version, if `undo` leads there from `later`.
     pub fn rebuild(&self, later: &Served, undo: &Changes) -> Option<Arc<Served>> {
         let later = &later.snapshot;
@@ -179,11 +183,15 @@ impl Journal {
         (log.bytes, Duration::from_millis(to_ms.saturating_sub(from_ms)))
     }
 
-    /// Writes its head for a successor that has `leaves`.
-    pub fn write_head(&self, leaves: &Trie, mut out: impl Write) -> io::Result<()> {
+    /// Writes its head for a successor that has `leaves`, and gives it.
+    pub fn write_head(
+        &self,
+        leaves: &Trie,
+        mut out: impl Write,
+    ) -> io::Result<Option<Arc<Served>>> {
         let head = self.log().head.clone();
-        let entry = head.map(|head| Entry::from_leaves(&head, leaves));
-        entry.filter(|it| 2 * it.bytes() as u64 <= MAX_HANDED_ENTRY_BYTES).serialize(&mut out)
+        let entry = head.as_ref().map(|head| Entry::from_leaves(head, leaves));
+        entry.filter(Entry::can_be_handed).serialize(&mut out).map(|()| head)
     }
 
     /// Reads that, and gives it if `key` has sealed it.
@@ -200,11 +208,23 @@ impl Journal {
     }
 
     /// Writes all entries, and then the new ones as they come, until the reader has had enough.
-    pub fn hand_over(&self, mut out: impl Write) -> io::Result<()> {
+    ///
+    /// The last has nothing to undo. So it carries the way from the head that was `handed` before.
+    pub fn hand_over(
+        &self,
+        mut handed: Option<Arc<Served>>,
+        mut out: impl Write,
+    ) -> io::Result<()> {
         let mut from = 0;
-        while self.log().head.is_some() {
-            let entries =
-                Vec::from_iter(self.log().entries.range(from..).map(|(_, it)| it.clone()));
+        loop {
+            let log = self.log();
+            let Some(head) = log.head.clone() else { return Ok(()) };
+            let mut entries = Vec::from_iter(log.entries.range(from..).map(|(_, it)| it.clone()));
+            drop(log);
+            let way = handed.replace(head.clone()).map(|before| Entry::new(&head, &before));
+            if let Some((last, way)) = entries.last_mut().zip(way.filter(Entry::can_be_handed)) {
+                *last = way.into();
+            }
             for entry in entries {
                 entry.serialize(&mut out)?;
                 from = entry.seal.claim.height;
@@ -212,28 +232,45 @@ impl Journal {
             out.flush()?;
             thread::sleep(HANDING_PERIOD);
         }
-        Ok(())
     }
 
     /// Reads what a predecessor [hands over](Self::hand_over), up to where its own entries begin.
     /// The entries must come in order, and their size and number are bounded.
     pub fn take_over(&self, input: impl Read) -> io::Result<()> {
-        self.take_over_until(input, || false)
-    }
-
-    /// Goes on from the predecessor's `head`, unless it has a version of its own. It gets none while its
-    /// site is down, and from a new replica none before the serial's next tick.
-    pub fn adopt(&self, head: &Arc<Served>) {
-        let mut log = self.log();
-        if log.head.is_none() {
-            self.record_in(&mut log, head);
-        }
+        self.take_over_until(input, None, || false)
     }
 
     /// As [`Self::take_over`], which also ends if it has no version of its own, and `expects_none` soon.
+    /// It gets none while its site is down, and from a new replica none before the serial's next tick.
+    ///
+    /// It follows the predecessor's `head`, and goes on from that, or joins it to its own first version.
     pub fn take_over_until(
         &self,
         input: impl Read,
+        mut head: Option<Arc<Served>>,
+        expects_none: impl FnMut() -> bool,
+    ) -> io::Result<()> {
+        let outcome = self.read_entries(input, &mut head, expects_none);
+        head.inspect(|head| self.adopt(head));
+        outcome
+    }
+
+    fn adopt(&self, head: &Arc<Served>) {
+        let mut log = self.log();
+        let Some((height, serial)) = log.first else { return self.record_in(&mut log, head) };
+        let is_last =
+            log.entries.range(..height).next_back().is_some_and(|it| *it.0 == head.height());
+        drop(log);
+        if is_last && let Some(first) = self.find(serial) {
+            let entry = Entry::new(head, &first);
+            self.log().insert(entry, self.max_bytes);
+        }
+    }
+
+    fn read_entries(
+        &self,
+        input: impl Read,
+        head: &mut Option<Arc<Served>>,
         mut expects_none: impl FnMut() -> bool,
     ) -> io::Result<()> {
         let (mut input, mut last_height, mut repeats) =
@@ -241,12 +278,16 @@ impl Journal {
         while repeats < MAX_REPEATS {
             let entry =
                 Entry::deserialize_reader(&mut input.by_ref().take(MAX_HANDED_ENTRY_BYTES))?;
+            let earlier = head.as_ref().filter(|it| it.height() < entry.seal.claim.height);
+            let later =
+                earlier.and_then(|it| entry.rebuild(it, &borsh::from_slice(&entry.undo).ok()?));
             let (expects_none, mut log, claim) = (expects_none(), self.log(), entry.seal.claim);
             let before = std::mem::replace(&mut last_height, claim.height);
             if claim.height < before {
                 return Err(io::Error::other("the entries are out of order"));
             }
             if log.first.is_none_or(|(height, _)| claim.height < height) {
+                *head = later.or(head.take());
                 log.insert(entry, self.max_bytes);
             }
             let (height, serial) = match log.first {

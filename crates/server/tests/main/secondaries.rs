@@ -235,13 +235,33 @@ fn a_journal_gives_an_ixfr_from_what_another_primary_sent_also_after_it_was_hand
     let (old, new) = (journal_of(&versions[..5], 1 << 20), journal_of(&[], 1 << 20));
     // The entries come before the successor has a version of its own.
     let mut bytes = vec![0; old.extent().0];
-    old.hand_over(&mut bytes[..]).unwrap_err();
+    old.hand_over(None, &mut bytes[..]).unwrap_err();
     new.take_over(&bytes[..]).unwrap_err();
     versions[4..].iter().for_each(|it| new.record(it.exposed.as_ref().unwrap()));
     for (serial, at) in [(1, 0), (2, 1), (3, 3)] {
         assert!(
             patched(Some(new.clone()), &versions[5], Some((serial, &copy(at)))) == Some(copy(5))
         );
+    }
+}
+
+/// Bug 687. The site fails after serial 3, and the successor has got either no version or serial 4.
+#[test]
+fn a_successor_knows_the_serials_that_its_predecessor_got_while_it_started() {
+    let versions = [1, 2, 3, 4, 5].map(|it| version(it, it.into()));
+    let copy = |at: usize| patched(None, &versions[at], None).unwrap();
+    for own in [&[], &versions[3..4]] {
+        let (old, new) = (journal_of(&versions[..3], 1 << 20), journal_of(own, 1 << 20));
+        let (head, (reader, writer)) = (versions[0].exposed.clone(), std::io::pipe().unwrap());
+        std::thread::scope(|scope| {
+            scope.spawn(|| old.hand_over(head.clone(), writer));
+            new.take_over_until(reader, head.clone(), || true).unwrap();
+        });
+        new.record(versions[4].exposed.as_ref().unwrap());
+        for (serial, at) in [(1, 0), (2, 1), (3, 2)] {
+            let patched = patched(Some(new.clone()), &versions[4], Some((serial, &copy(at))));
+            assert!(patched == Some(copy(4)), "serial {serial} is forgotten");
+        }
     }
 }
 
@@ -254,7 +274,7 @@ fn a_journal_that_is_full_or_was_handed_a_forgery_gives_the_whole_zone() {
     assert!(!is_incremental(journal_of(&versions, full.extent().0 - 1)));
 
     let mut bytes = vec![0; full.extent().0];
-    full.hand_over(&mut bytes[..]).unwrap_err();
+    full.hand_over(None, &mut bytes[..]).unwrap_err();
     for flipped in [0, 1] {
         let address = bytes.windows(4).position(|it| it[..3] == [192, 0, 2]).unwrap();
         bytes[address + 3] ^= flipped;
@@ -275,7 +295,7 @@ fn a_predecessor_cannot_pass_off_a_version_of_a_lost_history() {
             hostile.record(view.exposed.as_ref().unwrap());
         }
         let (mut bytes, new) = (vec![0; hostile.extent().0], journal_of(&own[1..], 1 << 20));
-        hostile.hand_over(&mut bytes[..]).unwrap_err();
+        hostile.hand_over(None, &mut bytes[..]).unwrap_err();
         new.take_over(&bytes[..]).unwrap();
         assert!(patched(Some(new.clone()), &own[2], Some((2, &copy(0)))).is_none());
         assert!(patched(Some(new), &own[2], Some((3, &copy(1)))) == Some(copy(2)));

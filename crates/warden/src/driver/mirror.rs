@@ -208,6 +208,7 @@ impl Warden {
                 .ok()
                 .filter(|it| it.verify(&self.cluster).is_some())
         });
-        new.is_some_and(|new| kept.is_none_or(|kept| new.may_follow(&kept)))
+        let date_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        new.is_some_and(|new| kept.is_none_or(|kept| new.may_follow(&kept, date_ms)))
     }
 }
