@@ -564,6 +564,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1003](bug-1003-empty-deletions-wipe-the-history.md): any key could wipe the history.
 - [Bug 1004](bug-1004-half-changed-hoster.md): `sync` half changed a large hoster at level 7.
 - [Bug 1005](bug-1005-far-mirror-under-bbr.md): under BBR, a far mirror refused queries.
+- [Bug 1140](bug-1140-mirror-takes-over-too-soon.md): a large mirror's successor took the port before it had a link.
 - [Bug 1020](bug-1020-damaged-witness-slot.md): a damaged witness falls back on its older record.
 - [Bug 1010](bug-1010-unusable-apex.md): one unusable record at the apex made `sync` skip the whole zone.
 - [Bug 1011](bug-1011-dropped-records-swallow-others.md): bug 1001 remained for records that are dropped.

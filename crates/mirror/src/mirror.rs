@@ -63,7 +63,7 @@ struct State {
     sessions: [Option<Linked>; 2],
     /// What its predecessor or an ended link has left. No query sees them.
     leaves: Trie,
-    /// By port: a replica has taken its call, and has not replied to an ask yet.
+    /// By port: it has yet to make its first call, or a replica has taken a call and has not replied to an ask yet.
     is_fetching: [bool; 2],
 }
 
@@ -99,7 +99,7 @@ impl Mirror {
         let (voices, (sessions, leaves)) =
             (Voices::new(node.cluster.clone(), node.site), Default::default());
         let (state, exposed) = (
-            Watched::new(State { voices, sessions, leaves, is_fetching: [false; 2] }),
+            Watched::new(State { voices, sessions, leaves, is_fetching: [true; 2] }),
             Exposed::on_demand(),
         );
         exposed.publish(View { cut_off: true, ..View::default() });
@@ -139,7 +139,7 @@ impl Mirror {
         }
     }
 
-    /// Whether it is catching up with a replica.
+    /// Whether it is catching up, with its predecessor or with a replica.
     pub fn is_fetching(&self) -> bool {
         self.state.with(|state| state.is_fetching.contains(&true))
     }
@@ -186,6 +186,7 @@ impl Mirror {
 
     async fn keep_link(self: &Arc<Self>, ctx: &impl Runtime, port: usize) {
         let (address, mut last_failure) = (feed_address(self.replica, port as u64), String::new());
+        self.state.with(|state| state.is_fetching[port] = false);
         loop {
             let Ok(connection) = ctx.dial(self.node.hooks.route(address)).await else {
                 ctx.sleep(REDIAL).await;

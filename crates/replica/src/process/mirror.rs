@@ -179,3 +179,20 @@ impl Told {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::SystemTime;
+
+    /// Bug 1140.
+    #[test]
+    fn the_time_for_reading_a_predecessors_zone_does_not_count_as_its_site_being_down() {
+        let cluster = septet_ledger::testing::Log::new(1, 0).cluster;
+        let (uptime, date) = (Arc::new(septet_server::uptime), Arc::new(SystemTime::now));
+        let node = septet_follower::Node::new(cluster, 1, uptime, date).unwrap();
+        let mirror = Mirror::new(node, &[1; 32].into(), (Ipv4Addr::LOCALHOST, 1).into());
+        let mut progress = Progress { idle_since: Instant::now().checked_sub(2 * SITE_IS_DOWN) };
+        assert!(!progress.is_over(&mirror));
+    }
+}
