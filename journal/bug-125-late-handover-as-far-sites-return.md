@@ -27,3 +27,4 @@ One of three runs with slow flushes and no handover was late too, at 2.09 s. So 
 Thirty seeds take a quarter of an hour, so the test, which has lost its `known_bug_125_`, plays six.
 
 **With cores of their own** real processes [were on time](the-peak.md#ordinary-faults). So what is left is a matter of sizing.
+`known_bug_125_far_sites_return_in_time_without_spare_cores` stands for it by pausing the sites in turn. It does not model the work of catching up.

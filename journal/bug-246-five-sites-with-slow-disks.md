@@ -43,6 +43,7 @@ A copy that sends one update after another for 45 s missed the 10 s for 5 of 14 
 **What slow disks still cost.** A view takes a second or more, and two in seven have no leader, so an update takes 2 to 6 s. The first ones wait for a lap of views while the timeouts grow, which can take over 10 s.
 A longer spell of slow probes, or a view that a lagging site sees on time, still takes a site's addition back now and then. It grows again in three to six views.
 With all files of the three sites slow, the first two updates took over 10 s in each of two runs, and one of the eleven later ones did.
+`known_bug_246_five_sites_save_updates_in_time_although_three_have_slow_disks` shows 3.4 s in the simulator, with flushes of 300 ms. With 150 ms it gives 1.9 s.
 
 **Cost.** Timeouts get long after fewer views. And the end of a slowness that only showed in spells of under 0.9 s no longer takes them back.
 Both widen what is open of bug 43: after a slowness that probes and round trips do not show, a hostile leader can use one long timeout.

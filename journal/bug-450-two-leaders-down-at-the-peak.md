@@ -31,4 +31,5 @@ No test fails without the fix, other than that of the capacities themselves. The
 With packets of 1,500 bytes, an honest view failed just after the kills, and the slowest update took 6.8 s. All were saved, and the backlog was gone after 11 s.
 With two sites down the map has only a third more capacity than this load needs, so every lost second takes several to make up.
 
-After [further changes](the-peak.md), the slowest update took 1.75 and 2.05 s with large packets. Small ones were not run again. The simulator has neither the cost of computing nor TCP's windows, so no test can expect this.
+After [further changes](the-peak.md), the slowest update took 1.75 and 2.05 s with large packets. Small ones were not run again. The simulator has neither the cost of computing nor TCP's windows. At that load it gives 1.8 s beside two slow leaders.
+`known_bug_450_the_map_has_room_for_computing_beside_two_dead_sites` pauses the sites in turn under a light load, which stands for the computing.

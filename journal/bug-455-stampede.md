@@ -41,6 +41,6 @@ No check of safety failed in any run.
 
 The cores were 89 to 95% busy, and the runs differ more by their neighbours than by their code. Late verdicts gather in the seconds after failed sites return.
 A paused site then reads 40,000 attempts that were decided long ago, and checks and answers each. Whether it also proposes them was not examined.
-There is no run with cores to spare, and no test expects this failure, since computing takes no time in the simulator.
+There is no run with cores to spare. Computing takes no time in the simulator, so `known_bug_455_paused_sites_return_to_a_race_in_time_without_spare_cores` pauses the sites in turn instead.
 
 About 100 keys whose costly-looking updates are cheaply refused can lengthen the queue, up to their own rates.

@@ -11,5 +11,7 @@ Letting the peak lapse would leave the loop in place until then, and a holder th
 **Cost.** A holder that is behind the giver counts on a shorter pledge than before, so its queries may wait a little longer.
 
 **Left.** Below level 8 a giver still keeps to the longest table, since a holder of release 0.1.0 counts on that. A restarted replica still waits out the longest table once.
+A site that lags can grant under the old table just before it fetches the new one and crashes. So a shorter wait would need a note on its disk of its last long grant, which its successor can trust too. That was not tried.
+`known_bug_605_a_restart_costs_no_more_after_a_table_that_was_far_too_long` shows the wait.
 
 **Tests.** `an_outage_ends_although_an_earlier_table_of_delays_was_far_too_long` and `no_holder_counts_a_pledge_for_longer_than_its_giver_whichever_tables_they_know`.

@@ -12,6 +12,7 @@ Found by a model that read the records of earlier checks. Run 7100 had 20 such d
 
 **Fix.** That of bug 666. The cost (D55): in the first scene denials now have no SOA, which BIND and PowerDNS Recursor reject.
 
-**Left.** Run 5092 was not reproduced. Its links [were still silent](slow-links-after-a-pause.md), and a site is absent until it has answered.
+**Run 5092.** Its links [were still silent](slow-links-after-a-pause.md), and a site is absent until it has answered. The two known causes of that silence have been removed, though neither is proven for this run.
+It was repeated with its seed and options, on three overloaded cores. Five sites were again paused for 27 s, and the outage ended 1.6 s after they woke. None of 194,613 serials broke the rule. Promises of time did fail.
 
-**Test.** `no_denial_has_an_older_soa_beside_two_sites_that_are_down_and_one_that_is_slow`.
+**Test.** `no_denial_has_an_older_soa_beside_two_sites_that_are_down_and_one_that_is_slow`. `older_soas_end_within_a_second_of_a_long_pause` plays the pause in the simulator, and needed no fix.

@@ -104,6 +104,12 @@ pub struct Trial {
     /// Count no acknowledgment of a hostile site, which could as well withhold it
     #[arg(skip)]
     pub only_honest_count: bool,
+    /// From this long into the load, the sites have too few cores: they run in turn
+    #[arg(long, value_name = "S", requires = "measure", value_parser = seconds)]
+    pub starve_after: Option<Duration>,
+    /// How long each such turn lasts
+    #[arg(long, value_name = "MS", default_value = "20", requires = "starve_after", value_parser = clap::value_parser!(u64).range(1..))]
+    pub slice_ms: u64,
 }
 
 /// Where and when a fault strikes.
@@ -170,6 +176,8 @@ impl Default for Trial {
             stall,
             loss,
             route_ms: None,
+            starve_after: None,
+            slice_ms: 20,
             set_delays: false,
             window_kib,
             client_at,
@@ -376,7 +384,12 @@ pub(super) async fn time_load(world: &World, trial: &Trial, plan: &Plan) -> Resu
 
     let beside = async {
         let recoveries = recover(world, sound.collect(), trial.recover_every);
-        futures::join!(strike(world, trial), recoveries, count_handovers(world))
+        futures::join!(
+            strike(world, trial),
+            starve(world, trial),
+            recoveries,
+            count_handovers(world)
+        )
     };
     let denials = async {
         match trial.denials || trial.neighbour.is_some() {
@@ -391,6 +404,23 @@ pub(super) async fn time_load(world: &World, trial: &Trial, plan: &Plan) -> Resu
         violation = clients::ask_steadily(world, Question::Untouched) => return Err(violation),
     }
     Ok(())
+}
+
+async fn starve(world: &World, trial: &Trial) {
+    let Some(after) = trial.starve_after else { return };
+    let end = world.time.now() + Duration::from_secs(trial.seconds.into());
+    world.time.sleep(after).await;
+    take_turns(world, Duration::from_millis(trial.slice_ms), end).await;
+}
+
+/// Each site runs for a `slice` of time, and is paused while the others have theirs.
+pub(super) async fn take_turns(world: &World, slice: Duration, end: Duration) {
+    for running in world.sites().cycle().take_while(|_| world.time.now() < end) {
+        for site in world.sites().filter(|site| *site != running) {
+            world.warden(site).machine.condition.lock().paused_until = world.time.now() + slice;
+        }
+        world.time.sleep(slice).await;
+    }
 }
 
 pub(super) fn each_link(world: &World, change: impl Fn(Site, Site)) {

@@ -4,10 +4,11 @@ use super::{
     Outcome, Plot, Promise, Violation, clients,
     faults::{self, Blow},
     machine::Crash,
+    measure::{self, Trial},
     rough, workload,
     world::World,
 };
-use crate::zone::dice;
+use crate::{hostile::Plan, zone::dice};
 use rand::RngExt;
 use septet_ledger::{
     Delays, Site, Status,
@@ -48,17 +49,22 @@ pub fn outage_after_a_long_table(seed: u64) -> Outcome {
     super::play(seed, Plot::Story(|world| Box::pin(tell_long_table(world))), None, None)
 }
 
-async fn tell_long_table(world: &World) -> Result<(), Violation> {
+async fn order_and_correct(world: &World, one_way_ms: u64) -> Result<(), Violation> {
     clients::wait_until_all_is_well(world).await?;
     // No promise of latency holds under such a table.
     for (from, to) in world.sites().flat_map(|from| world.sites().map(move |to| (from, to))) {
         world.network.link(from, to, |link| link.slow_until = world.time.now() + 8 * SECOND);
     }
-    for one_way_ms in [1_000, 25] {
+    for one_way_ms in [one_way_ms, 25] {
         order(world, one_way_ms).await?;
         wait_for_table(world, one_way_ms).await?;
     }
     world.time.sleep(8 * SECOND).await;
+    Ok(())
+}
+
+async fn tell_long_table(world: &World) -> Result<(), Violation> {
+    order_and_correct(world, 1_000).await?;
     let mut blow = Blow { world, dice: dice(world.seed, b't', 0) };
     blow.partition(&[5, 6, 7], world.time.now() + 5 * SECOND);
     world.time.sleep(12 * SECOND).await;
@@ -70,6 +76,23 @@ async fn tell_long_table(world: &World) -> Result<(), Violation> {
         world.time.sleep(SECOND / 10).await;
     }
     Ok(())
+}
+
+/// A table of `one_way_ms` is put right. Then three sites are restarted, and updates are timed once those
+/// have loaded.
+pub fn restart_after_a_table_of(one_way_ms: u64) -> Outcome {
+    let plot = Plot::Story(|world| Box::pin(tell_restart(world)));
+    super::play_at(Some(table(25)), one_way_ms, plot, None, None)
+}
+
+async fn tell_restart(world: &World) -> Result<(), Violation> {
+    measure::prepare(world).await?;
+    order_and_correct(world, world.seed).await?;
+    (5..=7)
+        .for_each(|site| faults::crash(world, site, Crash::Kill, world.time.now() + SECOND / 10));
+    world.time.sleep(SECOND).await;
+    let trial = Trial { updates: 5, seconds: 4, ..Trial::default() };
+    measure::time_load(world, &trial, &Plan::default()).await
 }
 
 /// Four sites are down, and the other three are 300 ms apart where the table says 25.

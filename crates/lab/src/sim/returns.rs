@@ -17,7 +17,8 @@ use crate::{
 use futures::{StreamExt, future::LocalBoxFuture, stream};
 use rand::RngExt;
 use septet_ledger::{Delays, Site};
-use std::{future::ready, time::Duration};
+use septet_server::{Denials, Outage, View};
+use std::{future::ready, sync::Arc, time::Duration};
 
 const ASK_AGAIN: Duration = Duration::from_millis(20);
 const SECOND: Duration = Duration::from_secs(1);
@@ -243,6 +244,42 @@ async fn tell_wrong_clocks(world: &World) -> Result<(), Violation> {
         tracing::info!("it refuses at its handover");
     }
     world.wait_for("a handover", || world.warden(7).incarnation().number > 1).await
+}
+
+/// Four or five sites are paused for 27 s, and three recoveries begin. No site may show an older SOA from
+/// a second after they wake.
+pub fn after_a_long_pause(seed: u64, delays: Delays) -> Outcome {
+    play(seed, delays, |world| Box::pin(tell_long_pause(world)))
+}
+
+async fn tell_long_pause(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    let view = |site| Some(world.warden(site).answering()?.replica.exposed().view());
+    let is_changing = |it: Arc<View>| it.fences.contains_serial();
+    // Each site must have an older SOA of its own.
+    world.time.sleep(5 * SECOND).await;
+    world.wait_for("an update that is not yet sealed", || view(1).is_some_and(is_changing)).await?;
+    let (end, paused) =
+        (world.time.now() + 27 * SECOND, &[3, 4, 5, 6, 7][world.seed as usize % 2..]);
+    Blow { world, dice: dice(world.seed, b'r', 0) }.pause(paused, end);
+    world.time.sleep(10 * SECOND).await;
+    (2..=4).for_each(|site| world.warden(site).recover(false));
+    let shows_older_soa = |site| {
+        matches!(view(site).and_then(|it| it.outage.clone()),
+            Some(Outage { denials: Denials::WithOlderSoa(soa), is_serial_sure: false, version, .. })
+                if soa.serial != version.serial())
+    };
+    while world.time.now() < end + 10 * SECOND {
+        if let Some(site) = world.sites().find(|site| shows_older_soa(*site)) {
+            tracing::info!("a site shows an older SOA");
+            if let Some(late) = world.time.now().checked_sub(end + SECOND) {
+                let problem = format!("site {site} shows an older SOA {late:?} too long");
+                return Err(Violation { promise: Promise::Rising, problem });
+            }
+        }
+        world.time.sleep(ASK_AGAIN).await;
+    }
+    clients::wait_until_all_is_well(world).await
 }
 
 /// With an odd seed, site 3 takes longer for a flush than the others do for a block.

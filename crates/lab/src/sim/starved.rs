@@ -1,7 +1,9 @@
 //! Too few cores at every site. Computing takes no simulated time, so the sites take turns instead:
 //! each runs for a slice of time, and is then paused until the six others have had theirs.
 
-use super::{Outcome, Plot, Violation, clients, workload::Question, world::World};
+use super::{
+    Outcome, Plot, Violation, clients, measure::take_turns, workload::Question, world::World,
+};
 use crate::{Rcode, dns::Reply};
 use futures::{StreamExt, stream};
 use std::time::Duration;
@@ -22,14 +24,6 @@ pub fn badly(seed: u64) -> Outcome {
 async fn tell(world: &World, slice_ms: u64) -> Result<(), Violation> {
     clients::wait_until_all_is_well(world).await?;
     let (slice, end) = (Duration::from_millis(slice_ms), world.time.now() + LENGTH);
-    let taking_turns = async {
-        for running in world.sites().cycle().take_while(|_| world.time.now() < end) {
-            for site in world.sites().filter(|site| *site != running) {
-                world.warden(site).machine.condition.lock().paused_until = world.time.now() + slice;
-            }
-            world.time.sleep(slice).await;
-        }
-    };
     let rounds = stream::repeat(()).then(|()| world.time.sleep(ASK_AGAIN));
     let rounds = rounds.take_while(|()| std::future::ready(world.time.now() < end));
     let asking = rounds.flat_map(|()| stream::iter(world.sites())).for_each_concurrent(
@@ -43,6 +37,6 @@ async fn tell(world: &World, slice_ms: u64) -> Result<(), Violation> {
             }
         },
     );
-    futures::future::join(taking_turns, asking).await;
+    futures::future::join(take_turns(world, slice, end), asking).await;
     clients::wait_until_all_is_well(world).await
 }

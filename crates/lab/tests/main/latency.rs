@@ -197,6 +197,71 @@ fn a_handover_as_two_far_sites_return_keeps_no_update_beyond_two_seconds() {
     assert_eq!((1..=6).map(slowest_ms).find(|ms| *ms > 2_000), None, "updates are late");
 }
 
+fn strikes(all: &[&str]) -> Vec<sim::Strike> {
+    all.iter().map(|strike| strike.parse().unwrap()).collect()
+}
+
+/// Updates must be on time under `trial`, and also once it has been made `worse`.
+fn expect_no_late_update(delays: Delays, trial: Trial, worse: impl Fn(Trial) -> Trial) {
+    let slowest_ms = |trial| {
+        let sim::Outcome { violation, figures, .. } =
+            sim::measure(1, delays, trial, Plan::default());
+        assert!(violation.is_none_or(|it| it.promise == sim::Promise::Live));
+        figures.between_handovers_max_ms.max(figures.at_handover_max_ms).max(figures.attempt_max_ms)
+    };
+    let [control_ms, worse_ms] = [trial.clone(), worse(trial)].map(slowest_ms);
+    assert!((1..=2_000).contains(&control_ms), "the control takes {control_ms} ms");
+    assert!(worse_ms <= 2_000, "updates are late: {worse_ms} ms against {control_ms}");
+}
+
+#[test]
+#[should_panic(expected = "updates are late")]
+fn known_bug_246_five_sites_save_updates_in_time_although_three_have_slow_disks() {
+    let trial =
+        Trial { updates: 2, seconds: 20, kill: strikes(&["6@0", "7@0"]), ..Trial::default() };
+    expect_no_late_update(apart(25), trial, |trial| Trial {
+        slow_disk: strikes(&["3@0", "4@0", "5@0"]),
+        flush_ms: Some(300),
+        ..trial
+    });
+}
+
+/// Computing takes no simulated time. So in the next tests, waits for a core stand for a large load.
+fn starved(after_ms: u64, slice_ms: u64) -> impl Fn(Trial) -> Trial {
+    move |trial| Trial { starve_after: Some(Duration::from_millis(after_ms)), slice_ms, ..trial }
+}
+
+#[test]
+#[should_panic(expected = "updates are late")]
+fn known_bug_450_the_map_has_room_for_computing_beside_two_dead_sites() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let trial =
+        Trial { updates: 20, seconds: 6, kill: strikes(&["3@1", "4@1"]), ..Trial::default() };
+    expect_no_late_update(map, trial, starved(0, 40));
+}
+
+#[test]
+#[should_panic(expected = "updates are late")]
+fn known_bug_125_far_sites_return_in_time_without_spare_cores() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let (cut_off, back_after) = (strikes(&["3@0", "4@0"]), Some(Duration::from_secs(4)));
+    let trial = Trial { updates: 20, seconds: 9, cut_off, back_after, ..Trial::default() };
+    expect_no_late_update(map, trial, starved(4_000, 70));
+}
+
+#[test]
+#[should_panic(expected = "updates are late")]
+fn known_bug_455_paused_sites_return_to_a_race_in_time_without_spare_cores() {
+    let pause = strikes(&["2@0.5", "5@0.5"]);
+    let race =
+        Trial { attempts: 300, registrars: Some(60), receipts: true, pause, ..Trial::default() };
+    expect_no_late_update(
+        apart(25),
+        Trial { updates: 20, seconds: 8, ..race },
+        starved(2_500, 100),
+    );
+}
+
 #[test]
 fn a_site_whose_clock_differs_refuses_no_query_at_its_handover() {
     let refuses = |seed| {
@@ -282,6 +347,28 @@ fn no_denial_has_an_older_soa_beside_two_sites_that_are_down_and_one_that_is_slo
 #[test]
 fn an_outage_ends_although_an_earlier_table_of_delays_was_far_too_long() {
     assert_eq!(sim::retimed::outage_after_a_long_table(0).violation, None);
+}
+
+#[test]
+#[should_panic(expected = "updates are late")]
+fn known_bug_605_a_restart_costs_no_more_after_a_table_that_was_far_too_long() {
+    let slowest_ms = |one_way_ms| {
+        let outcome = sim::retimed::restart_after_a_table_of(one_way_ms);
+        assert_eq!((outcome.violation, outcome.figures.unsaved), (None, 0));
+        outcome.figures.saved_max_ms
+    };
+    assert!(slowest_ms(26) <= 2_000, "the control");
+    assert!(slowest_ms(2_000) <= 2_000, "updates are late");
+}
+
+/// Bug 776.
+#[test]
+fn older_soas_end_within_a_second_of_a_long_pause() {
+    for seed in 0..2 {
+        let outcome = sim::returns::after_a_long_pause(seed, apart(25));
+        assert_eq!(outcome.violation, None, "seed {seed}");
+        assert!(seed % 2 == 0 || outcome.tally.contains_key("a site shows an older SOA"));
+    }
 }
 
 #[test]
