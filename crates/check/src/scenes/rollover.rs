@@ -40,14 +40,17 @@ pub fn take(stage: &mut Stage, step: Step, founding: u8) -> Result<()> {
 }
 
 fn retire(stage: &mut Stage, founding: u8, cancels: bool) -> Result<()> {
-    let tag = stage.fleet.status(founding)["keys"][usize::from(cancels)]["tag"].to_string();
+    let keys = &stage.fleet.status(founding)["keys"];
+    let tag = keys[usize::from(cancels)]["tag"].to_string();
+    let ds = keys[usize::from(!cancels)]["ds"].as_str().context("the status lacks a key")?;
+    std::fs::write(stage.fleet.dir.join("parent.ds"), ds)?;
     if !cancels {
         let mut retired =
             Fault::begin("the old DS has left all caches", Effect::KeyRetired, &SITES);
         retired.from_unix_ms += DS_TTL_S * 1000;
         stage.open.push(retired);
     }
-    let order = format!("retire-key {tag} --ds-ttl {DS_TTL_S}s");
+    let order = format!("retire-key {tag} --ds-ttl {DS_TTL_S}s --parent-ds parent.ds");
     // The first order of a cancellation only takes the key out of the CDS.
     (0..=u8::from(cancels)).try_for_each(|_| stage.order(founding, &order, 0))
 }

@@ -586,17 +586,17 @@ fn a_new_key_waits_for_the_longest_ttl_that_the_zone_has_had() {
     }
 }
 
-/// The cluster cannot see the parent, and takes the operators' word for it.
+/// The second log is the first as it was before its rollover.
 #[test]
 #[should_panic(expected = "the zone is bogus")]
-fn known_bug_780_a_key_is_retired_while_the_parent_has_only_its_ds() {
-    let mut log = Log::serving(20, 0);
-    let at_parent = key(&log, 0);
-    roll(&mut log, None);
-    assert!(dnskeys(&log, newest(&log)).contains(&at_parent), "the zone is bogus");
+fn known_bug_891_a_rollback_loses_the_key_whose_ds_the_parent_has() {
+    let (mut lost, mut restored) = (Log::serving(20, 0), Log::serving(20, 0));
+    assert_eq!(key(&lost, 0), key(&restored, 0));
+    let at_parent = roll(&mut lost, None);
+    restored.sign_zone();
+    assert!(dnskeys(&restored, newest(&restored)).contains(&at_parent), "the zone is bogus");
 }
 
-/// A rollback to before the rollover ends the same way.
 #[test]
 #[should_panic(expected = "the zone is bogus")]
 fn known_bug_780_a_second_founding_finds_nothing_of_a_first_that_has_rolled_its_key() {

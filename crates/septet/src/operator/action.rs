@@ -130,6 +130,9 @@ pub enum Wish {
         /// The TTL that the DS records had at the parent, such as 1d or 86400
         #[arg(long, value_name = "TIME", value_parser = parse_ttl)]
         ds_ttl: u32,
+        /// The zone's DS records at each of the parent's servers, as `dig` prints them
+        #[arg(long, value_name = "FILE")]
+        parent_ds: Option<PathBuf>,
     },
     /// Publish another signer's keys, for a move. Without a file, remove them
     SetForeignKeys {
@@ -305,7 +308,7 @@ impl Wish {
             }
             Self::SetSerialPeriod { period } => Action::SetSerialPeriod { period_ms: period },
             Self::RollKey { algorithm } => Action::RollKey { algorithm },
-            Self::RetireKey { tag, ds_ttl } => Action::RetireKey { tag, ds_ttl_s: ds_ttl },
+            Self::RetireKey { tag, ds_ttl, .. } => Action::RetireKey { tag, ds_ttl_s: ds_ttl },
             Self::SetForeignKeys { file, other_algorithm } => {
                 let keys = file.map(|file| super::foreign_keys::read(&file, origin)).transpose()?;
                 Action::SetForeignKeys { keys: keys.unwrap_or_default(), other_algorithm }

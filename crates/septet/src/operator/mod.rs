@@ -6,6 +6,7 @@ mod foreign_keys;
 mod key;
 mod names;
 mod order;
+mod parent;
 mod propose;
 mod raise_level;
 mod rollover;

@@ -4,11 +4,11 @@ use super::{
     action::Wish,
     names::Part,
     order::{Order, ask_each},
-    rollover, words,
+    parent, rollover, words,
 };
 use crate::{process::note, roster};
 use anyhow::{Context, Result, bail, ensure};
-use septet_client::operators::preview;
+use septet_client::operators::{preview, zone_keys};
 use septet_ledger::{
     Cluster, Level, SiteCard,
     operators::{Action, Mandate, Objection, Preview, Prior},
@@ -110,9 +110,18 @@ impl Inquiry {
                 bail!("give {option}: the sites have not told its present value. Or {ADVICE}")
             };
             wish.keep(prior.as_ref());
-            action = wish.into_action(cluster, &sites)?;
+            action = wish.clone().into_action(cluster, &sites)?;
         }
-        let Some(preview) = self.ask(&sites, &action) else {
+        let preview = self.ask(&sites, &action);
+        if let Wish::RetireKey { tag, parent_ds, .. } = wish
+            && preview.as_ref().is_none_or(|it| it.decision.is_ok())
+        {
+            let keys = (!self.unchecked).then(|| zone_keys(&sites, cluster)).flatten();
+            ensure!(self.unchecked || keys.is_some(), "no site has shown its keys: {ADVICE}");
+            let level = preview.as_ref().map(|it| it.level);
+            parent::check(parent_ds.as_deref(), &cluster.origin, tag, keys.as_ref(), level)?;
+        }
+        let Some(preview) = preview else {
             self.go_on_unchecked(action == Action::Thaw)?;
             return Ok(action);
         };

@@ -44,7 +44,7 @@ pub(super) fn findings(report: &KeysReport, steady_ms: u64, percent: u8) -> Vec<
     {
         let advice = format!(
             "Have the parent replace its DS record with `{}`. Once all its servers have, order \
-             `septet operator propose retire-key {} --ds-ttl TTL`. {RUNBOOK}",
+             `septet operator propose retire-key {} --ds-ttl TTL --parent-ds FILE`. {RUNBOOK}",
             printable(&new.ds),
             old.tag
         );
@@ -54,7 +54,7 @@ pub(super) fn findings(report: &KeysReport, steady_ms: u64, percent: u8) -> Vec<
         let advice = format!(
             "The rollover is being cancelled, and the CDS names the old key again. Once the parent \
              has read that, and all its servers have `{}`, order \
-             `septet operator propose retire-key {} --ds-ttl TTL` again. {RUNBOOK}",
+             `septet operator propose retire-key {} --ds-ttl TTL --parent-ds FILE` again. {RUNBOOK}",
             printable(&old.ds),
             new.tag
         );
