@@ -554,7 +554,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 890](bug-890-third-site-carries-a-lost-history.md): an honest site carried a lost history's certificates over.
 - [Bug 892](bug-892-transfers-wait-for-a-silent-site.md): one silent site made a guard's AXFRs queue.
 - [Bug 893](bug-893-lone-transfer-is-cut-off.md): the only running AXFR was cut off.
-- [Bug 980](bug-980-backdated-signatures.md): an expired update can undo one that was signed just after its expiry (open).
+- [Bug 980](bug-980-backdated-signatures.md): an expired update undid one that was signed just after its expiry.
 - [Bug 981](bug-981-release-of-a-newer-hold.md): an older `release` lifted a newer hold.
 - [Bug 982](bug-982-done-order-called-void.md): `submit` called a done order void as an outage ended.
 - [Bug 777](bug-777-unbound-orders.md): some orders can undo a newer change (open).

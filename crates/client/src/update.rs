@@ -25,7 +25,7 @@ pub const DEFAULT_LIFETIME: Duration = Duration::from_secs(120);
 const TSIG_LIFETIME: Duration = Duration::from_secs(300);
 
 /// A signature is valid from this long before it was made, in case our clock runs ahead.
-const BACKDATING: Duration = Duration::from_secs(60);
+const BACKDATING_S: u32 = 60;
 
 /// Carries the nonce. From the range for local use (RFC 6891 section 9); replicas ignore it.
 const NONCE_OPTION: u16 = 65_301;
@@ -258,7 +258,11 @@ impl SignedUpdate {
         signed_at_s: u64,
     ) -> Result<Self, Refusal> {
         let signed_at = UNIX_EPOCH + Duration::from_secs(signed_at_s);
-        Self::from_bytes(append_sig0(message.to_vec(), key, signed_at, TSIG_LIFETIME), zone)
+        // It does not say when it was signed, since a guard of 0.1.0 must make the same update.
+        let validity = validity(signed_at, TSIG_LIFETIME);
+        let signed =
+            septet_ledger::update::sign(message.to_vec(), key.name(), &key.secret, validity);
+        Self::from_bytes(Bytes::from(signed), zone)
     }
 
     /// The DNS message.
@@ -294,10 +298,15 @@ fn next_message_id() -> u16 {
     NEXT_MESSAGE_ID.fetch_add(1, Ordering::Relaxed)
 }
 
+fn validity(now: SystemTime, lifetime: Duration) -> Validity {
+    let inception = signature_time(now).wrapping_sub(BACKDATING_S);
+    Validity { inception, expiration: signature_time(now + lifetime) }
+}
+
 fn append_sig0(message: Vec<u8>, key: &RegistrarKey, now: SystemTime, lifetime: Duration) -> Bytes {
-    let inception = signature_time(now).wrapping_sub(BACKDATING.as_secs() as u32);
-    let validity = Validity { inception, expiration: signature_time(now + lifetime) };
-    septet_ledger::update::sign(message, key.name(), &key.secret, validity).into()
+    let validity = validity(now, lifetime);
+    septet_ledger::update::sign_backdated(message, key.name(), &key.secret, validity, BACKDATING_S)
+        .into()
 }
 
 /// A text that is too long for its length byte is no directive, and the sites refuse it.

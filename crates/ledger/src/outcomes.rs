@@ -76,9 +76,9 @@ impl Floors {
         self.all_s = self.all_s.max(expiration);
     }
 
-    /// Takes in an update of `owner` that has been saved.
-    pub fn pass(&mut self, books: &mut Overlay, owner: Owner, saved: &Request) {
-        let expired_s = saved.validity().inception.saturating_sub(1);
+    /// Takes in an update of `owner` that has been saved at `date_s`.
+    pub fn pass(&mut self, books: &mut Overlay, owner: Owner, saved: &Request, date_s: u64) {
+        let expired_s = saved.signed_at_s(date_s as u32).saturating_sub(1);
         if expired_s > self.present_s {
             (self.present_s, self.all_s) = (expired_s, self.all_s.max(expired_s));
             books.put(books::owner_key(REPLAY_FLOORS, owner), Some(books::encode(self)));

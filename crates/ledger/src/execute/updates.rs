@@ -172,7 +172,7 @@ impl Run<'_> {
         };
         outcomes::remember(self.books, self.progress, (&sender.account, request), outcome);
         if outcome.is_ok() && self.progress.level >= Level::V8 {
-            sender.floors.pass(self.books, owner, request);
+            sender.floors.pass(self.books, owner, request, self.progress.latest_date_s());
         }
         budget(&mut self.budgets, owner).change(&mut self.pool, |usage| usage.outcomes += 1);
         self.results.decided.push(Decided { is_saved: outcome.is_ok(), ..decided });

@@ -28,4 +28,4 @@ pub use directive::{Directive, REGISTRY_AS_OWNER};
 pub(crate) use plan::Plan;
 pub use refusal::Refusal;
 pub use request::{Request, UpdateId, Verified, growth_claim};
-pub use sig0::{key_tag, sign};
+pub use sig0::{key_tag, sign, sign_backdated};

@@ -133,6 +133,14 @@ impl Request {
         self.0.sig0.validity
     }
 
+    /// When it was signed, as a Unix time. If it does not say, that is the latest time at which it can
+    /// have been, for a log that has it at `date_s`.
+    pub(crate) fn signed_at_s(&self, date_s: u32) -> u32 {
+        let Sig0 { validity: Validity { inception, expiration }, backdating_s, .. } = self.0.sig0;
+        let age_s = date_s.saturating_sub(inception).min(sig0::MAX_BACKDATING_S);
+        inception.saturating_add(backdating_s.unwrap_or(age_s)).min(expiration)
+    }
+
     /// The key of the leaf that it most likely reads first: that of its first record's name, cut
     /// down to one label below `origin`.
     pub(crate) fn first_leaf(&self, origin: &Name) -> Option<Key> {

@@ -10,6 +10,9 @@ use septet_zone::{Name, Validity};
 
 const ED25519: u8 = 15;
 
+/// No known client dates an inception back by more. `nsupdate` does by this much.
+pub(super) const MAX_BACKDATING_S: u32 = 300;
+
 /// The record up to its RDLENGTH: owner root, type SIG, class ANY, TTL 0. The signature does not
 /// cover these bytes, so no others are accepted.
 const RECORD_START: [u8; 9] =
@@ -23,6 +26,8 @@ const RDATA_OFFSET: usize = RECORD_START.len() + 2;
 pub(super) struct Sig0 {
     pub signer: Name,
     pub validity: Validity,
+    /// By how much the inception is dated back, if the signer says so in the original TTL.
+    pub backdating_s: Option<u32>,
 }
 
 impl Sig0 {
@@ -34,7 +39,9 @@ impl Sig0 {
         let type_covered = reader.parse_u16_be()?;
         Refusal::Unsigned.unless(type_covered == 0)?;
         Refusal::WrongAlgorithm.unless(reader.parse_u8()? == ED25519)?;
-        reader.advance(5)?; // Labels and original TTL mean nothing here.
+        reader.advance(1)?; // The count of labels means nothing here.
+        let backdating_s =
+            Some(reader.parse_u32_be()?).filter(|it| (1..=MAX_BACKDATING_S).contains(it));
         let expiration = reader.parse_u32_be()?;
         let inception = reader.parse_u32_be()?;
         reader.advance(2)?; // A signer has one key, so the key tag selects nothing.
@@ -44,7 +51,7 @@ impl Sig0 {
         let mut reader = Reader::from_ref(signer.ok_or(Refusal::Malformed)?.0);
         let signer = wire::name(&mut reader)?;
         Refusal::Malformed.unless(reader.remaining() == 0 && reader.pos() == signer.len())?;
-        Ok(Self { signer, validity: Validity { inception, expiration } })
+        Ok(Self { signer, validity: Validity { inception, expiration }, backdating_s })
     }
 }
 
@@ -63,8 +70,20 @@ pub(super) fn covered(body: &[u8], record: &[u8]) -> Vec<u8> {
 ///
 /// # Panics
 /// If `message` is shorter than a DNS header.
-pub fn sign(mut message: Vec<u8>, signer: &Name, key: &SigningKey, validity: Validity) -> Vec<u8> {
-    let mut rdata = vec![0, 0, ED25519, 0, 0, 0, 0, 0];
+pub fn sign(message: Vec<u8>, signer: &Name, key: &SigningKey, validity: Validity) -> Vec<u8> {
+    sign_backdated(message, signer, key, validity, 0)
+}
+
+/// As [`sign`], and says that it is made `backdating_s` after its inception. Zero says nothing.
+pub fn sign_backdated(
+    mut message: Vec<u8>,
+    signer: &Name,
+    key: &SigningKey,
+    validity: Validity,
+    backdating_s: u32,
+) -> Vec<u8> {
+    let mut rdata = vec![0, 0, ED25519, 0];
+    rdata.extend(backdating_s.to_be_bytes());
     rdata.extend(validity.expiration.to_be_bytes());
     rdata.extend(validity.inception.to_be_bytes());
     rdata.extend(key_tag(key.verifying_key().as_bytes()).to_be_bytes());
