@@ -524,7 +524,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 761](bug-761-old-share-of-a-site-that-is-cut-off.md): a site that is cut off keeps its old share (open).
 - [Bug 762](bug-762-nonce-point-calculated-once.md): a nonce point was calculated only once without SIMD.
 - [Bug 763](bug-763-share-with-a-second-name.md): a share with a second name was not overwritten.
-- [Bug 766](bug-766-guard-goes-back.md): a guard can go back behind what it has shown (open).
+- [Bug 766](bug-766-guard-goes-back.md): a guard went back behind what it had shown.
 - [Bug 769](bug-769-erase-fork-went-by-the-date.md): `--erase-fork` went by the date, and so erased too much or too little.
 - [Bug 770](bug-770-signatures-of-a-future-date.md): what was signed under a future date can be replayed then.
 - [Bug 767](bug-767-young-snapshot.md): a rollback to a young snapshot went unnoticed (partly open).

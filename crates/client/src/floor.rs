@@ -49,9 +49,11 @@ impl Floor {
         Self { height: height.unwrap_or(0).into(), path: Some(path), fault, ..Self::default() }
     }
 
-    /// Whether no earlier run can have raised it. The file is on disk before the first answer goes out.
-    pub fn is_new(&self) -> bool {
-        self.path.as_ref().is_none_or(|path| path.try_exists().is_ok_and(|exists| !exists))
+    /// Makes the file, and says whether there was none.
+    pub fn create(&self) -> bool {
+        self.path.as_ref().is_none_or(|path| {
+            path.try_exists().is_ok_and(|exists| !exists) && create(path).is_ok()
+        })
     }
 
     pub fn height(&self) -> u64 {

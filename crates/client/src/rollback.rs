@@ -41,6 +41,8 @@ pub struct RollbackDetector {
     pub(crate) floor: Floor,
     /// The highest up to `floor` that f + 1 sites had exposed. Only liars may have those above it.
     pub(crate) exposed_floor: Floor,
+    /// The highest above that from which a marked answer about a name has come.
+    pub(crate) marked_floor: Floor,
     /// Why the disk could not read the file at the start.
     fault: Option<FileError>,
 }
@@ -103,8 +105,17 @@ impl RollbackDetector {
     pub fn in_memory(cluster: &Cluster) -> Self {
         let threshold = cluster.threshold();
         let quorum = cluster.replicas.len() + 1 - threshold;
-        let (state, floor, exposed_floor) = Default::default();
-        Self { threshold, quorum, state, file: None, floor, exposed_floor, fault: None }
+        let (state, floor, exposed_floor, marked_floor) = Default::default();
+        Self {
+            threshold,
+            quorum,
+            state,
+            file: None,
+            floor,
+            exposed_floor,
+            marked_floor,
+            fault: None,
+        }
     }
 
     /// Reads this cluster's file in `folder`. If that fails, the error is returned beside a
@@ -117,15 +128,29 @@ impl RollbackDetector {
         let error = read.as_ref().err().map(|error| FileError::new(&path, error));
         let memory = read.unwrap_or_default();
         let state = RwLock::new(State { memory: memory.clone(), ..State::default() });
-        let [floor, exposed_floor] =
-            ["floor", "exposed"].map(|extension| Floor::open(path.with_extension(extension)));
+        let [floor, exposed_floor, marked_floor] = ["floor", "exposed", "marked"]
+            .map(|extension| Floor::open(path.with_extension(extension)));
         let file = Some((path, memory.into()));
-        (Self { state, file, floor, exposed_floor, fault, ..Self::in_memory(cluster) }, error)
+        (
+            Self {
+                state,
+                file,
+                floor,
+                exposed_floor,
+                marked_floor,
+                fault,
+                ..Self::in_memory(cluster)
+            },
+            error,
+        )
     }
 
     /// Why it may have forgotten what its files still hold.
     pub(crate) fn fault(&self) -> Option<&FileError> {
-        [&self.fault, &self.floor.fault, &self.exposed_floor.fault].into_iter().flatten().next()
+        [&self.fault, &self.floor.fault, &self.exposed_floor.fault, &self.marked_floor.fault]
+            .into_iter()
+            .flatten()
+            .next()
     }
 
     /// Takes the newest seal of `site`, which has been verified.
@@ -213,6 +238,7 @@ impl RollbackDetector {
         state.behind.clear();
         self.floor.forget();
         self.exposed_floor.forget();
+        self.marked_floor.forget();
         state.reconsider(self.threshold, self.quorum);
         true
     }
@@ -228,7 +254,7 @@ impl RollbackDetector {
             memory.add_to(path, given_up.as_ref()).map_err(|error| FileError::new(path, error))?;
             *saved = memory;
         }
-        self.floor.flush().and(self.exposed_floor.flush())
+        self.floor.flush().and(self.exposed_floor.flush()).and(self.marked_floor.flush())
     }
 
     fn read(&self) -> RwLockReadGuard<'_, State> {

@@ -5,8 +5,9 @@
 //! then raises the floor like any other serial.
 //!
 //! Rule: the proof's own is used only if the floor is *complete*, that is, covers every serial that was
-//! ever passed on. A loss of power can cost the floor its last second. So it is complete only for a
-//! new guard, or if the sites have vouched for a serial since the machine was started.
+//! ever passed on. A loss of power can cost the floor its last second, and a new folder may replace a
+//! lost one. So it is complete only if the sites have vouched for a serial since the machine was started,
+//! or if the administrator has given it up by removing that file alone.
 
 use super::inquiry::Finding;
 use crate::{RollbackDetector, state_files, trust::Trust};
@@ -40,13 +41,22 @@ impl PassedSoa {
         let boot_file = rollbacks.path().map(|path| path.with_extension("boot"));
         let noted = boot_file.as_ref().and_then(|path| fs::read(path).ok());
         let passed = Self { boot_file, ..Self::default() };
-        if rollbacks.floor.is_new() || (noted.is_some() && noted == fs::read(BOOT_ID).ok()) {
+        let is_given_up =
+            rollbacks.floor.create() && (noted.is_some() || passed.boot_file.is_none());
+        if is_given_up || (noted.is_some() && noted == fs::read(BOOT_ID).ok()) {
             passed.complete_floor();
+        } else if let Some(path) = &passed.boot_file {
+            let _only_the_next_run_suffers =
+                state_files::open_to_lock(path, File::options().write(true));
         }
         passed
     }
 
-    fn complete_floor(&self) {
+    pub fn is_floor_complete(&self) -> bool {
+        self.is_floor_complete.load(SeqCst)
+    }
+
+    pub fn complete_floor(&self) {
         if !self.is_floor_complete.swap(true, SeqCst)
             && let Some(path) = &self.boot_file
         {
@@ -69,7 +79,7 @@ impl PassedSoa {
             |it: &SignedSerial| newest == SignedSerial::of(apex) || it.fits(apex, &trust.key);
         let passed = newest.filter(|it| it.is_valid_at(now_s) && fits(it));
         let is_high_enough = finding.proof.seal().claim.height >= floor;
-        if passed.is_none() && is_high_enough && self.is_floor_complete.load(SeqCst) {
+        if passed.is_none() && is_high_enough && self.is_floor_complete() {
             (finding.withholds_serial, finding.height) = (false, finding.serial_height);
         }
         passed

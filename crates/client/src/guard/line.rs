@@ -385,7 +385,7 @@ fn challenge(core: &Core, testimony: &VerifiedReply) -> Option<Ask> {
     exists.then_some(Ask { wants: Wants::Digest, min_height })
 }
 
-fn about_apex(core: &Core, rtype: Rtype) -> Vec<u8> {
+pub(super) fn about_apex(core: &Core, rtype: Rtype) -> Vec<u8> {
     let mut message = MessageBuilder::new_vec().question();
     message.push((&core.trust.origin, rtype)).expect("a vector has room");
     message.finish()

@@ -12,6 +12,7 @@ mod gateway;
 mod hearing;
 mod inquiry;
 mod line;
+mod marked;
 mod metrics;
 mod relay;
 mod signed;
@@ -109,6 +110,7 @@ struct Core {
     transfers: transfer::Transfers,
     rollbacks: RollbackDetector,
     passed_soa: PassedSoa,
+    marked: marked::MarkedAnswers,
     /// How many [new rosters](RollbackDetector::new_rosters) no answer waits for any more.
     saved_rosters: std::sync::atomic::AtomicU64,
 }
@@ -197,6 +199,7 @@ impl Guard {
             gateway: Gateway::new(&cluster, key, plain_updates && tsig_key.is_none(), signed),
             tsig_key: tsig_key.unwrap_or_default(),
             transfers: transfer::Transfers::new(&cluster),
+            marked: marked::MarkedAnswers::open(trust.origin.clone(), &rollbacks),
             trust,
             rollbacks,
             passed_soa,

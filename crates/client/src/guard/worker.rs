@@ -7,9 +7,9 @@ use super::{
     gateway::{Room, Verdict},
     hearing::VerifiedReply,
     inquiry::{Finding, QuorumRead},
-    line::{Line, Rank},
+    line::{Line, Rank, about_apex},
 };
-use crate::trust::Vouched;
+use crate::{RollbackDetector, floor::Floor, trust::Vouched};
 use domain::base::iana::{Class, ExtendedErrorCode, OptRcode, Rtype};
 use septet_ledger::Site;
 use septet_server::{TRANSFER_PROHIBITED, tsig, uptime};
@@ -30,7 +30,7 @@ use std::{
 use tokio::{
     sync::{Mutex, Notify, mpsc},
     task::spawn_blocking,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 
 /// After this a query gets a marked answer or SERVFAIL. Hostile sites cannot hold up an honest
@@ -82,9 +82,29 @@ impl Worker {
     pub fn connect(self: &Arc<Self>) {
         let worker = self.clone();
         tokio::spawn(async move { worker.heartbeat.run().await });
+        let worker = self.clone();
+        tokio::spawn(async move { worker.complete_floor().await });
         for site in self.core.sites.numbers() {
             let worker = self.clone();
             tokio::spawn(async move { worker.line(site).run(&worker.core, &worker.probed).await });
+        }
+    }
+
+    /// Has the sites vouch for a serial, in case an outage comes before any client has asked for one.
+    async fn complete_floor(&self) {
+        const PAUSE: Duration = Duration::from_millis(50);
+        let (core, message) = (&*self.core, about_apex(&self.core, Rtype::SOA));
+        let query = Query::parse(&message).expect("it is a query");
+        while !core.passed_soa.is_floor_complete() {
+            let have_vouched = |it: Arc<Vouched>| core.sites.exposed_by_enough(1, &it) > 0;
+            if !core.trust.newest().is_some_and(have_vouched) {
+                sleep(PAUSE).await;
+            } else if let Some(finding) = self.inquire(&query).await.filter(|it| !it.marked) {
+                self.raise_floor(&finding).await;
+                core.passed_soa.complete_floor();
+            } else {
+                sleep(DEADLINE).await;
+            }
         }
     }
 
@@ -220,14 +240,23 @@ impl Worker {
         let trusts_one_site = core.mode != Mode::Fresh || core.serve_stale;
         let is_needed =
             finding.marked || (trusts_one_site && finding.proof.shows() != Shows::Leaves);
-        if is_needed && core.rollbacks.floor.flushed() < finding.height {
-            let (core, flushing, height) = (core.clone(), self.flushing.clone(), finding.height);
+        if is_needed {
+            self.flush(|it| &it.floor, finding.height).await;
+        }
+        if finding.marked {
+            self.flush(|it| &it.marked_floor, core.rollbacks.marked_floor.height()).await;
+        }
+    }
+
+    async fn flush(&self, floor: fn(&RollbackDetector) -> &Floor, height: u64) {
+        if floor(&self.core.rollbacks).flushed() < height {
+            let (core, flushing) = (self.core.clone(), self.flushing.clone());
             // In a task of its own, since nothing polls this one while its client takes no replies.
             let flush = tokio::spawn(async move {
                 let _turn = flushing.lock().await;
-                if core.rollbacks.floor.flushed() < height {
+                if floor(&core.rollbacks).flushed() < height {
                     // The thread that saves the seals reports a failure.
-                    let _ = spawn_blocking(move || core.rollbacks.floor.flush()).await;
+                    let _ = spawn_blocking(move || floor(&core.rollbacks).flush()).await;
                 }
             });
             let _ = flush.await;
@@ -250,6 +279,9 @@ impl Worker {
         let other_soa = (finding.withholds_serial && query.edns().is_some())
             .then(|| core.passed_soa.choose(&mut finding, &core.trust, floor, now_s))
             .flatten();
+        if finding.marked {
+            core.marked.note(query, &finding.proof, finding.serial_height, &core.rollbacks);
+        }
         self.raise_floor(&finding).await;
         core.passed_soa.note(&finding, &core.trust);
 

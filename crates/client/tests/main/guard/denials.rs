@@ -21,7 +21,7 @@ fn doubt(stage: &Stage, height: u64) {
     SITES.into_iter().for_each(|site| stage.show(site, in_outage(version(height, 10), false)));
 }
 
-async fn start(stage: &Stage, folder: &Path) -> Guard {
+pub async fn start(stage: &Stage, folder: &Path) -> Guard {
     let (rollbacks, _) = RollbackDetector::open(folder, &cluster(stage.ports()), &zone_key());
     let guard = start_guard(stage.ports().collect(), Mode::Fresh, rollbacks);
     until("the sites are in reach", async || guard.in_reach() == SITES).await;
@@ -65,10 +65,19 @@ async fn a_serial_that_only_the_seal_has_shown_does_not_fall_in_a_denial() {
     assert_eq!(serial_in_denial(&guard).await, Some(11));
 }
 
+/// Only the sites that were lost had sealed serial 13.
 #[tokio::test]
-async fn a_guard_that_has_passed_on_no_soa_shows_that_of_the_sites_also_after_a_restart() {
+async fn a_guard_whose_folder_is_lost_shows_the_sites_soa_only_once_its_floor_is_given_up() {
     let (stage, folder) = (Stage::new(&SITES), tempfile::tempdir().unwrap());
+    let lost = tempfile::tempdir().unwrap();
+    SITES.into_iter().for_each(|site| stage.show(site, in_outage(version(13, 10), true)));
+    assert_eq!(serial(&start(&stage, lost.path()).await).await, Marked(13));
     doubt(&stage, 12);
+    for _ in 0..2 {
+        let guard = start(&stage, folder.path()).await;
+        assert_eq!(serial_in_denial(&guard).await, None, "the serial has fallen");
+    }
+    fs::remove_file(folder.path().join(format!("{}.floor", hex::encode(zone_key().0)))).unwrap();
     for _ in 0..2 {
         let guard = start(&stage, folder.path()).await;
         assert_eq!((serial_in_denial(&guard).await, guard.flushed_floor()), (Some(12), 12));

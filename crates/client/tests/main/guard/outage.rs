@@ -330,25 +330,22 @@ async fn a_boast_under_an_old_key_does_not_make_an_early_version_count_as_expose
 
 /// Two sites show a change that no other has, while only one honest site is in reach.
 #[tokio::test]
-#[should_panic(expected = "the referral has gone back")]
-async fn known_bug_766_a_referral_does_not_go_back() {
-    let stage = Stage::new(&[1, 2, 3]);
-    (1..=2).for_each(|site| stage.show(site, in_outage(version(11, 11), true)));
-    stage.show(3, in_outage(version(10, 10), true));
-    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
-    assert_eq!(ink(&guard).await, Marked(11));
-    (1..=2).for_each(|site| stage.show(site, in_outage(version(10, 10), true)));
-    assert_ne!(ink(&guard).await, Marked(10), "the referral has gone back");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the serial has fallen")]
-async fn known_bug_766_the_serial_does_not_fall_if_the_state_is_lost() {
-    let stage = Stage::new(&[1, 2, 3]);
-    let at_a_new_guard = async |height| {
-        (1..=3).for_each(|site| stage.show(site, in_outage(version(height, 10), true)));
-        serial(&stage.guard(Mode::Fresh, &[1, 2, 3]).await).await
+async fn a_referral_does_not_go_back_nor_after_a_restart() {
+    let (stage, folder) = (Stage::new(&[1, 2, 3]), tempfile::tempdir().unwrap());
+    let show = |sites: &[u8], height| {
+        sites.iter().for_each(|site| stage.show(*site, in_outage(version(height, height), true)));
     };
-    assert_eq!(at_a_new_guard(11).await, Marked(11));
-    assert_ne!(at_a_new_guard(10).await, Marked(10), "the serial has fallen");
+    show(&[1, 2], 11);
+    show(&[3], 10);
+    let guard = super::denials::start(&stage, folder.path()).await;
+    assert_eq!(ink(&guard).await, Marked(11));
+    show(&[1, 2], 10);
+    let below = ask(&guard, "www.INK.quill.", Rtype::A);
+    assert_eq!(tokio::join!(ink(&guard), below), (Failed, Failed), "the referral has gone back");
+    assert_eq!(ask(&guard, "none.quill.", Rtype::NS).await, Marked(10));
+    drop(guard);
+    let guard = super::denials::start(&stage, folder.path()).await;
+    assert_eq!(ink(&guard).await, Failed, "the referral has gone back");
+    show(&[3], 11);
+    assert_eq!(ink(&guard).await, Marked(11));
 }
