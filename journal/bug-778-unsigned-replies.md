@@ -1,11 +1,21 @@
-# Bug 778: previews, histories and the status can be forged on the path (open)
+# Bug 778: previews, histories and the status could be forged on the path (partly open)
 
 **Found by** a model that read the code and the manual.
 
-**How it showed.** Only by reading, and with fake sites.
+**How it showed.** By reading, and with fake sites. Someone on the path could invent a name's history, have an order written without its condition, call a decided order void, or have the level raised before the sites knew it.
 
-**Cause.** These replies are plain HTTP.
+**Cause.** These replies were plain HTTP.
 
-**Fix.** None was tried. A history could come with its proof under a seal, and the others under the sites' voting keys.
+**Fix.** A request with a nonce in the header `septet-nonce` gets a signature in `septet-signature`. It covers the nonce, the path, the status and both bodies, under the site's voting key.
+One layer signs for all the operators' routes and the status, and `client/src/signed.rs` checks them all. The client first learns the roster from f + 1 sites' newest seals, so old stolen keys do not add up.
 
-**Test.** `known_bug_778_a_history_that_nobody_has_signed_is_not_believed`.
+Sites of 0.1.0 sign nothing, and a forger could pose as one. So unsigned replies count only if that seal shows a level below 8. A claim to know level 8 must be signed at every level.
+
+Merkle proofs would need no site's word. But a preview is the result of running an order, and a site's release is in no trie.
+
+**Tests.** `a_history_counts_only_if_its_sites_have_signed_it_for_this_request` was seen to fail without the check. `nobody_on_the_path_can_say_that_a_site_knows_level_8` has the raise.
+
+**Cost.** One more round trip for each question. A site that replies without a signature is asked again for a second. `raise-level` takes a site without a key in force for silent.
+
+**What remains.** `septet status` shows unsigned reports, since it matters most for sites that have no key: those that load, stand in or have withdrawn. A rescue asks such sites too, and `cluster-file` takes `query_wait_ms` from the status.
+Below level 8 the other replies can be forged as well. `known_bug_778_a_status_that_nobody_has_signed_is_not_shown` shows the first.

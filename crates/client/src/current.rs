@@ -8,7 +8,7 @@
 //! that seal and a later one of the same history, by height and by date. From level 8 on the later seal
 //! must be the version's own, so that its [pauses](SealedPauses) decide, whatever the clocks did.
 
-use crate::{Cluster, ReplicaEntry, http};
+use crate::{Cluster, ReplicaEntry, http, signed::Signers};
 use septet_ledger::{
     SealedPauses, Site,
     update::acknowledgment::{Acknowledgment, Finding, fence_digest},
@@ -89,13 +89,13 @@ impl Present {
 
 /// The sites that show by now all that was saved before this call. Only their silence about a change
 /// or a decision means that there is none. Empty if too few sites have a lease. Blocks.
-pub(crate) fn up_to_date(cluster: &Cluster) -> Vec<Site> {
+pub(crate) fn up_to_date(cluster: &Cluster, signers: &Signers) -> Vec<Site> {
     let present = cluster.zone_key().ok().and_then(|key| Present::ask_all(cluster, key));
     let sites = http::at_all(cluster, |site| {
         let fence = present.as_ref()?.0.iter().find(|it| it.site == site.id)?.fence;
         for tries in 0..TRIES {
             thread::sleep(tries * PAUSE);
-            if http::status_of(site)?.height >= fence {
+            if signers.status(site)?.height >= fence {
                 return Some(site.id);
             }
         }
@@ -130,7 +130,8 @@ impl Statement {
         let (fence, signed): (u64, String) =
             http::ask(site, &format!("/fence/{nonce}"), MAX_FENCE_BYTES)?;
         let signed: Acknowledgment = borsh::from_slice(&hex::decode(signed).ok()?).ok()?;
-        let (newest, roster) = http::newest_seal(cluster, zone_key, site, nonce)?;
+        let http::NewestSeal { sealed: newest, roster, .. } =
+            http::newest_seal(cluster, zone_key, site, nonce)?;
         let update = fence_digest(nonce, fence);
         let finding = Finding { zone_key, update, rcode: 0, extended_error: 0 };
         let is_signed = roster.has_signed(site.id, &finding, &signed.signature);

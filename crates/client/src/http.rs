@@ -3,7 +3,7 @@
 use crate::{Cluster, ReplicaEntry, trust::Vouched};
 use borsh::BorshDeserialize;
 use septet_ledger::{
-    PausesProof, SealedPauses, Site, Status,
+    Level, PausesProof, SealedPauses, Site, Status,
     update::acknowledgment::{Finding, SealedRoster, newest_digest},
 };
 use septet_zone::ZoneKey;
@@ -14,6 +14,7 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
+use ureq::{config::ConfigBuilder, typestate::AgentScope};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest silence in the middle of a reply.
@@ -22,7 +23,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(15);
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// Once enough sites have answered, the rest get as long again, and this.
 const STRAGGLER: Duration = Duration::from_millis(100);
-const MAX_STATUS_BYTES: u64 = 64 * 1024;
+pub(crate) const MAX_STATUS_BYTES: u64 = 64 * 1024;
 
 /// What each replica says of itself, in the order of [`Cluster::replicas`]: `None` for one that
 /// does not answer. Asks all at once, and blocks for three seconds at most.
@@ -49,25 +50,36 @@ pub fn status_of(replica: &ReplicaEntry) -> Option<Status> {
 pub fn seals(cluster: &Cluster) -> Vec<(Site, SealedPauses)> {
     let Ok(key) = cluster.zone_key() else { return Vec::new() };
     let nonce = rand::random();
-    let ask = |it: &ReplicaEntry| Some((it.id, newest_seal(cluster, key, it, nonce)?.0));
+    let ask = |it: &ReplicaEntry| Some((it.id, newest_seal(cluster, key, it, nonce)?.sealed));
     at_all(cluster, ask).into_iter().flatten().collect()
 }
 
-/// One site's part of [`seals`], with the roster of that seal.
+/// A site's newest seal, with the roster and the level of its version.
+pub(crate) struct NewestSeal {
+    pub sealed: SealedPauses,
+    pub roster: Vouched,
+    pub level: Option<Level>,
+}
+
+/// One site's part of [`seals`].
 pub(crate) fn newest_seal(
     cluster: &Cluster,
     key: ZoneKey,
     replica: &ReplicaEntry,
     nonce: u64,
-) -> Option<(SealedPauses, Vouched)> {
+) -> Option<NewestSeal> {
     let (proof, signature, voting_keys): (PausesProof, _, _) =
         ask_encoded(replica, &format!("/seal?{nonce}"))?;
-    let sealed = proof.verify(&cluster.origin, &key)?;
+    let (level, sealed) = (proof.level(), proof.verify(&cluster.origin, &key)?);
     let roster = SealedRoster { seal: sealed.seal.clone(), voting_keys };
     let update = newest_digest(nonce, &sealed.seal);
     let finding = Finding { zone_key: key, update, rcode: 0, extended_error: 0 };
     let roster = Vouched::new(roster, &cluster.origin, &key)?;
-    roster.has_signed(replica.id, &finding, &signature).then_some((sealed, roster))
+    roster.has_signed(replica.id, &finding, &signature).then_some(NewestSeal {
+        sealed,
+        roster,
+        level,
+    })
 }
 
 /// The JSON at `path`, if it comes within three seconds.
@@ -165,13 +177,15 @@ pub(crate) fn agent(timeout: Duration) -> ureq::Agent {
 
 /// One for a reply that may begin only after a `wait`.
 pub(crate) fn patient_agent(timeout: Duration, wait: Duration) -> ureq::Agent {
+    config(timeout, wait).build().new_agent()
+}
+
+pub(crate) fn config(timeout: Duration, wait: Duration) -> ConfigBuilder<AgentScope> {
     // Neither a proxy from the environment nor a hostile replica's redirect may send us elsewhere.
-    let config = ureq::Agent::config_builder()
+    ureq::Agent::config_builder()
         .proxy(None)
         .max_redirects(0)
         .timeout_connect(Some(CONNECT_TIMEOUT))
         .timeout_per_read(Some(READ_TIMEOUT + wait))
         .timeout_global(Some(timeout + wait))
-        .build();
-    config.new_agent()
 }

@@ -44,6 +44,7 @@ mod receipt;
 mod rollback;
 pub mod salvage;
 pub mod script;
+mod signed;
 mod state_files;
 mod tally;
 #[cfg(feature = "testing")]
@@ -63,6 +64,7 @@ pub use key::RegistrarKey;
 pub use pipeline::{Finished, Pipeline};
 pub use receipt::{InvalidReceipt, Receipt};
 pub use rollback::{Rollback, RollbackDetector};
+pub use signed::signed_status;
 pub use tally::Outcome;
 pub use trust::RECENT;
 pub use update::{DEFAULT_LIFETIME, SignedUpdate, Update};

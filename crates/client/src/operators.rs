@@ -1,6 +1,6 @@
 //! What operators ask of the HTTP ports. All calls block, and trust no single site.
 
-use crate::{Cluster, ReplicaEntry, current, http};
+use crate::{Cluster, ReplicaEntry, current, http, signed::Signers};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{
     Roster, RosterProof, Site, Standing,
@@ -64,6 +64,7 @@ pub fn submit(
 pub struct Hindsight<'a> {
     cluster: &'a Cluster,
     key: ZoneKey,
+    signers: Option<Signers<'a>>,
     up_to_date: Vec<Site>,
 }
 
@@ -78,22 +79,25 @@ pub enum Fate {
 impl<'a> Hindsight<'a> {
     /// It knows of all that was saved before this call.
     pub fn new(cluster: &'a Cluster, key: ZoneKey) -> Self {
-        Self { cluster, key, up_to_date: current::up_to_date(cluster) }
+        let signers = Signers::ask(cluster);
+        let up_to_date = signers.iter().flat_map(|it| current::up_to_date(cluster, it)).collect();
+        Self { cluster, key, signers, up_to_date }
     }
 
     /// None if too few sites tell.
     pub fn fate(&self, proposal: &Proposal) -> Option<Fate> {
-        let Self { cluster, key, up_to_date } = self;
+        let Self { cluster, key, signers, up_to_date } = self;
         let bare = Mandate { proposal: proposal.clone(), approvals: Vec::new() };
         let (body, deadline) = (borsh::to_vec(&bare).ok()?, Instant::now() + http::REQUEST_TIMEOUT);
         let are_denials = http::at_all(cluster, |site| {
             while up_to_date.contains(&site.id) && Instant::now() < deadline {
-                let request = http::agent(http::REQUEST_TIMEOUT).post(http::url(site, "/mandate"));
-                match request.send(&body) {
-                    Err(ureq::Error::StatusCode(NO_DECISION)) => return Some(true),
-                    Err(ureq::Error::StatusCode(_)) => thread::sleep(ASK_AGAIN),
-                    reply => {
-                        let shown: SealedDecision = decode(reply.ok()?.into_body())?;
+                let reply =
+                    signers.as_ref()?.request(site, "/mandate", Some(&body), MAX_DECISION_BYTES)?;
+                match reply.status {
+                    NO_DECISION => return Some(true),
+                    401.. => thread::sleep(ASK_AGAIN),
+                    _ => {
+                        let shown: SealedDecision = borsh::from_slice(&reply.body).ok()?;
                         return shown.verify(proposal, &cluster.origin, key).map(|_| false);
                     }
                 }
@@ -114,14 +118,15 @@ impl<'a> Hindsight<'a> {
 
 /// What `action` would do now, as f + 1 sites tell alike. Of two such answers the later one counts.
 pub fn preview(cluster: &Cluster, action: &Action) -> Option<Preview> {
+    let (signers, body) = (Signers::ask(cluster)?, borsh::to_vec(action).ok()?);
     for tries in 0..PREVIEW_TRIES {
         thread::sleep(tries * ASK_AGAIN);
         let began = Instant::now();
-        let mut told: Vec<Preview> = thread::scope(|scope| {
-            let ask = |replica| scope.spawn(move || post(replica, "/preview", action));
-            let asked = Vec::from_iter(cluster.replicas.iter().map(ask));
-            asked.into_iter().filter_map(|thread| thread.join().ok()?).collect()
+        let told = http::at_all(cluster, |site| {
+            let reply = signers.request(site, "/preview", Some(&body), MAX_DECISION_BYTES)?;
+            borsh::from_slice::<Preview>(reply.content()?).ok()
         });
+        let mut told = Vec::from_iter(told.into_iter().flatten());
         told.sort_by_key(|preview| std::cmp::Reverse(preview.height));
         told.iter_mut().for_each(|preview| preview.height = 0);
         let is_vouched = |k: &usize| {
@@ -201,9 +206,10 @@ pub fn zone_keys(sites: &Cluster, cluster: &septet_ledger::Cluster) -> Option<Zo
 ///
 /// Rule: they are all only if f + 1 sites that are up to date deny each other change, told or not.
 pub fn history(cluster: &Cluster, name: &Name) -> Option<(History, bool)> {
-    let up_to_date = current::up_to_date(cluster);
+    let signers = Signers::ask(cluster)?;
+    let up_to_date = current::up_to_date(cluster, &signers);
     let path = format!("/history/{}", hex::encode(name.as_slice()));
-    let replies = http::ask_all::<History>(cluster, &path, MAX_HISTORY_BYTES);
+    let replies = signers.ask_all::<History>(&path, MAX_HISTORY_BYTES);
     let told = cluster.replicas.iter().zip(replies).filter_map(|(site, it)| Some((site.id, it?)));
     let told =
         Vec::from_iter(told.map(|(site, it)| (site, it.since_s, BTreeSet::from_iter(it.events))));
@@ -229,7 +235,7 @@ pub fn history(cluster: &Cluster, name: &Name) -> Option<(History, bool)> {
 /// role. Their counts may differ while the key is in use, and the median is given.
 pub fn standing(cluster: &Cluster, signer: &Name) -> Option<Standing> {
     let path = format!("/standing/{}", hex::encode(signer.as_slice()));
-    let told = http::ask_all(cluster, &path, MAX_DECISION_BYTES);
+    let told = Signers::ask(cluster)?.ask_all(&path, MAX_DECISION_BYTES);
     vouched_standing(cluster, told.into_iter().flatten().collect())
 }
 

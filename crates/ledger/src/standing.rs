@@ -1,4 +1,4 @@
-//! What a replica tells of each key's role and brake. Nothing here is authenticated.
+//! What a replica tells of each key's role and brake.
 
 use crate::{
     State, books, census,

@@ -6,7 +6,9 @@ use septet_ledger::{
     Account, Level, Pauses, Progress, Registrar, Status,
     history::{Event, History},
     undelegated,
-    update::acknowledgment::{Acknowledgment, Finding, SealedRoster, fence_digest, newest_digest},
+    update::acknowledgment::{
+        Acknowledgment, Exchange, Finding, SealedRoster, fence_digest, newest_digest,
+    },
 };
 use septet_zone::{
     Claim, Owner, Pending, Seal, Trie, Validity, proof::ProvenLeaf, testing::LocalSigner,
@@ -167,6 +169,16 @@ fn serve_all(
     seal: impl Fn(Option<u64>) -> String + Send + 'static,
     image: impl Fn(Option<Summary>) -> Vec<u8> + Send + 'static,
 ) -> u16 {
+    serve_signing(status, fence, seal, image, |_| None)
+}
+
+fn serve_signing(
+    status: Status,
+    fence: impl Fn(u64) -> String + Send + 'static,
+    seal: impl Fn(Option<u64>) -> String + Send + 'static,
+    image: impl Fn(Option<Summary>) -> Vec<u8> + Send + 'static,
+    sign: impl Fn(Exchange) -> Option<Acknowledgment> + Send + 'static,
+) -> u16 {
     // A name's history takes the place of the image.
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let port = listener.local_addr().unwrap().port();
@@ -190,7 +202,13 @@ fn serve_all(
                 }
                 None => status.clone(),
             };
-            let head = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", body.len());
+            let nonce = head.iter().find_map(|it| it.strip_prefix("septet-nonce: ")?.parse().ok());
+            let exchange =
+                |nonce| Exchange { nonce, path, request: &[], status: 200, reply: &body };
+            let signed = nonce.map(exchange).and_then(&sign).map_or(String::new(), |it| {
+                format!("septet-signature: {}\r\n", hex::encode(borsh::to_vec(&it).unwrap()))
+            });
+            let head = format!("HTTP/1.1 200 OK\r\n{signed}Content-Length: {}\r\n\r\n", body.len());
             let _ = (&stream).write_all(&[head.as_bytes(), &body].concat());
         }
     });
@@ -489,19 +507,74 @@ fn a_names_history_has_every_saved_change_or_says_that_it_may_not() {
     assert_eq!(told(&[current, current, liar]), Some(2));
 }
 
-/// Someone on the path passes the sites' signed statements on, and replaces their histories.
+/// Someone on the path passes the sites' other statements on, and replaces their histories.
 #[test]
-#[should_panic(expected = "a forgery is believed")]
-fn known_bug_778_a_history_that_nobody_has_signed_is_not_believed() {
-    let event = Event { number: 0, time_s: 9, by: "nobody".into(), what: "deleted".into() };
-    let forged = serde_json::to_vec(&History { since_s: 0, events: vec![event] }).unwrap();
-    let ports = [1, 2, 3, 4].map(|id| {
-        let fence = move |nonce| signed_fence(id, 1, Some(5), nonce);
-        fenced_replica((id, 5), fence, (Sealed::at(4), forged.clone(), Sealed::at(4)))
+fn a_history_counts_only_if_its_sites_have_signed_it_for_this_request() {
+    type Forgery = fn(&mut Exchange, u8) -> Option<(u8, u8)>;
+    let is_believed = |level, forge: Forgery| {
+        let ports = [1, 2, 3, 4].map(|id| {
+            let sign = move |mut exchange: Exchange| {
+                let is_status = exchange.path == "/status";
+                let (site, incarnation) =
+                    if is_status { (id, 2) } else { forge(&mut exchange, id)? };
+                let roster = Sealed { incarnation, ..Sealed::at(4) }.roster();
+                let (zone_key, update) = (signing::zone_key(), exchange.digest());
+                let finding = Finding { zone_key, update, rcode: 0, extended_error: 0 };
+                let signature = finding.sign(site, &signing::identity(site, incarnation));
+                Some(Acknowledgment { signature, roster })
+            };
+            serve_signing(
+                Status { height: 5, ..Status::default() },
+                move |nonce| signed_fence(id, 2, Some(5), nonce),
+                move |nonce| Sealed { level, incarnation: 2, ..Sealed::at(5) }.shown_by(id, nonce),
+                |_| serde_json::to_vec(&History { since_s: 0, events: Vec::new() }).unwrap(),
+                sign,
+            )
+        });
+        operators::history(&cluster(ports), &name("ink.quill")).map(|(_, is_whole)| is_whole)
+    };
+    assert_eq!(is_believed(Level::V8, |_, id| Some((id, 2))), Some(true));
+    assert_eq!(is_believed(Level::V7, |_, _| None), Some(true), "release 0.1.0 signs nothing");
+    let forgeries: [(&str, Forgery); 6] = [
+        ("no signature", |_, _| None),
+        ("one site's key", |_, _| Some((1, 2))),
+        ("earlier keys", |_, id| Some((id, 1))),
+        ("a recorded reply", |it, id| {
+            it.nonce = 0;
+            Some((id, 2))
+        }),
+        ("another name's reply", |it, id| {
+            it.path = "/history/00";
+            Some((id, 2))
+        }),
+        ("another body", |it, id| {
+            it.reply = b"{}";
+            Some((id, 2))
+        }),
+    ];
+    for (what, forge) in forgeries {
+        assert_eq!(is_believed(Level::V8, forge), None, "a forgery is believed: {what}");
+    }
+}
+
+#[test]
+fn nobody_on_the_path_can_say_that_a_site_knows_level_8() {
+    let ports = [(1, Level::V7), (2, Level::V7), (3, Level::V8)].map(|(id, max_level)| {
+        let seal = move |nonce| Sealed::at(5).shown_by(id, nonce);
+        serve_all(
+            Status { max_level, ..Status::default() },
+            |_| "null".into(),
+            seal,
+            |_| Vec::new(),
+        )
     });
-    let told = operators::history(&cluster(ports), &name("ink.quill"));
-    assert!(
-        !told.is_some_and(|(it, is_whole)| is_whole && it.events.len() == 1),
-        "a forgery is believed"
-    );
+    let reports = septet_client::signed_status(&cluster(ports.into_iter().chain([DEAD])));
+    assert_eq!(Vec::from_iter(reports.iter().map(Option::is_some)), [true, true, false, false]);
+}
+
+#[test]
+#[should_panic(expected = "a forgery is shown")]
+fn known_bug_778_a_status_that_nobody_has_signed_is_not_shown() {
+    let reports = status(&cluster([honest(5), DEAD, DEAD, DEAD]));
+    assert!(reports[0].is_none(), "a forgery is shown");
 }

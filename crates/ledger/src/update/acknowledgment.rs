@@ -184,6 +184,29 @@ pub fn newest_digest(nonce: u64, seal: &Seal) -> [u8; 32] {
     crate::digest("septet 1 newest seal", &(nonce, seal))
 }
 
+/// An HTTP request and its reply. A site signs them if the request has a nonce.
+#[derive(BorshSerialize)]
+#[allow(missing_docs, reason = "they are HTTP's words")]
+pub struct Exchange<'a> {
+    pub nonce: u64,
+    pub path: &'a str,
+    pub request: &'a [u8],
+    pub status: u16,
+    pub reply: &'a [u8],
+}
+
+impl Exchange<'_> {
+    /// The request's header with the nonce, in decimal.
+    pub const NONCE: &'static str = "septet-nonce";
+    /// The reply's header with the [`Acknowledgment`], in hexadecimal.
+    pub const SIGNATURE: &'static str = "septet-signature";
+
+    /// Takes the place of a [`digest`], with NOERROR.
+    pub fn digest(&self) -> [u8; 32] {
+        crate::digest("septet 1 http exchange", self)
+    }
+}
+
 /// The data of [`OPTION`] in a reply.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Acknowledgment {

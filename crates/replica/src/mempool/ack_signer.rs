@@ -77,10 +77,10 @@ impl AckSigner {
         Some(with_clean_stack(|| SizeClaim::sign(cluster, &version, *site, bytes, &key)))
     }
 
-    /// The encoded [`Acknowledgment`] of [a fence](acknowledgment::fence_digest).
-    pub fn sign_fence(&self, nonce: u64, height: u64) -> Option<Vec<u8>> {
+    /// The encoded [`Acknowledgment`] of a statement such as [a fence](acknowledgment::fence_digest).
+    pub fn sign_statement(&self, digest: Hash) -> Option<Vec<u8>> {
         let mut verdict = Verdict { rcode: Rcode::NOERROR, reason: None, option: None };
-        self.sign(vec![(acknowledgment::fence_digest(nonce, height), None, &mut verdict)]);
+        self.sign(vec![(digest, None, &mut verdict)]);
         verdict.option.map(|(_, signed)| signed)
     }
 

@@ -15,7 +15,9 @@ use commonware_utils::sync::Mutex;
 use futures::StreamExt;
 use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
-use septet_ledger::{PausesProof, Phase, Problem, Status, Version};
+use septet_ledger::{
+    PausesProof, Phase, Problem, Status, Version, update::acknowledgment::fence_digest,
+};
 use septet_protocol::encode;
 use septet_server::{Capacity, Entrance, Hatch, Listener, Slot, settings::Networks, totals};
 use septet_zone::trie::Summary;
@@ -100,12 +102,13 @@ pub async fn serve(
     listed: Networks,
     circumstances: Arc<Circumstances>,
 ) -> io::Result<()> {
+    let signed = axum::middleware::from_fn_with_state(replica.clone(), super::signed::sign);
     let operators = super::operators::routes(replica.clone(), export_to.clone());
     let page = super::page::routes(replica.clone());
     let exports = Exports::default();
     let port = Arc::new(Port { circumstances, replica, export_to, exports });
     let routes = Router::new()
-        .route("/status", get(status))
+        .route("/status", get(status).route_layer(signed.clone()))
         .route("/seal", get(seal))
         .route("/keys", get(registrars_keys))
         .route("/fence/{nonce}", get(signed_fence))
@@ -116,7 +119,7 @@ pub async fn serve(
         .route("/state", get(zone))
         .route("/changes", get(zone))
         .with_state(port.clone())
-        .merge(operators)
+        .merge(operators.route_layer(signed))
         .merge(page);
     let is_listed = |address| {
         listed.contains(address)
@@ -265,8 +268,12 @@ async fn signed_fence(
     State(port): State<Arc<Port>>,
     Path(nonce): Path<u64>,
 ) -> Json<Option<(u64, String)>> {
-    let sign =
-        |height| Some((height, hex::encode(port.replica.ack_signer.sign_fence(nonce, height)?)));
+    let sign = |height| {
+        Some((
+            height,
+            hex::encode(port.replica.ack_signer.sign_statement(fence_digest(nonce, height))?),
+        ))
+    };
     Json(fence(State(port.clone())).await.and_then(sign))
 }
 

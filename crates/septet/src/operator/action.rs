@@ -364,7 +364,7 @@ fn parse_ttl(text: &str) -> Result<u32> {
 
 /// The reading that f + 1 sites have reached. A higher one would keep an order from aging.
 fn odometer_s(sites: &septet_client::Cluster) -> Result<u64> {
-    let reports = septet_client::status(sites).into_iter().flatten();
+    let reports = septet_client::signed_status(sites).into_iter().flatten();
     let mut readings = Vec::from_iter(reports.filter_map(|report| report.odometer_s));
     readings.sort_unstable();
     let reached = readings.into_iter().nth_back(sites.replicas.len().saturating_sub(1) / 3);

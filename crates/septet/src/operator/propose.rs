@@ -6,7 +6,7 @@ use super::{
     order::{Order, ask_each},
     parent, rollover, words,
 };
-use crate::{process::note, roster};
+use crate::{cluster_file::learn_key, process::note, roster};
 use anyhow::{Context, Result, bail, ensure};
 use septet_client::operators::{preview, zone_keys};
 use septet_ledger::{
@@ -41,7 +41,12 @@ impl Inquiry {
         genesis_file: &Path,
         wish: Wish,
     ) -> Result<Vec<Action>> {
-        let sites = self.sites(cluster, genesis_file)?;
+        let mut sites = self.sites(cluster, genesis_file)?;
+        let needs_sites = matches!(wish, Wish::TakeDateBack | Wish::RaiseLevel { .. })
+            || !(self.unchecked || matches!(wish, Wish::Freeze));
+        if needs_sites && sites.dnskey.is_empty() {
+            learn_key(cluster, &mut sites);
+        }
         match wish.list()? {
             Some((verb, names)) => {
                 self.check_list(cluster, &sites, names.parts(&verb, &cluster.origin)?)

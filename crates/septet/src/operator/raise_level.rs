@@ -18,7 +18,7 @@ pub(super) fn check_order(
 ) -> Result<()> {
     // Of f + 1 sites one is honest.
     let count = |is_so: &dyn Fn(Level) -> bool| {
-        septet_client::status(sites).iter().flatten().filter(|it| is_so(it.level)).count()
+        septet_client::signed_status(sites).iter().flatten().filter(|it| is_so(it.level)).count()
     };
     let needed = action.min_level();
     if needed > cluster.genesis.first_level() && count(&|level| level < needed) > cluster.faults() {
@@ -45,7 +45,7 @@ pub(super) fn check(
         sites.origin == cluster.origin && sites.replicas.len() == count,
         "the cluster file and the genesis file are of different clusters"
     );
-    judge(&septet_client::status(sites), cluster.faults(), level, without)
+    judge(&septet_client::signed_status(sites), cluster.faults(), level, without)
 }
 
 /// `reports` has an entry for each site, in order.

@@ -162,7 +162,7 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
         // Silent sites make each question take seconds, so these are asked meanwhile.
         let (cluster, name) = (own.clone(), signer.clone());
         let asking = thread::spawn(move || {
-            (septet_client::status(&cluster), operators::standing(&cluster, &name))
+            (septet_client::signed_status(&cluster), operators::standing(&cluster, &name))
         });
         let tell = move |done| _ = teller.try_send(done);
         let zone = septet_client::fetch(&own, WANTED, tell)?;
