@@ -207,7 +207,9 @@ impl Plan {
             // The history has an order for a host under the host's name.
             let hosts = old.records.iter().chain(&new.records).map(|it| &it.name);
             let known_owner = files.listed(name).or((!is_backend).then_some(&new.owner));
-            let may_own = |it| known_owner.is_none_or(|known| registrars[&it] == known);
+            let may_own = |it| {
+                known_owner.is_none_or(|known| registrars.get(&it).is_some_and(|it| it == known))
+            };
             let of_age = [name].into_iter().chain(hosts).find_map(|it| {
                 let if_new = later.filter(|_| old.owner.is_empty());
                 later?.obstacle(it).or_else(|| if_new?.obstacle_to_creation(it, may_own))
