@@ -573,6 +573,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1040](bug-1040-second-hold-during-a-sync.md): `sync` deleted a name that got a second hold during the run.
 - [Bug 1041](bug-1041-order-for-an-odd-name.md): `set-records` misread a name with `;`, `"` or `(`.
 - [Bug 1042](bug-1042-large-held-name-stops-an-undo.md): one large held name stopped an undo with edited files.
+- [Bug 1043](bug-1043-old-export-with-a-large-rrset.md): an export of `9c93cd50` with over 100 addresses of one host did not import.
 - [What the fixes since 0.1.0 cost](cost-of-level-8.md).
 - [Bug 990](bug-990-snapshot-from-before-the-upgrade.md): a snapshot from before the upgrade ignores its witness.
 - [Bug 1013](bug-1013-barred-survivor.md): a survivor whose replica was kept down darkens an outage (open).

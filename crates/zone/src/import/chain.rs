@@ -76,7 +76,7 @@ pub(super) struct Chain {
     /// By key tag, how long its last signature was in Base64.
     signature_lengths: BTreeMap<u16, usize>,
     /// The line of the last signature that was as long as the one before by the same key.
-    whole_signature_line: u64,
+    pub whole_signature_line: u64,
     unreadable: Option<Fault>,
     /// How many links list the type RRSIG.
     links_of_signed_names: usize,

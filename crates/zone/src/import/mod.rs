@@ -177,6 +177,8 @@ fn build(
     let open_entry = frame.ends_in_mid_line().then_some(last_line);
     zone.open_end = open_entry.and(Name::from_octets(last_name.clone().into()).ok());
     let is_signed = chain.is_signed() || open_entry.is_some_and(|line| chain.breaks_off_on(line));
+    // An export without a frame ends with a signature, unless records were appended.
+    let ends_as_export = frame.is_export() || chain.whole_signature_line == last_line;
     // The chain promises the records that were left out.
     let is_excused = !zone.unusable.is_empty() && frame.is_proven_whole();
     if gap.is_none() && is_signed && !is_excused && !frame.is_export() && !frame.is_edited() {
@@ -201,7 +203,7 @@ fn build(
     // Rule: every backup can be restored. A cluster may hold such records from a lower level.
     if is_flawed
         && zone.is_as_exported
-        && contents.signatures.cover(&draft, &leaves, frame.is_export())
+        && contents.signatures.cover(&draft, &leaves, ends_as_export)
     {
         let kept = unloadable.take().into_iter().chain(remarks.too_large);
         zone.notes

@@ -61,14 +61,14 @@ impl Signatures {
     }
 
     /// Whether the key that sealed the file has signed every RRset outside the delegations.
-    /// An unloadable delegation passes only if the file `has_checksum`, since no key signs glue.
-    pub fn cover(&self, zone: &Draft, leaves: &[&[u8]], has_checksum: bool) -> bool {
+    /// An unloadable delegation passes only if the file `ends_as_export`, since no key signs glue.
+    pub fn cover(&self, zone: &Draft, leaves: &[&[u8]], ends_as_export: bool) -> bool {
         let Some(key) = self.key_of_seal(zone.origin()) else { return false };
         let signer = Signer::with(zone.origin().clone(), key.id());
         leaves.par_iter().all(|value| {
             let leaf = Leaf::new(value);
             if leaf.is_delegation() {
-                return has_checksum
+                return ends_as_export
                     || matches!(zone.find(&Node::decode(value).name), Place::Delegation { delegation, .. }
                         if loadable::check_counts(&delegation.records).is_ok());
             }

@@ -205,6 +205,7 @@ fn unloadable_data_is_restored_only_as_a_cluster_has_signed_it() {
         assert!(import(text + &with_glue).is_err());
     }
     assert!(import(exported(&with_glue)).is_ok());
+    assert!(import(without_comments(&exported(&with_glue))).is_ok(), "bug 1043");
     assert!(import(flawed + "_seal TXT septet=1\n").is_err());
 }
 
