@@ -68,7 +68,6 @@ pub(super) fn restored_at(level: Level, zone: &str, owners: &str) -> anyhow::Res
 /// What an import of its backup lacks or adds, and what `sync` would do with that backup.
 pub(super) fn flaws_of_backup(it: &Registry) -> Vec<String> {
     let [zone, owners] = it.export();
-    // An import gives the registry the names of its own addresses that a delegation uses.
     let as_imported = |it: &Registry| {
         Vec::from_iter(it.content().iter().map(|line| {
             let mut fields = Vec::from_iter(line.split('\t'));
@@ -76,14 +75,13 @@ pub(super) fn flaws_of_backup(it: &Registry) -> Vec<String> {
             if let [_, ttl, _, "DNSKEY" | "CDNSKEY" | "CDS", ..] = &mut fields[..] {
                 *ttl = "";
             }
-            fields.join("\t").replace("- reserved", "@ reserved")
+            fields.join("\t")
         }))
     };
-    let (old, mut new) = match restored(&zone, &owners) {
+    let (old, new) = match restored(&zone, &owners) {
         Ok(new) => (as_imported(it), as_imported(&new)),
         Err(error) => return vec![format!("{error:#}")],
     };
-    new.retain(|line| old.contains(line) || !line.ends_with(" @"));
     let plan = it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap());
     let lines = old.iter().chain(&new).filter(|line| !old.contains(line) || !new.contains(line));
     lines.cloned().chain(plan.changes().map(|change| format!("sync: {change}"))).collect()

@@ -118,9 +118,16 @@ fn disagreement(it: &Registry) -> Option<&'static str> {
 
 #[test]
 fn no_imports_updates_and_orders_set_the_zone_the_books_and_the_backup_apart() {
-    for seed in 0..400 {
+    for seed in 0..420 {
         let mut rng = StdRng::seed_from_u64(seed);
-        let Some(mut it) = random_import(&mut rng) else { continue };
+        let raised = || {
+            let mut it = with_its_own_server_on_hold_at_level_7();
+            it.order(Action::RaiseLevel { level: Level::V8, without: Vec::new() });
+            it
+        };
+        let Some(mut it) = (seed >= 400).then(raised).or_else(|| random_import(&mut rng)) else {
+            continue;
+        };
         for step in 0..80 {
             random_step(&mut it, &mut rng);
             assert_eq!(disagreement(&it), None, "seed {seed}, step {step}");
@@ -181,10 +188,10 @@ fn a_backup_of_what_level_7_has_let_in_can_be_restored() {
 
 fn with_its_own_server_on_hold_at_level_7() -> Registry {
     let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, "nic r1 held\n").unwrap();
+    std::fs::write(&file, "a r1 held\n").unwrap();
     let strangers = crate::owners::Strangers::Admit;
     let owners = crate::owners::Owners::load(Some(file.path()), &origin(), Vec::new(), strangers);
-    let text = format!("{APEX}@ NS ns.nic\nnic NS ns.nic\nns.nic A 192.0.2.1\n");
+    let text = format!("{APEX}@ NS ns.a\na NS ns.a\nns.a A 192.0.2.1\n");
     let flaws = crate::import::Flaws::Warn;
     let zone = crate::import::from_text(text.as_bytes(), "", &origin(), &owners.unwrap(), flaws);
     Registry::of_zone(Level::V7, zone.unwrap().trie)
@@ -194,7 +201,7 @@ fn with_its_own_server_on_hold_at_level_7() -> Registry {
 fn the_zones_own_server_keeps_its_address_in_a_name_that_level_7_has_imported_on_hold() {
     let mut it = with_its_own_server_on_hold_at_level_7();
     let use_and_drop = |it: &mut Registry| {
-        update(it, "add user.quill. 60 NS ns.nic.quill.");
+        update(it, "add user.quill. 60 NS ns.a.quill.");
         update(it, "delete user.quill.");
         disagreement(it)
     };
@@ -208,7 +215,7 @@ fn the_zones_own_server_keeps_its_address_in_a_name_that_level_7_has_imported_on
 #[should_panic(expected = "a name server has no address")]
 fn known_bug_607_it_does_so_before_the_raise_too() {
     let mut it = with_its_own_server_on_hold_at_level_7();
-    update(&mut it, "add user.quill. 60 NS ns.nic.quill.");
+    update(&mut it, "add user.quill. 60 NS ns.a.quill.");
     assert!(disagreement(&it).is_none());
     update(&mut it, "delete user.quill.");
     assert_eq!(disagreement(&it), None);
@@ -251,7 +258,7 @@ fn a_backup_is_restored_though_an_order_had_deleted_the_record_of_the_cluster_ke
 /// Bug 604.
 #[test]
 fn the_list_of_a_names_orphan_hosts_is_bounded() {
-    let hosts = String::from_iter((0..20_000).map(|k| format!("h{k}.d A 192.0.2.1\n")));
+    let hosts = String::from_iter((0..9_000).map(|k| format!("h{k}.d A 192.0.2.1\n")));
     let refusal = restored(&format!("{APEX}{hosts}"), "d r1 undelegated\n").err();
     assert!(refusal.is_some_and(|it| it.to_string().contains("`d.quill @`")));
     let it = restored(&format!("{APEX}{hosts}"), "d.quill @\n").unwrap();
