@@ -117,15 +117,33 @@ fn it_also_removes_an_overlooked_record_from_a_name_that_was_registered_on_hold(
     it.send(2, "release lab~").unwrap();
 }
 
-/// Bug 881.
-#[test]
-fn the_history_tells_of_a_hidden_delegation_that_the_step_removes() {
+fn with_hidden_delegation() -> Registry {
     let mut it = with_overlooked_host(Level::V7);
     order(&mut it.log, give("lab.quill.", "r2")).unwrap();
     it.send(2, "add lab~ 60 NS a.").unwrap();
     it.send(2, "delete lab~\ndelete a.ns.lab~").unwrap();
     it.send(1, "add shop.ns.lab~ 60 NS a.").unwrap();
     it.send(2, "add lab~ 60 NS b.").unwrap();
+    it
+}
+
+#[test]
+#[should_panic(expected = "a saved delegation is gone")]
+fn known_bug_881_the_step_keeps_a_hidden_delegation() {
+    let mut it = with_hidden_delegation();
+    let has_it = |log: &Log| {
+        let zone = Draft::new(name("quill."), log.state().zone.clone());
+        zone.leaf(name("shop.ns.lab.quill.").as_slice()).is_some()
+    };
+    assert!(has_it(&it.log));
+    raise(&mut it.log);
+    assert!(has_it(&it.log), "a saved delegation is gone");
+}
+
+/// Bug 881.
+#[test]
+fn the_history_tells_of_a_hidden_delegation_that_the_step_removes() {
+    let mut it = with_hidden_delegation();
     raise(&mut it.log);
     let history = septet_ledger::history::History::of(it.log.state(), &name("shop.ns.lab.quill."));
     let last = history.events.last().unwrap();
@@ -216,6 +234,15 @@ fn a_held_name_with_many_hosts_can_be_shrunk_and_released() {
     for lines in ["add h9.d~ 60 A 192.0.2.9", &Vec::from_iter(gather).join("\n")] {
         assert_eq!(it.send(1, lines), Err(Refusal::TooMuchGlue));
     }
+}
+
+#[test]
+#[should_panic(expected = "TooMuchRewriting")]
+fn known_bug_610_an_update_can_hold_a_name_whose_many_hosts_are_all_in_use() {
+    let hosts =
+        String::from_iter((0..600).map(|k| format!("h{k}.d A 192.0.2.1\nu{k} NS h{k}.d\n")));
+    let mut it = Registry::of(Level::V8, &format!("d NS a.\n{hosts}"));
+    assert_eq!(it.send(1, "hold d~"), Ok(()));
 }
 
 #[test]
