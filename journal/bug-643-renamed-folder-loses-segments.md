@@ -11,8 +11,8 @@ Links inside the renamed folder would travel with it, but once it is put back it
 
 **Cost.** A renamed folder keeps one copy of the zone on the disk, as it does for a small zone, until the administrator deletes its links. The warden's warning names them.
 
-**What remains.** A single `data/N` that is moved out of `data/` before a warden has seen it is not protected. The warden cannot tell it from a deleted one.
+**A folder that leaves `data/`** was not protected at first, since the warden cannot tell it from a deleted one. It now keeps the segments of both, unless it has deleted the folder itself.
+Each folder of links names its own inode and that of its data folder in an extended attribute. If only the second has changed, the folder was moved. If both have, all of `data/` was copied.
+So an administrator who deletes `data/N` must also delete the links that the warning names. A file system without extended attributes has no such protection.
 
-**Test.** warden: `a_renamed_data_folder_finds_its_segments_when_it_is_put_back`.
-
-`known_bug_643_so_does_one_that_was_moved_out_of_data` shows what remains.
+**Tests.** warden: `a_renamed_data_folder_finds_its_segments_when_it_is_put_back`, and `a_folder_that_was_moved_out_of_data_finds_its_segments_when_it_is_put_back`, which was the expected failure.

@@ -10,4 +10,4 @@
 
 **Test.** `a_secret_is_overwritten_under_its_second_name_too`.
 
-**Limits.** A file that both has a second name and is read-only is still only removed.
+**A read-only one** was at first still only removed. The warden now makes it writable, opens it, and gives it its mode back: `a_secret_that_is_read_only_and_has_a_second_name_is_overwritten_too`.

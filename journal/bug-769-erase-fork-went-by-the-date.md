@@ -14,4 +14,8 @@ Ending the replica only while the warden reads the seals would not do, since its
 
 **Cost.** The site neither votes nor answers from the order until its successor is in force, so that recovery needs five other sites. A forked site did neither before.
 
-**What remains.** A folder whose two seal files are destroyed while its site is down is [protected only as far as a candidate can load it](bug-94-cold-candidate-erases-a-history.md).
+**Destroyed seals.** A folder whose two seal files were destroyed while its site was down was [protected only as far as a candidate could load it](bug-94-cold-candidate-erases-a-history.md).
+The warden now copies each seal that it follows into an extended attribute of the folder, and reads that if the files have none. The witness's seal would not do, since its pauses are only the replica's word.
+lab: `a_site_keeps_its_history_if_its_seals_are_destroyed_while_it_is_down`.
+
+**What remains.** The copy is up to a second old, and is not flushed. Keeping every folder that has no seal would let a thief hold its disk full.

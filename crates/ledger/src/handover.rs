@@ -15,6 +15,8 @@ pub const LOST_VOTES: &str = "lost-votes";
 /// A warden that answers [`Report::Vote`] sets this variable for its replica, to the incarnation's
 /// last [`crate::Watermark`] in hex, or to nothing. A replica of release 0.1.0 would refuse an option.
 pub const WATERMARK_VARIABLE: &str = "SEPTET_WATERMARK";
+/// A warden sets this one to an uptime in ms, after which a scout has seen a quorum of other sites seal.
+pub const QUORUM_SEEN_VARIABLE: &str = "SEPTET_QUORUM_SEEN";
 
 /// In a data folder. One of them begins with the [`StoredSeal`] of the newest version there.
 pub const SEAL_FILES: [&str; 2] = ["seal-0", "seal-1"];
@@ -164,6 +166,8 @@ pub enum Report {
     /// The log of that version has taken a ticket under the site's key for this other incarnation.
     /// With it comes the encoding of that version's [`crate::RosterProof`].
     Ticketed(Member, #[serde(with = "hex")] Vec<u8>),
+    /// It could not bind its port for mirrors, and its sandbox lets it try no more.
+    NoFeedPort,
     /// It has obeyed [`Order::Serve`].
     Serving,
     /// It answers for the site, but the log does not name the key that it proves to mirrors, so it wants

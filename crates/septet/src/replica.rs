@@ -4,7 +4,7 @@ use crate::process;
 use anyhow::{Context, Result};
 use septet_ledger::{
     Level, Watermark,
-    handover::{Report, WATERMARK_VARIABLE},
+    handover::{QUORUM_SEEN_VARIABLE, Report, WATERMARK_VARIABLE},
 };
 use septet_protocol::outage::Policy;
 use septet_replica::{
@@ -83,6 +83,9 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     let memory_bytes = septet_warden::memory_bytes(&config)?;
     let mirrors =
         config.mirrors.clone().map(|it| (FeedPort::bind(it.listen, options.incarnation), it.admit));
+    if mirrors.as_ref().is_some_and(|(feed, _)| feed.port.descriptors().is_empty()) {
+        crate::scout::report(&Report::NoFeedPort)?;
+    }
     // The sandbox forbids that question.
     let synchronized =
         septet_server::is_clock_synchronized().then(|| septet_replica::Confirmation {
@@ -104,6 +107,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     let may_be_paused = config.may_be_paused(&cluster.genesis.sites);
     let witnessed = std::env::var(WATERMARK_VARIABLE).ok().map(hex::decode).transpose()?;
     let watermark = witnessed.as_deref().and_then(Watermark::decode);
+    let quorum_seen_ms = std::env::var(QUORUM_SEEN_VARIABLE).ok().and_then(|it| it.parse().ok());
     septet_replica::process::run(Setup {
         replaced,
         predecessors,
@@ -133,6 +137,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         confirmation: options.confirmed,
         synchronized,
         awake_since: options.awake_since.map(std::time::Duration::from_millis),
+        quorum_seen: quorum_seen_ms.map(std::time::Duration::from_millis),
         watermark: watermark.or(options.watermark.map(|it| *it)),
         has_witness: witnessed.is_some(),
         conduct,

@@ -5,16 +5,21 @@
 //! scout can open no file, so nothing that they have left reaches it. It asks at the other sites'
 //! transfer ports, as a candidate does.
 
+mod kept_down;
 mod watch;
 
 use anyhow::{Context, Result, ensure};
+use kept_down::{KeptDown, Port};
 use nix::errno::Errno;
 use septet_ledger::{
     Cluster, SizeClaim,
     handover::{Order, Report},
 };
 use septet_protocol::wire::{Reply, Request};
-use septet_warden::{Handout, machine::HANDOVER_TIMEOUT};
+use septet_warden::{
+    Handout,
+    machine::{HANDOVER_TIMEOUT, Policy},
+};
 use std::{
     io::{self, Read, Write},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream, UdpSocket},
@@ -43,6 +48,7 @@ pub(crate) fn run(keeps_watch: bool) -> Result<()> {
 /// Returns when every look for [`HANDOVER_TIMEOUT`] has found f + 1 sites each with a newer seal than it had.
 ///
 /// Rule: it waits for no quorum, or two sites could keep a thief in place by their silence.
+/// But it does wait while f sites show that their own replicas are [kept down](KeptDown).
 fn scout(keeps_watch: bool) -> Result<()> {
     let handout = Handout::receive(io::stdin().lock())?;
     septet_warden::limit_scouts_resources(&handout.config)?;
@@ -53,10 +59,12 @@ fn scout(keeps_watch: bool) -> Result<()> {
     septet_warden::confine_to_network(&ports)?;
     if keeps_watch {
         let sealed_height = |port: &_| Some(newest_seal(cluster, *port)?.0);
-        let has_keys = |port: &_| size_claim(cluster, *port).is_some();
+        let has_keys = |port: &_| port_at(cluster, *port) == Port::Voter;
         return watch::report(cluster, &sites, sealed_height, has_keys);
     }
     let (mut before, mut moving_since) = (vec![None; sites.len()], None);
+    let mut kept_down = KeptDown::new(sites.len(), cluster.faults());
+    let look_at_ports = || ask_all(&sites, |port| port_at(cluster, port));
     loop {
         let mut look = Look::at(cluster, &sites);
         // Rule: the replicas may be why few sites are heard, so the warden may pause them.
@@ -76,7 +84,11 @@ fn scout(keeps_watch: bool) -> Result<()> {
         let has_moved = look.has_moved(cluster.faults(), &before);
         before.iter_mut().zip(look.heights).for_each(|(old, new)| *old = new.max(*old));
         moving_since = has_moved.then(|| moving_since.unwrap_or_else(Instant::now));
-        if moving_since.is_some_and(|since| since.elapsed() >= HANDOVER_TIMEOUT) {
+        let lag = || thread::sleep(Policy::lag_of(handout.config.id));
+        if kept_down.leaves_room(&look.ports)
+            && moving_since.is_some_and(|since| since.elapsed() >= HANDOVER_TIMEOUT)
+            && kept_down.leaves_room_after(lag, look_at_ports)
+        {
             return report(&Report::LogMoves);
         }
         thread::sleep(INTERVAL);
@@ -88,6 +100,7 @@ struct Look {
     /// For each site, if it has answered.
     heights: Vec<Option<u64>>,
     state_bytes: Option<u64>,
+    ports: Vec<[Port; 2]>,
     /// One of them has shown a seal of the whole zone.
     is_founded: bool,
 }
@@ -102,12 +115,15 @@ impl Look {
             Some(height)
         };
         thread::scope(|scope| {
-            let ask_size = |port| scope.spawn(move || size_claim(cluster, port));
-            let claims = Vec::from_iter(sites.as_flattened().iter().copied().map(ask_size));
+            let ask_size = |port| scope.spawn(move || ask(cluster, port, Request::Size));
+            let asking = Vec::from_iter(sites.as_flattened().iter().copied().map(ask_size));
             let heights = survey(sites, height);
-            let claims = Vec::from_iter(claims.into_iter().filter_map(|it| it.join().ok()?));
+            let replies = Vec::from_iter(asking.into_iter().map(join));
+            let ports =
+                replies.as_chunks().0.iter().map(|it| it.each_ref().map(Port::of)).collect();
+            let claims = Vec::from_iter(replies.into_iter().filter_map(size_claim));
             let state_bytes = SizeClaim::proven(cluster, &claims);
-            Self { heights, state_bytes, is_founded: is_founded.load(Relaxed) }
+            Self { heights, state_bytes, ports, is_founded: is_founded.load(Relaxed) }
         })
     }
 
@@ -153,15 +169,23 @@ fn survey(
     sites: &[[SocketAddr; 2]],
     ask: impl Fn(SocketAddr) -> Option<u64> + Sync,
 ) -> Vec<Option<u64>> {
+    ask_all(sites, ask).into_iter().map(|[first, second]| first.max(second)).collect()
+}
+
+fn ask_all<T: Send>(
+    sites: &[[SocketAddr; 2]],
+    ask: impl Fn(SocketAddr) -> T + Sync,
+) -> Vec<[T; 2]> {
     let ask = &ask;
     thread::scope(|scope| {
         let ask_site = |ports: &[_; 2]| ports.map(|port| scope.spawn(move || ask(port)));
         let replies = Vec::from_iter(sites.iter().map(ask_site));
-        let highest = |both: [thread::ScopedJoinHandle<_>; 2]| {
-            both.into_iter().filter_map(|reply| reply.join().ok()?).max()
-        };
-        replies.into_iter().map(highest).collect()
+        replies.into_iter().map(|both| both.map(join)).collect()
     })
+}
+
+fn join<T>(thread: thread::ScopedJoinHandle<T>) -> T {
+    thread.join().expect("a panic ends the process")
 }
 
 /// The height of the newest seal at `port`, checked, and whether it covers the whole zone.
@@ -170,8 +194,12 @@ fn newest_seal(cluster: &Cluster, port: SocketAddr) -> Option<(u64, bool)> {
     summary.verify(cluster).is_ok().then_some((summary.seal.claim.height, summary.seal.claim.whole))
 }
 
-fn size_claim(cluster: &Cluster, port: SocketAddr) -> Option<SizeClaim> {
-    let Ok(Reply::Size(claim)) = ask(cluster, port, Request::Size) else { return None };
+fn port_at(cluster: &Cluster, port: SocketAddr) -> Port {
+    Port::of(&ask(cluster, port, Request::Size))
+}
+
+fn size_claim(reply: Result<Reply>) -> Option<SizeClaim> {
+    let Ok(Reply::Size(claim)) = reply else { return None };
     Some(*claim)
 }
 
@@ -273,7 +301,7 @@ mod tests {
 
     fn look(heights: &[u64]) -> Look {
         let heights = heights.iter().copied().map(Some).collect();
-        Look { heights, state_bytes: None, is_founded: true }
+        Look { heights, state_bytes: None, ports: Vec::new(), is_founded: true }
     }
 
     /// The survivors would all be suspended, and their candidates given up.

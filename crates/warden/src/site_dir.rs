@@ -29,6 +29,7 @@ const MAX_STAMP_BYTES: u64 = 256;
 /// first run, and a folder of secrets the identity in its ticket, or nothing before it has one.
 const NUMBER_ATTRIBUTE: &str = "user.septet.incarnation";
 const TICKET_ATTRIBUTE: &str = "user.septet.ticket";
+const SEAL_ATTRIBUTE: &str = "user.septet.seal";
 
 /// The folder of one site.
 #[derive(Clone, Debug)]
@@ -429,7 +430,10 @@ impl Folder {
             dir.exists().then(|| format!("{} is no incarnation's: {advice}", dir.display()))
         };
         let kept = crate::segments::kept::folders(self).map(|links| {
-            (links, "it has the segments of a renamed folder, so keep or delete it with that")
+            (
+                links,
+                "it has the segments of a renamed or moved folder, so keep or delete it with that",
+            )
         });
         folders.chain(kept).filter_map(warning).collect()
     }
@@ -438,6 +442,17 @@ impl Folder {
     pub(crate) fn claim(&self, number: u64) {
         let (dir, value) = (self.data_of(number), number.to_be_bytes());
         let _unsupported = lsetxattr(dir, NUMBER_ATTRIBUTE, &value, XattrFlags::CREATE);
+    }
+
+    /// Keeps a copy of a `seal` that this data folder has stored, where its replica cannot change it.
+    pub(crate) fn note_seal(&self, number: u64, seal: &[u8]) {
+        let _unsupported =
+            lsetxattr(self.data_of(number), SEAL_ATTRIBUTE, seal, XattrFlags::empty());
+    }
+
+    /// The last such copy.
+    pub(crate) fn noted_seal(&self, number: u64) -> Option<Vec<u8>> {
+        attribute(&self.data_of(number), SEAL_ATTRIBUTE)
     }
 
     /// Notes for a later warden the `identity` in an incarnation's ticket, which is empty if it has none.
@@ -476,8 +491,8 @@ impl Folder {
     }
 }
 
-fn attribute(dir: &Path, name: &str) -> Option<Vec<u8>> {
-    let mut value = [0; 32];
+pub(crate) fn attribute(dir: &Path, name: &str) -> Option<Vec<u8>> {
+    let mut value = [0; 4 << 10];
     let length = lgetxattr(dir, name, &mut value[..]).ok()?;
     Some(value[..length].into())
 }

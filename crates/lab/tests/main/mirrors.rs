@@ -136,9 +136,9 @@ fn is_reported_as_serving(cluster: &Cluster) -> bool {
     mirrors.first().expect("the status has no mirror").silent_ms.is_some_and(|ms| ms < 2_000)
 }
 
+/// Bug 686.
 #[test]
-#[should_panic(expected = "the mirror stays dark")]
-fn known_bug_686_a_mirror_answers_after_a_recovery_at_which_its_port_was_busy() {
+fn a_mirror_answers_after_a_recovery_at_which_its_port_was_busy() {
     let cluster = Cluster::builder().sites(4).mirrors(1).args(["--refresh", "off"]).start();
     let mirror = cluster.description().mirrors[0].dns_address();
     expect_fresh(&cluster, mirror, "first.quill.");
@@ -149,7 +149,7 @@ fn known_bug_686_a_mirror_answers_after_a_recovery_at_which_its_port_was_busy() 
     drop(other_program);
     add(&cluster, "second.quill.");
     let answer = || ask(mirror, "second.quill.").filter(|it| it.rcode == Rcode::NOERROR);
-    assert!(poll(Duration::from_secs(5), answer).is_some(), "the mirror stays dark");
+    assert!(poll(PATIENCE, answer).is_some(), "the mirror stays dark");
 }
 
 /// Bug 686.

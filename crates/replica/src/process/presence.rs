@@ -19,12 +19,20 @@ const PERIOD: Duration = Duration::from_secs(5);
 
 /// Tells `outage` what an earlier run has left in `folder`, and keeps that up to date on a thread of
 /// its own. An incarnation that `is_new` comes into force only through a quorum, and has missed nothing then.
-pub fn keep(folder: &Path, outage: &Arc<OutageState>, is_new: bool) -> io::Result<()> {
+/// Nor has a replica that was down missed anything before the uptime `quorum_seen`.
+pub fn keep(
+    folder: &Path,
+    outage: &Arc<OutageState>,
+    is_new: bool,
+    quorum_seen: Option<Duration>,
+) -> io::Result<()> {
     let (path, mut last_ms) = (folder.join("present"), [0; 8]);
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
     let is_read = file.as_ref().is_ok_and(|it| it.read_exact_at(&mut last_ms, 0).is_ok());
     let away_ms = as_ms(SystemTime::now()).abs_diff(u64::from_le_bytes(last_ms));
-    if !is_new && (!is_read || Duration::from_millis(away_ms) >= LONG_ABSENCE) {
+    let has_run = is_read && Duration::from_millis(away_ms) < LONG_ABSENCE;
+    let has_watched = quorum_seen.is_some_and(|at| septet_server::since_boot() < at + LONG_ABSENCE);
+    if !is_new && !has_run && !has_watched {
         outage.note_absence();
     }
     let (file, state) = (file?, Arc::downgrade(outage));

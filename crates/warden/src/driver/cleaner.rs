@@ -106,9 +106,12 @@ impl Task {
             _ if Inode::at(&path).is_some_and(|found| Some(found) != self.meant) => Ok(()),
             Job::EraseSecrets(_) => erase_secrets(&path),
             Job::Announce(_) => Ok(()),
-            Job::DeleteData(number) => delete_data(&path, shrinker).map(|()| {
-                segments::set_aside(folder, number).into_iter().for_each(|it| shrinker.unlink(it));
-            }),
+            Job::DeleteData(number) => {
+                segments::kept::forget_owner(folder, number);
+                let links =
+                    delete_data(&path, shrinker).map(|()| segments::set_aside(folder, number));
+                links.map(|links| links.into_iter().for_each(|it| shrinker.unlink(it)))
+            }
         };
         let error = removed.err().map(|error| format!("{error:#}"));
         let before = std::mem::replace(&mut *self.error(), error.clone());
@@ -289,15 +292,18 @@ fn remove_entries(
     Ok(None)
 }
 
-/// The mode of a file with a second name is left as it is.
+/// A file with a second name gets its mode back once it is open.
 fn open_plain(folder: &OwnedFd, name: &CStr) -> Option<File> {
     let about = fstatat(folder, name, AtFlags::AT_SYMLINK_NOFOLLOW).ok()?;
-    let is_plain = about.st_mode & S_IFMT == S_IFREG && about.st_nlink <= 1;
-    if is_plain && !about.st_mode & (S_IRUSR | S_IWUSR) != 0 {
-        let _not_ours =
-            fchmodat(folder, name, Mode::S_IRUSR | Mode::S_IWUSR, FchmodatFlags::FollowSymlink);
+    let set_mode =
+        |mode| fchmodat(folder, name, Mode::from_bits_truncate(mode), FchmodatFlags::FollowSymlink);
+    let is_shut = about.st_mode & S_IFMT == S_IFREG && !about.st_mode & (S_IRUSR | S_IWUSR) != 0;
+    let is_changed = is_shut && set_mode(about.st_mode | S_IRUSR | S_IWUSR).is_ok();
+    let opened = openat(folder, name, OFlag::O_RDWR | UNFOLLOWED, Mode::empty());
+    if is_changed && about.st_nlink > 1 {
+        let _ = set_mode(about.st_mode);
     }
-    let file = File::from(openat(folder, name, OFlag::O_RDWR | UNFOLLOWED, Mode::empty()).ok()?);
+    let file = File::from(opened.ok()?);
     file.metadata().is_ok_and(|about| about.is_file()).then_some(file)
 }
 
@@ -498,6 +504,24 @@ mod tests {
         erase_secrets(&top).unwrap();
         assert_eq!(io::read_to_string(still_open).unwrap(), "\0".repeat(6));
         assert_eq!(fs::metadata(&bait).unwrap().mode() & 0o777, 0o400);
+    }
+
+    /// Bug 763. Root may write to any file, so the test's thread gives that right up.
+    #[test]
+    fn a_secret_that_is_read_only_and_has_a_second_name_is_overwritten_too() {
+        use std::os::unix::fs::PermissionsExt;
+        nix::unistd::setfsuid(65534.into());
+        let dir = tempfile::tempdir().unwrap();
+        let [top, copy, key] = ["1", "copy", "site.key"].map(|it| dir.path().join(it));
+        fs::create_dir(&top).unwrap();
+        for (file, bytes) in [(&copy, 65), (&key, 32)] {
+            fs::write(file, vec![1; bytes]).unwrap();
+            fs::set_permissions(file, fs::Permissions::from_mode(0o400)).unwrap();
+            fs::hard_link(file, top.join(format!("summands-{bytes}"))).unwrap();
+        }
+        erase_secrets(&top).unwrap();
+        assert_eq!(fs::metadata(&key).unwrap().mode() & 0o777, 0o400);
+        assert_eq!([copy, key].map(|it| fs::read(it).unwrap()), [vec![0; 65], vec![1; 32]]);
     }
 
     /// A recursive removal overflows its thread's stack here, or runs out of descriptors.

@@ -57,14 +57,19 @@ pub(super) fn verify(seal: &[u8], cluster: &Cluster) -> Option<SealedPauses> {
     StoredSeal::decode(seal)?.verify(cluster)
 }
 
-/// The seals in data folder `number`, and the faults in reading them.
+/// The seals in data folder `number`, and the faults in reading them. If its files have none, the
+/// warden's own copy stands in, which may be a second older.
 fn seals_in(
     folder: &Folder,
     number: u64,
     cluster: &Cluster,
 ) -> impl Iterator<Item = Result<SealedPauses>> {
     let files = SEAL_FILES.map(|it| folder.data_of(number).join(it));
-    files.into_iter().filter_map(|file| read(&file, cluster).transpose())
+    let mut seals = Vec::from_iter(files.iter().filter_map(|file| read(file, cluster).transpose()));
+    if seals.is_empty() {
+        seals.extend(folder.noted_seal(number).and_then(|it| verify(&it, cluster)).map(Ok));
+    }
+    seals.into_iter()
 }
 
 /// The data folders that an operator has given up with `--erase-fork`.
@@ -146,6 +151,17 @@ impl Warden {
         let goes_on = |it: &SealedPauses| it.height() > last.height() && it.agrees_with(last);
         if let Some(shown) = self.shown_by(number).filter(goes_on) {
             self.followed = Some((number, shown));
+            self.copy_seal_of(number);
+        }
+    }
+
+    /// A thread of its own does that, since the disk may hang.
+    fn copy_seal_of(&mut self, number: u64) {
+        let Some(child) = self.children.get(&number) else { return };
+        if self.seal_copier.as_ref().is_none_or(|it| it.is_finished()) {
+            let (folder, seal) = (self.folder.clone(), child.shown_seal.clone());
+            let copy = move || folder.note_seal(number, &seal);
+            self.seal_copier = std::thread::Builder::new().spawn(copy).ok();
         }
     }
 

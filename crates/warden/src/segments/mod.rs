@@ -56,6 +56,7 @@ impl Keeper {
     ) -> io::Result<Self> {
         let links = Links {
             folder: folder.clone(),
+            incarnation,
             own: folder.segments_of(incarnation),
             data: folder.data_of(incarnation),
             sources: sources.iter().map(|source| folder.segments_of(*source)).collect(),
@@ -65,6 +66,7 @@ impl Keeper {
         let (channel, links) = (Arc::new(channel), Arc::new(links));
         let keeper = Self { channel: channel.clone(), links: links.clone() };
         thread::Builder::new().name("segments".into()).spawn(move || {
+            kept::note_owner(&links.folder, incarnation);
             let _ended = links.serve(&channel);
             channel.shutdown(Shutdown::Both)
         })?;
@@ -87,6 +89,7 @@ impl Drop for Keeper {
 
 struct Links {
     folder: Folder,
+    incarnation: u64,
     own: PathBuf,
     data: PathBuf,
     sources: Vec<PathBuf>,
@@ -140,6 +143,7 @@ impl Links {
             fs::metadata(&self.data)?;
             let made = files::create_private_dir(&self.own);
             made.map_err(|error| error.downcast().unwrap_or_else(io::Error::other))?;
+            kept::note_owner(&self.folder, self.incarnation);
         }
         Ok(())
     }

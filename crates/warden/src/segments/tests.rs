@@ -142,9 +142,9 @@ fn only_a_segment_that_goes_unasked_counts_as_lost() {
     assert!(replica.keeper.has_lost_a_segment());
 }
 
+/// Bug 643.
 #[test]
-#[should_panic(expected = "the moved folder has lost its segment")]
-fn known_bug_643_so_does_one_that_was_moved_out_of_data() {
+fn a_folder_that_was_moved_out_of_data_finds_its_segments_when_it_is_put_back() {
     let dir = tempfile::tempdir().unwrap();
     let folder = &Folder::new(dir.path());
     let name = Replica::new(folder, 1, &[]).write(BYTES).unwrap();
@@ -160,4 +160,19 @@ fn known_bug_643_so_does_one_that_was_moved_out_of_data() {
         Replica::new(folder, 1, &[]).open(name).is_some(),
         "the moved folder has lost its segment"
     );
+}
+
+#[test]
+fn no_segments_are_kept_for_a_copy_of_all_data_or_for_a_folder_that_the_warden_deletes() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = &Folder::new(dir.path());
+    let name = Replica::new(folder, 1, &[]).write(BYTES).unwrap();
+    let mut copy = std::process::Command::new("sh");
+    copy.args(["-ec", "mv data old; cp -a old data"]).current_dir(dir.path());
+    assert!(copy.status().unwrap().success());
+    assert!(Replica::new(folder, 1, &[]).open(name).is_some());
+    kept::link(folder).unwrap();
+    kept::forget_owner(folder, 1);
+    fs::remove_dir(folder.data_of(1)).unwrap();
+    assert_eq!((set_aside(folder, 1).len(), kept::folders(folder).count()), (1, 0));
 }

@@ -148,6 +148,7 @@ fn the_seal_of_each_version_is_in_the_folder_before_that_counts_as_stored() {
 fn a_successor_that_already_has_its_ticket_does_not_cost_the_history() {
     let (cluster, _) = restore(&[1, 2, 3]);
     shell(&cluster, 4, "mv data/1/seal-* .");
+    remove_copy_of_seal(&cluster);
     force_a_cold_candidate(&cluster);
     (1..=2).for_each(|site| cluster.start(site));
     wait_until("it has a ticket", || cluster.log(4).contains("ticket signed"));
@@ -226,8 +227,24 @@ fn a_fork_that_a_running_site_has_shown_is_not_forgotten_when_the_site_stops() {
     report_as_thief(&cluster, 4, &[Report::Forked(borsh::to_vec(&proof).unwrap())]);
     cluster.stop(4);
     shell(&cluster, 4, "rm data/1/seal-*");
+    remove_copy_of_seal(&cluster);
     let mut warm = cluster.site_command("recover", 4).stderr(Stdio::null()).spawn().unwrap();
     kill_warm_candidates(&cluster);
     expect_folder_kept(&cluster, "data/1");
     warm.kill().and_then(|()| warm.wait()).unwrap();
+}
+
+fn remove_copy_of_seal(cluster: &Cluster) {
+    let script = "import os; os.setxattr('data/1', 'user.septet.seal', b'')";
+    shell(cluster, 4, &format!("python3 -c \"{script}\""));
+}
+
+/// Bug 769.
+#[test]
+fn a_site_keeps_its_history_if_its_seals_are_destroyed_while_it_is_down() {
+    let cluster = roll_back(&[1, 2, 3]);
+    shell(&cluster, 4, "rm data/1/seal-*");
+    force_a_cold_candidate(&cluster);
+    (1..=3).for_each(|site| cluster.start(site));
+    expect_folder_kept(&cluster, "data/1");
 }
