@@ -301,7 +301,16 @@ impl LastChangesProof {
             let list = head.get(&books::owner_key(books::IDLE_DELETIONS, owner))?;
             Some((owner, books::decode(list)))
         };
-        let idle_deletions = books::owners_with(&head, books::HISTORY).filter_map(read).collect();
+        let (mut idle_deletions, mut dropped_deletions) =
+            (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for (by, IdleDeletions { names, dropped }) in
+            books::owners_with(&head, books::HISTORY).filter_map(read)
+        {
+            names
+                .into_iter()
+                .for_each(|(name, at)| idle_deletions.entry(name).or_default().push(at));
+            dropped_deletions.extend(dropped.map(|at| (by, at)));
+        }
         Some(LastChanges {
             claim,
             has_earlier_life,
@@ -309,6 +318,7 @@ impl LastChangesProof {
             totals,
             pages: pages?,
             idle_deletions,
+            dropped_deletions,
         })
     }
 }
@@ -322,7 +332,9 @@ pub struct LastChanges {
     cluster: [u8; 8],
     totals: Totals,
     pages: Trie,
-    idle_deletions: BTreeMap<Owner, IdleDeletions>,
+    /// The [`IdleDeletions`] of all registrars.
+    idle_deletions: BTreeMap<[u8; 8], Vec<Moment>>,
+    dropped_deletions: Vec<(Owner, Moment)>,
 }
 
 impl LastChanges {
@@ -353,12 +365,11 @@ impl LastChanges {
         changes: Option<u64>,
         time_ms: u64,
     ) -> Option<bool> {
-        let (key, is_later) = (short_key(name), |moment| is_after(moment, changes, time_ms));
-        let mut known = self.idle_deletions.values().flat_map(|list| &list.names);
-        let is_known = known.any(|it| it.0 == key && is_later(it.1));
-        let mut lists = self.idle_deletions.iter();
+        let is_later = |at: &Moment| is_after(*at, changes, time_ms);
+        let is_known =
+            self.idle_deletions.get(&short_key(name)).is_some_and(|it| it.iter().any(is_later));
         let is_in_doubt =
-            lists.any(|(by, list)| list.dropped.is_some_and(is_later) && may_own(*by));
+            self.dropped_deletions.iter().any(|(by, at)| is_later(at) && may_own(*by));
         (is_known || !is_in_doubt).then_some(is_known)
     }
 }
