@@ -580,3 +580,11 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1014](bug-1014-erase-fork-at-a-needed-site.md): `--erase-fork` at a site whose vote is needed stops updates for 14 s.
 - [Bug 1015](bug-1015-stalls-on-small-disks.md): updates stall if every disk is too small for a recovery.
 - [Bug 1080](bug-1080-starting-site-passes-as-lost.md): `rescue withdraw` took a site that was starting for lost.
+- [Bug 1121](bug-1121-lone-site-after-a-founding.md): one old site that heard nobody denied saved names after a founding.
+- [Bug 1122](bug-1122-withdrawn-fork-serves.md): a forked site served the lost history once it had withdrawn.
+- [Bug 1123](bug-1123-old-disks-serve-once-withdrawn.md): restored sites denied saved names once they had withdrawn.
+- [Bug 1124](bug-1124-switching-one-survivor.md): the runbook of a founding darkened the zone.
+- [Bug 1125](bug-1125-replaced-machine-withdraws.md): a machine that had been replaced passed as a survivor.
+- [Bug 1126](bug-1126-second-founding-does-not-wait.md): a second founding did not wait out the lost sites.
+- [Bug 1127](bug-1127-third-founding-asks-nothing.md): a third founding asked nothing about the second.
+- [Bug 1128](bug-1128-erase-behind-the-firewall.md): old shares could not be erased behind the manual's firewall.

@@ -316,6 +316,8 @@ impl Standby {
             )
         };
         let (_, inquiry) = state.inquiry.get_or_insert_with(|| (epoch, begin()));
+        let fellows = transfers.fellows();
+        inquiry.tally.note_fellows(&fellows);
         let mut fallback = served(&node.cluster, &version);
         let conclusion = match &mut state.duty {
             Duty::StandIn => {
@@ -339,7 +341,7 @@ impl Standby {
                     &node.cluster,
                     self.policy,
                     inquiry,
-                    &transfers.fellows(),
+                    &fellows,
                     Position::of(&newest, epoch),
                     now,
                 )

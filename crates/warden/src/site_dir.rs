@@ -169,6 +169,19 @@ impl Folder {
         self.warden_dir().join("first-seal")
     }
 
+    /// Whether the last roster that its warden was shown has another machine in this one's place.
+    pub fn is_displaced(&self) -> bool {
+        self.displaced_file().exists()
+    }
+
+    pub(crate) fn set_is_displaced(&self, is_displaced: bool) {
+        Self::set_flag(&self.displaced_file(), is_displaced);
+    }
+
+    fn displaced_file(&self) -> PathBuf {
+        self.warden_dir().join("displaced")
+    }
+
     /// Whether two seals have proven that this site may hold the only copy of a history.
     pub(crate) fn holds_fork(&self) -> bool {
         self.fork_file().exists()

@@ -19,12 +19,12 @@ use futures::{
 };
 use septet_ledger::{Site, SiteCard, Version, rescue::Predecessors};
 use septet_protocol::{
-    outage::{Fellow, Proven, Seals},
+    outage::{Fellow, Fellows, Proven, Seals},
     wire::{Reply, Request},
 };
 use septet_zone::{Name, Revision, Seal, seal::SEAL_LABEL};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     net::{IpAddr, SocketAddr},
     sync::Arc,
     time::Duration,
@@ -59,7 +59,7 @@ impl Transfers {
     }
 
     /// The last of those that each other site has said.
-    pub fn fellows(&self) -> BTreeMap<Site, Fellow> {
+    pub fn fellows(&self) -> Fellows {
         self.fellows.lock().clone()
     }
 
@@ -233,11 +233,14 @@ async fn ask(ctx: &impl Runtime, transfers: &Transfers, site: Option<Site>, port
     let estate_revision = seals.estate_revision;
     let shown = known.hear(cluster, &own, seals);
     let Some(site) = site else { return has_answered };
-    if let Some(revision) =
-        estate_revision.filter(|_| shown.is_some() && site != transfers.node.site)
-    {
+    if let Some(shown) = shown.as_ref().filter(|_| site != transfers.node.site) {
         let until = asked_at + FELLOWS_WORD.max(2 * transfers.node.timing.silence);
-        transfers.fellows.lock().insert(site, Fellow { revision, until });
+        let Fellows { words, of_one_history } = &mut *transfers.fellows.lock();
+        words.extend(estate_revision.map(|revision| (site, Fellow { revision, until })));
+        match shown.agrees_with(&own) {
+            true => of_one_history.insert(site),
+            false => of_one_history.remove(&site),
+        };
     }
     match port {
         Port::Transfer(address) => known.note_shown(site, address, shown),

@@ -9,7 +9,7 @@ use crate::{
 };
 use commonware_utils::sync::Mutex;
 use septet_ledger::{Affairs, SealedPauses, Site, SiteCard, Tenure};
-use septet_protocol::outage::{Fellow, KnownSeals};
+use septet_protocol::outage::{Fellows, KnownSeals};
 use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::SystemTime};
 
 /// Whoever has this can ask a peer's transfer port, through a [`Source`](super::Source).
@@ -29,7 +29,7 @@ pub struct Transfers {
     pub(super) further_sites: Mutex<Vec<SiteCard>>,
     pub(super) predecessors: Mutex<Vec<SiteCard>>,
     /// The sites that have said that they have withdrawn.
-    pub(super) fellows: Mutex<BTreeMap<Site, Fellow>>,
+    pub(super) fellows: Mutex<Fellows>,
     /// See [`Self::tell_of_moves`].
     told_cards: Mutex<Vec<SiteCard>>,
     /// What they may use.

@@ -14,9 +14,11 @@ impl Exchanges {
         self.asked_at = Some(now);
     }
 
-    pub fn end(&mut self, is_answered: bool, now: Duration) {
+    /// Gives the time of the question that was answered, or else `now`.
+    pub fn end(&mut self, is_answered: bool, now: Duration) -> Duration {
         let asked_at = self.asked_at.take().filter(|_| is_answered).unwrap_or(now);
         self.took = [self.took[1], now.saturating_sub(asked_at)];
+        asked_at
     }
 
     /// The shorter one, since a single answer may have waited for a call or for a lost packet.

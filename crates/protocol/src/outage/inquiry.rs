@@ -1,8 +1,8 @@
 //! What follows from the words of the sites.
 
 use super::{
-    Change, Conclusion, Doubts, Position, Proven, Superseded, denials::DenialRule,
-    exchange::Exchanges, quota::Quota,
+    Change, Conclusion, Doubts, Fellows, LONG_ABSENCE, Position, Proven, Superseded,
+    denials::DenialRule, exchange::Exchanges, quota::Quota,
 };
 use crate::{Identity, Timing, leases::with_drift, outage::Policy, served};
 use septet_ledger::{Cluster, Roster, Site, Version};
@@ -99,6 +99,11 @@ pub struct Tally {
     listened: (Duration, Duration),
     unanswered: BTreeMap<Site, Owed>,
     exchanges: BTreeMap<Site, Exchanges>,
+    /// Until when each pledge for good counts.
+    ///
+    /// Rule: it says nothing of a founding. So it bridges only the time in which its giver cannot have
+    /// dealt, and after that needs the word of the giver's site that it knows of no successor.
+    bridged_until: BTreeMap<Site, Duration>,
 }
 
 /// An answer that a site owes. The times say how long the asker had listened by then.
@@ -132,6 +137,7 @@ impl Tally {
             listened,
             unanswered,
             exchanges: BTreeMap::new(),
+            bridged_until: BTreeMap::new(),
         }
     }
 
@@ -143,6 +149,7 @@ impl Tally {
     /// For a site that has asked the roster of `earlier` before. Rule: an absence lasts only if it has
     /// asked without a break, and not for a new incarnation, which may be on another machine.
     pub fn go_on_from(&mut self, earlier: &Self) {
+        self.bridged_until = earlier.bridged_until.clone();
         if self.begun_at > earlier.listened.1 + 2 * self.timing.renewal {
             return;
         }
@@ -160,6 +167,13 @@ impl Tally {
     /// The highest genuine seal that a peer has shown is of this version.
     pub fn note_seal(&mut self, height: u64, revision: Revision) {
         self.proven.ahead = Some((height, revision));
+    }
+
+    /// The sites that have withdrawn have said this.
+    pub fn note_fellows(&mut self, fellows: &Fellows) {
+        for (site, until) in &mut self.bridged_until {
+            *until = fellows.words.get(site).map_or(*until, |word| word.until.max(*until));
+        }
     }
 
     /// From now on `site` is asked until it answers.
@@ -209,7 +223,15 @@ impl Tally {
             self.unanswered.remove(&site);
         }
         self.unanswered.entry(site).and_modify(|it| it.last_step = None);
-        self.exchanges.entry(site).or_default().end(!self.unanswered.contains_key(&site), now);
+        let is_answered = !self.unanswered.contains_key(&site);
+        let asked_at = self.exchanges.entry(site).or_default().end(is_answered, now);
+        match word {
+            Word::Pledges(Duration::MAX, _) => {
+                self.bridged_until.entry(site).or_insert(asked_at + LONG_ABSENCE);
+            }
+            Word::Nothing => {}
+            _ => drop(self.bridged_until.remove(&site)),
+        }
         if let Word::Pledges(_, doubts) = &word
             && self.serials.get(&site).is_none_or(|it| it.0 != doubts.position.revision.serial)
         {
@@ -231,8 +253,8 @@ impl Tally {
     }
 
     /// How many sites have pledged for good. They count as present, but never vote again.
-    fn withdrawn(&self) -> usize {
-        self.words.values().filter(|it| matches!(it.1, Word::Pledges(Duration::MAX, _))).count()
+    fn withdrawn(&self, now: Duration) -> usize {
+        self.recent(now).filter(|it| matches!(it.1, Word::Pledges(Duration::MAX, _))).count()
     }
 
     /// Whether more than f sites are about to be absent, which it began to ask a moment apart.
@@ -253,13 +275,13 @@ impl Tally {
     /// How many sites have withdrawn, or have not lately answered as replicas do.
     pub(super) fn silent(&self, now: Duration) -> usize {
         let heard = self.recent(now).filter(|it| !matches!(it.1, Word::Nothing)).count();
-        self.roster.len() - heard + self.withdrawn()
+        self.roster.len() - heard + self.withdrawn(now)
     }
 
     fn recent(&self, now: Duration) -> impl Iterator<Item = (Site, &Word)> {
-        let is_recent = move |(site, (at, word)): &(&Site, &(Duration, Word))| {
-            now < *at + self.timing.silence.max(self.round_trip(**site) * 3 / 2)
-                || matches!(word, Word::Pledges(Duration::MAX, _))
+        let is_recent = move |(site, (at, word)): &(&Site, &(Duration, Word))| match word {
+            Word::Pledges(Duration::MAX, _) => self.bridged_until.get(site) > Some(&now),
+            _ => now < *at + self.timing.silence.max(self.round_trip(**site) * 3 / 2),
         };
         self.words.iter().filter(is_recent).map(|(site, it)| (*site, &it.1))
     }
@@ -391,7 +413,8 @@ impl Tally {
         pledges.retain(|Pledge(site, until, doubts)| {
             counts(*site, *until) && doubts.is_disk_confirmed && !doubts.has_lost_votes
         });
-        let mut ends = Vec::from_iter(pledges.iter().map(|it| it.1).chain([Duration::MAX]));
+        let end = |it: &Pledge| self.bridged_until.get(&it.0).copied().unwrap_or(it.1);
+        let mut ends = Vec::from_iter(pledges.iter().map(end).chain([Duration::MAX]));
         ends.sort_unstable();
         let until = ends.into_iter().nth_back(needed)?;
         pledges.retain(|pledge| pledge.1 >= until.min(now + self.timing.renewal));
@@ -581,7 +604,7 @@ impl Inquiry {
             self.last = Some((pledged, own.cloned(), outage));
         }
         let denials =
-            self.denials.decide(sealed, self.tally.absent() + self.tally.withdrawn(), now);
+            self.denials.decide(sealed, self.tally.absent() + self.tally.withdrawn(now), now);
         let outage = self.last.as_ref().map(|(.., outage)| match outage.denials {
             Denials::WithOlderSoa(_) if !outage.is_serial_sure => {
                 Outage { until, ..outage.clone() }

@@ -48,7 +48,7 @@ pub use pledges::Pledges;
 pub use presence::{LONG_ABSENCE, Presence};
 pub use stale::{KnownSeals, Proven, Seals, Superseded};
 pub use view::Conclusion;
-pub use withdrawn::{Fellow, Holding, Withdrawn};
+pub use withdrawn::{Fellow, Fellows, Holding, Withdrawn};
 
 /// What an operator chooses about answers that are, or might be, out of date.
 #[derive(Clone, Copy, Debug, Default)]

@@ -53,6 +53,13 @@ pub struct Shown {
     estate_revision: Option<Revision>,
 }
 
+impl Shown {
+    /// False proves that it is of another history than `own`.
+    pub fn agrees_with(&self, own: &Version) -> bool {
+        SealedPauses::of(own).agrees_with(&self.own)
+    }
+}
+
 /// Why a site refuses all queries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]

@@ -2,7 +2,8 @@
 //!
 //! **Rule:** it answers only while f other sites back it: fellow survivors that have just said that they
 //! hold nothing which it lacks, or replicas that pledge. One of any f + 1 survivors has each saved update,
-//! and has a part in each renewal and founding.
+//! and has a part in each renewal and founding. Revisions compare only within one history, so until the
+//! operators have chosen one by settling an estate, each backer must have shown a seal of this site's.
 //!
 //! **Rule:** it refuses all queries if more than f sites know better, or if [a seal](super::KnownSeals)
 //! says so. Otherwise it refuses what has changed in its estate or in a version that it has fetched, and
@@ -32,6 +33,8 @@ pub struct Holding {
     pub changed: Arc<[Fact]>,
     /// The revision up to which it lacks nothing else.
     pub covered: Revision,
+    /// It has settled an estate.
+    pub has_settled: bool,
     /// `version` has the records and the serial of the estate that it has settled.
     pub is_of_estate: bool,
     /// The operators have accepted that the estate may lack saved updates.
@@ -45,6 +48,15 @@ pub struct Fellow {
     pub revision: Revision,
     /// That counts until then.
     pub until: Duration,
+}
+
+/// What the other sites have said with their seals.
+#[derive(Clone, Default)]
+pub struct Fellows {
+    /// Of those that have withdrawn.
+    pub words: BTreeMap<Site, Fellow>,
+    /// The sites, withdrawn or not, whose last seal was of this site's history.
+    pub of_one_history: BTreeSet<Site>,
 }
 
 /// A [`Holding`], and what has been worked out from it.
@@ -90,19 +102,22 @@ impl Withdrawn {
         &self,
         others: usize,
         tally: &Tally,
-        fellows: &BTreeMap<Site, Fellow>,
+        fellows: &Fellows,
         newest: Position,
         now: Duration,
     ) -> Option<(Duration, BTreeSet<Fact>)> {
         let known = self.later.iter().map(|it| it.0).chain([self.holding.covered]);
         let backs =
             |it: &&Fellow| it.until > now && known.clone().any(|own| !it.revision.is_after(own));
-        let mut ends = Vec::from_iter(fellows.values().filter(backs).map(|it| it.until));
+        let may_back = |site| self.holding.has_settled || fellows.of_one_history.contains(&site);
+        let words = fellows.words.iter().filter(|it| may_back(*it.0)).map(|it| it.1);
+        let mut ends = Vec::from_iter(words.filter(backs).map(|it| it.until));
         ends.sort_unstable_by_key(|end| Reverse(*end));
         ends.truncate(others);
         // A pledge for good only bridges its giver's restart. It says nothing of what that has done since.
         let counts = |site, until| {
-            !(fellows.contains_key(&site) || (until == Duration::MAX && self.holding.is_of_estate))
+            let is_outdated = until == Duration::MAX && self.holding.is_of_estate;
+            may_back(site) && !fellows.words.contains_key(&site) && !is_outdated
         };
         let (until, doubted) = tally.pledged_by(others - ends.len(), counts, newest, now)?;
         Some((ends.into_iter().fold(until, Duration::min), doubted))
@@ -114,7 +129,7 @@ impl Withdrawn {
         cluster: &Cluster,
         policy: Policy,
         Inquiry { tally, denials, .. }: &mut Inquiry,
-        fellows: &BTreeMap<Site, Fellow>,
+        fellows: &Fellows,
         newest: Position,
         now: Duration,
     ) -> Conclusion {
@@ -178,9 +193,17 @@ mod tests {
         let mut inquiry = Inquiry::new(log.cluster.clone(), 1, policy, roster, now);
         seal_ahead.inspect(|by| inquiry.tally.note_seal(own.height + by, later(1)));
         let fellow = |by: &u32| Fellow { revision: later(*by), until: Duration::from_secs(2) };
-        let fellows = (2..).zip(ahead.iter().map(fellow)).collect();
+        let fellows =
+            Fellows { words: (2..).zip(ahead.iter().map(fellow)).collect(), ..Fellows::default() };
         let (changed, covered) = (Arc::default(), own.revision);
-        let holding = Holding { version, changed, covered, is_of_estate: true, accepts_loss };
+        let holding = Holding {
+            version,
+            changed,
+            covered,
+            has_settled: true,
+            is_of_estate: true,
+            accepts_loss,
+        };
         let mut site = Withdrawn::new(holding);
         site.conclude(&log.cluster, policy, &mut inquiry, &fellows, own, now).outage.is_some()
     }

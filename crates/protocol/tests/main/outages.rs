@@ -919,3 +919,22 @@ fn known_bug_758_identities_of_long_replaced_replicas_feign_an_outage() {
     let serves = matches!(tally.find(at(9), now), Finding::Outage(..));
     assert!(!serves, "it serves the zone of an hour ago");
 }
+
+/// Sites 2 to 4 withdraw, and site 1 then hears nothing more of them, or only of their sites.
+#[test]
+fn a_pledge_for_good_ends_before_its_giver_can_have_dealt_unless_its_site_renews_it() {
+    use septet_protocol::outage::{Fellow, Fellows};
+    let serves = |after_s: u64, are_fellows: bool| {
+        let mut tally = Tally::new(Timing::new(&Default::default()), roster(), Duration::ZERO);
+        for now in until_ms(1_000 * after_s) {
+            (2..=7).for_each(|site| tally.note_question(site, now));
+            let for_good = Word::Pledges(Duration::MAX, doubts(at(9), Vec::new()));
+            (2..=4).for_each(|site| tally.hear(site, for_good.clone(), now));
+        }
+        let word = Fellow { revision: at(9).revision, until: Duration::from_secs(after_s + 1) };
+        let words = (2..=4).filter(|_| are_fellows).map(|site| (site, word)).collect();
+        tally.note_fellows(&Fellows { words, ..Fellows::default() });
+        matches!(tally.find(at(9), Duration::from_secs(after_s)), Finding::Outage(..))
+    };
+    assert_eq!([serves(59, false), serves(60, false), serves(60, true)], [true, false, true]);
+}

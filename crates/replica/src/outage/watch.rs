@@ -358,6 +358,7 @@ impl Watcher {
             }
             let is_complete = doubts.is_some() && missing.is_none();
             inquiry.lock().tally.note_executed(if is_complete { head.progress.height } else { 0 });
+            inquiry.lock().tally.note_fellows(&self.transfers.fellows());
             inquiry.lock().tally.proven =
                 self.transfers.proven(&sealed, sealed.seal().claim.revision());
             let conclusion = inquiry.lock().conclude(&sealed, epoch, doubts, now);

@@ -4,7 +4,7 @@
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_ledger::{RecentSoas, State};
+use septet_ledger::State;
 use septet_warden::files;
 use septet_zone::Trie;
 use std::{
@@ -53,19 +53,24 @@ pub fn open<Head: BorshDeserialize>(path: &Path, kind: &str) -> Result<(Head, Re
 }
 
 impl Rest {
-    pub fn tries(self) -> Result<[Trie; 2]> {
-        Ok(self.tries_and_soas()?.0)
-    }
-
-    pub fn tries_and_soas(self) -> Result<([Trie; 2], RecentSoas)> {
-        self.tries_and()
+    pub fn tries(mut self) -> Result<[Trie; 2]> {
+        self.next_tries()
     }
 
     /// The tries, and what follows them if it is there.
     pub fn tries_and<T: BorshDeserialize + Default>(mut self) -> Result<([Trie; 2], T)> {
+        Ok((self.next_tries()?, self.next()))
+    }
+
+    pub fn next_tries(&mut self) -> Result<[Trie; 2]> {
         let mut read = || {
             Trie::read_from(&mut self.0).with_context(|| format!("{} is damaged", self.1.display()))
         };
-        Ok(([read()?, read()?], T::deserialize_reader(&mut self.0).unwrap_or_default()))
+        Ok([read()?, read()?])
+    }
+
+    /// A part that may be absent.
+    pub fn next<T: BorshDeserialize + Default>(&mut self) -> T {
+        T::deserialize_reader(&mut self.0).unwrap_or_default()
     }
 }

@@ -40,6 +40,10 @@ impl Caveats {
         Self { label: Self::LABEL, disk, hostile }
     }
 
+    pub fn disk(&self) -> Disk {
+        self.disk
+    }
+
     /// Those of a file, which may have none.
     pub fn if_labelled(self) -> Self {
         if self.label == Self::LABEL { self } else { Self::default() }

@@ -20,7 +20,7 @@ use rand::{rand_core::UnwrapErr, rngs::SysRng};
 use septet_ledger::{
     Cluster, Genesis, Roster, SiteCard, State, Tenure,
     operators::{Action, Mandate, Operator},
-    rescue::{Estate, Heritage, Predecessors},
+    rescue::{Estate, Heritage, Predecessors, SUCCESSORS_LEAD},
 };
 use septet_replica::remains;
 use septet_threshold::OneTimeKey;
@@ -79,14 +79,14 @@ pub struct Unfound {
 impl Unfound {
     /// Rule: a cluster that was dealt to has served, unless the operators say otherwise. That it is
     /// silent shows nothing, since it may only be out of reach.
-    fn check(self, survivor: &Survivor) -> Result<()> {
+    fn check(self, survivor: &Survivor, has_served: bool) -> Result<()> {
         if self.above_serial.is_some() {
             return Ok(());
         }
         let advice = "give a folder of any of them with --from. If all are lost, so are its updates: \
                       name the highest serial that it may have shown with --above-serial";
         ensure!(
-            !survivor.is_succeeded(),
+            !has_served,
             "an earlier founding has served, and none of its sites is in reach: {advice}"
         );
         ensure!(
@@ -112,8 +112,14 @@ pub fn propose(
     survivor.check_successor_is_down()?;
     let (settled, step) = (survivor.estate()?, survivor.next_step()?);
     let salvaged = salvage::gather(survivor, &settled, sources)?;
-    if salvaged.is_none() {
-        unfound.check(survivor)?;
+    // What is kept of a still earlier founding shows nothing of the last, which leaps ahead of that.
+    let lead = |it: &Estate| it.serial().wrapping_sub(settled.serial()).cast_signed();
+    match &salvaged {
+        None => unfound.check(survivor, survivor.is_succeeded())?,
+        Some(it) if lead(it) < (SUCCESSORS_LEAD / 2).cast_signed() => {
+            unfound.check(survivor, false)?
+        }
+        Some(_) => {}
     }
     let above_serial = unfound.above_serial;
     // An earlier dealing may have been told a higher serial than has been salvaged.
@@ -216,7 +222,9 @@ pub fn deal(
     draft.deal(me, &shares, &mut UnwrapErr(SysRng))?;
     let purpose = Purpose::Dealing { sites, abandon };
     let dealing = Step { number: *step, proposal: &proposal, estate: &settled, purpose };
-    survivor.wait_out_lost_sites();
+    survivor.check_step(&dealing)?;
+    let gives_up = matches!(proposal.action, Action::RefoundAbove { .. });
+    survivor.wait_out_lost_sites(gives_up.then_some(file));
     survivor.take_step(&dealing)?;
     survivor.set_dealt_estate(&estate)?;
     files::write_json(out, &draft)?;

@@ -159,7 +159,8 @@ pub fn check_successor(
     ensure!(
         count >= successor.quorum(),
         "only {count} of the new cluster's sites show a sealed zone, and it takes {}: until then \
-         this share may be needed, so nothing was erased",
+         this share may be needed, so nothing was erased. If they serve, open their HTTP ports to \
+         this machine",
         successor.quorum()
     );
     Ok(seals.swap_remove(0))

@@ -7,9 +7,12 @@
 //! Rule: this process can write nothing, so a restart makes it forget a successor. One that starts after
 //! the site has dealt answers only on its administrator's word.
 //!
+//! Rule: a disk that is known to be old or damaged answers nothing, and backs nobody, until it has an estate.
+//!
 //! Rule: it announces a renewal for [`NOTICE`] before it shows a new serial from that.
 
 use super::{
+    completeness::Disk,
     mirrors::Mirrors,
     survivor::{ESTATE, Survivor, is_later},
     testimony,
@@ -79,6 +82,16 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let mut options = Options { settings: config.dns.clone(), ..Options::default() };
     let tls = options.tls.clone();
     let testified_seal = survivor.testified_seal();
+    let renewed = renewed.map(Arc::new);
+    let (testified, disk, ports) = match (survivor.testified(), &renewed) {
+        (Ok((version, disk)), _) => (Arc::new(version), disk, ports),
+        (Err(error), None) => return Err(error),
+        // Rule: a renewal is no version of the log, so no replica may fetch it.
+        (Err(error), Some(renewed)) => {
+            warn!("{error:#}; the other sites cannot learn from this one that they are behind");
+            (renewed.clone(), Disk::Unconfirmed, no_ports()?)
+        }
+    };
     let hold = |version: Arc<Version>, is_renewed: bool| {
         let named = version.state().affairs.roster.card(config.id).map(|it| it.member.voting_key);
         let is_named = |key: &&Arc<SigningKey>| Some(key.verifying_key().to_bytes()) == named;
@@ -86,17 +99,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         let made_s = |seal: &Seal| seal.claim.validity.inception;
         let is_recent =
             testified_seal.as_ref().is_none_or(|it| made_s(version.seal()) >= made_s(it));
-        Held { version, is_renewed, is_recent, voting_key, estate: None, equals: None }
-    };
-    let renewed = renewed.map(Arc::new);
-    let (testified, ports) = match (survivor.testified_version(), &renewed) {
-        (Ok(version), _) => (Arc::new(version), ports),
-        (Err(error), None) => return Err(error),
-        // Rule: a renewal is no version of the log, so no replica may fetch it.
-        (Err(error), Some(renewed)) => {
-            warn!("{error:#}; the other sites cannot learn from this one that they are behind");
-            (renewed.clone(), no_ports()?)
-        }
+        Held { version, is_renewed, is_recent, disk, voting_key, estate: None, equals: None }
     };
     let (uptime, date) = (Arc::new(septet_server::uptime), Arc::new(SystemTime::now));
     let mut node = Node::new(survivor.cluster.clone(), config.id, uptime, date)?;
@@ -237,6 +240,8 @@ struct Held {
     is_renewed: bool,
     /// It is dated no earlier than that. Otherwise it may be of a history that was rolled back.
     is_recent: bool,
+    /// As in the testimony.
+    disk: Disk,
     voting_key: Option<Arc<SigningKey>>,
     /// None if that could not be read.
     estate: Option<Comparison>,
@@ -246,6 +251,8 @@ struct Held {
 
 /// How an estate differs from the version that is held.
 struct Comparison {
+    /// Otherwise the site's own last blocks stand for it.
+    is_settled: bool,
     changed: Arc<[Fact]>,
     revision: Revision,
     sites: Vec<SiteCard>,
@@ -273,6 +280,7 @@ impl Held {
         if self.is_of_estate(files) {
             let sites = self.version.state().affairs.roster.sites.clone();
             return Ok(Comparison {
+                is_settled: true,
                 changed: Arc::default(),
                 revision: self.version.seal().claim.revision(),
                 sites,
@@ -289,7 +297,7 @@ impl Held {
             self.equals = Some(estate.state().progress.digest);
         }
         let sites = estate.state().affairs.roster.sites.clone();
-        Ok(Comparison { changed: facts.into(), revision: estate.revision(), sites })
+        Ok(Comparison { is_settled, changed: facts.into(), revision: estate.revision(), sites })
     }
 
     /// None if it must refuse all queries.
@@ -297,6 +305,13 @@ impl Held {
         if files.is_succeeded {
             warn!(
                 "rescue/succeeded tells of a new cluster, or cannot be read, so all queries are refused"
+            );
+            return None;
+        }
+        let has_settled = self.estate.as_ref().is_some_and(|it| it.is_settled);
+        if self.disk == Disk::Lacking && !has_settled && !serve_stale {
+            warn!(
+                "this site's disk is old or damaged, so it refuses all queries until it has settled"
             );
             return None;
         }
@@ -323,6 +338,7 @@ impl Held {
             version: self.version.clone(),
             changed,
             covered,
+            has_settled,
             is_of_estate,
             accepts_loss: files.accepts_loss,
         })

@@ -1,7 +1,9 @@
 //! A site that has withdrawn, and what it keeps under `rescue/`.
 
 use super::{
-    bundle, safety,
+    bundle,
+    completeness::{Caveats, Disk},
+    safety,
     testimony::{TESTIMONY, Testimony},
 };
 use crate::process::{note, now_s};
@@ -172,8 +174,8 @@ impl Survivor {
     /// Rule: the file may be another survivor's gift, and any old version of the cluster has a true seal.
     pub fn renewed_version(&self) -> Result<Version> {
         let path = self.version_file();
-        let (seal, rest) = bundle::open::<Seal>(&path, VERSION)?;
-        let version = self.verified(&path, seal, rest)?;
+        let (seal, mut rest) = bundle::open::<Seal>(&path, VERSION)?;
+        let version = self.verified(&path, seal, &mut rest)?;
         let is_behind_testimony =
             || self.testified_seal().is_some_and(|own| is_later(&own, version.seal()));
         ensure!(
@@ -190,14 +192,19 @@ impl Survivor {
 
     /// The version that it had when it withdrew.
     pub fn testified_version(&self) -> Result<Version> {
-        let (head, rest) = bundle::open::<Testimony>(&self.path(TESTIMONY), TESTIMONY)?;
-        self.verified(&self.path(TESTIMONY), head.summary.seal, rest)
+        Ok(self.testified()?.0)
     }
 
-    fn verified(&self, path: &Path, seal: Seal, rest: bundle::Rest) -> Result<Version> {
-        let (tries, soas) = rest.tries_and_soas()?;
-        Version::verify(&self.cluster, tries, seal)
-            .map(|version| version.after_soas(&soas))
+    /// That, and what it knew of its disk.
+    pub fn testified(&self) -> Result<(Version, Disk)> {
+        let (head, mut rest) = bundle::open::<Testimony>(&self.path(TESTIMONY), TESTIMONY)?;
+        let version = self.verified(&self.path(TESTIMONY), head.summary.seal, &mut rest)?;
+        Ok((version, rest.next::<Caveats>().if_labelled().disk()))
+    }
+
+    fn verified(&self, path: &Path, seal: Seal, rest: &mut bundle::Rest) -> Result<Version> {
+        Version::verify(&self.cluster, rest.next_tries()?, seal)
+            .map(|version| version.after_soas(&rest.next()))
             .with_context(|| format!("{} is not to be believed", path.display()))
     }
 
@@ -274,10 +281,12 @@ impl Survivor {
         self.path(CONFIRMED).metadata().and_then(|it| it.modified()).ok()
     }
 
-    /// Returns once a lost site that came back would know that it has been away for long.
-    pub fn wait_out_lost_sites(&self) {
-        let withdrawn_at = self.path(TESTIMONY).metadata().and_then(|it| it.modified());
-        let passed = withdrawn_at.ok().and_then(|it| it.elapsed().ok()).unwrap_or_default();
+    /// Returns once a lost site that came back would know that it has been away for long. Those of an
+    /// earlier founding were found silent before the proposal that `gives_up` on them was written.
+    pub fn wait_out_lost_sites(&self, gives_up: Option<&Path>) {
+        let age = |file: &Path| file.metadata().and_then(|it| it.modified()).ok()?.elapsed().ok();
+        let ages = gives_up.map(age).into_iter().chain([age(&self.path(TESTIMONY))]);
+        let passed = ages.min().flatten().unwrap_or_default();
         if let Some(left) = LONG_ABSENCE.checked_sub(passed).filter(|it| *it > Duration::ZERO) {
             note(format_args!(
                 "waiting {} s, so that no lost site that returns takes its zone for current",

@@ -2,10 +2,10 @@
 
 use super::{completeness::Disk, survivor::Survivor};
 use crate::process::note;
-use anyhow::{Result, anyhow};
-use septet_ledger::DiskState;
+use anyhow::{Result, anyhow, ensure};
+use septet_ledger::{DiskState, SiteCard, Tenure};
 use septet_replica::remains::Remains;
-use septet_warden::witness::WitnessFile;
+use septet_warden::{files, witness::WitnessFile};
 
 impl Survivor {
     fn witness(&self) -> Option<WitnessFile> {
@@ -25,10 +25,22 @@ impl Survivor {
     }
 
     /// Reads the witness, for a process that is about to enter its sandbox. The result fails for a disk
-    /// that the witness shows to be old, unless it `may_be_old`: the site's own folder may still exist.
+    /// that is old or was replaced, unless it `may_be_old`: the site's own folder may still exist.
     pub fn disk_check(&self, may_be_old: bool) -> impl Fn(&Remains) -> Result<Disk> + use<> {
         let (site, witness) = (self.config.id, self.witness().map(|file| (file.recall(), file)));
+        let own = files::read_json::<SiteCard>(&self.folder.card_file()).ok();
+        let is_displaced = self.folder.is_displaced();
         move |remains| {
+            let roster = remains.version.as_ref().map(|it| &it.state().affairs.roster);
+            let tenure = roster.zip(own.as_ref()).map(|(it, own)| it.tenure(&own.site_key));
+            if is_displaced || tenure == Some(Tenure::Absent) {
+                ensure!(
+                    may_be_old,
+                    "another machine has taken this site's place, so withdraw that one. If it is \
+                     lost, and too few others are left, add --old-disk"
+                );
+                return Ok(Disk::Lacking);
+            }
             let unless_lacking = |disk| if remains.has_losses { Disk::Lacking } else { disk };
             let (Some((record, file)), Some(version)) = (&witness, &remains.version) else {
                 return Ok(unless_lacking(Disk::Unconfirmed));

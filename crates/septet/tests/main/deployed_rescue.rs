@@ -3,7 +3,7 @@
 
 use crate::{
     deploy::ZONE,
-    harness::{Machine, dig, repository, wait_for, wait_for_answer},
+    harness::{Machine, dig, repository, wait_for_answer},
     hosts::{Host, SERVICE_UID, boot_all, follow_guide, run_again_in_namespaces},
 };
 use std::{env, fs, thread};
@@ -30,15 +30,15 @@ fn send(from: &Host, files: &str, to: &[&Host]) {
     to.iter().for_each(|host| drop(host.home.shell(&format!("cp {post}* ."))));
 }
 
-/// The table of docs/deploy.md. The founder's machine is the operators'.
-fn raise_firewall(site: &Host, sites: &[Host], founder: &Host) {
+/// The table of docs/deploy.md. `visitors` reach the HTTP port.
+fn raise_firewall(site: &Host, sites: &[Host], visitors: &[&Host]) {
+    let visitors = Vec::from_iter(visitors.iter().map(|it| it.address())).join(", ");
     let sites = Vec::from_iter(sites.iter().map(Host::address)).join(", ");
     site.run(&format!(
         "nft 'add table inet wall; add chain inet wall in {{ type filter hook input priority 0; }}
          add rule inet wall in iif lo accept
          add rule inet wall in tcp dport 5320-5323 ip saddr != {{ {sites} }} drop
-         add rule inet wall in tcp dport 5380 ip saddr != {} drop'",
-        founder.address()
+         add rule inet wall in tcp dport 5380 ip saddr != {{ {visitors} }} drop'"
     ));
 }
 
@@ -117,7 +117,7 @@ fn two_of_four_deployed_sites_renew_the_signatures_and_found_the_cluster_again()
         unreachable!()
     };
     let (survivors, mirror) = ([&sites[0], &sites[1]], Host::boot("site", "nic", MIRROR));
-    sites.iter().for_each(|site| raise_firewall(site, sites, founder));
+    sites.iter().for_each(|site| raise_firewall(site, sites, &[founder]));
     follow_guide(&hosts, &large_zone());
     move_key_into_token(&sites[0]);
     hide_behind(&mirror, &sites[0], [registrar, founder, resolver]);
@@ -163,7 +163,7 @@ fn two_of_four_deployed_sites_renew_the_signatures_and_found_the_cluster_again()
 
     let new = NEW_SITES.map(|number| Host::boot("site", "nic", number));
     for (site, number) in new.iter().zip(1..) {
-        raise_firewall(site, &new, founder);
+        raise_firewall(site, &new, &[founder, survivors[0], survivors[1]]);
         send(administrators, "*.administrator", &[site]);
         site.run("apt install ./septet_*.deb");
         let variables = format!("N={number} ADMINISTRATOR=site-{number}.administrator");

@@ -124,6 +124,7 @@ impl Warden {
     pub(super) fn on_replaced(&mut self) {
         let why =
             "another machine has taken this site's place, or this machine's order was withdrawn";
+        self.folder.set_is_displaced(true);
         warn!("{why}");
         self.fail_calls(why);
     }

@@ -86,6 +86,7 @@ impl Keyless {
             version,
             changed,
             covered,
+            has_settled: is_of_estate,
             is_of_estate,
             accepts_loss: false,
         }));

@@ -92,6 +92,29 @@ fn a_restored_site_adds_its_share_to_the_data_of_a_sound_one() {
     assert_renewal_has(&cluster, &shell, "last.quill.");
 }
 
+/// Site 2 is sound, and was down when `last.quill.` was saved.
+#[test]
+fn a_restored_site_neither_answers_nor_backs_another_until_it_has_settled() {
+    let (mut cluster, shell) = cluster();
+    cluster.kill_all();
+    run_script(&shell, "cp -a site-1 old");
+    cluster.up_again();
+    cluster.stop(2);
+    cluster.save("r1", &add("last"));
+    cluster.kill_all();
+    run_script(&shell, "rm -r site-1; mv old site-1");
+    at_both(&shell, &format!("{WITHDRAW} --old-disk"));
+    let _servers = [1, 2].map(|site| shell.at(site).spawn("site run --dir $DIR"));
+    for site in [1, 2] {
+        assert!(
+            !second_founding::denies(&cluster, site, "last"),
+            "site {site} denies a saved name"
+        );
+    }
+    at_both(&shell, &format!("{SETTLE} --accept-loss"));
+    wait_until("it serves", || rescue::serves(cluster.dns_address(1)));
+}
+
 #[test]
 fn no_estate_is_settled_in_silence_with_a_survivor_that_has_lost_votes() {
     let (_cluster, shell) = restored("data");

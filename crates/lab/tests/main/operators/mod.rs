@@ -101,11 +101,16 @@ impl Shell {
 
     /// Dates all withdrawals back, as if the operators had taken their time. `rescue deal` then does not wait.
     fn age_withdrawals(&self) {
-        let long_ago = std::time::SystemTime::now() - septet_protocol::outage::LONG_ABSENCE;
         for folder in fs::read_dir(&self.folder).unwrap() {
-            if let Ok(file) = fs::File::open(folder.unwrap().path().join("rescue/testimony")) {
-                file.set_modified(long_ago).unwrap();
-            }
+            self.age(folder.unwrap().path().join("rescue/testimony"));
+        }
+    }
+
+    /// The same for one file, if it exists.
+    fn age(&self, file: impl AsRef<Path>) {
+        let long_ago = std::time::SystemTime::now() - septet_protocol::outage::LONG_ABSENCE;
+        if let Ok(file) = fs::File::open(self.folder.join(file)) {
+            file.set_modified(long_ago).unwrap();
         }
     }
 

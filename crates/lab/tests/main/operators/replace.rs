@@ -97,6 +97,19 @@ fn a_lost_site_is_replaced_by_a_machine_with_another_key_and_address() {
 }
 
 #[test]
+fn a_machine_that_was_replaced_is_no_survivor() {
+    let mut cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
+    let (shell, ports) = (Shell::of(&cluster), Ports::reserve().unwrap());
+    let new = approved(&shell, 1, &ports);
+    new.succeed(&submit());
+    let _warden = move_in(&new, 1);
+    wait_until("the old machine knows", || cluster.log(1).contains("another machine has taken"));
+    cluster.terminate();
+    let withdraw = "rescue withdraw --dir site-1 --out testimony --for-good --lost 3,4";
+    shell.fail(withdraw, "another machine has taken this site's place");
+}
+
+#[test]
 fn a_new_machine_that_restarts_while_f_sites_are_down_holds_up_no_update() {
     let cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
     let (shell, ports) = (Shell::of(&cluster), Ports::reserve().unwrap());
@@ -247,5 +260,5 @@ fn a_survivor_that_missed_a_move_denies_no_saved_name() {
     cluster.kill_all();
     new.at(1).succeed(withdraw);
     let _servers = [new.at(1), new].map(|it| it.spawn("site run --dir $DIR"));
-    assert!(!second_founding::denies_first(&cluster, 1), "it denies a saved name");
+    assert!(!second_founding::denies(&cluster, 1, "first"), "it denies a saved name");
 }

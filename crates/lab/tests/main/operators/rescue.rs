@@ -297,6 +297,7 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     shell.at(5).succeed(&propose);
     ["o1", "o2"].iter().for_each(|operator| shell.approve(&second(&approve), operator));
     shell.approve_for_sites(&second(&approve), &SURVIVORS);
+    shell.age("second.json");
     shell.at(5).fail(&second(&deal), "give it up with --abandon");
     shell.at(5).succeed(&abandon);
     wardens.extend((5..=7).map(|k| shell.spawn(&format!("site run --dir new-{k} --refresh off"))));

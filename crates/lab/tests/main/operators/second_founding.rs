@@ -40,6 +40,7 @@ impl Founding {
         let approve = step(REFOUND, "operator approve");
         ["o1", "o2"].iter().for_each(|operator| self.shell.approve(&approve, operator));
         self.shell.approve_for_sites(&approve, &[1, 2]);
+        self.shell.age("founding.json");
     }
 
     /// Steps 4 to 6, and one update, which delegates its name. Gives its wardens, and then its serial.
@@ -59,7 +60,7 @@ impl Founding {
         let sites = shell.wait_until_all_serve(&file);
         let (code, printed) = shell.update(&file, key, &add(name));
         assert_eq!(code, Some(0), "{printed}");
-        let shown = poll(PATIENCE, || rescue::standing(sites.replicas[0].dns_address()));
+        let shown = poll(PATIENCE, || rescue::standing(sites.replicas[1].dns_address()));
         let (height, serial) = shown.unwrap();
         wait_until("all have stored it", || {
             let reports = septet_client::status(&sites);
@@ -169,6 +170,23 @@ fn founded_again_after(before_dealing: fn(&Shell)) -> (Cluster, Founding, Vec<Ru
     (cluster, first, wardens)
 }
 
+/// The first new site's DNS port is taken, as by a survivor on its machine.
+#[test]
+fn a_new_site_signs_the_zone_on_a_spare_port_and_then_takes_its_own() {
+    let use_spare_port = |shell: &Shell| {
+        let script = r#"cp first-1/site.toml own.toml
+            sed -i '/^dns_listen/s/127.0.9.1:/127.0.9.101:/; /^dns_redirected/s/false/true/' first-1/site.toml"#;
+        estates::run_script(shell, script);
+    };
+    let (_cluster, first, mut wardens) = founded_again_after(use_spare_port);
+    let address = first.shell.wait_until_all_serve("first-cluster.json").replicas[0].dns_address();
+    assert!(std::net::TcpStream::connect(address).is_err(), "it has taken the survivor's port");
+    wardens.remove(0);
+    first.shell.copy("own.toml", "first-1/site.toml");
+    let _warden = first.shell.spawn("site run --dir first-1 --refresh off");
+    wait_until("it answers at its card's address", || rescue::standing(address).is_some());
+}
+
 /// Has survivor 1 look for the new sites' `ports` where nothing listens, as if a firewall closed them.
 fn close_ports(shell: &Shell, ports: &[&str]) {
     let path = shell.folder.join("site-1/rescue/used.json");
@@ -190,13 +208,28 @@ fn closed_ports_do_not_show_that_an_earlier_founding_is_lost() {
 }
 
 #[test]
+fn a_later_founding_waits_out_the_lost_one_and_takes_no_earlier_remains_for_its() {
+    let (_cluster, first, mut wardens) = founded_again();
+    first.lose(&mut wardens, 0);
+    let (shell, second) = (first.shell.at(1), Founding::new(&first.shell, "second"));
+    let propose = step(REFOUND, "rescue propose-founding");
+    second.approve(&shell, &format!("{propose} --from first-1"));
+    let began = std::time::Instant::now();
+    estates::run_script(&shell, "touch -d '54 seconds ago' founding.json");
+    shell.succeed(&(step(REFOUND, "rescue deal") + " --abandon"));
+    let has_waited = began.elapsed().as_secs() >= 5;
+    let (_, printed) = shell.run(&propose.replace("founding.json", "third.json"));
+    assert_eq!([has_waited, printed.contains("--above-serial")], [true; 2], "{printed}");
+}
+
+#[test]
 fn a_survivor_that_has_erased_its_share_stops_lost_sites_with_the_new_cluster_out_of_reach() {
     let (cluster, first, mut wardens) = founded_again();
     first.shell.at(1).succeed("rescue erase --for-good --dir $DIR --genesis first-genesis.json");
     first.lose(&mut wardens, 0);
     let _old =
         [1, 3, 4].map(|site| first.shell.at(site).spawn("site run --dir $DIR --refresh off"));
-    assert!(!denies_first(&cluster, 3), "a lost site denies a saved name");
+    assert!(!denies(&cluster, 3, "first"), "a lost site denies a saved name");
 }
 
 /// The operators lose no time, and no word of the new cluster reaches any old site.
@@ -208,7 +241,7 @@ fn no_old_site_that_starts_after_a_founding_answers_without_its_administrators_w
     let run = |site| first.shell.at(site).spawn("site run --dir $DIR --refresh off");
     for (sites, who) in [([3, 4], "a lost site"), ([1, 2], "a dealer")] {
         let _running = sites.map(run);
-        assert!(!denies_first(&cluster, sites[0]), "{who} denies a saved name");
+        assert!(!denies(&cluster, sites[0], "first"), "{who} denies a saved name");
         cluster.first_reply(sites[1], "quill.", Rtype::DNSKEY);
         for site in sites {
             first.shell.at(site).succeed("site confirm-disk $N --dir $DIR");
@@ -238,10 +271,11 @@ fn a_share_is_erased_after_its_successor_has_been_rescued_too() {
     shell.succeed("rescue erase --for-good --dir old-1 --genesis second-genesis.json");
 }
 
-/// Whether `site`, which has just been started, denies `first.quill.` within five seconds of its first reply.
-pub(super) fn denies_first(cluster: &Cluster, site: Site) -> bool {
-    cluster.first_reply(site, "first.quill.", Rtype::DS);
-    let reply = || cluster.ask(site, "first.quill.", Rtype::DS).ok();
+/// Whether `site`, which has just been started, denies a name within five seconds of its first reply.
+pub(super) fn denies(cluster: &Cluster, site: Site, label: &str) -> bool {
+    let name = format!("{label}.quill.");
+    cluster.first_reply(site, &name, Rtype::DS);
+    let reply = || cluster.ask(site, &name, Rtype::DS).ok();
     let denial = || reply().filter(|it| it.rcode == Rcode::NXDOMAIN);
     poll(std::time::Duration::from_secs(5), denial).is_some()
 }

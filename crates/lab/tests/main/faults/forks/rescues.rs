@@ -1,6 +1,7 @@
 //! A rescue after a rollback, whose survivors still have the lost history.
 
 use super::*;
+use septet_lab::Rcode;
 
 /// Runs a step of the rescue at `site`. Gives whether it succeeded, and all that it printed.
 fn rescue(cluster: &Cluster, site: Site, step: &str) -> (bool, String) {
@@ -27,6 +28,16 @@ fn a_rescue_never_takes_a_lost_history_for_being_higher() {
         let (is_done, printed) = rescue(&cluster, site, &withdraw);
         assert!(is_done && printed.contains("20270101 is left out") == (site == 1), "{printed}");
     }
+    let mut servers = [2, 4].map(|site| {
+        let mut run = cluster.septet();
+        run.args(["site", "run", "--dir"]).arg(cluster.site_dir(site));
+        septet_warden::tether::tie(&mut run).spawn().unwrap()
+    });
+    let rcodes = || [2, 4].map(|site| cluster.first_reply(site, NEWER, Rtype::DS).rcode);
+    rcodes();
+    let denial = || rcodes().contains(&Rcode::NXDOMAIN).then_some(());
+    let denial = septet_lab::cluster::poll(Duration::from_secs(3), denial);
+    assert!(denial.is_none(), "the lost history denies a saved name");
     let expect_new_history = |site, settle| {
         let (is_done, printed) = rescue(&cluster, site, settle);
         assert!(is_done, "{printed}");
@@ -40,6 +51,9 @@ fn a_rescue_never_takes_a_lost_history_for_being_higher() {
         assert!(!is_done && printed.contains(why), "{printed}");
     }
     expect_new_history(4, "settle t2 t4 --history-of 2");
+    expect_new_history(2, "settle t2 t4 --history-of 2");
+    wait_until("the sound one answers", || rcodes() == [Rcode::NOERROR, Rcode::SERVFAIL]);
+    servers.iter_mut().for_each(|it| drop((it.kill(), it.wait())));
 }
 
 fn holds(cluster: &Cluster, site: Site, label: &[u8]) -> bool {

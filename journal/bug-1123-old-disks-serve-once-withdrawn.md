@@ -1,0 +1,11 @@
+# Bug 1123: restored sites denied saved names once they had withdrawn
+
+**Found by** a model that followed the runbooks on deployed sites.
+
+**How it showed.** Sites that their witnesses had found out withdrew with `--old-disk`, and then answered from their old zone. Nobody had accepted a loss.
+
+**Cause.** The server of a withdrawn site did not read what its own testimony said of its disk.
+
+**Fix.** A disk that is old or damaged answers nothing, and backs nobody, until it has settled an estate. A site without a witness still counts, since nothing shows that it was restored (bug 23).
+
+**Test.** `a_restored_site_neither_answers_nor_backs_another_until_it_has_settled`.

@@ -1,0 +1,11 @@
+# Bug 1125: a machine that had been replaced passed as a survivor
+
+**Found by** a model that followed the runbooks on deployed sites.
+
+**How it showed.** `rescue withdraw` took it without a word, and it then denied saved names beside a site that lagged.
+
+**Cause.** Only `rescue settle` checked whether a machine was in force, and the warden kept no note of its replacement.
+
+**Fix.** The warden notes that in `warden/displaced`, until a roster shows otherwise. The command refuses such a machine, and one that its own roster lacks. With `--old-disk` it counts as an old disk (bug 1123). A machine that was down while it was replaced cannot know.
+
+**Test.** `a_machine_that_was_replaced_is_no_survivor`.
