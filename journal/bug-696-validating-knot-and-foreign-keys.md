@@ -1,12 +1,12 @@
 # Bug 696: foreign keys stop a Knot secondary that validates
 
-This bug is open.
+This is Knot's behaviour, and no fault of the zone.
 
 **Who found it.** A model that tested real input files.
 
 **How it shows.** Knot 3.2 with `dnssec-validation` rejects every version that has a foreign key. BIND and ldns accept the zone.
 
-**Cause.** Probably Knot's: RFC 8901 allows such a zone, and a move needs it.
+**Cause.** Knot's: RFC 8901 allows such a zone, and a move needs it. `kzonecheck` also rejects a zone that BIND's `dnssec-signzone` has signed, if and only if that has the foreign key.
 
 **Fixes.** None is known on this side. The runbook and the order's words now say to turn that option off.
 

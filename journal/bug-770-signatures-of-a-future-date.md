@@ -1,6 +1,6 @@
 # Bug 770: what was signed under a future date can be replayed then
 
-This bug is open.
+This bug has no fix.
 
 **Who found it.** A model that read the runbooks for unlisted faults.
 
@@ -8,6 +8,7 @@ This bug is open.
 
 **Cause.** DNSSEC cannot revoke a signature.
 
-**Fixes.** None was tried. Only a rollover ends those signatures, and the cluster cannot change the parent's DS by itself. Seals of that date stay valid even then.
+**Why there is no fix.** When five administrators and their clocks give a date, nothing tells the sites that it is wrong, so they must sign for it. A validator later sees only the signature, the key and its own clock.
+Of those, only the key can be changed, and only by the parent. A rollover that `take-date-back` began by itself would wait for the parent just the same, with two signatures on every record, at sites that may lack the memory.
 
 **Test.** `known_bug_770_what_was_signed_under_a_future_date_validates_when_that_date_comes`.
