@@ -59,6 +59,9 @@ By reading, the clock is a function of the blocks alone, so a witness cannot mak
 
 ## What remains
 
-Two sites are rebooted in a stall, and the clocks are stepped forward by its length. Two liars bear that out, and so does a third site that has a handover before it leads.
+This remains only below level 8. Two sites are rebooted in a stall, and the clocks are stepped forward by its length. Two liars bear that out, and so does a third site that has a handover before it leads.
 Its void reading has the uptime from before the stall and the date from after it, so it counts the stall twice. With five such words the step is believed, and once the clocks are set right, updates wait for `take-date-back`.
-Nothing that has expired takes effect. No fix was tried. `known_bug_215_a_site_that_is_replaced_after_a_stall_bears_out_a_step_of_its_length` plays the log's clock, and also shows that the step is refuted without the handover.
+Nothing that has expired takes effect.
+
+At level 8 a void reading keeps its own date, if that is earlier than the reckoned one. The successor then refutes what its predecessor would have. A thief gains nothing by leaving a low date, since the reckoned date never goes back.
+`a_site_that_is_replaced_after_a_stall_bears_out_no_step_of_its_length` plays the log's clock, and `known_bug_215_nor_at_level_7` plays the same without the fix. There is no known cost.

@@ -100,7 +100,7 @@ impl Reading {
         let elapsed_ms = self.elapsed_ms(block).filter(|_| !self.is_unsure)?;
         let [[own_ms, _], [earliest_ms, latest_ms]] =
             [self.own_ms, self.own_ms.max(self.date_ms)].map(|ms| Reckoning::carry(ms, elapsed_ms));
-        // The reckoned date in a void reading is from later than its uptime.
+        // The reckoned date in a void reading may be from later than its uptime.
         Some([if self.is_void { own_ms.max(self.date_ms) } else { earliest_ms }, latest_ms])
     }
 
@@ -414,7 +414,7 @@ impl Clock {
         self.taken_back_ms += self.reckoning.counted_ms().saturating_sub(date_ms);
         self.reckoning = Reckoning::at(date_ms);
         // The date already includes any stop that the next uptimes would show.
-        (1..=MAX_SITES as Site).for_each(|site| self.forget_uptime(site));
+        (1..=MAX_SITES as Site).for_each(|site| self.void_reading(site, self.reckoning.date_ms));
         self.readings.iter_mut().flatten().for_each(|reading| reading.own_ms = 0);
     }
 
@@ -430,9 +430,15 @@ impl Clock {
 
     /// Rule: what a replaced replica said of its uptime is void, or an attacker who moves from site
     /// to site could collect f + 1 false readings.
-    pub(crate) fn forget_uptime(&mut self, site: Site) {
+    pub(crate) fn forget_uptime(&mut self, site: Site, level: Level) {
+        // The reading's uptime would carry a later date through a stall for a second time.
+        let then = self.reading(site).filter(|_| level >= Level::V8);
+        self.void_reading(site, then.map_or(u64::MAX, |it| it.date_ms).min(self.reckoning.date_ms));
+    }
+
+    fn void_reading(&mut self, site: Site, date_ms: u64) {
         self.testify(site, None);
-        let (steady_ms, date_ms) = (self.steady_ms, self.reckoning.date_ms);
+        let steady_ms = self.steady_ms;
         if let Some(Some(reading)) = self.reading_of(site) {
             *reading = Reading { is_void: true, steady_ms, date_ms, ..*reading };
         }

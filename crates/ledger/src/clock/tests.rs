@@ -121,7 +121,7 @@ fn the_presumed_date_runs_on_in_a_step_back_while_two_liars_deny_a_cut_and_two_s
 #[test]
 fn a_step_forward_is_refuted_by_the_machines_of_replicas_that_were_all_just_replaced() {
     let mut sites = Sites::new();
-    (1..=7).for_each(|site| sites.clock.forget_uptime(site));
+    (1..=7).for_each(|site| sites.clock.forget_uptime(site, Level::NEWEST));
     sites.run(1, HOUR_MS);
     assert!(!sites.is_ahead());
 }
@@ -142,7 +142,9 @@ fn steps_and_stalls_in_quick_succession_revive_nothing_and_hold_up_nothing_after
                 (1 + draw(5) as usize, [0, draw(5), draw(20)][draw(3) as usize]);
             match draw(4) {
                 _ if fault == 5 => (error_ms, turns) = (0, 21),
-                0 | 1 if fault == odd_one_at => sites.clock.forget_uptime(site as Site),
+                0 | 1 if fault == odd_one_at => {
+                    sites.clock.forget_uptime(site as Site, Level::NEWEST)
+                }
                 _ if fault == odd_one_at => sites.boot_ids[site] += 1,
                 0 => (sites.true_ms, slack_ms) = (sites.true_ms + size_ms, slack_ms + size_ms / 32),
                 way => error_ms = (way as i64 - 2) * size_ms as i64,
@@ -215,7 +217,7 @@ fn two_leaders_cannot_hide_a_power_cut_while_a_site_is_late() {
     for (has_had_handover, stall_ms) in [(false, 0), (true, 0), (false, 60_000)] {
         let mut sites = Sites::new();
         if has_had_handover {
-            sites.clock.forget_uptime(1);
+            sites.clock.forget_uptime(1, Level::NEWEST);
         }
         let booted_ms = sites.booted_ms[1];
         sites.cut_power(2 * HOUR_MS as u64, 5);
@@ -260,7 +262,7 @@ fn while_the_clocks_are_right_two_leaders_pass_no_stall_or_power_cut_off_as_a_st
             if fault == 0 || is_calm {
                 (1..=7).chain(1..=7).for_each(|site| sites.lead(site, 0));
             }
-            sites.clock.forget_uptime(draw(8) as Site);
+            sites.clock.forget_uptime(draw(8) as Site, Level::NEWEST);
             let least_ms = if !is_calm && seed % 4 == 1 { 0 } else { 60_000 };
             let size_ms = least_ms + [draw(200_000), draw(3 * HOUR_MS as u64)][draw(2) as usize];
             sites.cut_power(size_ms, draw(6) as usize);
@@ -300,7 +302,7 @@ fn while_the_clocks_are_right_no_site_finds_its_date_too_early() {
         (1..=7).for_each(|site| sites.lead(site, 0));
         for _ in 0..8 {
             let length_ms = [draw(200_000), draw(30 * HOUR_MS as u64)][draw(2) as usize];
-            sites.clock.forget_uptime(draw(8) as Site);
+            sites.clock.forget_uptime(draw(8) as Site, Level::NEWEST);
             sites.cut_power(length_ms, draw(6) as usize);
             for at in (1..=5).filter(|_| draw(4) == 0) {
                 sites.booted_ms[at] = sites.true_ms.min(sites.booted_ms[at] + length_ms);
@@ -446,7 +448,7 @@ fn a_step_forward_within_five_blocks_of_a_power_cut_is_not_believed() {
 #[test]
 fn sites_that_have_not_led_yet_show_a_stall_that_they_have_witnessed() {
     let mut sites = Sites::new();
-    (1..=2).for_each(|site| sites.clock.forget_uptime(site));
+    (1..=2).for_each(|site| sites.clock.forget_uptime(site, Level::NEWEST));
     sites.boot_ids[3] += 1;
     let seen = sites.clock.witness(1, ClockEvidence::default(), [0, 0]);
     sites.true_ms += HOUR_MS as u64;
@@ -555,7 +557,7 @@ fn no_uptime_or_witness_of_two_leaders_overflows_or_moves_the_date() {
         for _ in 0..200 {
             match draw(30) {
                 0 => sites.cut_power(60_000 + draw(HOUR_MS as u64), draw(6) as usize),
-                1 => sites.clock.forget_uptime(1 + draw(7) as Site),
+                1 => sites.clock.forget_uptime(1 + draw(7) as Site, Level::NEWEST),
                 _ => sites.true_ms += 300,
             }
             let mut block = sites.block_of(1 + draw(7) as Site, 0);
@@ -756,25 +758,27 @@ fn a_site_that_has_given_up_its_witness_of_one_stall_still_witnesses_the_next() 
 }
 
 /// The log stands still for an hour, in which sites 1 and 2 are rebooted and the clocks are stepped
-/// forward by as much. Sites 6 and 7 bear that out. Site 5 has a handover before it leads, and then
-/// counts the stall twice.
+/// forward by as much. Sites 6 and 7 bear that out. Site 5 has a handover before it leads.
+fn is_step_of_a_stalls_length_believed(level: Level) -> bool {
+    let mut sites = Sites::new();
+    sites.cut_power(HOUR_MS as u64, 2);
+    sites.booted_ms[6..].iter_mut().for_each(|ms| *ms -= HOUR_MS as u64);
+    [6, 7, 4].into_iter().for_each(|site| sites.lead(site, HOUR_MS));
+    sites.clock.forget_uptime(5, level);
+    [5, 6, 7, 1, 2, 3].into_iter().for_each(|site| sites.lead(site, HOUR_MS));
+    sites.run(1, 0);
+    sites.is_ahead()
+}
+
+#[test]
+fn a_site_that_is_replaced_after_a_stall_bears_out_no_step_of_its_length() {
+    assert!(!is_step_of_a_stalls_length_believed(Level::V8), "valid updates wait for an order");
+}
+
 #[test]
 #[should_panic(expected = "valid updates wait for an order")]
-fn known_bug_215_a_site_that_is_replaced_after_a_stall_bears_out_a_step_of_its_length() {
-    let is_ahead = |is_replaced: bool| {
-        let mut sites = Sites::new();
-        sites.cut_power(HOUR_MS as u64, 2);
-        sites.booted_ms[6..].iter_mut().for_each(|ms| *ms -= HOUR_MS as u64);
-        [6, 7, 4].into_iter().for_each(|site| sites.lead(site, HOUR_MS));
-        if is_replaced {
-            sites.clock.forget_uptime(5);
-        }
-        [5, 6, 7, 1, 2, 3].into_iter().for_each(|site| sites.lead(site, HOUR_MS));
-        sites.run(1, 0);
-        sites.is_ahead()
-    };
-    assert!(!is_ahead(false), "it needs no handover");
-    assert!(!is_ahead(true), "valid updates wait for an order");
+fn known_bug_215_nor_at_level_7() {
+    assert!(!is_step_of_a_stalls_length_believed(Level::V7), "valid updates wait for an order");
 }
 
 /// Some sites see the first block of a step forward at once. The others see it only after a stall,
@@ -872,7 +876,7 @@ fn no_mix_of_steps_stalls_restarts_and_power_cuts_revives_anything() {
                     slack_ms += size_ms / 20;
                 }
                 4 if has_just_executed && !all.down.contains(&(site as Site)) => {
-                    all.sites.clock.forget_uptime(site as Site);
+                    all.sites.clock.forget_uptime(site as Site, Level::NEWEST);
                     (all.witnessed[site], has_seen_all[site]) = Default::default();
                     all.own_block(site as Site);
                 }
@@ -1010,7 +1014,7 @@ fn while_the_clocks_are_right_nothing_puts_the_reckoned_date_ahead() {
             }
             match draw(50) {
                 0 => *booted_ms = sites.true_ms,
-                1 => sites.clock.forget_uptime(leader),
+                1 => sites.clock.forget_uptime(leader, Level::NEWEST),
                 _ => {}
             }
             sites.lead(leader, error_ms);

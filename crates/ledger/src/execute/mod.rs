@@ -340,7 +340,7 @@ impl Ledger {
             self.progress.anchor = digest;
             for (old, new) in before.roster.sites.iter().zip(&self.affairs.roster.sites) {
                 if old.member.identity != new.member.identity {
-                    self.progress.clock.forget_uptime(new.id);
+                    self.progress.clock.forget_uptime(new.id, self.progress.level);
                 }
             }
             let Affairs { schedule, roster, .. } = &mut self.affairs;
