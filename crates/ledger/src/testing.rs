@@ -236,7 +236,9 @@ impl Log {
     /// What survivors would settle on whose newest version is the last one.
     pub fn estate(&self) -> Estate {
         let base = &self.versions.last().expect("something is sealed").0;
-        Estate::settle(self.cluster.clone(), base, &BTreeMap::new(), |_, _| Vec::new()).0
+        Estate::settle(self.cluster.clone(), base, &BTreeMap::new(), |_, _| Vec::new())
+            .expect("there is no block")
+            .0
     }
 
     /// The last version, as a rescue would renew it at [`Self::time_ms`] and a minute.

@@ -55,7 +55,7 @@ impl Estate {
         base: &Version,
         blocks: &BTreeMap<Hash, Arc<Block>>,
         tips: impl Fn(&Progress, &Roster) -> Vec<Tip>,
-    ) -> (Self, bool) {
+    ) -> Result<(Self, bool), crate::UnknownLevel> {
         let mut state = base.state().clone();
         let mut ledger = Ledger::new(cluster.clone(), &state);
         loop {
@@ -63,6 +63,7 @@ impl Estate {
             let (chain, is_short) =
                 best_chain(&start, blocks, tips(&start, &ledger.affairs().roster));
             for finalized in chain {
+                cluster.knows(ledger.progress().level)?;
                 if let Some(executed) = ledger.execute(&finalized, |_| None) {
                     let blanks = vec![BLANK; executed.zone.messages().len()];
                     state = state.assemble(&executed, &blanks).state;
@@ -73,7 +74,7 @@ impl Estate {
                 }
             }
             if ledger.progress().epoch == start.epoch {
-                return (Self { cluster, state }, is_short);
+                return Ok((Self { cluster, state }, is_short));
             }
         }
     }

@@ -42,7 +42,9 @@ fn a_refounded_cluster_begins_at_the_level_of_its_estate() {
     let mut log = Log::serving_at(Level::V6, 1, 1);
     let first_level = |log: &Log| {
         let (base, genesis) = (&log.versions.last().unwrap().0, log.cluster.genesis.clone());
-        let estate = Estate::settle(log.cluster.clone(), base, &[].into(), |_, _| Vec::new()).0;
+        let estate = Estate::settle(log.cluster.clone(), base, &[].into(), |_, _| Vec::new())
+            .expect("there is no block")
+            .0;
         estate.draft(1, genesis.sites, genesis.operators).first_level()
     };
     assert_eq!(first_level(&log), Level::V6);

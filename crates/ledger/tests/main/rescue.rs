@@ -19,6 +19,15 @@ fn blocks_after(log: &Log, base: &Version) -> Vec<Certified> {
 }
 
 fn settle(log: &Log, base: &Version, certified: &[Certified], lost: &[u64]) -> (Estate, bool) {
+    try_settle(log, base, certified, lost).unwrap()
+}
+
+fn try_settle(
+    log: &Log,
+    base: &Version,
+    certified: &[Certified],
+    lost: &[u64],
+) -> Result<(Estate, bool), septet_ledger::UnknownLevel> {
     let held = certified.iter().filter(|(_, view, _)| !lost.contains(view));
     let blocks = held.map(|(block, ..)| (block.digest(), Arc::new(block.clone()))).collect();
     Estate::settle(log.cluster.clone(), base, &blocks, |start, _| {
@@ -188,8 +197,7 @@ fn the_highest_view_wins_over_a_longer_fork_and_a_missing_block_matters_only_if_
 }
 
 #[test]
-#[should_panic(expected = "the rescue aborts")]
-fn known_bug_772_blocks_of_an_unknown_level_do_not_abort_a_rescue() {
+fn blocks_of_an_unknown_level_do_not_abort_a_rescue() {
     let mut log = Log::serving(1, 1);
     let base = log.versions.last().unwrap().0.clone();
     let level = Level(Level::NEWEST.0 + 1);
@@ -198,6 +206,8 @@ fn known_bug_772_blocks_of_an_unknown_level_do_not_abort_a_rescue() {
     let (mut blocks, last) = (blocks_after(&log, &base), log.blocks.last().unwrap().block());
     let next = Block { height: last.height + 1, parent: last.digest(), ..last.clone() };
     blocks.push((next, last.height + 1, true));
-    let settled = septet_ledger::contained::run(|| settle(&log, &base, &blocks, &[]));
-    assert!(settled.is_some(), "the rescue aborts");
+    assert_eq!(
+        try_settle(&log, &base, &blocks, &[]).err(),
+        Some(septet_ledger::UnknownLevel(level))
+    );
 }

@@ -134,12 +134,12 @@ impl Evidence {
     }
 
     /// As [`Estate::settle`], with the certificates that `counts` picks.
-    pub fn settle(&self, counts: impl Fn(&Tip) -> bool) -> (Estate, bool) {
+    pub fn settle(&self, counts: impl Fn(&Tip) -> bool) -> Result<(Estate, bool)> {
         let tips = |start: &Progress, roster: &Roster| {
             let tips = remains::tips(&self.certificates, start, roster);
             tips.into_iter().filter(&counts).collect()
         };
-        Estate::settle(self.cluster.clone(), &self.base, &self.blocks, tips)
+        Ok(Estate::settle(self.cluster.clone(), &self.base, &self.blocks, tips)?)
     }
 
     /// Whether `estate`, which was settled from this, includes the final state at `other`.
@@ -198,7 +198,7 @@ fn check_own(survivor: &Survivor, evidence: &Evidence, estate: &Estate) -> Resul
     let [ours, theirs] = [&own.base, &evidence.base].map(SealedPauses::of);
     ensure!(ours.agrees_with(&theirs), "it holds another history than the others");
     own.blocks.extend(evidence.blocks.clone());
-    let (saved, _) = own.settle(|tip| tip.is_final);
+    let (saved, _) = own.settle(|tip| tip.is_final)?;
     ensure!(
         evidence.includes(estate, &Position::of(&saved)),
         "it holds final blocks up to height {}, with serial {}, which the others lack",
@@ -213,7 +213,7 @@ pub fn own_estate(survivor: &Survivor, base: &Version) -> Result<Estate> {
     let (cluster, path) = (survivor.cluster.clone(), survivor.path(TESTIMONY));
     let (Testimony { blocks, certificates, .. }, ..) = open(&cluster, &path)?;
     let blocks = blocks.into_iter().map(|block| (block.digest(), block)).collect();
-    Ok(Evidence { cluster, base: base.clone(), blocks, certificates }.settle(|_| true).0)
+    Ok(Evidence { cluster, base: base.clone(), blocks, certificates }.settle(|_| true)?.0)
 }
 
 pub fn settle(
@@ -238,7 +238,7 @@ pub fn settle(
     ensure!(is_heard, "--history-of must name one of sites {}", list(&sites));
 
     let (evidence, caveats) = Evidence::new(cluster, heard, history_of)?;
-    let (base, (estate, has_gap)) = (&evidence.base, evidence.settle(|_| true));
+    let (base, (estate, has_gap)) = (&evidence.base, evidence.settle(|_| true)?);
     let estate = with_authors_shares(estate, base, &authors)?;
     if !sites.contains(&survivor.config.id) {
         match check_own(survivor, &evidence, &estate) {
@@ -300,7 +300,8 @@ mod tests {
         let tip = Tip { view: 1, is_final: true, digest: last.digest() };
         let tips =
             |at: &Progress, _: &Roster| Vec::from_iter((at.epoch == last.epoch).then_some(tip));
-        let (moved, _) = Estate::settle(log.cluster.clone(), &base, &blocks.collect(), tips);
+        let (moved, _) =
+            Estate::settle(log.cluster.clone(), &base, &blocks.collect(), tips).unwrap();
         for (key, holder) in [(testing::site_key(1), old.member), (new_key, member)] {
             let file = tempfile::NamedTempFile::new().unwrap();
             std::fs::write(&file, key.sign(hasher().finalize().as_bytes()).to_bytes()).unwrap();

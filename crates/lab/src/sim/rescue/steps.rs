@@ -133,7 +133,9 @@ fn vault(machine: &Arc<Machine>) -> Result<Folder> {
 }
 
 fn estate(world: &World, base: &Version) -> Estate {
-    Estate::settle(world.setup.cluster.clone(), base, &Default::default(), |_, _| Vec::new()).0
+    Estate::settle(world.setup.cluster.clone(), base, &Default::default(), |_, _| Vec::new())
+        .expect("there is no block")
+        .0
 }
 
 fn share(world: &World, site: Site, estate: &Estate) -> Result<Arc<Share>> {

@@ -103,7 +103,7 @@ pub fn gather(survivor: &Survivor, estate: &Estate, sources: &Sources) -> Result
     asked?;
     safety::check_is_down(&survivor.cluster, &sealed.affairs.roster.sites)?;
 
-    let last = search.state_after(summary, sealed);
+    let last = search.state_after(summary, sealed)?;
     let salvaged = estate.with_data_of(last.clone());
     note(format_args!(
         "an earlier founding has served: {} has its seal at height {}, and its blocks up to height \
@@ -147,14 +147,14 @@ fn check_ds(last: &State, salvaged: &Estate, parent_has_ds: Option<u16>) -> Resu
 
 impl Tail {
     /// The state after the last certified block, if the genesis file of `sealed` is known.
-    fn execute(&self, summary: &Summary, sealed: &State) -> Option<State> {
+    fn execute(&self, summary: &Summary, sealed: &State) -> Option<Result<State>> {
         self.genesis_files.iter().find_map(|json| {
             let cluster = Arc::new(Cluster::new(serde_json::from_str(json).ok()?).ok()?);
             let tries = [sealed.zone.clone(), sealed.books.clone()];
             let base = Version::verify(&cluster, tries, summary.seal.clone()).ok()?;
             let certificates = self.certificates.iter().cloned().collect();
             let evidence = Evidence { cluster, base, blocks: self.blocks.clone(), certificates };
-            Some(evidence.settle(|_| true).0.state().clone())
+            Some(evidence.settle(|_| true).map(|it| it.0.state().clone()))
         })
     }
 }
@@ -170,15 +170,15 @@ impl<'a> Search<'a> {
         Self { scratch_file, estate, own, cards, newest, tail, renewals }
     }
 
-    fn state_after(&self, summary: &Summary, sealed: &State) -> State {
-        self.tail.execute(summary, sealed).unwrap_or_else(|| sealed.clone())
+    fn state_after(&self, summary: &Summary, sealed: &State) -> Result<State> {
+        self.tail.execute(summary, sealed).unwrap_or_else(|| Ok(sealed.clone()))
     }
 
     /// A renewal has the updates of testimonies that may be lost by now. No block can follow it, so it
     /// is taken only if the blocks in hand do not lead as far.
     fn add_renewals(&mut self) -> Result<()> {
         for renewal in std::mem::take(&mut self.renewals) {
-            let last = self.newest.as_ref().map(|it| self.state_after(&it.0, &it.1));
+            let last = self.newest.as_ref().map(|it| self.state_after(&it.0, &it.1)).transpose()?;
             let reached = last.map(|state| state.revision(&self.estate.cluster().origin));
             let (revision, State { zone, books, .. }) =
                 (renewal.seal().claim.revision(), renewal.state());
