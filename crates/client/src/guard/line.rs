@@ -245,7 +245,9 @@ impl Line {
 
     async fn serve(&self, core: &Core, probed: &Notify) -> io::Result<Infallible> {
         let address = core.sites.address(self.site);
-        let connect = async { tls::connect(TcpStream::connect(address).await?).await };
+        let expected = core.trust.newest().and_then(|it| Some(it.key(self.site)?.to_bytes()));
+        let connect =
+            async { tls::connect_expecting(TcpStream::connect(address).await?, expected).await };
         let (stream, voting_key) = timeout(PATIENCE, connect).await??;
         let (key, connected_at) = (Some(voting_key), Some(Instant::now()));
         *self.state() = State { voting_key: key, connected_at, ..State::default() };

@@ -6,6 +6,7 @@
 use crate::secrets::Keyring;
 use commonware_utils::sync::Mutex;
 use domain::base::iana::Rcode;
+use ed25519_dalek::SigningKey;
 use septet_follower::{Milestone, Node};
 use septet_ledger::{
     SizeClaim, Version,
@@ -44,9 +45,24 @@ impl AckSigner {
         *served <= STRANGERS_PER_S
     }
 
+    /// In an outage a guard may have seen a roster that this site cannot get. It counts only the keys
+    /// of that, which this site has logged in advance.
+    fn later_keys(
+        &self,
+        exposed: Exposed,
+    ) -> impl Fn(&VotingKey) -> Option<Arc<SigningKey>> + use<> {
+        let (site, stored, keyring) =
+            (self.node.site, self.stored.clone(), Arc::downgrade(&self.keyring));
+        move |key| {
+            let version = stored.get().filter(|_| exposed.view().outage.is_some())?;
+            keyring.upgrade()?.upcoming_statement_key(site, &version.state().affairs, key)
+        }
+    }
+
     /// Gives the server the key of the stored version. A guard learns the keys from the version that
     /// is served, so the server keeps its old one until that has the new one, or is out of date.
     pub async fn keep_key_current(&self, exposed: &Exposed, tls: &ServerKey) {
+        tls.offer_later(self.later_keys(exposed.clone()));
         let (stored, mut views) = (&self.stored, exposed.subscribe());
         let mut version = stored.after(0).await;
         loop {

@@ -205,6 +205,18 @@ impl Keyring {
         Some(secret.for_statements.clone())
     }
 
+    /// The same for a `key` that a later roster may have for `site`.
+    pub fn upcoming_statement_key(
+        &self,
+        site: Site,
+        affairs: &septet_ledger::Affairs,
+        key: &[u8; 32],
+    ) -> Option<Arc<SigningKey>> {
+        let upcoming = affairs.upcoming_keys(&affairs.roster.card(site)?.member);
+        upcoming.iter().find(|it| it.voting_key == *key)?;
+        Some(self.voting.secret(key).ok()?.for_statements.clone())
+    }
+
     /// Tags a grant under each of its voting keys. The later ones keep the grant good for a holder
     /// that has fenced the next handover by the time that it arrives.
     pub fn tag_grant(&self, holder: &[u8; 32], grant: &Grant) -> Vec<Tag> {

@@ -227,15 +227,16 @@ async fn a_site_that_has_just_come_back_is_asked_before_an_answer_is_marked() {
 
 /// Only site 1 has the version that ends a key period, so the others still have their old keys.
 #[tokio::test]
-#[should_panic(expected = "the guard refuses what three sites serve")]
-async fn known_bug_151_an_early_roster_does_not_end_the_answers_in_an_outage() {
+async fn an_early_roster_does_not_end_the_answers_in_an_outage() {
     let mut stage = Stage::new(&[3, 4, 5]);
+    (3..=5).for_each(|site| stage.offer_key(site, 2));
     (3..=5).for_each(|site| stage.show(site, in_outage(version(10, 10), true)));
     let guard = stage.guard(Mode::Fresh, &[3, 4, 5]).await;
     assert_eq!(ink(&guard).await, Marked(10));
     stage.show(1, in_outage(version_with(11, 10, &[2; 7], |_| {}), true));
     stage.run(1, (1, 2));
     until("it has heard site 1", async || guard.excuses(1, Excuse::Stale) > 1).await;
+    until("they have proved their next keys", async || guard.in_reach() == [1, 3, 4, 5]).await;
     assert_eq!(ink(&guard).await, Marked(10), "the guard refuses what three sites serve");
 }
 
@@ -348,4 +349,20 @@ async fn a_referral_does_not_go_back_nor_after_a_restart() {
     assert_eq!(ink(&guard).await, Failed, "the referral has gone back");
     show(&[3], 11);
     assert_eq!(ink(&guard).await, Marked(11));
+}
+
+/// The early roster has another incarnation of site 5, whose key the serving one never had.
+#[tokio::test]
+#[should_panic(expected = "the guard refuses what three sites serve")]
+async fn known_bug_151_an_early_roster_that_replaces_a_survivor_does_not_end_the_answers() {
+    let mut stage = Stage::new(&[3, 4, 5]);
+    (3..=4).for_each(|site| stage.offer_key(site, 2));
+    (3..=5).for_each(|site| stage.show(site, in_outage(version(10, 10), true)));
+    let guard = stage.guard(Mode::Fresh, &[3, 4, 5]).await;
+    stage.show(1, in_outage(version_with(11, 10, &[2; 7], |_| {}), true));
+    stage.run(1, (1, 2));
+    until("two have proved their next keys", async || guard.in_reach() == [1, 3, 4]).await;
+    stage.stop(1);
+    until("site 1 has gone", async || guard.in_reach() == [3, 4]).await;
+    assert_eq!(ink(&guard).await, Marked(10), "the guard refuses what three sites serve");
 }

@@ -170,6 +170,13 @@ impl Stage {
         self.keys[&site].set(Some(identity(site, number).into()));
     }
 
+    /// Lets it prove this key of its own to whoever asks for that.
+    pub fn offer_key(&self, site: u8, number: u8) {
+        let key = Arc::new(identity(site, number));
+        self.keys[&site]
+            .offer_later(move |it| (it == key.verifying_key().as_bytes()).then(|| key.clone()));
+    }
+
     /// Ends its connections, and it takes no new ones until it has a key again.
     pub fn unkey(&self, site: u8) {
         self.keys[&site].set(None);

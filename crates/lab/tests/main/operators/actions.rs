@@ -370,3 +370,30 @@ fn a_mirror_that_retires_gives_queries_the_time_of_the_table_in_force() {
         assert_eq!(waiting.join().unwrap().unwrap(), Rcode::NOERROR);
     });
 }
+
+/// A guard that has been shown the next roster counts only those keys.
+#[test]
+fn a_site_proves_its_next_key_only_in_an_outage() {
+    let (cluster, runtime) = (cluster(), tokio::runtime::Runtime::new().unwrap());
+    let keys = septet_lab::cluster::poll(PATIENCE, || {
+        let roster = septet_client::operators::newest_roster(cluster.description())?;
+        let member = &roster.card(1)?.member;
+        Some((member.voting_key, roster.key_queue(member).unused.back()?.voting_key))
+    });
+    let (present, next) = keys.unwrap();
+    let proven = |expected| {
+        runtime.block_on(async {
+            let stream = tokio::net::TcpStream::connect(cluster.dns_address(1)).await.ok()?;
+            Some(septet_server::tls::connect_expecting(stream, Some(expected)).await.ok()?.1)
+        })
+    };
+    wait_until("it proves its present key", || proven(next) == Some(present));
+    let stored = || septet_client::seals(cluster.description()).into_iter();
+    let height = stored().map(|(_, it)| it.height()).max().unwrap();
+    wait_until("it has stored that roster", || {
+        stored().any(|(site, it)| site == 1 && it.height() >= height)
+    });
+    [3, 4].into_iter().for_each(|site| cluster.pause(site));
+    wait_until("it proves its next key", || proven(next) == Some(next));
+    assert_eq!(proven([7; 32]), Some(present));
+}
