@@ -67,3 +67,17 @@ A site allows some 13 kB of the quota for each ordinary update that is open, so 
 `own-order.py` sends chains of 1,000 such updates, and each now takes a minute on a busy machine. Three of its 120 rounds were run, and kept their order, as they did again after the review.
 
 **A further attempt,** by running, executed 4,000 random pairs of updates that the sequencer lets go together, in both orders, on delegations at the limit for glue. No verdict and no growth differed, and no growth exceeded its claim. The rule of the lease was again only read, and nothing was found.
+
+## The brake
+
+**How it showed.** By reading. Senders knew nothing of the brake, so a hostile site chose which of their open deletions it refused.
+
+**The fix** is the quota's rule with a second number. Each update claims the most delegations that it can remove or hold, and sites sign what the brake still admits beside the room in the quota.
+Counting deletions as bytes would have needed no new entry, but a braked key would then have had to send all its updates one at a time.
+
+**The tests.** `deletions_that_may_not_all_pass_the_brake_keep_their_order` was seen to fail without the rule. `each_outcome_tells_the_room_in_its_registrars_quota` has real sites.
+
+**The cost.** A sender has at most 8,192 deletions open. Near the brake a reply is 32 bytes longer, each deletion takes a round, and the updates behind it wait. Sites of 0.1.0 do not tell of their brake, so their signatures do not count together with those of new sites there.
+
+**What remains.** The brake's room also shrinks as creations leave its window. A back end's update is charged to owners that only execution finds, and to count the fullest of all quotas would slow a back end to one update a round whenever any registrar is full.
+A digest of the previous update under each SIG(0) would end all these cases for our own clients. It was not tried.

@@ -151,8 +151,8 @@ impl Client {
         let settled =
             Box::pin(self.ask_until(deadline, update, (&congestion, permit), &mut tally)).await;
         let is_known = settled.as_ref().is_some_and(|it| !matches!(it.0, Outcome::Unknown { .. }));
-        let room_bytes = settled.as_ref().and_then(|it| it.1.as_ref()?.room_bytes());
-        place.into_iter().for_each(|place| place.leave_with(is_known, room_bytes));
+        let room = settled.as_ref().and_then(|it| it.1.as_ref()?.room());
+        place.into_iter().for_each(|place| place.leave_with(is_known, room));
         settled.or_else(|| Some((tally.give_up(SystemTime::now()), None)))
     }
 

@@ -95,7 +95,7 @@ impl Pipeline {
             let _room = window.note_outcome(room, sent_at.elapsed());
             match outcome {
                 Outcome::Unknown { .. } => this.stop(),
-                _ => place.leave_with(true, receipt.as_ref().and_then(Receipt::room_bytes)),
+                _ => place.leave_with(true, receipt.as_ref().and_then(Receipt::room)),
             }
             Finished { outcome: Some(outcome), receipt, _room }
         }

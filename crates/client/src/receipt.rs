@@ -13,6 +13,7 @@ use septet_ledger::{
         acknowledgment::{self, Finding, SealedRoster, TreeSignature},
     },
 };
+use septet_server::Amount;
 use septet_zone::{Name, Seal, ZoneKey};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -81,9 +82,10 @@ impl Receipt {
         Ok(())
     }
 
-    /// At least so many bytes were left in the registrar's quota, if its sites have said so.
-    pub(crate) fn room_bytes(&self) -> Option<i64> {
-        Some(self.signatures.values().next()?.room()?.bytes())
+    /// At least so much was left in the registrar's quota and at its brake, if its sites have said so.
+    pub(crate) fn room(&self) -> Option<Amount> {
+        let room = self.signatures.values().next()?.room()?;
+        Some(Amount { bytes: room.bytes(), deletions: room.deletions() })
     }
 
     /// What its sites have signed.

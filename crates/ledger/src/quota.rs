@@ -231,10 +231,25 @@ fn room_bytes<'a>(books: impl Fn(&Key) -> Option<&'a [u8]> + Copy, owner: Owner)
     (i64::from(Quota::of(books, owner).growth_mib) << 20) - Usage::of(books, owner).growth_bytes
 }
 
-/// The room in each quota after a block, whose version may not be signed yet.
-pub struct Rooms(pub(crate) Overlay);
+fn deletions_left<'a>(
+    books: impl Fn(&Key) -> Option<&'a [u8]> + Copy,
+    owner: Owner,
+    steady_ms: u64,
+) -> i64 {
+    let used = || Usage::of(books, owner).deletions.in_last_hour(books, owner, steady_ms);
+    let limit = crate::DeletionLimit::of(books, Some(owner)).per_hour(books);
+    limit.map_or(i64::MAX, |limit| (limit as i64 - used()).max(0))
+}
+
+/// The room in each quota after a block, whose version may not be signed yet, and its steady time.
+pub struct Rooms(pub(crate) Overlay, pub(crate) u64);
 
 impl Rooms {
+    /// See [`State::deletions_left`].
+    pub fn deletions(&self, owner: Owner) -> i64 {
+        deletions_left(|key| self.0.get(key), owner, self.1)
+    }
+
     /// See [`State::room_bytes`].
     pub fn bytes(&self, owner: Owner) -> i64 {
         room_bytes(|key| self.0.get(key), owner)
@@ -255,6 +270,11 @@ impl State {
     /// By how much the delegations of `owner` may still grow, whatever the pool leaves.
     pub fn room_bytes(&self, owner: Owner) -> i64 {
         room_bytes(|key| self.books.get(key), owner)
+    }
+
+    /// How many more delegations the brake lets the key of `owner` take out of the DNS.
+    pub fn deletions_left(&self, owner: Owner) -> i64 {
+        deletions_left(|key| self.books.get(key), owner, self.progress.clock.steady_ms)
     }
 
     /// Why the updates of `account` are not executed for now, if they are not.

@@ -1,4 +1,4 @@
-//! The part of the [`Sequencer`](crate::Sequencer) that keeps order near a quota.
+//! The part of the [`Sequencer`](crate::Sequencer) that keeps order near a quota, or the brake on deletions.
 //!
 //! Updates that may not all fit get verdicts that depend on their order, whatever their names.
 //! **Rule:** an update waits until it is known to fit beside all earlier ones, or those have their
@@ -27,29 +27,61 @@ pub struct Claim {
     pub zone_serial: Option<u32>,
 }
 
+/// An amount of each thing that is limited for a key.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Amount {
+    /// Of growth, for the quota.
+    pub bytes: i64,
+    /// Of delegations, for the brake.
+    pub deletions: i64,
+}
+
+impl Amount {
+    fn is_within(self, limit: Self) -> bool {
+        self.bytes <= limit.bytes && self.deletions <= limit.deletions
+    }
+}
+
+impl std::ops::Add for Amount {
+    type Output = Self;
+
+    fn add(self, Self { bytes, deletions }: Self) -> Self {
+        Self {
+            bytes: self.bytes.saturating_add(bytes),
+            deletions: self.deletions.saturating_add(deletions),
+        }
+    }
+}
+
+impl std::ops::AddAssign for Amount {
+    fn add_assign(&mut self, other: Self) {
+        *self = *self + other;
+    }
+}
+
 /// One update, by its number in the sender's order.
 pub(crate) struct Ticket {
     pub number: u64,
     /// Its expiry and a hash of its bytes, which are the same when it comes again.
     pub id: (u32, u64),
-    pub most_bytes: i64,
+    pub most: Amount,
 }
 
 /// The claims of one sender on one quota. Sums run from its first update.
 #[derive(Default)]
 pub(crate) struct Account {
-    claimed_bytes: i64,
+    claimed: Amount,
     /// Of the updates that can take no more effect.
-    settled_bytes: i64,
+    settled: Amount,
     /// The sum up to which claims fit, and the number of the update with which that was learned.
-    limit: Option<(i64, u64)>,
+    limit: Option<(Amount, u64)>,
     open: BTreeSet<u64>,
     /// The open ones that wait, each with the sum up to its own claim.
-    held: BTreeMap<u64, (i64, (u32, u64), End)>,
+    held: BTreeMap<u64, (Amount, (u32, u64), End)>,
     /// The others, each with what was settled before it was sent.
-    sent: BTreeMap<u64, i64>,
+    sent: BTreeMap<u64, Amount>,
     /// The numbers and claims of those that ended without an outcome, and were sent or may come again.
-    unknown: BTreeMap<(u32, u64), (u64, i64)>,
+    unknown: BTreeMap<(u32, u64), (u64, Amount)>,
     /// The sender may have sent more before it learned of those.
     is_remote: bool,
     /// The room is told anew with each update.
@@ -65,43 +97,42 @@ impl Account {
         (self.limit.is_none() || self.is_at_site) && self.open.is_empty() && self.unknown.is_empty()
     }
 
-    /// Gives whether the update may be sent, once that is known. `left_bytes` is the room after all
+    /// Gives whether the update may be sent, once that is known. `left` is the room after all
     /// updates that have left with an outcome.
-    pub fn enter(&mut self, ticket: &Ticket, left_bytes: Option<i64>) -> End {
+    pub fn enter(&mut self, ticket: &Ticket, left: Option<Amount>) -> End {
         let is_past = |s: u32| UNIX_EPOCH.elapsed().is_ok_and(|now| now.as_secs() > s.into());
         while let Some(&id) = self.unknown.keys().next().filter(|id| is_past(id.0)) {
             self.forget(id);
         }
-        if let Some(left_bytes) = left_bytes {
-            self.learn_room(left_bytes);
+        if let Some(left) = left {
+            self.learn_room(left);
         }
         let turn = End::default();
-        self.claimed_bytes += ticket.most_bytes;
+        self.claimed += ticket.most;
         self.open.insert(ticket.number);
-        self.held.insert(ticket.number, (self.claimed_bytes, ticket.id, turn.clone()));
+        self.held.insert(ticket.number, (self.claimed, ticket.id, turn.clone()));
         self.advance();
         turn
     }
 
     /// Takes the room after all updates that have left with an outcome, which only a site knows.
-    pub fn learn_room(&mut self, left_bytes: i64) {
-        (self.limit, self.is_at_site) =
-            (Some((self.settled_bytes.saturating_add(left_bytes), 0)), true);
+    pub fn learn_room(&mut self, left: Amount) {
+        (self.limit, self.is_at_site) = (Some((self.settled + left, 0)), true);
         self.advance();
     }
 
     /// Takes the room that a site with a lease has told with the outcome of this update. It follows
     /// all that was settled before the update was sent.
-    pub fn hear(&mut self, ticket: &Ticket, left_bytes: i64) {
+    pub fn hear(&mut self, ticket: &Ticket, left: Amount) {
         let is_news = self.limit.is_none_or(|(_, number)| number < ticket.number)
             && !self.unknown.contains_key(&ticket.id);
-        if let Some(settled_bytes) = self.sent.get(&ticket.number).filter(|_| is_news) {
-            self.limit = Some((settled_bytes + left_bytes, ticket.number));
+        if let Some(settled) = self.sent.get(&ticket.number).filter(|_| is_news) {
+            self.limit = Some((*settled + left, ticket.number));
         }
     }
 
     /// Only the first call for an update counts.
-    pub fn leave(&mut self, &Ticket { number, id, most_bytes }: &Ticket, has_outcome: bool) {
+    pub fn leave(&mut self, &Ticket { number, id, most }: &Ticket, has_outcome: bool) {
         if !self.open.remove(&number) {
             return;
         }
@@ -113,22 +144,22 @@ impl Account {
             behind.into_values().for_each(|(.., turn)| drop(turn.set(false)));
         }
         if (was_sent || self.is_remote) && !has_outcome && !self.unknown.contains_key(&id) {
-            self.unknown.insert(id, (number, most_bytes));
+            self.unknown.insert(id, (number, most));
         } else {
-            self.settled_bytes += most_bytes;
+            self.settled += most;
         }
         self.advance();
     }
 
     /// For an update that may have ended without an outcome, and can now take no more effect.
     pub fn forget(&mut self, id: (u32, u64)) {
-        self.settled_bytes += self.unknown.remove(&id).map_or(0, |(_, most_bytes)| most_bytes);
+        self.settled += self.unknown.remove(&id).unwrap_or_default().1;
     }
 
     fn advance(&mut self) {
         while let Some(next) = self.held.first_entry() {
-            let (number, &(sum_bytes, id, _)) = (*next.key(), next.get());
-            let fits = self.limit.is_some_and(|(limit_bytes, _)| sum_bytes <= limit_bytes);
+            let (number, &(sum, id, _)) = (*next.key(), next.get());
+            let fits = self.limit.is_some_and(|(limit, _)| sum.is_within(limit));
             if !fits && self.open.first() != Some(&number) {
                 return;
             }
@@ -137,7 +168,7 @@ impl Account {
             let may_go = fits || !(self.is_remote && passes_one());
             let _ = next.remove().2.set(may_go);
             if may_go {
-                self.sent.insert(number, self.settled_bytes);
+                self.sent.insert(number, self.settled);
             }
         }
     }

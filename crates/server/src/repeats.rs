@@ -47,7 +47,7 @@ impl Repeats {
         }
         let Self { hasher, generations, count, .. } = self;
         let signed = (signer.as_slice(), validity.inception, validity.expiration);
-        let (paths, _) = paths(hasher, message).unwrap_or_default();
+        let (paths, ..) = paths(hasher, message).unwrap_or_default();
         let names = paths.iter().map(|path| hasher.hash_one((signed, path[0])));
         let find = |hash| generations.iter().find_map(|it| it.get(&hash).copied());
         let update = hasher.hash_one(message);

@@ -52,7 +52,7 @@ impl From<Refusal> for Verdict {
 }
 
 /// Takes the bytes that are left in an update's quota, if the sites tell that with its outcome.
-pub(super) type Room = OnceLock<i64>;
+pub(super) type Room = OnceLock<septet_server::Amount>;
 
 pub(super) struct Gateway {
     own: Lane,
@@ -178,7 +178,7 @@ impl Lane {
         };
         let (outcome, receipt) = self.client.submit_for_receipt(update, deadline).await;
         let code = receipt.as_ref().map_or(0, |it| it.extended_error);
-        let _only_once = receipt.and_then(|it| it.room_bytes()).map(|bytes| room.set(bytes));
+        let _only_once = receipt.and_then(|it| it.room()).map(|left| room.set(left));
         match outcome {
             Outcome::Saved { .. } => Verdict { rcode: Rcode::NOERROR, reason: None },
             Outcome::Refused { rcode, reason, .. } => {

@@ -164,8 +164,11 @@ fn finding(number: u32) -> Finding {
 fn a_signature_on_a_tree_stands_for_each_of_its_findings_and_for_no_other() {
     let key = identity(3, 1);
     for count in [1, 2, 3, 7, 8, 1_025] {
-        let room =
-            |number: u32| (number % 3 != 1).then(|| acknowledgment::Room::of(1 << (number % 40)));
+        let room = |number: u32| {
+            (number % 3 != 1).then(|| {
+                acknowledgment::Room::of(1 << (number % 40)).with_deletions(1 << (number % 17))
+            })
+        };
         let findings = Vec::from_iter((0..count).map(|number| (finding(number), room(number))));
         let signatures = Finding::sign_all(&findings, 3, &key);
         assert_eq!(signatures.len(), findings.len());

@@ -221,7 +221,7 @@ impl Ledger {
 
     /// What is left of each quota.
     pub fn rooms(&self) -> crate::Rooms {
-        crate::Rooms(self.books.clone())
+        crate::Rooms(self.books.clone(), self.progress.clock.steady_ms)
     }
 
     /// Drops the edits that `signed`, one of its own versions, now holds.

@@ -11,38 +11,65 @@ use septet_zone::{Name, Seal, ZoneKey, answer::Query, proof::roster_digest, trie
 /// the range for local use (RFC 6891 section 9).
 pub const OPTION: u16 = 65_302;
 
-/// So that a reply fits into 1232 bytes. One of them may be a [`Room`].
+/// So that a reply fits into 1232 bytes. Two of them may be a [`Room`].
 const MAX_PATH_HASHES: usize = 10;
 
 static UPDATE: Purpose = Purpose::new("septet 1 acknowledged update");
 static LEAF: Purpose = Purpose::new("septet 1 finding");
 const PARENT_KEY: &[u8; 32] = b"septet 1 two trees of findings..";
 
-/// The room that is left in a registrar's quota, rounded down so far that sites agree on it.
+/// The room that is left in a registrar's quota and at its brake, rounded down so far that sites agree on it.
 ///
 /// It is signed as the sibling of a finding's leaf, so whoever checks a receipt need not know of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Room(u8);
+pub struct Room {
+    /// The quota has room for 2 to this power.
+    power: u8,
+    /// How many binary digits the number of deletions has that the brake still admits.
+    brake_bits: u8,
+}
 
 impl Room {
     /// No hash begins like this.
     const LABEL: &[u8; 31] = b"septet 1 room left in the quota";
     /// Less counts as none. More is not told, and is over what a registrar's share lets wait.
     const POWERS: (u32, u32) = (15, 27);
+    const BRAKE_LABEL: &[u8; 31] = b"septet 1 room left at the brake";
+    /// From 8,192 deletions on, the brake is not mentioned.
+    const FAR_BRAKE_BITS: u8 = 14;
 
     /// For so many bytes.
     pub fn of(left_bytes: i64) -> Self {
         let power = left_bytes.checked_ilog2().filter(|it| *it >= Self::POWERS.0);
-        Self(power.map_or(0, |it| it.min(Self::POWERS.1) as u8))
+        let power = power.map_or(0, |it| it.min(Self::POWERS.1) as u8);
+        Self { power, brake_bits: Self::FAR_BRAKE_BITS }
+    }
+
+    /// The same, with a brake that admits so many more deletions.
+    pub fn with_deletions(self, left: i64) -> Self {
+        let bits = left.checked_ilog2().map_or(0, |it| it as u8 + 1);
+        Self { brake_bits: bits.min(Self::FAR_BRAKE_BITS), ..self }
+    }
+
+    /// At least so many are left.
+    pub fn deletions(self) -> i64 {
+        (1 << self.brake_bits.min(Self::FAR_BRAKE_BITS)) / 2
     }
 
     /// At least so many are left.
     pub fn bytes(self) -> i64 {
-        if self.0 == 0 { 0 } else { 1 << u32::from(self.0).min(Self::POWERS.1) }
+        if self.power == 0 { 0 } else { 1 << u32::from(self.power).min(Self::POWERS.1) }
     }
 
     fn sibling(self) -> Hash {
-        std::array::from_fn(|k| *Self::LABEL.get(k).unwrap_or(&self.0))
+        std::array::from_fn(|k| *Self::LABEL.get(k).unwrap_or(&self.power))
+    }
+
+    /// The next sibling up. Release 0.1.0 takes it for a hash.
+    fn brake_sibling(self) -> Option<Hash> {
+        let sibling =
+            std::array::from_fn(|k| *Self::BRAKE_LABEL.get(k).unwrap_or(&self.brake_bits));
+        (self.brake_bits < Self::FAR_BRAKE_BITS).then_some(sibling)
     }
 }
 
@@ -80,11 +107,15 @@ impl Finding {
         voting_key: &SigningKey,
     ) -> Vec<TreeSignature> {
         let mut signatures = Vec::with_capacity(findings.len());
-        for findings in findings.chunks(1 << (MAX_PATH_HASHES - 1)) {
+        let brake = |(_, room): &(Self, Option<Room>)| room.and_then(Room::brake_sibling);
+        let room_hashes = 1 + usize::from(findings.iter().any(|it| brake(it).is_some()));
+        for findings in findings.chunks(1 << (MAX_PATH_HASHES - room_hashes)) {
             let encoded = Vec::from_iter(findings.iter().map(|(finding, _)| finding.encoded()));
             let leaves = LEAF.hash_each(encoded.iter().map(|it| &it[..]));
             let rooms = findings.iter().map(|(_, room)| room.map(Room::sibling));
-            let mut levels = vec![parents(leaves.iter().copied().zip(rooms))];
+            let with_quotas = parents(leaves.iter().copied().zip(rooms));
+            let mut levels =
+                vec![parents(with_quotas.iter().copied().zip(findings.iter().map(brake)))];
             while let Some(level) = levels.last().filter(|level| level.len() > 1) {
                 levels.push(parents(level.chunks(2).map(|pair| (pair[0], pair.get(1).copied()))));
             }
@@ -94,7 +125,11 @@ impl Finding {
                 let siblings = (0..).zip(&levels).map(|(up, level)| level.get((leaf >> up) ^ 1));
                 let room = findings[leaf].1.map(Room::sibling);
                 let mut path = Vec::with_capacity(levels.len());
-                path.extend(room.into_iter().chain(siblings.flatten().copied()));
+                path.extend(
+                    room.into_iter()
+                        .chain(brake(&findings[leaf]))
+                        .chain(siblings.flatten().copied()),
+                );
                 TreeSignature { signature, path }
             }));
         }
@@ -140,7 +175,9 @@ pub struct TreeSignature {
 impl TreeSignature {
     /// What the site says of the quota, if it held a lease when it was asked.
     pub fn room(&self) -> Option<Room> {
-        self.path.first()?.strip_prefix(Room::LABEL).map(|power| Room(power[0]))
+        let power = self.path.first()?.strip_prefix(Room::LABEL)?[0];
+        let brake = self.path.get(1).and_then(|it| it.strip_prefix(Room::BRAKE_LABEL));
+        Some(Room { power, brake_bits: brake.map_or(Room::FAR_BRAKE_BITS, |bits| bits[0]) })
     }
 }
 

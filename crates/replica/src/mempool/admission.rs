@@ -105,7 +105,10 @@ impl Mempool {
         Prospect::Open(Stakes {
             signer: Some(request.signer().clone()),
             most_bytes: request.most_growth_bytes(),
-            left_bytes: exposed.room_bytes(account.owner),
+            left: septet_server::Amount {
+                bytes: exposed.room_bytes(account.owner),
+                deletions: exposed.deletions_left(account.owner),
+            },
             dated,
             zone_serial: Some(exposed.revision(&self.node.cluster.origin).serial),
         })

@@ -139,7 +139,9 @@ impl Mempool {
     fn room(&self, waiter: &Waiter, answer: Answer) -> Option<Room> {
         let owner = waiter.owner.filter(|_| !is_for_stranger(answer))?;
         let (rooms, lease_until) = self.rooms.lock().clone();
-        rooms.filter(|_| waiter.asked_at <= lease_until).map(|it| Room::of(it.bytes(owner)))
+        rooms
+            .filter(|_| waiter.asked_at <= lease_until)
+            .map(|it| Room::of(it.bytes(owner)).with_deletions(it.deletions(owner)))
     }
 
     /// Tells each sender its answer. Those who asked for a signature share one. A replica whose key is

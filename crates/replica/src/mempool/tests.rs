@@ -419,7 +419,7 @@ fn only_an_open_update_that_comes_to_this_site_alone_may_be_held_back() {
             prospect,
             Prospect::Open(Stakes {
                 most_bytes: 1..,
-                left_bytes: 0x2000_0000,
+                left: septet_server::Amount { bytes: 0x2000_0000, deletions: 10_000..=10_010 },
                 dated: Dated::ValidFrom(_),
                 ..
             })

@@ -48,7 +48,11 @@ impl Updates for mpsc::UnboundedSender<oneshot::Sender<Rcode>> {
 
     /// The quota has room for three small updates.
     fn prospect(&self, _: &Bytes) -> Prospect {
-        Prospect::Open(Stakes { most_bytes: 1, left_bytes: 3, ..Stakes::NONE })
+        Prospect::Open(Stakes {
+            most_bytes: 1,
+            left: crate::sequencer::tests::unbraked(3),
+            ..Stakes::NONE
+        })
     }
 }
 

@@ -26,7 +26,7 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 use self::paths::{APEX, Path, cut, paths};
-use crate::quota_order::{Account, Claim, Ticket};
+use crate::quota_order::{Account, Amount, Claim, Ticket};
 
 /// A connection is also spent when its updates without an outcome keep more names than this.
 const MAX_KEPT_NAMES: usize = 1024;
@@ -45,8 +45,8 @@ pub struct Stakes {
     pub signer: Option<Name>,
     /// What it can add to that registrar's quota at most.
     pub most_bytes: i64,
-    /// What is left of the quota, after all updates whose verdicts have been given.
-    pub left_bytes: i64,
+    /// What is left of the quota and the brake, after all updates whose verdicts have been given.
+    pub left: Amount,
     /// How its signature's times stand to the log's date.
     pub dated: Dated,
     /// See [`Claim::zone_serial`].
@@ -58,7 +58,7 @@ impl Stakes {
     pub const NONE: Self = Self {
         signer: None,
         most_bytes: 0,
-        left_bytes: i64::MAX,
+        left: Amount { bytes: i64::MAX, deletions: i64::MAX },
         dated: Dated::InDoubt,
         zone_serial: None,
     };
@@ -155,7 +155,7 @@ impl Sequencer {
 
     /// The same at a site, which knows more.
     pub(crate) fn enter_at_site(&self, message: &[u8], stakes: Stakes) -> Place {
-        let Stakes { signer, most_bytes, left_bytes, dated, zone_serial } = stakes;
+        let Stakes { signer, most_bytes, left, dated, zone_serial } = stakes;
         let claim = Claim {
             signer,
             most_bytes,
@@ -163,15 +163,15 @@ impl Sequencer {
             is_early: dated == Dated::Early,
             zone_serial,
         };
-        let place = self.enter_knowing(message, Some(claim), Some(left_bytes), dated);
+        let place = self.enter_knowing(message, Some(claim), Some(left), dated);
         // It will get no outcome. By ending now, it can give its names up to the very next update.
         let is_in_vain = matches!(dated, Dated::ExpiredAt(_)) && place.turn_now() == Some(true);
         if is_in_vain { Place(None) } else { place }
     }
 
     /// Takes in the room that is now left in a quota at a site.
-    pub(crate) fn learn_room(&self, Stakes { signer, left_bytes, .. }: &Stakes) {
-        lock(&self.table).with_account(signer, |account| account.learn_room(*left_bytes));
+    pub(crate) fn learn_room(&self, Stakes { signer, left, .. }: &Stakes) {
+        lock(&self.table).with_account(signer, |account| account.learn_room(*left));
     }
 
     /// Frees what `message` may have kept at a site, since it can take no more effect.
@@ -183,10 +183,11 @@ impl Sequencer {
         &self,
         message: &[u8],
         claim: Option<Claim>,
-        left_bytes: Option<i64>,
+        left: Option<Amount>,
         dated: Dated,
     ) -> Place {
-        let Some((mut paths, serial)) = paths(&self.hasher, message).filter(|it| !it.0.is_empty())
+        let Some((mut paths, serial, deletions)) =
+            paths(&self.hasher, message).filter(|it| !it.0.is_empty())
         else {
             return Place(None);
         };
@@ -229,8 +230,9 @@ impl Sequencer {
                 table.with_account(&signer, |account| account.forget(id));
                 return None;
             }
-            let ticket = Ticket { number: arrival, id, most_bytes };
-            earlier.push(table.with_account(&signer, |it| it.enter(&ticket, left_bytes)));
+            let ticket =
+                Ticket { number: arrival, id, most: Amount { bytes: most_bytes, deletions } };
+            earlier.push(table.with_account(&signer, |it| it.enter(&ticket, left)));
             Some((signer, ticket))
         });
         let entry = Arc::new(Entry {
@@ -348,11 +350,11 @@ impl Place {
     }
 
     /// The same, with the room that f + 1 sites have found in its quota after its outcome.
-    pub fn leave_with(self, has_outcome: bool, left_bytes: Option<i64>) {
+    pub fn leave_with(self, has_outcome: bool, left: Option<Amount>) {
         let Some(entry) = self.0.filter(|_| has_outcome) else { return };
         if let Some((signer, ticket)) = &entry.claim {
             lock(&entry.table).with_account(signer, |account| {
-                left_bytes.into_iter().for_each(|bytes| account.hear(ticket, bytes));
+                left.into_iter().for_each(|left| account.hear(ticket, left));
                 account.leave(ticket, true);
             });
         }

@@ -20,12 +20,12 @@ pub type Path = [u32; DEPTH];
 /// That of the apex, which lies above all others.
 pub const APEX: Path = [0; DEPTH];
 
-/// Those of the prerequisites and changes, and any serial that is required. A stranger may have made
-/// `message`.
+/// Those of the prerequisites and changes, any serial that is required, and the most delegations that it
+/// can take out of the DNS. A stranger may have made `message`.
 ///
 /// Rule: a record counts only if some update can change what it is about. None changes anything outside
 /// its zone, or anything at the apex but the SOA's serial.
-pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<(Vec<Path>, Option<u32>)> {
+pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<(Vec<Path>, Option<u32>, i64)> {
     let u16_at = |at: usize| Some(u16::from_be_bytes(*message.get(at..)?.first_chunk()?));
     let records = usize::from(u16_at(6)?) + usize::from(u16_at(8)?);
     let is_update = message[2] & 0xf8 == 0x28 && u16_at(4)? == 1;
@@ -35,7 +35,7 @@ pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<(Vec<Path>, Option<
     let zone = Vec::from_iter(labels.iter().map(|it| it.to_ascii_lowercase()));
     let zone_hash = hasher.hash_one(&zone);
     let (mut paths, mut cuts, mut glue) = (Vec::new(), BTreeSet::new(), Vec::new());
-    let mut serial = None;
+    let (mut serial, mut emptied, mut other_deletions) = (None, BTreeSet::new(), 0);
     for index in 0..records {
         at = read_name(message, at, &mut labels, &mut steps_left)?;
         let (rtype, class) = (Rtype::from_int(u16_at(at)?), Class::from_int(u16_at(at + 2)?));
@@ -60,12 +60,21 @@ pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<(Vec<Path>, Option<
             Some(Rtype::A | Rtype::AAAA) => glue.push(path),
             _ => {}
         }
+        match (rtype, class == Class::IN) {
+            _ if !is_change => {}
+            // It may be a hold.
+            (Rtype::TXT, true) => other_deletions += 1,
+            (Rtype::NS | Rtype::ANY, false) if depth > DEPTH => other_deletions += 1,
+            (Rtype::NS | Rtype::ANY, false) => drop(emptied.insert(path)),
+            (Rtype::NS, true) if depth <= DEPTH => drop(emptied.remove(&path)),
+            _ => {}
+        }
         paths.push(path);
     }
     // Unless the update shows where the delegation begins, that may be just below the zone.
     glue.retain(|path| !(1..=DEPTH).any(|depth| cuts.contains(&cut(*path, depth, 0))));
     paths.extend(glue.into_iter().map(|path| cut(path, 1, 0)));
-    Some((paths, serial))
+    Some((paths, serial, emptied.len() as i64 + other_deletions))
 }
 
 /// The first labels of `path`, and then `fill`.

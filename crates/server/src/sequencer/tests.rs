@@ -119,12 +119,12 @@ fn an_update_without_an_outcome_keeps_its_claim_and_tells_no_room_when_it_comes_
     drop(lost);
     assert_eq!(turns([&behind_it]), [Some(false)]);
     drop(behind_it);
-    enter("c").leave_with(true, Some(39));
+    enter("c").leave_with(true, Some(unbraked(39)));
     let [d, e] = ["d", "e"].map(enter);
     assert_eq!(turns([&d, &e]), [Some(true), None], "the lost one may still take its room");
     [d, e].into_iter().for_each(|it| it.leave(true));
     // A site that is behind has its outcome, and the room of that time.
-    enter("a").leave_with(true, Some(1_000));
+    enter("a").leave_with(true, Some(unbraked(1_000)));
     let [f, g] = ["f", "g"].map(enter);
     assert_eq!(turns([&f, &g]), [Some(true), None]);
 }
@@ -141,7 +141,7 @@ fn a_claim_ends_when_its_update_has_expired() {
     };
     drop(sequencer.enter(&deleting(&["a"]), Some(claim)));
     let enter = |name| claiming(&sequencer, "r1.", &deleting(&[name]));
-    enter("b").leave_with(true, Some(30));
+    enter("b").leave_with(true, Some(unbraked(30)));
     let [c, d] = ["c", "d"].map(enter);
     assert_eq!(turns([&c, &d]), [Some(true); 2]);
 }
@@ -164,7 +164,7 @@ fn updates_that_are_shown_together_all_fit_in_any_order() {
                 2 if !decided.is_empty() => {
                     let at = rng.random_range(0..decided.len());
                     let (place, then): (Place, _) = decided.swap_remove(at);
-                    place.leave_with(true, Some(if rng.random() { then } else { room }));
+                    place.leave_with(true, Some(unbraked(if rng.random() { then } else { room })));
                 }
                 _ => {}
             }
@@ -292,8 +292,12 @@ fn an_expired_update_gives_up_its_names_once_its_sender_has_signed_for_a_later_t
 fn the_room_in_one_registrars_quota_lets_no_update_of_another_go() {
     let sequencer = Sequencer::of_connection();
     let enter = |(name, signer, left_bytes): (&str, &str, i64)| {
-        let stakes =
-            Stakes { signer: signer.parse().ok(), most_bytes: 10, left_bytes, ..Stakes::NONE };
+        let stakes = Stakes {
+            signer: signer.parse().ok(),
+            most_bytes: 10,
+            left: unbraked(left_bytes),
+            ..Stakes::NONE
+        };
         sequencer.enter_at_site(&deleting(&[name]), stakes)
     };
     let places = [("a", "r1.", 15), ("b", "r1.", 15), ("c", "r2.", 900)].map(enter);
@@ -352,7 +356,7 @@ fn an_early_update_holds_up_no_other_name_even_near_a_quota() {
         let stakes = Stakes {
             signer: "r1.".parse().ok(),
             most_bytes: 10,
-            left_bytes: 15,
+            left: unbraked(15),
             dated,
             ..Stakes::NONE
         };
@@ -416,4 +420,30 @@ fn a_test_of_the_serial_behind_an_early_update_holds_up_no_other_name() {
 #[should_panic(expected = "a valid update of another name is refused")]
 fn known_bug_699_nor_does_a_test_of_a_serial_that_is_yet_to_come() {
     assert!(passes_a_test_of(8).contains(&true), "a valid update of another name is refused");
+}
+
+pub(crate) fn unbraked(bytes: i64) -> Amount {
+    Amount { bytes, deletions: i64::MAX }
+}
+
+#[test]
+fn deletions_that_may_not_all_pass_the_brake_keep_their_order() {
+    let sequencer = Sequencer::default();
+    let enter = |message: Vec<u8>| claiming(&sequencer, "r1.", &message);
+    let room = |deletions| Some(Amount { bytes: 1 << 27, deletions });
+    enter(adding(&[("a", Rtype::NS)])).leave_with(true, room(3));
+    let [two, third, fourth] =
+        [deleting(&["b", "c"]), adding(&[("d", Rtype::TXT)]), deleting(&["e"])].map(enter);
+    assert_eq!(
+        turns([&two, &third, &fourth]),
+        [Some(true), Some(true), None],
+        "a hostile site can choose"
+    );
+    [two, third].into_iter().for_each(|it| it.leave_with(true, room(0)));
+    assert_eq!(turns([&fourth]), [Some(true)]);
+    fourth.leave_with(true, room(0));
+    // An update's own claim counts against the room that is told with it.
+    enter(adding(&[("h", Rtype::NS)])).leave_with(true, room(0));
+    let [f, g] = ["f", "g"].map(|name| enter(adding(&[(name, Rtype::NS)])));
+    assert_eq!(turns([&f, &g]), [Some(true); 2], "the brake slows what it cannot refuse");
 }

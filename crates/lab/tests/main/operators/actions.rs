@@ -123,19 +123,28 @@ fn each_outcome_tells_the_room_in_its_registrars_quota() {
     let cluster = cluster();
     let (shell, runtime) = (Shell::of(&cluster), tokio::runtime::Runtime::new().unwrap());
     let client = runtime.block_on(async { Client::new(cluster.description()) });
-    let room = |registrar, lines: &str| {
+    let told = |registrar, lines: &str| {
         let update = sign(&cluster, &cluster.key_file(registrar), lines, 0);
         let (_, receipt) =
             runtime.block_on(client.submit_for_receipt(&update, Instant::now() + PATIENCE));
         let receipt = receipt.unwrap();
         receipt.verify(&cluster.description().zone_key().unwrap()).unwrap();
-        receipt.signatures.values().next().unwrap().room().map(|it| it.bytes())
+        receipt.signatures.values().next().unwrap().room()
     };
+    let room = |registrar, lines: &str| told(registrar, lines).map(|it| it.bytes());
     assert_eq!(room("r1", &add("a")), Some(128 << 20));
     order(&shell, "set-quota r1 --growth-mib 1");
     assert_eq!(room("r1", &add("b")), Some(512 << 10));
     order(&shell, "set-quota r1 --growth-mib 0");
     assert_eq!([room("r1", &add("c")), room("r2", &add("d"))], [Some(0), Some(128 << 20)]);
+
+    let deletions = |lines: &str| told("r2", lines).map(|it| it.deletions());
+    assert_eq!(deletions(&add("e")), Some(8_192));
+    order(&shell, "set-quota r2 --deletions-per-hour 0");
+    assert_eq!(
+        ["update delete d.quill.", "update delete e.quill."].map(deletions),
+        [Some(1), Some(0)]
+    );
 }
 
 /// For all that they know, the others have gone on and filled the quota.
