@@ -576,6 +576,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1043](bug-1043-old-export-with-a-large-rrset.md): an export of `9c93cd50` with over 100 addresses of one host did not import.
 - [What the fixes since 0.1.0 cost](cost-of-level-8.md).
 - [Bug 990](bug-990-snapshot-from-before-the-upgrade.md): a snapshot from before the upgrade ignores its witness.
+- [Bug 1120](bug-1120-votes-before-the-first-version.md): votes before the first version did not wait for the witness.
+- [Bug 1141](bug-1141-slow-mirror-never-serves.md): a mirror whose first fetch was slow never served.
 - [Bug 1013](bug-1013-barred-survivor.md): a survivor whose replica was kept down darkens an outage.
 - [Bug 1014](bug-1014-erase-fork-at-a-needed-site.md): `--erase-fork` at a site whose vote is needed stops updates for 14 s.
 - [Bug 1015](bug-1015-stalls-on-small-disks.md): updates stall if every disk is too small for a recovery.

@@ -36,5 +36,6 @@ Seven sites shared four cores and one busy disk, which was busier in the later r
 | The same, once they serve after `kill -9` of all five wardens | 810 (907), 829 (883) | 853 (914) |
 
 **What remains.** Votes wait only if both the warden and the replica are later than 0.1.0. A file system that ignores `O_DIRECT`, or moves blocks as it writes, still hides the file from a restored kernel.
-A machine that is restored with its memory still pledges until its warden has read the file and ended the replica, which takes up to 350 ms (`known_bug_784_a_machine_that_is_restored_with_its_memory_gives_no_pledge`).
-Each pledge could wait for a read too. That was not built, since one hung witness would then darken three survivors.
+
+A machine that was restored with its memory at first still pledged until its warden had read the file, for up to 350 ms. Such a replica finds its lease gone. So whenever that happens, it now has the witness read, and pledges as unconfirmed until then (`a_machine_that_is_restored_with_its_memory_gives_no_pledge`).
+It waits for a second at most, since one hung witness would otherwise darken three survivors. A snapshot from within an outage has no such moment, as `known_bug_784_nor_does_one_whose_snapshot_was_taken_in_an_outage` shows. Only a read for each pledge would mend that.

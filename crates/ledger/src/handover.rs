@@ -151,6 +151,8 @@ pub enum Report {
     Moved(#[serde(with = "hex")] Vec<u8>),
     /// The encoding of a [`crate::DelaysProof`]. The table sets the [`retirement_limit`].
     Delays(#[serde(with = "hex")] Vec<u8>),
+    /// From a mirror: whether it has read all that its predecessor had, and fetches what it lacks to serve at all.
+    FirstFetch(bool),
     /// From a mirror: a query may wait there for this long.
     QueryWait(Duration),
     /// It has stored a sealed version of the whole zone, or as a scout has seen such a seal.
@@ -185,7 +187,7 @@ pub enum Report {
     /// the [short encoding](crate::Watermark::encode_short) of a watermark.
     Watermark(#[serde(with = "hex")] Vec<u8>),
     /// How many votes of this process have begun to wait for [`Order::SendVote`], and how far its
-    /// disk has come: the encoding of a [`crate::Watermark`].
+    /// disk has come: the encoding of a [`crate::Watermark`], or nothing before its first version.
     Vote(u64, #[serde(with = "hex")] Vec<u8>),
     /// Its files are gone, or some of its votes. It stays, because its memory may hold the only copy
     /// of the zone, or no quorum is left without it.

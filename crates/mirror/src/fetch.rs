@@ -39,6 +39,7 @@ pub fn part(zone: &Trie, prefix: Prefix, digests: &[u64]) -> ToMirror {
 pub async fn fetch(
     zone: &mut Trie,
     root: Hash,
+    on_part: impl Fn(&Trie),
     sender: &mut Sender<impl Sink>,
     receiver: &mut Receiver<impl Stream>,
 ) -> Result<()> {
@@ -50,12 +51,13 @@ pub async fn fetch(
         }
         Ok(())
     };
-    try_join(descend(zone, root, requests, receiver), writing).await.map(drop)
+    try_join(descend(zone, root, on_part, requests, receiver), writing).await.map(drop)
 }
 
 async fn descend(
     zone: &mut Trie,
     root: Hash,
+    on_part: impl Fn(&Trie),
     requests: mpsc::UnboundedSender<Bytes>,
     receiver: &mut Receiver<impl Stream>,
 ) -> Result<()> {
@@ -83,6 +85,7 @@ async fn descend(
                 };
                 ensure!(part.hash() == hash, "it sends a part that is not the sealed one");
                 *zone = zone.graft(part);
+                on_part(zone);
             }
             _ => bail!("it sends something else than the part that was asked for"),
         }

@@ -256,7 +256,11 @@ impl Mirror {
         };
         ensure!(offer.is_sealed_by(&cluster.origin, &key), "it offers a version with a false seal");
         let mut zone = self.state.with(|state| state.newest_leaves());
-        let fetched = fetch(&mut zone, offer.zone_root, &mut sender, &mut receiver).await;
+        // A successor may be started at any moment, and goes on from there.
+        let keep = |zone: &Trie| {
+            drop(self.state.with(|it| std::mem::replace(&mut it.leaves, zone.clone())))
+        };
+        let fetched = fetch(&mut zone, offer.zone_root, keep, &mut sender, &mut receiver).await;
         // A session has its own, and these would only grow old beside it.
         let left = if fetched.is_err() { zone.clone() } else { Trie::default() };
         drop(self.state.with(|state| std::mem::replace(&mut state.leaves, left)));

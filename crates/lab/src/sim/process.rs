@@ -177,8 +177,10 @@ impl Process {
             let (life, waiting) = (host.life.clone(), Watched::new(None));
             let hear = |report| match report {
                 Report::Vote(vote, bytes) => {
-                    let watermark = Watermark::decode(&bytes).expect("it is well formed");
-                    witness.lock().record.note(life.incarnation, watermark);
+                    if !bytes.is_empty() {
+                        let watermark = Watermark::decode(&bytes).expect("it is well formed");
+                        witness.lock().record.note(life.incarnation, watermark);
+                    }
                     waiting.set(Some(vote));
                 }
                 report => heard.lock().push(Ok(report)),

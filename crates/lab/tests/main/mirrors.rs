@@ -131,6 +131,57 @@ fn a_mirror_is_set_up_with_two_commands_and_replaced_each_period() {
     warden.kill().and_then(|()| warden.wait()).unwrap();
 }
 
+/// Bug 1141. The test plays a link on which the zone takes many periods.
+#[test]
+fn a_mirror_that_is_replaced_during_its_first_fetch_keeps_what_it_has_fetched() {
+    let builder = Cluster::builder().zone(&septet_lab::zone::Zone::new(3_000)).sites(4);
+    let (cluster, ports) = (builder.args(["--refresh", "off"]).start(), Ports::reserve().unwrap());
+    let [dns, http, link, feed] =
+        [0, 1, 2, 4].map(|offset| SocketAddr::from(([127, 0, 0, 1], ports.first() + offset)));
+    let mirror = |words: String| {
+        let mut command = cluster.septet();
+        command.current_dir(cluster.dir()).arg("mirror").args(words.split(' '));
+        septet_warden::tether::tie(&mut command);
+        command
+    };
+    let places =
+        format!("--host 127.0.0.1 --listen {dns} --replica {link} --http-port {}", http.port());
+    let made = mirror(format!("init m1 --dir m --genesis genesis.json --site 2 {places}")).output();
+    let admission = String::from_utf8(made.unwrap().stdout).unwrap();
+    let settings = cluster.site_dir(2).join("site.toml");
+    let admission = admission.replace(&link.to_string(), &feed.to_string());
+    fs::write(&settings, fs::read_to_string(&settings).unwrap() + &admission).unwrap();
+    cluster.recover(2);
+
+    let link = std::net::TcpListener::bind(link).unwrap();
+    thread::spawn(move || {
+        for mut call in link.incoming().flatten() {
+            let Ok(mut onward) = TcpStream::connect(feed) else { continue };
+            let (mut from, mut to) = (call.try_clone().unwrap(), onward.try_clone().unwrap());
+            thread::spawn(move || {
+                let _ended = std::io::copy(&mut from, &mut to);
+                to.shutdown(std::net::Shutdown::Both)
+            });
+            thread::spawn(move || {
+                let mut bytes = [0; 10_000];
+                while let Ok(count @ 1..) = onward.read(&mut bytes)
+                    && call.write_all(&bytes[..count]).is_ok()
+                {
+                    thread::sleep(Duration::from_micros(10 * count as u64));
+                }
+                call.shutdown(std::net::Shutdown::Both)
+            });
+        }
+    });
+    let mut warden = mirror("run --dir m --refresh 2s --quiet".into()).spawn().unwrap();
+    let answer = || ask(dns, "quill.").filter(|it| it.rcode == Rcode::NOERROR);
+    assert!(poll(PATIENCE, answer).is_some(), "the mirror never serves");
+    let log = fs::read_to_string(cluster.dir().join("m/mirror.log")).unwrap();
+    let (before, _) = log.split_once("has fetched its replica's version").unwrap_or((&log, ""));
+    assert!(before.matches("has taken over").count() >= 2, "{log}");
+    warden.kill().and_then(|()| warden.wait()).unwrap();
+}
+
 fn is_reported_as_serving(cluster: &Cluster) -> bool {
     let mirrors = poll(PATIENCE, || cluster.status().remove(0)).unwrap().mirrors;
     mirrors.first().expect("the status has no mirror").silent_ms.is_some_and(|ms| ms < 2_000)

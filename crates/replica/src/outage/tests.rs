@@ -105,11 +105,10 @@ fn histories() -> [Arc<Version>; 3] {
     [first, newest(&lost), newest(&restored)]
 }
 
-/// Its disk was confirmed at the moment of the snapshot. It has woken and cast a vote, and its warden
-/// has yet to read the witness, which has later ones.
+/// Bug 784. Its disk was confirmed at the moment of the snapshot. It has woken and cast a vote, and its
+/// warden has yet to read the witness, which has later ones.
 #[test]
-#[should_panic(expected = "its pledge counts")]
-fn known_bug_784_a_machine_that_is_restored_with_its_memory_gives_no_pledge() {
+fn a_machine_that_is_restored_with_its_memory_gives_no_pledge() {
     let own = newest(&Log::serving(1, 0));
     Runner::default().start(|ctx| async move {
         let replica = start(&ctx, &own).await;
@@ -120,6 +119,26 @@ fn known_bug_784_a_machine_that_is_restored_with_its_memory_gives_no_pledge() {
             stance = stance(&ctx, &replica) => stance,
         };
         assert!(pledge.is_none_or(|it| !it.is_disk_confirmed), "its pledge counts");
+        replica.send_vote(2);
+        assert!(replica.gate.is_disk_confirmed());
+    });
+}
+
+/// The witness had been read when the outage began, and nothing tells the replica that it has slept.
+#[test]
+#[should_panic(expected = "its pledge counts")]
+fn known_bug_784_nor_does_one_whose_snapshot_was_taken_in_an_outage() {
+    let own = newest(&Log::serving(1, 0));
+    Runner::default().start(|ctx| async move {
+        let replica = start(&ctx, &own).await;
+        replica.expect_witness();
+        replica.confirm_disk();
+        stance(&ctx, &replica).await;
+        replica.send_vote(1);
+        select! {
+            _ = replica.gate.wait_for_witness(Default::default()) => unreachable!("no warden answers"),
+            _ = ctx.sleep(MOMENT) => assert!(!replica.gate.is_disk_confirmed(), "its pledge counts"),
+        }
     });
 }
 

@@ -297,6 +297,8 @@ impl Watcher {
         let Hearing { inquiry, is_heard, successors, .. } = hearing;
         let epoch = hearing.head.progress.epoch;
         let (mut own, first_words_at) = (None, self.node.meter.now() + self.node.timing.exchange);
+        // A machine that wakes from a snapshot has just lost its lease too.
+        self.blocks.get().inspect(|_| self.gate.recheck_witness());
         loop {
             let sealed = self.sealed();
             let (executed, began) = (self.chain.head.get(), self.node.meter.now());
@@ -412,8 +414,7 @@ impl Watcher {
         let lineup = self.lineup(head);
         let position = Position::of(sealed, lineup.since.0);
         let has_lost_votes = self.gate.rejoining().has_lost_votes();
-        let is_disk_confirmed =
-            self.outage.is_present() && self.gate.witnessed.disk() == DiskState::Confirmed;
+        let is_disk_confirmed = self.outage.is_present() && self.gate.is_disk_confirmed();
         if own.as_ref().is_none_or(|own| {
             (own.doubts.position, &own.blocks) != (position, &digests)
                 || own.doubts.has_lost_votes != has_lost_votes

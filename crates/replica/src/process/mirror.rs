@@ -154,6 +154,8 @@ struct Told {
     inheriting: Weak<()>,
     progress: Progress,
     has_caught_up: bool,
+    has_served: bool,
+    is_in_first_fetch: bool,
     roster_height: u64,
     /// The longest that its replica has allowed, by the table of delays in force.
     query_wait: Duration,
@@ -167,6 +169,12 @@ impl Told {
         {
             self.has_caught_up = true;
             warden::report(Report::Loaded);
+        }
+        self.has_served = self.has_served || mirror.serves();
+        let fetches =
+            !self.has_served && self.inheriting.strong_count() == 0 && mirror.is_fetching();
+        if std::mem::replace(&mut self.is_in_first_fetch, fetches) != fetches {
+            warden::report(Report::FirstFetch(fetches));
         }
         let query_wait = mirror.exposed.view().wait_limit;
         if query_wait > self.query_wait {

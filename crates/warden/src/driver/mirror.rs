@@ -132,7 +132,10 @@ impl Warden {
                 self.successor = Some(self.start(self.number + 1)?);
             }
         }
-        let cannot_wait = self.serving.is_none() || self.failures >= 2;
+        // Neither answers, and each would halve the other's rate.
+        let fetches = |it: &Option<Process>| it.as_ref().is_some_and(|it| it.is_in_first_fetch);
+        let both_fetch = fetches(&self.serving) && fetches(&self.successor);
+        let cannot_wait = self.serving.is_none() || self.failures >= 2 || both_fetch;
         let Some(successor) = self.successor.take_if(|it| it.is_loaded || cannot_wait) else {
             return Ok(());
         };
@@ -183,6 +186,10 @@ impl Warden {
         match report {
             Report::Loaded => {
                 self.successor.iter_mut().for_each(|it| it.is_loaded |= it.run == run);
+            }
+            Report::FirstFetch(fetches) => {
+                let processes = self.serving.iter_mut().chain(&mut self.successor);
+                processes.filter(|it| it.run == run).for_each(|it| it.is_in_first_fetch = fetches);
             }
             Report::QueryWait(wait) => {
                 let limit = wait.min(MAX_QUERY_WAIT) + SENDING_TIME;

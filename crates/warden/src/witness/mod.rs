@@ -185,10 +185,12 @@ impl Witness {
         let hear = move |vote, watermark: Option<Watermark>| {
             let State { record, voters, writer, .. } = &mut *witness.state();
             let voter = voters.get_mut(&number).filter(|voter| voter.run == run);
-            let Some((voter, new)) = voter.zip(watermark) else { return };
-            let is_urgent = std::mem::replace(&mut voter.last_vote, vote) != vote
-                || record.watermark(number).is_none_or(|old| old.disk != new.disk);
-            record.note(number, new);
+            let Some(voter) = voter else { return };
+            let mut is_urgent = std::mem::replace(&mut voter.last_vote, vote) != vote;
+            if let Some(new) = watermark {
+                is_urgent |= record.watermark(number).is_none_or(|old| old.disk != new.disk);
+                record.note(number, new);
+            }
             voter.waiting = Some(vote).filter(|vote| *vote > 0);
             match writer {
                 Some(writer) if is_urgent => writer.thread().unpark(),

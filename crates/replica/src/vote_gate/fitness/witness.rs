@@ -53,6 +53,8 @@ struct Votes {
     witnessed: u64,
     /// The uptime since which one has waited without any answer.
     waiting_since: Duration,
+    /// The number of the last recheck, which is counted among them, and the uptime at which it is given up.
+    recheck: (u64, Duration),
 }
 
 impl Votes {
@@ -127,17 +129,36 @@ impl VoteGate {
 
     /// Returns when the vote that has been flushed at `place` may be sent.
     pub async fn wait_for_witness(&self, place: JournalPlace) {
-        // Until it has stored a version it has no watermark, and so the witness confirms no disk.
-        let has_watermark = self.chain.stored.get().is_some();
-        let number = self.witnessed.votes.update(|votes| {
+        let number = self.ask_witness(place);
+        self.witnessed.votes.until(|votes| votes.witnessed >= number).await;
+    }
+
+    /// Gives the number under which the warden will answer.
+    fn ask_witness(&self, place: JournalPlace) -> u64 {
+        self.witnessed.votes.update(|votes| {
             if !votes.is_waiting() {
                 votes.waiting_since = (self.node.uptime)();
             }
             votes.last = votes.last.max(place);
-            votes.begun += u64::from(votes.must_wait && has_watermark);
+            votes.begun += u64::from(votes.must_wait);
             votes.begun
-        });
-        self.witnessed.votes.until(|votes| votes.witnessed >= number).await;
+        })
+    }
+
+    /// Has the warden read the witness, as for a vote. It ends this process if the machine was restored
+    /// with its memory.
+    pub(crate) fn recheck_witness(&self) {
+        let number = self.ask_witness(JournalPlace::default());
+        let until = (self.node.uptime)() + LATE_AFTER;
+        self.witnessed.votes.with(|votes| votes.recheck = (number, until));
+    }
+
+    /// Not while a [recheck](Self::recheck_witness) is under way. A witness that fails has only a
+    /// second, or its site would darken two other survivors.
+    pub(crate) fn is_disk_confirmed(&self) -> bool {
+        let Votes { recheck: (number, until), witnessed, .. } = self.witnessed.votes.get();
+        self.witnessed.disk() == DiskState::Confirmed
+            && (witnessed >= number || (self.node.uptime)() >= until)
     }
 
     /// See [`septet_ledger::handover::Order::SendVote`].
@@ -216,6 +237,10 @@ impl VoteGate {
             // The count comes first, so that the watermark has all those votes.
             seen = votes.get();
             let Some(watermark) = is_compared().then(|| self.watermark()).flatten() else {
+                // It has stored no version yet, but so it would seem after a restore to that time.
+                if is_compared() && seen.is_waiting() {
+                    report(Report::Vote(seen.begun, Vec::new()));
+                }
                 continue;
             };
             let is_due = seen.is_waiting() || interval % REPEAT_INTERVALS == 0;
@@ -290,6 +315,26 @@ mod tests {
                 assert!((&mut vote).now_or_never().is_none());
                 gate.send_vote(number);
                 assert!(vote.now_or_never().is_some());
+            }
+        });
+    }
+
+    /// Bug 1120.
+    #[test]
+    fn a_vote_before_the_first_version_waits_until_the_witness_has_been_read() {
+        let crate::Replica { gate, .. } = crate::Replica::for_test(0);
+        gate.expect_witness();
+        deterministic::Runner::default().start(|ctx| async move {
+            let mut vote = Box::pin(gate.wait_for_witness(JournalPlace::default()));
+            assert!((&mut vote).now_or_never().is_none(), "it is sent at once");
+            let answer = |report| {
+                assert_eq!(report, Report::Vote(1, Vec::new()));
+                gate.send_vote(1);
+            };
+            commonware_macros::select! {
+                _ = gate.report_watermarks(&ctx, || true, &answer) => unreachable!("it never ends"),
+                _ = ctx.sleep(Duration::from_secs(1)) => panic!("it is never sent"),
+                _ = vote => {},
             }
         });
     }
