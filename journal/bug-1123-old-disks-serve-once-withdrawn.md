@@ -9,3 +9,5 @@
 **Fix.** A disk that is old or damaged answers nothing, and backs nobody, until it has settled an estate. A site without a witness still counts, since nothing shows that it was restored (bug 23).
 
 **Test.** `a_restored_site_neither_answers_nor_backs_another_until_it_has_settled`.
+
+Six tests of estates expected such a denial, from sites that had lost only `data/` and so knew of it. Their sites are now restored whole.

@@ -271,6 +271,24 @@ impl Cluster {
         });
     }
 
+    /// Waits until the witness of each of `sites` says that its disk is confirmed, which it does a
+    /// moment after the site's first lease.
+    pub fn wait_until_witnesses_vouch(&self, sites: impl IntoIterator<Item = Site>) {
+        use septet_warden::{Config, Folder, witness::WitnessFile};
+        let disk = |site| {
+            let folder = Folder::open(self.site_dir(site)).ok()?;
+            let (config, cluster) =
+                (Config::load_or_last_good(&folder).ok()?, folder.cluster().ok()?);
+            let record = WitnessFile::of(&folder, &config, &cluster)?.recall();
+            Some(record.watermark(folder.incarnation().ok()?)?.disk)
+        };
+        for site in sites {
+            wait_until("its witness vouches for its disk", || {
+                disk(site) == Some(septet_ledger::DiskState::Confirmed)
+            });
+        }
+    }
+
     /// `septet site VERB SITE` for this cluster, not yet run.
     pub fn site_command(&self, verb: &str, site: Site) -> Command {
         let mut command = self.septet();

@@ -16,8 +16,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Withdraws all sites. Only 3 and 4 hold the last update, since 1 and 2 have lost it from their
-/// disks, and their witnesses too. So the testimonies of 1 and 2 give one estate, and those of 3 and 4
+/// Withdraws all sites. Only 3 and 4 hold the last update, since 1 and 2 were restored, and
+/// have no witnesses to tell them. So the testimonies of 1 and 2 give one estate, and those of 3 and 4
 /// a later one.
 fn survivors() -> (Cluster, Shell) {
     survivors_after(|_, _| {})
@@ -42,12 +42,12 @@ fn survivors_with(interlude: impl FnOnce(&mut Cluster, &Shell), further: u32) ->
     store_everywhere(&cluster, "first");
     cluster.kill_all();
     interlude(&mut cluster, &shell);
-    run("for n in 1 2; do cp -a site-$n/data old-$n; done");
+    run("for n in 1 2; do cp -a site-$n old-$n; done");
     cluster.up_again();
     (0..further).for_each(|number| cluster.save("r1", &add(&format!("further{number}"))));
     store_everywhere(&cluster, "last");
     cluster.kill_all();
-    run("for n in 1 2; do rm -rf site-$n/data witnesses/site-$n-*; mv old-$n site-$n/data; done");
+    run("for n in 1 2; do rm -rf site-$n witnesses/site-$n-*; mv old-$n site-$n; done");
     for (site, lost) in [(1, "3,4"), (2, "3,4"), (3, "1,2"), (4, "1,2")] {
         let withdraw = "rescue withdraw --dir $DIR --out testimony-$N --for-good --lost";
         shell.at(site).succeed(&format!("{withdraw} {lost}"));
@@ -63,6 +63,7 @@ pub(super) fn store_everywhere(cluster: &Cluster, label: &str) {
     wait_until("all have stored it", || {
         cluster.status().iter().all(|status| status.as_ref().is_some_and(|it| it.height >= height))
     });
+    cluster.wait_until_witnesses_vouch(cluster.sites());
 }
 
 fn settle([first, second]: [Site; 2]) -> String {

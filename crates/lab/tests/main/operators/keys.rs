@@ -110,6 +110,7 @@ fn survivors_cannot_renew_with_algorithm_13_and_found_a_cluster_under_the_same_k
     let mut cluster = Cluster::builder().sites(4).args(["--algorithm", "13"]).no_restart().start();
     let (shell, dnskey) = (Shell::of(&cluster), p256_key(&cluster));
     cluster.save("r1", &add("kept"));
+    cluster.wait_until_witnesses_vouch([1, 2]);
     cluster.kill_all();
     let at_both = |command: &str| [1, 2].map(|site| shell.at(site).succeed(command));
     at_both("rescue withdraw --dir $DIR --out testimony-$N --for-good --lost 3,4");

@@ -94,6 +94,7 @@ fn a_later_founding_keeps_what_one_site_or_one_folder_of_a_lost_one_has() {
     let (shell, key) = (Shell::of(&cluster), cluster.key_file("r1"));
     actions::order(&shell, "set-records kept.quill. NS ns.example.");
     actions::order(&shell, "set-records kept.quill. NS");
+    cluster.wait_until_witnesses_vouch(cluster.sites());
     cluster.kill_all();
     for (site, lost) in [(1, "3,4"), (2, "3,4"), (3, "1,2"), (4, "1,2")] {
         let withdraw = "rescue withdraw --dir $DIR --out testimony-$N --for-good --lost";
@@ -158,6 +159,7 @@ fn founded_again() -> (Cluster, Founding, Vec<Running>) {
 fn founded_again_after(before_dealing: fn(&Shell)) -> (Cluster, Founding, Vec<Running>) {
     let mut cluster = Cluster::builder().zone(&Zone::new(20)).sites(4).no_restart().start();
     let shell = Shell::of(&cluster);
+    cluster.wait_until_witnesses_vouch(cluster.sites());
     cluster.kill_all();
     let at_both = |command: &str| [1, 2].map(|site| shell.at(site).succeed(command));
     at_both("rescue withdraw --dir $DIR --out testimony-$N --for-good --lost 3,4");

@@ -22,6 +22,7 @@ fn a_rescue_never_takes_a_lost_history_for_being_higher() {
     (1..=3).for_each(|site| cluster.start(site));
     add(&cluster, NEWER);
     wait_until("all have sealed it", || (1..=3).all(|site| holds(&cluster, site, b"\x05newer")));
+    cluster.wait_until_witnesses_vouch(1..=3);
     cluster.kill_all();
     for (site, lost) in [(1, "3,4"), (2, "3,4"), (4, "1,3")] {
         let withdraw = format!("withdraw --out t{site} --lost {lost} --for-good");
