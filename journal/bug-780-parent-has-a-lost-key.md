@@ -6,7 +6,7 @@
 
 **Cause.** The cluster cannot see the parent, and the command took a tag on trust. A slip between the two tags was enough.
 
-**Fix.** `operator propose retire-key` needs the replies of the parent's servers, in `--parent-ds`. It compares them with the keys under the cluster's seal, and refuses while one has the key that is to go, or none has the key that stays.
+**Fix.** `operator propose retire-key` needs the replies of the parent's servers, in `--parent-ds`. It compares them with the keys under the cluster's seal, and refuses while one has the key that is to go, or lacks the key that stays.
 With `--unchecked` it still makes the first check. An order that only takes a key out of the CDS needs no file.
 
 The command does not ask the parent itself, since an operator's machine may reach only the sites. Execution cannot check either: it would need the parent's keys, and even a signed DS says nothing of the other servers.

@@ -43,6 +43,7 @@ fn retire(stage: &mut Stage, founding: u8, cancels: bool) -> Result<()> {
     let keys = &stage.fleet.status(founding)["keys"];
     let tag = keys[usize::from(cancels)]["tag"].to_string();
     let ds = keys[usize::from(!cancels)]["ds"].as_str().context("the status lacks a key")?;
+    let ds = ds.replacen(" 3600 IN ", &format!(" {DS_TTL_S} IN "), 1);
     std::fs::write(stage.fleet.dir.join("parent.ds"), ds)?;
     if !cancels {
         let mut retired =

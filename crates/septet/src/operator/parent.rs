@@ -13,13 +13,15 @@ use std::path::Path;
 
 /// The digest type of the DS that the status and the CDS give.
 const SHA_256: u8 = 2;
+/// As `dig` prints it.
+const REPLY_START: &str = ";; ->>HEADER<<-";
 
-/// Fails unless the records in `file` allow key `tag` to go. `keys` and `level` are the cluster's, if
-/// the sites have told them.
+/// Fails unless the records in `file` allow key `tag` to go after `ttl_s`. `keys` and `level` are the
+/// cluster's, if the sites have told them.
 pub(super) fn check(
     file: Option<&Path>,
     origin: &Name,
-    tag: u16,
+    (tag, ttl_s): (u16, u32),
     keys: Option<&ZoneKeys>,
     level: Option<Level>,
 ) -> Result<()> {
@@ -36,29 +38,39 @@ pub(super) fn check(
         )
     })?;
     let text = text_file::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    judge(&String::from_utf8_lossy(&text), origin, tag, keys).context(file.display().to_string())
+    judge(&String::from_utf8_lossy(&text), origin, (tag, ttl_s), keys)
+        .context(file.display().to_string())
 }
 
-fn judge(text: &str, origin: &Name, tag: u16, keys: Option<&ZoneKeys>) -> Result<()> {
+/// A reply without a DS proves nothing, since any server that is not the parent's gives one.
+fn judge(text: &str, origin: &Name, order: (u16, u32), keys: Option<&ZoneKeys>) -> Result<()> {
     if text.trim() == "none" {
         return Ok(());
     }
-    let records = ds_records(text, origin)?;
+    ensure!(!text.contains("no servers could be reached"), "a server has not replied: ask again");
+    let starts = text.match_indices(REPLY_START).map(|(at, _)| at).skip(1);
+    let bounds = Vec::from_iter([0].into_iter().chain(starts).chain([text.len()]));
+    bounds.windows(2).try_for_each(|it| judge_reply(&text[it[0]..it[1]], origin, order, keys))
+}
+
+fn judge_reply(
+    text: &str,
+    origin: &Name,
+    (tag, ttl_s): (u16, u32),
+    keys: Option<&ZoneKeys>,
+) -> Result<()> {
+    let records = ds_records(text, origin, ttl_s)?;
     ensure!(
         !records.iter().any(|it| it.starts_with(&tag.to_be_bytes())),
         "the parent still has the DS of key {tag}, so the zone could become bogus: have it \
          replaced, and ask all its servers again"
     );
-    if records.is_empty() {
-        let is_denial = text.contains("status: NOERROR") || text.contains("status: NXDOMAIN");
-        ensure!(
-            is_denial && asks_for_ds(text, origin),
-            "this has no DS record of {}: give all that `dig` prints, or the word `none` if the \
-             zone has no parent",
-            origin.fmt_with_dot()
-        );
-        return Ok(());
-    }
+    ensure!(
+        !records.is_empty(),
+        "a reply has no DS record of {}: is it from a server of the parent? If no parent has a DS \
+         for this zone, write only `none` into the file",
+        origin.fmt_with_dot()
+    );
     let others = keys.into_iter().flat_map(|it| &it.signing);
     for key in others.filter(|it| it.public.id().tag != tag && it.stage == Stage::Active) {
         let wanted = key.public.ds_rdata(origin);
@@ -78,23 +90,21 @@ fn is_origin(word: &str, origin: &Name) -> bool {
     word.parse::<Name>().is_ok_and(|it| it == *origin)
 }
 
-fn asks_for_ds(text: &str, origin: &Name) -> bool {
-    text.lines().any(|line| {
-        let words = Vec::from_iter(line.trim_start_matches(';').split_whitespace());
-        matches!(words[..], [name, "IN", "DS"] if is_origin(name, origin))
-    })
-}
-
-/// The data of each DS record of `origin`.
-fn ds_records(text: &str, origin: &Name) -> Result<Vec<Vec<u8>>> {
+/// The data of each DS record of `origin`. None may have a TTL above `ttl_s`.
+fn ds_records(text: &str, origin: &Name, ttl_s: u32) -> Result<Vec<Vec<u8>>> {
     let mut records = Vec::new();
     for (number, line) in (1..).zip(text.lines()) {
         let mut words = line.split(';').next().unwrap_or("").split_whitespace();
         let Some(owner) = words.next() else { continue };
+        let shown_s = words.clone().next().and_then(|it| it.parse().ok()).unwrap_or(0);
         let mut words = words.skip_while(|it| *it == "IN" || it.parse::<u32>().is_ok());
         let rtype = words.next().filter(|_| owner.ends_with('.'));
         let malformed = || format!("line {number} is no record as `dig` prints it by default");
         if rtype.with_context(malformed)?.eq_ignore_ascii_case("DS") && is_origin(owner, origin) {
+            ensure!(
+                shown_s <= ttl_s,
+                "the DS has a TTL of {shown_s} s, which is more than --ds-ttl"
+            );
             records.push(ds_data(words).with_context(malformed)?);
         }
     }
@@ -121,11 +131,15 @@ mod tests {
         keys.signing.extend(keys_of(2).signing);
         let [old, new] = [0, 1].map(|at| keys.signing[at].public.ds_text(&origin) + "\n");
         let (tag, end) = (keys.signing[0].public.id().tag, new.len() - 9);
-        let reply = |status| format!(";; status: {status}, id: 1\n;quill.\t\tIN\tDS\n");
+        let reply = |status| format!("{REPLY_START} status: {status}, id: 1\n;quill.\t\tIN\tDS\n");
         for (text, is_safe) in [
             (new.repeat(2), true),
             (format!("{}{} {}", reply("NOERROR"), &new[..end], &new[end..]), true),
-            (reply("NOERROR") + ". 9 IN SOA a. b. 1 2 3 4 5", true),
+            (reply("NOERROR") + ". 9 IN SOA a. b. 1 2 3 4 5", false),
+            ((reply("NOERROR") + &new).repeat(2), true),
+            (reply("NOERROR") + &new + &reply("NOERROR") + ". 9 IN NS a.", false),
+            (new.clone() + ";; no servers could be reached", false),
+            (new.replacen(" 3600 ", " 3601 ", 1), false),
             ("none\n".into(), true),
             (old.clone(), false),
             (new.clone() + &old, false),
@@ -136,7 +150,7 @@ mod tests {
             (reply("SERVFAIL"), false),
             (String::new(), false),
         ] {
-            assert_eq!(judge(&text, &origin, tag, Some(&keys)).is_ok(), is_safe, "{text}");
+            assert_eq!(judge(&text, &origin, (tag, 3_600), Some(&keys)).is_ok(), is_safe, "{text}");
         }
     }
 }

@@ -118,13 +118,19 @@ impl Inquiry {
             action = wish.clone().into_action(cluster, &sites)?;
         }
         let preview = self.ask(&sites, &action);
-        if let Wish::RetireKey { tag, parent_ds, .. } = wish
+        if let Wish::RetireKey { tag, ds_ttl, parent_ds } = wish
             && preview.as_ref().is_none_or(|it| it.decision.is_ok())
         {
             let keys = (!self.unchecked).then(|| zone_keys(&sites, cluster)).flatten();
             ensure!(self.unchecked || keys.is_some(), "no site has shown its keys: {ADVICE}");
             let level = preview.as_ref().map(|it| it.level);
-            parent::check(parent_ds.as_deref(), &cluster.origin, tag, keys.as_ref(), level)?;
+            parent::check(
+                parent_ds.as_deref(),
+                &cluster.origin,
+                (tag, ds_ttl),
+                keys.as_ref(),
+                level,
+            )?;
         }
         let Some(preview) = preview else {
             self.go_on_unchecked(action == Action::Thaw)?;
