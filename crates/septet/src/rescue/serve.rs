@@ -309,7 +309,7 @@ impl Held {
             return None;
         }
         let has_settled = self.estate.as_ref().is_some_and(|it| it.is_settled);
-        if self.disk == Disk::Lacking && !has_settled && !serve_stale {
+        if self.disk == Disk::Lacking && !has_settled {
             warn!(
                 "this site's disk is old or damaged, so it refuses all queries until it has settled"
             );

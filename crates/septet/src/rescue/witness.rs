@@ -33,10 +33,10 @@ impl Survivor {
         move |remains| {
             let roster = remains.version.as_ref().map(|it| &it.state().affairs.roster);
             let tenure = roster.zip(own.as_ref()).map(|(it, own)| it.tenure(&own.site_key));
-            if is_displaced || tenure == Some(Tenure::Absent) {
+            if is_displaced || tenure.is_some_and(|it| it != Tenure::InForce) {
                 ensure!(
                     may_be_old,
-                    "another machine has taken this site's place, so withdraw that one. If it is \
+                    "another machine has this site's place, so withdraw that one. If it is \
                      lost, and too few others are left, add --old-disk"
                 );
                 return Ok(Disk::Lacking);

@@ -103,6 +103,7 @@ fn a_restored_site_neither_answers_nor_backs_another_until_it_has_settled() {
     cluster.save("r1", &add("last"));
     cluster.kill_all();
     run_script(&shell, "rm -r site-1; mv old site-1");
+    run_script(&shell, "sed -i 's/^#*serve_stale = .*/serve_stale = true/' site-1/site.toml");
     at_both(&shell, &format!("{WITHDRAW} --old-disk"));
     let _servers = [1, 2].map(|site| shell.at(site).spawn("site run --dir $DIR"));
     for site in [1, 2] {

@@ -106,7 +106,20 @@ fn a_machine_that_was_replaced_is_no_survivor() {
     wait_until("the old machine knows", || cluster.log(1).contains("another machine has taken"));
     cluster.terminate();
     let withdraw = "rescue withdraw --dir site-1 --out testimony --for-good --lost 3,4";
-    shell.fail(withdraw, "another machine has taken this site's place");
+    shell.fail(withdraw, "another machine has this site's place");
+}
+
+#[test]
+fn a_machine_that_has_not_taken_over_is_no_survivor() {
+    let mut cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
+    let (shell, ports) = (Shell::of(&cluster), Ports::reserve().unwrap());
+    let new = approved(&shell, 1, &ports);
+    let warden = start_behind_a_firewall(&new);
+    wait_until("it has caught up", || log_of_new(&new, 1).contains("too few sites reach"));
+    cluster.terminate();
+    drop(warden);
+    let withdraw = "rescue withdraw --dir new-1 --out testimony --for-good --lost 3,4";
+    shell.fail(withdraw, "another machine has this site's place");
 }
 
 #[test]
