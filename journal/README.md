@@ -591,3 +591,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1126](bug-1126-second-founding-does-not-wait.md): a second founding did not wait out the lost sites.
 - [Bug 1127](bug-1127-third-founding-asks-nothing.md): a third founding asked nothing about the second.
 - [Bug 1128](bug-1128-erase-behind-the-firewall.md): old shares could not be erased behind the manual's firewall.
+- [Bug 1170](bug-1170-told-to-serve-an-old-disk.md): `serve_stale` let a restored site answer once it had withdrawn.
+- [Bug 1171](bug-1171-pending-machine-withdraws.md): a new machine that had not taken over passed as a survivor.
+- [Bug 1161](bug-1161-name-registered-during-a-sync.md): `sync` took away a name that was registered during its run.

@@ -157,6 +157,11 @@ impl Update {
         }
     }
 
+    /// From level 8 on: requires that nobody owns `name`, even without records. Otherwise NXRRSET.
+    pub fn require_free(&mut self, name: &Name) -> &mut Self {
+        self.require_record(&directive(name, Directive::Free))
+    }
+
     /// Requires that `name` has the hold of `holder`, or from level 8 on that it has not. Otherwise NXRRSET.
     pub fn require_hold(&mut self, name: &Name, holder: Holder, is_held: bool) -> &mut Self {
         let wanted =

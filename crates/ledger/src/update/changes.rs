@@ -89,7 +89,9 @@ pub(super) fn edits<'a>(
             }
             (Class::IN, Directive::Undelegated) => edit.undelegates = true,
             (_, Directive::Undelegated) => edit.disowns = edit.is_undelegated,
-            (_, Directive::Owner(_) | Directive::NoHold(_)) => return Err(Refusal::ForbiddenType),
+            (_, Directive::Owner(_) | Directive::NoHold(_) | Directive::Free) => {
+                return Err(Refusal::ForbiddenType);
+            }
         }
     }
     Ok(edits.into_values().filter(Edit::changes_anything).collect())

@@ -22,6 +22,8 @@ pub enum Directive {
     Undelegated,
     /// `no-hold=HOLDER`, from level 8 on, and only as a prerequisite.
     NoHold(Holder),
+    /// `free`, likewise: nobody owns the name.
+    Free,
 }
 
 impl Directive {
@@ -34,6 +36,7 @@ impl Directive {
             Some(("owner", name)) => Some(Self::Owner(name.trim_end_matches('.').into())),
             _ if level < Level::V8 => None,
             Some(("no-hold", holder)) => Some(Self::NoHold(holder.parse().ok()?)),
+            None if text == "free" => Some(Self::Free),
             None if text == KEYWORD => Some(Self::Undelegated),
             _ => None,
         }
@@ -47,6 +50,7 @@ impl fmt::Display for Directive {
             Self::Hold(Some(holder)) => write!(f, "hold={}", holder.as_str()),
             Self::Owner(registrar) => write!(f, "owner={registrar}"),
             Self::NoHold(holder) => write!(f, "no-hold={}", holder.as_str()),
+            Self::Free => f.write_str("free"),
             Self::Undelegated => f.write_str(KEYWORD),
         }
     }

@@ -59,11 +59,15 @@ pub(super) fn check<'a>(
 }
 
 /// If `record` is a directive at a registered name: whether the name has that hold or that owner.
+/// Any other name meets only `free`.
 fn is_met<'a>(record: &Record<'a>, sender: Authority, zone: &mut View<'a>) -> Option<bool> {
     let directive = sender.directive(record)?;
     let found = zone.find(record.name);
-    let (_, owner) = found.registered().filter(|(cut, _)| *cut == record.name)?;
+    let Some((_, owner)) = found.registered().filter(|(cut, _)| *cut == record.name) else {
+        return matches!(directive, Directive::Free).then_some(true);
+    };
     Some(match directive {
+        Directive::Free => false,
         Directive::Hold(None) => found.marks.holds.any(),
         Directive::Hold(Some(holder)) => found.marks.holds.has(holder),
         Directive::NoHold(holder) => !found.marks.holds.has(holder),

@@ -120,6 +120,9 @@ impl Change {
     fn update(&self, origin: &Name, level: Level, requires_all_glue: bool) -> Update {
         let (Self { name, old, new, .. }, mut update) = (self, Update::new(origin));
         self.require_old_records(&mut update, requires_all_glue);
+        if level >= Level::V8 && old.owner.is_empty() {
+            update.require_free(name);
+        }
         if level >= Level::V7 && !old.owner.is_empty() {
             update.require_owner(name, &old.owner).require_held(name, old.holds.any());
             for holder in Holder::ALL {

@@ -154,3 +154,14 @@ fn a_held_name_that_gets_a_further_hold_during_the_run_stays() {
 fn known_bug_1040_it_does_at_level_7_too() {
     add_a_second_hold_during_a_run(Level::V7);
 }
+
+/// Bug 1161.
+#[test]
+fn a_name_that_is_registered_without_a_delegation_during_the_run_keeps_its_owner() {
+    let mut it = Registry::new(Level::V8, "a NS a.\n");
+    let plan =
+        it.plan_for(BACKEND, &files(&format!("{APEX}a NS a.\nb NS b.\n"), Some("b r1\n")).unwrap());
+    assert_eq!(changes(&plan), ["create b"]);
+    it.script("add b~ 0 TXT undelegated");
+    assert_eq!(it.carry_out(BACKEND, &plan)[0].map_err(|it| it.rcode()), Err(Rcode::NXRRSET));
+}
