@@ -11,3 +11,4 @@ The other way was an allowance of 23%, for one clock that is 10% slow and one th
 **Cost.** Each reading of the uptime takes three clocks in place of one. Beside a grantor of release 0.1.0 whose clock is slewed forward, the bug remains.
 
 **Test.** `the_clock_of_leases_keeps_its_rate_under_a_slew_and_counts_every_sleep`, with simulated clocks. No real time daemon was run.
+`known_bug_673_a_grantor_of_0_1_0_keeps_its_promise_while_its_clock_is_slewed` shows what remains, with this release's grants on a slewed clock.
