@@ -366,3 +366,27 @@ async fn known_bug_151_an_early_roster_that_replaces_a_survivor_does_not_end_the
     until("site 1 has gone", async || guard.in_reach() == [3, 4]).await;
     assert_eq!(ink(&guard).await, Marked(10), "the guard refuses what three sites serve");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the address has gone back")]
+async fn known_bug_1163_an_address_that_was_shown_as_glue_of_another_name_does_not_go_back() {
+    let stage = Stage::new(&[1, 2, 3]);
+    let show = |height| {
+        let records = format!(
+            "pen.quill. 60 IN NS ns.ink.quill.\nink.quill. 60 IN NS ns.ink.quill.\n\
+             ns.ink.quill. 60 IN A 192.0.2.{height}\n"
+        );
+        let version = version_of(&records, &Default::default(), height, &FIRST, |_| {});
+        let view = in_outage(version, true);
+        (1..=3).for_each(|site| stage.show(site, view.clone()));
+    };
+    show(11);
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    let has_address = async |name, last| {
+        let reply = exchange(&guard, &question(name, Rtype::NS)).await;
+        reply.as_slice().windows(4).any(|it| it == [192, 0, 2, last])
+    };
+    assert!(has_address("pen.quill.", 11).await);
+    show(10);
+    assert!(!has_address("ink.quill.", 10).await, "the address has gone back");
+}

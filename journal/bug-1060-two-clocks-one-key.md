@@ -1,0 +1,11 @@
+# Bug 1060: a client can bar another of the same key whose clock is behind (open)
+
+**Found by** a model that read the fix of [bug 980](bug-980-backdated-signatures.md).
+
+**How it shows.** Only in a test of the ledger. At level 8, two clients share a key, and their clocks differ by more than a signature's lifetime. While the faster one saves updates, those of the slower get no outcome.
+
+**Cause.** They look just like updates that the faster client has given up as expired. Before that fix, the clocks had to differ by a minute more (B11).
+
+**Fix.** None was tried. A floor for each client would not keep an update from undoing the one that another machine has signed in its place.
+
+**Test.** `known_bug_1060_two_clients_of_one_key_whose_clocks_differ_are_both_served`.
