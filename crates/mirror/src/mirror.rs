@@ -41,7 +41,7 @@ const MAX_UNHEEDED: Duration = Duration::from_secs(2);
 const REDIAL: Duration = Duration::from_millis(50);
 /// The same after a replica has taken the call, and no link has come of it.
 const REDIAL_AFTER_FAILURE: Duration = Duration::from_millis(250);
-/// How often it looks whether a replica has fallen silent.
+/// How often it looks whether a replica has fallen silent, and whether the journal has work.
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
 /// One run of one mirror.
@@ -175,6 +175,15 @@ impl Mirror {
 
     /// Never ends.
     pub async fn run(self: Arc<Self>, ctx: impl Runtime) {
+        if let Some(journal) = self.journal.clone() {
+            // A thread of its own, since one tick of the serial can bring a million changes.
+            ctx.child("journal").dedicated().spawn(move |ctx| async move {
+                loop {
+                    ctx.sleep(LOOK_AGAIN).await;
+                    journal.catch_up();
+                }
+            });
+        }
         let watching = async {
             loop {
                 ctx.sleep(LOOK_AGAIN).await;

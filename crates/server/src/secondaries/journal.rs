@@ -39,6 +39,8 @@ pub struct Journal {
     max_bytes: usize,
     pub(super) are_of_one_history: AreOfOneHistory,
     log: Mutex<Log>,
+    /// Rule: whoever locks the log enters these first, so that no reader finds it behind.
+    unentered: Mutex<Vec<Arc<Served>>>,
 }
 
 #[derive(Default)]
@@ -119,12 +121,26 @@ impl Log {
 impl Journal {
     /// One that forgets its oldest serials beyond `max_bytes`.
     pub fn new(max_bytes: usize, are_of_one_history: AreOfOneHistory) -> Journal {
-        Journal { max_bytes, are_of_one_history, log: Mutex::default() }
+        Journal {
+            max_bytes,
+            are_of_one_history,
+            log: Mutex::default(),
+            unentered: Mutex::default(),
+        }
     }
 
     /// Takes a sealed version that has been exposed. One that it has seen, or passed, changes nothing.
+    ///
+    /// It returns at once, and holds the version until [`Self::catch_up`] or a reader enters it.
     pub fn record(&self, version: &Arc<Served>) {
-        self.record_in(&mut self.log(), version);
+        if version.snapshot.seal().claim.is_exact() {
+            self.unentered().push(version.clone());
+        }
+    }
+
+    /// Enters the recorded versions. That takes as long as copying all their changes.
+    pub fn catch_up(&self) {
+        drop(self.log());
     }
 
     fn record_in(&self, log: &mut Log, version: &Arc<Served>) {
@@ -304,6 +320,13 @@ impl Journal {
     }
 
     fn log(&self) -> MutexGuard<'_, Log> {
-        self.log.lock().unwrap_or_else(PoisonError::into_inner)
+        let mut log = self.log.lock().unwrap_or_else(PoisonError::into_inner);
+        let versions = std::mem::take(&mut *self.unentered());
+        versions.into_iter().for_each(|version| self.record_in(&mut log, &version));
+        log
+    }
+
+    fn unentered(&self) -> MutexGuard<'_, Vec<Arc<Served>>> {
+        self.unentered.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

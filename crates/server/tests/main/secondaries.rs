@@ -303,6 +303,26 @@ fn a_predecessor_cannot_pass_off_a_version_of_a_lost_history() {
 }
 
 #[test]
+fn recording_a_version_does_none_of_the_journals_work_and_readers_miss_nothing() {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    static COMPARED: AtomicUsize = AtomicUsize::new(0);
+    let journal = Arc::new(Journal::new(1 << 20, |_, _| {
+        COMPARED.fetch_add(1, Relaxed);
+        true
+    }));
+    let views = [1, 2, 3].map(|it| version(it, it.into()));
+    let record = |at: usize| journal.record(views[at].exposed.as_ref().unwrap());
+    (0..2).for_each(record);
+    assert_eq!(COMPARED.load(Relaxed), 0, "the thread that queries wait for has made an entry");
+    journal.catch_up();
+    assert_eq!(COMPARED.load(Relaxed), 1);
+    record(2);
+    let copy = |at: usize| patched(None, &views[at], None).unwrap();
+    assert_eq!(journal.extent(), journal_of(&views, 1 << 20).extent());
+    assert!(patched(Some(journal), &views[2], Some((2, &copy(1)))) == Some(copy(2)));
+}
+
+#[test]
 fn a_process_that_outlives_a_rollback_transfers_only_the_new_history() {
     let lost = [1, 2].map(|it| version(it, it.into()));
     let new = [2, 3].map(|it| version_in(1, it, (it + 1).into(), None));
