@@ -8,7 +8,7 @@ use crate::{
     inside::Inside,
     net::links::{self, Outbox},
     publish::Publisher,
-    signing::{Resharer, Signer},
+    signing::{Reach, Resharer, Signer},
     unfit::OrUnfit,
     vote_gate::{disk, fitness},
 };
@@ -195,7 +195,8 @@ impl Replica {
         let (node, chain, hooks) = (self.node.clone(), self.chain.clone(), self.conduct.clone());
         let Follower { peers, transfers, .. } = &*self.follower;
         let (peers, links_made) = (peers.clone(), transfers.links_made.clone());
-        Signer::new(ctx.child("signer"), node, chain, peers, hooks, links_made, outbox)
+        let reach = Reach { links_made, silent: self.findings.silent() };
+        Signer::new(ctx.child("signer"), node, chain, peers, hooks, reach, outbox)
     }
 
     pub(crate) fn around_pipeline<E>(
