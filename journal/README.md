@@ -598,3 +598,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1161](bug-1161-name-registered-during-a-sync.md): `sync` took away a name that was registered during its run.
 - [Bug 1142](bug-1142-mirror-refuses-at-a-tick.md): a mirror with secondaries refused queries at each tick of the serial.
 - [Bug 1100](bug-1100-saved-and-never-sealed.md): beside two faults and a cut link, updates were saved and never sealed.
+- [Bug 1070](bug-1070-restart-forgets-the-successor.md): old sites forgot a successor's seal when they restarted.

@@ -19,7 +19,7 @@ use futures::{
 };
 use septet_ledger::{Site, SiteCard, Version, rescue::Predecessors};
 use septet_protocol::{
-    outage::{Fellow, Fellows, Proven, Seals},
+    outage::{Fellow, Fellows, KnownSeals, Proven, Seals, Shown},
     wire::{Reply, Request},
 };
 use septet_zone::{Name, Revision, Seal, seal::SEAL_LABEL};
@@ -49,8 +49,30 @@ impl Transfers {
     /// Takes seals from anyone.
     pub fn hear_seals(&self, seals: Seals) {
         if let Some(own) = self.chain.sealed.get() {
-            self.known_seals.lock().hear(&self.node.cluster, &own, seals);
+            self.hear(&mut self.known_seals.lock(), &own, seals);
         }
+    }
+
+    fn hear(&self, known: &mut KnownSeals, own: &Version, seals: Seals) -> Option<Shown> {
+        let knew_of_successor = known.successor_of(own).is_some();
+        let shown = known.hear(&self.node.cluster, own, seals);
+        if !knew_of_successor
+            && let Some((store, seal)) = self.store_successor.get().zip(known.successor_of(own))
+        {
+            store(seal);
+        }
+        shown
+    }
+
+    /// Gives it the successor's seal that an earlier run has `stored`. `store` gets the first that
+    /// this run verifies, and must not wait.
+    pub fn keep_successor(
+        &self,
+        stored: Option<Seal>,
+        store: impl Fn(&Seal) + Send + Sync + 'static,
+    ) {
+        stored.into_iter().for_each(|seal| self.known_seals.lock().recall_successor(seal));
+        self.store_successor.get_or_init(|| Box::new(store));
     }
 
     /// Sets what it says as its [`Seals::estate_revision`].
@@ -231,7 +253,7 @@ async fn ask(ctx: &impl Runtime, transfers: &Transfers, site: Option<Site>, port
     let (cluster, seals) = (&transfers.node.cluster, seals.unwrap_or_default());
     let (mut known, served) = (transfers.known_seals.lock(), seals.successor.clone());
     let estate_revision = seals.estate_revision;
-    let shown = known.hear(cluster, &own, seals);
+    let shown = transfers.hear(&mut known, &own, seals);
     let Some(site) = site else { return has_answered };
     if let Some(shown) = shown.as_ref().filter(|_| site != transfers.node.site) {
         let until = asked_at + FELLOWS_WORD.max(2 * transfers.node.timing.silence);

@@ -10,7 +10,14 @@ use crate::{
 use commonware_utils::sync::Mutex;
 use septet_ledger::{Affairs, SealedPauses, Site, SiteCard, Tenure};
 use septet_protocol::outage::{Fellows, KnownSeals};
-use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::SystemTime};
+use std::{
+    collections::BTreeMap,
+    net::IpAddr,
+    sync::{Arc, OnceLock},
+    time::SystemTime,
+};
+
+type StoreSeal = Box<dyn Fn(&septet_zone::Seal) + Send + Sync>;
 
 /// Whoever has this can ask a peer's transfer port, through a [`Source`](super::Source).
 pub struct Transfers {
@@ -25,6 +32,8 @@ pub struct Transfers {
     pub(super) transferred_bytes: Mutex<u64>,
     /// The seals that may prove its answers stale, while it has no lease.
     pub(super) known_seals: Mutex<KnownSeals>,
+    /// See [`Self::keep_successor`].
+    pub(super) store_successor: OnceLock<StoreSeal>,
     /// Sites outside its roster that may know of a later seal: those of a predecessor or a successor.
     pub(super) further_sites: Mutex<Vec<SiteCard>>,
     pub(super) predecessors: Mutex<Vec<SiteCard>>,
@@ -64,6 +73,7 @@ impl Transfers {
             seen_as,
             transferred_bytes,
             known_seals,
+            store_successor: OnceLock::new(),
             further_sites,
             predecessors: Mutex::default(),
             fellows: Mutex::default(),

@@ -46,7 +46,7 @@ pub use lineup::Lineup;
 pub use message::{Answer, Encoded, PledgeClient, Question};
 pub use pledges::Pledges;
 pub use presence::{LONG_ABSENCE, Presence};
-pub use stale::{KnownSeals, Proven, Seals, Superseded};
+pub use stale::{KnownSeals, Proven, Seals, Shown, Superseded};
 pub use view::Conclusion;
 pub use withdrawn::{Fellow, Fellows, Holding, Withdrawn};
 

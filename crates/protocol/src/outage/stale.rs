@@ -252,7 +252,13 @@ impl KnownSeals {
         }
     }
 
-    fn successor_of(&self, own: &Version) -> Option<&Seal> {
+    /// Takes a successor's seal that an earlier run has verified.
+    pub fn recall_successor(&mut self, seal: Seal) {
+        self.successor = Some(seal);
+    }
+
+    /// The seal of a cluster that was founded after the version `own`.
+    pub fn successor_of(&self, own: &Version) -> Option<&Seal> {
         self.successor.as_ref().filter(|seal| succeeds(seal, own.seal()))
     }
 
