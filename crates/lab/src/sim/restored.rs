@@ -43,6 +43,28 @@ pub fn five(seed: u64) -> Outcome {
     super::play(seed, Plot::Story(|world| Box::pin(strike(world, &[1, 4, 5, 6, 7], 7))), None, None)
 }
 
+/// All sites reboot with their own disks, and five witnesses stay away (bug 1129).
+pub fn without_five_witnesses(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(tell_without_witnesses(world))), None, None)
+}
+
+async fn tell_without_witnesses(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    world.time.sleep(Duration::from_secs(1)).await;
+    for site in world.sites() {
+        if !DOWN.contains(&site) {
+            world.warden(site).witness.lock().file = None;
+            world.warden(site).witness.lock().hangs_until = FOR_GOOD;
+        }
+        crash(world, site, Crash::PowerLoss, world.time.now() + REBOOT);
+    }
+    world.time.sleep(WATCHED).await;
+    let view = |site| Some(world.warden(site).answering()?.replica.exposed().view());
+    let is_served = world.sites().filter_map(view).any(|it| !it.cut_off || it.outage.is_some());
+    let problem = "all sites run, and none answers".into();
+    is_served.then_some(()).ok_or(Violation { promise: Promise::Live, problem })
+}
+
 async fn tell_one(world: &World) -> Result<(), Violation> {
     let (is_control, survivors) = (world.seed & CONTROL != 0, [1, 2, 3]);
     let replica = |site| world.warden(site).answering().map(|it| it.replica.clone());

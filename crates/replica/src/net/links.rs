@@ -245,7 +245,7 @@ mod tests {
 
     /// The links of a site that speaks these protocols.
     fn links_of(ctx: &Context, site: Site, protocols: [u16; 2]) -> (Links<Context>, Arc<Net>) {
-        links_with_key(ctx, site, protocols, None)
+        links_with_key(ctx, site, protocols, None).0
     }
 
     /// The same for an incarnation that may have another key than the founder.
@@ -254,7 +254,7 @@ mod tests {
         site: Site,
         [oldest, newest]: [u16; 2],
         key: Option<PrivateKey>,
-    ) -> (Links<Context>, Arc<Net>) {
+    ) -> ((Links<Context>, Arc<Net>), Follower) {
         let log = Log::new(1, 0);
         let card = &log.cluster.genesis.sites[usize::from(site) - 1];
         let (clock, began) = (ctx.child("meter"), ctx.current());
@@ -268,10 +268,33 @@ mod tests {
         let key = key.unwrap_or(PrivateKey::decode(seed).unwrap());
         (own.incarnation, own.identity) = (1, key.public_key()[..].try_into().unwrap());
         let links_made = Writer::default();
-        let Follower { node, chain, peers, .. } =
-            Follower::new(own, Arc::default(), links_made.reader());
+        let follower = Follower::new(own, Arc::default(), links_made.reader());
+        let (node, chain, peers) =
+            (follower.node.clone(), follower.chain.clone(), follower.peers.clone());
         let net = Arc::new(Net::new(node, chain, peers, Arc::new(Honest), links_made));
-        (start(ctx, &net, key, card.link_address(1)).0, net)
+        ((start(ctx, &net, key, card.link_address(1)).0, net), follower)
+    }
+
+    #[test]
+    #[should_panic(expected = "counters of a replaced replica are kept")]
+    fn known_bug_59_nothing_is_kept_of_a_replaced_peer() {
+        deterministic::Runner::default().start(|ctx| async move {
+            let ends = [1, 2].map(|site| links_with_key(&ctx, site, [7, 7], None));
+            let name = public_key(&ends[1].1.node.identity).to_string();
+            let counters = || {
+                let is_its = |it: &&str| it.contains(r#"site="1""#) && it.contains(&name);
+                ctx.encode().lines().filter(is_its).count()
+            };
+            ctx.sleep(Duration::from_secs(2)).await;
+            ends[0].1.tip.head.update(|head| {
+                let successor = PrivateKey::from_seed(9).public_key()[..].try_into().unwrap();
+                Arc::make_mut(&mut head.affairs.roster).sites[1].member.identity = successor;
+                head.progress.epoch += 1;
+            });
+            ctx.sleep(Duration::from_secs(30)).await;
+            assert!(!ends[0].0.0.gossip.0.linked().contains(&ends[1].1.node.identity));
+            assert_eq!(counters(), 0, "counters of a replaced replica are kept");
+        });
     }
 
     #[test]
