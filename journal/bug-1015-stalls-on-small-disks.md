@@ -15,3 +15,5 @@ If f other sites are in a recovery, the scout also waits for its site's lag, and
 **What remains.** Scouts that are out of step by just the difference of their lags can still act together. An overdue restart still takes a needed vote for one load of the zone, as in [bug 49](bug-49-fifth-vote.md).
 
 **Tests.** lab: `a_scout_has_no_replica_suspended_while_two_other_sites_keep_theirs_down`. septet: `scout::kept_down::tests`.
+
+**Reproducer.** In one run of 320 s each, five updates took 5.2 to 5.7 s before the fix. After it, one took 2.3 s.

@@ -1,9 +1,13 @@
 # Bug 779: a thief in a clean candidate can stay for eight periods
 
-**Open. Found by** a model that read the manual for limits that no list named.
+**Narrowed. Found by** a model that read the manual for limits that no list named.
 
 **Cause.** While a candidate loads, the time limit of its recovery doubles, up to eight periods, so that a slow transfer can end. A thief in the candidate need only never report that it has loaded. It holds no share meanwhile.
 
-**No fix was built.** A restart after each period would keep a site on a slow link from ever recovering, since a transfer can start again from nothing (bug 774). That must be mended first.
+**Fix.** While a quorum of other sites seal, such a candidate is restarted after each period, as the old replica is. It keeps its folder, so a transfer goes on from its last checkpoint.
 
-**Test.** warden: `known_bug_779_a_candidate_that_never_loads_is_restarted_after_each_period`.
+**Cost.** A site whose disk is slower than 25 MB/s must set `transfer_mb_per_s`, or its candidates may never read a large zone in time.
+
+**What remains.** Without such a quorum the limit still doubles, since a slow site may then be the one that the cluster waits for.
+
+**Tests.** warden: `a_candidate_that_never_loads_is_restarted_after_each_period` was the expected failure. `known_bug_779_so_is_one_whose_scout_hears_no_quorum` shows the rest.

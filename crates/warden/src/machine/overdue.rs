@@ -11,8 +11,8 @@ use super::{Action, Machine, Vote, recovery::Candidate, suspension::Quarantine};
 use std::time::Duration;
 
 /// A recovery is overdue after a refresh period, within these bounds, and again after each such
-/// time. If a process was still loading, the next time is twice as long, but a replica whose vote
-/// is spare is restarted after each period all the same.
+/// time. If a process was still loading, the next time is twice as long, but while the vote
+/// is spare both are restarted after each period all the same.
 const MIN_OVERDUE: Duration = Duration::from_secs(60);
 const MAX_OVERDUE: Duration = Duration::from_secs(600);
 const MAX_OVERDUE_DOUBLINGS: u8 = 3;
@@ -86,12 +86,18 @@ impl Machine {
     }
 
     /// Rule: a replica that the cluster can do without gains no time by a slow loading, its own or
-    /// its candidate's.
+    /// its candidate's. Nor does that candidate, whose next process goes on from its last checkpoint.
     pub(super) fn elapse_in_period(&mut self, time: Duration) {
         let Some(left) = self.recovery.and_then(|it| it.period_in) else { return };
         let next = if left > time { left - time } else { self.overdue_after(0) };
         self.recovery.iter_mut().for_each(|recovery| recovery.period_in = Some(next));
-        if left <= time && self.vote == Vote::Spare && !self.is_suspended() && !self.cannot_start {
+        if left > time || self.vote != Vote::Spare || self.cannot_start {
+            return;
+        }
+        if let Some(new) = self.candidate.filter(|new| !new.replica.is_loaded()) {
+            self.end(Action::Retire, new.replica.number);
+        }
+        if !self.is_suspended() {
             self.restart_active();
         }
     }

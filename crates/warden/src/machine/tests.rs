@@ -721,14 +721,27 @@ fn a_replica_whose_vote_is_needed_is_never_kept_down_for_good() {
     assert!(site.running().contains(&1));
 }
 
-#[test]
-#[should_panic(expected = "it stays for over two periods")]
-fn known_bug_779_a_candidate_that_never_loads_is_restarted_after_each_period() {
+fn expect_restart_of_a_candidate_that_never_loads(vote: Vote) {
     let mut site = Site::serving(POLICY);
+    site.on(Event::Vote(vote));
     site.on(Event::Recover { cold: true });
     site.wait_s(60 + 120 + 240);
     assert_eq!(site.0.stage(), Some(Stage::CatchingUp(2)));
-    assert!(site.wait_s(121).contains(&Retire(2)), "it stays for over two periods");
+    let actions = site.wait_s(61);
+    assert!(actions.contains(&Retire(2)), "it stays for over a period");
+    assert!(actions.contains(&begin(2, true)) && deletions(&actions).is_empty());
+}
+
+/// Bug 779.
+#[test]
+fn a_candidate_that_never_loads_is_restarted_after_each_period() {
+    expect_restart_of_a_candidate_that_never_loads(Vote::Spare);
+}
+
+#[test]
+#[should_panic(expected = "it stays for over a period")]
+fn known_bug_779_so_is_one_whose_scout_hears_no_quorum() {
+    expect_restart_of_a_candidate_that_never_loads(Vote::Needed);
 }
 
 /// Both processes keep from the warden that they have loaded the zone.
