@@ -581,6 +581,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 990](bug-990-snapshot-from-before-the-upgrade.md): a snapshot from before the upgrade ignores its witness.
 - [Bug 1120](bug-1120-votes-before-the-first-version.md): votes before the first version did not wait for the witness.
 - [Bug 1141](bug-1141-slow-mirror-never-serves.md): a mirror whose first fetch was slow never served.
+- [Bug 1162](bug-1162-left-over-slots.md): left-over slots of a witness made sites unfit at their next upgrade.
 - [Bug 1013](bug-1013-barred-survivor.md): a survivor whose replica was kept down darkens an outage.
 - [Bug 1014](bug-1014-erase-fork-at-a-needed-site.md): `--erase-fork` at a site whose vote is needed stops updates for 14 s.
 - [Bug 1015](bug-1015-stalls-on-small-disks.md): updates stall if every disk is too small for a recovery.

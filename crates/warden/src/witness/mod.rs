@@ -82,7 +82,12 @@ impl Witness {
     }
 
     fn with_file(file: WitnessFile, poll_interval: Duration) -> Self {
-        let mut record = file.recall();
+        let read = file.in_time(|file| {
+            let _they_count_then = slots::remove_if_left_over(file.path());
+            file.read()
+        });
+        let mut record =
+            read.inspect_err(|error| warn!("{error:#}")).ok().flatten().unwrap_or_default();
         let (mut known, copy) = (Some(record.clone()), record.clone());
         let rewrite = move |file: &WitnessFile| file.check_place().and_then(|()| file.write(&copy));
         if record != Record::default() && file.in_time(rewrite).is_err() {

@@ -74,6 +74,21 @@ pub(super) fn exchange(
     Ok(found)
 }
 
+/// For a warden that starts. The main file is written first, so slots that are ahead of a whole one
+/// have outlived its deletion, after which release 0.1.0 has run.
+pub(super) fn remove_if_left_over(path: &Path) -> Result<()> {
+    let record_in = |path: &Path| -> Result<_> {
+        let stored = open(path, false)?.map(|file| read(file, path)).transpose()?;
+        Ok(stored.and_then(|it| Record::decode_short(&it.newest?.1.encode_short())))
+    };
+    if let Some((mut main, slots)) = record_in(path)?.zip(record_in(&beside(path))?)
+        && main.catch_up_with(slots)
+    {
+        fs::remove_file(beside(path))?;
+    }
+    Ok(())
+}
+
 fn write_main(path: &Path, old: Option<&Stored>, record: &Record) -> Result<()> {
     let bytes = with_checksum([vec![MAIN_FORMAT], record.encode_short()].concat());
     match old.filter(|old| old.bytes.len() == bytes.len()) {

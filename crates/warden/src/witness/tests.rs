@@ -217,6 +217,19 @@ fn a_witness_whose_main_file_is_deleted_knows_nothing() {
     assert_eq!(file.recall(), restored);
 }
 
+/// Bug 1162. Operators have deleted only the main file, and release 0.1.0 has gone on from a snapshot.
+#[test]
+fn slots_from_before_a_deliberate_rollback_do_not_count_at_the_next_upgrade() {
+    let (_dir, file, restored) = site_with_witness("../witness", "127.0.0.1");
+    let mut lost = restored.clone();
+    lost.note_in_force(2);
+    file.write(&lost).unwrap();
+    fs::write(file.path(), in_first_format(&restored)).unwrap();
+    let witness = Witness::start(Some(file.clone()));
+    wait_for_attempt(&witness);
+    assert_eq!((record_of(&witness), file.recall()), (restored.clone(), restored));
+}
+
 /// Bug 1020. Only the slots tell two votes of one view apart.
 #[test]
 fn a_witness_whose_newer_slot_is_damaged_confirms_no_disk_and_keeps_its_view() {
