@@ -2,6 +2,7 @@
 //!
 //! Of a hostile replica's reply only the signed part counts, and only if it validates.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::rc::Rc;
 
@@ -142,9 +143,13 @@ pub fn validate<'a>(
     let (mut answers, mut discarded) = (Vec::new(), 0);
     for (round, reply) in rounds.into_iter().flat_map(|it| it.replies.iter().map(move |r| (it, r)))
     {
-        let now_s = ((header.unix_us + reply.from.first().map_or(0, |it| it.1)) / SECOND) as u32;
-        let Some(read) = resolver.read(round, &reply.message, now_s).transpose() else { continue };
+        let mut read_at = BTreeMap::new();
         for &(server, received_us) in &reply.from {
+            // Each copy is judged as of its own arrival, without the recorder's delays.
+            let own_us = round.own_us.iter().find(|it| it.0 == server).map_or(0, |it| it.1);
+            let now_s = ((header.unix_us + received_us - own_us) / SECOND) as u32;
+            let read = || resolver.read(round, &reply.message, now_s).transpose();
+            let Some(read) = &*read_at.entry(now_s).or_insert_with(read) else { continue };
             let honest = server.site().is_none_or(|site| !terms.hostile.contains(&site));
             let flaw = read.as_ref().map_or_else(Some, |(_, unsigned)| unsigned.as_ref().err());
             if honest {

@@ -121,6 +121,28 @@ fn caught_by(check: Check, plant: impl FnOnce(&mut Case)) {
     assert!(after.violations(check) > before.violations(check), "{after}");
 }
 
+/// Bug 1090.
+#[test]
+fn a_signature_that_had_expired_when_it_arrived_from_that_server() {
+    let mut round = REAL.round(|round, _| round.question == Question::Soa && !round.audit);
+    let message = &round.replies[0].message;
+    // An RRSIG's type and class, and ten bytes later the type that it covers.
+    let is_rrsig = |it: &&[u8]| it[..4] == [0, 46, 0, 1] && it[10..12] == [0, 6];
+    let expiry = &message.windows(22).find(is_rrsig).unwrap()[18..];
+    let expiry_s = Micros::from(u32::from_be_bytes(expiry.try_into().unwrap()));
+    let end_us = (expiry_s + 1) * SECOND - REAL.history.header.unix_us;
+    round.sent_us = end_us - SECOND;
+    let invalid = |from: &[(Server, Micros)], own_us: &[(Server, Micros)]| {
+        let (mut case, mut round) = (REAL.clone(), round.clone());
+        (round.replies[0].from, round.own_us) = (from.into(), own_us.into());
+        case.history.rounds.push(round);
+        case.judged().violations(Check::Valid)
+    };
+    let (early, late) = ((Server::Replica(1), end_us - 1), (Server::Replica(2), end_us));
+    assert_eq!([invalid(&[early, late], &[]), invalid(&[late, early], &[])], [1, 1]);
+    assert_eq!(invalid(&[late], &[(late.0, 1)]), 0, "the recorder has read it late");
+}
+
 #[test]
 fn a_false_signature() {
     caught_by(Check::Valid, |case| {

@@ -42,7 +42,8 @@ impl Conclusion {
         view.awaits_pledges = self.awaits_pledges && newest.is_some();
         view.fallback = newest.filter(|_| self.superseded.is_none());
         view.wait_limit = view.wait_limit.max(self.patience);
-        view.newest_seal_s = expiry_time_s;
+        // The view is used until the next one is published, and its answers have yet to travel.
+        view.newest_seal_s = expiry_time_s.map(|time_s| time_s.wrapping_add(1));
     }
 
     /// The same for a process that cannot get a lease.

@@ -334,8 +334,9 @@ impl Dates {
         let (date_ms, now_ms) = (self.node.date_ms(), self.node.uptime_ms());
         let last_new_block = *self.last_new_block.lock();
         let by_uptime = last_new_block.map_or(0, |(ms, at_ms)| ms + now_ms.saturating_sub(at_ms));
+        // A clock that is so near the seal cannot be wrong by much.
         if date_ms.max(by_uptime) <= sealed_ms + MAX_CLOCK_SKEW_MS {
-            return sealed_ms;
+            return date_ms.max(by_uptime).max(sealed_ms);
         }
         let [near, far] = [true, false]
             .map(|it| self.quorum.accepted(now_ms, |ms| is_near(ms, date_ms) == it).len());

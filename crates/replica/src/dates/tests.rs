@@ -60,6 +60,15 @@ fn after_a_stop_signatures_expire_by_a_date_that_the_next_seal_would_have() {
     assert_eq!(replica.dates.expiry_time_s(), Some(sealed_s + 30 * 86_400));
 }
 
+/// Bug 1090.
+#[test]
+fn signatures_expire_in_the_first_seconds_after_the_last_seal_too() {
+    for age_s in 1..=11 {
+        let (replica, sealed_s) = after_a_stop(1_000 * u64::from(age_s));
+        assert_eq!(replica.dates.expiry_time_s(), Some(sealed_s + age_s));
+    }
+}
+
 #[test]
 fn a_wall_clock_that_is_ahead_of_the_others_makes_no_signature_expire() {
     let (replica, sealed_s) = after_a_stop(3_600_000);
