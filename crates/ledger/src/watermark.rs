@@ -6,6 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A genuine one has under half of this.
 const MAX_BYTES: usize = 2 << 10;
+/// A witness that is behind the disk by more than both of these has not been kept up to date.
+const MAX_LAG_MS: u64 = 3_000;
+const MAX_LAG_BLOCKS: u64 = 16;
 
 /// What is known of whether a replica's disk has gone back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -75,6 +78,18 @@ impl Watermark {
     pub fn proven_height(&self, cluster: &Cluster) -> Option<u64> {
         let is_genuine = self.stored.seal.verify(&cluster.origin, cluster.pinned_key()?);
         is_genuine.then(|| self.stored.height())
+    }
+
+    /// Whether it vouches for a disk of the incarnation with this `identity`, whose newest version is
+    /// `stored`. The caller has found that the disk lacks none of its votes and versions.
+    pub fn confirms(&self, identity: &[u8; 32], stored: &SealedPauses) -> bool {
+        let (noted, own) = (self.stored.seal.claim, stored.seal.claim);
+        let has_lagged = own.time_ms.abs_diff(noted.time_ms) > MAX_LAG_MS
+            && own.height.saturating_sub(noted.height) > MAX_LAG_BLOCKS;
+        self.disk == DiskState::Confirmed
+            && self.identity == *identity
+            && self.stored.agrees_with(stored)
+            && !has_lagged
     }
 
     /// Whether a disk lacks one of its votes. That has a version of this `epoch`, and needs no votes

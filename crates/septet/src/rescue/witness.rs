@@ -3,9 +3,12 @@
 use super::{completeness::Disk, survivor::Survivor};
 use crate::process::note;
 use anyhow::{Result, anyhow, ensure};
-use septet_ledger::{DiskState, SiteCard, Tenure};
+use septet_ledger::{Member, SealedPauses, Site, SiteCard, Tenure, Watermark};
 use septet_replica::remains::Remains;
-use septet_warden::{files, witness::WitnessFile};
+use septet_warden::{
+    files,
+    witness::{Record, WitnessFile},
+};
 
 impl Survivor {
     fn witness(&self) -> Option<WitnessFile> {
@@ -42,24 +45,70 @@ impl Survivor {
                 return Ok(Disk::Lacking);
             }
             let unless_lacking = |disk| if remains.has_losses { Disk::Lacking } else { disk };
-            let (Some((record, file)), Some(version)) = (&witness, &remains.version) else {
+            let Some((record, file)) = &witness else {
                 return Ok(unless_lacking(Disk::Unconfirmed));
             };
-            let state = version.state();
-            let number = state.affairs.roster.card(site).map_or(0, |it| it.member.incarnation);
-            let (epoch, Remains { last_round, journal_end, .. }) = (state.progress.epoch, remains);
-            let is_old = record.has_replaced(number)
-                || record.watermark(number).is_some_and(|it| {
-                    it.stored.height() > version.height()
-                        || it.has_votes_beyond(epoch, *last_round, *journal_end)
-                });
-            file.refuse_if(is_old && !may_be_old, "votes or versions that the site has had")
-                .map_err(|why| anyhow!("{why}. If too few others are left, add --old-disk"))?;
-            Ok(unless_lacking(match record.watermark(number).map(|it| it.disk) {
-                _ if is_old => Disk::Lacking,
-                Some(DiskState::Confirmed) => Disk::Sound,
-                _ => Disk::Unconfirmed,
-            }))
+            let disk = compare(record, site, remains);
+            file.refuse_if(
+                disk == Disk::Lacking && !may_be_old,
+                "votes or versions that the site has had",
+            )
+            .map_err(|why| anyhow!("{why}. If too few others are left, add --old-disk"))?;
+            Ok(unless_lacking(disk))
         }
+    }
+}
+
+/// What the `record` of a witness shows of the disk of `site`.
+fn compare(record: &Record, site: Site, remains: &Remains) -> Disk {
+    let Remains { version: Some(version), last_round, journal_end, .. } = remains else {
+        return Disk::Unconfirmed;
+    };
+    let (state, own) = (version.state(), SealedPauses::of(version));
+    let Some(card) = state.affairs.roster.card(site) else { return Disk::Unconfirmed };
+    let Member { incarnation, identity, .. } = card.member;
+    let has_lost_votes =
+        |it: &Watermark| it.has_votes_beyond(state.progress.epoch, *last_round, *journal_end);
+    match record.watermark(incarnation) {
+        _ if record.has_replaced(incarnation) => Disk::Lacking,
+        // A successor votes before a seal shows it in force.
+        _ if record.watermarks_from(incarnation).any(has_lost_votes) => Disk::Lacking,
+        Some(it) if it.stored.height() > own.height() => Disk::Lacking,
+        Some(it) if it.confirms(&identity, &own) => Disk::Sound,
+        _ => Disk::Unconfirmed,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Disk::*, *};
+    use septet_ledger::{DiskState, testing::Log};
+
+    /// Bug 1092.
+    #[test]
+    fn a_disk_is_sound_only_by_a_current_watermark_of_its_own_incarnation() {
+        let mut log = Log::serving(1, 0);
+        let earlier = SealedPauses::of(&log.versions.last().unwrap().0);
+        for _ in 0..20 {
+            log.idle(5_000).unwrap();
+        }
+        let version = log.versions.pop().unwrap().0;
+        let Member { incarnation, identity, .. } = version.state().affairs.roster.sites[0].member;
+        let (epoch, stored) = (version.state().progress.epoch, SealedPauses::of(&version));
+        let (round, last_vote) = Default::default();
+        let current = Watermark { identity, round, stored, disk: DiskState::Confirmed, last_vote };
+        let remains = &mut Remains::default();
+        remains.version = Some(version.into());
+
+        let lagging = Watermark { stored: earlier, ..current.clone() };
+        let namesake = Watermark { identity: [7; 32], ..current.clone() };
+        let successor = Watermark { round: (epoch + 1, 3), ..namesake.clone() };
+        let records = [vec![&current], vec![&lagging], vec![&namesake], vec![&current, &successor]];
+        let found = records.map(|watermarks| {
+            let mut record = Record::default();
+            (incarnation..).zip(watermarks).for_each(|(n, it)| record.note(n, it.clone()));
+            compare(&record, 1, remains)
+        });
+        assert_eq!(found, [Sound, Unconfirmed, Unconfirmed, Lacking]);
     }
 }

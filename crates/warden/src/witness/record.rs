@@ -84,6 +84,11 @@ impl Record {
         self.watermarks.get(&number)
     }
 
+    /// Those of incarnation `number` and of its successors.
+    pub fn watermarks_from(&self, number: u64) -> impl Iterator<Item = &Watermark> {
+        self.watermarks.range(number..).map(|(_, watermark)| watermark)
+    }
+
     /// The height of a version that the incarnation in force has stored, as a seal proves.
     pub fn proven_height(&self, cluster: &Cluster) -> u64 {
         self.watermarks.values().next().and_then(|it| it.proven_height(cluster)).unwrap_or(0)

@@ -25,9 +25,6 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const REPEAT_INTERVALS: u64 = 10;
 /// A site whose vote has waited for this long counts as a fault.
 const LATE_AFTER: Duration = Duration::from_secs(1);
-/// A witness that is behind the disk by more than both of these has not been kept up to date.
-const MAX_LAG_MS: u64 = 3_000;
-const MAX_LAG_BLOCKS: u64 = 16;
 
 /// What the site's witness remembers of this incarnation, and what follows for its disk.
 #[derive(Default)]
@@ -203,16 +200,15 @@ impl VoteGate {
         let has_lost_votes =
             watermark.has_votes_beyond(stored_epoch, (epoch, last_view.unwrap_or(0)), end);
         *witnessed.shows_lost_votes.lock() = has_lost_votes;
-        let own = self.chain.stored.get().map(|it| it.seal().claim).unwrap_or_default();
+        let stored = self.chain.stored.get().map(|it| SealedPauses::of(&it));
+        let own = stored.as_ref().map(|it| it.seal.claim).unwrap_or_default();
         let theirs = watermark.stored.seal.claim;
-        let has_lagged = own.time_ms.abs_diff(theirs.time_ms) > MAX_LAG_MS
-            && own.height.saturating_sub(theirs.height) > MAX_LAG_BLOCKS;
         if has_lost_votes || theirs.height > own.height {
             tracing::warn!(theirs.height, own.height, "its witness remembers more than its disk");
             *witnessed.lost.lock() = Mark { epoch, view: watermark.round.1, height: theirs.height };
             witnessed.disk.set(DiskState::Old);
             self.rejoining.lock().is_contradicted = true;
-        } else if watermark.disk == DiskState::Confirmed && !has_lagged {
+        } else if stored.is_some_and(|it| watermark.confirms(&self.node.identity, &it)) {
             witnessed.confirm();
         }
         Ok(())
