@@ -63,6 +63,8 @@ pub enum ProblemKind {
     WitnessUnavailable,
     /// The site's votes wait for no witness on disk, and its administrator has not chosen that.
     NoWitness,
+    /// The replica votes again though its disk has gone back, and has yet to be replaced.
+    Rejoined,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -88,6 +90,7 @@ impl ProblemKind {
         Self::UnknownLevel,
         Self::WitnessUnavailable,
         Self::NoWitness,
+        Self::Rejoined,
         Self::Other,
     ];
 }

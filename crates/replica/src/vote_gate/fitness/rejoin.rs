@@ -233,6 +233,8 @@ pub(super) async fn wait(
     tracing::warn!(epoch, view, "no quorum is left without lost votes, so it votes again");
     *gate.rejoining.lock() = Rejoining { rejoined: Some(round), ..Default::default() };
     gate.has_rejoined.set(true);
+    let text = "it votes again though its disk has gone back, and may lack its next keys";
+    gate.node.problems.raise(ProblemKind::Rejoined, text);
     gate.node.problems.clear(ProblemKind::Unfit);
     Ok(round)
 }

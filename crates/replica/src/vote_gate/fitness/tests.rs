@@ -836,6 +836,17 @@ fn known_bug_24_three_restored_sites_do_not_rejoin_on_the_word_of_two_hostile_on
     });
 }
 
+/// Bug 1091. It may lack its next keys, and a restart makes it unfit again.
+#[test]
+fn a_replica_that_has_rejoined_reports_that() {
+    with_replica(|ctx, replica, keyring| async move {
+        stand_still(&ctx, &replica).await;
+        assert!(start(&ctx, &replica, &keyring).await.is_none() && replica.gate.may_vote.get());
+        let problems = replica.status().problems;
+        assert_eq!(Vec::from_iter(problems.iter().map(|it| it.kind.to_string())), ["rejoined"]);
+    });
+}
+
 /// Hostile sites may have shown it alone the finalization that ended the epoch. With them and two
 /// newcomers it was then a quorum of the next, for any number of views.
 #[test]

@@ -155,6 +155,10 @@ fn advice_on(kind: ProblemKind) -> &'static str {
             "cannot vote until its witness works again: see docs/witness.md"
         }
         ProblemKind::NoWitness => "may not notice a restore of its disk: see docs/witness.md",
+        ProblemKind::Rejoined => {
+            "has rejoined from an old disk, and can drop out again until its warden has replaced it: \
+             meanwhile restart nothing, and order no recovery at other sites"
+        }
         ProblemKind::Stalled => "stores no new versions: if others do, check its disk and links",
         ProblemKind::Unfit => {
             "has lost its votes or secrets: a new incarnation takes over once the others are a quorum"
