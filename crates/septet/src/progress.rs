@@ -2,7 +2,7 @@
 
 use crate::process::note;
 use indicatif::{ProgressBar, ProgressStyle};
-use septet_ledger::{Phase, Site, Status};
+use septet_ledger::{CannotVote, Phase, Site, Status};
 use std::{
     io::{self, Read},
     time::{Duration, Instant},
@@ -54,7 +54,8 @@ impl Progress {
 
     /// Says what keeps site `id` from serving, by its own `report`.
     pub fn show_site(&mut self, id: Site, report: Option<&Status>) {
-        let objection = report.and_then(|it| it.cannot_vote).filter(|why| why.is_about_date());
+        let lasts = |why: &CannotVote| why.is_about_date() || why.ends_leases();
+        let objection = report.and_then(|it| it.cannot_vote).filter(lasts);
         let what = match report.map(|report| report.state) {
             _ if let Some(why) = objection => format!("site {id} cannot vote: {}", why.advice()),
             Some(Phase::MakingKey) => "the sites are making the zone key".into(),

@@ -102,6 +102,9 @@ pub struct RunOptions {
     /// Show only warnings and errors. The rest is in site.log
     #[arg(long)]
     quiet: bool,
+    /// How many sites have their folders side by side. Only `up` gives this
+    #[arg(long, hide = true, default_value_t = 1)]
+    sites_on_disk: u8,
     #[command(flatten)]
     confirm_date: ConfirmDate,
     /// Further arguments for the replica command
@@ -158,8 +161,16 @@ fn check(folder: &Folder) -> Result<()> {
 }
 
 fn run_warden(options: RunOptions) -> Result<()> {
-    let RunOptions { dir, refresh, no_restart, stopped, quiet, confirm_date, mut replica_args } =
-        options;
+    let RunOptions {
+        dir,
+        refresh,
+        no_restart,
+        stopped,
+        quiet,
+        sites_on_disk,
+        confirm_date,
+        mut replica_args,
+    } = options;
     replica_args.extend(confirm_date.replica_arg()?);
     let folder = Folder::open(dir)?;
     // A site that has withdrawn writes nothing but its log.
@@ -181,7 +192,7 @@ fn run_warden(options: RunOptions) -> Result<()> {
         return crate::rescue::serve(folder.path());
     }
     let (restart, Refresh(refresh)) = (!no_restart, refresh);
-    let options = septet_warden::Options { replica_args, restart, stopped, refresh };
+    let options = septet_warden::Options { replica_args, restart, stopped, refresh, sites_on_disk };
     septet_warden::run(folder, options, log).with_context(|| format!("site {id}"))
 }
 

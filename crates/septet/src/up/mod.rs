@@ -25,7 +25,7 @@ use dir::{Dir, Memory};
 use ports::{HOST, Ports};
 use probe::Probe;
 use septet_client::{Cluster, RegistrarEntry, ReplicaEntry};
-use septet_ledger::{Genesis, MirrorCard, Site};
+use septet_ledger::{CannotVote, Genesis, MirrorCard, Site, Status};
 use septet_warden::{Config, files, retry_while_replica_dies};
 use septet_zone::Name;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -118,7 +118,8 @@ pub fn run(
     cluster.mirrors = mirrors.iter().map(|it| it.entry.clone()).collect();
 
     stop.be_orderly();
-    let mut wardens = Wardens::new(program, options.refresh, options.no_restart);
+    let mut wardens =
+        Wardens::new(program, options.refresh, options.no_restart, genesis.sites.len());
     for card in &genesis.sites {
         let args = replica_args(&genesis, card.id)?.into_iter().chain(confirmation.clone());
         wardens.start(card.id, dir.site(card.id), args.collect())?;
@@ -245,6 +246,7 @@ fn wait_until_ready(
         // Ctrl-C reaches the wardens too.
         wardens.check().or_else(|error| if stop.is_asked() { Ok(()) } else { Err(error) })?;
         let reports = septet_client::status(cluster);
+        check_room(dir, &reports, founded.faults())?;
         if cluster.dnskey.is_empty() && cluster_file::learn_key(founded, cluster).is_some() {
             files::write_json(&dir.cluster_file(), cluster)?;
         }
@@ -257,6 +259,19 @@ fn wait_until_ready(
         progress.show_site(id, reports[usize::from(id) - 1].as_ref());
         thread::sleep(POLL_INTERVAL);
     }
+    Ok(())
+}
+
+/// Fails if full disks have stopped the first signing. Sites that have a zone go on serving it.
+fn check_room(dir: &Dir, reports: &[Option<Status>], faults: usize) -> Result<()> {
+    let reports = || reports.iter().flatten();
+    let stopped = reports().filter(|it| it.cannot_vote == Some(CannotVote::DiskFailing));
+    ensure!(
+        stopped.count() <= faults || reports().any(|it| it.earliest_expiry_s.is_some()),
+        "the disk of {} is too full to sign the zone, or fails. Make room for five times the \
+         signed zone at each site (see docs/sizing.md), and run this again to resume",
+        dir.path().display()
+    );
     Ok(())
 }
 

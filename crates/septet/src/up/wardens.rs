@@ -32,6 +32,7 @@ struct Launcher {
     program: PathBuf,
     refresh: Refresh,
     no_restart: bool,
+    sites: usize,
 }
 
 struct Warden {
@@ -50,8 +51,8 @@ enum Ward {
 }
 
 impl Wardens {
-    pub fn new(program: PathBuf, refresh: Refresh, no_restart: bool) -> Self {
-        Self { launcher: Launcher { program, refresh, no_restart }, all: Vec::new() }
+    pub fn new(program: PathBuf, refresh: Refresh, no_restart: bool, sites: usize) -> Self {
+        Self { launcher: Launcher { program, refresh, no_restart, sites }, all: Vec::new() }
     }
 
     pub fn start(&mut self, id: Site, folder: Folder, replica_args: Vec<String>) -> Result<()> {
@@ -108,6 +109,7 @@ impl Launcher {
         command.arg(format!("--refresh={}", self.refresh));
         if let Ward::Site(_, replica_args) = ward {
             command.args(self.no_restart.then_some("--no-restart")).args(flag);
+            command.arg(format!("--sites-on-disk={}", self.sites));
             command.arg("--").args(replica_args);
         }
         command.stdin(Stdio::null()).stdout(Stdio::null());

@@ -1,6 +1,6 @@
 //! Volumes that fail, go and come, and folders that are not what they seem.
 
-use crate::harness::{Machine, Ports, Running, dig, parent, signal, wait_for};
+use crate::harness::{Machine, Ports, Running, descendants, dig, parent, signal, wait_for};
 use nix::sys::signal::Signal;
 
 /// Four sites in a mount namespace of their own. Site 1 has some folders on volumes.
@@ -336,4 +336,56 @@ fn a_site_returns_after_a_full_disk_even_under_no_restart() {
     rig.wait_for_log("the replica ended");
     assert!(!rig.up.stderr().contains("it stays down"), "{}", rig.up.stderr());
     rig.expect_vote_of_first_incarnation();
+}
+
+/// The state of [`up_on_a_disk_of`]'s zone once it is signed, in MB.
+const STATE_MB: usize = 28;
+
+/// Founds seven sites on one disk, which has room for so many `states` of each.
+fn up_on_a_disk_of(states: usize, machine: &Machine, ports: &Ports) -> Running {
+    let mut zone =
+        "$TTL 3600\n@ SOA ns.example. h.example. 1 1800 900 604800 900\n@ NS ns.example.\n"
+            .to_owned();
+    for n in 0..100_000 {
+        zone += &format!("d{n} NS ns1.h{0}.example.net.\nd{n} NS ns2.h{0}.example.net.\n", n % 999);
+        zone.extend((n % 5 < 3).then(|| format!("d{n} DS 1 13 2 {n:064x}\n")));
+    }
+    machine.write("zone", &zone);
+    let size_mb = 7 * states * STATE_MB;
+    machine.write(
+        "mount.sh",
+        &format!("mkdir v; mount -t tmpfs -o size={size_mb}000k v v; exec \"$@\""),
+    );
+    let line = format!("up --dir v/c --zone zone --port {} --refresh off", ports.base);
+    machine.spawn_under("unshare --map-root-user --mount sh -e mount.sh", &line)
+}
+
+/// Bug 1093. Each warden took its reserve as if the free room were its own site's.
+#[test]
+fn sites_that_share_a_disk_of_the_advised_size_sign_their_zone() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let up = up_on_a_disk_of(5, &machine, &ports);
+    // Few cores take long for this, so only a standstill counts.
+    let progress = || up.stderr().lines().rfind(|it| it.ends_with('%')).map(String::from);
+    let is_ready = || up.stdout().starts_with("ready");
+    while !is_ready() {
+        assert!(!up.stderr().contains("too full"), "{}", up.stderr());
+        let before = progress();
+        wait_for("progress", || (is_ready() || progress() != before).then_some(()));
+    }
+    // Whether the disk filled hung on the order of the wardens' starts, and this does not.
+    let open = String::from_iter(descendants(up.pid()).iter().map(|it| format!(" /proc/{it}/fd")));
+    let unnamed =
+        format!("find -L{open} -maxdepth 1 -type f -links 0 -perm 600 -printf '%k\\n' || true");
+    let held_kb: usize = machine.shell(&unnamed).lines().flat_map(str::parse::<usize>).sum();
+    assert!((1..7 * 5 * STATE_MB / 2).contains(&(held_kb / 1000)), "{held_kb} kB are reserved");
+}
+
+/// Bug 1093.
+#[test]
+fn up_ends_with_the_cause_if_the_disk_is_too_small_for_the_first_signing() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let mut up = up_on_a_disk_of(1, &machine, &ports);
+    wait_for("a refusal", || up.stderr().contains("too full to sign the zone").then_some(()));
+    assert!(!up.wait().success());
 }

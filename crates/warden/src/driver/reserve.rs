@@ -40,7 +40,7 @@ const INTERVAL: Duration = Duration::from_secs(1);
 /// For votes, blocks and the shortest journal.
 const MIN_BYTES: u64 = 16 << 20;
 const SECRETS_BYTES: u64 = 1 << 20;
-/// A share takes at most one part in so many of the free room. Several sites may share a disk.
+/// A share takes at most one part in so many of the free room, or of its site's part of that.
 const FREE_ROOM_RATIO: u64 = 8;
 /// The first may take more, so that it fits on a disk of the size that docs/deploy.md advises.
 const FIRST_FREE_ROOM_RATIO: u64 = 2;
@@ -99,9 +99,9 @@ struct Loan {
 }
 
 impl Reserve {
-    /// It holds no room yet.
-    pub fn start(folder: Folder) -> Self {
-        let hold = |disk| Arc::new(Mutex::new(Hold::new(disk, folder.clone())));
+    /// It holds no room yet. See [`super::Options::sites_on_disk`].
+    pub fn start(folder: Folder, sites_on_disk: u8) -> Self {
+        let hold = |disk| Arc::new(Mutex::new(Hold::new(disk, folder.clone(), sites_on_disk)));
         let shares: [Share; SHARES] = std::array::from_fn(|_| Disk::ALL.map(hold));
         let threads = Disk::ALL.map(|disk| {
             let holds = shares.each_ref().map(|share| Arc::downgrade(&share[disk as usize]));
@@ -212,6 +212,7 @@ struct ReservedSpace {
 struct Hold {
     disk: Disk,
     folder: Folder,
+    sites_on_disk: u8,
     /// The incarnation to whose copy it is fitted, unless it is lent.
     active: Option<u64>,
     file: Option<File>,
@@ -227,11 +228,12 @@ struct Hold {
 }
 
 impl Hold {
-    fn new(disk: Disk, folder: Folder) -> Self {
+    fn new(disk: Disk, folder: Folder, sites_on_disk: u8) -> Self {
         let (active, file, spares, lent, is_lent, may_shrink, has_warned) = Default::default();
         Self {
             disk,
             folder,
+            sites_on_disk,
             active,
             file,
             spares,
@@ -245,6 +247,17 @@ impl Hold {
 
     fn dir(&self) -> PathBuf {
         self.disk.dir(&self.folder)
+    }
+
+    /// How many sites need the free room. This one may have been given a volume of its own.
+    fn sharers(&self) -> u64 {
+        let device = |dir: PathBuf| fs::metadata(dir).ok().map(|about| about.dev());
+        match self.sites_on_disk {
+            sites @ 2.. if device(self.dir()) == device(self.folder.path().join("..")) => {
+                sites.into()
+            }
+            _ => 1,
+        }
     }
 
     fn room(&self) -> ReservedSpace {
@@ -264,6 +277,7 @@ impl Hold {
             self.spares.retain(|file| file.metadata().is_ok_and(|about| about.len() == 0));
         }
         let ratio = if is_first { FIRST_FREE_ROOM_RATIO } else { FREE_ROOM_RATIO };
+        let ratio = ratio * self.sharers();
         match fit(&mut self.file, &dir, wanted, ratio, may_shrink) {
             Err(error) if is_first && !self.has_warned => {
                 tracing::warn!("{WARNING}: {error:#}");
@@ -420,7 +434,7 @@ mod tests {
         let image = folder.data_of(2).join("images/1");
         fs::create_dir_all(image.parent().unwrap()).unwrap();
         fs::write(&image, vec![1; 1 << 20]).unwrap();
-        let mut hold = Hold::new(Disk::Data, folder);
+        let mut hold = Hold::new(Disk::Data, folder, 1);
         hold.adopt_files_of(2);
         assert!(image.exists(), "nothing had been lent");
         hold.lent.bytes = 2 << 20;
@@ -433,7 +447,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let folder = Folder::new(dir.path());
         Disk::ALL.iter().for_each(|disk| fs::create_dir_all(disk.dir(&folder)).unwrap());
-        let mut reserve = Reserve::start(folder);
+        let mut reserve = Reserve::start(folder, 1);
         for mut hold in reserve.holds() {
             hold.active = Some(1);
             hold.fit(false);
