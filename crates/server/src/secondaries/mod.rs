@@ -99,12 +99,13 @@ impl Primary {
     }
 
     /// Whether a secondary without a key may be asking with `query` if its copy is still good. Loopback
-    /// may transfer by default, and so counts only if it is notified.
+    /// may transfer by default, and so counts only if it is notified. No secondary asks for a proof.
     #[cold]
     pub fn is_refresh(&self, client: IpAddr, query: &Query) -> bool {
         let is_notified = || self.targets.iter().any(|it| it.to.ip() == client);
         query.qtype() == Rtype::SOA
             && query.kind() == Kind::Question
+            && query.ask().is_none()
             && self.entry_for(client, None).is_some()
             && (!client.is_loopback() || is_notified())
     }

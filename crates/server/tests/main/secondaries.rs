@@ -11,12 +11,12 @@ use domain::rdata::{AllRecordData, tsig::Time48};
 use domain::tsig::{Algorithm, ClientTransaction, Key};
 use septet_server::settings::{Allow, Notify, Secondaries, Secret, TsigKey};
 use septet_server::{Exposed, Journal, Options, Serials, Served, Settings, View, uptime};
-use septet_zone::proof::ProvenLeaf;
+use septet_zone::proof::{ProvenLeaf, Wants};
 use septet_zone::testing::LocalSigner;
 use septet_zone::trie::{Prefix, Segment};
 use septet_zone::{Name, Pending, Snapshot, Validity};
 
-use crate::fixture::*;
+use crate::{fixture::*, views};
 
 const EXTENDED_ERROR: u16 = 15;
 
@@ -484,4 +484,20 @@ fn a_process_that_misses_a_rollback_still_transfers_the_present_zone() {
         (whole(&Tcp::to(fixture.address), &axfr()), patched(None, &view, None).unwrap())
     });
     assert!(lost.0 == lost.1 && present.0 == present.1);
+}
+
+/// Bug 1094.
+#[test]
+fn in_an_outage_a_secondary_is_refused_the_soa_and_a_guard_at_its_address_is_not() {
+    let secondary = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let notify = vec![Notify { to: secondary.local_addr().unwrap(), from: None, key: None }];
+    let fixture = serving(Secondaries { notify, ..Secondaries::default() });
+    fixture.exposed.publish(views::in_outage());
+    let (tcp, soa) = (Tcp::to(fixture.address), views::query(1, "quill.", Rtype::SOA));
+    tcp.send(&soa);
+    assert_eq!(id_and_rcode(&tcp.receive()).1, Rcode::SERVFAIL);
+    for wants in [Wants::Digest, Wants::Proof] {
+        tcp.send(&views::asking(wants, 0, &soa));
+        assert!(views::is_marked(&tcp.receive()), "{wants:?}");
+    }
 }
