@@ -475,7 +475,11 @@ func question(name string, typ int) {
 var resolved = map[int]*net.UDPAddr{}
 
 func transfer(s *Snapshot) {
-	conn, err := net.DialTimeout("tcp", addresses[s.Server], time.Second)
+	dialer := net.Dialer{Timeout: time.Second}
+	if strings.HasPrefix(addresses[s.Server], "10.9.") {
+		dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(10, 9, 0, 1)} // The one address that may transfer.
+	}
+	conn, err := dialer.Dial("tcp", addresses[s.Server])
 	if err != nil {
 		s.Failed = err.Error()
 		return
