@@ -601,3 +601,10 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1100](bug-1100-saved-and-never-sealed.md): beside two faults and a cut link, updates were saved and never sealed.
 - [Bug 1070](bug-1070-restart-forgets-the-successor.md): old sites forgot a successor's seal when they restarted.
 - [Bug 1129](bug-1129-dark-without-witnesses.md): all sites run and refuse after a reboot without most witnesses.
+- [Bug 1090](bug-1090-expired-in-the-first-seconds.md): signatures that had just expired were sent.
+- [Bug 1091](bug-1091-rejoined-site-seems-sound.md): the status said nothing of a site that had rejoined from an old disk.
+- [Bug 1092](bug-1092-rescue-trusts-any-watermark.md): a rescue took a disk as sound on a witness that showed nothing of it.
+- [Bug 1093](bug-1093-reserves-fill-a-shared-disk.md): the wardens of `septet up` filled a shared disk.
+- [Bug 1094](bug-1094-guard-taken-for-a-secondary.md): in an outage, a guard at a secondary's address had no SOA.
+- [A zone in segments under 20 minutes of updates](long-run-in-segments.md).
+- [The scenarios that failed or were left out at 0.1.0, run again](check-after-level-8.md).

@@ -40,7 +40,8 @@ The seeds were between 7302 and 7374. The run without fences failed, as it must,
 | `long-step` | **Failed,** as before. 747 updates expired during a step of the date, and got no outcome ([121](bug-121-expired-update-has-no-outcome.md)) |
 
 Not run, for lack of time: `world-hostile`, `slow-leaders`, `together`, `one-way`, `settings`, `restarted-beside-liars`, `status`, `power-far`, `strict`, `loss`, `unplug`, `handover-clocks` and `five-slow`.
-Nor were the control `doctor`, and `world-cubic`, which this kernel refuses. The verdict on each single promise was not drawn up again, and is in [an earlier entry](promise-check.md#verdicts).
+[A later check](check-after-level-8.md) has those, and gives each failure its bug.
+Not run either were the control `doctor`, and `world-cubic`, which this kernel refuses. The verdict on each single promise was not drawn up again, and is in [an earlier entry](promise-check.md#verdicts).
 
 ## The simulator
 
