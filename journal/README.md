@@ -577,6 +577,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1041](bug-1041-order-for-an-odd-name.md): `set-records` misread a name with `;`, `"` or `(`.
 - [Bug 1042](bug-1042-large-held-name-stops-an-undo.md): one large held name stopped an undo with edited files.
 - [Bug 1043](bug-1043-old-export-with-a-large-rrset.md): an export of `9c93cd50` with over 100 addresses of one host did not import.
+- [Bug 1044](bug-1044-slow-handover-on-a-full-disk.md): on a full disk, a handover that took over 5 s held the recovery up for ten minutes.
 - [What the fixes since 0.1.0 cost](cost-of-level-8.md).
 - [Bug 990](bug-990-snapshot-from-before-the-upgrade.md): a snapshot from before the upgrade ignores its witness.
 - [Bug 1120](bug-1120-votes-before-the-first-version.md): votes before the first version did not wait for the witness.

@@ -388,7 +388,9 @@ impl Machine {
         match report {
             Report::Loaded if !is_active && !was_loaded => self.on_candidate_loaded(),
             Report::NoSource if !is_active => self.on_no_source(),
-            Report::NoRoom if !is_active && was_loaded => self.on_no_room(),
+            Report::NoRoom if !is_active && (was_loaded || self.has_loan_lapsed()) => {
+                self.on_no_room()
+            }
             Report::FilesLost if is_active => self.on_files_lost(),
             Report::Ready if !is_active => self.grant_ticket(),
             Report::Active if is_active => self.mark_active(),

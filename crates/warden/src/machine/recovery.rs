@@ -60,6 +60,8 @@ pub(super) struct Candidate {
     pub lacks_room: bool,
     /// One of its processes has.
     pub has_lacked_room: bool,
+    /// How many suspensions have run out while it had room only by them.
+    pub lapsed_loans: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -98,8 +100,17 @@ impl Candidate {
     /// One that an earlier warden began, or that was parked.
     pub fn found(number: u64) -> Self {
         let (replica, request) = (Replica::new(number), Request::default());
-        let (is_fresh, is_cold, has_asked, lacks_room) = Default::default();
-        Self { replica, is_fresh, is_cold, request, has_asked, lacks_room, has_lacked_room: false }
+        let (is_fresh, is_cold, has_asked, lacks_room, has_lacked_room) = Default::default();
+        Self {
+            replica,
+            is_fresh,
+            is_cold,
+            request,
+            has_asked,
+            lacks_room,
+            has_lacked_room,
+            lapsed_loans: 0,
+        }
     }
 
     /// An operator has asked for a cold one, and it reads the disk only to show who is in force.

@@ -7,7 +7,8 @@
 //! The cause may be an innocent one, and the site's vote may be needed. So a suspension begins only
 //! when a scout sees the log move at a quorum of other sites, or at f + 1 if the recovery is overdue.
 //! It ends when the log stands still. There is at most one until the recovery is next overdue, or a
-//! scout has seen the log move for long.
+//! scout has seen the log move for long. But one that runs out while a candidate is using the room that
+//! it has made may be repeated a few times.
 //!
 //! The two processes may also keep the scouts from working. An overdue recovery then has a
 //! *quarantine*: a suspension in which the candidate stays down too, until a scout has seen either.
@@ -20,6 +21,8 @@ use std::time::Duration;
 
 /// A suspended replica waits for a candidate to load for one part in so many of a refresh period.
 const LOADING_RATIO: u32 = 4;
+/// A candidate may get so many further suspensions, if it loses its room at the end of each.
+const MAX_LAPSED_LOANS: u8 = 3;
 /// A connection keeps its port for a minute after its process has ended. A scout then needs up to 40 s.
 const MAX_QUARANTINE: Duration = Duration::from_secs(120);
 
@@ -63,8 +66,16 @@ impl Machine {
         let keep_failing = self.recovery.is_some_and(|it| it.failures >= SUSPICIOUS_FAILURES);
         match self.candidate.filter(|new| new.replica.is_loaded()) {
             Some(new) => new.lacks_room,
-            None => keep_failing,
+            None => {
+                keep_failing
+                    || (self.has_loan_lapsed() && self.candidate.is_some_and(|new| new.lacks_room))
+            }
         }
+    }
+
+    /// Such a candidate has its copy of the zone. Without room it does not stand in, and may never catch up.
+    pub(super) fn has_loan_lapsed(&self) -> bool {
+        self.candidate.is_some_and(|new| new.lapsed_loans > 0)
     }
 
     pub(super) fn on_no_room(&mut self) {
@@ -182,7 +193,19 @@ impl Machine {
     pub(super) fn elapse_in_suspension(&mut self, time: Duration) {
         match self.recovery.and_then(|it| it.suspension) {
             Some(left) if left > time => self.limit_suspension(left - time),
-            _ => self.end_suspension(),
+            _ => {
+                self.end_suspension();
+                self.allow_another_loan();
+            }
+        }
+    }
+
+    /// The reserve is now taken back, which a candidate that is merely slow may not survive.
+    fn allow_another_loan(&mut self) {
+        let (Some(new), Some(recovery)) = (&mut self.candidate, &mut self.recovery) else { return };
+        let has_found_room = new.replica.is_loaded() && new.has_lacked_room && !new.lacks_room;
+        if has_found_room && new.lapsed_loans < MAX_LAPSED_LOANS {
+            (new.lapsed_loans, recovery.suspension) = (new.lapsed_loans + 1, None);
         }
     }
 }

@@ -490,6 +490,25 @@ fn a_candidate_whose_room_is_taken_again_keeps_the_sockets_and_the_queries_in_th
     assert_eq!(site.hear(1, &[Loaded])[..2], [Serve(1), Retire(2)]);
 }
 
+/// Bug 1044. The warden takes the room back when the replica returns.
+#[test]
+fn a_candidate_whose_handover_outlasts_its_loan_of_room_gets_another_but_not_for_ever() {
+    let mut site = Site::serving(Policy { refresh: None, ..POLICY });
+    site.on(Event::Recover { cold: false });
+    let gets_a_loan = |round: &u8| {
+        site.hear(2, if round.is_multiple_of(2) { &[Loaded, NoRoom] } else { &[NoRoom] });
+        let is_lent = site.0.is_suspended();
+        site.on(Event::Exited(2, Exit::Failed));
+        site.wait_s(1);
+        site.hear(2, &[Loaded, Ready]);
+        site.wait_s(5);
+        assert!(!site.0.is_suspended(), "the replica stays down");
+        site.hear(1, &[Loaded]);
+        is_lent
+    };
+    assert_eq!((0..50).take_while(gets_a_loan).count(), 4);
+}
+
 #[test]
 fn no_replica_is_suspended_until_a_scout_has_seen_that_its_vote_is_spare() {
     let has_no_room = |site: &mut Site| _ = site.hear(2, &[Loaded, NoRoom]);
