@@ -29,7 +29,7 @@ so a witness can show lost votes and no lost version. The five then pledged besi
 | The same, but that view must be later | A warden's memory trails by only 100 ms, so in an idle cluster sound peers often stand in just that view |
 | Each vote waits in the first second after a pause | A slow witness would then hold up several views after each timeout, and the second's lag would remain at other times |
 
-**Test.** `a_replica_that_its_witness_has_found_out_pledges_only_beside_a_site_that_got_as_far`.
+**Test.** `a_replica_that_its_witness_has_found_out_pledges_only_after_a_lease`.
 
 **What remains.** All five sites that have an update are restored, so it is lost in any case. If the other two went down within the last second of voting, they pass for sites that got as far, and the answers deny the update in place of refusing.
 After the fix that happened in 2 of the 4 runs in which all seven had been stopped together and five were restored. The other 12 runs refused, among them all 8 with one restored site.

@@ -535,3 +535,39 @@ Another model made these changes, and saw each test pass. It planted no bugs to 
 | `flaws_of_backup` | It compares the keys, without their TTL |
 
 **Not mended.** Bug 502 still has only a unit test. Bug 1020 is open.
+
+## Further tests that changed after release 0.1.0
+
+A model that wrote none of these changes read them.
+
+| Test | Verdict |
+|---|---|
+| `a_replica_hears_of_a_round_…`, `a_vote_waits_only_…`, `a_witness_that_hangs_holds_up_…` | Stricter. They allowed votes that the witness lacked. Their successors require that each vote waits, for as long as it takes |
+| `a_replica_that_its_witness_has_found_out_…` | Stricter: two of its three cases may no longer pledge, and a fourth is the control |
+| `a_sorted_file_without_its_end_…` | Stricter: no cut of any form in any order may change anything. A whole file now deletes only with a count, which has its own test |
+| `a_wrong_date_neither_…` | Rightly removed, since no date decides any more. Tests with real processes cover both of its halves |
+| `one_old_disk_makes_…` | Stricter: the same cases, and up to five old disks |
+| The attack on a sleeper, 8 views ahead in place of 5,000 | As strict: its control fails unless the forgery arrives. Far views have only a unit test, of the filter that drops them |
+| The seed of bug 502, removed | **Looser.** *Since mended: it is replayed, and only that bug's wait is excused* |
+| `c257fba3`, a third query | Stricter: it adds a condition, also to the check that the site does not go back |
+| `known_bug_766_the_serial_does_not_fall_…` | **Its scene still failed, and had no test.** *Since restored, under bug 9* |
+| A guard with an empty folder, torn and damaged witnesses | As strict or stricter. They demand the new refusals, and keep their old cases |
+| `known_bug_780_a_key_is_retired_…` | Rightly moved to the command, which is where the check is |
+| The count of the books' entries, and the root in a backup's version line | As strict: one entry more, and all records are still compared byte for byte |
+| Bugs 627, 699 and 800 | Stricter: more cases, and what is left is an expected failure |
+| A mirror whose port was busy (686) | It waits 180 s in place of 5 s, which only kept an expected failure short. No turn can mend its scene |
+| Seals that are taken away, aged proposals, `Founding::serve` | As strict: only their scenes changed |
+| `unfit_sites_get_…`, `survivors_with` | As strict in their assertions. The second now restores whole folders and witnesses, and so still has sites that do not know of their loss. Sites that lose only `data/` have other tests |
+| The judge dates each copy of a reply by its own arrival (1090) | As strict: a planted signature is caught 1 µs late |
+| The promise check's one address for transfers, and `--not-restored` | As strict: its faults, limits and judge are unchanged |
+
+It also mended these, and no second reviewer has read them.
+
+| Test | Change |
+|---|---|
+| `a_seal_that_few_sites_had_stored_…` | It failed once in CI. It raced with the guard's own query for the SOA, which the sites now decline. With 12 at once, 43 of 152 runs failed before, and none of 472 after |
+| Two tests of the serial in `actions.rs` | They use `Cluster::query`, which asks again for 5 s after a refusal. Four refusals no longer pass as four equal serials |
+| `Running` in the operators' tests | It waits for a killed warden's children, which still have the ports |
+
+`survivors_answer_every_query_…` failed again on an overloaded machine. One site's restart took over 4.3 s, and so overlapped with the next one's,
+which is [what is left of bug 166](bug-166-paused-survivors.md). Starts took up to 11 s there, probably because each flushes the whole file system. The test is unchanged.

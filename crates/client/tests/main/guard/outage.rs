@@ -390,3 +390,17 @@ async fn known_bug_1163_an_address_that_was_shown_as_glue_of_another_name_does_n
     show(10);
     assert!(!has_address("ink.quill.", 10).await, "the address has gone back");
 }
+
+/// Three sites are sure of an older serial, which takes the deceit of bug 9.
+#[tokio::test]
+#[should_panic(expected = "the serial has fallen")]
+async fn known_bug_09_the_serial_does_not_fall_if_the_guards_state_is_lost() {
+    let stage = Stage::new(&[1, 2, 3]);
+    let at_a_new_guard = async |height| {
+        let folder = tempfile::tempdir().unwrap();
+        (1..=3).for_each(|site| stage.show(site, in_outage(version(height, 10), true)));
+        serial(&super::denials::start(&stage, folder.path()).await).await
+    };
+    assert_eq!(at_a_new_guard(11).await, Marked(11));
+    assert_ne!(at_a_new_guard(10).await, Marked(10), "the serial has fallen");
+}

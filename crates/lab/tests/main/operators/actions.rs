@@ -3,10 +3,7 @@
 use super::*;
 use nix::sys::signal::Signal;
 use septet_client::{Client, Outcome, RegistrarKey, SignedUpdate, script};
-use septet_lab::{
-    cluster::{PATIENCE, Process},
-    dns,
-};
+use septet_lab::{cluster::PATIENCE, dns};
 use std::{
     thread,
     time::{Duration, Instant, SystemTime},
@@ -16,6 +13,10 @@ const GUIDE: &str = include_str!("../../../../../docs/operators.md");
 
 fn cluster() -> Cluster {
     Cluster::builder().sites(4).args(["--refresh", "off"]).start()
+}
+
+fn serial(cluster: &Cluster, site: Site) -> u32 {
+    cluster.query(site, "quill.", Rtype::SOA).serial().expect("it shows no serial")
 }
 
 /// Proposes, approves and submits `action`, and gives what the last step did.
@@ -317,7 +318,7 @@ fn a_serial_period_is_ordered_and_a_cluster_that_stops_between_two_ticks_can_be_
     }
     order(&shell, "set-serial-period 1h");
     ["first", "second"].iter().for_each(|label| cluster.save("r1", &add(label)));
-    assert!(cluster.sites().all(|site| cluster.serial(site) == cluster.serial(1)));
+    assert!(cluster.sites().all(|site| serial(&cluster, site) == serial(&cluster, 1)));
     [3, 4].into_iter().for_each(|site| cluster.stop(site));
     let export =
         cluster.septet().args(["export", "--cluster"]).arg(cluster.file()).output().unwrap();
@@ -328,10 +329,10 @@ fn a_serial_period_is_ordered_and_a_cluster_that_stops_between_two_ticks_can_be_
 #[test]
 fn the_serial_is_raised_above_another_signers_at_every_site() {
     let cluster = cluster();
-    let raised = cluster.serial(1).unwrap() + 300;
+    let raised = serial(&cluster, 1) + 300;
     order(&Shell::of(&cluster), &format!("raise-serial {raised}"));
     cluster.save("r1", &add("later"));
-    assert!(cluster.sites().all(|site| cluster.serial(site) > Some(raised)));
+    assert!(cluster.sites().all(|site| serial(&cluster, site) > raised));
 }
 
 fn order_round_trips(cluster: &Cluster, ms: u128) {

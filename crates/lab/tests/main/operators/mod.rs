@@ -18,7 +18,7 @@ mod token;
 
 use septet_lab::{
     Rcode, Rtype,
-    cluster::{Cluster, Ports, executable, wait_until},
+    cluster::{Cluster, Ports, Process, executable, wait_until},
     outside::{Security, Unbound},
 };
 use septet_ledger::{Phase, Site};
@@ -42,7 +42,15 @@ struct Running(Child);
 
 impl Drop for Running {
     fn drop(&mut self) {
+        let is_running = matches!(self.0.try_wait(), Ok(None));
+        let family = Process::find(self.0.id()).filter(|_| is_running).map(Process::family);
         let _ = (self.0.kill(), self.0.wait());
+        // A warden's children end a moment after it, and have its ports and files until then.
+        if !std::thread::panicking() {
+            wait_until("its children have ended", || {
+                !family.iter().flatten().any(|it| it.is_alive())
+            });
+        }
     }
 }
 
