@@ -609,3 +609,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1094](bug-1094-guard-taken-for-a-secondary.md): in an outage, a guard at a secondary's address had no SOA.
 - [A zone in segments under 20 minutes of updates](long-run-in-segments.md).
 - [The scenarios that failed or were left out at 0.1.0, run again](check-after-level-8.md).
+- [Bug 1172](bug-1172-unconfirmed-disk-serves-once-withdrawn.md): a restored site without its witness answered once it had withdrawn.
+- [Bug 1173](bug-1173-replaced-while-down.md): a machine that was replaced while it was down answered as a survivor.
+- [Bug 1174](bug-1174-advice-to-a-replaced-machine.md): the advice to a replaced machine was a dead end.

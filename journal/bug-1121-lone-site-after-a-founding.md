@@ -11,3 +11,5 @@
 **Test.** `a_pledge_for_good_ends_before_its_giver_can_have_dealt_unless_its_site_renews_it`.
 
 **Cost.** If one of three survivors takes over a minute from its withdrawal to its restart, the other two refuse meanwhile (promise D9).
+
+A site that still runs 0.1.0 keeps the bug, so the runbook says to end every old site that has not withdrawn.

@@ -6,7 +6,7 @@
 
 **Cause.** The server of a withdrawn site did not read what its own testimony said of its disk.
 
-**Fix.** A disk that is old or damaged answers nothing, and backs nobody, until it has settled an estate. A site without a witness still counts, since nothing shows that it was restored (bug 23).
+**Fix.** A disk that is old or damaged answers nothing, and backs nobody, until it has settled an estate. Bug 1172 extends that to every disk that is not confirmed.
 
 **Test.** `a_restored_site_neither_answers_nor_backs_another_until_it_has_settled`.
 

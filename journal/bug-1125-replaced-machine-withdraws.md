@@ -6,6 +6,6 @@
 
 **Cause.** Only `rescue settle` checked whether a machine was in force, and the warden kept no note of its replacement.
 
-**Fix.** The warden notes that in `warden/displaced`, until a roster shows otherwise. The command refuses such a machine, and one that its own roster lacks. With `--old-disk` it counts as an old disk (bug 1123). A machine that was down while it was replaced cannot know.
+**Fix.** The warden notes that in `warden/displaced`, until a roster shows otherwise. The command refuses such a machine, and one that its own roster lacks. Bugs 1171, 1173 and 1174 are what that left.
 
 **Test.** `a_machine_that_was_replaced_is_no_survivor`.

@@ -202,6 +202,11 @@ impl PausesProof {
         Some(self.progress()?.level)
     }
 
+    /// The epoch of its version, if it is genuine.
+    pub fn epoch(&self) -> Option<u64> {
+        Some(self.progress()?.epoch)
+    }
+
     /// Where the log stands in its version, if it is genuine.
     pub(crate) fn progress(&self) -> Option<Progress> {
         let ProvenLeaf { value, path, .. } = &self.progress;

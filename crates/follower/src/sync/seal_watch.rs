@@ -17,7 +17,7 @@ use futures::{
     future::{join, join_all},
     stream::FuturesUnordered,
 };
-use septet_ledger::{Site, SiteCard, Version, rescue::Predecessors};
+use septet_ledger::{Site, SiteCard, Tenure, Version, rescue::Predecessors};
 use septet_protocol::{
     outage::{Fellow, Fellows, KnownSeals, Proven, Seals, Shown},
     wire::{Reply, Request},
@@ -232,7 +232,7 @@ async fn ask(ctx: &impl Runtime, transfers: &Transfers, site: Option<Site>, port
     let Some(own_seal) = transfers.chain.sealed.get().map(|own| own.seal().clone()) else {
         return true;
     };
-    let asked_at = transfers.node.meter.now();
+    let (asked_at, own_key) = (transfers.node.meter.now(), transfers.node.card().site_key);
     let exchange = async {
         match port {
             Port::Transfer(address) => ask_transfer_port(ctx, transfers, address, own_seal).await,
@@ -253,13 +253,17 @@ async fn ask(ctx: &impl Runtime, transfers: &Transfers, site: Option<Site>, port
     let (cluster, seals) = (&transfers.node.cluster, seals.unwrap_or_default());
     let (mut known, served) = (transfers.known_seals.lock(), seals.successor.clone());
     let estate_revision = seals.estate_revision;
+    let epoch = seals.own.as_ref().and_then(|proof| proof.epoch());
     let shown = transfers.hear(&mut known, &own, seals);
     let Some(site) = site else { return has_answered };
     if let Some(shown) = shown.as_ref().filter(|_| site != transfers.node.site) {
         let until = asked_at + FELLOWS_WORD.max(2 * transfers.node.timing.silence);
         let Fellows { words, of_one_history } = &mut *transfers.fellows.lock();
         words.extend(estate_revision.map(|revision| (site, Fellow { revision, until })));
-        match shown.agrees_with(&own) {
+        // A handover that it has missed may have replaced this machine.
+        let is_in_force = epoch <= Some(own.state().progress.epoch)
+            && own.state().affairs.roster.tenure(&own_key) == Tenure::InForce;
+        match shown.agrees_with(&own) && is_in_force {
             true => of_one_history.insert(site),
             false => of_one_history.remove(&site),
         };

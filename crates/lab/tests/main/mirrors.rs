@@ -72,6 +72,7 @@ fn mirrors_answer_while_their_sites_stand_in_have_lost_their_keys_or_have_withdr
     let heights = || cluster.status().into_iter().map(|it| it.map_or(0, |it| it.height));
     let height = heights().max().unwrap();
     wait_until("all have stored that", || heights().all(|it| it > height));
+    cluster.wait_until_witnesses_vouch([1]);
     cluster.terminate();
     let command = |words: &str| {
         let mut command = cluster.septet();

@@ -29,6 +29,7 @@
 mod denials;
 mod doubts;
 mod exchange;
+mod fellows;
 mod inquiry;
 mod lineup;
 mod message;
@@ -41,6 +42,7 @@ mod withdrawn;
 
 pub use denials::DenialRule;
 pub use doubts::{Change, Doubts, MAX_BLOCKS, Position};
+pub use fellows::{Fellow, Fellows};
 pub use inquiry::{Finding, Inquiry, Pledged, Tally, Word};
 pub use lineup::Lineup;
 pub use message::{Answer, Encoded, PledgeClient, Question};
@@ -48,7 +50,7 @@ pub use pledges::Pledges;
 pub use presence::{LONG_ABSENCE, Presence};
 pub use stale::{KnownSeals, Proven, Seals, Shown, Superseded};
 pub use view::Conclusion;
-pub use withdrawn::{Fellow, Fellows, Holding, Withdrawn};
+pub use withdrawn::{Holding, Withdrawn};
 
 /// What an operator chooses about answers that are, or might be, out of date.
 #[derive(Clone, Copy, Debug, Default)]

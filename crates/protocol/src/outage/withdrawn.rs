@@ -12,17 +12,12 @@
 //! **Rule:** it shows no serial but its estate's. The cluster may have shown a higher one than its version
 //! has, but none above that. Until then its denials get [an older SOA](super::DenialRule).
 
-use super::{Conclusion, Inquiry, Policy, Position, Proven, Tally};
+use super::{Conclusion, Fellow, Fellows, Inquiry, Policy, Position, Proven, Tally};
 use crate::served;
-use septet_ledger::{Cluster, Site, Version};
+use septet_ledger::{Cluster, Version};
 use septet_server::{Denials, Fences, Outage};
 use septet_zone::{Fact, Revision, differences};
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
 /// What a withdrawn site knows from its own files.
 #[derive(Clone)]
@@ -39,24 +34,6 @@ pub struct Holding {
     pub is_of_estate: bool,
     /// The operators have accepted that the estate may lack saved updates.
     pub accepts_loss: bool,
-}
-
-/// What another site that has withdrawn has last said.
-#[derive(Clone, Copy)]
-pub struct Fellow {
-    /// Its [`Holding::covered`].
-    pub revision: Revision,
-    /// That counts until then.
-    pub until: Duration,
-}
-
-/// What the other sites have said with their seals.
-#[derive(Clone, Default)]
-pub struct Fellows {
-    /// Of those that have withdrawn.
-    pub words: BTreeMap<Site, Fellow>,
-    /// The sites, withdrawn or not, whose last seal was of this site's history.
-    pub of_one_history: BTreeSet<Site>,
 }
 
 /// A [`Holding`], and what has been worked out from it.

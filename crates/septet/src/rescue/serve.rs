@@ -7,7 +7,8 @@
 //! Rule: this process can write nothing, so a restart makes it forget a successor. One that starts after
 //! the site has dealt answers only on its administrator's word.
 //!
-//! Rule: a disk that is known to be old or damaged answers nothing, and backs nobody, until it has an estate.
+//! Rule: as in any outage, only a confirmed disk counts. Any other answers nothing, and backs nobody,
+//! until it has an estate.
 //!
 //! Rule: it announces a renewal for [`NOTICE`] before it shows a new serial from that.
 
@@ -217,6 +218,7 @@ struct Files {
     /// Of the estate's last block.
     estate_digest: Option<[u8; 32]>,
     is_succeeded: bool,
+    has_administrators_word: bool,
     accepts_loss: bool,
 }
 
@@ -227,6 +229,7 @@ impl Files {
             written: written(survivor.version_file()),
             settled: written(survivor.path(ESTATE)),
             estate_digest: survivor.estate_digest(),
+            has_administrators_word: survivor.administrators_word().is_some(),
             is_succeeded: survivor.is_succeeded(),
             accepts_loss: survivor.accepts_loss(),
         }
@@ -309,10 +312,15 @@ impl Held {
             return None;
         }
         let has_settled = self.estate.as_ref().is_some_and(|it| it.is_settled);
-        if self.disk == Disk::Lacking && !has_settled {
-            warn!(
-                "this site's disk is old or damaged, so it refuses all queries until it has settled"
-            );
+        let doubt = match self.disk {
+            Disk::Lacking => Some("is old or damaged"),
+            Disk::Unconfirmed if !files.has_administrators_word && !serve_stale => {
+                Some("may be an old copy, unless `septet site confirm-disk` says otherwise")
+            }
+            _ => None,
+        };
+        if let Some(doubt) = doubt.filter(|_| !has_settled) {
+            warn!("this site refuses all queries until it has settled, since its disk {doubt}");
             return None;
         }
         let own = self.version.seal().claim.revision();

@@ -28,7 +28,7 @@ impl Survivor {
     }
 
     /// Reads the witness, for a process that is about to enter its sandbox. The result fails for a disk
-    /// that is old or was replaced, unless it `may_be_old`: the site's own folder may still exist.
+    /// that was replaced, or is old, unless it `may_be_old`: the site's own folder may still exist.
     pub fn disk_check(&self, may_be_old: bool) -> impl Fn(&Remains) -> Result<Disk> + use<> {
         let (site, witness) = (self.config.id, self.witness().map(|file| (file.recall(), file)));
         let own = files::read_json::<SiteCard>(&self.folder.card_file()).ok();
@@ -36,15 +36,13 @@ impl Survivor {
         move |remains| {
             let roster = remains.version.as_ref().map(|it| &it.state().affairs.roster);
             let tenure = roster.zip(own.as_ref()).map(|(it, own)| it.tenure(&own.site_key));
-            if is_displaced || tenure.is_some_and(|it| it != Tenure::InForce) {
-                ensure!(
-                    may_be_old,
-                    "another machine has this site's place, so withdraw that one. If it is \
-                     lost, and too few others are left, add --old-disk"
-                );
-                return Ok(Disk::Lacking);
-            }
-            let unless_lacking = |disk| if remains.has_losses { Disk::Lacking } else { disk };
+            // The warden's note may come from an old roster, which only the administrator can tell.
+            ensure!(
+                (may_be_old || !is_displaced) && tenure.is_none_or(|it| it == Tenure::InForce),
+                "another machine has this site's place, and only that one can take part in a rescue"
+            );
+            let unless_lacking =
+                |disk| if remains.has_losses || is_displaced { Disk::Lacking } else { disk };
             let Some((record, file)) = &witness else {
                 return Ok(unless_lacking(Disk::Unconfirmed));
             };

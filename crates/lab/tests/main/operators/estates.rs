@@ -16,8 +16,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Withdraws all sites. Only 3 and 4 hold the last update, since 1 and 2 were restored, and
-/// have no witnesses to tell them. So the testimonies of 1 and 2 give one estate, and those of 3 and 4
+/// Withdraws all sites. Only 3 and 4 hold the last update, since 1 and 2 were restored
+/// together with their witnesses. So the testimonies of 1 and 2 give one estate, and those of 3 and 4
 /// a later one.
 fn survivors() -> (Cluster, Shell) {
     survivors_after(|_, _| {})
@@ -42,12 +42,12 @@ fn survivors_with(interlude: impl FnOnce(&mut Cluster, &Shell), further: u32) ->
     store_everywhere(&cluster, "first");
     cluster.kill_all();
     interlude(&mut cluster, &shell);
-    run("for n in 1 2; do cp -a site-$n old-$n; done");
+    run("mkdir old; cp -a --parents site-[12] witnesses/site-[12]-* old");
     cluster.up_again();
     (0..further).for_each(|number| cluster.save("r1", &add(&format!("further{number}"))));
     store_everywhere(&cluster, "last");
     cluster.kill_all();
-    run("for n in 1 2; do rm -rf site-$n witnesses/site-$n-*; mv old-$n site-$n; done");
+    run("rm -r site-[12] witnesses/site-[12]-*; cp -a old/* .");
     for (site, lost) in [(1, "3,4"), (2, "3,4"), (3, "1,2"), (4, "1,2")] {
         let withdraw = "rescue withdraw --dir $DIR --out testimony-$N --for-good --lost";
         shell.at(site).succeed(&format!("{withdraw} {lost}"));
@@ -491,12 +491,12 @@ fn give_version(cluster: &Cluster, testimony: &str, site: Site) -> u32 {
 #[test]
 fn a_survivor_does_not_take_a_version_of_a_lost_history_for_its_estate() {
     let (cluster, shell) = survivors_after(|cluster, shell| {
-        run_script(shell, "mkdir backup; cp -a site-[1-4] backup");
+        run_script(shell, "mkdir backup; cp -a site-[1-4] witnesses backup");
         cluster.up_again();
         store_everywhere(cluster, "lost");
         cluster.kill_all();
         shell.at(1).succeed("rescue withdraw --dir $DIR --out kept --for-good --lost 3,4");
-        run_script(shell, "rm -r site-[1-4] witnesses/*; mv backup/* .");
+        run_script(shell, "rm -r site-[1-4] witnesses; mv backup/* .");
     });
     let serial = give_version(&cluster, "kept", 3);
     let _fellow = shell.at(4).spawn("site run --dir $DIR");

@@ -145,6 +145,10 @@ fn a_survivor_without_a_witness_counts_only_on_its_administrators_word() {
     cluster.kill_all();
     run_script(&shell, "rm witnesses/site-1-*");
     at_both(&shell, WITHDRAW);
+    let _servers = [1, 2].map(|site| shell.at(site).spawn("site run --dir $DIR"));
+    assert!(!second_founding::denies(&cluster, 1, "any"), "a disk that may be old answers");
+    shell.at(1).succeed("site confirm-disk $N --dir $DIR");
+    wait_until("it serves", || rescue::serves(cluster.dns_address(1)));
     shell.at(2).fail(SETTLE, "--not-restored: 1.");
     assert!(!shell.at(2).succeed(&format!("{SETTLE} --not-restored 1")).contains("may lack"));
 }

@@ -110,6 +110,25 @@ fn a_machine_that_was_replaced_is_no_survivor() {
 }
 
 #[test]
+fn a_machine_that_has_missed_its_replacement_answers_nothing_once_withdrawn() {
+    let mut cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
+    let (shell, ports) = (Shell::of(&cluster), Ports::reserve().unwrap());
+    let new = approved(&shell, 1, &ports);
+    cluster.wait_until_witnesses_vouch([1, 2]);
+    cluster.stop(1);
+    new.succeed(&submit());
+    let warden = move_in(&new, 1);
+    wait_until("site 2 has noted the move", || cluster.site_dir(2).join("roster.sealed").exists());
+    cluster.terminate();
+    drop(warden);
+    let _servers = [1, 2].map(|site| {
+        shell.at(site).succeed("rescue withdraw --dir $DIR --out t$N --for-good --lost 3,4");
+        shell.at(site).spawn("site run --dir $DIR")
+    });
+    assert!(!second_founding::denies(&cluster, 1, "any"), "a replaced machine answers");
+}
+
+#[test]
 fn a_machine_that_has_not_taken_over_is_no_survivor() {
     let mut cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
     let (shell, ports) = (Shell::of(&cluster), Ports::reserve().unwrap());
@@ -118,7 +137,7 @@ fn a_machine_that_has_not_taken_over_is_no_survivor() {
     wait_until("it has caught up", || log_of_new(&new, 1).contains("too few sites reach"));
     cluster.terminate();
     drop(warden);
-    let withdraw = "rescue withdraw --dir new-1 --out testimony --for-good --lost 3,4";
+    let withdraw = "rescue withdraw --dir new-1 --out testimony --for-good --lost 3,4 --old-disk";
     shell.fail(withdraw, "another machine has this site's place");
 }
 

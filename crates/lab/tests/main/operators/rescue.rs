@@ -342,6 +342,7 @@ fn a_withdrawal_darkens_no_other_survivor_and_denies_nothing_if_the_lost_sites_r
     let mut cluster = builder.args(["--refresh", "off"]).start();
     let shell = Shell::of(&cluster).with("LOST", "3,4");
     cluster.save("r1", &add("first"));
+    cluster.wait_until_witnesses_vouch([1, 2]);
     shell.at(1).fail(&step(RENEW, "rescue withdraw"), "the cluster is alive");
     [3, 4].into_iter().for_each(|site| cluster.stop(site));
     let [first, second] = [1, 2].map(|site| cluster.dns_address(site));
@@ -369,6 +370,7 @@ fn a_survivor_serves_despite_a_bad_version_genesis_log_file_and_log_format() {
     let mut cluster = Cluster::builder().zone(&Zone::new(200)).sites(4).start();
     let (shell, dir) = (Shell::of(&cluster).at(1).with("LOST", "3,4"), cluster.site_dir(1));
     wait_until("its settings have worked", || dir.join("warden/last-good-settings").exists());
+    cluster.wait_until_witnesses_vouch([1, 2]);
     cluster.kill_all();
     shell.succeed(&step(RENEW, "rescue withdraw"));
     let _replica_that_pledges = shell.at(2).spawn("site run --dir $DIR");
@@ -402,6 +404,7 @@ fn a_survivor_serves_despite_a_bad_version_genesis_log_file_and_log_format() {
 fn survivor_with_a_bad(note: &str) -> (Cluster, Shell) {
     let mut cluster = Cluster::builder().zone(&Zone::new(20)).sites(4).start();
     let shell = Shell::of(&cluster).with("LOST", "3,4");
+    cluster.wait_until_witnesses_vouch([1, 2]);
     cluster.kill_all();
     (1..=2).for_each(|site| drop(shell.at(site).succeed(&step(RENEW, "rescue withdraw"))));
     let note = cluster.site_dir(1).join(note);
