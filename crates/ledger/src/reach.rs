@@ -113,6 +113,7 @@ impl Reach<'_> {
             | Action::SetSerialPeriod { .. }
             | Action::SetRole { .. }
             | Action::SetBrake { .. }
+            | Action::EndEpoch { .. }
             | Action::RaiseSerial { .. } => {}
         }
         Some(())

@@ -254,6 +254,7 @@ impl Office<'_> {
             | Action::RaiseLevel { .. }
             | Action::RaiseSerial { .. }
             | Action::IfUnchanged { .. }
+            | Action::EndEpoch { .. }
             | Action::Renew { .. }
             | Action::Refound { .. }
             | Action::RefoundAbove { .. } => return None,

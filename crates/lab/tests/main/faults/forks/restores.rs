@@ -322,3 +322,41 @@ fn known_bug_23_a_restored_quorum_that_reaches_no_other_site_has_every_saved_upd
     let cluster = roll_back(&[1, 2, 3]);
     assert!(has(&cluster, 1, SAVED), "a saved name is missing");
 }
+
+/// Site 4 keeps the lost history's vote journal, and so shows its certificates as a hostile site could.
+#[test]
+fn an_order_starts_a_log_again_that_the_votes_of_a_lost_history_have_stopped() {
+    let (cluster, _) = restore(&[1, 2, 3, 4]);
+    shell(&cluster, 4, "rm -r data/1/votes-*; cp -a data.aside/1/votes-* data/1");
+    [4, 1, 2].into_iter().for_each(|site| cluster.start(site));
+    let operator = |words: &str| {
+        let mut command = cluster.septet();
+        command.arg("operator").args(words.split(' ')).current_dir(cluster.dir()).output().unwrap()
+    };
+    let succeed = |words: &str| {
+        let output = operator(words);
+        assert!(output.status.success(), "{output:?}");
+    };
+    let votes = |site| status(&cluster, site).cannot_vote.is_none();
+    wait_until("a quorum has heard site 4", || [4, 1, 2].into_iter().all(votes));
+    cluster.start(3);
+    wait_until("the last site is up", || votes(3));
+    wait_until("the log stands still", || operator("propose end-epoch").status.success());
+
+    let approve = |key| succeed(&format!("approve proposal.json --yes --key {key}.secret"));
+    ["operators/o1", "operators/o2"].into_iter().for_each(approve);
+    let stderr = operator("submit proposal.json").stderr;
+    assert!(String::from_utf8_lossy(&stderr).contains("approval of the administrators"));
+    ["administrators/site-1", "administrators/site-2"].into_iter().for_each(approve);
+    succeed("submit proposal.json");
+    add(&cluster, NEWER);
+
+    // Site 4 now brings all of the lost history to sites that start.
+    cluster.sites().for_each(|site| cluster.stop(site));
+    swap_unseen(&cluster, 4);
+    [4, 1, 2, 3].into_iter().for_each(|site| cluster.start(site));
+    add(&cluster, "last.quill.");
+    wait_until("it has both updates", || {
+        [NEWER, "last.quill."].iter().all(|it| has(&cluster, 1, it))
+    });
+}
