@@ -15,5 +15,7 @@ piled up in five minutes. The sites served throughout, and all was well 1.9 s af
 
 **Cost.** A site that cannot vouch goes through all those blocks many times a second, which can take half of a core. One that is far behind may rehearse more small blocks than before. The memory for that was [bug 133](bug-133-memory-of-long-chains.md).
 
-**What is still open.** Views go on piling up by 580 a day, so the limit is reached after about two weeks. That is arithmetic. It is within a day if each recovery lets hostile sites end more pauses, and sooner if the small blocks change over 200,000 facts. Any one finalization ends that, and so does [the switch](../docs/runbooks/last-sites.md).
-`known_bug_116_the_blocks_of_a_month_without_a_finalization_keep_all_from_pledging` shows it.
+**A second fix.** Views go on piling up by 580 a day, so that limit was reached after about two weeks, by arithmetic. Small blocks that the site has voted for now count as none. They are in its memory anyway, and the throttle bounds their rate.
+`nor_do_the_blocks_of_a_month` was an expected failure before. Each pass over them takes longer as they grow.
+
+**What is still open.** A pledge has a limit in bytes, which is reached if the small blocks change over 200,000 facts. Any one finalization ends that, and so does [the switch](../docs/runbooks/last-sites.md). No test shows it.

@@ -12,9 +12,15 @@ use septet_follower::Hooks;
 use septet_ledger::{Affairs, Cluster, Ledger, Progress, Rehearsal, Version, contained};
 use septet_protocol::outage::{Change, MAX_BLOCKS};
 use septet_zone::{Revision, trie::Hash};
-use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
-/// So many small blocks count as one. Thousands pile up while no view is finalized.
+/// So many small blocks count as one. Those that the site has voted for count as none: they pile up
+/// for as long as no view is finalized, no faster than the throttle lets them, and are in memory anyway.
 const SMALL_PER_BLOCK: usize = 32;
 /// A new block has all executed again, unless it follows one of so many latest, or a parent of those.
 const RECENT_BLOCKS: usize = 12;
@@ -90,6 +96,7 @@ impl Branches {
         let (mut found, mut wanted) = (Self::default(), certified);
         // A block of an epoch that has ended is void, unless it is among the head's ancestors.
         wanted.retain(|digest| get(digest).is_none_or(|held| held.block.epoch >= epoch));
+        let voted = BTreeSet::from_iter(wanted.iter().copied());
         wanted.extend(head);
         let mut room = MAX_BLOCKS * SMALL_PER_BLOCK;
         while let Some(digest) = wanted.pop() {
@@ -98,7 +105,11 @@ impl Branches {
                 continue;
             };
             let (height, parent) = (held.block.height, held.block.parent);
-            let weight = if held.bytes <= SMALL_BLOCK_BYTES { 1 } else { SMALL_PER_BLOCK };
+            let weight = if held.bytes <= SMALL_BLOCK_BYTES {
+                usize::from(!voted.contains(&digest))
+            } else {
+                SMALL_PER_BLOCK
+            };
             if found.blocks.insert((height, digest), held).is_none() {
                 room = room.saturating_sub(weight);
                 wanted.extend((height > sealed + 1).then_some(parent));
@@ -290,8 +301,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the zone is dark")]
-    fn known_bug_116_the_blocks_of_a_month_without_a_finalization_keep_all_from_pledging() {
+    fn nor_do_the_blocks_of_a_month() {
         assert!(can_pledge_with(128, 20_000), "the zone is dark");
     }
 
