@@ -393,8 +393,7 @@ fn a_replica_that_waits_for_a_version_gives_no_pledge_without_the_next_epochs_fi
 }
 
 #[test]
-#[should_panic(expected = "it lists all that is final, and gives no pledge")]
-fn known_bug_364_a_replica_that_waits_for_a_version_pledges_at_a_handover() {
+fn a_replica_that_waits_for_a_version_pledges_at_a_handover() {
     assert!(pledges_around_handover(false, Last::BeforeHandover));
     let pledges = [Last::Handover, Last::Void].map(|it| pledges_around_handover(true, it));
     assert_eq!(pledges, [true; 2], "it lists all that is final, and gives no pledge");

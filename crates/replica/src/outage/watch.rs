@@ -262,16 +262,40 @@ impl Watcher {
     ///
     /// Rule: the newest that a peer has proven final is among them. Updates are saved before they are
     /// sealed, so a restored quorum would otherwise outvote the sites that have the last of them.
-    fn withheld(&self, ctx: &impl Runtime, sealed: &Version) -> Vec<Hash> {
+    /// If `head` is after a handover that it has not executed, that holds for both epochs.
+    fn withheld(
+        &self,
+        ctx: &impl Runtime,
+        sealed: &Version,
+        [executed, head]: [&Head; 2],
+    ) -> Vec<Hash> {
         let mut blocks = self.gate.rejoining().lacks_only.clone();
         if !blocks.is_empty() {
             let is_above = |it: &Hash| {
                 *it != sealed.state().progress.digest && !self.outage.passed.lock().contains(it)
             };
-            let last = self.finalizations.shown_block(&mut ctx.child("floor"), &self.chain.head);
+            let rng = &mut ctx.child("floor");
+            let mut last = self.finalizations.shown_block(rng, &self.chain.head);
+            if head.progress.epoch > executed.progress.epoch {
+                // What the old epoch has finalized after its handover is void.
+                last.take_if(|it| self.descends_from(it, head));
+                blocks.extend(self.finalizations.shown_block_after(rng, head));
+            }
             blocks.extend(last.filter(is_above));
         }
         blocks
+    }
+
+    fn descends_from(&self, digest: &Hash, head: &Head) -> bool {
+        let get = |digest: &Hash| {
+            self.blocks
+                .get()?
+                .0
+                .get(digest)
+                .or_else(|| self.outage.borrowed.lock().get(digest).cloned())
+        };
+        std::iter::successors(get(digest), |held| get(&held.block.parent))
+            .any(|held| held.block.parent == head.progress.digest)
     }
 
     /// The latest handover between `executed` and the final block `last`, if it has those blocks.
@@ -309,7 +333,7 @@ impl Watcher {
             let missing =
                 if lags { None } else { self.reconsider(&mut own, &sealed, [&executed, &head]) };
             let own = own.as_ref().filter(|_| !lags);
-            let withheld = self.withheld(ctx, &sealed);
+            let withheld = self.withheld(ctx, &sealed, [&executed, &head]);
             let last = self.finalizations.last_block(head.progress.epoch);
             let proven = withheld.iter().chain(&last);
             let mut handovers =
@@ -328,10 +352,15 @@ impl Watcher {
             if wanted != hearing.wanted.get() {
                 hearing.wanted.set(wanted);
             }
-            // Rule: while it waits for a version, it abstains at a handover that it has not executed.
-            // It has verified none of the next epoch's finalizations, and may have lost their blocks.
-            let may_lack_next_epoch =
-                !withheld.is_empty() && head.progress.epoch > executed.progress.epoch;
+            // Rule: while it waits for a version, it abstains unless its blocks have only the one handover
+            // by whose roster it has verified finalizations. Of two, one may be of a lost history.
+            let is_other = |it: &Outcome| {
+                it.progress.epoch > executed.progress.epoch
+                    && it.progress.anchor != head.progress.anchor
+            };
+            let may_lack_next_epoch = !withheld.is_empty()
+                && head.progress.epoch > executed.progress.epoch
+                && own.is_none_or(|own| own.rehearsed.values().any(is_other));
             let may_pledge = !may_lack_next_epoch && self.may_pledge(&head, lists);
             let length =
                 Timing::at(&self.node.cluster, &sealed).pledge_kept(sealed.state().progress.level);

@@ -176,6 +176,17 @@ impl Finalizations {
         self.proven.with(|proven| of_epoch(proven, epoch).map(|it| it.proposal.payload.0))
     }
 
+    /// The same for the epoch after a handover that it has not executed. It forgets none, since that
+    /// handover may be of a lost history.
+    pub fn shown_block_after(&self, rng: &mut impl CryptoRng, handover: &Head) -> Option<Hash> {
+        let scheme = Scheme::verifier(&handover.progress.anchor, &handover.affairs.roster);
+        let mut shown = self.shown.lock().clone();
+        shown.retain(|it| it.epoch().get() == handover.progress.epoch);
+        shown.sort_by_key(|it| Reverse(it.view()));
+        let genuine = shown.into_iter().find(|it| it.verify(rng, &scheme, &Sequential));
+        genuine.map(|it| it.proposal.payload.0)
+    }
+
     /// The newest genuine one of its head's epoch, wherever it has that from.
     pub fn newest_for_head(
         &self,
