@@ -149,7 +149,8 @@ impl<E: Runtime> Pipeline<E> {
                 },
             }
             if let Some(lineup) = self.unnoted.take() {
-                self.stages.keyring.note_lineup(lineup)?;
+                let proof = self.stages.outage.proof_of_handover_to(&lineup);
+                self.stages.keyring.note_lineup(lineup, proof.as_deref())?;
                 self.stages.outage.end_hold_for_lineup();
                 self.stages.freshness.resume();
             }

@@ -158,6 +158,11 @@ impl OutageState {
         self.pledges.lock().are_for_good = true;
     }
 
+    /// The finalization that shows the end of the epoch before that of `lineup`.
+    pub fn proof_of_handover_to(&self, lineup: &Lineup) -> Option<bytes::Bytes> {
+        self.finalizations.proof(lineup.since.0.checked_sub(1)?)
+    }
+
     /// The new [`Lineup`] is on disk.
     pub fn end_hold_for_lineup(&self) {
         self.pledges.lock().last_noted = None;

@@ -477,8 +477,7 @@ fn a_replica_that_has_released_a_handover_and_stored_nothing_pledges_under_the_n
 
 /// The successor pledges only once it has that proof, and its predecessor no longer does.
 #[test]
-#[should_panic(expected = "it cannot prove the handover")]
-fn known_bug_461_a_replica_that_has_released_a_handover_can_prove_it_after_a_power_cut() {
+fn a_replica_that_has_released_a_handover_can_prove_it_after_a_power_cut() {
     let ((log, before), folder) = (handover_of(3), tempfile::tempdir().unwrap());
     let (block, replica) = (log.blocks.last().unwrap(), run_of_site_7(&log, folder.path()));
     replica.finalizations.note(finalization(&before, block.block()));

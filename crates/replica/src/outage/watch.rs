@@ -89,6 +89,10 @@ impl Watcher {
     pub async fn watch_for_outage(&self, ctx: impl Runtime) {
         let standing = &self.outage;
         self.chain.stored.until(|it| it.as_ref().is_some_and(|it| it.seal().claim.whole)).await;
+        // The vote journal may have put its flush off.
+        if let Some(proof) = self.keyring.handover_proof() {
+            self.finalizations.recall(proof, self.node.cluster.genesis.sites.len());
+        }
         let mut earlier: Option<Tally> = None;
         loop {
             standing.reason_to_ask(|missed| !missed.is_empty()).await;
@@ -348,6 +352,8 @@ impl Watcher {
             let is_listed = |it: &Hash| own.is_some_and(|own| own.rehearsed.contains_key(it));
             let lists = |it: &Hash| withheld.contains(it) && withheld.iter().all(is_listed);
             let mut wanted = Vec::from_iter(withheld.iter().copied().chain(*hearing.shown.lock()));
+            // It may have executed a handover whose blocks had not reached its disk.
+            wanted.extend(last.filter(|_| self.lineup(&head).since.0 > head.progress.epoch));
             wanted.retain(|it| own.is_some() && !is_listed(it));
             if wanted != hearing.wanted.get() {
                 hearing.wanted.set(wanted);

@@ -38,6 +38,8 @@ const SUMMANDS: &str = "summands-";
 pub(crate) const MARK: &str = "mark";
 /// The latest that it may have released. It is no secret either.
 const LINEUP: &str = "lineup";
+/// The finalization of the last handover that it has executed.
+const HANDOVER: &str = "handover";
 /// No secret either: the end of the log, if the data folder was deleted while the replica ran.
 pub(crate) const LOG_END: &str = "log-end";
 
@@ -180,12 +182,23 @@ impl Keyring {
     }
 
     /// Stores it, unless an earlier run had got further.
-    pub(crate) fn note_lineup(&self, new: Lineup) -> anyhow::Result<()> {
+    ///
+    /// Rule: the `proof` of its handover is stored first. A later run pledges under no earlier roster,
+    /// and a successor pledges only once it has that proof.
+    pub(crate) fn note_lineup(&self, new: Lineup, proof: Option<&[u8]>) -> anyhow::Result<()> {
         if self.lineup().since < new.since {
+            if let Some(proof) = proof.filter(|_| self.lineup().since.0 < new.since.0) {
+                self.vault.write(HANDOVER, proof)?;
+            }
             self.vault.write(LINEUP, &septet_protocol::encode(&new))?;
             *self.lineup.lock() = new;
         }
         Ok(())
+    }
+
+    /// The last proof that was stored with a lineup.
+    pub(crate) fn handover_proof(&self) -> Option<bytes::Bytes> {
+        self.vault.read(HANDOVER).ok().map(|it| bytes::Bytes::copy_from_slice(&it))
     }
 
     /// The private half of one of its one-time keys.

@@ -85,6 +85,11 @@ impl Finalizations {
         keep_newest(&mut self.observed.lock(), new);
     }
 
+    /// Notes a [`Self::proof`] that an earlier run has stored, in a cluster of so many `sites`.
+    pub fn recall(&self, proof: Bytes, sites: usize) {
+        Finalization::decode_cfg(proof, &sites).into_iter().for_each(|it| self.observe(it));
+    }
+
     /// Notes a peer's [`Self::proof`], and returns true, if it is genuine and of the epoch of `head`.
     pub fn take_proof(
         &self,
