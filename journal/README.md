@@ -489,7 +489,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 666](bug-666-slow-sites-count-as-absent.md): slow sites counted as absent.
 - [Bug 673](bug-673-lease-under-a-slew.md): a lease outlasted its grant while a time daemon slewed the clock.
 - [Bug 689](bug-689-delays-of-the-genesis.md): four places used the genesis file's delays, and not those in force.
-- [Bug 758](bug-758-old-stolen-identities.md): stolen identities of long-replaced replicas can feign an outage (open).
+- [Bug 758](bug-758-old-stolen-identities.md): stolen identities of long-replaced replicas could feign an outage.
 - [Bug 776](bug-776-older-soa-with-two-sites-down.md): marked denials had an older SOA where none is allowed.
 - [Bug 667](bug-667-guards-transfer-and-its-serial.md): a guard's serial fell after its AXFR, and one serial had two zones.
 - [Bug 668](bug-668-plain-updates-at-a-guard.md): a guard without TSIG signed for every local user, and signed old updates.

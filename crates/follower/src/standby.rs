@@ -17,6 +17,7 @@ use septet_ledger::{PausesProof, Phase, Site, Status, Version};
 use septet_protocol::{
     outage::{
         Conclusion, Holding, Inquiry, PledgeClient, Policy, Position, Presence, Seals, Withdrawn,
+        as_successor, pledge_key,
     },
     served, status_of_view,
     timing::as_ms,
@@ -221,12 +222,13 @@ impl Standby {
         loop {
             let version = chain.sealed.after(0).await;
             let (epoch, affairs) = (version.state().progress.epoch, &version.state().affairs);
-            let Some(to) = affairs.roster.card(site).map(|card| card.member.identity) else {
+            let level = version.state().progress.level;
+            let Some(to) = affairs.roster.card(site).map(|card| card.member) else {
                 return;
             };
             let (mut nonce, asked_at) = ([0; 16], node.meter.now());
             rand_core::Rng::fill_bytes(&mut dice, &mut nonce);
-            let question = witness.question(to, epoch, nonce);
+            let question = witness.question(pledge_key(&to, level), epoch, nonce);
             self.with_inquiry(epoch, |it| it.tally.note_question(site, asked_at));
             let on_step =
                 || self.with_inquiry(epoch, |it| it.tally.note_step(site, node.meter.now()));
@@ -235,8 +237,8 @@ impl Standby {
             let answer =
                 if let Ok(Reply::Pledge(answer)) = reply.await { Some(answer) } else { None };
             let successors =
-                affairs.incarnations().filter(|it| it.0 == site && it.1.identity != to);
-            let successors = Vec::from_iter(successors.map(|it| it.1.identity));
+                affairs.incarnations().filter(|it| it.0 == site && it.1.identity != to.identity);
+            let successors = Vec::from_iter(successors.flat_map(|it| as_successor(it.1, level)));
             let word = witness.hear(&question, &successors, answer, asked_at).lasting(
                 &node.cluster,
                 &version,

@@ -32,9 +32,10 @@ impl Control for Requests {
             }
             Request::Mark(mark) => fitness::answer_mark(gate, keyring, mark, is_loading),
             Request::Size => Some(Reply::Size(mempool.ack_signer.sign_size()?.into())),
-            Request::Pledge(question) => {
-                hooks.pledge(&question).or_else(|| outage.answer(&question)).map(Reply::Pledge)
-            }
+            Request::Pledge(question) => hooks
+                .pledge(&question)
+                .or_else(|| outage.answer(&question, keyring))
+                .map(Reply::Pledge),
             Request::Standing(nonce) => {
                 let own = fitness::rejoin::standing(gate, keyring, nonce).map(Reply::Standing);
                 own.or_else(|| fitness::rejoin::standing_of_predecessor(gate, keyring, nonce))

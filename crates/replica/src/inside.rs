@@ -84,6 +84,11 @@ impl Inside {
         self.keyring.identity()
     }
 
+    /// Signs with the secret half of `key`, if that is its identity or one of its voting keys.
+    pub fn sign_as<T>(&self, key: &[u8; 32], sign: impl FnOnce(&SigningKey) -> T) -> Option<T> {
+        self.keyring.sign_as(key, sign)
+    }
+
     /// The secret half of its voting key in `roster`, unless that has been erased.
     pub fn statement_key(&self, roster: &septet_ledger::Roster) -> Option<Arc<SigningKey>> {
         self.keyring.statement_key(self.node.site, roster)

@@ -1,21 +1,38 @@
 //! The question for a pledge, and its answer.
+//!
+//! **Rule:** from level 8 on, a pledge counts only under a voting key. An identity outlives key periods,
+//! so an attacker who moves could collect several of the roster that a site knew when it was cut off.
 
 use super::{Doubts, Word};
 use crate::{Identity, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer as _, SigningKey, VerifyingKey};
+use septet_ledger::{Level, Member};
 use septet_zone::trie::Hash;
 use std::{sync::Arc, time::Duration};
 
 /// That is 400,000 facts, more than seven leaders may have unsealed at any distance.
 const MAX_DOUBTS_BYTES: usize = 8 << 20;
 
+/// The key under which a site at `level` takes the pledges of `member`.
+pub fn pledge_key(member: &Member, level: Level) -> [u8; 32] {
+    if level >= Level::V8 { member.voting_key } else { member.identity }
+}
+
+/// An incarnation that a handover may have put in force, and a key under which its pledges count.
+pub type Successor = (Identity, [u8; 32]);
+
+/// Those of `member`, for a site at `level`. The successor may be at a higher one already.
+pub fn as_successor(member: &Member, level: Level) -> [Successor; 2] {
+    [pledge_key(member, level), member.voting_key].map(|key| (member.identity, key))
+}
+
 /// Asks one incarnation for a pledge.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Question {
-    /// Its identity.
-    pub to: Identity,
+    /// Its [`pledge_key`].
+    pub to: [u8; 32],
     /// The asker's. An incarnation that is in force in a later epoch answers in that one's place.
     pub epoch: u64,
     /// If that epoch has ended, the asker would rather have [the proof](Answer::HandedOver).
@@ -94,13 +111,13 @@ fn signed(term: &str, question: &Question, digest: &Hash) -> [u8; 32] {
 #[derive(Default)]
 pub struct PledgeClient {
     known: Option<(Hash, Arc<Doubts>)>,
-    /// The incarnation that has pledged for good, and its doubts.
-    for_good: Option<(Identity, Arc<Doubts>)>,
+    /// The key that has pledged for good, and its doubts.
+    for_good: Option<([u8; 32], Arc<Doubts>)>,
 }
 
 impl PledgeClient {
     /// `nonce` is drawn afresh.
-    pub fn question(&self, to: Identity, epoch: u64, nonce: [u8; 16]) -> Question {
+    pub fn question(&self, to: [u8; 32], epoch: u64, nonce: [u8; 16]) -> Question {
         let known = self.known.as_ref().map(|known| known.0);
         Question { to, epoch, wants_proof: false, nonce, known }
     }
@@ -110,7 +127,7 @@ impl PledgeClient {
     pub fn hear(
         &mut self,
         question: &Question,
-        successors: &[Identity],
+        successors: &[Successor],
         answer: Option<Answer>,
         until: Duration,
     ) -> Word {
@@ -137,7 +154,7 @@ impl PledgeClient {
         &mut self,
         term: &str,
         question: &Question,
-        successors: &[Identity],
+        successors: &[Successor],
         signature: [u8; 64],
         doubts: Option<Bytes>,
     ) -> Option<Arc<Doubts>> {
@@ -148,10 +165,14 @@ impl PledgeClient {
             ));
         }
         let (digest, doubts) = self.known.as_ref()?;
-        let giver = successors.iter().find(|it| doubts.roster.contains(it)).unwrap_or(&question.to);
-        let key = VerifyingKey::from_bytes(giver).ok()?;
-        key.verify_strict(&signed(term, question, digest), &Signature::from(signature)).ok()?;
-        Some(doubts.clone())
+        let in_force = successors.iter().filter(|it| doubts.roster.contains(&it.0));
+        let mut keys = Vec::from_iter(in_force.map(|it| it.1));
+        if keys.is_empty() {
+            keys.push(question.to);
+        }
+        let (message, signature) = (signed(term, question, digest), Signature::from(signature));
+        let mut keys = keys.iter().flat_map(VerifyingKey::from_bytes);
+        keys.any(|key| key.verify_strict(&message, &signature).is_ok()).then(|| doubts.clone())
     }
 }
 
@@ -236,7 +257,7 @@ mod tests {
         };
         let question = PledgeClient::default().question(to, 0, [1; 16]);
         let answer = Some(Encoded::of(&doubts).pledge(&question, &key(signer)));
-        let successors = Vec::from_iter(knows_ticket.then_some(successor));
+        let successors = Vec::from_iter(knows_ticket.then_some((successor, successor)));
         PledgeClient::default().hear(&question, &successors, answer, Duration::MAX)
     }
 

@@ -897,26 +897,32 @@ fn no_pledge_is_given_below_what_may_have_been_released_and_none_is_passed() {
     assert_eq!([start + lease, start + 2 * lease].map(|now| pledges.admit(9, now)), [8, 9]);
 }
 
-/// Site 1 has been cut off for an hour. The replicas that it knows at sites 2 and 3 were robbed one
-/// after the other, and replaced long ago. Their thief answers in their place.
-#[test]
-#[should_panic(expected = "it serves the zone of an hour ago")]
-fn known_bug_758_identities_of_long_replaced_replicas_feign_an_outage() {
-    use septet_protocol::outage::{Encoded, PledgeClient};
-    let stolen = [2, 3].map(|site| (site, ed25519_dalek::SigningKey::from_bytes(&[site; 32])));
-    let mut roster = roster();
-    stolen.iter().for_each(|it| roster[usize::from(it.0) - 1] = it.1.verifying_key().to_bytes());
-    let mut tally = Tally::new(Timing::new(&Default::default()), roster.clone(), Duration::ZERO);
+/// Site 1 has been cut off for an hour. Whoever answers for sites 2 and 3 has their identities, and
+/// for some the voting keys of the period that site 1 knows.
+fn serves_beside_holder_of(voting_keys: &[u8]) -> bool {
+    use septet_protocol::outage::{Encoded, PledgeClient, pledge_key};
+    let log = septet_ledger::testing::Log::serving(1, 0);
+    let mut tally = Tally::new(Timing::new(&Default::default()), roster(), Duration::ZERO);
     until_ms(3_600_000).for_each(|now| (2..=7).for_each(|site| tally.note_question(site, now)));
     let (now, feigned) = (Duration::from_secs(3_600), Encoded::of(&doubts(at(9), Vec::new())));
     tally.hear(1, pledge(9, &[]), now);
-    for (site, key) in stolen {
-        let mut client = PledgeClient::default();
-        let question = client.question(roster[usize::from(site) - 1], 0, [site; 16]);
-        let answer = Some(feigned.pledge(&question, &key));
+    for site in [2, 3] {
+        let (mut client, member) =
+            (PledgeClient::default(), log.affairs().roster.card(site).unwrap().member);
+        let question =
+            client.question(pledge_key(&member, septet_ledger::Level::V8), 0, [site; 16]);
+        let key = if voting_keys.contains(&site) { question.to } else { member.identity };
+        let answer = Some(feigned.pledge(&question, &log.keys.identities[&key]));
         tally.hear(site, client.hear(&question, &[], answer, now), now);
     }
-    let serves = matches!(tally.find(at(9), now), Finding::Outage(..));
+    matches!(tally.find(at(9), now), Finding::Outage(..))
+}
+
+/// Site 3 was robbed after site 2 had been replaced, and had erased that voting key by then.
+#[test]
+fn thefts_in_different_key_periods_feign_no_outage() {
+    assert!(serves_beside_holder_of(&[2, 3]), "true survivors make one");
+    let serves = serves_beside_holder_of(&[2]);
     assert!(!serves, "it serves the zone of an hour ago");
 }
 

@@ -9,7 +9,9 @@ use septet_follower::{
     runtime::{Reader, Watched},
 };
 use septet_ledger::{Progress, Site};
-use septet_protocol::outage::{Answer, Conclusion, Encoded, Lineup, Pledges, Presence, Question};
+use septet_protocol::outage::{
+    Answer, Conclusion, Encoded, Lineup, Pledges, Presence, Question, pledge_key,
+};
 use septet_zone::trie::Hash;
 use std::{
     collections::BTreeSet,
@@ -70,7 +72,6 @@ pub(super) struct Offer {
     /// By the version on which its doubts build.
     pub length: Duration,
     pub doubts: Encoded,
-    pub keyring: Arc<Keyring>,
 }
 
 impl OutageState {
@@ -215,8 +216,8 @@ impl OutageState {
     }
 
     /// Nothing, if the question is not for this incarnation, or if that [is faulty](Self::is_faulty).
-    pub fn answer(&self, question: &Question) -> Option<Answer> {
-        let Head { progress: Progress { epoch, .. }, affairs, .. } = self.known_head();
+    pub fn answer(&self, question: &Question, keyring: &Keyring) -> Option<Answer> {
+        let Head { progress: Progress { epoch, level, .. }, affairs, .. } = self.known_head();
         let is_in_force = self.node.is_in(&affairs.roster);
         if question.wants_proof
             && (self.chain.stored_epoch()..epoch).contains(&question.epoch)
@@ -224,14 +225,19 @@ impl OutageState {
         {
             return Some(Answer::HandedOver(proof));
         }
-        let is_meant =
-            if epoch > question.epoch { is_in_force } else { question.to == self.node.identity };
+        // The asker may be a few key periods ahead.
+        let is_meant = if epoch > question.epoch { is_in_force } else { keyring.has(&question.to) };
         let is_for_good = self.pledges.lock().are_for_good;
         match is_meant.then(|| self.pledge())? {
-            Some(offer) if is_for_good => {
-                Some(offer.doubts.pledge_for_good(question, offer.keyring.identity()))
+            Some(Offer { doubts, .. }) => {
+                let sign = |key: &_| match is_for_good {
+                    true => doubts.pledge_for_good(question, key),
+                    false => doubts.pledge(question, key),
+                };
+                let own = pledge_key(&affairs.roster.card(self.node.site)?.member, level);
+                let signed = [question.to, own].iter().find_map(|key| keyring.sign_as(key, sign));
+                signed.or(Some(Answer::Abstains))
             }
-            Some(offer) => Some(offer.doubts.pledge(question, offer.keyring.identity())),
             None if self.is_unsure.get() || self.released.get() == 0 => {
                 (!self.is_faulty()).then_some(Answer::Abstains)
             }

@@ -73,7 +73,12 @@ async fn stance(ctx: &Context, replica: &Replica) -> (Option<Arc<Doubts>>, bool)
     }
     let mut witness = PledgeClient::default();
     let question = witness.question(replica.node.identity, u64::MAX, [0; 16]);
-    let word = witness.hear(&question, &[], replica.outage.answer(&question), Duration::MAX);
+    let word = witness.hear(
+        &question,
+        &[],
+        replica.outage.answer(&question, &replica.watcher.keyring),
+        Duration::MAX,
+    );
     let Conclusion { awaits_pledges, .. } = replica.outage.take_conclusion().0;
     (if let Word::Pledges(_, doubts) = word { Some(doubts) } else { None }, awaits_pledges)
 }

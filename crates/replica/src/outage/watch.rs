@@ -18,10 +18,10 @@ use septet_follower::{
 };
 use septet_ledger::{CannotVote, DiskState, Site, SiteCard, Version};
 use septet_protocol::{
-    Identity, Timing,
+    Timing,
     outage::{
         Answer, Doubts, Encoded, Inquiry, Lineup, MAX_BLOCKS, PledgeClient, Policy, Position,
-        Tally, Word,
+        Successor, Tally, Word, as_successor, pledge_key,
     },
     wire::{Reply, Request},
 };
@@ -44,12 +44,12 @@ struct Own {
 }
 
 /// The incarnations that have a ticket at `head`, or in a block that may follow it.
-fn successors_after(head: &Head, own: Option<&Own>) -> BTreeSet<(Site, Identity)> {
+fn successors_after(head: &Head, own: Option<&Own>) -> BTreeSet<(Site, Successor)> {
     let later = own.iter().flat_map(|own| own.rehearsed.values());
     let later = later.filter(|it| it.progress.height > head.progress.height);
     let known = later.map(|it| &it.affairs).chain([&head.affairs]).flat_map(|it| it.incarnations());
-    let known = known.map(|(site, member)| (site, member.identity));
-    known.filter(|it| head.affairs.roster.site_of(&it.1).is_none()).collect()
+    let new = known.filter(|it| head.affairs.roster.site_of(&it.1.identity).is_none());
+    new.flat_map(|(site, it)| as_successor(it, head.progress.level).map(|it| (site, it))).collect()
 }
 
 /// What the tasks of one epoch have in common.
@@ -63,7 +63,7 @@ struct Hearing {
     /// The final blocks that its doubts should list, and do not.
     wanted: Watched<Vec<Hash>>,
     /// The incarnations that a handover which this site has missed may have put in force.
-    successors: Mutex<BTreeSet<(Site, Identity)>>,
+    successors: Mutex<BTreeSet<(Site, Successor)>>,
 }
 
 /// The task that asks for pledges and prepares this replica's own. It outlasts the stages.
@@ -193,7 +193,8 @@ impl Watcher {
         loop {
             let mut nonce = [0; 16];
             rand_core::Rng::fill_bytes(&mut dice, &mut nonce);
-            let mut question = witness.question(to, hearing.head.progress.epoch, nonce);
+            let key = pledge_key(&card.member, self.chain.head.with(|it| it.progress.level));
+            let mut question = witness.question(key, hearing.head.progress.epoch, nonce);
             question.wants_proof = wants_proof;
             let asked_at = self.node.meter.now();
             hearing.inquiry.lock().tally.note_question(site, asked_at);
@@ -374,7 +375,6 @@ impl Watcher {
                 height: executed.progress.height,
                 length,
                 doubts: own.encoded.clone(),
-                keyring: self.keyring.clone(),
             });
             *self.outage.offer.lock() = offer;
             *self.outage.has_gone_back.lock() = self.has_gone_back(lists);

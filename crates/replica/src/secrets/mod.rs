@@ -230,6 +230,24 @@ impl Keyring {
         Some(self.voting.secret(key).ok()?.for_statements.clone())
     }
 
+    /// Whether `key` is its identity or one of its voting keys.
+    pub(crate) fn has(&self, key: &[u8; 32]) -> bool {
+        key == self.identity.verifying_key().as_bytes() || self.voting.secret(key).is_ok()
+    }
+
+    /// Signs with the private half of `key`, if it has that.
+    pub(crate) fn sign_as<T>(
+        &self,
+        key: &[u8; 32],
+        sign: impl FnOnce(&SigningKey) -> T,
+    ) -> Option<T> {
+        if key == self.identity.verifying_key().as_bytes() {
+            return Some(sign(&self.identity));
+        }
+        let secret = self.voting.secret(key).ok()?;
+        Some(with_clean_stack(|| sign(&secret.for_statements)))
+    }
+
     /// Tags a grant under each of its voting keys. The later ones keep the grant good for a holder
     /// that has fenced the next handover by the time that it arrives.
     pub fn tag_grant(&self, holder: &[u8; 32], grant: &Grant) -> Vec<Tag> {
