@@ -225,8 +225,11 @@ fn after_a_long_stop_five_administrators_confirm_one_date_and_an_order_takes_it_
     restart_confirming(5);
     wait_for_log(&cluster, YEAR_S);
     wait_for_objection(&cluster, &ALL, None);
+    let servers = ALL.map(|site| cluster.dns_address(site));
     wait_until("what is signed is bogus", || {
-        Unbound::of(&cluster).resolve("quill.", Rtype::SOA).0 == Security::Bogus
+        // Unbound tries every site before it says so, and by default drops a reply after 1.9 s.
+        let unbound = Unbound::start(&cluster.description().dnskey, &servers, "discard-timeout: 0");
+        unbound.resolve("quill.", Rtype::SOA).0 == Security::Bogus
     });
 
     // The same wardens start new replicas, and the date of that moment is not confirmed.
