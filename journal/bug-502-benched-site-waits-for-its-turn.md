@@ -19,4 +19,4 @@ By reading, the wait ends by itself: after 30 s the other leaders show the new s
 | The schedule also changes in a block that is not executed | It saves the 30 s, and not the two laps of failed views |
 | A site testifies without leading | It takes a new signed message in blocks |
 
-**Tests.** replica: `a_benched_site_does_not_wait_for_its_turn_to_give_up_a_step_of_the_clocks` and `known_bug_502_nor_does_one_that_was_rebooted_since_it_last_led`. The seed shows the bug at some commits and not at others, so no test replays it.
+**Tests.** replica: `a_benched_site_does_not_wait_for_its_turn_to_give_up_a_step_of_the_clocks` and `known_bug_502_nor_does_one_that_was_rebooted_since_it_last_led`. The seed shows the bug at some commits and not at others, so the test that replays it excuses a waiting update, and nothing else.

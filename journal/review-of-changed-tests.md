@@ -571,3 +571,7 @@ It also mended these, and no second reviewer has read them.
 
 `survivors_answer_every_query_…` failed again on an overloaded machine. One site's restart took over 4.3 s, and so overlapped with the next one's,
 which is [what is left of bug 166](bug-166-paused-survivors.md). Starts took up to 11 s there, probably because each flushes the whole file system. The test is unchanged.
+
+A further model read those last changes, and the tests of bugs 96, 116, 364, 461 and 758. Two tests of the serial had begun to excuse lost queries,
+bug 758 had lost its test at level 7, and the test of `end-epoch` took a silent site for one that votes. All three were tightened.
+The replay of bug 502's seed is still weaker than it was, since it excuses a stall of any length.

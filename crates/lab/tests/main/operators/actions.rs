@@ -16,7 +16,8 @@ fn cluster() -> Cluster {
 }
 
 fn serial(cluster: &Cluster, site: Site) -> u32 {
-    cluster.query(site, "quill.", Rtype::SOA).serial().expect("it shows no serial")
+    let shown = || cluster.ask(site, "quill.", Rtype::SOA).unwrap().serial();
+    septet_lab::cluster::poll(std::time::Duration::from_secs(5), shown).expect("it shows no serial")
 }
 
 /// Proposes, approves and submits `action`, and gives what the last step did.

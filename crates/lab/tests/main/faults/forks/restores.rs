@@ -337,7 +337,10 @@ fn an_order_starts_a_log_again_that_the_votes_of_a_lost_history_have_stopped() {
         let output = operator(words);
         assert!(output.status.success(), "{output:?}");
     };
-    let votes = |site| status(&cluster, site).cannot_vote.is_none();
+    let votes = |site| {
+        let report = status(&cluster, site);
+        report.id == site && report.cannot_vote.is_none()
+    };
     wait_until("a quorum has heard site 4", || [4, 1, 2].into_iter().all(votes));
     cluster.start(3);
     wait_until("the last site is up", || votes(3));
