@@ -612,3 +612,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1172](bug-1172-unconfirmed-disk-serves-once-withdrawn.md): a restored site without its witness answered once it had withdrawn.
 - [Bug 1173](bug-1173-replaced-while-down.md): a machine that was replaced while it was down answered as a survivor.
 - [Bug 1174](bug-1174-advice-to-a-replaced-machine.md): the advice to a replaced machine was a dead end.
+- [Bug 1190](bug-1190-braked-key-transfers-slowly.md): a key whose brake was used up made one transfer in each round.

@@ -1,6 +1,6 @@
 //! The names by which an update may overlap others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 
 use domain::base::iana::{Class, Rtype};
@@ -36,10 +36,12 @@ pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<(Vec<Path>, Option<
     let zone_hash = hasher.hash_one(&zone);
     let (mut paths, mut cuts, mut glue) = (Vec::new(), BTreeSet::new(), Vec::new());
     let (mut serial, mut emptied, mut other_deletions) = (None, BTreeSet::new(), 0);
+    let mut added_servers = BTreeMap::<Path, BTreeSet<_>>::new();
     for index in 0..records {
         at = read_name(message, at, &mut labels, &mut steps_left)?;
         let (rtype, class) = (Rtype::from_int(u16_at(at)?), Class::from_int(u16_at(at + 2)?));
-        at += 10 + usize::from(u16_at(at + 8)?);
+        let data_at = at + 10;
+        at = data_at + usize::from(u16_at(at + 8)?);
         let is_change = index >= u16_at(6)?.into();
         let Some(depth) = labels.len().checked_sub(zone.len()) else { continue };
         let (below_zone, suffix) = labels.split_at(depth);
@@ -60,17 +62,31 @@ pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<(Vec<Path>, Option<
             Some(Rtype::A | Rtype::AAAA) => glue.push(path),
             _ => {}
         }
-        match (rtype, class == Class::IN) {
+        let mut server = || {
+            read_name(message, data_at, &mut labels, &mut steps_left)?;
+            Some(hasher.hash_one(Vec::from_iter(labels.iter().map(|it| it.to_ascii_lowercase()))))
+        };
+        let is_transfer =
+            || message.get(data_at + 1..at).is_some_and(|it| it.starts_with(b"owner="));
+        match (rtype, class) {
             _ if !is_change => {}
-            // It may be a hold.
-            (Rtype::TXT, true) => other_deletions += 1,
-            (Rtype::NS | Rtype::ANY, false) if depth > DEPTH => other_deletions += 1,
-            (Rtype::NS | Rtype::ANY, false) => drop(emptied.insert(path)),
-            (Rtype::NS, true) if depth <= DEPTH => drop(emptied.remove(&path)),
+            // Any other may be a hold.
+            (Rtype::TXT, Class::IN) => other_deletions += i64::from(!is_transfer()),
+            (Rtype::NS, Class::IN) if depth <= DEPTH => {
+                added_servers.entry(path).or_default().insert(server());
+            }
+            (_, Class::IN) => {}
+            (Rtype::NS | Rtype::ANY, _) if depth > DEPTH => other_deletions += 1,
+            (Rtype::NS | Rtype::ANY, _) => {
+                let only = (class == Class::NONE).then(server).flatten();
+                added_servers.entry(path).or_default().retain(|it| only.is_some() && *it != only);
+                emptied.insert(path);
+            }
             _ => {}
         }
         paths.push(path);
     }
+    emptied.retain(|path| added_servers[path].is_empty());
     // Unless the update shows where the delegation begins, that may be just below the zone.
     glue.retain(|path| !(1..=DEPTH).any(|depth| cuts.contains(&cut(*path, depth, 0))));
     paths.extend(glue.into_iter().map(|path| cut(path, 1, 0)));

@@ -447,3 +447,22 @@ fn deletions_that_may_not_all_pass_the_brake_keep_their_order() {
     let [f, g] = ["f", "g"].map(|name| enter(adding(&[(name, Rtype::NS)])));
     assert_eq!(turns([&f, &g]), [Some(true); 2], "the brake slows what it cannot refuse");
 }
+
+#[test]
+fn a_transfer_and_a_change_of_name_servers_claim_nothing_of_the_brake() {
+    let deletions = |records: &[(Rtype, u16, &[u8])]| {
+        let mut message = deleting(&[]);
+        message[9] = records.len() as u8;
+        for (rtype, class, data) in records {
+            let fields = [rtype.to_int(), *class, 0, 0, data.len() as u16].map(u16::to_be_bytes);
+            message.extend([b"\x03ink\xc0\x0c", fields.as_flattened(), data].concat());
+        }
+        paths::paths(&Default::default(), &message).unwrap().2
+    };
+    let [transfer, hold] = [&b"\x08owner=r2"[..], b"\x04hold"].map(|it| (Rtype::TXT, 1, it));
+    let [add_a, delete_a, delete_b, delete_all] =
+        [(1, &b"\x01a\0"[..]), (254, b"\x01A\0"), (254, b"\x01b\0"), (255, b"")]
+            .map(|(class, data)| (Rtype::NS, class, data));
+    assert_eq!([&[transfer][..], &[add_a, delete_b], &[delete_all, add_a]].map(deletions), [0; 3]);
+    assert_eq!([&[hold][..], &[add_a, delete_a], &[add_a, delete_all]].map(deletions), [1; 3]);
+}
