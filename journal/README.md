@@ -253,7 +253,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 93](bug-93-stale-answers-while-catching-up.md): a site could serve an old zone in an outage while it fetched a much newer one.
 - [Bug 94](bug-94-cold-candidate-erases-a-history.md): a candidate that the warden began cold erased the only copy of a history.
 - [Bug 95](bug-95-ticket-before-the-fork.md): a cold candidate got its ticket before the restored sites had forked.
-- [Bug 96](bug-96-replayed-finalization.md): a finalization of a lost history stops the log, until an order ends the epoch.
+- [Bug 96](bug-96-replayed-finalization.md): a finalization of a lost history stops the log.
 - [Bug 97](bug-97-port-still-held.md): a start right after a crash found its own port in use.
 - [Bug 98](bug-98-refused-under-a-date-ahead.md): an update that was refused under a date that is ahead could be saved when that date came.
 - [Bug 99](bug-99-order-puts-the-date-ahead.md): an order to take the date back could put it hours ahead.

@@ -31,27 +31,7 @@ For the time between the first new block and the first recovery we worked throug
 | Take a certificate only from three peers | Two hostile sites can complete a certificate for one honest site alone. That one goes on, and the other four could never follow |
 
 [Bug 890](bug-890-third-site-carries-a-lost-history.md) later built the third cure, for leaps only. That stops a site which sends just its last certificate. It does not stop one that sends the lost certificate of the very view that the new history is in.
-Nothing in such a certificate tells the histories apart, so only a new epoch can end this bug.
-
-## An order ends the stall
-
-The stall used to be for good. The order `end-epoch` now names a block, and each site executes one more after it, with no vote (`consensus/ending.rs`). That block is the anchor of a new epoch.
-
-| Option | |
-|---|---|
-| An order through the log | The log stands still. While it moves, any recovery does the same |
-| Another anchor within the epoch | The views would begin again, against the marks, the witnesses and the vote journals |
-| The sites end the epoch unasked | They cannot tell this stall from a network that is slow, where it would fork the log |
-| **A block by order, with three administrators** | To everything else it is the end of an epoch, and sites that miss it follow its seal |
-
-The block is sealed only if five sites execute it. A site refuses an order that names an earlier block than one which it may have voted to finalize, so three honest sites stand in the way of leaving a saved update out.
-
-**Tests.** `an_order_starts_a_log_again_that_the_votes_of_a_lost_history_have_stopped` stalls four real sites, gives the order, and brings the whole lost history back. `no_order_leaves_out_a_block_that_may_be_final_or_takes_a_site_back` has the refusals.
-No model covers the order.
-
-**Cost.** A site that obeys an order which too few others get casts no vote until it is restarted. A site that has obeyed keeps a block which release 0.1.0 cannot read, until its next recovery.
-
-**What remains.** The stall itself, until people act. And if sites obey, are restarted before they store the seal, and then find the old epoch moving after all, a site that has the seal is forked.
+Nothing in such a certificate tells the histories apart, so only the first two cures can end this bug.
 
 ## An attempt to break it
 
@@ -60,3 +40,23 @@ By reading only, and nothing was found.
 - **Honest sites disagree on the anchor.** It is set only where the epoch is raised, and is sealed with it. So a site that fetches, rejoins or works out an unexecuted handover gets both from one source. Each maker and checker of a vote takes the roster from there too.
 - **A rescue or a refounding.** An estate checks each epoch's certificates by the anchor of the ledger that it has executed that far. A refounded cluster begins with its own genesis, as does a replica before it has loaded.
 - **Evidence of a rollback.** It consists of seals and marks, and neither is signed with the anchor.
+
+## Tried and undone: an order that ends the epoch
+
+Commit `28ec8a72` has it. The order named a block, and each site executed one more after it, with no vote. That block was the anchor of a new epoch.
+
+| Option | |
+|---|---|
+| An order through the log | The log stands still. While it moves, any recovery does the same |
+| Another anchor within the epoch | The views would begin again, against the marks, the witnesses and the vote journals |
+| The sites end the epoch unasked | They cannot tell this stall from a network that is slow, where it would fork the log |
+| A block by order, with three administrators | Built. It ended the stall of four real sites in 24 of 24 runs |
+
+A model that tested the order found three bugs:
+
+- 1180. It could not be submitted below level 8.
+- 1181. If only one site obeyed and the old epoch then moved on, that site gave stale answers, unmarked. Leases know only heights, and it had fenced a block that was not final.
+- 1182. That site never voted again, and the status called it sound.
+
+It also executed proposals that had only been accepted, and acknowledged their updates with no vote on any disk. A stall is less harmful than that, so the order is gone.
+Another attempt must first collect the promises of five sites to obey, and execute nothing before.

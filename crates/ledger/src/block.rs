@@ -1,10 +1,6 @@
 //! What the replicas agree on.
 
-use crate::{
-    Capacity, Gravity, Notice, Site,
-    operators::{Action, Mandate, Proposal},
-    update::Request,
-};
+use crate::{Capacity, Gravity, Notice, Site, operators::Mandate, update::Request};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_zone::{Name, trie::Hash};
@@ -50,20 +46,6 @@ pub struct Block {
     pub updates: Vec<Bytes>,
     /// What operators have to say. It takes effect before the updates.
     pub mandates: Vec<Mandate>,
-}
-
-/// A block after which operators could end an epoch. Later ones are greater.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
-)]
-pub struct LastBlock {
-    /// Its view, or 0 if the replica has only its version.
-    pub view: u64,
-    /// Its height.
-    pub height: u64,
-    /// Its digest.
-    #[serde(with = "hex")]
-    pub digest: Hash,
 }
 
 /// The dates that a replica has seen in the log, carried on by its own uptime.
@@ -122,22 +104,6 @@ impl Block {
     pub const MAX_BYTES: usize = 4 << 20;
     /// The part of that which may be other than updates.
     pub const MAX_OTHER_BYTES: usize = 2 << 20;
-
-    /// The block that carries out an [`Action::EndEpoch`], after a parent of this height and date.
-    ///
-    /// Rule: it has no leader, so no site votes for it. It has no approvals either, since all sites
-    /// must make the same block. Each has checked those that it was shown.
-    pub fn by_order(proposal: Proposal, epoch: u64, (height, time_ms): (u64, u64)) -> Option<Self> {
-        let Action::EndEpoch { after: parent } = proposal.action else { return None };
-        let mandates = vec![Mandate { proposal, approvals: Vec::new() }];
-        Some(Self { epoch, height: height + 1, parent, time_ms, mandates, ..Self::default() })
-    }
-
-    /// The order by which it was made, if no leader has proposed it.
-    pub fn order(&self) -> Option<&Proposal> {
-        let first = self.mandates.first().map(|it| &it.proposal);
-        first.filter(|it| self.leader == 0 && it.action == Action::EndEpoch { after: self.parent })
-    }
 
     /// What votes name.
     pub fn digest(&self) -> Hash {

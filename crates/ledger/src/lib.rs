@@ -60,7 +60,7 @@ mod version;
 mod watermark;
 
 pub use affairs::{Affairs, Period};
-pub use block::{Block, BlockLimits, ClockEvidence, Finalized, Flaw, LastBlock, Sighting};
+pub use block::{Block, BlockLimits, ClockEvidence, Finalized, Flaw, Sighting};
 pub use books::{Account, Outcome, Progress, account_key};
 pub use capacity::Capacity;
 pub use charter::Charter;

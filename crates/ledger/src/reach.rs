@@ -113,7 +113,6 @@ impl Reach<'_> {
             | Action::SetSerialPeriod { .. }
             | Action::SetRole { .. }
             | Action::SetBrake { .. }
-            | Action::EndEpoch { .. }
             | Action::RaiseSerial { .. } => {}
         }
         Some(())

@@ -72,9 +72,6 @@ pub struct Status {
     pub date_jump_ms: i64,
     /// The log's [odometer](crate::Clock::odometer_s), which an order to take the date back names.
     pub odometer_s: Option<u64>,
-    /// The last block that it has executed, and the latest that it has accepted after that one.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub last_blocks: Vec<crate::LastBlock>,
     /// How far its wall clock is ahead of the log's date, if it has seen the log move.
     pub skew_ms: Option<i64>,
     /// The sites that have lost their turns as leader.

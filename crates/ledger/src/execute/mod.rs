@@ -10,7 +10,7 @@ use crate::{
     books, census, history,
     keys::{Caches, KeyNumber, Stopwatch, ZoneKeys},
     mend,
-    operators::{Action, Decision, Mandate, Office},
+    operators::{Action, Mandate, Office},
     outcomes,
     reckoning::MAX_JITTER_MS,
     registry::brake,
@@ -294,13 +294,11 @@ impl Ledger {
         self.progress.digest = digest;
         let parent_ms = std::mem::replace(&mut self.progress.time_ms, block.time_ms);
         let parent_steady_ms = self.progress.clock.steady_ms;
-        let order = block.order();
-        let has_missed_stall = order.is_none()
-            && self.progress.clock.advance_and_check(
-                block,
-                self.cluster.faults(),
-                self.progress.level,
-            );
+        let has_missed_stall = self.progress.clock.advance_and_check(
+            block,
+            self.cluster.faults(),
+            self.progress.level,
+        );
         let pause_ms = block.time_ms.abs_diff(parent_ms);
         Pauses::note_in(&mut self.books, self.progress.level, block.height, pause_ms);
         let steady_ms = self.progress.clock.steady_ms;
@@ -327,7 +325,6 @@ impl Ledger {
         let seating =
             Seating::of(&self.affairs.settings(&self.cluster).delays, self.progress.level);
         if self.progress.renewal.whole
-            && order.is_none()
             && let Some(schedule) = self.affairs.schedule.after(
                 &self.cluster,
                 block,
@@ -337,10 +334,7 @@ impl Ledger {
         {
             self.affairs.schedule = Arc::new(schedule);
         }
-        if let Some(order) = order {
-            self.books.put(books::decision_key(order), Some(books::encode(&Decision::Ok(()))));
-        }
-        if order.is_some() || !self.affairs.votes_like(&before) {
+        if !self.affairs.votes_like(&before) {
             // What the old epoch goes on to finalize after this block is void.
             self.progress.epoch += 1;
             self.progress.anchor = digest;
@@ -355,7 +349,7 @@ impl Ledger {
         }
 
         let (key, period) = (before.zone_key(&self.cluster)?, before.period.clone()?);
-        let (whole, mut changed) = (self.progress.renewal.whole, order.is_some());
+        let (whole, mut changed) = (self.progress.renewal.whole, false);
         if self.written.0.height == 0 {
             self.take_import(&key);
             changed = true;

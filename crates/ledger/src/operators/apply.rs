@@ -143,10 +143,9 @@ impl Office<'_> {
                 Objection::LevelReached.unless(level > self.next_level)?;
                 *self.next_level = *level;
             }
-            Action::Renew { .. }
-            | Action::Refound { .. }
-            | Action::RefoundAbove { .. }
-            | Action::EndEpoch { .. } => Err(Objection::NotForTheLog)?,
+            Action::Renew { .. } | Action::Refound { .. } | Action::RefoundAbove { .. } => {
+                Err(Objection::NotForTheLog)?
+            }
         }
         if self.progress.level >= Level::V8 {
             self.count_switch(mandate.proposal.action.plain());

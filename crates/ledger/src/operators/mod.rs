@@ -144,12 +144,6 @@ pub enum Action {
     SetBrake { registrar: Option<String>, deletions: DeletionLimit, quota: Option<Quota> },
     /// Takes the serial above this one, which another signer has shown, unless it is there already.
     RaiseSerial { above: u32 },
-    /// Ends the epoch of a log that stands still, with one block after the block `after`. Each site
-    /// carries that out [for itself](crate::Block::by_order), and no older vote counts any more.
-    EndEpoch {
-        #[serde(with = "hex")]
-        after: Hash,
-    },
 }
 
 /// All that an approval covers.
@@ -326,7 +320,7 @@ impl Action {
             | Self::SetBrake { .. }
             | Self::SetDelays(_)
             | Self::SetSerialPeriod { .. } => Level::V7,
-            Self::RaiseSerial { .. } | Self::EndEpoch { .. } => Level::V8,
+            Self::RaiseSerial { .. } => Level::V8,
         }
     }
 
@@ -354,7 +348,6 @@ impl Action {
                 | Self::ChangeAdministrator { .. }
                 | Self::Refound { .. }
                 | Self::RefoundAbove { .. }
-                | Self::EndEpoch { .. }
         )
     }
 

@@ -254,7 +254,6 @@ impl Office<'_> {
             | Action::RaiseLevel { .. }
             | Action::RaiseSerial { .. }
             | Action::IfUnchanged { .. }
-            | Action::EndEpoch { .. }
             | Action::Renew { .. }
             | Action::Refound { .. }
             | Action::RefoundAbove { .. } => return None,

@@ -17,7 +17,7 @@ use septet_follower::{
     runtime::{Runtime, Watched, Writer},
     store::Journal,
 };
-use septet_ledger::{Block, Capacity, Finalized, LastBlock, Progress, Site};
+use septet_ledger::{Block, Capacity, Finalized, Progress, Site};
 use septet_protocol::{
     Identity, Peer, encode,
     wire::{BlockMessage as Message, Outline},
@@ -40,8 +40,6 @@ pub const RETAINED_BLOCKS: u64 = 64;
 /// A request of 34 bytes can fetch a whole block, or many small ones.
 const WANTED_BYTES_PER_S: u64 = 8 << 20;
 const MIN_WANTED_BYTES: usize = 2 << 10;
-/// So many of the blocks after its head are in a replica's status.
-const REPORTED_BLOCKS: usize = 8;
 const SEGMENT_BYTES: u64 = 1 << 20;
 
 /// The block that is likely to be finalized next. Consensus puts it here, and the pipeline takes it out.
@@ -238,32 +236,6 @@ impl Blocks {
                 |digest: &Hash| shelf.kept(digest).is_some_and(|it| it.block.height > height);
             shelf.certified.iter().copied().filter(is_above).collect()
         })
-    }
-
-    /// The block of `head`, and then the latest proposals that it keeps and that descend from it.
-    pub fn last(&self, head: &Progress) -> Vec<LastBlock> {
-        let view = self.get(&head.digest).filter(|it| it.block.epoch == head.epoch);
-        let view = view.map_or(0, |it| it.block.view);
-        let mut last = self.descendants(head);
-        last.drain(..last.len().saturating_sub(REPORTED_BLOCKS));
-        last.insert(0, LastBlock { view, height: head.height, digest: head.digest });
-        last
-    }
-
-    /// The proposals of the epoch of `head` that it keeps and that descend from it, the latest last.
-    pub fn descendants(&self, head: &Progress) -> Vec<LastBlock> {
-        let mut kept =
-            self.shelf.with(|it| Vec::from_iter(it.kept.values().map(|it| it.0.clone())));
-        kept.retain(|it| it.block.epoch == head.epoch && it.block.order().is_none());
-        kept.sort_by_key(|it| it.block.view);
-        let mut family = BTreeSet::from([head.digest]);
-        kept.retain(|it| family.contains(&it.block.parent) && family.insert(it.digest));
-        let name = |it: &Arc<Held>| LastBlock {
-            view: it.block.view,
-            height: it.block.height,
-            digest: it.digest,
-        };
-        kept.iter().map(name).collect()
     }
 
     /// All that it keeps above `height`.

@@ -2,7 +2,7 @@
 //!
 //! Simplex orders digests. [`blocks`] moves and keeps the blocks behind them, [`application`] makes
 //! and judges proposals, and the [`timer`] gives views up. One engine runs for each consensus epoch,
-//! and the ledger ends an epoch when the voters or their keys change, or [by order](ending). An engine runs on until
+//! and the ledger ends an epoch only when the voters or their keys change. An engine runs on until
 //! the block that ended its epoch is sealed and stored, because peers may still need its help to
 //! learn of that block.
 
@@ -10,7 +10,6 @@ mod application;
 mod attendance;
 mod backoff;
 mod blocks;
-mod ending;
 mod health;
 mod horizon;
 mod laggards;
@@ -33,7 +32,7 @@ pub use throttle::SMALL_BLOCK_BYTES;
 use crate::{
     dates::Dates,
     hooks::VoterHooks,
-    mempool::{Held, Mempool},
+    mempool::Mempool,
     net::{
         budget::Budgets,
         bundling::{Bundle, Bundled, Urgency},
@@ -61,18 +60,16 @@ use commonware_p2p::utils::mux::{MuxHandle, Muxer, SubReceiver, SubSender};
 use commonware_parallel::Sequential;
 use commonware_runtime::{Handle, Spawner as _, Supervisor as _};
 use commonware_utils::{NZUsize, NonZeroDuration, sync::Mutex};
-use ending::Ending;
 use futures::{StreamExt, stream::FuturesUnordered};
 use horizon::Horizon;
 use leaders::Leaders;
 use monitor::LeaderMonitor;
 use observer::{Observer, Shortcut};
 use septet_follower::{Chain, Head, Node, runtime::Runtime};
-use septet_ledger::{Affairs, Finalized, Progress};
+use septet_ledger::{Affairs, Progress};
 use simplex::{EngineRuntime, TolerantBlocker};
 use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
 use timer::ViewTimer;
-use tokio::sync::mpsc;
 
 type Sender<E> = crate::net::lane::Sending<E>;
 type EpochChannels<E> = [(SubSender<Sender<E>>, SubReceiver<PublicKey>); 3];
@@ -99,8 +96,6 @@ pub struct Consensus<E: Runtime> {
     pub blocks: Arc<Blocks>,
     pub mempool: Arc<Mempool>,
     pub blocker: LinkBlocker,
-    /// For the blocks that an order makes final.
-    pub to_pipeline: mpsc::Sender<(Finalized, Arc<Held>)>,
     /// Of the store. A file of votes grows by no more than that either.
     pub segment_bytes: u64,
 }
@@ -175,60 +170,13 @@ impl<E: Runtime> Consensus<E> {
                 }
             };
             let is_later = |progress: &Progress| progress.epoch > stored_epoch;
-            let mut ordered = None;
             select! {
                 error = raised => return Err(error),
                 _ = current => bail!("the ordering engine of epoch {epoch} stopped"),
                 _ = self.chain.head.until(|head| head.progress.epoch > epoch) => {},
                 _ = self.chain.stored.until(|v| v.as_ref().is_some_and(|v| is_later(&v.state().progress))) => {},
-                ending = self.order_to_end(epoch) => ordered = Some(ending),
-            }
-            if let Some(ending) = ordered {
-                if let Some((engine, _)) = engines.remove(&epoch) {
-                    engine.abort();
-                    let _aborted = engine.await;
-                }
-                self.end_epoch(epoch, &ending).await?;
             }
         }
-    }
-
-    /// Waits for an order to end `epoch` that it may obey.
-    async fn order_to_end(&self, epoch: u64) -> Ending {
-        loop {
-            let order = self.mempool.order_to_end_epoch.wait(Option::take).await;
-            let head = || self.chain.head.with(|head| head.progress);
-            let before = head();
-            let ending = select! {
-                ending = Ending::fetch(&self.ctx, &self.blocks, &before, order) => ending,
-                _ = self.ctx.sleep(self.node.timing.absence) => None,
-            };
-            // Marks and stored finalizations rely on a head at most one epoch beyond the stored version.
-            let may_obey = |it: &Ending| {
-                (self.stored_epoch(), head().epoch) == (epoch, epoch)
-                    && it.blocks(&self.blocks, &head()).is_some()
-            };
-            if let Some(ending) = ending.filter(may_obey) {
-                return ending;
-            }
-        }
-    }
-
-    /// Its engine has ended. Returns when a version of a later epoch is stored.
-    async fn end_epoch(&self, epoch: u64, ending: &Ending) -> anyhow::Result<()> {
-        let chain = ending.blocks(&self.blocks, &self.chain.head.with(|head| head.progress));
-        tracing::warn!(epoch, "ending the epoch by the operators' order");
-        for held in chain.context("the log has moved just as an order was to end its epoch")? {
-            self.blocks.keep(&held);
-            let finalized = Finalized::by_consensus(held.block.clone(), held.digest);
-            let _ = self.to_pipeline.send((finalized, held)).await;
-        }
-        let is_later = |progress: &Progress| progress.epoch > epoch;
-        self.chain
-            .stored
-            .until(|it| it.as_ref().is_some_and(|it| is_later(&it.state().progress)))
-            .await;
-        Ok(())
     }
 
     /// Takes a replica that waits to rejoin into its peers' epoch, which may have no seal. Never ends.

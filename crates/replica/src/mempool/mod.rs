@@ -32,7 +32,7 @@ use septet_follower::{
 };
 use septet_ledger::{
     CannotVote, Executed, Notice, Rooms, Site, State, Tenure,
-    operators::{self, Action, Mandate},
+    operators::{Action, Mandate},
     update::acknowledgment::{self, Room},
 };
 use septet_protocol::{leases::Run, timing::GOSSIP_PERIOD, wire::Gossip};
@@ -68,8 +68,6 @@ pub fn notice_fingerprint(notice: &Notice) -> Fingerprint {
 }
 
 pub struct Mempool {
-    /// One whose approvals have been checked. It goes into no proposal: consensus takes it from here.
-    pub order_to_end_epoch: Watched<Option<operators::Proposal>>,
     node: Arc<Node>,
     chain: Arc<Chain>,
     dates: Arc<Dates>,
@@ -101,7 +99,6 @@ impl Mempool {
             dates,
             disk_fault,
             ack_signer,
-            order_to_end_epoch: Watched::new(None),
             unsettled: Watched::new(None),
             pool,
             checking,

@@ -34,7 +34,7 @@ use septet_follower::{
 use septet_ledger::{
     CannotVote, Cluster, MirrorCard, Notice, Site, SiteCard, Version, Watermark,
     handover::Report,
-    operators::{Action, Mandate, Void},
+    operators::{Mandate, Void},
 };
 use septet_mirror::Feed;
 use septet_protocol::{outage::Policy, timing::as_ms};
@@ -257,11 +257,6 @@ impl Replica {
     pub fn order(&self, mandate: &Mandate) -> Result<(), Void> {
         let roster = self.chain.head.with(|head| head.affairs.roster.clone());
         mandate.check(&self.node.cluster, &roster, self.node.date_ms() / 1000)?;
-        if matches!(mandate.proposal.action, Action::EndEpoch { .. }) {
-            // At any level, since a log that stands still cannot raise that.
-            self.mempool.order_to_end_epoch.set(Some(mandate.proposal.clone()));
-            return Ok(());
-        }
         let level = self.chain.head.with(|head| head.progress.level);
         mandate.proposal.action.check_level(&self.node.cluster, level)?;
         self.mempool.order(mandate);

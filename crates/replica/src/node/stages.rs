@@ -105,7 +105,6 @@ impl Replica {
             blocks: blocks.clone(),
             mempool: mempool.clone(),
             blocker: links.blocker,
-            to_pipeline: to_pipeline.clone(),
             segment_bytes: self.folders.limits.segment_bytes,
         };
         let stages = self.around_pipeline(signer.clone(), to_store);

@@ -65,7 +65,6 @@ impl Replica {
             log_date_ms: (progress.time_ms > 0).then_some(progress.time_ms),
             date_jump_ms: progress.clock.jump_ms(progress.time_ms),
             odometer_s: (progress.time_ms > 0).then(|| progress.clock.odometer_s()),
-            last_blocks: self.watcher.blocks.get().map_or(Vec::new(), |it| it.0.last(&progress)),
             skew_ms: self.dates.skew_ms(),
             not_leading: affairs.schedule.out().collect(),
             silent: self.findings.silent().get(),

@@ -164,8 +164,6 @@ pub enum Wish {
     },
     /// Take a log whose date is ahead back to the sites' date, and renew all signatures
     TakeDateBack,
-    /// Start a log again that the votes of a lost history have stopped after a rollback
-    EndEpoch,
     /// Take back a replacement whose new machine has not taken over yet
     CancelReplacement {
         /// The site's number
@@ -316,7 +314,6 @@ impl Wish {
                 Action::SetForeignKeys { keys: keys.unwrap_or_default(), other_algorithm }
             }
             Self::RaiseSerial { above } => Action::RaiseSerial { above },
-            Self::EndEpoch => super::end_epoch::action(sites)?,
             Self::Freeze => Action::Freeze,
             Self::Thaw => Action::Thaw,
             Self::TakeDateBack => Action::TakeDateBack {

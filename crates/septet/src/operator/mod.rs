@@ -1,7 +1,6 @@
 //! `septet operator`: one proposes, others approve on their own machines, and anyone submits.
 
 mod action;
-mod end_epoch;
 mod endorse;
 mod foreign_keys;
 mod key;

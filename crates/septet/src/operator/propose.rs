@@ -106,10 +106,7 @@ impl Inquiry {
         check_offline(cluster, &action)?;
         if matches!(
             action,
-            Action::Freeze
-                | Action::EndEpoch { .. }
-                | Action::TakeDateBack { .. }
-                | Action::RaiseLevel { .. }
+            Action::Freeze | Action::TakeDateBack { .. } | Action::RaiseLevel { .. }
         ) {
             return Ok(action);
         }

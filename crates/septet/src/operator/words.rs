@@ -158,9 +158,6 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
         Action::RaiseSerial { above } => {
             format!("take the serial above {above}, unless it is there already")
         }
-        Action::EndEpoch { after } => {
-            format!("start the log again after block {}, in a new epoch", hex::encode(after))
-        }
         Action::Freeze => "freeze all updates".into(),
         Action::Thaw => "thaw updates".into(),
         Action::TakeDateBack { not_before_s, .. } => format!(
