@@ -599,7 +599,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1171](bug-1171-pending-machine-withdraws.md): a new machine that had not taken over passed as a survivor.
 - [Bug 1161](bug-1161-name-registered-during-a-sync.md): `sync` took away a name that was registered during its run.
 - [Bug 1142](bug-1142-mirror-refuses-at-a-tick.md): a mirror with secondaries refused queries at each tick of the serial.
-- [Bug 1100](bug-1100-saved-and-never-sealed.md): beside two faults and a cut link, updates were saved and never sealed.
+- [Bug 1100](bug-1100-saved-and-never-sealed.md): beside two faults and a cut link, updates are saved and never sealed (open).
 - [Bug 1070](bug-1070-restart-forgets-the-successor.md): old sites forgot a successor's seal when they restarted.
 - [Bug 1129](bug-1129-dark-without-witnesses.md): all sites run and refuse after a reboot without most witnesses.
 - [Bug 1090](bug-1090-expired-in-the-first-seconds.md): signatures that had just expired were sent.

@@ -1,6 +1,6 @@
 # Bug 1100: beside two faults and a cut link, updates were saved and never sealed
 
-**Fixed at level 8.**
+**Open.** The fix in commit `afa26d0d` was undone.
 
 **Found by** a model that checked its record of clients' requests against the promises (D9, B16).
 
@@ -19,11 +19,9 @@ A seal covers the records' signatures. Sites 1 and 2 never got those, and so cou
 | Pass finished signatures on | The receiver must verify each, so a hostile site could make it work |
 | Pass rows on through a third site | A row already has a tag that only its addressee can check, so nothing new is trusted |
 
-**Fix.** A site that hears no quorum asks those that it hears for the rows of the others (`signing/detours.rs`). A site carries only rows that their addressee has asked it for, and one request of each pair in half a second.
+**The attempt.** A site that heard no quorum asked those that it heard for the rows of the others. Sites 3 to 5 then refused none of the 75 names, but sites 1 and 2 refused all queries.
 
-**Test.** `seals_go_on_beside_two_faults_and_a_cut_link`, in the simulator. Without the fix, site 3 seals nothing.
+**Why it was undone (bug 1191).** A model that tested it cut the links from site 1 to both 2 and 3. Seals went on, so sites 4 and 5 vouched and gave no pledge.
+Only those two answered, which is too few for a guard, so guards failed the whole zone. Without the fix, four sites answer for all unchanged names.
 
-**Cost.** Nothing while a site hears a quorum. Otherwise it sends each peer a request of about 80 bytes for each silent site, at each attempt at a batch.
-The sites at the ends of the cut link have no lease, so they now refuse all queries, as beside any three sites that vouch. Before, they gave marked answers for unchanged names.
-
-**Left.** Release 0.1.0 takes the new messages for malformed ones, so they are sent only at level 8. No test shows the bug below that.
+**Test.** `known_bug_1100_seals_go_on_beside_two_faults_and_a_cut_link`, in the simulator.

@@ -9,7 +9,7 @@ use super::{
 };
 use septet_protocol::{
     Table, leases,
-    wire::{BlockMessage, Errand, Gossip, Request, SigningMessage},
+    wire::{BlockMessage, Gossip, Request, SigningMessage},
 };
 use septet_zone::trie::Prefix;
 
@@ -79,7 +79,7 @@ impl Flood {
         if let Some(SigningMessage { batch, packet, .. }) = last {
             for height in batch.height..batch.height + 4 {
                 let (batch, packet) = (BatchId { height, ..batch }, packet.clone());
-                let message = SigningMessage { batch, packet, errand: Errand::Again };
+                let message = SigningMessage { batch, packet, again: true };
                 messages.push((Lane::Signing, 8, encode(&message)));
             }
         }

@@ -2,7 +2,7 @@
 //! of its own into each batch and asking the honest sites to repeat their rounds for it.
 
 use super::{letter::encode, *};
-use septet_protocol::wire::{Errand, SigningMessage};
+use septet_protocol::wire::SigningMessage;
 use septet_threshold::{Round, any::Batch};
 
 pub struct Uncommitted;
@@ -18,8 +18,7 @@ impl Behaviour for Uncommitted {
             let shares = share.packet(&messages, Round::Shares, row, victim.site);
             for packet in forged.packets_for(victim.site).into_iter().chain(shares) {
                 for batch in [real, BatchId { height: real.height + 1, ..real }] {
-                    let message =
-                        SigningMessage { batch, packet: packet.clone(), errand: Errand::Again };
+                    let message = SigningMessage { batch, packet: packet.clone(), again: true };
                     scene.send(Lane::Signing, victim, encode(&message));
                 }
             }

@@ -120,25 +120,8 @@ impl BatchId {
 pub struct SigningMessage {
     /// Which batch.
     pub batch: BatchId,
-    /// A row, which is blank in a request for a detour.
+    /// The sender's row.
     pub packet: Packet,
-    /// What to do with it.
-    pub errand: Errand,
-}
-
-/// What a [`SigningMessage`] is for. The last four are the legs of a detour, which need level 8.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum Errand {
-    /// It has the sender's row.
-    Row,
-    /// The sender is also stuck, and wants all that the recipient has to say of this batch.
-    Again,
-    /// The sender wants the rows of this site, which it does not hear.
-    Ask(Site),
-    /// This site wants the recipient's rows.
-    AskedBy(Site),
-    /// It has the sender's row for this site.
-    RowFor(Site),
-    /// It has this site's row for the recipient.
-    RowOf(Site),
+    /// The sender is stuck, and wants all that the recipient has to say of this batch.
+    pub again: bool,
 }

@@ -7,6 +7,6 @@ mod link;
 mod marks;
 mod transfer;
 
-pub use link::{BatchId, BlockMessage, DateReport, Errand, Gossip, Lane, Outline, SigningMessage};
+pub use link::{BatchId, BlockMessage, DateReport, Gossip, Lane, Outline, SigningMessage};
 pub use marks::{Mark, Nonce, Recollection, Round, SignedMark, SignedVoteStatus, VoteStatus};
 pub use transfer::{Envelope, Reply, Request};

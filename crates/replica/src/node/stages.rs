@@ -8,7 +8,7 @@ use crate::{
     inside::Inside,
     net::links::{self, Outbox},
     publish::Publisher,
-    signing::{Reach, Resharer, Signer},
+    signing::{Resharer, Signer},
     unfit::OrUnfit,
     vote_gate::{disk, fitness},
 };
@@ -195,8 +195,7 @@ impl Replica {
         let (node, chain, hooks) = (self.node.clone(), self.chain.clone(), self.conduct.clone());
         let Follower { peers, transfers, .. } = &*self.follower;
         let (peers, links_made) = (peers.clone(), transfers.links_made.clone());
-        let reach = Reach { links_made, silent: self.findings.silent() };
-        Signer::new(ctx.child("signer"), node, chain, peers, hooks, reach, outbox)
+        Signer::new(ctx.child("signer"), node, chain, peers, hooks, links_made, outbox)
     }
 
     pub(crate) fn around_pipeline<E>(

@@ -1,8 +1,7 @@
 //! All that uses this replica's share of the zone key: the [`rounds`] of signing, and [resharing](reshare).
 
-mod detours;
 mod reshare;
 mod rounds;
 
 pub use reshare::Resharer;
-pub use rounds::{Reach, Signature, Signer, Signers};
+pub use rounds::{Signature, Signer, Signers};

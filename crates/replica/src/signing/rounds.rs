@@ -4,7 +4,6 @@
 //! Rule: a replica repeats both rounds on request until it has stored a seal that covers the
 //! batch. So a task outlives its signatures, and ends only when it is retired.
 
-use super::detours::Detours;
 use crate::{
     hooks::VoterHooks,
     net::{bundling::Urgency, inbox::Inbox, links::Outbox},
@@ -17,15 +16,15 @@ use septet_follower::{
     runtime::{Reader, Runtime},
 };
 use septet_ledger::{
-    Executed, Level, Messages, Period, Roster, Site, Unsealed,
+    Executed, Messages, Period, Roster, Site, Unsealed,
     keys::{CLUSTER_KEY, KeyNumber, Shares},
 };
 use septet_protocol::{
     Identity, Peer,
-    wire::{BatchId, Errand, SigningMessage as Message},
+    wire::{BatchId, SigningMessage as Message},
 };
 use septet_threshold::{
-    Committed, Packet,
+    Committed,
     any::{Batch, Share},
 };
 use septet_zone::trie::Hash;
@@ -99,21 +98,13 @@ impl Signers {
     }
 }
 
-/// What is known of the links to the other sites.
-#[derive(Clone)]
-pub struct Reach {
-    pub links_made: Reader<BTreeMap<Site, u64>>,
-    /// The sites that this one does not hear.
-    pub silent: Reader<Vec<Site>>,
-}
-
 pub struct Signer<E> {
     ctx: E,
     node: Arc<Node>,
     chain: Arc<Chain>,
     peers: Arc<Peers>,
     hooks: Arc<dyn VoterHooks>,
-    reach: Reach,
+    links_made: Reader<BTreeMap<Site, u64>>,
     outbox: Arc<Outbox<Message>>,
     routes: Mutex<Routes>,
 }
@@ -157,7 +148,7 @@ impl<E: Runtime> Signer<E> {
         chain: Arc<Chain>,
         peers: Arc<Peers>,
         hooks: Arc<dyn VoterHooks>,
-        reach: Reach,
+        links_made: Reader<BTreeMap<Site, u64>>,
         outbox: Outbox<Message>,
     ) -> Self {
         Self {
@@ -166,7 +157,7 @@ impl<E: Runtime> Signer<E> {
             chain,
             peers,
             hooks,
-            reach,
+            links_made,
             outbox: Arc::new(outbox),
             routes: Mutex::default(),
         }
@@ -241,7 +232,8 @@ impl<E: Runtime> Signer<E> {
         drop(routes);
 
         let (node, chain, peers) = (self.node.clone(), self.chain.clone(), self.peers.clone());
-        let (hooks, reach, outbox) = (self.hooks.clone(), self.reach.clone(), self.outbox.clone());
+        let (hooks, links_made, outbox) =
+            (self.hooks.clone(), self.links_made.clone(), self.outbox.clone());
         let (share, roster) = (signers.share(key).clone(), signers.roster.clone());
         self.hooks.sign(id, &share, &messages);
         let ctx = self.ctx.child("batch");
@@ -263,13 +255,9 @@ impl<E: Runtime> Signer<E> {
                 node,
                 peers,
                 hooks,
-                reach,
+                links_made,
                 outbox,
                 repeated_at: BTreeMap::new(),
-                detours: chain
-                    .head
-                    .with(|head| head.progress.level >= Level::V8)
-                    .then(Detours::default),
             };
             select! {
                 _ = rounds.run(ctx, urgency, &mut packets, committed) => {},
@@ -331,11 +319,9 @@ struct Rounds {
     node: Arc<Node>,
     peers: Arc<Peers>,
     hooks: Arc<dyn VoterHooks>,
-    reach: Reach,
+    links_made: Reader<BTreeMap<Site, u64>>,
     outbox: Arc<Outbox<Message>>,
     repeated_at: BTreeMap<Site, SystemTime>,
-    /// None while a peer may be of release 0.1.0, which takes their messages for malformed.
-    detours: Option<Detours>,
 }
 
 impl Rounds {
@@ -346,9 +332,8 @@ impl Rounds {
         packets: &mut mpsc::UnboundedReceiver<Queued>,
         mut committed: oneshot::Receiver<Done>,
     ) {
-        let mut links_made = self.reach.links_made.get();
+        let mut links_made = self.links_made.get();
         self.tell_all(1, false, if committed.is_empty() { first_urgency } else { Urgency::Now });
-        self.ask_for_detours();
         let done = loop {
             select! {
                 done = &mut committed => match done {
@@ -374,33 +359,29 @@ impl Rounds {
             );
             if self.batch.rounds_ready() > rounds_sent {
                 self.tell_all(rounds_sent + 1, false, Urgency::Now);
-                for (asker, carrier) in self.detours.iter().flat_map(Detours::chosen) {
-                    self.tell_through(carrier, asker, rounds_sent + 1);
-                }
                 rounds_sent = self.batch.rounds_ready();
             }
             if let Some(signatures) = self.batch.signatures() {
                 break signatures.to_vec();
             }
             select! {
-                            _ = ctx.sleep_until(retry_at) => {
-                                self.tell_all(1, true, Urgency::Now);
-            self.ask_for_detours();
-                                patience = (patience * 2).min(MAX_RETRY.max(patience));
-                                retry_at = ctx.current() + patience;
-                            },
-                            _ = self.reach.links_made.until(|made| *made != links_made) => {
-                                let before = std::mem::replace(&mut links_made, self.reach.links_made.get());
-                                let is_new = |id| id != self.node.site && before.get(&id) != links_made.get(&id);
-                                for card in self.roster.sites.iter().filter(|card| is_new(card.id)) {
-                                    self.tell(card.id, &card.member.identity, 1, true);
-                                }
-                            },
-                            packet = packets.recv() => match packet {
-                                Some(queued) => self.hear(queued, ctx.current()),
-                                None => return,
-                            },
-                        }
+                _ = ctx.sleep_until(retry_at) => {
+                    self.tell_all(1, true, Urgency::Now);
+                    patience = (patience * 2).min(MAX_RETRY.max(patience));
+                    retry_at = ctx.current() + patience;
+                },
+                _ = self.links_made.until(|made| *made != links_made) => {
+                    let before = std::mem::replace(&mut links_made, self.links_made.get());
+                    let is_new = |id| id != self.node.site && before.get(&id) != links_made.get(&id);
+                    for card in self.roster.sites.iter().filter(|card| is_new(card.id)) {
+                        self.tell(card.id, &card.member.identity, 1, true);
+                    }
+                },
+                packet = packets.recv() => match packet {
+                    Some(queued) => self.hear(queued, ctx.current()),
+                    None => return,
+                },
+            }
         };
         let _ = done.send(signatures);
         for liar in self.batch.liars() {
@@ -408,61 +389,15 @@ impl Rounds {
         }
     }
 
-    fn hear(&mut self, (peer, Message { packet, errand, .. }, _place): Queued, now: SystemTime) {
-        let from = peer.site;
-        if self.roster.site_of(&peer.identity) != Some(from) {
-            return;
-        }
-        // An honest site waits twice as long before it asks again.
-        let is_due = |at: &SystemTime| !(*at..*at + self.node.timing.retry).contains(&now);
-        if errand == Errand::Again && self.repeated_at.get(&from).is_none_or(is_due) {
-            self.repeated_at.insert(from, now);
-            self.tell(from, &peer.identity, 1, false);
-        }
-        match (errand, &mut self.detours) {
-            (Errand::Row | Errand::Again, _) => self.batch.receive(from, packet),
-            (_, None) => {}
-            (Errand::Ask(giver), Some(detours)) => {
-                if detours.carry_request(from, giver, now) {
-                    self.send(giver, Errand::AskedBy(from), Packet::blank());
-                }
+    fn hear(&mut self, (peer, message, _place): Queued, now: SystemTime) {
+        if self.roster.site_of(&peer.identity) == Some(peer.site) {
+            // An honest site waits twice as long before it asks again.
+            let is_due = |at: &SystemTime| !(*at..*at + self.node.timing.retry).contains(&now);
+            if message.again && self.repeated_at.get(&peer.site).is_none_or(is_due) {
+                self.repeated_at.insert(peer.site, now);
+                self.tell(peer.site, &peer.identity, 1, false);
             }
-            (Errand::AskedBy(asker), Some(detours)) => {
-                if detours.choose(asker, from, now) {
-                    self.tell_through(from, asker, 1);
-                }
-            }
-            (Errand::RowFor(asker), Some(detours)) => {
-                if detours.carry_row(asker, from) {
-                    self.send(asker, Errand::RowOf(from), packet);
-                }
-            }
-            (Errand::RowOf(giver), Some(_)) => {
-                if self.reach.silent.with(|silent| silent.contains(&giver)) {
-                    self.batch.receive(giver, packet);
-                }
-            }
-        }
-    }
-
-    fn ask_for_detours(&self) {
-        let silent = self.reach.silent.get();
-        if self.detours.is_some() && silent.len() > self.node.cluster.faults() {
-            for carrier in self.node.peers().filter(|site| !silent.contains(site)) {
-                silent.iter().for_each(|it| self.send(carrier, Errand::Ask(*it), Packet::blank()));
-            }
-        }
-    }
-
-    fn tell_through(&self, carrier: Site, asker: Site, from_round: u8) {
-        for message in self.messages(asker, from_round, false) {
-            self.send(carrier, Errand::RowFor(asker), message.packet);
-        }
-    }
-
-    fn send(&self, to: Site, errand: Errand, packet: Packet) {
-        if let Some(card) = self.roster.sites.iter().find(|card| card.id == to) {
-            self.outbox.send(&card.member.identity, &Message { batch: self.id, packet, errand });
+            self.batch.receive(peer.site, message.packet);
         }
     }
 
@@ -482,7 +417,7 @@ impl Rounds {
         let packets = self.batch.packets_for(site).into_iter();
         packets.filter(move |packet| packet.round() >= from_round).map(move |packet| Message {
             batch: self.id,
-            errand: if again && packet.round() == 1 { Errand::Again } else { Errand::Row },
+            again: again && packet.round() == 1,
             packet,
         })
     }

@@ -44,11 +44,6 @@ impl Packet {
         Outgoing::new(share, &BatchId::new(&inputs), round, row).packet_for(to)
     }
 
-    /// One without a row, which no batch takes.
-    pub fn blank() -> Self {
-        Self { round: Round::Nonces, row: Row::new(), tag: [0; 32] }
-    }
-
     /// 1 or 2.
     pub fn round(&self) -> u8 {
         self.round as u8
