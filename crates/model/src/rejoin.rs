@@ -5,7 +5,6 @@
 //! has two epochs, and follows every vote in two views: the one that it checks, and the one that ends
 //! the first epoch. In the others a site only gives up. A hostile site casts every vote there is,
 //! and says whatever lets a replica rejoin. A loss takes all votes, and no mark is left of them.
-//! A replica rejoins in either epoch: in the second once it can have executed the end of the first.
 
 use crate::Outcome;
 use stateright::{Model, Property};
@@ -28,8 +27,6 @@ pub enum Mutant {
     NullifiesEarlierViews,
     /// It votes to nullify the first view of the next epoch, whenever that began.
     TrustsNextEpoch,
-    /// In the second epoch, a replaced incarnation's word that it has lost its votes stands for its successor.
-    HeedsReplacedIncarnation,
 }
 
 /// One search.
@@ -44,11 +41,7 @@ pub struct Scenario {
     /// How many may lose their votes.
     #[arg(long, default_value_t = 1)]
     pub lost: usize,
-    /// How many others are said by their candidates to have lost their keys. They never rejoin, but may
-    /// get their own folders back at any time, and so vote as sound sites do.
-    #[arg(long, default_value_t = 0)]
-    pub keyless: usize,
-    /// The lost ones may lose their votes again after they have rejoined.
+    /// They may lose them again after they have rejoined.
     #[arg(long)]
     pub again: bool,
     /// How many of the others have a new incarnation in the second epoch.
@@ -88,7 +81,6 @@ enum Kind {
     /// Its successor votes in the second epoch, and it may hear nothing of that.
     Replaced,
     MayLose,
-    Keyless,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -96,8 +88,8 @@ enum Health {
     Sound,
     Waiting,
     /// It collects the standings for this view. One replica does so at a time.
-    Asking(Round),
-    Rejoined(Round),
+    Asking(u8),
+    Rejoined(u8),
 }
 
 /// A site that is not hostile.
@@ -128,7 +120,7 @@ pub struct State {
 pub enum Step {
     Vote(Round, Vote),
     Lose,
-    Ask(Round),
+    Ask(u8),
     Answer,
     Rejoin,
 }
@@ -159,7 +151,7 @@ impl State {
         (1..=self.last.1 + 1).map(|view| (0, view)).chain(second)
     }
 
-    fn asked_view(&self) -> Option<Round> {
+    fn asked_view(&self) -> Option<u8> {
         self.sites
             .iter()
             .find_map(|it| if let Health::Asking(view) = it.health { Some(view) } else { None })
@@ -254,12 +246,11 @@ impl Scenario {
     fn may_vote_again(
         &self,
         state: &State,
-        (rejoined_epoch, rejoined): Round,
+        rejoined: u8,
         (epoch, view): Round,
         vote: Vote,
     ) -> bool {
         match (epoch, vote) {
-            _ if rejoined_epoch == 1 => (epoch, vote) == (1, Vote::Nullify),
             (0, Vote::Nullify) => view >= rejoined || self.is(Mutant::NullifiesEarlierViews),
             (0, _) => view > rejoined + u8::from(!self.is(Mutant::VotesInNextView)),
             _ if self.is(Mutant::TrustsNextEpoch) => vote == Vote::Nullify,
@@ -268,10 +259,7 @@ impl Scenario {
     }
 
     /// Whether `site` says that it has given up `view` and got no further.
-    fn stands_in(&self, state: &State, site: &Site, round @ (epoch, view): Round) -> bool {
-        if epoch == 1 {
-            return state.slot(round).is_some_and(|slot| site.journal.has(slot, Vote::Nullify));
-        }
+    fn stands_in(&self, site: &Site, view: u8) -> bool {
         let Votes { reached: [reached, in_next_epoch], has_given_up, .. } = site.journal;
         (reached == view || reached > view && self.is(Mutant::TakesLaterViews))
             && (has_given_up || self.is(Mutant::StandsWithoutGivingUp))
@@ -290,17 +278,11 @@ impl Scenario {
             (Step::Lose, Health::Rejoined(_)) => self.again,
             (Step::Ask(_), Health::Waiting) => state.asked_view().is_none(),
             (Step::Answer, Health::Sound | Health::Rejoined(_)) => {
-                state.asked_view().is_some_and(|view| self.stands_in(state, site, view))
+                state.asked_view().is_some_and(|view| self.stands_in(site, view))
             }
             // One that has rejoined may have said before that it had lost votes.
-            (Step::Rejoin, Health::Asking((epoch, _))) => {
-                let heeds_replaced = epoch == 1 && self.is(Mutant::HeedsReplacedIncarnation);
-                let is_silent = |it: &&Site| match it.kind {
-                    Kind::Keyless => false,
-                    Kind::Replaced if heeds_replaced => false,
-                    _ => it.health == Health::Sound && !it.has_answered,
-                };
-                let silent = state.sites.iter().filter(is_silent).count();
+            (Step::Rejoin, Health::Asking(_)) => {
+                let silent = count(|it| it.health == Health::Sound && !it.has_answered);
                 silent <= usize::from(self.is(Mutant::PassesOverSilentSite))
                     && count(|it| it.has_answered) + self.hostile >= 2 * self.faults
             }
@@ -340,13 +322,9 @@ impl Model for Scenario {
     type Action = (usize, Step);
 
     fn init_states(&self) -> Vec<State> {
-        let sound = 3 * self.faults + 1 - self.hostile - self.lost - self.keyless - self.newcomers;
-        let kinds = [
-            (Kind::Sound, sound),
-            (Kind::Replaced, self.newcomers),
-            (Kind::MayLose, self.lost),
-            (Kind::Keyless, self.keyless),
-        ];
+        let sound = 3 * self.faults + 1 - self.hostile - self.lost - self.newcomers;
+        let kinds =
+            [(Kind::Sound, sound), (Kind::Replaced, self.newcomers), (Kind::MayLose, self.lost)];
         let kinds = kinds.into_iter().flat_map(|(kind, count)| std::iter::repeat_n(kind, count));
         let (health, ever, journal) = (Health::Sound, Votes::default(), Votes::default());
         let sites = Vec::from_iter(kinds.map(|kind| Site {
@@ -369,11 +347,8 @@ impl Model for Scenario {
     fn actions(&self, state: &State, actions: &mut Vec<(usize, Step)>) {
         let votes = [Vote::NotarizeOne, Vote::NotarizeOther, Vote::Nullify, Vote::Finalize];
         let votes = state.rounds().flat_map(|round| votes.map(|vote| Step::Vote(round, vote)));
-        let others = state
-            .rounds()
-            .filter(|it| it.0 == 0 || self.has_begun(state, *it))
-            .map(Step::Ask)
-            .chain([Step::Lose, Step::Answer, Step::Rejoin]);
+        let others =
+            (1..=state.last.1 + 1).map(Step::Ask).chain([Step::Lose, Step::Answer, Step::Rejoin]);
         for step in votes.chain(others) {
             let sites =
                 state.sites.iter().enumerate().filter(|(_, site)| self.allows(state, site, step));
@@ -394,14 +369,10 @@ impl Model for Scenario {
             Property::<Self>::sometimes(
                 "a replica that has rejoined votes in the next epoch",
                 |_, state| {
-                    let has_rejoined =
-                        |site: &&Site| matches!(site.health, Health::Rejoined((0, _)));
+                    let has_rejoined = |site: &&Site| matches!(site.health, Health::Rejoined(_));
                     state.sites.iter().filter(has_rejoined).any(|site| site.journal.reached[1] > 0)
                 },
             ),
-            Property::<Self>::sometimes("a replica rejoins after a handover", |_, state| {
-                state.sites.iter().any(|site| matches!(site.health, Health::Rejoined((1, _))))
-            }),
         ]
     }
 }

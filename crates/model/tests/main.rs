@@ -161,7 +161,6 @@ mod rejoin {
         faults: 1,
         hostile: 1,
         lost: 1,
-        keyless: 0,
         again: false,
         newcomers: 1,
         views: 2,
@@ -171,12 +170,9 @@ mod rejoin {
     #[test]
     fn no_view_is_decided_twice_while_the_lost_and_the_hostile_are_no_quorum() {
         let outcome = BESIDE_A_LIAR.search(THREADS);
-        assert_eq!((outcome.broken, outcome.reached.len()), (None, 2));
+        assert_eq!((outcome.broken, outcome.reached.len()), (None, 1));
         let two_lost = Scenario { hostile: 0, lost: 2, views: 1, ..BESIDE_A_LIAR };
         assert_eq!(two_lost.search(THREADS).broken, None);
-        let outcome =
-            Scenario { hostile: 0, keyless: 1, views: 1, ..BESIDE_A_LIAR }.search(THREADS);
-        assert_eq!((outcome.broken, outcome.reached.len()), (None, 2));
     }
 
     #[test]
