@@ -23,5 +23,6 @@ A seal covers the records' signatures. Sites 1 and 2 never got those, and so cou
 
 **Why it was undone (bug 1191).** A model that tested it cut the links from site 1 to both 2 and 3. Seals went on, so sites 4 and 5 vouched and gave no pledge.
 Only those two answered, which is too few for a guard, so guards failed the whole zone. Without the fix, four sites answer for all unchanged names.
+Nor did the fix help beside two sites that are heard and do not sign (bug 1184).
 
 **Test.** `known_bug_1100_seals_go_on_beside_two_faults_and_a_cut_link`, in the simulator.

@@ -52,11 +52,12 @@ Commit `28ec8a72` has it. The order named a block, and each site executed one mo
 | The sites end the epoch unasked | They cannot tell this stall from a network that is slow, where it would fork the log |
 | A block by order, with three administrators | Built. It ended the stall of four real sites in 24 of 24 runs |
 
-A model that tested the order found three bugs:
+A model that tested the order found four bugs:
 
 - 1180. It could not be submitted below level 8.
 - 1181. If only one site obeyed and the old epoch then moved on, that site gave stale answers, unmarked. Leases know only heights, and it had fenced a block that was not final.
 - 1182. That site never voted again, and the status called it sound.
+- 1183. Sites executed proposals that had only been accepted, and acknowledged their updates with no vote on any disk. A restart before the seal lost them.
 
-It also executed proposals that had only been accepted, and acknowledged their updates with no vote on any disk. A stall is less harmful than that, so the order is gone.
+A stall is less harmful than that, so the order is gone.
 Another attempt must first collect the promises of five sites to obey, and execute nothing before.
