@@ -613,3 +613,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1173](bug-1173-replaced-while-down.md): a machine that was replaced while it was down answered as a survivor.
 - [Bug 1174](bug-1174-advice-to-a-replaced-machine.md): the advice to a replaced machine was a dead end.
 - [Bug 1190](bug-1190-braked-key-transfers-slowly.md): a key whose brake was used up made one transfer in each round.
+- [Bug 1260](bug-1260-testimony-without-its-genesis.md): a second founding dropped the blocks of a testimony.

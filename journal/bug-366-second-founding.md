@@ -1,6 +1,6 @@
 # Bug 366: a second founding goes back behind a first one that has served
 
-**Fixed**, in two rounds. The first made the serial leap further. [The second](#the-second-fix-salvage) keeps the updates, and lets the operators name a serial.
+**Fixed**, in three rounds. The first made the serial leap further. [The second](#the-second-fix-salvage) keeps the updates, and lets the operators name a serial. [The third](#the-third-fix) ends the silent cases.
 
 **How it showed.** By reading, after the fix of [bug 361](bug-361-late-survivor-overlooks-its-successor.md). [The runbook](../docs/runbooks/refound.md) allows `--abandon` for a successor that is lost for good, which may have served.
 `rescue deal` refuses only while five of its sites answer, and not at all at a survivor that has not dealt to it. The second successor starts from the old estate.
@@ -63,7 +63,7 @@ differ from the survivor's own, and the height must be above its testimony's. Se
 **Cost.** A proposal and a dealing each wait up to 6 s for sites that do not answer. A survivor stores one more copy of the state.
 
 **What has no fix.** Updates of which no copy is left or named are lost. Survivors that all missed a founding find it only if they are given its genesis file or a folder.
-A running site hands over only what it has sealed. If the successor was founded without a late survivor's last updates, the two histories cannot be merged: the successor's is kept, with a warning.
+If the successor was founded without a late survivor's last updates, the two histories cannot be merged: the successor's is kept, with a warning.
 
 ## Attempts to break the salvage: bugs 423 to 426
 
@@ -95,3 +95,23 @@ pause where the two part. A hostile site with an old history can now cause a ref
 
 The list for 431 is outside the estate's id, because dealers know of different foundings and must still agree on that id. So a new site calls only what the survivor
 knew whose file it was given, and at most 256 sites.
+
+## The third fix
+
+Three cases still lost updates or let the serial fall, with no word to the operators.
+
+| Case | Fix |
+|---|---|
+| A running site handed over only what it had sealed. | Its HTTP port now has `/unsealed`, with its genesis file, last blocks and certificates. If a site of a later cluster answers and keeps those back, the command refuses until it is stopped or named with `--without`. |
+| Survivors that had all missed a founding took theirs for the first. | Every proposal needs `--first`, `--never-served` or `--above-serial`. |
+| The copy that was found could be a backup from more than a founding's lead ago. | `--above-serial` is needed also if a copy is found. |
+
+A restarted replica now reads its notarizations back too. One of those may be its only certificate for a saved block.
+
+**What has no fix.** Three survivors that missed a founding hold the same files, and hear the same silence, as if there had been none. So they cannot tell that `--first` is false.
+No fixed or dated lead keeps the serial above one that is unknown, since serials wrap.
+
+**Cost.** One more option in every founding, which scripts for 0.1.0 must add. A site of 0.1.0 that is left of the lost cluster must be stopped, and its folder given (D63).
+
+**Tests.** `a_later_founding_keeps_the_updates_that_a_running_site_has_not_sealed` and `survivors_that_have_missed_a_founding_propose_no_second_in_silence` run real processes, and were seen to fail.
+`known_bug_366_a_founding_that_is_wrongly_called_the_first_keeps_the_earlier_ones_updates` shows the loss that remains.

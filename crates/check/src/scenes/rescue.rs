@@ -37,7 +37,7 @@ pub fn play(stage: &mut Stage) -> Result<()> {
         return Ok(());
     }
     rescue.renew()?;
-    rescue.deal(1, "", "")?;
+    rescue.deal(1, "--first", "")?;
     rescue.start(1)?;
     if founds_twice {
         rescue.found_again(count)?;
@@ -87,7 +87,8 @@ impl Rescue<'_> {
     }
 
     fn renew(&mut self) -> Result<()> {
-        let mut settle = "rescue settle --dir $DIR testimony-*".to_owned();
+        let mut settle =
+            format!("rescue settle --dir $DIR testimony-* --honest {}", listed(&self.survivors));
         if !self.stage.witnesses {
             settle += &format!(" --not-restored {}", listed(&self.survivors));
         }
@@ -208,7 +209,8 @@ impl Rescue<'_> {
 
         let folders: String = copied.iter().map(|it| format!(" --from site-{it}.other")).collect();
         let salvage = format!("--abandon --from site-{}/rescue/salvage", self.survivors[0]);
-        self.deal(2, &folders, &salvage)?;
+        // Those folders have the highest serial too.
+        self.deal(2, &(folders + " --above-serial 1"), &salvage)?;
         self.stage.switch_off(left);
         self.start(2)?;
         self.stage.end(Effect::Dark, left);

@@ -13,4 +13,4 @@ pub(crate) use estate::carried;
 pub use estate::{Estate, SUCCESSORS_LEAD, Tip};
 pub use heritage::{Heritage, Predecessors};
 pub use resigning::Resigning;
-pub use successor::Recency;
+pub use successor::{Recency, Unsealed};

@@ -5,8 +5,22 @@
 //! all else from the successor. Both seal with one key, so any single copy of its state will do.
 
 use super::{Estate, estate};
-use crate::{Affairs, Pauses, State, Summary};
+use crate::{Affairs, Block, Pauses, State, Summary};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use septet_zone::{Trie, seal};
+use std::sync::Arc;
+
+/// What a running site holds beyond its stored version. An update is saved before it is sealed.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Unsealed {
+    /// Its cluster's genesis file, without which the rest cannot be verified.
+    pub genesis: String,
+    /// Final or not.
+    pub blocks: Vec<Arc<Block>>,
+    /// Its last notarizations and finalizations.
+    pub certificates: Vec<Bytes>,
+}
 
 /// How new a state is, among those of all clusters that have had one zone key.
 pub struct Recency {

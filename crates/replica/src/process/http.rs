@@ -16,7 +16,8 @@ use futures::StreamExt;
 use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use septet_ledger::{
-    PausesProof, Phase, Problem, Status, Version, update::acknowledgment::fence_digest,
+    PausesProof, Phase, Problem, Status, Version, rescue::Unsealed,
+    update::acknowledgment::fence_digest,
 };
 use septet_protocol::encode;
 use septet_server::{Capacity, Entrance, Hatch, Listener, Slot, settings::Networks, totals};
@@ -46,6 +47,8 @@ const SEAL_PATIENCE: Duration = Duration::from_secs(1);
 
 const NOT_SERVING: (StatusCode, &str) =
     (StatusCode::SERVICE_UNAVAILABLE, "not serving: see /status\n");
+const TOO_MANY_EXPORTS: (StatusCode, &str) =
+    (StatusCode::SERVICE_UNAVAILABLE, "too many exports\n");
 
 /// What a status holds that only the process knows.
 #[derive(Default)]
@@ -118,6 +121,7 @@ pub async fn serve(
         .route("/newest-zone", get(zone).post(zone))
         .route("/state", get(zone))
         .route("/changes", get(zone))
+        .route("/unsealed", get(unsealed))
         .with_state(port.clone())
         .merge(operators.route_layer(signed))
         .merge(page);
@@ -341,6 +345,32 @@ async fn zone(
     send_zone(port.exports.begin(from.ip(), &port.export_to), uri.clone(), request, version).await
 }
 
+/// For a second founding. It counts as an export, since the blocks can be large.
+async fn unsealed(
+    State(port): State<Arc<Port>>,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+) -> Response {
+    let replica = &port.replica;
+    if !is_trusted(replica, &port.export_to, from) {
+        return NOT_FOR_STRANGERS.into_response();
+    }
+    let Some(turn) = port.exports.begin(from.ip(), &port.export_to) else {
+        return TOO_MANY_EXPORTS.into_response();
+    };
+    // A candidate lacks the blocks in its predecessor's folder.
+    let blocks = replica.watcher.blocks.get().filter(|_| replica.chain.is_in_force());
+    let Some(((blocks, _), version)) = blocks.zip(replica.stored()) else {
+        return NOT_SERVING.into_response();
+    };
+    let unsealed = Unsealed {
+        genesis: serde_json::to_string(&replica.node.cluster.genesis).expect("it was read as JSON"),
+        certificates: replica.finalizations.last_certificates(),
+        blocks: blocks.kept_above(version.height()),
+    };
+    stream(turn, version, move |_, mut out| borsh::to_writer(&mut out, &unsealed).and(out.flush()))
+        .into_response()
+}
+
 async fn send_zone(
     turn: Option<Arc<IpAddr>>,
     uri: axum::http::Uri,
@@ -348,7 +378,7 @@ async fn send_zone(
     version: impl Future<Output = Option<Arc<Version>>>,
 ) -> Response {
     let Some(turn) = turn else {
-        return (StatusCode::SERVICE_UNAVAILABLE, "too many exports\n").into_response();
+        return TOO_MANY_EXPORTS.into_response();
     };
     let Some(request) = read_summary(request).await else {
         return (StatusCode::BAD_REQUEST, "the summary is too long, or has stalled\n")
@@ -361,20 +391,27 @@ async fn send_zone(
     };
     let history =
         PausesProof::of(&version).map(|it| [(PausesProof::HEADER, hex::encode(encode(&it)))]);
+    let write = move |version: &Version, out| match uri.path() {
+        "/state" => write_state(version, out),
+        "/changes" => write_changes(version, out),
+        _ => write_zone(version, has, out),
+    };
+    (history, stream(turn, version, write)).into_response()
+}
+
+fn stream(
+    turn: Arc<IpAddr>,
+    version: Arc<Version>,
+    write: impl FnOnce(&Version, BufWriter<Pipe>) -> io::Result<()> + Send + 'static,
+) -> Body {
     let (sender, mut pieces) = mpsc::channel(2);
     tokio::task::spawn_blocking(move || {
         // The reader sees a failure as a short body.
         let pipe = Pipe(sender, version.state().zone.reader());
-        let out = BufWriter::with_capacity(EXPORT_BUFFER_BYTES, pipe);
-        let _ = match uri.path() {
-            "/state" => write_state(&version, out),
-            "/changes" => write_changes(&version, out),
-            _ => write_zone(&version, has, out),
-        };
+        let _ = write(&version, BufWriter::with_capacity(EXPORT_BUFFER_BYTES, pipe));
         drop(turn);
     });
-    let pieces = futures::stream::poll_fn(move |task| pieces.poll_recv(task));
-    (history, Body::from_stream(pieces)).into_response()
+    Body::from_stream(futures::stream::poll_fn(move |task| pieces.poll_recv(task)))
 }
 
 /// Rule: an export waits for the next exact version, since that of the last tick lacks saved updates.

@@ -128,6 +128,7 @@ impl Finalizations {
             for entry in votes.replay(ctx).await.unwrap_or_default() {
                 match entry {
                     Artifact::Finalization(finalization) => self.note(finalization),
+                    Artifact::Notarization(notarization) => self.note_notarization(notarization),
                     Artifact::Finalize(vote) => {
                         let vote = ((epoch, vote.view().get()), vote.proposal.payload.0);
                         let mut last = self.last_vote.lock();

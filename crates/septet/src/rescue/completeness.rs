@@ -1,6 +1,7 @@
 //! Whether an estate is shown to have every saved update.
 //!
-//! 2f + 1 sites had a saved update on their disks, so one of any f + 1 that have lost nothing has it.
+//! 2f + 1 sites had a saved update on their disks, so one of any f + 1 honest ones that have lost nothing
+//! has it. A hostile site can leave it out unnoticed, and any f may be hostile.
 //!
 //! Rule: with fewer such testimonies, or if a final block is missing, `rescue settle` says why it cannot
 //! show that, and goes on only on the operators' statement.
@@ -53,6 +54,9 @@ impl Caveats {
 /// What the operators say where the testimonies show too little.
 #[derive(Debug, Default, clap::Args)]
 pub struct Statement {
+    /// Survivors that the operators know not to be in an attacker's hands: at least 3 of 7
+    #[arg(long, value_name = "ID,ID,ID", value_delimiter = ',')]
+    pub honest: Vec<Site>,
     /// Sites without a witness whose administrators confirm that no snapshot or backup was put back
     #[arg(long, value_name = "ID,ID", value_delimiter = ',')]
     pub not_restored: Vec<Site>,
@@ -77,16 +81,20 @@ impl Statement {
         };
         let mut reasons =
             Vec::from_iter(has_gap.then(|| "A final block is in no testimony".into()));
-        if with(Some(Disk::Sound)).len() <= faults {
+        let (honest, others): (Vec<_>, Vec<_>) =
+            with(Some(Disk::Sound)).into_iter().partition(|it| self.honest.contains(it));
+        if honest.len() + others.len().saturating_sub(faults) <= faults {
             reasons.push(format!("It takes {} honest sites that have lost nothing", faults + 1));
             let unconfirmed = "No witness shows whether these were restored, so ask their \
                                administrators, and name those that were not with --not-restored";
-            for (kind, text) in [
-                (Some(Disk::Lacking), "These have old or damaged disks"),
-                (None, "These were named as hostile"),
-                (Some(Disk::Unconfirmed), unconfirmed),
+            let untrusted = "These could be hiding updates, so name those that no attacker holds \
+                             with --honest";
+            for (sites, text) in [
+                (with(Some(Disk::Lacking)), "These have old or damaged disks"),
+                (with(None), "These were named as hostile"),
+                (with(Some(Disk::Unconfirmed)), unconfirmed),
+                (others, untrusted),
             ] {
-                let sites = with(kind);
                 reasons.extend((!sites.is_empty()).then(|| format!("{text}: {}", list(&sites))));
             }
         }
@@ -115,7 +123,11 @@ mod tests {
         let passes = |disks: &[Disk], hostile: &[Site], not_restored: &[Site], has_gap| {
             let said = disks.iter().map(|disk| Caveats::new(*disk, hostile.into()));
             let heard = Vec::from_iter((1..).zip(said));
-            let says = |accept_loss| Statement { not_restored: not_restored.into(), accept_loss };
+            let says = |accept_loss| Statement {
+                honest: vec![1, 2, 3, 4],
+                not_restored: not_restored.into(),
+                accept_loss,
+            };
             says(true).check(&heard, 2, has_gap).unwrap();
             says(false).check(&heard, 2, has_gap).is_ok()
         };
@@ -125,5 +137,16 @@ mod tests {
         assert!(!passes(&[Sound, Lacking, Sound], &[], &[2], false));
         assert!(!passes(&[Sound; 3], &[3], &[3], false));
         assert!(!passes(&[Sound; 4], &[], &[], true));
+    }
+
+    #[test]
+    fn two_of_the_sites_that_are_not_called_honest_do_not_count() {
+        let passes = |sites: Site, honest: &[Site]| {
+            let heard = Vec::from_iter((1..=sites).map(|it| (it, Caveats::new(Sound, vec![]))));
+            let statement = Statement { honest: honest.into(), ..Statement::default() };
+            statement.check(&heard, 2, false).is_ok()
+        };
+        assert!(passes(5, &[]) && passes(4, &[1, 2, 4]));
+        assert!(!passes(4, &[]) && !passes(4, &[1, 2]) && !passes(3, &[1, 2, 2, 7]));
     }
 }

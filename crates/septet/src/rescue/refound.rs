@@ -65,9 +65,12 @@ fn check_sites(cluster: &Cluster, old: &Roster, sites: &[SiteCard]) -> Result<()
     Ok(())
 }
 
-/// What the operators know of an earlier founding of which nothing is found.
+/// What the operators know of earlier foundings.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Unfound {
+    /// Confirms that no other survivors have founded this cluster again
+    #[arg(long)]
+    first: bool,
     /// Begin above this serial: the highest that an earlier founding may have shown
     #[arg(long, value_name = "SERIAL")]
     above_serial: Option<u32>,
@@ -77,23 +80,26 @@ pub struct Unfound {
 }
 
 impl Unfound {
-    /// Rule: a cluster that was dealt to has served, unless the operators say otherwise. That it is
-    /// silent shows nothing, since it may only be out of reach.
+    /// Rule: there was an earlier founding, and it got further than any copy that is found, unless the
+    /// operators say otherwise. Silence shows nothing, since its sites may only be out of reach.
     fn check(self, survivor: &Survivor, has_served: bool) -> Result<()> {
         if self.above_serial.is_some() {
             return Ok(());
         }
-        let advice = "give a folder of any of them with --from. If all are lost, so are its updates: \
-                      name the highest serial that it may have shown with --above-serial";
-        ensure!(
-            !has_served,
-            "an earlier founding has served, and none of its sites is in reach: {advice}"
-        );
+        let advice = "give each folder that is left of it with --from, and name the highest serial \
+                      that it may have shown with --above-serial";
+        ensure!(!has_served, "an earlier founding has served: {advice}");
         ensure!(
             self.never_served || !survivor.has_dealt()?,
             "this site has dealt to another cluster, which may be running out of its reach. Ask that \
              one's administrators. If it has never served, and never will, add --never-served. If it \
-             has, stop its sites and {advice}"
+             has, stop its sites, {advice}"
+        );
+        ensure!(
+            self.first || self.never_served,
+            "other survivors may have founded the cluster again without this one, and a second \
+             founding would lack what that has saved. Ask the operators. If there was none, add \
+             --first. Otherwise {advice}"
         );
         Ok(())
     }
@@ -114,13 +120,11 @@ pub fn propose(
     let salvaged = salvage::gather(survivor, &settled, sources)?;
     // What is kept of a still earlier founding shows nothing of the last, which leaps ahead of that.
     let lead = |it: &Estate| it.serial().wrapping_sub(settled.serial()).cast_signed();
-    match &salvaged {
-        None => unfound.check(survivor, survivor.is_succeeded())?,
-        Some(it) if lead(it) < (SUCCESSORS_LEAD / 2).cast_signed() => {
-            unfound.check(survivor, false)?
-        }
-        Some(_) => {}
-    }
+    let has_served = match &salvaged {
+        None => survivor.is_succeeded(),
+        Some(it) => lead(it) >= (SUCCESSORS_LEAD / 2).cast_signed() || !survivor.has_dealt()?,
+    };
+    unfound.check(survivor, has_served)?;
     let above_serial = unfound.above_serial;
     // An earlier dealing may have been told a higher serial than has been salvaged.
     let is_news =

@@ -8,7 +8,7 @@ use crate::{
 };
 use std::{env, fs, thread};
 
-const VARIABLES: &str = "DIR=/var/lib/septet NEW=/var/lib/septet LOST=3,4 SIGNERS=1,2
+const VARIABLES: &str = "DIR=/var/lib/septet NEW=/var/lib/septet LOST=3,4 HONEST=1,2 SIGNERS=1,2
     LABEL=septet MODULE=/usr/lib/softhsm/libsofthsm2.so PIN_FILE=/var/lib/hsm/pin";
 /// The last bytes of the addresses of the new sites, and of the mirror.
 const NEW_SITES: [u8; 4] = [21, 22, 23, 24];

@@ -68,7 +68,8 @@ pub(super) fn store_everywhere(cluster: &Cluster, label: &str) {
 
 fn settle([first, second]: [Site; 2]) -> String {
     // 3 and 4 lack nothing, but may be killed before their witnesses have confirmed that.
-    let flag = if [first, second] == [3, 4] { "--not-restored 3,4" } else { "--accept-loss" };
+    let flag =
+        if [first, second] == [3, 4] { "--honest 3,4 --not-restored 3,4" } else { "--accept-loss" };
     format!("rescue settle --dir $DIR {flag} testimony-{first} testimony-{second}")
 }
 
@@ -283,7 +284,8 @@ fn a_survivor_that_is_ahead_of_the_estate_learns_of_the_new_cluster() {
         shell.at(site).init(&format!("{init} administrators/site-$N.administrator"), site, &ports);
     }
     [1, 2].iter().for_each(|site| drop(shell.at(*site).succeed(&settle([1, 2]))));
-    let propose = "rescue propose-founding --dir $DIR --cards new-*/card.json --out founding.json";
+    let propose =
+        "rescue propose-founding --dir $DIR --first --cards new-*/card.json --out founding.json";
     shell.at(1).succeed(propose);
     let approve = "operator approve founding.json --key $KEY";
     ["o1", "o2"].iter().for_each(|operator| shell.approve(approve, operator));
@@ -627,7 +629,7 @@ fn a_site_that_has_only_dealt_can_deal_another_estate_by_abandoning_the_first() 
     }
     let deal = |testimonies, file: &str| {
         shell.at(1).succeed(&settle(testimonies));
-        let propose = "rescue propose-founding --dir $DIR --cards new-*/card.json --out";
+        let propose = "rescue propose-founding --dir $DIR --first --cards new-*/card.json --out";
         let mut propose = format!("{propose} {file}");
         if file == "second.json" {
             shell.at(1).fail(&propose, "may be running out of its reach");
@@ -654,7 +656,8 @@ fn a_survivor_follows_anothers_dealing_even_just_before_the_signatures_expire() 
         shell.at(site).init(&format!("{init} administrators/site-$N.administrator"), site, &ports);
     }
     [3, 4].iter().for_each(|site| drop(shell.at(*site).succeed(&settle([3, 4]))));
-    let propose = "rescue propose-founding --dir $DIR --cards new-*/card.json --valid-for 7d";
+    let propose =
+        "rescue propose-founding --dir $DIR --first --cards new-*/card.json --valid-for 7d";
     shell.at(3).succeed(&format!("{propose} --out founding.json"));
     let approve = "operator approve founding.json --key $KEY";
     ["o1", "o2"].iter().for_each(|operator| shell.approve(approve, operator));

@@ -52,7 +52,9 @@ fn what_root_writes_in_a_sites_folder_is_for_the_service_to_read() {
     for site in [2, 1] {
         shell.at(site).succeed(WITHDRAW);
     }
-    shell.at(1).succeed("rescue settle --dir $DIR testimony-1 testimony-2 --not-restored 1");
+    shell
+        .at(1)
+        .succeed("rescue settle --dir $DIR testimony-1 testimony-2 --honest 1,2 --not-restored 1");
     assert_handed_over(&site);
 
     // The service starts, tells systemd so, and answers.

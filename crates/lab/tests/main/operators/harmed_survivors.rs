@@ -7,7 +7,7 @@ use super::{
 use septet_lab::zone::Zone;
 
 const WITHDRAW: &str = "rescue withdraw --dir $DIR --out testimony-$N --for-good --lost 3,4";
-const SETTLE: &str = "rescue settle --dir $DIR testimony-1 testimony-2";
+const SETTLE: &str = "rescue settle --dir $DIR testimony-1 testimony-2 --honest 1,2";
 
 fn cluster() -> (Cluster, Shell) {
     let builder = Cluster::builder().zone(&Zone::new(20)).sites(4);
@@ -154,9 +154,7 @@ fn a_survivor_without_a_witness_counts_only_on_its_administrators_word() {
 }
 
 /// Site 2 is honest, and was down. Site 1 testifies from a copy of its folder and its witness.
-#[test]
-#[should_panic(expected = "last.quill. is lost")]
-fn known_bug_755_a_rescue_notices_a_survivor_that_hides_saved_updates() {
+fn with_a_liar() -> (Cluster, Shell) {
     let (mut cluster, shell) = cluster();
     cluster.kill_all();
     run_script(&shell, "mkdir old; cp -a --parents site-1 witnesses/site-1-* old");
@@ -166,6 +164,24 @@ fn known_bug_755_a_rescue_notices_a_survivor_that_hides_saved_updates() {
     cluster.kill_all();
     run_script(&shell, "rm -r site-1; cp -a old/* .");
     at_both(&shell, WITHDRAW);
+    (cluster, shell)
+}
+
+/// Bug 755.
+#[test]
+fn no_estate_is_settled_in_silence_with_a_survivor_that_may_hide_saved_updates() {
+    let (_cluster, shell) = with_a_liar();
+    let settle = "rescue settle --dir $DIR testimony-1 testimony-2 --not-restored 1,2";
+    for statement in ["", "--honest 2"] {
+        shell.at(2).fail(&format!("{settle} {statement}"), "the estate may lack saved updates");
+    }
+    assert!(!shell.folder.join("site-2/rescue/estate").exists());
+}
+
+#[test]
+#[should_panic(expected = "last.quill. is lost")]
+fn known_bug_755_a_rescue_notices_a_liar_that_the_operators_call_honest() {
+    let (cluster, shell) = with_a_liar();
     at_both(&shell, &format!("{SETTLE} --not-restored 1,2"));
     assert_renewal_has(&cluster, &shell, "last.quill.");
 }

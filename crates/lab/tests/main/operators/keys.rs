@@ -114,7 +114,7 @@ fn survivors_cannot_renew_with_algorithm_13_and_found_a_cluster_under_the_same_k
     cluster.kill_all();
     let at_both = |command: &str| [1, 2].map(|site| shell.at(site).succeed(command));
     at_both("rescue withdraw --dir $DIR --out testimony-$N --for-good --lost 3,4");
-    at_both("rescue settle --dir $DIR testimony-*");
+    at_both("rescue settle --dir $DIR --honest 1,2 testimony-*");
     let renewal = "rescue propose-renewal --dir $DIR --signers 1,2 --out renewal.json";
     shell.at(1).fail(renewal, "a key of algorithm 13 signs this zone");
 

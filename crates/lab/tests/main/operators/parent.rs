@@ -150,7 +150,7 @@ fn a_rollover_is_secure_while_the_parent_follows_the_cds_and_a_rescue_keeps_the_
     cluster.kill_all();
     let at_both = |command: &str| [1, 2].map(|site| shell.at(site).succeed(command));
     at_both("rescue withdraw --dir $DIR --out testimony-$N --for-good --lost 3,4");
-    at_both("rescue settle --dir $DIR testimony-*");
+    at_both("rescue settle --dir $DIR --honest 1,2 testimony-*");
     let founding = Founding::new(&shell, "heir");
     founding.approve(&shell.at(1), &step(REFOUND, "rescue propose-founding"));
     at_both(&step(REFOUND, "rescue deal"));

@@ -123,7 +123,7 @@ fn disaster(cluster: &mut Cluster) -> (u64, u32) {
 
 /// Step 1. Gives the survivors' servers.
 fn withdraw(shell: &Shell) -> [Running; 3] {
-    let shell = shell.with("LOST", "1,3,4,6");
+    let shell = shell.with("LOST", "1,3,4,6").with("HONEST", "2,5,7");
     SURVIVORS.map(|site| {
         shell.at(site).succeed(&step(RENEW, "rescue withdraw"));
         if site == SURVIVORS[1] {
@@ -135,6 +135,7 @@ fn withdraw(shell: &Shell) -> [Running; 3] {
 
 /// Step 2.
 fn settle_all(shell: &Shell) {
+    let shell = shell.with("HONEST", "2,5,7");
     let estates = SURVIVORS.map(|site| shell.at(site).succeed(&step(RENEW, "rescue settle")));
     assert!(estates.iter().all(|it| *it == estates[0] && !it.contains("warning")), "{estates:?}");
 }
@@ -281,7 +282,8 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     let second = |command: &str| {
         command.replace("founding.json", "second.json").replace("dealing-", "second-")
     };
-    let propose = second(&step(REFOUND, "rescue propose-founding"));
+    let propose =
+        second(&step(REFOUND, "rescue propose-founding")).replace("--first", "--above-serial 1");
     shell.at(5).fail(&propose, "dealt to before is running");
     let abandon = second(&deal) + " --abandon";
     wardens.drain(4..);
@@ -439,5 +441,5 @@ fn a_survivor_that_cannot_tell_whether_a_new_cluster_serves_refuses() {
 #[test]
 fn a_survivor_that_cannot_tell_what_it_has_signed_settles_no_estate() {
     let (_cluster, shell) = survivor_with_a_bad("rescue/used.json");
-    shell.fail(&step(RENEW, "rescue settle"), "used.json");
+    shell.with("HONEST", "1,2").fail(&step(RENEW, "rescue settle"), "used.json");
 }

@@ -7,6 +7,8 @@ use septet_lab::{
 };
 
 const REFOUND: &str = include_str!("../../../../../docs/runbooks/refound.md");
+/// Step 2, with nothing said of an earlier founding.
+const PROPOSE: &str = "rescue propose-founding --dir $DIR --out founding.json --cards card-*.json";
 
 /// A re-founded cluster, whose folders are `{name}-1` to `{name}-4`.
 pub(super) struct Founding {
@@ -88,12 +90,9 @@ impl Founding {
     }
 }
 
-#[test]
-fn a_later_founding_keeps_what_one_site_or_one_folder_of_a_lost_one_has() {
-    let mut cluster = Cluster::builder().zone(&Zone::new(20)).sites(4).no_restart().start();
-    let (shell, key) = (Shell::of(&cluster), cluster.key_file("r1"));
-    actions::order(&shell, "set-records kept.quill. NS ns.example.");
-    actions::order(&shell, "set-records kept.quill. NS");
+/// Each half of the sites takes the other for lost.
+fn withdraw_all(cluster: &mut Cluster) {
+    let shell = Shell::of(cluster);
     cluster.wait_until_witnesses_vouch(cluster.sites());
     cluster.kill_all();
     for (site, lost) in [(1, "3,4"), (2, "3,4"), (3, "1,2"), (4, "1,2")] {
@@ -101,6 +100,15 @@ fn a_later_founding_keeps_what_one_site_or_one_folder_of_a_lost_one_has() {
         shell.at(site).succeed(&format!("{withdraw} {lost}"));
     }
     (1..=4).for_each(|site| drop(shell.at(site).succeed("rescue settle --dir $DIR testimony-*")));
+}
+
+#[test]
+fn a_later_founding_keeps_what_one_site_or_one_folder_of_a_lost_one_has() {
+    let mut cluster = Cluster::builder().zone(&Zone::new(20)).sites(4).no_restart().start();
+    let (shell, key) = (Shell::of(&cluster), cluster.key_file("r1"));
+    actions::order(&shell, "set-records kept.quill. NS ns.example.");
+    actions::order(&shell, "set-records kept.quill. NS");
+    withdraw_all(&mut cluster);
     let [propose, deal] = ["rescue propose-founding", "rescue deal"].map(|it| step(REFOUND, it));
     let deal_at = |sites: [Site; 2], deal: &str| sites.map(|site| shell.at(site).succeed(deal));
 
@@ -114,7 +122,7 @@ fn a_later_founding_keeps_what_one_site_or_one_folder_of_a_lost_one_has() {
     let (second, abandon) = (Founding::new(&shell, "second"), deal + " --abandon");
     second.approve(&shell.at(3), &propose);
     let (code, refusal) = shell.at(2).run(&abandon);
-    second.approve(&shell.at(1), &propose);
+    second.approve(&shell.at(1), &format!("{PROPOSE} --above-serial 1"));
     deal_at([1, 2], &abandon);
     first.lose(&mut wardens, 0);
     let (mut wardens, second_serial) = second.serve(2, &key);
@@ -151,6 +159,73 @@ fn a_later_founding_keeps_what_one_site_or_one_folder_of_a_lost_one_has() {
     assert!(printed.contains("the registry's own"), "{printed}");
 }
 
+/// Sites 1 and 2 found a cluster, which saves an update and is lost. Sites 3 and 4 know nothing of it.
+fn missed_founding() -> Cluster {
+    let mut cluster = Cluster::builder().zone(&Zone::new(20)).sites(4).no_restart().start();
+    withdraw_all(&mut cluster);
+    let first = Founding::new(&Shell::of(&cluster), "first");
+    first.approve(&first.shell.at(1), &step(REFOUND, "rescue propose-founding"));
+    (1..=2).for_each(|site| drop(first.shell.at(site).succeed(&step(REFOUND, "rescue deal"))));
+    let (mut wardens, _) = first.serve(1, &cluster.key_file("r1"));
+    first.lose(&mut wardens, 0);
+    cluster
+}
+
+/// Bug 366.
+#[test]
+fn survivors_that_have_missed_a_founding_propose_no_second_in_silence() {
+    let cluster = missed_founding();
+    let second = Founding::new(&Shell::of(&cluster), "second");
+    fs::remove_file(second.shell.folder.join("founding.json")).unwrap();
+    second.shell.at(3).fail(PROPOSE, "other survivors may have founded");
+    second.shell.at(3).fail(&format!("{PROPOSE} --first --from first-1"), "--above-serial");
+}
+
+#[test]
+#[should_panic(expected = "the saved name first is lost")]
+fn known_bug_366_a_founding_that_is_wrongly_called_the_first_keeps_the_earlier_ones_updates() {
+    let cluster = missed_founding();
+    let second = Founding::new(&Shell::of(&cluster), "second");
+    second.approve(&second.shell.at(3), &step(REFOUND, "rescue propose-founding"));
+    (3..=4).for_each(|site| drop(second.shell.at(site).succeed(&step(REFOUND, "rescue deal"))));
+    let _wardens = second.serve(3, &cluster.key_file("r1"));
+    second.assert_has(&["second", "first"]);
+}
+
+/// Bug 366. The last site's store is as if it had been too slow for `last.quill.`.
+#[test]
+fn a_later_founding_keeps_the_updates_that_a_running_site_has_not_sealed() {
+    let (cluster, first, mut wardens) = founded_again();
+    let (shell, key) = (first.shell.at(1), cluster.key_file("r1"));
+    let run = |site| shell.spawn(&format!("site run --dir first-{site} --refresh off"));
+    first.lose(&mut wardens, 0);
+    estates::run_script(&shell, "cp -a first-1 old");
+    wardens.extend((1..=4).map(run));
+    let sites = shell.wait_until_all_serve("first-cluster.json");
+    // So site 1 votes for the block.
+    first.lose(&mut wardens, 3);
+    assert_eq!(shell.update("first-cluster.json", &key, &add("last")).0, Some(0));
+    first.lose(&mut wardens, 0);
+    let script =
+        "rm -r first-1/data/1/steps; cp -a old/data/1/steps old/data/1/seal-* first-1/data/1
+        cp -a old/secrets/1/mark first-1/secrets/1";
+    estates::run_script(&shell, script);
+
+    let second = Founding::new(&first.shell, "second");
+    let propose = format!("{PROPOSE} --above-serial 1");
+    wardens.push(run(1));
+    wait_until("it has loaded its zone", || {
+        septet_client::status_of(&sites.replicas[0]).is_some_and(|it| it.height > 0)
+    });
+    second.approve(&shell, &propose);
+    for site in [1, 2] {
+        first.shell.at(site).succeed(&(step(REFOUND, "rescue deal") + " --abandon"));
+    }
+    first.lose(&mut wardens, 0);
+    let _wardens = second.serve(2, &key);
+    second.assert_has(&["first", "second", "last"]);
+}
+
 /// Sites 3 and 4 are lost, and sites 1 and 2 found a cluster that saves `first.quill.`. No old site runs.
 fn founded_again() -> (Cluster, Founding, Vec<Running>) {
     founded_again_after(|_| {})
@@ -163,7 +238,7 @@ fn founded_again_after(before_dealing: fn(&Shell)) -> (Cluster, Founding, Vec<Ru
     cluster.kill_all();
     let at_both = |command: &str| [1, 2].map(|site| shell.at(site).succeed(command));
     at_both("rescue withdraw --dir $DIR --out testimony-$N --for-good --lost 3,4");
-    at_both("rescue settle --dir $DIR testimony-*");
+    at_both("rescue settle --dir $DIR --honest 1,2 testimony-*");
     let first = Founding::new(&shell, "first");
     first.approve(&shell.at(1), &step(REFOUND, "rescue propose-founding"));
     before_dealing(&shell);
@@ -215,7 +290,7 @@ fn a_later_founding_waits_out_the_lost_one_and_takes_no_earlier_remains_for_its(
     first.lose(&mut wardens, 0);
     let (shell, second) = (first.shell.at(1), Founding::new(&first.shell, "second"));
     let propose = step(REFOUND, "rescue propose-founding");
-    second.approve(&shell, &format!("{propose} --from first-1"));
+    second.approve(&shell, &format!("{PROPOSE} --from first-1 --above-serial 1"));
     let began = std::time::Instant::now();
     estates::run_script(&shell, "touch -d '54 seconds ago' founding.json");
     shell.succeed(&(step(REFOUND, "rescue deal") + " --abandon"));
@@ -265,7 +340,7 @@ fn a_share_is_erased_after_its_successor_has_been_rescued_too() {
         let withdraw = "rescue withdraw --dir $DIR --out testimony-$N --for-good --lost 3,4";
         wait_until("all their ports are closed", || shell.at(site).run(withdraw).0 == Some(0));
     }
-    at_both("rescue settle --dir $DIR testimony-* --not-restored 1,2");
+    at_both("rescue settle --dir $DIR testimony-* --honest 1,2 --not-restored 1,2");
     let second = Founding::new(shell, "second");
     second.approve(&shell.at(1), &step(REFOUND, "rescue propose-founding"));
     at_both(&step(REFOUND, "rescue deal"));

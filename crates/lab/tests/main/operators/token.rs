@@ -239,7 +239,9 @@ fn a_key_that_was_made_in_a_token_takes_a_site_over_and_signs_its_testimony() {
     for survivor in &survivors {
         assert!(!survivor.succeed(&withdraw).contains("the replica's key"));
     }
-    survivors[1].succeed(&(step(RENEW, "rescue settle") + " --not-restored 1"));
+    survivors[1]
+        .with("HONEST", "1,2")
+        .succeed(&(step(RENEW, "rescue settle") + " --not-restored 1"));
 }
 
 /// Site 2 moves to a machine with other ports, and site 1 must then reach it.

@@ -1,6 +1,6 @@
 //! Gathers what is left of a re-founded cluster that is lost too, for the next founding.
 //!
-//! Rule: no founding is proposed or dealt that starts behind a version which a site in reach or a
+//! Rule: no founding is proposed or dealt that starts behind a version or a block which a site in reach or a
 //! given folder holds. The proposer and each dealer look for themselves, and keep the newest that
 //! they have found in `rescue/salvage`.
 
@@ -76,6 +76,8 @@ struct Search<'a> {
     cards: Vec<SiteCard>,
     newest: Option<(Summary, State)>,
     tail: Tail,
+    /// The HTTP addresses of the running sites that have added to that.
+    tails_from: BTreeSet<SocketAddr>,
     /// What the given folders have from a rescue of their own cluster.
     renewals: Vec<Version>,
 }
@@ -166,12 +168,19 @@ impl<'a> Search<'a> {
         if let Some(Seal { claim, .. }) = testified {
             (own.height, own.time_ms, own.serial) = (claim.height, claim.time_ms, claim.serial);
         }
-        let (cards, newest, tail, renewals) = Default::default();
-        Self { scratch_file, estate, own, cards, newest, tail, renewals }
+        let (cards, newest, tail, tails_from, renewals) = Default::default();
+        Self { scratch_file, estate, own, cards, newest, tail, tails_from, renewals }
     }
 
     fn state_after(&self, summary: &Summary, sealed: &State) -> Result<State> {
-        self.tail.execute(summary, sealed).unwrap_or_else(|| Ok(sealed.clone()))
+        self.tail.execute(summary, sealed).unwrap_or_else(|| {
+            ensure!(
+                self.tail.blocks.values().all(|block| block.height <= sealed.height()),
+                "an earlier founding has left blocks that may hold saved updates, and only its \
+                 genesis file can verify them: give that too with --from"
+            );
+            Ok(sealed.clone())
+        })
     }
 
     /// A renewal has the updates of testimonies that may be lost by now. No block can follow it, so it

@@ -4,11 +4,13 @@ use super::{Rivals, Search, served};
 use crate::{process::note, roster};
 use anyhow::{Result, bail, ensure};
 use septet_client::ReplicaEntry;
-use septet_ledger::{Status, Summary};
+use septet_ledger::{Status, Summary, rescue::Unsealed};
+use septet_zone::Claim;
 use std::{cmp::Reverse, collections::BTreeSet, net::SocketAddr};
 
 impl Search<'_> {
-    /// Fetches the newest version in reach. Fails if a site claims a later one than is to be had.
+    /// Fetches the newest version in reach, and the blocks after it. Fails if a site claims a later
+    /// version than is to be had, or keeps its blocks.
     pub(super) fn ask_sites(&mut self, without: &[SocketAddr]) -> Result<()> {
         let (cluster, key) = (self.estate.cluster(), self.estate.key());
         let dnskey = key.dnskey_text(&cluster.origin);
@@ -18,6 +20,7 @@ impl Search<'_> {
             self.add_cards(roster.cards());
         }
         let (mut done, mut failures) = (BTreeSet::from_iter(without.iter().copied()), Vec::new());
+        let mut withheld = Vec::new();
         loop {
             let mut sites = roster::sites_at(cluster, &self.cards);
             sites.replicas.retain(|site| done.insert(site.http_address()));
@@ -29,6 +32,12 @@ impl Search<'_> {
             reports.retain(|(report, _)| report.height > self.own.height);
             reports.sort_by_key(|(report, _)| Reverse(report.height));
             for (report, site) in reports {
+                // The blocks come first, since the site drops them when it stores a later version.
+                if let Err(error) = self.fetch_tail(&site)
+                    && self.is_beyond(&report, None)
+                {
+                    withheld.push((site.clone(), error));
+                }
                 match self.fetch(&site) {
                     Ok(()) => {}
                     Err(error) if error.is::<Rivals>() => {
@@ -51,10 +60,19 @@ impl Search<'_> {
                 address = site.http_address()
             );
         }
+        if let Some((site, error)) = withheld.first() {
+            bail!(
+                "site {} at {address} may hold saved updates that were never sealed, and does not \
+                 hand them over ({error}). Add this machine to its export_to, or stop it and give its \
+                 folder with --from. To give them up, add --without {address}",
+                site.id,
+                address = site.http_address()
+            );
+        }
         Ok(())
     }
 
-    /// Fails if an earlier founding still saves updates, or serves a later version than was found.
+    /// Fails if an earlier founding still saves updates, or has a site that answers only queries.
     ///
     /// Rule: a closed port shows nothing. DNS is the one port that a site's firewall leaves open to all.
     pub(super) fn check_dns_ports(&self, without: &[SocketAddr]) -> Result<()> {
@@ -77,9 +95,12 @@ impl Search<'_> {
         for (it, site) in served.iter().filter(|it| !without.contains(&it.1.http_address())) {
             let (height, revision) = (it.seal.claim.height, it.seal.claim.revision());
             let (serial, pending_versions) = (Some(revision.serial), revision.pending);
+            let report = Status { height, serial, pending_versions, ..Status::default() };
+            let keeps_tail =
+                self.is_beyond(&report, None) && !self.tails_from.contains(&site.http_address());
             ensure!(
-                !self.lacks(&Status { height, serial, pending_versions, ..Status::default() }),
-                "site {} serves serial {revision} at {}, and does not hand that version over. Open its \
+                !self.lacks(&report) && !keeps_tail,
+                "site {} serves serial {revision} at {}, and does not hand its updates over. Open its \
                  HTTP port to this machine, or stop it and give its folder with --from. To give those \
                  updates up, add --without {}",
                 site.id,
@@ -87,6 +108,16 @@ impl Search<'_> {
                 site.http_address()
             );
         }
+        Ok(())
+    }
+
+    fn fetch_tail(&mut self, site: &ReplicaEntry) -> Result<()> {
+        // A liar can take an hour over each request, and the operator must know whom to leave out.
+        note(format_args!("asking site {} at {} for its data", site.id, site.http_address()));
+        let Unsealed { genesis, blocks, certificates } = septet_client::salvage::unsealed(site)?;
+        self.tail.genesis_files.insert(genesis);
+        self.add_log(blocks, certificates);
+        self.tails_from.insert(site.http_address());
         Ok(())
     }
 
@@ -102,17 +133,20 @@ impl Search<'_> {
             self.newest.as_ref().is_none_or(is_news)
                 && self.estate.is_succeeded_by(theirs, self.own.height)
         };
-        // A liar can take an hour over this, and the operator must know whom to leave out.
-        note(format_args!("asking site {} at {} for its version", site.id, site.http_address()));
         let (summary, tries) = septet_client::salvage::fetch(site, may_be_newer)?;
         self.add_version(summary, tries)
     }
 
+    fn lacks(&self, report: &Status) -> bool {
+        self.is_beyond(report, self.newest.as_ref().map(|it| it.0.seal.claim))
+    }
+
+    /// Whether a site has more than the estate, and than any version with this `claim`.
+    ///
     /// The height of an idle cluster rises too, so only another revision shows a loss. A founding
     /// can leap so far that its serial seems earlier.
-    fn lacks(&self, report: &Status) -> bool {
+    fn is_beyond(&self, report: &Status, claim: Option<Claim>) -> bool {
         let settled = (self.estate.state().height(), self.estate.revision());
-        let claim = self.newest.as_ref().map(|it| it.0.seal.claim);
         let (height, own) = claim.map_or(settled, |it| (it.height, it.revision()));
         let is_higher = report.height > height;
         let is_news = |serial| {

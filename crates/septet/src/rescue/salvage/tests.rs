@@ -1,5 +1,5 @@
 use super::*;
-use septet_ledger::{Status, operators::Action, testing::Log};
+use septet_ledger::{Status, operators::Action, rescue::Unsealed, testing::Log};
 use septet_zone::Claim;
 use std::{
     io::{BufRead, BufReader, Write},
@@ -25,6 +25,16 @@ fn site(log: &Log, height: u64, summary: Summary, version: &Version) -> SiteCard
 }
 
 fn site_with(log: &Log, status: Status, summary: Summary, version: &Version) -> SiteCard {
+    site_with_tail(log, status, summary, version, borsh::to_vec(&Unsealed::default()).unwrap())
+}
+
+fn site_with_tail(
+    log: &Log,
+    status: Status,
+    summary: Summary,
+    version: &Version,
+    tail: Vec<u8>,
+) -> SiteCard {
     let status = serde_json::to_vec(&Status { id: 3, ..status }).unwrap();
     let mut state = borsh::to_vec(&summary).unwrap();
     version.state().zone.write_to(&mut state).unwrap();
@@ -35,7 +45,11 @@ fn site_with(log: &Log, status: Status, summary: Summary, version: &Version) -> 
         for mut stream in listener.incoming().flatten() {
             let lines = BufReader::new(&stream).lines().map_while(Result::ok);
             let request = String::from_iter(lines.take_while(|line| !line.is_empty()));
-            let body = if request.contains("/state") { &state } else { &status };
+            let body = match () {
+                _ if request.contains("/state") => &state,
+                _ if request.contains("/unsealed") => &tail,
+                _ => &status,
+            };
             let length = body.len();
             let head = format!("HTTP/1.0 200 OK\r\nContent-Length: {length}\r\n\r\n");
             let _may_have_hung_up = stream.write_all(&[head.as_bytes(), body].concat());
@@ -172,4 +186,28 @@ fn a_founding_goes_back_from_an_active_key_only_once_the_parent_has_the_old_ds()
     let mandate = heir.mandate(Action::RetireKey { tag: new.id().tag, ds_ttl_s: 60 });
     heir.append(|block| block.mandates.push(mandate));
     assert_eq!(passes(&heir), [false, false, true], "the key has only left the CDS");
+}
+
+/// Bug 366. So does a site of release 0.1.0, one that stands in, and one that has withdrawn.
+#[test]
+fn a_site_that_hands_over_only_what_it_has_sealed_must_be_stopped_or_given_up() {
+    let mut log = Log::serving(1, 0);
+    let version = founding(&mut log, 1, 0);
+    let status = Status { height: version.height(), ..Status::default() };
+    let cards = [site_with_tail(&log, status, version.summary(), &version, Vec::new())];
+    assert!(found(&log, &cards, &[]).unwrap_err().to_string().contains("never sealed"));
+    assert_eq!(found(&log, &cards, &cards).unwrap(), None);
+}
+
+/// Bug 1260. A testimony has no genesis file.
+#[test]
+fn blocks_that_cannot_be_verified_are_not_dropped_in_silence() {
+    let mut log = Log::serving(1, 0);
+    let (estate, mut heir) = (log.estate(), log.successor());
+    heir.sign_zone();
+    let (sealed, mut search) = (newest(&heir), Search::new(&estate, None, PathBuf::new()));
+    assert!(search.state_after(&sealed.summary(), sealed.state()).is_ok());
+    heir.append(|_| {});
+    search.add_log([heir.blocks.last().unwrap().block().clone().into()], []);
+    assert!(search.state_after(&sealed.summary(), sealed.state()).is_err());
 }

@@ -106,8 +106,10 @@ fn a_guards_state_still_shows_a_rollback() {
 #[test]
 fn a_rescue_that_the_old_release_began_goes_on() {
     let (_ports, machine) = (take_ports(), unpack("withdrawn"));
-    let settled = machine
-        .succeed("rescue settle --dir c/site-2 --not-restored 1,2 c/testimony-1 c/testimony-2");
+    let settled = machine.succeed(
+        "rescue settle --dir c/site-2 --honest 1,2 --not-restored 1,2 \
+ c/testimony-1 c/testimony-2",
+    );
     assert!(settled.contains(machine.read("c/settled.txt").lines().last().unwrap()), "{settled}");
     machine.succeed("rescue propose-renewal --dir c/site-1 --signers 1,2 --out renewal.json");
     approve(&machine, "renewal.json");

@@ -46,7 +46,7 @@ fn a_rescue_never_takes_a_lost_history_for_being_higher() {
         let has = |label: &[u8]| estate.windows(label.len()).any(|part| part == label);
         assert!(has(b"\x05newer") && !has(b"\x05saved"), "{printed}");
     };
-    expect_new_history(1, "settle t1 t2");
+    expect_new_history(1, "settle t1 t2 --honest 1,2");
     for (settle, why) in [("settle t2 t4", "two histories"), ("settle t1 t2", "another history")] {
         let (is_done, printed) = rescue(&cluster, 4, settle);
         assert!(!is_done && printed.contains(why), "{printed}");
