@@ -43,7 +43,7 @@ a snapshot is from before that site's own last recovery, or before four recoveri
 
 If one of the three still has its keys, its vote is enough. But it must know that the other two have lost theirs and are not merely cut off, and they have no key in the roster to say so with.
 That case is now mended. Once a warden has found its incarnation unfit, its candidate says so, and shows its ticket, which the site key has signed. The log must still have use for that ticket, so an old theft gains nothing.
-Such a site counts among the lost, so the rule is the same, and the model already has lost sites that never rejoin. It costs one new reply, which a waiting replica of release 0.1.0 cannot read.
+Such a site counts among the lost, so the rule is the same. The model has such sites (`--keyless`), and even lets them vote on. It finds no fork beside honest sites, and finds one if the keyless, the lost and the hostile are a quorum. It costs one new reply, which a waiting replica of release 0.1.0 cannot read.
 The test is `one_site_that_has_kept_its_keys_rejoins_beside_two_that_have_lost_theirs`.
 
 If none has its keys, no change to the rejoin can mend it. Only four valid keys are left, a certificate needs five, and only a certificate can name new keys. So the cure must name them outside the log, on the word of four sites and three site keys.

@@ -5,9 +5,17 @@
 //! has two epochs, and follows every vote in two views: the one that it checks, and the one that ends
 //! the first epoch. In the others a site only gives up. A hostile site casts every vote there is,
 //! and says whatever lets a replica rejoin. A loss takes all votes, and no mark is left of them.
+//! A replica rejoins in either epoch: in the second once it can have executed the end of the first.
 
 use crate::Outcome;
 use stateright::{Model, Property};
+
+/// What a search reaches if the first epoch can have two views.
+pub const INTO_THE_NEXT_EPOCH: &str = "a replica that has rejoined votes in the next epoch";
+/// The case of bug 352.
+pub const AFTER_A_HANDOVER: &str = "a replica rejoins after a handover, where it has lost a vote";
+/// The case of bug 24's lost keys.
+pub const ON_A_CANDIDATES_WORD: &str = "a replica may rejoin on a candidate's word";
 
 /// An epoch, and a view of it.
 type Round = (usize, u8);
@@ -27,6 +35,10 @@ pub enum Mutant {
     NullifiesEarlierViews,
     /// It votes to nullify the first view of the next epoch, whenever that began.
     TrustsNextEpoch,
+    /// In the second epoch, a replaced incarnation's word that it has lost its votes stands for its successor.
+    HeedsReplacedIncarnation,
+    /// One that has rejoined in the second epoch takes it that it cannot have voted there before.
+    VotesAfterHandover,
 }
 
 /// One search.
@@ -41,7 +53,11 @@ pub struct Scenario {
     /// How many may lose their votes.
     #[arg(long, default_value_t = 1)]
     pub lost: usize,
-    /// They may lose them again after they have rejoined.
+    /// How many others are said by their candidates to have lost their keys. They never rejoin, but may
+    /// get their own folders back at any time, and so vote as sound sites do.
+    #[arg(long, default_value_t = 0)]
+    pub keyless: usize,
+    /// The lost ones may lose their votes again after they have rejoined.
     #[arg(long)]
     pub again: bool,
     /// How many of the others have a new incarnation in the second epoch.
@@ -81,6 +97,7 @@ enum Kind {
     /// Its successor votes in the second epoch, and it may hear nothing of that.
     Replaced,
     MayLose,
+    Keyless,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -88,8 +105,8 @@ enum Health {
     Sound,
     Waiting,
     /// It collects the standings for this view. One replica does so at a time.
-    Asking(u8),
-    Rejoined(u8),
+    Asking(Round),
+    Rejoined(Round),
 }
 
 /// A site that is not hostile.
@@ -120,7 +137,7 @@ pub struct State {
 pub enum Step {
     Vote(Round, Vote),
     Lose,
-    Ask(u8),
+    Ask(Round),
     Answer,
     Rejoin,
 }
@@ -151,7 +168,7 @@ impl State {
         (1..=self.last.1 + 1).map(|view| (0, view)).chain(second)
     }
 
-    fn asked_view(&self) -> Option<u8> {
+    fn asked_view(&self) -> Option<Round> {
         self.sites
             .iter()
             .find_map(|it| if let Health::Asking(view) = it.health { Some(view) } else { None })
@@ -246,11 +263,15 @@ impl Scenario {
     fn may_vote_again(
         &self,
         state: &State,
-        rejoined: u8,
+        (rejoined_epoch, rejoined): Round,
         (epoch, view): Round,
         vote: Vote,
     ) -> bool {
         match (epoch, vote) {
+            (0, _) if rejoined_epoch == 1 => false,
+            _ if rejoined_epoch == 1 => {
+                vote == Vote::Nullify || self.is(Mutant::VotesAfterHandover)
+            }
             (0, Vote::Nullify) => view >= rejoined || self.is(Mutant::NullifiesEarlierViews),
             (0, _) => view > rejoined + u8::from(!self.is(Mutant::VotesInNextView)),
             _ if self.is(Mutant::TrustsNextEpoch) => vote == Vote::Nullify,
@@ -259,7 +280,10 @@ impl Scenario {
     }
 
     /// Whether `site` says that it has given up `view` and got no further.
-    fn stands_in(&self, site: &Site, view: u8) -> bool {
+    fn stands_in(&self, state: &State, site: &Site, round @ (epoch, view): Round) -> bool {
+        if epoch == 1 {
+            return state.slot(round).is_some_and(|slot| site.journal.has(slot, Vote::Nullify));
+        }
         let Votes { reached: [reached, in_next_epoch], has_given_up, .. } = site.journal;
         (reached == view || reached > view && self.is(Mutant::TakesLaterViews))
             && (has_given_up || self.is(Mutant::StandsWithoutGivingUp))
@@ -278,11 +302,17 @@ impl Scenario {
             (Step::Lose, Health::Rejoined(_)) => self.again,
             (Step::Ask(_), Health::Waiting) => state.asked_view().is_none(),
             (Step::Answer, Health::Sound | Health::Rejoined(_)) => {
-                state.asked_view().is_some_and(|view| self.stands_in(site, view))
+                state.asked_view().is_some_and(|view| self.stands_in(state, site, view))
             }
             // One that has rejoined may have said before that it had lost votes.
-            (Step::Rejoin, Health::Asking(_)) => {
-                let silent = count(|it| it.health == Health::Sound && !it.has_answered);
+            (Step::Rejoin, Health::Asking((epoch, _))) => {
+                let heeds_replaced = epoch == 1 && self.is(Mutant::HeedsReplacedIncarnation);
+                let is_silent = |it: &&Site| match it.kind {
+                    Kind::Keyless => false,
+                    Kind::Replaced if heeds_replaced => false,
+                    _ => it.health == Health::Sound && !it.has_answered,
+                };
+                let silent = state.sites.iter().filter(is_silent).count();
                 silent <= usize::from(self.is(Mutant::PassesOverSilentSite))
                     && count(|it| it.has_answered) + self.hostile >= 2 * self.faults
             }
@@ -322,9 +352,13 @@ impl Model for Scenario {
     type Action = (usize, Step);
 
     fn init_states(&self) -> Vec<State> {
-        let sound = 3 * self.faults + 1 - self.hostile - self.lost - self.newcomers;
-        let kinds =
-            [(Kind::Sound, sound), (Kind::Replaced, self.newcomers), (Kind::MayLose, self.lost)];
+        let sound = 3 * self.faults + 1 - self.hostile - self.lost - self.keyless - self.newcomers;
+        let kinds = [
+            (Kind::Sound, sound),
+            (Kind::Replaced, self.newcomers),
+            (Kind::MayLose, self.lost),
+            (Kind::Keyless, self.keyless),
+        ];
         let kinds = kinds.into_iter().flat_map(|(kind, count)| std::iter::repeat_n(kind, count));
         let (health, ever, journal) = (Health::Sound, Votes::default(), Votes::default());
         let sites = Vec::from_iter(kinds.map(|kind| Site {
@@ -347,8 +381,11 @@ impl Model for Scenario {
     fn actions(&self, state: &State, actions: &mut Vec<(usize, Step)>) {
         let votes = [Vote::NotarizeOne, Vote::NotarizeOther, Vote::Nullify, Vote::Finalize];
         let votes = state.rounds().flat_map(|round| votes.map(|vote| Step::Vote(round, vote)));
-        let others =
-            (1..=state.last.1 + 1).map(Step::Ask).chain([Step::Lose, Step::Answer, Step::Rejoin]);
+        let others = state
+            .rounds()
+            .filter(|it| it.0 == 0 || self.has_begun(state, *it))
+            .map(Step::Ask)
+            .chain([Step::Lose, Step::Answer, Step::Rejoin]);
         for step in votes.chain(others) {
             let sites =
                 state.sites.iter().enumerate().filter(|(_, site)| self.allows(state, site, step));
@@ -366,13 +403,22 @@ impl Model for Scenario {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always("a view is decided once", Self::is_decided_once),
-            Property::<Self>::sometimes(
-                "a replica that has rejoined votes in the next epoch",
-                |_, state| {
-                    let has_rejoined = |site: &&Site| matches!(site.health, Health::Rejoined(_));
-                    state.sites.iter().filter(has_rejoined).any(|site| site.journal.reached[1] > 0)
-                },
-            ),
+            Property::<Self>::sometimes(INTO_THE_NEXT_EPOCH, |_, state| {
+                let has_rejoined = |site: &&Site| matches!(site.health, Health::Rejoined((0, _)));
+                state.sites.iter().filter(has_rejoined).any(|site| site.journal.reached[1] > 0)
+            }),
+            Property::<Self>::sometimes(AFTER_A_HANDOVER, |_, state| {
+                let has_rejoined = |site: &&Site| matches!(site.health, Health::Rejoined((1, _)));
+                state
+                    .sites
+                    .iter()
+                    .filter(has_rejoined)
+                    .any(|site| site.ever.has(0, Vote::NotarizeOne))
+            }),
+            Property::<Self>::sometimes(ON_A_CANDIDATES_WORD, |model, state| {
+                state.sites.iter().any(|site| model.allows(state, site, Step::Rejoin))
+                    && state.sites.iter().any(|it| it.kind == Kind::Keyless && !it.has_answered)
+            }),
         ]
     }
 }

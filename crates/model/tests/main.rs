@@ -154,25 +154,41 @@ mod key {
 
 mod rejoin {
     use clap::ValueEnum;
-    use septet_model::rejoin::{Mutant, Scenario};
+    use septet_model::rejoin::{
+        AFTER_A_HANDOVER, INTO_THE_NEXT_EPOCH, Mutant, ON_A_CANDIDATES_WORD, Scenario,
+    };
 
     const THREADS: usize = 4;
     const BESIDE_A_LIAR: Scenario = Scenario {
         faults: 1,
         hostile: 1,
         lost: 1,
+        keyless: 0,
         again: false,
         newcomers: 1,
         views: 2,
         mutant: None,
     };
 
+    #[track_caller]
+    fn assert_holds(scenario: Scenario, reached: &[&str]) {
+        let outcome = scenario.search(THREADS);
+        assert_eq!((outcome.broken, &outcome.reached[..]), (None, reached));
+    }
+
     #[test]
     fn no_view_is_decided_twice_while_the_lost_and_the_hostile_are_no_quorum() {
-        let outcome = BESIDE_A_LIAR.search(THREADS);
-        assert_eq!((outcome.broken, outcome.reached.len()), (None, 1));
-        let two_lost = Scenario { hostile: 0, lost: 2, views: 1, ..BESIDE_A_LIAR };
-        assert_eq!(two_lost.search(THREADS).broken, None);
+        assert_holds(BESIDE_A_LIAR, &[INTO_THE_NEXT_EPOCH, AFTER_A_HANDOVER]);
+        assert_holds(
+            Scenario { hostile: 0, lost: 2, views: 1, ..BESIDE_A_LIAR },
+            &[AFTER_A_HANDOVER],
+        );
+    }
+
+    #[test]
+    fn nor_beside_a_site_that_has_lost_its_keys() {
+        let reached = [INTO_THE_NEXT_EPOCH, AFTER_A_HANDOVER, ON_A_CANDIDATES_WORD];
+        assert_holds(Scenario { hostile: 0, keyless: 1, ..BESIDE_A_LIAR }, &reached);
     }
 
     #[test]
