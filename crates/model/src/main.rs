@@ -101,13 +101,27 @@ struct KeyOptions {
     /// Switch this Rule off.
     #[arg(long)]
     without: Vec<Fix>,
+    /// A theft at a site that is cut off counts only from the present key period on.
+    #[arg(long)]
+    late_thefts: bool,
+    /// Let such a site erase its secrets.
+    #[arg(long)]
+    erasure: Option<key::Erasure>,
 }
 
 impl KeyOptions {
     fn scenario(self) -> key::Scenario {
-        let Self { faults, resharings, absences, tickets, spare_keys, without } = self;
-        let (faults, promises) = (faults.into(), key::Promise::ALL);
-        key::Scenario { faults, resharings, absences, tickets, spare_keys, without, promises }
+        key::Scenario {
+            faults: self.faults.into(),
+            resharings: self.resharings,
+            absences: self.absences,
+            tickets: self.tickets,
+            spare_keys: self.spare_keys,
+            without: self.without,
+            late_thefts: self.late_thefts,
+            erasure: self.erasure,
+            promises: key::Promise::ALL,
+        }
     }
 }
 

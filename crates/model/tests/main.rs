@@ -79,7 +79,7 @@ mod warden {
 }
 
 mod key {
-    use septet_model::key::{Fix, Promise, Scenario};
+    use septet_model::key::{Erasure, Fix, Promise, Scenario};
 
     const THREADS: usize = 4;
 
@@ -92,6 +92,8 @@ mod key {
             tickets: 2,
             spare_keys: 1,
             without,
+            late_thefts: false,
+            erasure: None,
             promises,
         }
     }
@@ -149,6 +151,21 @@ mod key {
     fn a_site_without_a_share_can_leave_a_quorum_unable_to_sign() {
         assert!(finds_attack(&[Fix::DealsUnderLastKey], &[Promise::AnyQuorumRecovers]));
         assert!(finds_attack(&[Fix::ErasesOnlyWhenSealed], &[Promise::AnyQuorumRecovers]));
+    }
+
+    /// Bug 761.
+    #[test]
+    fn erasing_at_a_site_that_is_cut_off_loses_the_key_and_only_a_lease_keeps_it_secret() {
+        let holds = |erasure| {
+            [&[Promise::KeyIsSecret], &[Promise::KeyIsKept]].map(|promises| {
+                let size = Scenario { resharings: 2, absences: 3, spare_keys: 3, ..four_sites() };
+                let scenario = Scenario { late_thefts: true, erasure, promises, ..size };
+                scenario.search(THREADS).broken.is_none()
+            })
+        };
+        assert_eq!(holds(None), [false, true]);
+        assert_eq!(holds(Some(Erasure::Timeout)), [false, false]);
+        assert_eq!(holds(Some(Erasure::Lease)), [true, false]);
     }
 }
 

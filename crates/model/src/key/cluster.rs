@@ -5,7 +5,7 @@
 //! pinned it, and votes in the period that such a resharing begins. So a set of resharings says all
 //! that a site's secrets, or a thief's loot, are good for.
 
-use super::{Fix, Scenario};
+use super::{Erasure, Fix, Scenario};
 use std::fmt;
 
 /// A set of resharings.
@@ -121,6 +121,8 @@ pub enum Step {
     Seal,
     /// The site goes down, or is cut off.
     Leave(usize),
+    /// It erases its secrets meanwhile, if the scenario has an [`Erasure`].
+    Erase(usize),
     /// It comes back, and stores the newest seal.
     Return(usize),
     /// It logs new period keys.
@@ -187,7 +189,12 @@ impl Cluster {
         let has_share = |it: &Site| it.presence != Presence::Away && it.secrets.has(self.sealed);
         let has_quorum = self.count(has_share) >= scenario.quorum();
         let can_log = has_quorum && self.sealed == self.period();
+        let is_unerased =
+            |it: &Site| it.presence == Presence::Away && it.secrets != Resharings::default();
+        let awaits_lease = scenario.erasure == Some(Erasure::Lease) && self.count(is_unerased) > 0;
         match step {
+            Step::Finish | Step::Seal if awaits_lease => false,
+            Step::Erase(site) => scenario.erasure.is_some() && is_unerased(&self.sites[site]),
             Step::Ticket(site) => can_log && self.sites[site].presence != Presence::Away,
             Step::Open => can_log && !self.is_open && self.count(|it| it.waiting.is_some()) > 0,
             Step::TimeOut => can_log && self.is_open,
@@ -241,9 +248,10 @@ impl Cluster {
             }
             Step::Seal => self.sealed = self.period(),
             Step::Leave(site) => self.sites[site].presence = Presence::Away,
+            Step::Erase(site) => self.sites[site].secrets = Resharings::default(),
             Step::Return(site) => self.sites[site].presence = Presence::Back,
             Step::LogKeys(site) => self.sites[site].presence = Presence::Current,
-            Step::BreakIn { site, with_candidate } => self.break_in(site, with_candidate),
+            Step::BreakIn { site, with_candidate } => self.break_in(scenario, site, with_candidate),
             Step::ForgedTicket(site) => self.sites[site].waiting = Some(Holder::Thief),
             Step::FalseBlock(site) => {
                 // The site signs what the block says. If the block opens a resharing, it may deal.
@@ -275,10 +283,12 @@ impl Cluster {
 
     /// A theft counts from the oldest key period whose secrets the site still has. Abandoned
     /// resharings count only at a site that has raised the alert for a reused key.
-    fn break_in(&mut self, index: usize, with_candidate: bool) {
+    fn break_in(&mut self, scenario: &Scenario, index: usize, with_candidate: bool) {
         let mut site = self.sites[index];
         let counts = |number: &u8| site.has_reused_key || self.finished.has(*number);
         let since = site.secrets.iter().find(counts).map_or(site.stored, |it| self.period_of(it));
+        let is_late = scenario.late_thefts && site.presence == Presence::Away;
+        let since = if is_late { self.sealed } else { since };
         site.exposed_in.add(self.finished.iter().filter(|period| *period >= since).collect());
         (site.is_exposed, site.is_held, site.has_forged_ticket) = (true, true, true);
         let mut loot = site.secrets;

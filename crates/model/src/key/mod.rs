@@ -19,11 +19,14 @@ pub enum Promise {
     NoFalseBlock,
     /// Any quorum of correct sites can seal, and replace one of its replicas, with no other help.
     AnyQuorumRecovers,
+    /// However many sites are cut off, f + 1 keep the shares with which a rescue can sign.
+    KeyIsKept,
 }
 
 impl Promise {
     /// All of them.
-    pub const ALL: &[Self] = &[Self::KeyIsSecret, Self::NoFalseBlock, Self::AnyQuorumRecovers];
+    pub const ALL: &[Self] =
+        &[Self::KeyIsSecret, Self::NoFalseBlock, Self::AnyQuorumRecovers, Self::KeyIsKept];
 }
 
 /// A Rule that can be switched off, to show that the model finds the attack that it prevents.
@@ -45,6 +48,15 @@ pub enum Fix {
     ErasesOnlyWhenSealed,
 }
 
+/// A cure for bug 761 that the product does not have: a site that is cut off erases its secrets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Erasure {
+    /// It does so after some time.
+    Timeout,
+    /// Besides, no resharing finishes before that.
+    Lease,
+}
+
 /// One search. Break-ins and tickets have no bound of their own.
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -60,6 +72,10 @@ pub struct Scenario {
     pub spare_keys: u8,
     /// Rules that are switched off.
     pub without: Vec<Fix>,
+    /// A theft at a site that is cut off counts only from the sealed key period on.
+    pub late_thefts: bool,
+    /// A Rule that is added.
+    pub erasure: Option<Erasure>,
     /// What is checked.
     pub promises: &'static [Promise],
 }
@@ -133,10 +149,11 @@ impl Scenario {
 }
 
 impl Step {
-    fn of_site(site: usize) -> [Self; 8] {
+    fn of_site(site: usize) -> [Self; 9] {
         [
             Self::Ticket(site),
             Self::Leave(site),
+            Self::Erase(site),
             Self::Return(site),
             Self::LogKeys(site),
             Self::BreakIn { site, with_candidate: false },
@@ -198,6 +215,9 @@ impl Model for Scenario {
                     !state.cluster.has_acted_on_false_block
                 })
             }
+            Promise::KeyIsKept => Property::<Self>::always("the key is kept", |model, state| {
+                state.cluster.count(|it| it.secrets.has(state.cluster.sealed)) > model.faults
+            }),
             Promise::AnyQuorumRecovers => {
                 Property::<Self>::always("any quorum can seal and recover", |model, state| {
                     model.can_any_quorum_recover(&state.cluster)

@@ -8,7 +8,7 @@ use septet_ledger::{
 };
 use septet_protocol::leases::Grant;
 use septet_replica::secrets::{Keyring, Vault, create_in};
-use septet_threshold::OneTimeKey;
+use septet_threshold::{OneTimeKey, Share, frost};
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},
@@ -214,9 +214,9 @@ fn summands_go_when_a_version_of_a_later_period_is_stored_and_no_sooner() {
     site.decrypt();
 }
 
-/// With two shares that were stolen before the resharing, that makes the key.
+/// The thief has held sites 2 and 3. It breaks into site 1 once it has lost site 3.
 #[test]
-#[should_panic(expected = "the thief has a share of a period that has ended")]
+#[should_panic(expected = "the thief signs with the zone key")]
 fn known_bug_761_a_site_that_is_cut_off_during_a_resharing_gives_a_thief_no_old_share() {
     let mut site = Site1::new();
     let old = site.log.period();
@@ -228,7 +228,23 @@ fn known_bug_761_a_site_that_is_cut_off_during_a_resharing_gives_a_thief_no_old_
     assert!(site.log.period().number > old.number);
     site.keyring.erase_old(1, &last_heard).unwrap();
     let stolen = Keyring::open(site.vault.clone()).unwrap();
-    assert!(stolen.share(1, &old).is_err(), "the thief has a share of a period that has ended");
+    let mut loot = Vec::from([2, 3].map(|held| Arc::new(site.log.share(held, &old))));
+    loot.extend(stolen.share(1, &old));
+    assert!(forge(&loot).is_err(), "the thief signs with the zone key");
+}
+
+/// A signature that the public key verifies.
+fn forge(shares: &[Arc<Share>]) -> Result<[u8; 64]> {
+    let (mut nonces, mut commitments, mut responses) = (Vec::new(), Vec::new(), Vec::new());
+    for share in shares {
+        let (nonce, commitment) = frost::commit(share, &mut rand::rng())?;
+        nonces.push(nonce);
+        commitments.push((share.site(), commitment));
+    }
+    for (share, nonce) in shares.iter().zip(nonces) {
+        responses.push((share.site(), frost::sign(share, nonce, b"forgery", &commitments)?));
+    }
+    Ok(frost::aggregate(shares[0].sharing(), b"forgery", &commitments, &responses)?)
 }
 
 #[test]
