@@ -62,6 +62,8 @@ pub(crate) struct Evidence {
     pub carried_ms: Option<[u64; 2]>,
     /// What f + 1 sites have reached by their own uptimes, if so many have led.
     pub reached_ms: Option<u64>,
+    /// The own date that f + 1 sites have reached. There is none below level 8.
+    pub own_ms: Option<u64>,
     /// The steady time before it, and after it.
     pub steady_ms: [u64; 2],
 }
@@ -204,7 +206,7 @@ impl Reckoning {
         least_ms: u64,
         faults: usize,
     ) -> Option<u64> {
-        let Evidence { leader, log_ms, carried_ms, steady_ms, .. } = *evidence;
+        let Evidence { leader, log_ms, carried_ms, own_ms, steady_ms, .. } = *evidence;
         // Rule: when the date jumps either way, no earlier word stands. A stall may hide in the jump,
         // and a power cut may have made the date true that now goes back.
         let has_moved = log_ms.abs_diff(self.last_ms) > MAX_JITTER_MS;
@@ -227,7 +229,12 @@ impl Reckoning {
         // steady time is left out, since it may be the very stall that the peak has shown.
         let passed_ms = Self::passed_ms(steady_ms);
         if log_ms + MAX_JITTER_MS < inquiry.peak_ms && passed_ms <= MAX_JITTER_MS {
-            inquiry.peak_ms += passed_ms;
+            // A short leap counts only as far as the own dates bear it out. They count no stall twice.
+            let most_ms = own_ms.unwrap_or(u64::MAX).saturating_add(MAX_CLOCK_SKEW_MS);
+            // None of them covers the time between the two blocks of a step.
+            let unseen_ms = if has_moved { MAX_CLOCK_SKEW_MS } else { 0 };
+            inquiry.peak_ms +=
+                passed_ms.min(most_ms.saturating_sub(inquiry.peak_ms).max(unseen_ms));
         }
         inquiry.peak_ms = inquiry.peak_ms.max(log_ms);
         let shortfall_ms =

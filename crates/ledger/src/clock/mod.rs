@@ -391,6 +391,7 @@ impl Clock {
                 log_ms: date_ms,
                 carried_ms,
                 reached_ms: self.reached(faults, |it| it.date_ms),
+                own_ms: self.reached(faults, |it| it.own_ms).filter(|_| level >= Level::V8),
                 steady_ms: [self.steady_ms, self.steady_ms + elapsed_ms],
             };
             self.reckon(&evidence, faults, level);

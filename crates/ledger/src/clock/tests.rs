@@ -13,6 +13,8 @@ struct Sites {
     /// By site, the true time from which its uptime counts. A hostile one chooses it.
     booted_ms: [u64; 8],
     boot_ids: [u32; 8],
+    /// If it is not the newest.
+    level: Option<Level>,
 }
 
 impl Sites {
@@ -59,7 +61,7 @@ impl Sites {
 
     fn append(&mut self, block: Block) {
         assert_eq!(self.clock.range_of(block.time_ms), DateRange::Plausible);
-        self.clock.advance(&block, 2, Level::NEWEST);
+        self.clock.advance(&block, 2, self.level.unwrap_or(Level::NEWEST));
         assert!(self.clock.reckoning.earliest_ms <= self.true_ms, "a signature starts late");
         self.last = block;
     }
@@ -822,10 +824,8 @@ fn known_bug_233_a_rebooted_site_that_alone_has_seen_a_step_end_in_a_stall_withh
 
 /// Two sites have shown a stall when the clocks are stepped back. Sites 6 and 7 let the steady time
 /// take some of it in by leaps that are too short to be left out, and then bear out any date.
-#[test]
-#[should_panic(expected = "the reckoned date is ahead")]
-fn known_bug_234_a_step_back_just_after_a_stall_lets_two_leaders_count_some_of_it_twice() {
-    let mut sites = Sites::new();
+fn expect_a_stall_to_count_once(level: Level) {
+    let mut sites = Sites { level: Some(level), ..Sites::new() };
     sites.true_ms += HOUR_MS as u64;
     (1..=2).for_each(|site| sites.lead(site, 0));
     for (site, shown_ms) in [(6, 25_000), (7, 50_000)] {
@@ -837,6 +837,17 @@ fn known_bug_234_a_step_back_just_after_a_stall_lets_two_leaders_count_some_of_i
     sites.run(1, 0);
     let ahead_ms = sites.clock.reckoning.date_ms.saturating_sub(sites.true_ms);
     assert!(ahead_ms <= MAX_JITTER_MS, "the reckoned date is ahead by {ahead_ms} ms");
+}
+
+#[test]
+fn a_step_back_just_after_a_stall_lets_no_leader_count_some_of_it_twice() {
+    expect_a_stall_to_count_once(Level::V8);
+}
+
+#[test]
+#[should_panic(expected = "the reckoned date is ahead")]
+fn known_bug_234_nor_at_level_7() {
+    expect_a_stall_to_count_once(Level::V7);
 }
 
 /// Steps both ways, stalls, power cuts, restarts and handovers follow each other within a few blocks,
