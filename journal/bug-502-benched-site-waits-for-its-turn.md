@@ -5,18 +5,29 @@
 **How it showed.** The log followed the clocks 13 hours ahead, and then stood still for 100 s. Three replicas were restarted meanwhile. Once the clocks were right, no update was saved, beside two hostile sites.
 
 **Cause.** Honest site 6 had carried the wrong date on through the stall, to a minute beyond the date that the log presumed. So it voted only for idle blocks that showed a stall.
-One block of its own would have settled that, but it was benched. Benched sites do lead while a jump is in question. But the schedule changes only in a block that is executed, and with two laps' notice.
+One block of its own would have settled that, but it was benched. Benched sites do lead while a jump is in question. But the schedule changed only in a block that was executed, and with two laps' notice.
 
-**Fix, of a part.** A site whose own uptime refutes such a date says it once, and gives it up. If it is benched, it now gives it up without waiting for that turn. Execution is unchanged at every level.
+**A first fix.** A site whose own uptime refutes such a date says it once, and gives it up. If it is benched, it now gives it up without waiting for that turn. Execution is unchanged at every level.
 No cost is known: the site votes only where its uptime shows that the log's date is late enough.
 
-**Open.** We took that for the whole cause, but the seed still fails at b2b63fa8 with the fix. Site 6 had also been rebooted since it last led, so it cannot tell the step from a power cut.
-By reading, the wait ends by itself: after 30 s the other leaders show the new stall, the schedule changes, and site 6 leads two laps later. No run has shown that.
+We took that for the whole cause, but the seed still failed. Site 6 had also been rebooted since it last led, so it could not tell the step from a power cut.
 
-| Cure | Why it was not built |
+**The second fix,** at level 8. All sites get their turns back with any block after which updates wait for their uptimes, even one that is put off. The notice is three views, and the change takes the place of any other that is still to come.
+
+| Cure | In the simulator's scene, with eight seeds |
 |---|---|
-| Such a site votes all the same | Its vote overrules the other witnesses, and an expired update could take effect |
-| The schedule also changes in a block that is not executed | It saves the 30 s, and not the two laps of failed views |
-| A site testifies without leading | It takes a new signed message in blocks |
+| None | No update is saved within 10 s of the stall's end |
+| The schedule also changes in a block that is put off | The same. The two laps of notice are all failed views, whose timeouts grow |
+| **That, with three views of notice** | The first update is saved after about 3 to 5.5 s |
+| The site votes all the same | Not built. Its vote overrules the other witnesses, and an expired update could take effect |
+| Replicas let all lead after two laps without a finalization | Not built. They would disagree on the leaders just as any long stall ends |
 
-**Tests.** replica: `a_benched_site_does_not_wait_for_its_turn_to_give_up_a_step_of_the_clocks` and `known_bug_502_nor_does_one_that_was_rebooted_since_it_last_led`. The seed shows the bug at some commits and not at others, so the test that replays it excuses a waiting update, and nothing else.
+Hostile sites cannot bring the change about, since it takes a block that is 30 s behind an earlier one, or three witnesses. A replica that restarts executes the same blocks again, and so comes to the same schedule.
+
+**Cost.** A replica that is over two views behind in its execution takes the wrong site for the leader of a benched site's turn, which can cost that view (D43).
+
+**What remains.** Below level 8 the wait is as it was. At any level, a step back can hide a whole stall, so that no jump is in question. If only two leaders have seen that stall, and a benched site is the third, it does not get its turn.
+Beside two other faults, updates then wait. To give it its turn on the word of two sites would let two hostile ones keep a slow site leading.
+
+**Tests.** simulator: `a_benched_site_gets_its_turn_to_show_a_stall`, which was seen to fail without the second fix. The test that replays the seed now excuses nothing.
+replica: `a_benched_site_does_not_wait_for_its_turn_to_give_up_a_step_of_the_clocks`. ledger: `a_benched_site_soon_leads_when_a_step_forward_ends_in_a_stall`, and two tests `known_bug_502_…` for what remains.

@@ -14,6 +14,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A change takes effect at least so many laps after the block that decided it.
 const NOTICE_LAPS: u64 = 2;
+/// The same in views, if all of them may fail until then. A block is usually executed two views later.
+const SHORT_NOTICE: u64 = 3;
 /// A resting site leads in one of so many laps, since only its own blocks carry its uptime and its accusations.
 const RESTING_LAPS: usize = 8;
 
@@ -63,12 +65,23 @@ impl Rotation {
     /// Arranges, after the block of `view`, for just the `benched` to lose their turns. It does
     /// nothing while an earlier change is still to come.
     pub fn bench(&mut self, benched: &[Site], resting: Option<Site>, view: u64) {
-        let sites = self.order.len() as u64;
-        let laps = [self.laps[1].clone(), cycle(&self.order, benched, resting)];
-        let earliest = view.min(u64::MAX / 2) + NOTICE_LAPS * sites;
-        if view < self.changes_at || laps[0] == laps[1] {
+        if view >= self.changes_at {
+            let notice = NOTICE_LAPS * self.order.len() as u64;
+            self.change_to(cycle(&self.order, benched, resting), view, notice);
+        }
+    }
+
+    /// Gives all sites their turns soon after the block of `view`, in place of any other change.
+    pub fn let_all_lead(&mut self, view: u64) {
+        self.change_to(self.order.clone(), view, SHORT_NOTICE);
+    }
+
+    fn change_to(&mut self, next: Vec<Site>, view: u64, notice: u64) {
+        if next == self.laps[1] {
             return;
         }
+        let laps = [self.laps[usize::from(view >= self.changes_at)].clone(), next];
+        let (sites, earliest) = (self.order.len() as u64, view.min(u64::MAX / 2) + notice);
         let changing_at = |changes_at| Self { changes_at, laps: laps.clone(), ..self.clone() };
         if let Some(next) = (earliest..earliest + sites).map(changing_at).find(Self::keeps_the_rule)
         {
@@ -149,6 +162,25 @@ mod tests {
                     (4 * lap..5 * lap).all(|v| !new.contains(&after.leader(v))),
                     "{old:?} {new:?}"
                 );
+            }
+        }
+    }
+
+    #[test]
+    fn all_lead_at_short_notice_whether_or_not_another_change_is_to_come() {
+        for (old, new) in
+            benches(7).iter().flat_map(|old| benches(7).into_iter().map(move |new| (old, new)))
+        {
+            for view in 4..30 {
+                let mut before = Rotation::new((1..=7).collect(), old);
+                before.bench(&new, None, 3);
+                let mut after = before.clone();
+                after.let_all_lead(view);
+                let leader = |it| if it <= view { before.leader(it) } else { after.leader(it) };
+                let leaders = Vec::from_iter((1..60).map(leader));
+                assert!(leaders.windows(3).all(|row| !row[1..].contains(&row[0])), "{leaders:?}");
+                let soon = BTreeSet::from_iter((view + 1..=view + 10).map(|it| after.leader(it)));
+                assert!(soon.len() == 7 || new.is_empty(), "{old:?} {new:?} {view}");
             }
         }
     }

@@ -109,6 +109,14 @@ impl Schedule {
         (next != *self).then_some(next)
     }
 
+    /// The schedule in which all sites lead soon after the block of `view`, if it differs. That lasts
+    /// until [`Self::after`] finds no more need for it.
+    pub(crate) fn with_all_leading(&self, view: u64) -> Option<Self> {
+        let mut next = self.clone();
+        next.rotation.let_all_lead(view);
+        (next != *self).then_some(next)
+    }
+
     /// With f out already, a graver case takes the place of the lightest. Otherwise two sites
     /// that are merely far away would shield two hostile ones.
     fn put_out(&mut self, site: Site, gravity: Gravity, places: usize, time_ms: u64) {

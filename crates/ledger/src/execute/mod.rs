@@ -310,6 +310,13 @@ impl Ledger {
             brake::allow_for_leap(&mut self.books, [parent_steady_ms, steady_ms]);
         }
         let gap_ms = steady_ms.saturating_sub(self.written.0.clock.steady_ms);
+        // Also in a block that is put off. A benched site may vote for no other until it has led.
+        if self.progress.level >= Level::V8
+            && self.progress.clock.reckoning.awaits_uptimes(block.time_ms)
+            && let Some(schedule) = self.affairs.schedule.with_all_leading(block.view)
+        {
+            self.affairs.schedule = Arc::new(schedule);
+        }
         // In a log of very slow blocks each looks like a stall, and the steady time keeps up with them.
         let may_wait =
             gap_ms <= MAX_JITTER_MS && block.height < self.written.0.height + MAX_UNDATED_BLOCKS;

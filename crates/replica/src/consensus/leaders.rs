@@ -1,6 +1,6 @@
 //! Tells Simplex who leads each view, as the log's [`septet_ledger::Schedule`] says.
 //!
-//! The log gives two laps' notice of a change, so all replicas that keep up make it in the same
+//! The log usually gives two laps' notice of a change, so all replicas that keep up make it in the same
 //! view. One that lags takes the wrong site for the leader of some views. That costs its vote in
 //! them. Simplex is safe whoever proposes, but [may accuse](super::simplex::TolerantBlocker) that site.
 
