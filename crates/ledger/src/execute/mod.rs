@@ -398,9 +398,11 @@ impl Ledger {
             Quota::write_default(&mut self.books);
             census::take_once(&mut self.books, &self.zone);
         }
-        if next_level >= Level::V8
-            && let Some(deleted) = mend::once(&mut self.books, &mut self.zone)
-        {
+        let repair = (next_level >= Level::V8).then(|| mend::once(&mut self.books, &mut self.zone));
+        if let Some(mend::Repair::Refused) = repair {
+            mend::refuse_raises(&mut self.books, &block.mandates);
+            next_level = self.progress.level.max(Level::V7);
+        } else if let Some(mend::Repair::Done(deleted)) = repair {
             let is_raise = |it: &&Mandate| matches!(it.proposal.action, Action::RaiseLevel { .. });
             if let Some(by) = block.mandates.iter().rfind(is_raise).map(Office::author) {
                 // Lower levels do not note whether the cluster began with a backup.

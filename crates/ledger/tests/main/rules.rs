@@ -128,24 +128,59 @@ fn with_hidden_delegation() -> Registry {
 }
 
 #[test]
-#[should_panic(expected = "a saved delegation is gone")]
-fn known_bug_881_the_step_keeps_a_hidden_delegation() {
-    let mut it = with_hidden_delegation();
-    let has_it = |log: &Log| {
-        let zone = Draft::new(name("quill."), log.state().zone.clone());
-        zone.leaf(name("shop.ns.lab.quill.").as_slice()).is_some()
-    };
-    assert!(has_it(&it.log));
-    raise(&mut it.log);
-    assert!(has_it(&it.log), "a saved delegation is gone");
+#[should_panic(expected = "a saved delegation lies below another")]
+fn known_bug_881_level_7_hides_no_delegation() {
+    let zone = Draft::new(name("quill."), with_hidden_delegation().log.state().zone.clone());
+    let is_cut = |it| zone.leaf(name(it).as_slice()).is_some_and(|it| it.is_delegation());
+    let are_cuts = ["lab.quill.", "shop.ns.lab.quill."].map(is_cut);
+    assert_ne!(are_cuts, [true; 2], "a saved delegation lies below another");
+}
+
+fn try_raise(log: &mut Log) -> Decision {
+    order(log, Action::RaiseLevel { level: Level::V8, without: Vec::new() })
 }
 
 /// Bug 881.
 #[test]
-fn the_history_tells_of_a_hidden_delegation_that_the_step_removes() {
-    let mut it = with_hidden_delegation();
+fn the_step_is_refused_until_no_delegation_is_hidden() {
+    let [lower, upper] = [(1, "shop.ns.lab.quill."), (2, "lab.quill.")];
+    // No update reaches the lower name.
+    let ways = [(lower, upper, true), (upper, lower, true), (upper, lower, false)];
+    for is_held in [false, true] {
+        for ((loser, gone), (keeper, kept), is_by_order) in ways {
+            let mut it = with_hidden_delegation();
+            if is_held {
+                it.send(2, "hold lab~").unwrap();
+            }
+            let before = leaves(&it);
+            assert_eq!(try_raise(&mut it.log), Err(Objection::HiddenDelegation));
+            assert_eq!((it.log.state().progress.level, leaves(&it)), (Level::V7, before));
+            if is_by_order {
+                if is_held {
+                    it.order(Verb::Release, &["lab"]).unwrap();
+                }
+                let take = Action::Move { delegation: gone.into(), to: None };
+                for action in [take, delete(gone, "NS"), Action::Disown { name: gone.into() }] {
+                    assert_eq!(preview(&it.log, &action), Ok(()), "{is_held} {action:?}");
+                    order(&mut it.log, action).unwrap();
+                }
+            } else {
+                it.send(loser, &format!("delete {gone}")).unwrap();
+            }
+            raise(&mut it.log);
+            assert_eq!(it.log.state().progress.level, Level::V8);
+            it.send(keeper, &format!("release {kept}")).unwrap();
+            it.send(keeper, &format!("yxrrset {kept} NS\nadd {kept} 60 NS c.")).unwrap();
+        }
+    }
+}
+
+/// Bug 881.
+#[test]
+fn the_history_tells_of_a_hidden_record_that_the_step_removes() {
+    let mut it = with_hidden_host();
     raise(&mut it.log);
-    let history = septet_ledger::history::History::of(it.log.state(), &name("shop.ns.lab.quill."));
+    let history = septet_ledger::history::History::of(it.log.state(), &name("ns.lab.quill."));
     let last = history.events.last().unwrap();
     assert!(last.what == "deleted" && last.by.starts_with("the operators"), "{last:?}");
 }

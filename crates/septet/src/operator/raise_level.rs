@@ -3,12 +3,15 @@
 //! Five votes for the order may include two liars, so the votes alone could leave only three honest
 //! sites that can go on. `propose` and `submit` therefore ask every site which levels it knows.
 
-use crate::text::list;
+use crate::{process::say, text::list};
 use anyhow::{Result, ensure};
+use septet_client::Wanted;
 use septet_ledger::{
     Cluster, Level, Site, Status,
     operators::{Action, Void},
 };
+use septet_zone::{Leaf, names::suffixes};
+use std::collections::HashSet;
 
 /// Fails if the levels that the sites report stand against submitting `action`.
 pub(super) fn check_order(
@@ -79,6 +82,22 @@ fn judge(reports: &[Option<Status>], faults: usize, level: Level, without: &[Sit
         "sites {} do not answer, so they may not know level {level}. {waiver}",
         list(&silent)
     );
+    Ok(())
+}
+
+/// Prints each delegation that lies below another, or below a held name.
+pub(super) fn list_hidden(sites: &septet_client::Cluster) -> Result<()> {
+    let zone = septet_client::fetch(sites, Wanted { owners: true, at_once: true }, |_| {})?;
+    let leaves = zone.snapshot.trie().iter().map(|(_, value)| Leaf::new(value));
+    let cuts = Vec::from_iter(leaves.filter(Leaf::is_delegation).map(|it| it.name()));
+    let held = zone.marked.iter().filter(|it| it.marks.holds.any()).map(|it| it.name.as_slice());
+    let registered: HashSet<&[u8]> = cuts.iter().copied().chain(held).collect();
+    for cut in cuts {
+        if let Some(above) = suffixes(cut).skip(1).find(|it| registered.contains(it)) {
+            let [cut, above] = [cut, above].map(domain::base::Name::from_slice);
+            say(format_args!("{}. lies below {}.", cut?, above?));
+        }
+    }
     Ok(())
 }
 

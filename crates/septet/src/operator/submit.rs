@@ -70,6 +70,11 @@ pub(super) fn run(
         _ => sum_up(&order, &outcomes),
     };
     say(words);
+    if let [Some(Fate::Decided(Err(Objection::HiddenDelegation), _))] = &outcomes[..]
+        && let Err(error) = raise_level::list_hidden(&sites)
+    {
+        note(format_args!("cannot list those names: {error:#}"));
+    }
     Ok(status.into())
 }
 
