@@ -12,8 +12,16 @@ use super::registry::records;
 use super::{Stage, Step};
 
 pub const NAMES: u16 = 4000;
-const APEX: &str = "quill. 3600 IN SOA ns.example. h.example. 1 1800 900 604800 900\n\
-                    quill. 3600 IN NS ns.example.\n";
+/// The registry's own records in the sample zone of `up`.
+const APEX: &str = "$TTL 3600
+@ SOA ns1.nic hostmaster.nic 1 1800 900 604800 900
+@ NS ns1.nic
+@ NS ns2.nic
+ns1.nic A 192.0.2.1
+ns1.nic AAAA 2001:db8::1
+ns2.nic A 192.0.2.2
+nic TXT \"Septet's sample zone\"
+";
 const SYNC: &str = "sync --cluster cluster.json --key registrars/Kr2.*.private --zone wanted.zone --max-change 100 --undo-later-changes";
 
 pub fn take(stage: &mut Stage, step: Step) -> Result<()> {

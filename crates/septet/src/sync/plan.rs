@@ -69,7 +69,7 @@ pub(super) enum Obstacle {
     )]
     KeepsGlue,
     #[error(
-        "the zone file has other records for it, outside all delegations, so this takes the operators' order"
+        "its records differ from the zone file's, and lie outside all delegations, so this takes the operators' order"
     )]
     OutsideDelegations,
     #[error("its lock or reservation differs, so this takes the operators' order")]
@@ -125,21 +125,16 @@ impl Plan {
         let is_moved = |old, new| files.registrar(new).is_some_and(|it| it != registrars[&old]);
         let (sides, mut names) = ([&zone, &files.zone], zone.differences(&files.zone, is_moved));
         let is_backend = sender.standing.role == Role::Backend;
+        let is_ds_only = sender.standing.role == Role::DsOnly;
         let is_restored =
             |name: &Name| name.iter_suffixes().any(|it| files.undelegates(&it, sender));
         for name in names.iter().filter(|it| is_registrys(it, sides) && !is_restored(it)) {
-            // Every zone file has to have an apex, and may leave the registry's other records out.
-            let is_stated = name != zone.draft.origin()
-                && matches!(files.zone.draft.find(name), Place::Registry(_));
-            let above = name.iter_suffixes().find_map(|it| files.zone.undelegated.get(&it));
-            if is_stated
-                && (is_backend || above.is_some_and(|it| sender.minds(files.registrar(it.owner))))
-            {
-                let of_age = later.and_then(|it| {
-                    name.iter_suffixes().find_map(|name| {
-                        it.obstacle(&name).filter(|_| name != *zone.draft.origin())
-                    })
-                });
+            // A registrar's file may leave the registry's names out.
+            let is_stated = matches!(files.zone.draft.find(name), Place::Registry(_));
+            if is_backend || is_stated && !is_ds_only {
+                let mut names =
+                    name.iter_suffixes().filter(|it| it == name || it != zone.draft.origin());
+                let of_age = later.and_then(|later| names.find_map(|it| later.obstacle(&it)));
                 plan.skipped.push((name.clone(), of_age.unwrap_or(Obstacle::OutsideDelegations)));
             } else {
                 plan.registry_names.push(name.clone());
@@ -169,7 +164,7 @@ impl Plan {
             let [marks, wanted] = sides.map(|it| it.marks(&name));
             let is_stated = files.owners.is_export() || wanted.is_locked || wanted.is_reserved;
             let has_other_marks = is_stated && (Marks { holds: marks.holds, ..wanted }) != marks;
-            if has_other_marks && !is_backend {
+            if has_other_marks && is_ds_only {
                 plan.other_marks.push(name.clone());
             }
             let old = domain(&zone, &registrars, &name);
@@ -184,7 +179,9 @@ impl Plan {
             let rest = rest
                 .or((is_backend && new != wish && !wish.owner.is_empty())
                     .then_some(Obstacle::OfRegistry))
-                .or((is_backend && has_other_marks).then_some(Obstacle::OtherMarks));
+                .or((!is_ds_only && new != wish && wanted.holds.any())
+                    .then_some(Obstacle::OfAnother))
+                .or((!is_ds_only && has_other_marks).then_some(Obstacle::OtherMarks));
             if old == new && rest.is_none() {
                 continue;
             }

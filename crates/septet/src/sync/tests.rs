@@ -300,11 +300,12 @@ fn it_foresees_what_the_sites_would_refuse() {
         Some("e r3"),
     );
     use Obstacle::*;
-    let expected = [Locked, HoldOutranks, Reserved, OfAnother, NotBackend, OfRegistry];
+    let expected =
+        [OutsideDelegations, Locked, HoldOutranks, Reserved, OfAnother, NotBackend, OfRegistry];
     assert_eq!(Vec::from_iter(plan.skipped.iter().map(|it| it.1)), expected);
     assert_eq!((plan.changes().count(), plan.out_of_scope), (0, 2));
-    assert_eq!(plan.registry_names, [origin()]);
-    assert_eq!(it.plan(BACKEND, "", None).skipped[1], ("g.quill.".parse().unwrap(), OfRegistry));
+    assert_eq!(plan.skipped[0].0, origin());
+    assert_eq!(it.plan(BACKEND, "", None).skipped[2], ("g.quill.".parse().unwrap(), OfRegistry));
 }
 
 #[test]

@@ -33,7 +33,8 @@ fn yesterdays_export_undoes_a_sync_with_the_wrong_file() {
     order(&shell, "set-quota r3 --deletions-per-hour 198");
     shell.fail(&format!("{mistake} --max-change 100"), "set-quota r3 --deletions-per-hour 199");
     order(&shell, "set-quota r3 --deletions-per-hour 199");
-    let printed = shell.succeed(&format!("{mistake} --max-change 100"));
+    let (code, printed) = shell.run(&format!("{mistake} --max-change 100"));
+    assert!(code == Some(1) && printed.contains("skipped quill.: its records differ"), "{printed}");
     assert!(printed.contains("201 of 201 updates saved"), "{printed}");
 
     let printed = shell.succeed(&nth_step(RUNBOOK, "sync", 0));
