@@ -614,3 +614,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1174](bug-1174-advice-to-a-replaced-machine.md): the advice to a replaced machine was a dead end.
 - [Bug 1190](bug-1190-braked-key-transfers-slowly.md): a key whose brake was used up made one transfer in each round.
 - [Bug 1260](bug-1260-testimony-without-its-genesis.md): a second founding dropped the blocks of a testimony.
+- [Bug 1250](bug-1250-sync-overlooks-the-apex.md): `sync` exited with 0 although the apex differed.
+- [Bug 1251](bug-1251-backup-with-a-name-inside-another.md): a backup with a name inside another did not import.

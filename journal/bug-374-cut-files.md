@@ -1,6 +1,6 @@
 # Bug 374: a backup that was cut short founded a cluster
 
-**Fixed** for exports. For other signed files, as far as their chain can show. Half of a zone's names were denied, and one was served with half a name server's name.
+**Fixed,** but for trials. Half of a zone's names were denied, and one was served with half a name server's name.
 
 **Cause.** Almost any prefix of a zone file is a zone file. The import dropped the old chain unread, and an owners file had no end.
 
@@ -28,7 +28,7 @@ An older owners file has no frame, but it lists names in the order of their hash
 - A DNSKEY does not make a file a signed one: a signer's input has it too. But Knot writes all signatures after all other records, so its file can be cut before the first. Its own closing comment shows that.
 - The first version took the NSEC3PARAM that the import adds for one of the file's, and so refused every NSEC zone.
 
-## What is left
+## Files without a frame
 
 Without a frame, nothing shows the loss of one record of an RRset, of further glue, or of a delegation that opt-out skips, if no link or signature went with it.
 `known_bug_374_a_signed_file_that_has_lost_only_a_second_glue_record_is_taken` has a case. Nor does the loss of one of two signatures of an RRset show, which loses no data.
@@ -36,7 +36,21 @@ Without a frame, nothing shows the loss of one record of an RRset, of further gl
 The import shares `sync`'s test of the last line: a file without a count or checksum is refused if its last record has no newline. That catches nearly every cut by a full disk or a broken copy,
 and costs whoever wrote a whole file so one newline (S1, S3). `a_file_without_a_count_that_is_cut_within_a_line_is_refused` tests it.
 
-A plain file that is cut at the end of a line is, byte for byte, the whole file of a smaller zone. Only refusing every file without a count would close that. We did not, since most zone files have none, and an import destroys nothing.
+A plain file that is cut at the end of a line is, byte for byte, the whole file of a smaller zone. Only refusing every file without a count closes that, and `genesis` now does (`septet/src/wholeness.rs`).
+As for `sync`, the operator may state the count instead. An unchanged export of `9c93cd50` has no count, and must import. It passes if it starts with the SOA and ends with the signature of an NSEC3 record, since in that order any cut breaks the chain.
+
+An import destroys nothing. The harm comes when the new cluster takes the place of the file's source, and denies names to the world. So the question was which clusters can do that.
+
+| Refuse | Verdict |
+|---|---|
+| Always | Every `septet up --zone` with a few typed lines would stop working, and protect nobody |
+| Only when the DS is asked for | Seven sites have joined by then, and registrars may have saved updates |
+| Beyond loopback, as a site without a witness is | It also stops every test cluster in containers or network namespaces, three of our reproducers among them |
+| Only at public addresses | A registry whose sites talk over a private network would have no protection |
+| **Beyond loopback, but for at most 1,000 delegations at private addresses** | Chosen. A large zone that is cut to so few is not overlooked |
+
+The size says only what is a trial, never whether a file is whole. What remains is in [the limits](../docs/limits.md#scope): a small private zone in real use gets only a warning.
+The rule costs a founder's script one line (N39: so does an edited export). `only_a_trial_is_founded_on_files_that_may_be_cut_at_the_end_of_a_line` and `it_founds_more_than_a_trial_unless_it_was_sorted` both failed without it.
 
 **Tests.** `zone/tests/main/cuts.rs` cuts new and older exports, and files signed by BIND and ldns, at every byte. `an_exported_file_that_is_cut_at_any_byte_is_refused` does so for owners files.
 

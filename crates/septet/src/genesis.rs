@@ -7,6 +7,7 @@ use crate::{
     paths,
     process::say,
     registrar,
+    wholeness::Counts,
 };
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
@@ -34,6 +35,8 @@ pub struct Options {
     /// Lines of `name registrar`. Names that are not listed belong to the first registrar
     #[arg(long, value_name = "FILE")]
     owners: Option<PathBuf>,
+    #[command(flatten)]
+    counts: Counts,
     /// The card.json of each of 4, 7 or 10 sites
     #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
     cards: Vec<PathBuf>,
@@ -123,8 +126,10 @@ pub fn run(options: Options) -> Result<()> {
     let mut genesis = assemble(origin, cards, registrars, operators, &options.timing)?;
 
     let owners = owners_in(&genesis, options.owners.as_deref())?;
-    genesis.zone_digest =
-        import::from_file(&options.zone, origin, &owners, Flaws::Refuse)?.trie.root();
+    let zone = import::from_file(&options.zone, origin, &owners, Flaws::Refuse)?;
+    let hosts = Vec::from_iter(genesis.sites.iter().map(|card| card.host));
+    options.counts.check(&zone, &owners, &hosts)?;
+    genesis.zone_digest = zone.trie.root();
     files::write_json(out, &genesis)?;
     say(format_args!(
         "wrote {}: {} sites, {} registrars; names with no listed owner belong to {}",

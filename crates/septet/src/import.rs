@@ -67,21 +67,13 @@ pub(crate) fn from_file(
     flaws: Flaws,
 ) -> Result<Imported> {
     let zone = from_text(open(path)?, &path.display().to_string(), origin, owners, flaws)?;
-    let files = [(Some(&zone.frame), "zone"), (owners.frame(), "owners")];
-    let unproven = files
-        .into_iter()
-        .filter_map(|(frame, file)| Some((frame?, file)))
-        .filter(|it| !it.0.is_proven_whole());
-    for (frame, file) in unproven.filter(|_| matches!(flaws, Flaws::Refuse)) {
+    for (frame, file) in [(Some(&zone.frame), "zone"), (owners.frame(), "owners")] {
         // What is left of a name or an address is often another valid one.
         ensure!(
-            !frame.ends_in_mid_line(),
+            matches!(flaws, Flaws::Warn) || !frame.is_some_and(|it| it.ends_in_mid_line()),
             "the {file} file has no newline after its last line, so it may be cut short. If it is \
-                 whole, add the newline"
+             whole, add the newline"
         );
-        note(format_args!(
-            "no count or checksum shows that the {file} file is whole: compare these numbers with your own"
-        ));
     }
     Ok(zone)
 }

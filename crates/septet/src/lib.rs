@@ -36,3 +36,4 @@ mod undelegated;
 pub mod up;
 pub mod update;
 pub mod wait_for_clock;
+mod wholeness;

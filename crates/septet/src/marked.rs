@@ -4,9 +4,9 @@ use crate::owners::Owners;
 use anyhow::{Context, Result, bail, ensure};
 use domain::base::iana::Rtype;
 use septet_zone::{
-    Draft, Imported, Name, Note, Owner, Place, Record, loadable,
+    Draft, Imported, Leaf, Name, Note, Owner, Place, Record, loadable,
     marks::Marked,
-    rules,
+    names, rules,
     undelegated::{Undelegated, hosts_by_name},
 };
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -50,17 +50,21 @@ pub(crate) fn apply_holds(
     owners: &Owners,
 ) -> Result<Vec<Marked>> {
     let mut all = Vec::from_iter(owners.marked().cloned());
+    let mut draft = Draft::new(origin.clone(), zone.trie.clone());
+    let is_backup = owners.is_as_exported() && zone.is_as_exported;
+    if is_backup {
+        drop_overlooked(&mut draft, &mut all, &mut zone.notes);
+    }
     let mut held = Vec::from_iter(all.iter_mut().filter(|it| it.marks.holds.any()));
     if held.is_empty() {
         return Ok(all);
     }
-    let mut draft = Draft::new(origin.clone(), zone.trie.clone());
-    let hosts = hosts_by_name(draft.leaves());
     let is_bare = |it: &Marked| {
         it.records.is_empty()
             && !draft.leaf(it.name.as_slice()).is_some_and(|it| it.is_delegation())
     };
     held.retain(|it| !(owners.is_to_compare && is_bare(it)));
+    let (as_read, hosts) = (draft.clone(), hosts_by_name(draft.leaves()));
     for it in &mut held {
         let notes = owners.is_as_exported().then_some(&mut zone.notes);
         let was_delegated = withdraw(&mut draft, it, &hosts, notes.filter(|_| zone.was_sealed));
@@ -76,10 +80,45 @@ pub(crate) fn apply_holds(
     let servers =
         draft.leaves().filter_map(|leaf| leaf.rrset(Rtype::NS)).flat_map(|it| it.rdatas());
     for records in Vec::from_iter(servers.filter_map(|server| glue.remove(server))) {
-        draft.set_records(&records[0].name.clone(), records);
+        let host = records[0].name.clone();
+        draft.set_records(&host, records);
+        // Exports of release 0.1.0 name no version, but both files have these addresses. Level 7 can fail
+        // to serve them at all.
+        let found = as_read.find(&host);
+        let differ = matches!(found, Place::Registry(_)) && found != draft.find(&host);
+        ensure!(
+            !(differ && is_backup && zone.frame.version().is_none()),
+            "the owners file and the zone file are of different exports: they differ in the \
+             addresses of {host}. Use both files of one export"
+        );
     }
     zone.trie = zone.trie.apply(&draft.into_unsigned_changes());
     Ok(all)
+}
+
+/// Removes what level 7 has let stay inside a registered name: marked names, and below a held one also
+/// delegations and names with other records than addresses.
+fn drop_overlooked(zone: &mut Draft, marked: &mut Vec<Marked>, notes: &mut Vec<Note>) {
+    let held = marked.iter().filter(|it| it.marks.holds.any());
+    let held: HashSet<Box<[u8]>> = held.map(|it| it.name.as_slice().into()).collect();
+    let is_registered =
+        |name: &[u8]| held.contains(name) || zone.leaf(name).is_some_and(|it| it.is_delegation());
+    let is_inside =
+        |it: &mut Marked| names::suffixes(it.name.as_slice()).skip(1).any(is_registered);
+    notes.extend(marked.extract_if(.., is_inside).map(|it| Note::InsideAnother(it.name)));
+    if held.is_empty() {
+        return;
+    }
+    let is_below = |it: &Leaf| names::suffixes(it.name()).skip(1).any(|it| held.contains(it));
+    let is_no_host = |it: &Leaf| it.rrsets().any(|it| !matches!(it.rtype, Rtype::A | Rtype::AAAA));
+    let leaves = zone.leaves().filter(is_below).filter(is_no_host);
+    for name in Vec::from_iter(leaves.flat_map(|it| Name::from_octets(it.name().to_vec().into()))) {
+        match zone.find(&name) {
+            Place::Delegation { .. } => zone.set_delegation(&name, None),
+            _ => zone.set_records(&name, Vec::new()),
+        }
+        notes.push(Note::InsideAnother(name));
+    }
 }
 
 /// Removes all that `zone` has at and below a held name. True if that was a delegation.

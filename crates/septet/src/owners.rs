@@ -5,10 +5,10 @@ use crate::import::decoded;
 use anyhow::{Context, Result, bail, ensure};
 use septet_ledger::Level;
 use septet_zone::{
-    Imported, Name, Owner,
+    Imported, Leaf, Name, Note, Owner,
     frame::{Frame, Incomplete, Version},
     marks::{self, Holds, Marked, Marks, NO_OWNER, RECORD_SEPARATOR},
-    nsec3,
+    names, nsec3,
     trie::Key,
     undelegated::KEYWORD,
 };
@@ -325,11 +325,13 @@ impl Owners {
             && source.exported_up_to.is_some()
             && !source.skips_a_name.load(Ordering::Relaxed);
         // An export says of each name whether it is delegated, unless it is the registry's.
-        let disagrees = |it: &&Listing| match it.is_in_zone_file.load(Ordering::Relaxed) {
+        let disagrees = |name: &[u8], it: &Listing| match it.is_in_zone_file.load(Ordering::Relaxed)
+        {
             true => it.is_undelegated,
-            false => !it.is_explicit,
+            false => !it.is_explicit && !was_hidden(zone, name),
         };
-        let evidence = match (unlisted, self.listed.values().filter(disagrees).count()) {
+        let others = self.listed.iter().filter(|(name, it)| disagrees(name, it)).count();
+        let evidence = match (unlisted, others) {
             _ if !frame.is_export() && !is_old_export => return Ok(()),
             _ if frame.is_export()
                 && (frame.is_changed() || zone.was_sealed && !zone.is_as_exported) =>
@@ -349,6 +351,17 @@ impl Owners {
         };
         Err(Incomplete::Gap(evidence)).context(file_name.clone())
     }
+}
+
+/// Whether the import of a backup has dropped `name`, since it lies below another registered one.
+fn was_hidden(zone: &Imported, name: &[u8]) -> bool {
+    let is_cut =
+        |it| zone.trie.get(&nsec3::hash(it)).is_some_and(|it| Leaf::new(it).is_delegation());
+    zone.notes.iter().any(|note| match note {
+        Note::Hidden { .. } => names::suffixes(name).skip(1).any(is_cut),
+        Note::InsideAnother(dropped) => dropped.as_slice() == name,
+        _ => false,
+    })
 }
 
 /// A name is relative to the origin unless it ends with the origin or with a dot.

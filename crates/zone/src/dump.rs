@@ -18,9 +18,9 @@ const FAILURES: [&str; 5] = [
 /// Follows the comments and the records of a file that is being read.
 #[derive(Default)]
 pub(crate) struct Dump {
-    records: u64,
+    pub records: u64,
     soas: u64,
-    starts_with_soa: bool,
+    pub starts_with_soa: bool,
     ends_with_soa: bool,
     has_names_below_apex: bool,
     /// Its writer has said that a closing line or SOA is to come.

@@ -246,6 +246,20 @@ impl Frame {
         self.matches_checksum() || is_counted && !self.ends_in_mid_line
     }
 
+    /// How many records a zone file has.
+    pub fn records(&self) -> u64 {
+        self.dump.records
+    }
+
+    /// How many lines are neither blank nor comments.
+    pub fn data_lines(&self) -> u64 {
+        self.sum.records
+    }
+
+    pub(crate) fn starts_with_soa(&self) -> bool {
+        self.dump.starts_with_soa
+    }
+
     /// Whether it says that it was edited, or differs from its checksum.
     pub fn is_changed(&self) -> bool {
         self.is_edited || self.closing_line.is_some() && !self.matches_checksum()

@@ -12,6 +12,7 @@ use crate::{
     owners::{Owners, Strangers},
     progress::Progress,
     registrar, site,
+    wholeness::Counts,
 };
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{Genesis, Registrar, Site, SiteCard};
@@ -40,7 +41,11 @@ pub(super) fn run(dir: &Dir, options: &Options, program: &Path) -> Result<(Genes
     let owners = options.owners.as_deref();
     let owners = Owners::load(owners, &origin, numbered.collect(), Strangers::Admit)?;
     let zone = match &options.zone {
-        Some(path) => import::from_file(path, &origin, &owners, import::Flaws::Refuse)?,
+        Some(path) => {
+            let zone = import::from_file(path, &origin, &owners, import::Flaws::Refuse)?;
+            Counts::default().check(&zone, &owners, &[HOST])?;
+            zone
+        }
         None => import::from_text(
             sample::zone(&origin).as_bytes(),
             "a sample",

@@ -13,6 +13,7 @@ $TTL 3600
 oak   NS  ns.example.net.
 pine  NS  ns.example.net.
 ";
+const OWNERS: &str = "oak.quill. registry\npine.quill. acme\n";
 
 const INIT: &str = "--dir site --administrator dee.administrator";
 pub const JOIN: &str = "site join --dir site --genesis genesis.json --zone quill.zone";
@@ -47,9 +48,8 @@ fn keygen(registrar: &Machine, name: &str) -> (String, String) {
     (file(".key").into(), file(".private").into())
 }
 
-/// Steps 2 and 3, after which every site holds the founder's files. Returns what `genesis`
-/// printed, and the name of the private key of acme, which owns pine.quill.
-pub fn found(sites: &[Machine], acme: &Machine) -> (String, String) {
+/// The founder's machine with all its files, its command, and the name of acme's private key.
+fn founder_of(sites: &[Machine], acme: &Machine) -> (Machine, String, String) {
     let founder = Machine::new();
     let (registry_key, _) = keygen(&founder, "registry");
     let (acme_key, acme_private) = keygen(acme, "acme");
@@ -62,20 +62,70 @@ pub fn found(sites: &[Machine], acme: &Machine) -> (String, String) {
         operator.succeed(&format!("operator keygen {name}"));
         send(&operator, &file, &founder, &file);
     }
-    founder.write("quill.zone", ZONE);
-    founder.write("owners.txt", "pine.quill. acme\n");
-    let printed = founder.succeed(&format!(
+    founder.write("quill.zone", &closed(ZONE));
+    founder.write("owners.txt", &closed(OWNERS));
+    let genesis = format!(
         "genesis --origin quill. --zone quill.zone --owners owners.txt --site-delay 25ms \
          --cards card-3.json card-1.json card-4.json card-2.json \
          --operators ann.operator bo.operator cy.operator \
          --registrars {registry_key} {acme_key}"
-    ));
+    );
+    (founder, genesis, acme_private)
+}
+
+fn closed(text: &str) -> String {
+    format!("{text}; septet: end of {} lines\n", text.lines().count())
+}
+
+/// Steps 2 and 3, after which every site holds the founder's files. Returns what `genesis`
+/// printed, and the name of the private key of acme, which owns pine.quill.
+pub fn found(sites: &[Machine], acme: &Machine) -> (String, String) {
+    let (founder, genesis, acme_private) = founder_of(sites, acme);
+    let printed = founder.succeed(&genesis);
     for site in sites {
         for name in ["genesis.json", "quill.zone", "owners.txt"] {
             send(&founder, name, site, name);
         }
     }
     (printed, acme_private)
+}
+
+/// Bug 374.
+#[test]
+fn only_a_trial_is_founded_on_files_that_may_be_cut_at_the_end_of_a_line() {
+    let founder_at = |network: &str| {
+        let machine = || Machine::with_env("SEPTET_ALLOW_TMPFS", "1");
+        let sites = (1..=4).map(|id| init_at(machine(), id, &format!("{network}.{id}"), 5300));
+        let (founder, genesis, _) = founder_of(&Vec::from_iter(sites), &Machine::new());
+        move |zone: &str, owners: &str, options: &str| {
+            founder.write("quill.zone", zone);
+            founder.write("owners.txt", owners);
+            let output = founder.run(&format!("{genesis} {options}"), "");
+            let is_written = fs::remove_file(founder.path("genesis.json")).is_ok();
+            assert_eq!(output.code == Some(0), is_written, "{output:?}");
+            if is_written { Ok(()) } else { Err(output.stderr) }
+        }
+    };
+    let (found, [zone, owners]) = (founder_at("192.0.2"), [ZONE, OWNERS].map(closed));
+    for (end, _) in zone.match_indices('\n') {
+        assert_eq!(found(&zone[..=end], &owners, "").is_ok(), end + 1 == zone.len(), "{end}");
+    }
+    for (end, _) in owners.match_indices('\n') {
+        assert_eq!(found(&zone, &owners[..=end], "").is_ok(), end + 1 == owners.len(), "{end}");
+    }
+    assert!(found(ZONE, &owners, "").unwrap_err().contains("add --zone-records 4"));
+    assert!(found(&zone, OWNERS, "").unwrap_err().contains("add --owners-lines 2"));
+    assert_eq!(found(ZONE, OWNERS, "--zone-records 4 --owners-lines 2"), Ok(()));
+    assert!(found(ZONE, OWNERS, "--zone-records 5 --owners-lines 2").is_err());
+    assert!(found(&zone, &owners, "--owners-lines 3").is_err());
+    assert!(found(ZONE.trim_end(), &owners, "--zone-records 4").is_err());
+
+    let large = ZONE.to_owned() + &String::from_iter((0..999).map(|k| format!("d{k} NS a.\n")));
+    for (network, takes_large) in [("127.0.7", true), ("10.9.0", false)] {
+        let found = founder_at(network);
+        assert_eq!(found(ZONE, OWNERS, ""), Ok(()));
+        assert_eq!(found(&large, OWNERS, "").is_ok(), takes_large);
+    }
 }
 
 #[test]

@@ -110,6 +110,11 @@ impl Chain {
         self.unreadable.as_ref().is_some_and(|fault| fault.line == line)
     }
 
+    /// Whether the last signature is that of an NSEC3 record.
+    pub fn ends_with_nsec3(&self) -> bool {
+        self.signed.last().is_some_and(|it| it.rtype() == Rtype::NSEC3)
+    }
+
     fn take_signature(&mut self, name: &[u8], data: &mut Tokens, line: u64) -> Result<(), Reason> {
         let covered = if data.is_generic() {
             let mut wire = Vec::new();

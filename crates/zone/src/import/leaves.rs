@@ -86,6 +86,7 @@ pub(super) fn build(
             delegations,
             was_sealed: false,
             is_as_exported: false,
+            is_frameless_export: false,
             open_end: None,
             frame: Default::default(),
             notes: Vec::new(),

@@ -55,6 +55,9 @@ pub struct Imported {
     pub was_sealed: bool,
     /// Whether it is an export that shows no sign of an edit.
     pub is_as_exported: bool,
+    /// Whether it is such an export of commit 9c93cd50, which has no count. There each name ends with
+    /// its NSEC3 record and that one's signature, so any cut breaks the chain.
+    pub is_frameless_export: bool,
     /// The name of the last record, if no line end or checksum shows that the record is whole.
     pub open_end: Option<Name>,
     /// What its comment lines show.
@@ -179,6 +182,7 @@ fn build(
     let is_signed = chain.is_signed() || open_entry.is_some_and(|line| chain.breaks_off_on(line));
     // An export without a frame ends with a signature, unless records were appended.
     let ends_as_export = frame.is_export() || chain.whole_signature_line == last_line;
+    let is_in_export_order = frame.starts_with_soa() && ends_as_export && chain.ends_with_nsec3();
     // The chain promises the records that were left out.
     let is_excused = !zone.unusable.is_empty() && frame.is_proven_whole();
     if gap.is_none() && is_signed && !is_excused && !frame.is_export() && !frame.is_edited() {
@@ -192,6 +196,7 @@ fn build(
             gap = chain::check_last_glue(&leaves, &last_name, last_line).err();
         }
     }
+    zone.is_frameless_export = zone.is_as_exported && !frame.is_export() && is_in_export_order;
     let lame = loadable::servers_without_address(&draft).into_iter().next().map(|server| {
         let line = contents.server_lines[server.as_slice()];
         Reason::from(Unloadable::NoAddress(server)).at(line)

@@ -7,9 +7,9 @@ use domain::base::iana::Rtype;
 use rayon::prelude::*;
 
 use super::shown;
-use crate::Leaf;
 use crate::answer::is_within;
 use crate::draft::is_address;
+use crate::{Leaf, Name};
 
 /// Something that whoever imports a zone should know.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +35,8 @@ pub enum Note {
     },
     /// A host of an export, with an address that the held name above it does not have.
     AddressInHeldName(String),
+    /// A name of an export that level 7 has let stay inside a registered one.
+    InsideAnother(Name),
     MissingGlue {
         names: usize,
         first: String,
@@ -103,6 +105,9 @@ impl Display for Note {
             }
             Self::AddressInHeldName(host) => {
                 write!(f, "warning: an address of {host} is dropped, since the held name lacks it")
+            }
+            Self::InsideAnother(name) => {
+                write!(f, "warning: {name}. is dropped, since it lies inside a registered name")
             }
             Self::Duplicates(lines) => write!(f, "dropped duplicate records: {lines}"),
             Self::LoweredTtls(lines) => {

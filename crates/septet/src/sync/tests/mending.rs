@@ -63,6 +63,49 @@ fn known_bug_624_so_are_two_of_release_0_1_0_that_differ_in_an_owner() {
     assert!(restored(&zone, &owners).is_err(), "taken as one backup");
 }
 
+/// Bug 624.
+#[test]
+fn so_are_two_of_release_0_1_0_that_differ_in_the_served_glue_of_a_held_name() {
+    for step in ["delete ns.host~\nadd ns.host~ 60 A 192.0.2.9", "add ns.host~ 60 AAAA ::1"] {
+        let mut it = Registry::new(Level::V7, HOSTED);
+        let exports = ["hold host~", step].map(|lines| {
+            it.script(lines);
+            it.export().map(|it| it.replace("; septet version", ";"))
+        });
+        for (a, b) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+            let (zone, owners) = (&exports[a][0], &exports[b][1]);
+            assert_eq!(restored(zone, owners).is_ok(), a == b, "{step}: {owners}");
+            assert_eq!(files_as_given(zone, Some(owners)).is_ok(), a == b, "{step}: {owners}");
+        }
+    }
+}
+
+/// Bug 1250.
+#[test]
+fn the_status_is_not_0_while_something_differs_that_no_update_can_change() {
+    let rest = "a NS a.\nb NS a.\nnic TXT t\n";
+    let (mut it, whole) = (Registry::new(Level::NEWEST, rest), format!("{APEX}{rest}"));
+    it.script("transfer b~ r3");
+    for (zone, owners, expected) in [
+        (whole.replace("b. 1", "b. 9"), "a r1", [0, 0]),
+        (whole.replace("@ NS a.", "@ NS b."), "a r1", [1, 1]),
+        (whole.replace("SOA a.", "SOA c."), "a r1", [1, 1]),
+        (whole.replace("TXT t", "TXT u"), "a r1", [1, 1]),
+        (whole.clone(), "a r1 locked", [1, 1]),
+        (whole.clone(), "b r3 held=operators", [1, 1]),
+        // Only a registrar's file may leave out what is not its own.
+        (whole.replace("nic TXT t\n", ""), "a r1", [1, 0]),
+    ] {
+        let files = files(&zone, Some(owners)).unwrap();
+        let statuses = [BACKEND, REGISTRAR].map(|key| {
+            let plan = it.plan_for(key, &files);
+            assert_eq!(changes(&plan), [""; 0]);
+            crate::sync::status(&Vec::from_iter(plan.skipped.iter().map(|it| it.1)))
+        });
+        assert_eq!(statuses, expected, "{zone}{owners}");
+    }
+}
+
 /// Bug 625.
 #[test]
 fn new_names_do_not_make_up_for_the_loss_of_half_a_registrars_own() {

@@ -43,6 +43,10 @@ fn random_import(rng: &mut StdRng) -> Option<Registry> {
 }
 
 fn random_step(it: &mut Registry, rng: &mut StdRng) {
+    random_step_with(it, rng, order_if_allowed);
+}
+
+fn random_step_with(it: &mut Registry, rng: &mut StdRng, order: fn(&mut Registry, Action)) {
     let [name, other] = [(); 2].map(|()| format!("{}.quill.", pick(rng, &NAMES)));
     // On either side of the limit for one name.
     let text = format!("{} ", "x".repeat(199)).repeat(pick(rng, &[1, 56, 57]));
@@ -53,7 +57,7 @@ fn random_step(it: &mut Registry, rng: &mut StdRng) {
         4 => set(&name, rtype, &[]),
         // An address moves down by two labels.
         5 => {
-            order_if_allowed(it, set(&name, "A", &[]));
+            order(it, set(&name, "A", &[]));
             set(&format!("x.ns.{name}"), "A", &["192.0.2.1"])
         }
         6 => set("quill.", "NS", &["a.", &other][..rng.random_range(1..=2)]),
@@ -78,7 +82,7 @@ fn random_step(it: &mut Registry, rng: &mut StdRng) {
             return update(it, &pick(rng, &lines));
         }
     };
-    order_if_allowed(it, action);
+    order(it, action);
 }
 
 fn order_if_allowed(it: &mut Registry, action: Action) {
@@ -133,6 +137,24 @@ fn no_imports_updates_and_orders_set_the_zone_the_books_and_the_backup_apart() {
             assert_eq!(disagreement(&it), None, "seed {seed}, step {step}");
         }
         assert_eq!(flaws_of_backup(&it), [""; 0], "seed {seed}");
+    }
+}
+
+/// Bugs 624 and 1251. That release had no preview at level 8, and its exports name no version.
+#[test]
+fn whatever_release_0_1_0_has_let_in_its_export_imports() {
+    // The last seeds leave a reserved, a held and a locked name inside another.
+    for seed in (0..12).chain([42, 239, 279, 493, 458, 517]) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut it = match seed % 4 {
+            0 => with_its_own_server_on_hold_at_level_7(),
+            _ => Registry::new(Level::V7, "a A 192.0.2.1\nns.a A 192.0.2.1\n"),
+        };
+        for _ in 0..4 {
+            (0..20).for_each(|_| random_step_with(&mut it, &mut rng, Registry::order));
+            let [zone, owners] = it.export().map(|it| it.replace("; septet version", ";"));
+            restored(&zone, &owners).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        }
     }
 }
 
@@ -235,6 +257,31 @@ fn a_backup_is_restored_with_a_held_name_above_an_address_that_level_7_has_overl
     let [zone, owners] = it.export();
     it.order(Action::RaiseLevel { level: Level::V8, without: Vec::new() });
     assert_eq!(without_keys(&restored(&zone, &owners).unwrap()), without_keys(&it));
+}
+
+/// Bug 1251.
+#[test]
+fn a_backup_is_restored_with_a_name_that_level_7_has_left_below_another() {
+    let lock = Action::ForNames { verb: Verb::Lock, names: vec!["shop.ns.lab.quill.".into()] };
+    let on_hold = "add lab~ 60 NS b.\nhold lab~";
+    for last in [&["add lab~ 60 NS b."][..], &["add lab~ 60 NS b.", "hold lab~"], &[on_hold]] {
+        for order in [None, Some(lock.clone()), Some(set("ns.lab.quill.", "TXT", &["t"]))] {
+            let mut it = Registry::new(Level::V7, "lab A 192.0.2.1\nns.lab A 192.0.2.2\n");
+            it.order(set("lab.quill.", "A", &[]));
+            it.order(set("a.ns.lab.quill.", "A", &["192.0.2.3"]));
+            it.order(Action::Move { delegation: "lab.quill.".into(), to: Some("r1".into()) });
+            it.script("add lab~ 60 NS a.");
+            it.script("delete lab~\ndelete a.ns.lab~");
+            it.script("add shop.ns.lab~ 60 NS a.");
+            order.into_iter().for_each(|order| it.order(order));
+            last.iter().for_each(|lines| it.script(lines));
+            let [zone, owners] = it.export();
+            let [_, new_owners] = restored(&zone, &owners).unwrap().export();
+            let upper = owners.lines().find(|it| it.starts_with("lab.")).unwrap();
+            assert!(owners.contains("shop.") && !new_owners.contains("shop."), "{new_owners}");
+            assert!(new_owners.contains(upper), "{new_owners}");
+        }
+    }
 }
 
 /// Bug 606.

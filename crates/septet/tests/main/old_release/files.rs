@@ -43,6 +43,23 @@ fn an_export_is_restored_whole() {
 }
 
 #[test]
+fn it_founds_more_than_a_trial_unless_it_was_sorted() {
+    let machine = unpack("stopped");
+    let genesis = machine.json("c/genesis.json");
+    for (mut card, id) in genesis["sites"].as_array().unwrap().iter().cloned().zip(1..) {
+        card["host"] = format!("192.0.2.{id}").into();
+        machine.write(&format!("card-{id}.json"), &card.to_string());
+    }
+    let files = machine.shell(
+        "sort exports/plain.zone > sorted; \
+         echo --cards card-* --registrars c/registrars/*.key --operators c/operators/*.operator",
+    );
+    let line = format!("genesis --origin quill. --owners exports/plain.owners {}", files.trim());
+    machine.fail(&format!("{line} --zone sorted"), "does not prove that it is whole");
+    machine.succeed(&format!("{line} --zone exports/plain.zone"));
+}
+
+#[test]
 fn so_is_one_with_records_that_could_no_longer_be_ordered() {
     restore("odd");
 }
