@@ -534,7 +534,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 780](bug-780-parent-has-a-lost-key.md): the parent was left with the DS of a key that is gone.
 - [Bug 891](bug-891-rollback-loses-a-key.md): a rollback to before a rollover loses the key (no fix).
 - [Bug 1160](bug-1160-referral-passes-as-a-denial.md): `retire-key` took any reply without a DS for the parent's denial.
-- [Bug 1163](bug-1163-glue-goes-back.md): a guard can go back behind an address that it showed as another name's glue (open).
+- [Bug 1163](bug-1163-glue-goes-back.md): a guard went back behind an address that it had shown as another name's glue.
 - [Bug 1060](bug-1060-two-clocks-one-key.md): a client can bar another of the same key whose clock is behind (open).
 - [Bug 850](bug-850-status-misses-stopped-updates.md): the status counted no fault while updates stood still.
 - [Bug 860](bug-860-repeated-nsupdate-is-dropped.md): `nsupdate` got NOERROR for an update that was not applied.

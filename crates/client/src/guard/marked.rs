@@ -1,15 +1,17 @@
 //! What marked answers have shown. Only liars may have their versions, so those raise no floor for all
 //! names, or two liars could end the guard's answers for the rest of an outage.
 //!
-//! Rule: once a marked answer about a name has come from some version, an earlier version gives only
-//! the same answer. If the names are forgotten, as at a restart, it gives none at all.
+//! Rule: once a marked answer has told of a name, be it only in glue, an earlier version may tell only
+//! the same of it. If the names are forgotten, as at a restart, that version may tell nothing at all.
 
 use super::relay::lock;
 use crate::RollbackDetector;
 use septet_zone::{
-    Name,
+    Leaf, Name,
     answer::{Query, Shows},
+    nsec3,
     proof::Proven,
+    trie::Key,
 };
 use std::{
     collections::HashMap,
@@ -27,7 +29,7 @@ pub(super) struct MarkedAnswers {
 }
 
 struct Heights {
-    /// The highest version that has shown each name, and each answer, by their hashes.
+    /// The highest version that has shown each subject, and each statement about one, by their hashes.
     shown: HashMap<u64, u64>,
     /// The highest of those that have been forgotten.
     forgotten: u64,
@@ -50,7 +52,7 @@ impl MarkedAnswers {
         if highest <= exposed || heights.shown.len() >= MAX_ENTRIES {
             *heights = Heights { shown: HashMap::new(), forgotten: highest };
         }
-        for hash in self.hashes(query, proof) {
+        for hash in self.statements(query, proof).into_iter().flatten() {
             heights.shown.entry(hash).and_modify(|it| *it = height.max(*it)).or_insert(height);
         }
         rollbacks.marked_floor.raise(height);
@@ -60,29 +62,55 @@ impl MarkedAnswers {
     pub fn goes_back(&self, query: &Query, proof: &Proven, rollbacks: &RollbackDetector) -> bool {
         let height = proof.seal().claim.height;
         height < rollbacks.marked_floor.height() && proof.shows() != Shows::Version && {
+            let statements = self.statements(query, proof);
             let Heights { shown, forgotten } = &*lock(&self.heights);
-            let [name, answer] = self.hashes(query, proof).map(|it| *shown.get(&it).unwrap_or(&0));
-            height.max(answer) < name.max(*forgotten)
+            statements.iter().any(|hashes| {
+                let [subject, statement] = hashes.map(|it| *shown.get(&it).unwrap_or(&0));
+                height.max(statement) < subject.max(*forgotten)
+            })
         }
     }
 
-    /// Those of the name, cut down to one label below the origin, and of what is said of it.
-    fn hashes(&self, query: &Query, proof: &Proven) -> [u64; 2] {
-        let mut top = query.name();
-        while let Some(parent) = top.get(1 + usize::from(top[0])..)
-            && parent.len() > self.origin.len()
-        {
-            top = parent;
-        }
-        let answer = match proof.shows() {
-            // Its digest changes with the name's neighbours.
-            Shows::Denial => {
-                let name = Name::from_octets(query.name().to_vec().into()).ok();
-                let exists = name.is_some_and(|name| proof.leaf(&name).is_some());
-                self.hasher.hash_one((1, query.name(), query.qtype(), exists))
-            }
-            _ => self.hasher.hash_one((2, proof.digest())),
+    /// For each thing that the answer says, the hash of its subject and that of the statement.
+    fn statements(&self, query: &Query, proof: &Proven) -> Vec<[u64; 2]> {
+        let mut hashes = Vec::new();
+        let mut say = |subject: Subject, content: Content| {
+            hashes.push([self.hasher.hash_one(&subject), self.hasher.hash_one((subject, content))]);
         };
-        [self.hasher.hash_one((0, top)), answer]
+        for (key, records) in proof.records_told(query) {
+            let Some(records) = records else {
+                say(Subject::Name(key), Content::Absent);
+                continue;
+            };
+            let leaf = Leaf::new(&records);
+            if leaf.is_delegation() {
+                say(Subject::Name(key), Content::Records(&records));
+            } else {
+                say(Subject::Name(key), Content::Undelegated);
+                say(Subject::RecordsOfUndelegated(key), Content::Records(&records));
+            }
+            // A proof leaves out the ancestors, since a leaf implies that they are no cuts.
+            let mut name = leaf.name();
+            while let Some(parent) = name.get(1 + usize::from(name[0])..)
+                && parent.len() > self.origin.len()
+            {
+                say(Subject::Name(nsec3::hash(parent)), Content::Undelegated);
+                name = parent;
+            }
+        }
+        hashes
     }
+}
+
+#[derive(Hash)]
+enum Subject {
+    Name(Key),
+    RecordsOfUndelegated(Key),
+}
+
+#[derive(Hash)]
+enum Content<'a> {
+    Absent,
+    Undelegated,
+    Records(&'a [u8]),
 }

@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 
+use bytes::Bytes;
+
 use super::{Proof, ProofError, ProvenLeaf, Reading, VotingKey, abridged, roster_digest};
 use crate::answer::{Answerer, Leaves, Query, Reply, Shows, above_deepest_leaf};
+use crate::draft::records_in;
 use crate::trie::{Hash, Key};
-use crate::{Leaf, Name, Seal, ZoneKey, nsec3, seal};
+use crate::{Fact, Leaf, Name, Seal, ZoneKey, nsec3, seal};
 
 /// A few seconds of versions, which is more than sites that answer unmarked differ by.
 const REMEMBERED_SEALS: usize = 256;
@@ -185,6 +188,18 @@ impl Proven {
     pub fn leaf(&self, name: &Name) -> Option<&[u8]> {
         let mut values = self.leaves.0.iter().map(|leaf| &leaf.value[..]);
         values.find(|value| Leaf::new(value).name() == name.as_slice())
+    }
+
+    /// The hash of each name whose [records](Fact::Records) the answer to `query` tells, and if the name
+    /// exists, a leaf with only those.
+    pub fn records_told(&self, query: &Query) -> Vec<(Key, Option<Bytes>)> {
+        let reading = Reading::of(&self.sealed.answerer, &self.leaves, query);
+        let facts = reading.iter().flat_map(Reading::facts);
+        Vec::from_iter(facts.filter_map(|fact| {
+            let Fact::Records(key) = *fact else { return None };
+            let leaf = self.leaves.0.iter().find(|leaf| leaf.key == key);
+            Some((key, leaf.map(|leaf| records_in(&leaf.value))))
+        }))
     }
 
     /// Fills in the reply to the query. Another query gets SERVFAIL if it needs other leaves.

@@ -367,9 +367,9 @@ async fn known_bug_151_an_early_roster_that_replaces_a_survivor_does_not_end_the
     assert_eq!(ink(&guard).await, Marked(10), "the guard refuses what three sites serve");
 }
 
+/// Bug 1163.
 #[tokio::test]
-#[should_panic(expected = "the address has gone back")]
-async fn known_bug_1163_an_address_that_was_shown_as_glue_of_another_name_does_not_go_back() {
+async fn an_address_that_was_shown_as_glue_of_another_name_does_not_go_back() {
     let stage = Stage::new(&[1, 2, 3]);
     let show = |height| {
         let records = format!(
@@ -389,6 +389,41 @@ async fn known_bug_1163_an_address_that_was_shown_as_glue_of_another_name_does_n
     assert!(has_address("pen.quill.", 11).await);
     show(10);
     assert!(!has_address("ink.quill.", 10).await, "the address has gone back");
+}
+
+/// The guard has shown only the referral to `pen`, with glue from `ink.co`.
+#[tokio::test]
+async fn an_earlier_version_answers_only_what_agrees_with_the_glue_that_was_shown() {
+    const KEPT: &str =
+        "pen.quill. 60 IN NS ns.ink.co.quill.\nnib.quill. 60 IN NS ns.ink.co.quill.\n";
+    const INK: &str =
+        "ink.co.quill. 60 IN NS ns.ink.co.quill.\nns.ink.co.quill. 60 IN A 192.0.2.1\n";
+    let answered = async |earlier: &str| {
+        let stage = Stage::new(&[1, 2, 3]);
+        let show = |records: &str, height| {
+            let records = [KEPT, records].concat();
+            let version = version_of(&records, &Default::default(), height, &FIRST, |_| {});
+            let view = in_outage(version, true);
+            (1..=3).for_each(|site| stage.show(site, view.clone()));
+        };
+        show(INK, 11);
+        let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+        let answers = async |name| {
+            exchange(&guard, &question(name, Rtype::NS)).await.header().rcode() != Rcode::SERVFAIL
+        };
+        assert!(answers("pen.quill.").await);
+        show(earlier, 10);
+        tokio::join!(answers("ink.co.quill."), answers("nib.quill."), answers("none.quill."))
+    };
+    let readdressed = INK.replace("2.1", "2.2");
+    let (same, other_address, absent, hidden) = tokio::join!(
+        answered(INK),
+        answered(&readdressed),
+        answered(""),
+        answered("co.quill. 60 IN NS ns.example.\n")
+    );
+    assert_eq!([other_address, absent, hidden], [(false, false, true); 3]);
+    assert_eq!(same, (true, true, true));
 }
 
 /// Three sites are sure of an older serial, which takes the deceit of bug 9.
