@@ -1,11 +1,16 @@
-# Bug 777: some orders can undo a newer change (open)
+# Bug 777: an order from before the raise to level 8 undid a newer change
 
 **Found by** a model that read the code and the manual.
 
 **How it showed.** An `unlock` that was checked at level 7 undid a `lock` of level 8.
 
-**Cause.** Only orders that the sites have checked carry what they replace, and lower levels bind fewer kinds.
+**Cause.** Only orders that the sites have checked carry what they replace, and lower levels bind fewer kinds. A left-over order looked like one that was proposed with `--unchecked`.
 
-**Fix.** None yet. Such an order is void after a week at most.
+**Fix.** The raise notes the latest expiry that an earlier order can have. Up to that, an order of a kind that has a condition is refused without one, unless its nonce says that this is on purpose.
+`propose` says so unless the sites have checked the order below level 8. A field of its own would have kept sites and approvers of 0.1.0 from decoding the order.
 
-**Test.** `known_bug_777_an_order_that_was_checked_before_the_raise_undoes_no_later_one`.
+**Cost.** Orders that await submission at the raise must be proposed again, a prepared `thaw` too. For a week, `--unchecked` needs the new release.
+
+**What cannot be had.** An unchecked order is approved to replace a state that does not exist yet. Let `unlock` be prepared, and `lock`, `unlock` and `lock` follow. Its bytes are the same whether it was meant for the first lock or the second, and for the second it must take effect.
+
+**Tests.** `an_order_that_was_checked_before_the_raise_undoes_no_later_one` was the expected failure. `known_bug_777_an_unchecked_order_undoes_only_the_one_that_it_was_meant_for` shows the limit.

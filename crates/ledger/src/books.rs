@@ -50,6 +50,8 @@ pub(crate) const DELEGATIONS: Key = key(0x6f);
 pub(crate) const DECISIONS: Key = key(0x70);
 /// From level 8 on, how often each order such as `freeze` or `lock` has been carried out.
 pub(crate) const SWITCHES: Key = key(0x72);
+/// If an order has raised the level to 8: the latest expiry of those that were proposed before.
+pub(crate) const LEFT_OVERS_UNTIL: Key = key(0x73);
 /// The longest TTL that the zone has ever had, if it was imported at level 8 or higher.
 pub(crate) const LONGEST_TTL: Key = key(0x74);
 /// Present while updates are frozen.

@@ -395,7 +395,10 @@ impl Log {
     /// Approved by `o1` and `o2`, and if need be by the administrators of sites 1 to 3, for a minute.
     pub fn mandate(&self, action: Action) -> Mandate {
         let (cluster, expires_s) = (self.cluster.id, (self.time_ms / 1000 + 60) as u32);
-        let nonce = (self.blocks.len() as u128).to_be_bytes();
+        let mut nonce = (self.blocks.len() as u128).to_be_bytes();
+        if self.ledger.progress().level >= Level::V8 {
+            nonce[..4].copy_from_slice(&Proposal::UNCONDITIONAL);
+        }
         let proposal = Proposal { action, cluster, expires_s, nonce };
         let mut mandate = Mandate { proposal, approvals: Vec::new() };
         approve(&mut mandate);

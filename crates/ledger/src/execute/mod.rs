@@ -407,6 +407,8 @@ impl Ledger {
             if let Some(by) = block.mandates.iter().rfind(is_raise).map(Office::author) {
                 // Lower levels do not note whether the cluster began with a backup.
                 history::note_earlier_life(&mut self.books);
+                let until_s = self.progress.latest_date_s() + Mandate::MAX_LIFETIME_S;
+                self.books.put(books::LEFT_OVERS_UNTIL, Some(books::encode(&until_s)));
                 for name in &deleted {
                     history::note(
                         &mut self.books,

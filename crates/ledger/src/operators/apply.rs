@@ -1,6 +1,6 @@
 //! Carries out the mandates of a finalized block.
 
-use super::{Action, Decision, Mandate, Objection, membership};
+use super::{Action, Decision, Mandate, Objection, Proposal, membership};
 use crate::{
     Account, Affairs, Cluster, DeletionLimit, Level, Progress, Registrar, books,
     history::{self, Author, Change},
@@ -39,10 +39,20 @@ impl Office<'_> {
             && self.books.get(&key).is_none()
             && mandate.check_approvals(self.cluster, &self.affairs.roster).is_ok();
         if is_due {
-            let decision = self.act(mandate);
+            let decision = Objection::Changed
+                .unless(!self.may_be_left_over(&mandate.proposal))
+                .and_then(|()| self.act(mandate));
             self.books.put(key, Some(books::encode(&decision)));
         }
         is_due
+    }
+
+    /// Whether `proposal` may lack its condition only because a lower level had none for its kind.
+    fn may_be_left_over(&self, proposal: &Proposal) -> bool {
+        let until_s: Option<u64> = self.books.get(&books::LEFT_OVERS_UNTIL).map(books::decode);
+        until_s.is_some_and(|it| u64::from(proposal.expires_s) <= it)
+            && !proposal.nonce.starts_with(&Proposal::UNCONDITIONAL)
+            && self.prior(&proposal.action).is_some()
     }
 
     pub(super) fn act(&mut self, mandate: &Mandate) -> Decision {

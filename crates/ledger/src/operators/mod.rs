@@ -268,7 +268,7 @@ pub enum Objection {
          servers would not load the zone: give it an address first"
     )]
     ServerWithoutAddress,
-    #[error("what it replaces has changed since it was proposed: propose it again")]
+    #[error("the level or what it replaces has changed since it was proposed: propose it again")]
     Changed,
     #[error(transparent)]
     Keys(KeyObjection),
@@ -377,6 +377,10 @@ fn approvers(operators: &[Operator], sites: &[SiteCard]) -> impl Iterator<Item =
 }
 
 impl Proposal {
+    /// A nonce begins so if the order lacks its condition on purpose. The raise to level 8 voids all
+    /// others that lack theirs. Release 0.1.0 could not decode a field for this.
+    pub const UNCONDITIONAL: [u8; 4] = *b"ANY.";
+
     /// What operators sign, and compare.
     pub fn id(&self) -> Hash {
         crate::digest("septet 1 proposal", self)

@@ -157,19 +157,29 @@ fn a_release_lifts_no_hold_that_a_registrar_has_lifted_and_made_anew() {
     assert_eq!(order(&mut it.log, release), Err(Objection::Changed));
 }
 
+/// Bug 777.
 #[test]
-#[should_panic(expected = "the newer lock is gone")]
-fn known_bug_777_an_order_that_was_checked_before_the_raise_undoes_no_later_one() {
+fn an_order_that_was_checked_before_the_raise_undoes_no_later_one() {
     let names = |verb| Action::ForNames { verb, names: vec!["d0.quill.".into()] };
     let mut log = Log::serving_at(septet_ledger::Level::V7, 1, 1);
     order(&mut log, names(Verb::Lock)).unwrap();
     let left_over = names(Verb::Unlock);
     assert!(Preview::of(&log.cluster, log.state(), left_over.clone()).prior.is_none());
+    let with_condition = bound(&log, orders(&log, 1).remove(1));
+    let earlier = [left_over, with_condition, Action::Freeze].map(|it| log.mandate(it));
     let raise = Action::RaiseLevel { level: septet_ledger::Level::V8, without: Vec::new() };
     for action in [raise, names(Verb::Unlock), names(Verb::Lock)] {
         order(&mut log, action).unwrap();
     }
-    assert!(order(&mut log, left_over).is_err(), "the newer lock is gone");
+    let decisions = earlier.each_ref().map(|it| crate::operators::post(&mut log, it).unwrap());
+    assert_eq!(decisions, [Err(Objection::Changed), Ok(()), Ok(())]);
+
+    // A week later, an unchecked order of release 0.1.0 cannot be left over.
+    (0..15).for_each(|_| drop(log.idle(43_200_000)));
+    let mut unchecked = log.mandate(names(Verb::Unlock));
+    unchecked.proposal.nonce = [7; 16];
+    septet_ledger::testing::approve(&mut unchecked);
+    assert_eq!(crate::operators::post(&mut log, &unchecked), Some(Ok(())));
 }
 
 #[test]
@@ -180,4 +190,17 @@ fn a_release_lifts_no_hold_that_a_registrar_has_made_since() {
     let release = bound(&it.log, Action::ForNames { verb: Verb::Release, names });
     it.send(1, "hold d0~").unwrap();
     assert_eq!(order(&mut it.log, release), Err(Objection::Changed));
+}
+
+#[test]
+#[should_panic(expected = "the newer lock is gone")]
+fn known_bug_777_an_unchecked_order_undoes_only_the_one_that_it_was_meant_for() {
+    let names = |verb| Action::ForNames { verb, names: vec!["d0.quill.".into()] };
+    let mut log = Log::serving(1, 1);
+    let left_over = log.mandate(names(Verb::Unlock));
+    for verb in [Verb::Lock, Verb::Unlock, Verb::Lock] {
+        order(&mut log, names(verb)).unwrap();
+    }
+    let decision = crate::operators::post(&mut log, &left_over).unwrap();
+    assert!(decision.is_err(), "the newer lock is gone");
 }

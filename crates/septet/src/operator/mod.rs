@@ -128,7 +128,8 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Endorse { genesis, key } => endorse::run(&genesis::load_cluster(&genesis)?, &key)?,
         Command::Propose { genesis, inquiry, terms, wish } => {
             let cluster = genesis::load_cluster(&genesis)?;
-            terms.propose_all(&cluster, inquiry.actions(&cluster, &genesis, wish)?)?;
+            let actions = inquiry.actions(&cluster, &genesis, wish)?;
+            terms.propose_all(&cluster, actions, || inquiry.nonce())?;
         }
         Command::Approve { file, key, genesis, yes } => {
             approve(&genesis::load_cluster(&genesis)?, &file, &key, yes)?;
@@ -143,18 +144,23 @@ pub fn run(command: Command) -> Result<ExitCode> {
 impl Terms {
     /// Writes a proposal of `action`.
     pub(crate) fn propose(&self, cluster: &Cluster, action: Action) -> Result<()> {
-        self.propose_all(cluster, vec![action])
+        self.propose_all(cluster, vec![action], rand::random)
     }
 
     /// The same for the parts of a list.
-    fn propose_all(&self, cluster: &Cluster, actions: Vec<Action>) -> Result<()> {
+    fn propose_all(
+        &self,
+        cluster: &Cluster,
+        actions: Vec<Action>,
+        nonce: impl Fn() -> [u8; 16],
+    ) -> Result<()> {
         let (out, lifetime_s) = (quoted(&self.out), self.valid_for.as_secs());
         paths::ensure_free(&self.out)?;
         ensure!(lifetime_s <= Mandate::MAX_LIFETIME_S, "--valid-for can be a week at most");
         ensure!(lifetime_s > 0, "--valid-for must be a second at least");
         let expires_s = (now_s() + lifetime_s).try_into()?;
         let part = |action| Mandate {
-            proposal: Proposal { action, cluster: cluster.id, expires_s, nonce: rand::random() },
+            proposal: Proposal { action, cluster: cluster.id, expires_s, nonce: nonce() },
             approvals: Vec::new(),
         };
         let order = Order { parts: actions.into_iter().map(part).collect() };

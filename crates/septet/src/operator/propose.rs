@@ -11,9 +11,12 @@ use anyhow::{Context, Result, bail, ensure};
 use septet_client::operators::{preview, zone_keys};
 use septet_ledger::{
     Cluster, Level, SiteCard,
-    operators::{Action, Mandate, Objection, Preview, Prior},
+    operators::{Action, Mandate, Objection, Preview, Prior, Proposal},
 };
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 /// What a mandate needs besides its plain action: its terms, a condition, and all approvals.
 const OVERHEAD_BYTES: usize = 512;
@@ -22,7 +25,7 @@ const REFUSED: &str = "the sites would refuse this order";
 const ADVICE: &str = "check --cluster, and that this machine is in the sites' export_to";
 
 /// How the sites are asked what an order would do.
-#[derive(Debug, clap::Args)]
+#[derive(Debug, Default, clap::Args)]
 pub struct Inquiry {
     /// The cluster's cluster.json, by which the sites are asked what the order would do
     /// [default: the one beside the genesis file or in this folder, or else the genesis file's addresses]
@@ -31,6 +34,8 @@ pub struct Inquiry {
     /// Do not ask the sites, as for an order that depends on another which is not submitted yet
     #[arg(long, global = true)]
     unchecked: bool,
+    #[arg(skip)]
+    was_checked_below_level_8: AtomicBool,
 }
 
 impl Inquiry {
@@ -80,7 +85,18 @@ impl Inquiry {
     }
 
     fn ask(&self, sites: &septet_client::Cluster, action: &Action) -> Option<Preview> {
-        (!self.unchecked).then(|| preview(sites, action)).flatten()
+        let preview = (!self.unchecked).then(|| preview(sites, action))??;
+        self.was_checked_below_level_8.fetch_or(preview.level < Level::V8, Relaxed);
+        Some(preview)
+    }
+
+    /// One for the proposal of any of its [actions](Self::actions).
+    pub(super) fn nonce(&self) -> [u8; 16] {
+        let mut nonce: [u8; 16] = rand::random();
+        if !self.was_checked_below_level_8.load(Relaxed) {
+            nonce[..4].copy_from_slice(&Proposal::UNCONDITIONAL);
+        }
+        nonce
     }
 
     /// Rule: an order that the sites have not checked is written only if that was asked for, or if
@@ -228,7 +244,9 @@ mod tests {
         sites.replicas.clear();
         let is_written = [false, true].map(|unchecked| {
             let wish = Wish::Suspend { registrar: "r1".into() };
-            Inquiry { cluster: None, unchecked }.action(&cluster, sites.clone(), wish).is_ok()
+            Inquiry { unchecked, ..Inquiry::default() }
+                .action(&cluster, sites.clone(), wish)
+                .is_ok()
         });
         assert_eq!(is_written, [false, true]);
     }
