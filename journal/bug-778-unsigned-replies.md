@@ -17,5 +17,16 @@ Merkle proofs would need no site's word. But a preview is the result of running 
 
 **Cost.** One more round trip for each question. A site that replies without a signature is asked again for a second. `raise-level` takes a site without a key in force for silent.
 
-**What remains.** `septet status` shows unsigned reports, since it matters most for sites that have no key: those that load, stand in or have withdrawn. A rescue asks such sites too, and `cluster-file` takes `query_wait_ms` from the status.
-Below level 8 the other replies can be forged as well. `known_bug_778_a_status_that_nobody_has_signed_is_not_shown` shows the first.
+## The status
+
+`septet status` at first went on believing unsigned reports, since it matters most for sites that have no key: those that load, stand in or have withdrawn.
+It now shows such a report, and counts its site as faulty. A forger could have that by dropping the reply, so it cannot improve the verdict.
+The cluster's serial, dates and accusations come only from signed reports, if there are f + 1. Otherwise the verdict is critical, it says why, and no keys are shown, so that no forged DS reaches the parent.
+`cluster-file` takes `query_wait_ms` only from signed reports.
+
+**Test.** `a_forged_report_shows_only_as_a_fault_of_its_site` has real sites behind proxies. It takes the place of an expected failure that demanded that no unsigned report be shown at all.
+
+**Cost.** Behind a proxy that drops the headers, or with a wrong key in the cluster file, all sites show as `unsigned`. The status then takes 3 s longer.
+
+**What remains.** A forger chooses which fault a site seems to have, and what the status says of a cluster in a rescue. Only a key that the site key vouches for could sign those reports, and that was not built.
+Below level 8 it can pose as sites of 0.1.0 (`known_bug_778_nor_is_a_status_believed_unsigned_at_level_7`).

@@ -27,6 +27,8 @@ pub(crate) const MAX_STATUS_BYTES: u64 = 64 * 1024;
 
 /// What each replica says of itself, in the order of [`Cluster::replicas`]: `None` for one that
 /// does not answer. Asks all at once, and blocks for three seconds at most.
+///
+/// Someone on the path can forge these. [`crate::Reporters`] tells which are genuine.
 pub fn status(cluster: &Cluster) -> Vec<Option<Status>> {
     ask_all(cluster, "/status", MAX_STATUS_BYTES)
 }

@@ -64,7 +64,7 @@ pub use key::RegistrarKey;
 pub use pipeline::{Finished, Pipeline};
 pub use receipt::{InvalidReceipt, Receipt};
 pub use rollback::{Rollback, RollbackDetector};
-pub use signed::signed_status;
+pub use signed::{Report, Reporters, signed_status};
 pub use tally::Outcome;
 pub use trust::RECENT;
 pub use update::{DEFAULT_LIFETIME, SignedUpdate, Update};

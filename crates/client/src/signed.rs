@@ -48,6 +48,84 @@ pub fn signed_status(cluster: &Cluster) -> Vec<Option<Status>> {
     http::at_all(cluster, |site| signers.as_ref()?.status(site))
 }
 
+/// A site's report, as it has arrived.
+#[derive(Clone)]
+pub struct Report {
+    /// What it says.
+    pub status: Status,
+    /// Whether [`signed_status`] would give it. Otherwise its site has no key in force, or it is forged.
+    pub is_genuine: bool,
+}
+
+/// Asks for reports, also of sites that cannot sign them.
+pub struct Reporters<'a> {
+    cluster: &'a Cluster,
+    signers: Option<Signers<'a>>,
+}
+
+impl<'a> Reporters<'a> {
+    /// Also gives each site's report as of this call, in the order of [`Cluster::replicas`]. Blocks.
+    pub fn ask(cluster: &'a Cluster) -> (Self, Vec<Option<Report>>) {
+        let (signers, replies) = thread::scope(|scope| {
+            let signers = scope.spawn(|| Signers::ask(cluster));
+            let replies = http::at_all(cluster, Unverified::status);
+            (signers.join().ok().flatten(), replies)
+        });
+        let reporters = Self { cluster, signers };
+        let replies = cluster.replicas.iter().zip(replies);
+        let reports = replies.map(|(site, reply)| reporters.read(site, reply?)).collect();
+        (reporters, reports)
+    }
+
+    /// A new report of the replica at `index`.
+    pub fn ask_again(&self, index: usize) -> Option<Report> {
+        let site = &self.cluster.replicas[index];
+        self.read(site, Unverified::status(site)?)
+    }
+
+    fn read(&self, site: &ReplicaEntry, reply: Unverified) -> Option<Report> {
+        let status = reply.reply.json()?;
+        let signers = self.signers.as_ref();
+        let is_genuine = signers.is_some_and(|it| it.believes(&it.verify(site, reply), &status));
+        Some(Report { status, is_genuine })
+    }
+}
+
+/// A reply, with what its signature must cover.
+struct Unverified {
+    reply: Reply,
+    digest: [u8; 32],
+    signature: Option<Acknowledgment>,
+}
+
+impl Unverified {
+    fn status(site: &ReplicaEntry) -> Option<Self> {
+        Self::ask(site, "/status", None, http::MAX_STATUS_BYTES)
+    }
+
+    fn ask(
+        site: &ReplicaEntry,
+        path: &str,
+        request: Option<&[u8]>,
+        max_bytes: u64,
+    ) -> Option<Self> {
+        let (nonce, url): (u64, _) = (rand::random(), http::url(site, path));
+        let agent = http::config(http::REQUEST_TIMEOUT, Duration::ZERO);
+        let agent = agent.http_status_as_error(false).build().new_agent();
+        let response = match request {
+            Some(body) => agent.post(url).header(Exchange::NONCE, nonce).send(body),
+            None => agent.get(url).header(Exchange::NONCE, nonce).call(),
+        };
+        let (head, body) = response.ok()?.into_parts();
+        let body = body.into_with_config().limit(max_bytes).read_to_vec().ok()?;
+        let (status, request) = (head.status.as_u16(), request.unwrap_or_default());
+        let digest = Exchange { nonce, path, request, status, reply: &body }.digest();
+        let header = head.headers.get(Exchange::SIGNATURE);
+        let signature = header.and_then(|it| borsh::from_slice(&hex::decode(it).ok()?).ok());
+        Some(Self { reply: Reply { status, body, is_signed: false }, digest, signature })
+    }
+}
+
 fn across_handover<T>(attempt: impl Fn() -> Option<T>) -> Option<T> {
     let began = Instant::now();
     loop {
@@ -88,7 +166,8 @@ impl<'a> Signers<'a> {
         body: Option<&[u8]>,
         max_bytes: u64,
     ) -> Option<Reply> {
-        across_handover(|| match self.exchange(site, path, body, max_bytes) {
+        let exchange = || Some(self.verify(site, Unverified::ask(site, path, body, max_bytes)?));
+        across_handover(|| match exchange() {
             Some(reply) if !reply.is_signed && !self.may_be_old_release => None,
             reply => Some(reply),
         })?
@@ -103,45 +182,36 @@ impl<'a> Signers<'a> {
         http::at_all(self.cluster, |site| self.request(site, path, None, max_bytes)?.json())
     }
 
-    /// A release that knows level 8 signs at every level, so no forgery gets the level raised early.
     pub fn status(&self, site: &ReplicaEntry) -> Option<Status> {
         across_handover(|| {
             let Some(reply) = self.request(site, "/status", None, http::MAX_STATUS_BYTES) else {
                 return Some(None);
             };
             match reply.json::<Status>() {
-                Some(status) if !reply.is_signed && status.max_level >= Level::V8 => None,
+                Some(status) if !self.believes(&reply, &status) => None,
                 status => Some(status),
             }
         })?
     }
 
-    fn exchange(
-        &self,
-        site: &ReplicaEntry,
-        path: &str,
-        request: Option<&[u8]>,
-        max_bytes: u64,
-    ) -> Option<Reply> {
-        let (nonce, url): (u64, _) = (rand::random(), http::url(site, path));
-        let agent = http::config(http::REQUEST_TIMEOUT, Duration::ZERO);
-        let agent = agent.http_status_as_error(false).build().new_agent();
-        let response = match request {
-            Some(body) => agent.post(url).header(Exchange::NONCE, nonce).send(body),
-            None => agent.get(url).header(Exchange::NONCE, nonce).call(),
-        };
-        let (head, body) = response.ok()?.into_parts();
-        let body = body.into_with_config().limit(max_bytes).read_to_vec().ok()?;
-        let (status, request) = (head.status.as_u16(), request.unwrap_or_default());
-        let digest = Exchange { nonce, path, request, status, reply: &body }.digest();
-        let signature = head.headers.get(Exchange::SIGNATURE);
-        let is_signed = signature.and_then(|it| self.verify(site, digest, it.as_bytes())).is_some();
-        Some(Reply { status, body, is_signed })
+    /// A release that knows level 8 signs at every level, so no forgery gets the level raised early.
+    fn believes(&self, reply: &Reply, status: &Status) -> bool {
+        reply.is_signed || (self.may_be_old_release && status.max_level < Level::V8)
     }
 
-    fn verify(&self, site: &ReplicaEntry, update: [u8; 32], header: &[u8]) -> Option<()> {
-        let Acknowledgment { signature, roster } =
-            borsh::from_slice(&hex::decode(header).ok()?).ok()?;
+    fn verify(
+        &self,
+        site: &ReplicaEntry,
+        Unverified { reply, digest, signature }: Unverified,
+    ) -> Reply {
+        Reply {
+            is_signed: signature.and_then(|it| self.check(site, digest, it)).is_some(),
+            ..reply
+        }
+    }
+
+    fn check(&self, site: &ReplicaEntry, update: [u8; 32], signed: Acknowledgment) -> Option<()> {
+        let Acknowledgment { signature, roster } = signed;
         let claim = roster.seal.claim;
         (claim.roster == self.claim.roster || claim.height > self.claim.height).then_some(())?;
         let finding = Finding { zone_key: self.key, update, rcode: 0, extended_error: 0 };

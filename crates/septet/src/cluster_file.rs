@@ -104,7 +104,7 @@ fn wait_for_key(
 /// By the table of delays in force: the longest that f + 1 sites report.
 fn query_wait_ms(cluster: &Cluster, faults: usize) -> Option<u64> {
     let settings =
-        septet_client::status(cluster).into_iter().flatten().filter_map(|it| it.settings);
+        septet_client::signed_status(cluster).into_iter().flatten().filter_map(|it| it.settings);
     let mut waits = Vec::from_iter(settings.map(|it| Timing::new(&it).query_wait));
     waits.sort_unstable();
     (waits.len() > 2 * faults).then(|| waits[waits.len() - 1 - faults].as_millis() as u64)

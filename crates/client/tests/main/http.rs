@@ -573,8 +573,13 @@ fn nobody_on_the_path_can_say_that_a_site_knows_level_8() {
 }
 
 #[test]
-#[should_panic(expected = "a forgery is shown")]
-fn known_bug_778_a_status_that_nobody_has_signed_is_not_shown() {
-    let reports = status(&cluster([honest(5), DEAD, DEAD, DEAD]));
-    assert!(reports[0].is_none(), "a forgery is shown");
+#[should_panic(expected = "a forgery is believed")]
+fn known_bug_778_nor_is_a_status_believed_unsigned_at_level_7() {
+    let ports = [1, 2, 3, 4].map(|id| {
+        let seal = move |nonce| Sealed { level: Level::V7, ..Sealed::at(5) }.shown_by(id, nonce);
+        let status = Status { max_level: Level::V7, ..Status::default() };
+        serve_all(status, |_| "null".into(), seal, |_| Vec::new())
+    });
+    let reports = septet_client::Reporters::ask(&cluster(ports)).1;
+    assert!(!reports.iter().flatten().any(|it| it.is_genuine), "a forgery is believed");
 }

@@ -121,7 +121,9 @@ impl Row {
     pub(super) fn is_out_of_quorum(&self) -> bool {
         match self.state {
             State::Down => !self.unheard_by.is_empty(),
-            State::NoDns | State::Up(Phase::Serving) => self.cannot_vote.is_some(),
+            State::NoDns | State::Unsigned | State::Up(Phase::Serving) => {
+                self.cannot_vote.is_some()
+            }
             State::Withdrawn | State::Up(_) => true,
         }
     }

@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use domain::base::{Message, MessageBuilder, Rtype};
-use septet_client::{Cluster, ReplicaEntry};
-use septet_ledger::{CannotVote, ProblemKind, Roster, SealedPauses, Site, Status};
+use septet_client::{Cluster, ReplicaEntry, Report, Reporters};
+use septet_ledger::{CannotVote, Phase, ProblemKind, Roster, SealedPauses, Site, Status};
 use septet_zone::Name;
 use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
@@ -21,7 +21,7 @@ const HANDOVER_PAUSE: Duration = Duration::from_millis(100);
 /// What the sites have shown.
 pub(super) struct Survey {
     /// In the order of the cluster's replicas.
-    pub reports: Vec<Option<Status>>,
+    pub reports: Vec<Option<Report>>,
     pub seals: Vec<(Site, SealedPauses)>,
     /// The sites that answer no query at the address at which clients ask them.
     pub without_dns: Vec<Site>,
@@ -58,10 +58,11 @@ impl Survey {
                 let answers = || answers_queries(site.dns_address(), &cluster.origin);
                 scope.spawn(move || (!answers().unwrap_or(false)).then_some(site.id))
             }));
+            let (reporters, reports) = Reporters::ask(cluster);
             Self {
-                reports: past_handovers(septet_client::status(cluster), |index| {
+                reports: past_handovers(reports, |index| {
                     thread::sleep(HANDOVER_PAUSE);
-                    septet_client::status_of(&cluster.replicas[index])
+                    reporters.ask_again(index)
                 }),
                 seals: seals.join().unwrap_or_default(),
                 without_dns: probes.into_iter().filter_map(|probe| probe.join().ok()?).collect(),
@@ -77,14 +78,15 @@ impl Survey {
         let replicas = roster.sites.iter().map(crate::roster::entry).collect();
         let by_cards = Cluster { replicas, ..cluster.clone() };
         let addresses = |site: &ReplicaEntry| (site.dns_address(), site.http_address());
-        let is_replaced =
-            |report: &Status| report.problems.iter().any(|it| it.kind == ProblemKind::Replaced);
+        let is_replaced = |report: &Report| {
+            report.status.problems.iter().any(|it| it.kind == ProblemKind::Replaced)
+        };
         let sites = cluster.replicas.iter().zip(&by_cards.replicas).zip(&self.reports);
         let doubtful = Vec::from_iter(sites.filter(|((old, new), report)| {
             addresses(old) != addresses(new) && report.as_ref().is_none_or(is_replaced)
         }));
         let seals = if doubtful.is_empty() { Vec::new() } else { septet_client::seals(&by_cards) };
-        let has_moved = |new: &ReplicaEntry, report: &Option<Status>| {
+        let has_moved = |new: &ReplicaEntry, report: &Option<Report>| {
             report.is_some() || seals.iter().any(|(site, _)| *site == new.id)
         };
         let moved = doubtful.into_iter().filter(|((_, new), report)| has_moved(new, report));
@@ -95,22 +97,27 @@ impl Survey {
 /// For a moment of every recovery, a replica that is out of the roster still answers for its site, while
 /// its successor votes. That is a fault only if it lasts, so such a site is asked again. So is, once,
 /// a silent site that no peer misses: a retiring replica closes its connections.
+/// A site that serves may also lack the keys of a new period for a moment.
 fn past_handovers(
-    mut reports: Vec<Option<Status>>,
-    ask_again: impl Fn(usize) -> Option<Status> + Sync,
-) -> Vec<Option<Status>> {
-    let is_retiring = |report: &Status| report.cannot_vote == Some(CannotVote::NotInRoster);
-    let missed = Vec::from_iter(reports.iter().flatten().flat_map(|it| it.silent.clone()));
+    mut reports: Vec<Option<Report>>,
+    ask_again: impl Fn(usize) -> Option<Report> + Sync,
+) -> Vec<Option<Report>> {
+    let is_passing = |Report { status, is_genuine }: &Report| {
+        status.cannot_vote == Some(CannotVote::NotInRoster)
+            || (!is_genuine && status.state == Phase::Serving && status.cannot_vote.is_none())
+    };
+    let missed = Vec::from_iter(reports.iter().flatten().flat_map(|it| it.status.silent.clone()));
     let (any_answers, began) = (reports.iter().any(Option::is_some), Instant::now());
-    let settle = |index: usize, report: &mut Option<Status>| {
+    // A new date would be held against one that was read before the first attempt.
+    let dated = |new: Report, date_ms| Report { status: Status { date_ms, ..new.status }, ..new };
+    let settle = |index: usize, report: &mut Option<Report>| {
         if report.is_none() && any_answers && !missed.contains(&(index as Site + 1)) {
-            // Its date would be held against one that was read before the first attempt.
-            *report = ask_again(index).map(|new| Status { date_ms: None, ..new });
+            *report = ask_again(index).map(|new| dated(new, None));
         }
         let Some(report) = report else { return };
-        while is_retiring(report) && began.elapsed() < HANDOVER_TIME {
+        while is_passing(report) && began.elapsed() < HANDOVER_TIME {
             if let Some(new) = ask_again(index) {
-                *report = Status { date_ms: report.date_ms, ..new };
+                *report = dated(new, report.status.date_ms);
             }
         }
     };
@@ -144,14 +151,19 @@ mod tests {
 
     #[test]
     fn a_handover_is_a_fault_only_if_it_lasts() {
-        let sound = Status { silent: vec![5], ..Status::default() };
+        let sound = Status { state: Phase::Serving, silent: vec![5], ..Status::default() };
         let retiring = Status { cannot_vote: Some(CannotVote::NotInRoster), ..sound.clone() };
-        let first = [Some(&sound), Some(&retiring), Some(&retiring), None, None];
+        let [unsigned, sound, retiring] =
+            [(sound.clone(), false), (sound, true), (retiring, false)]
+                .map(|(status, is_genuine)| Report { status, is_genuine });
+        let first = [Some(&unsigned), Some(&retiring), Some(&retiring), None, None];
         let reports = past_handovers(first.map(|it| it.cloned()).into(), |index| {
             thread::sleep(HANDOVER_PAUSE);
             Some(if index == 2 { &retiring } else { &sound }.clone())
         });
-        let can_vote = reports.iter().map(|it| Some(it.as_ref()?.cannot_vote.is_none()));
+        let can_vote = reports
+            .iter()
+            .map(|it| it.as_ref().map(|it| it.is_genuine && it.status.cannot_vote.is_none()));
         assert!(can_vote.eq([Some(true), Some(true), Some(false), Some(true), None]));
     }
 }

@@ -6,6 +6,7 @@ mod crowding;
 mod deploy;
 mod deployed_rescue;
 mod export;
+mod forged_status;
 mod formats;
 mod guard;
 mod guide;

@@ -33,6 +33,8 @@ fn summary(change: impl FnOnce(&mut [Option<Status>])) -> Summary {
     };
     let mut reports = vec![Some(sound); 7];
     change(&mut reports);
+    let genuine = |status| septet_client::Report { status, is_genuine: true };
+    let reports = Vec::from_iter(reports.into_iter().map(|it| it.map(genuine)));
     Summary::new(&cluster, &reports, &[], 0, None, Vec::new())
 }
 

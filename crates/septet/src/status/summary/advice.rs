@@ -70,6 +70,9 @@ impl Row {
                 "runs, but answers no query at {}: check dns_listen in its site.toml, and the firewalls",
                 self.address
             ),
+            State::Unsigned => "has not signed its report with a key in force: check the cluster \
+                file's key, and any proxy on the path to its HTTP port"
+                .into(),
             // A confirmed date would let the restored sites seal, which forks the history.
             State::Up(_)
                 if self.cannot_vote == Some(CannotVote::DateUnconfirmed)

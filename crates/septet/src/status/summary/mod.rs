@@ -2,6 +2,9 @@
 //!
 //! Rule: a site is believed about its own troubles. About the zone or another site it takes f + 1,
 //! so that liars alone can neither hide a fault nor frame an honest site.
+//!
+//! Rule: a report that may be forged can only show its site as faulty, as dropping it would. What it says
+//! of the cluster is used only if too few sites can sign, as in a rescue, and never what it says of keys.
 
 mod advice;
 mod witnesses;
@@ -14,7 +17,7 @@ use super::{
     releases::{Release, Releases},
 };
 use crate::text::{list, printable};
-use septet_client::{Cluster, ReplicaEntry, Rollback};
+use septet_client::{Cluster, ReplicaEntry, Report, Rollback};
 use septet_ledger::{
     CannotVote, Level, Phase, Problem, ProblemKind, Site, Status, keys::KeysReport,
 };
@@ -79,6 +82,7 @@ pub struct Row {
     pub id: Site,
     pub address: SocketAddr,
     pub state: State,
+    pub may_be_forged: bool,
     /// Nothing, if it gives no report or no query reaches it.
     pub answers: Option<Answers>,
     pub serial: Option<u32>,
@@ -119,6 +123,8 @@ pub enum State {
     /// It says that it serves, and answers no query at the address at which clients ask it.
     #[serde(rename = "no-dns")]
     NoDns,
+    /// It says that it serves and votes, and has not signed that.
+    Unsigned,
     /// It has left the cluster for a rescue.
     Withdrawn,
     /// Any other.
@@ -139,24 +145,31 @@ impl Summary {
     /// machine's memory of the cluster.
     pub fn new(
         cluster: &Cluster,
-        reports: &[Option<Status>],
+        reports: &[Option<Report>],
         without_dns: &[Site],
         now_s: u64,
         rollback: Option<Rollback>,
         remarks: Vec<(Health, String)>,
     ) -> Self {
         let sites = || cluster.replicas.iter().zip(reports.iter().map(Option::as_ref));
+        let can_verify =
+            reports.iter().flatten().filter(|it| it.is_genuine).count() >= cluster.threshold();
+        let heeded = Vec::from_iter(reports.iter().map(|report| {
+            report.as_ref().filter(|it| it.is_genuine || !can_verify).map(|it| it.status.clone())
+        }));
         let witnesses = Witnesses {
-            reports: sites().filter_map(|(entry, report)| Some((entry.id, report?))).collect(),
+            reports: (cluster.replicas.iter().zip(&heeded))
+                .filter_map(|(entry, report)| Some((entry.id, report.as_ref()?)))
+                .collect(),
             without_dns,
             threshold: cluster.threshold(),
-            dates: Dates::new(reports, now_s),
+            dates: Dates::new(&heeded, now_s),
         };
         let replicas: Vec<_> =
             sites().map(|(entry, report)| Row::new(entry, report, &witnesses, now_s)).collect();
         let faults = replicas.iter().filter(|row| row.is_faulty).count();
         let by_count = cluster.threshold() as i64 - 1 - faults as i64;
-        let sound = replicas.iter().zip(reports).filter(|(row, _)| !row.is_faulty);
+        let sound = replicas.iter().zip(&heeded).filter(|(row, _)| !row.is_faulty);
         let sound = Vec::from_iter(sound.filter_map(|(_, report)| report.as_ref()));
         let quorum = replicas.len() + 1 - cluster.threshold();
         let faults_to_spare = by_count.min(dates::faults_to_spare(&sound, quorum));
@@ -182,7 +195,7 @@ impl Summary {
             serial: witnesses.serial(),
             key_period: witnesses.reached(|report| Some(report.key_period)),
             level: witnesses.reached(|report| Some(report.level)),
-            keys: witnesses.keys().unwrap_or_default(),
+            keys: witnesses.keys().filter(|_| can_verify).unwrap_or_default(),
             releases: Releases::new(&witnesses.reports),
             earliest_expiry_s: witnesses.reached_or_lowest(|report| report.earliest_expiry_s),
             renewal_percent: witnesses
@@ -210,8 +223,16 @@ impl Summary {
         let steady_ms = witnesses.reached(|report| Some(report.steady_ms)).unwrap_or(0);
         let percent = witnesses.reached(|it| Some((100.0 * it.rollover?) as u8)).unwrap_or(0);
         let of_keys = super::keys::findings(&summary.keys, steady_ms, percent);
-        let findings: Vec<_> =
-            alarm.chain(remarks).chain(summary.findings(&witnesses)).chain(of_keys).collect();
+        let unverified = "Too few sites have signed their reports, so someone on the path could \
+                          have forged them: check at the sites before any step that cannot be undone.";
+        let unverified = (!can_verify && !witnesses.reports.is_empty())
+            .then(|| (Health::Critical, unverified.into()));
+        let findings: Vec<_> = alarm
+            .chain(remarks)
+            .chain(summary.findings(&witnesses))
+            .chain(of_keys)
+            .chain(unverified)
+            .collect();
         summary.health = findings.iter().map(|(health, _)| *health).max().unwrap_or(Health::Ok);
         summary.advice = findings.into_iter().map(|(_, advice)| advice).collect();
         summary
@@ -323,8 +344,14 @@ impl Summary {
 }
 
 impl Row {
-    fn new(entry: &ReplicaEntry, own: Option<&Status>, witnesses: &Witnesses, now_s: u64) -> Self {
-        let id = entry.id;
+    fn new(
+        entry: &ReplicaEntry,
+        report: Option<&Report>,
+        witnesses: &Witnesses,
+        now_s: u64,
+    ) -> Self {
+        let (id, own) = (entry.id, report.map(|it| &it.status));
+        let may_be_forged = report.is_some_and(|it| !it.is_genuine);
         let caught_lying_by = witnesses.who_say(id, |report| report.lies.contains_key(&id));
         let unheard_by = witnesses.who_say(id, |report| report.silent.contains(&id));
         let is_accused = caught_lying_by.len().max(unheard_by.len()) >= witnesses.threshold;
@@ -337,12 +364,16 @@ impl Row {
             None => State::Down,
             Some(own) if own.has_withdrawn => State::Withdrawn,
             Some(_) if lacks_dns && answers != Some(Answers::Refuses) => State::NoDns,
+            Some(own) if may_be_forged && own.state == Phase::Serving && cannot_vote.is_none() => {
+                State::Unsigned
+            }
             Some(own) => State::Up(own.state),
         };
         Self {
             id,
             address: entry.dns_address(),
             state,
+            may_be_forged,
             answers: answers.filter(|_| !lacks_dns),
             serial: own.and_then(|own| own.serial),
             is_serial_in_doubt: is_marked && own.is_some_and(|own| own.is_serial_in_doubt),
