@@ -9,6 +9,8 @@
 //! that one, so no lag, lie or loss of power can make n - f sites that are asked afterwards show
 //! less as their newest.
 //!
+//! Rule: a history that is known to have forked stays so, even when its seals no longer prove that.
+//!
 //! Sites count together only if their seals have one roster. An attacker who moves has the old keys
 //! of many sites, but not of one key period.
 
@@ -28,6 +30,10 @@ use std::{
 
 /// The file starts with a hash of the rest. Its context also names the format.
 const CHECKSUM_CONTEXT: &str = "septet remembered seal 2";
+
+/// Restored sites have gone on sealing if their seal's date rises by this. Snapshots that were taken
+/// together differ by less.
+const GONE_ON_MS: u64 = 10_000;
 
 /// What a client remembers of one cluster, and what each site has shown it last.
 pub struct RollbackDetector {
@@ -66,6 +72,9 @@ struct State {
 struct Memory {
     newest: Option<SealedPauses>,
     /// The highest version of that history that a quorum of sites has shown.
+    ///
+    /// It is one above `newest` once sites that lacked it have gone on. Programs of 0.1.0 may share the
+    /// file, and would discard it for a field of its own.
     stored_height: u64,
     /// The seal that the sites showed at a rollback. Accepting it makes it the newest.
     rival: Option<SealedPauses>,
@@ -203,7 +212,8 @@ impl RollbackDetector {
 
     /// Whether `sealed` is of the remembered history. None until f + 1 sites have shown one.
     pub(crate) fn is_remembered(&self, sealed: &SealedPauses) -> Option<bool> {
-        self.read().memory.newest.as_ref().map(|newest| newest.agrees_with(sealed))
+        let memory = &self.read().memory;
+        memory.newest.is_some().then(|| memory.has(sealed))
     }
 
     /// Whether a later seal has named another roster, in this run or an earlier one.
@@ -274,7 +284,7 @@ impl State {
         }
         let Some(newest) = memory.newest.clone() else { return };
         let (same, other): (BTreeMap<_, _>, BTreeMap<_, _>) =
-            shown.iter().partition(|(_, sealed)| newest.agrees_with(sealed));
+            shown.iter().partition(|(_, sealed)| memory.has(sealed));
         let lacking = [(other, threshold), (behind.iter().collect(), quorum)];
         let finding = lacking.into_iter().find_map(|(sites, needed)| {
             let has_enough = |it: &&SealedPauses| with_roster_of(it, &sites).count() >= needed;
@@ -287,11 +297,7 @@ impl State {
             let sites = sites.into_keys().copied().collect();
             *rollback =
                 Some(Rollback { lost_height, lost_serial, lost_time_s: claim.time_s(), sites });
-            // One seal from after the fork stands for the whole of the other history.
-            let stands = |it: &SealedPauses| it.agrees_with(&rival) && !it.agrees_with(&newest);
-            if !memory.rival.as_ref().is_some_and(stands) {
-                memory.rival = Some(rival);
-            }
+            memory.note_rival(&newest, rival);
             return;
         }
         let mut ranked: Vec<_> = same.into_iter().collect();
@@ -328,6 +334,32 @@ fn with_roster_of<'a>(
 }
 
 impl Memory {
+    /// Whether `sealed` may be of the remembered history, and not of one that has forked from it.
+    fn has(&self, sealed: &SealedPauses) -> bool {
+        let Some(newest) = &self.newest else { return false };
+        let has_forked =
+            |it: &&SealedPauses| self.stored_height > newest.height() || !it.agrees_with(newest);
+        newest.agrees_with(sealed)
+            && !self.rival.as_ref().filter(has_forked).is_some_and(|it| it.agrees_with(sealed))
+    }
+
+    /// Takes the seal of the sites that lack `newest`.
+    fn note_rival(&mut self, newest: &SealedPauses, rival: SealedPauses) {
+        match self.rival.as_ref().filter(|it| it.agrees_with(&rival)) {
+            // One seal from after the fork stands for the whole of the other history.
+            Some(first) if !first.agrees_with(newest) => return,
+            // Machines that are restored with their clocks go on without a pause.
+            Some(first) if rival.agrees_with(newest) && self.stored_height <= newest.height() => {
+                if rival.seal.claim.time_ms < first.seal.claim.time_ms + GONE_ON_MS {
+                    return;
+                }
+                self.stored_height = newest.height() + 1;
+            }
+            _ => {}
+        }
+        self.rival = Some(rival);
+    }
+
     /// Rule: programs share the file, so a seal in it gives way only to one that goes on from it, unless
     /// its history has been `given_up`.
     fn add_to(&self, path: &Path, given_up: Option<&SealedPauses>) -> io::Result<()> {
