@@ -12,9 +12,11 @@ At first such a site gave no pledge, so the zone was dark if all sites failed. L
 The site now doubts a superset of what all its blocks above the seal can change, read from their names and the sealed state (`ledger/src/reach.rs`). That covers ancestors, NSEC3 neighbours, glue, the servers in held names, and in a rollover the apex.
 The superset goes out as one ordinary version with another serial, so sites of 0.1.0 count the pledge. A handover in those blocks needs no bound, since a site notes a lineup on disk before it releases it.
 
+A panic while the signatures are put into the trie is contained in the same way, also on the threads of that pool (`sites_that_cannot_put_the_signatures_into_a_version_go_on_serving`).
+
 **Cost** (B16). Refused and forged updates put their names in doubt too. In a rollover, the apex and so nearly all denials are in doubt.
 
-**Open.** Nothing bounds an approved order that raises the level, replaces a site, or changes an operator or administrator, nor a notice while a site moves. Beside those the site gives no pledge. A panic while signatures are put into the trie still ends the process.
+**Open.** Nothing bounds an approved order that raises the level, replaces a site, or changes an operator or administrator, nor a notice while a site moves. Beside those the site gives no pledge.
 
 **Test.** `a_block_that_cannot_be_executed_ends_no_process_and_breaks_no_promise` plants a panic at one, three and seven sites. `names_that_the_failed_block_cannot_change_are_served` expected its failure before.
 `no_blocks_change_more_than_is_found_without_executing_them` holds the bound against random updates and orders at levels 7 and 8. `known_bug_800_it_pledges_beside_a_raise_of_the_level` shows the rest.

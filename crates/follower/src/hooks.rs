@@ -24,6 +24,9 @@ pub trait Hooks: Send + Sync + 'static {
     /// Sees each block just before it is executed or rehearsed.
     fn execute(&self, _block: &septet_ledger::Block) {}
 
+    /// Sees each version just before its signatures are put into it.
+    fn assemble(&self, _executed: &septet_ledger::Executed) {}
+
     /// May change the view that queries are about to get.
     fn publish(&self, view: View) -> View {
         view

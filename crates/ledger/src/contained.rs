@@ -21,3 +21,8 @@ pub fn run<T>(work: impl FnOnce() -> T) -> Option<T> {
 pub fn is_running() -> bool {
     IS_RUNNING.get()
 }
+
+/// For a thread of a pool that is used only within [`run`], and that hands each panic to its caller.
+pub fn join_for_good() {
+    IS_RUNNING.set(true);
+}

@@ -1,20 +1,34 @@
 //! A block whose execution panics, by a fault that exists only here.
 
-use super::{Outcome, Plot, Promise, Violation, clients, world::World};
+use super::{Outcome, Plot, Promise, Violation, clients, tap::Tap, world::World};
 use septet_ledger::{CannotVote, Site};
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 /// So many of seven sites can execute no block with an update, until they are restarted.
 pub fn at_sites(count: Site) -> Outcome {
-    super::play(count.into(), Plot::Story(|world| Box::pin(tell(world))), None, None)
+    super::play(
+        count.into(),
+        Plot::Story(|world| Box::pin(tell(world, |it| &it.fails_on_updates))),
+        None,
+        None,
+    )
 }
 
-async fn tell(world: &World) -> Result<(), Violation> {
+/// The same, but they fail only as they put the signatures in.
+pub fn in_assembly_at_sites(count: Site) -> Outcome {
+    let plot = Plot::Story(|world| Box::pin(tell(world, |it| &it.fails_on_signatures)));
+    super::play(count.into(), plot, None, None)
+}
+
+async fn tell(world: &World, bug: fn(&Tap) -> &AtomicBool) -> Result<(), Violation> {
     clients::wait_until_all_is_well(world).await?;
     let struck = Vec::from_iter(1..=world.seed as Site);
     let process = |site: &Site| world.warden(*site).replica().expect("it runs").clone();
     let processes = Vec::from_iter(struck.iter().map(process));
-    processes.iter().for_each(|it| it.tap.fails_on_updates.store(true, Relaxed));
+    processes.iter().for_each(|it| bug(&it.tap).store(true, Relaxed));
     struck.iter().for_each(|it| world.warden(*it).incarnation().is_poisoned.set(true));
     // Once three have stopped, the others may never learn that the block is final.
     let have_stopped = || {

@@ -9,7 +9,7 @@ mod rehearsing;
 mod speculations;
 
 use crate::{
-    attempt::attempt,
+    attempt::{ExecutionFailed, attempt},
     consensus::Notarized,
     mempool::{Held, Mempool},
     outage::OutageState,
@@ -93,7 +93,7 @@ type Checked = Vec<Option<Verified>>;
 
 enum Finished {
     Records { height: u64, signatures: Vec<Signature> },
-    Assembly(Box<Unsealed>),
+    Assembly(Result<Box<Unsealed>, ExecutionFailed>),
     Seal { height: u64, signature: Signature },
 }
 
@@ -128,7 +128,7 @@ impl<E: Runtime> Pipeline<E> {
             let may_rehearse = has_room && self.rehearser.block().is_none();
             select! {
                 finished = only_if(is_signing, self.batches.next()) => {
-                    self.note(finished.flatten());
+                    self.note(finished.flatten())?;
                 },
                 rehearsed = self.rehearser.finished() => self.speculate(rehearsed?)?,
                 block = only_if(has_room, take_next(&mut next, &mut blocks)) => {
@@ -154,7 +154,7 @@ impl<E: Runtime> Pipeline<E> {
                 self.stages.outage.end_hold_for_lineup();
                 self.stages.freshness.resume();
             }
-            self.advance().await;
+            self.advance().await?;
         }
     }
 
@@ -282,7 +282,7 @@ impl<E: Runtime> Pipeline<E> {
         Ok(())
     }
 
-    fn note(&mut self, finished: Option<Finished>) {
+    fn note(&mut self, finished: Option<Finished>) -> Result<(), ExecutionFailed> {
         let meter = &self.stages.node.meter;
         match finished {
             Some(Finished::Records { height, signatures }) => {
@@ -294,7 +294,7 @@ impl<E: Runtime> Pipeline<E> {
                     waiting.signatures = Some(signatures);
                 }
             }
-            Some(Finished::Assembly(unsealed)) => self.start_sealing(*unsealed),
+            Some(Finished::Assembly(unsealed)) => self.start_sealing(*unsealed?),
             Some(Finished::Seal { height, signature }) => {
                 if let Some(waiting) =
                     self.sealing.iter_mut().find(|s| s.0.state.height() == height)
@@ -304,32 +304,38 @@ impl<E: Runtime> Pipeline<E> {
             }
             None => {}
         }
+        Ok(())
     }
 
     /// Moves on every version whose turn has come.
-    async fn advance(&mut self) {
+    async fn advance(&mut self) -> Result<(), ExecutionFailed> {
         while let Some(Signing { executed, signatures, .. }) = self.signing.front_mut()
             && let Some(signatures) = signatures.take()
         {
-            if entries_of(executed) >= MIN_ENTRIES {
-                let (before, executed) = (self.signed.clone(), executed.clone());
-                let unsealed = self.assembler.run(move || {
-                    helper::spread(entries_of(&executed), || {
-                        before.assemble(&executed, &signatures)
-                    })
+            let (entries, height) = (entries_of(executed), executed.height());
+            let (before, executed, hooks) =
+                (self.signed.clone(), executed.clone(), self.stages.node.hooks.clone());
+            let assemble = move || {
+                let unsealed = helper::spread(entries, || {
+                    hooks.assemble(&executed);
+                    before.assemble(&executed, &signatures)
                 });
+                unsealed.ok_or(ExecutionFailed { height })
+            };
+            if entries >= MIN_ENTRIES {
+                let unsealed = self.assembler.run(assemble);
                 let finished =
-                    async move { Some(Finished::Assembly(Box::new(unsealed.await.ok()?))) };
+                    async move { Some(Finished::Assembly(unsealed.await.ok()?.map(Box::new))) };
                 self.batches.push(finished.boxed());
             } else {
-                let unsealed = self.signed.assemble(executed, &signatures);
-                self.start_sealing(unsealed);
+                self.start_sealing(assemble()?);
             }
         }
         while let Some((unsealed, Some(signature))) = self.sealing.pop_front_if(|s| s.1.is_some()) {
             let (version, step) = unsealed.seal(signature);
             self.pass_on(Arc::new(version), Some(&step)).await;
         }
+        Ok(())
     }
 
     /// Takes the first version in signing on to its seal, unless a fetched one has overtaken it.
