@@ -42,6 +42,17 @@ The shorter wait for steps is in `a_follower_fetches_the_version_at_once_when_f_
 - **One view can last 12 s** after a slowness that neither round trips nor disks show for 0.9 s, such as links too thin for the blocks, if its leader is hostile or dies after naming its block. The same holds if one site has been slow and well four times
   with no finalization. Probes of bandwidth were not tried. `known_bug_43_a_leader_can_use_up_a_long_timeout_whose_unseen_cause_has_gone` shows it.
 
+## Attempts at the rest
+
+Both were tried in the simulator, and neither was kept.
+
+| Cure | Result |
+|---|---|
+| Pauses never grow | An hour's attack would leave about 14,000 views. With the pauses taken out, the views from 184 to 1,191 added 250 MB to the seven simulated sites. Most of their time then went into listing those blocks for pledges, and the run was given up. So the cure would put an outage's answers at risk, to save updates sooner after it |
+| The back-off adds at most 0.5 s, so that no view lasts long | `updates_are_saved_on_links_that_take_seconds_for_each_block_of_them` fails: no update is saved in 40 s |
+
+A shorter wait for only the leader's first message would gain nothing. A hostile leader can name its block at once, and then send it as slowly as a thin link would.
+
 ## The cost
 
 A lease message has one more byte. A day without a finalization leaves about 5,000 views in place of 2,000, and a site that returns then has that many more blocks to fetch.
