@@ -61,3 +61,12 @@ A model that tested the order found four bugs:
 
 A stall is less harmful than that, so the order is gone.
 Another attempt must first collect the promises of five sites to obey, and execute nothing before.
+
+## Not built: a recovery as soon as a rollback is accepted
+
+Operators accept a rollback at clients, and no site hears of it. Nor would it help if one did. A recovery needs the log, and a hostile site can stop that before its first new block.
+
+## The way out
+
+A rescue does not need the log. `a_rescue_keeps_the_new_history_after_votes_of_the_lost_one_have_stopped_the_log` stops the log of four real sites after they have saved an update in the new history.
+Their estate has that update, and not the lost history's. `rescue settle` needs `--accept-loss`, since it sees a final block that follows nothing that it has. The test does not go on to the founding.

@@ -57,6 +57,40 @@ fn a_rescue_never_takes_a_lost_history_for_being_higher() {
     servers.iter_mut().for_each(|it| drop((it.kill(), it.wait())));
 }
 
+/// Bug 96. Site 4 has the lost history's vote journal, and so shows its certificates as a hostile site could.
+#[test]
+fn a_rescue_keeps_the_new_history_after_votes_of_the_lost_one_have_stopped_the_log() {
+    let (mut cluster, _) = restore_after(&[1, 2, 3, 4], |cluster| {
+        (0..200).for_each(|number| add(cluster, &format!("lost{number}.quill.")));
+        cluster.sites().for_each(|site| cluster.stop(site));
+    });
+    (1..=3).for_each(|site| cluster.start(site));
+    add(&cluster, NEWER);
+    (1..=3).for_each(|site| cluster.stop(site));
+    shell(&cluster, 4, "rm -r data/1/votes-*; cp -a data.aside/1/votes-* data/1");
+    let votes = |site| status(&cluster, site).cannot_vote.is_none();
+    [4, 1, 2].into_iter().for_each(|site| cluster.start(site));
+    wait_until("two sites have heard site 4", || [1, 2].into_iter().all(votes));
+    cluster.start(3);
+    wait_until("the last site is up", || votes(3));
+    let height = || (1..=3).map(|site| status(&cluster, site).height).max().unwrap();
+    let before = height();
+    let moved = poll(Duration::from_secs(8), || (height() > before + 40).then_some(()));
+    assert!(moved.is_none(), "the scene needs a log that stands still");
+
+    cluster.kill_all();
+    for site in 1..=2 {
+        let (is_done, printed) =
+            rescue(&cluster, site, &format!("withdraw --out t{site} --lost 3,4 --for-good"));
+        assert!(is_done, "{printed}");
+    }
+    let (is_done, printed) = rescue(&cluster, 1, "settle t1 t2 --honest 1,2 --accept-loss");
+    assert!(is_done, "{printed}");
+    let estate = fs::read(cluster.site_dir(1).join("rescue/estate")).unwrap();
+    let has = |label: &[u8]| estate.windows(label.len()).any(|part| part == label);
+    assert!(has(b"\x05newer") && !has(b"\x05saved"), "{printed}");
+}
+
 fn holds(cluster: &Cluster, site: Site, label: &[u8]) -> bool {
     let steps = fs::read_dir(cluster.site_dir(site).join("data/1/steps")).unwrap();
     let mut steps = steps.flatten().flat_map(|file| fs::read(file.path()));
