@@ -8,6 +8,6 @@
 
 **Fix.** Only a running warden can be on such a machine. One that starts removes slots that are ahead of a whole main file.
 
-**What remains.** They still count if the volume is mounted only after that start.
+So does one whose volume is mounted late, since its kernel remembers nothing of that. The first fix had left this case out.
 
 **Test.** warden: `slots_from_before_a_deliberate_rollback_do_not_count_at_the_next_upgrade`.

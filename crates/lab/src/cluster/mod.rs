@@ -279,7 +279,7 @@ impl Cluster {
             let folder = Folder::open(self.site_dir(site)).ok()?;
             let (config, cluster) =
                 (Config::load_or_last_good(&folder).ok()?, folder.cluster().ok()?);
-            let record = WitnessFile::of(&folder, &config, &cluster)?.recall();
+            let record = WitnessFile::of(&folder, &config, &cluster)?.in_this_process().recall();
             Some(record.watermark(folder.incarnation().ok()?)?.disk)
         };
         for site in sites {

@@ -100,8 +100,8 @@ pub fn complaints_about_zone(origin: &str, file: &Path) -> Vec<String> {
     checkers.into_iter().filter_map(complaint).collect()
 }
 
-/// For a test that needs port 53. True in a network namespace that has only loopback. Elsewhere it
-/// runs the calling test again in one, and is false once that has passed.
+/// For a test that needs port 53, or mounts. True in namespaces of its own, with only loopback.
+/// Elsewhere it runs the calling test again in such, and is false once that has passed.
 pub fn is_in_own_network() -> bool {
     const INSIDE: &str = "SEPTET_TEST_IN_NAMESPACE";
     if env::var_os(INSIDE).is_some() {
@@ -109,7 +109,7 @@ pub fn is_in_own_network() -> bool {
         return true;
     }
     let (mut again, test) = (Command::new("unshare"), env::current_exe().expect("the test's path"));
-    again.args(["--map-root-user", "--net"]).arg(test).env(INSIDE, "1");
+    again.args(["--map-root-user", "--net", "--mount"]).arg(test).env(INSIDE, "1");
     let inner = run(again.args(["--exact", thread::current().name().expect("a test")]), "");
     assert!(inner.code == Some(0) && inner.text.contains("1 passed"), "{}", inner.text);
     false

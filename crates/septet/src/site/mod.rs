@@ -43,11 +43,16 @@ pub enum Command {
     /// Use a token once, for a warden or another command
     #[command(hide = true)]
     TokenHelper,
-    /// Read and write a witness's file, for a warden
+    /// Read and write a witness's files, for a warden or a command
     #[command(hide = true)]
     WitnessHelper {
-        /// That file
+        /// The main one
         file: PathBuf,
+        /// The site's folder
+        dir: PathBuf,
+        /// The site is on loopback, so the two may share a file system
+        #[arg(long)]
+        trial: bool,
     },
     /// Check a site's settings, keys and machine. It may be running
     Check {
@@ -130,7 +135,9 @@ pub fn run(command: Command) -> Result<()> {
         Command::Replace(options) => replace::run(options),
         Command::MoveKey(options) => token::move_key(options),
         Command::TokenHelper => septet_warden::token::run_helper(),
-        Command::WitnessHelper { file } => septet_warden::witness::run_helper(&file),
+        Command::WitnessHelper { file, dir, trial } => {
+            septet_warden::witness::run_helper(file, Folder::new(dir), trial)
+        }
         Command::Check { dir } => check(&Folder::open(dir)?),
         Command::Compare { dir } => forks::compare(&Folder::open(dir)?),
         Command::Run(options) => run_warden(options),

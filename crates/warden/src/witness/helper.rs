@@ -1,77 +1,171 @@
-//! The process that reads and writes a running warden's witness.
+//! The process that reads and writes a witness for a warden or a command.
 //!
-//! Rule: no thread of a warden waits for that volume in the kernel. Such a thread outlasts `kill -9`,
-//! and would keep the site's lock and ports from the next warden (journal/bug-692-hung-witness.md).
+//! Rule: no other process touches that volume. A thread that waits for it in the kernel outlasts
+//! `kill -9`, and its process then keeps its locks and ports (journal/bug-692-hung-witness.md).
 
-use super::{Record, slots};
-use crate::tether;
-use anyhow::{Context, Result};
-use borsh::BorshDeserialize;
-use std::{
-    env,
-    io::{self, BufReader, Write},
-    os::unix::process::CommandExt,
-    path::Path,
-    process::{Child, Command, Stdio},
+use super::{
+    Record,
+    place::{Place, Request},
 };
+use crate::{Folder, tether};
+use anyhow::{Context, Result, ensure};
+use borsh::BorshDeserialize;
+use nix::poll::{PollFd, PollFlags, poll};
+use std::{
+    env, fs,
+    io::{self, BufReader, PipeReader, PipeWriter, Read, Write},
+    os::{fd::AsFd, unix::process::CommandExt},
+    path::PathBuf,
+    process::{Child, Command, Stdio},
+    thread,
+};
+
+/// The longest that a command or a starting warden waits for the volume to do one thing.
+const PATIENCE_MS: u16 = 3_000;
+/// With so many killed helpers that cannot end, a warden waits for its present one.
+const MAX_STUCK: usize = 16;
 
 /// What the file held, or the text of an error.
 type Reply = Result<Option<Record>, String>;
 
-/// Its process is started at the first use, and again if it has ended.
-#[derive(Default)]
-pub(super) struct Helper(Option<Child>);
+/// Its process is started at the first use, and again if it has ended or was given up.
+pub(super) struct Helper {
+    place: Place,
+    is_thread: bool,
+    running: Option<Running>,
+    stuck: Vec<Child>,
+}
+
+struct Running {
+    requests: PipeWriter,
+    replies: PipeReader,
+    process: Option<Child>,
+    /// The kernel signals on it when something has been mounted or unmounted.
+    mounts: fs::File,
+}
 
 impl Helper {
-    /// As [`slots::exchange`].
-    pub fn exchange(
-        &mut self,
-        path: &Path,
-        expects: Option<&Record>,
-        new: Option<&Record>,
-    ) -> Result<Option<Record>> {
-        let reply = self.ask(path, &borsh::to_vec(&(expects, new))?);
-        if let Some(mut process) = self.0.take_if(|_| reply.is_err()) {
-            let _ = process.wait();
-        }
-        reply.context("the process that writes the witness has failed")?.map_err(anyhow::Error::msg)
+    pub fn new(place: Place, is_thread: bool) -> Self {
+        Self { place, is_thread, running: None, stuck: Vec::new() }
     }
 
-    fn ask(&mut self, path: &Path, request: &[u8]) -> io::Result<Reply> {
-        let process = match &mut self.0 {
-            Some(process) => process,
-            none => none.insert(start(path)?),
+    /// Fails if the volume does not respond soon.
+    pub fn ask(&mut self, request: &Request) -> Result<Option<Record>> {
+        self.ask_until(request, |_| true)
+    }
+
+    /// Writes what `edit` makes of the record. Fails if the volume does not respond soon.
+    pub fn change(&mut self, edit: impl Fn(&mut Record)) -> Result<()> {
+        let mut expects = None::<Record>;
+        loop {
+            let mut new = expects.clone().unwrap_or_default();
+            edit(&mut new);
+            let found =
+                self.ask(&Request::Exchange { expects: expects.clone(), new: Some(new) })?;
+            if std::mem::replace(&mut expects, found) == expects {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Waits for the volume until another may have been mounted in its place.
+    pub fn ask_patiently(&mut self, request: &Request) -> Result<Option<Record>> {
+        self.stuck.retain_mut(|it| matches!(it.try_wait(), Ok(None)));
+        let may_leave_one = self.stuck.len() < MAX_STUCK;
+        let _earlier_ones_do_not_count = self.running.as_ref().map(Running::take_change_of_mounts);
+        self.ask_until(request, |running| may_leave_one && running.take_change_of_mounts())
+    }
+
+    fn ask_until(
+        &mut self,
+        request: &Request,
+        gives_up: impl Fn(&Running) -> bool,
+    ) -> Result<Option<Record>> {
+        let reply = self.reply_to(request, gives_up);
+        if let Some(mut process) =
+            self.running.take_if(|_| reply.is_err()).and_then(|it| it.process)
+        {
+            let _ = process.kill();
+            self.stuck.push(process);
+        }
+        reply?.map_err(anyhow::Error::msg)
+    }
+
+    fn reply_to(
+        &mut self,
+        request: &Request,
+        gives_up: impl Fn(&Running) -> bool,
+    ) -> Result<Reply> {
+        const FAILED: &str = "the process that writes the witness has failed";
+        let running = match &mut self.running {
+            Some(running) => running,
+            none => none.insert(Running::start(&self.place, self.is_thread).context(FAILED)?),
         };
-        process.stdin.as_mut().expect("it is piped").write_all(request)?;
-        Reply::deserialize_reader(&mut BufReader::new(
-            process.stdout.as_mut().expect("it is piped"),
-        ))
+        running.requests.write_all(&borsh::to_vec(request)?).context(FAILED)?;
+        loop {
+            match poll(&mut [PollFd::new(running.replies.as_fd(), PollFlags::POLLIN)], PATIENCE_MS)
+            {
+                Ok(1..) => break,
+                Err(nix::Error::EINTR) => {}
+                _ => ensure!(
+                    !gives_up(running),
+                    "the witness {} does not respond",
+                    self.place.dir().display()
+                ),
+            }
+        }
+        Reply::deserialize_reader(&mut BufReader::new(&running.replies)).context(FAILED)
     }
 }
 
 impl Drop for Helper {
     fn drop(&mut self) {
-        let _ = self.0.as_mut().map(Child::wait);
+        let process = self.running.take().and_then(|it| it.process);
+        let _ = process.map(|mut it| it.wait());
     }
 }
 
-/// It ends when its input does. A tether would end it with the thread that has started it.
-fn start(path: &Path) -> io::Result<Child> {
-    let mut command = Command::new("/proc/self/exe");
-    command.arg0(env::args_os().next().unwrap_or_default()).args(["site", "witness-helper", "--"]);
-    command.arg(path).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
-    // Ctrl-C at a terminal is for the warden, whose replica still votes while it stops.
-    tether::untie(&mut command).process_group(0).spawn()
+impl Running {
+    /// It ends when its input does. A tether would end it with the thread that has started it.
+    fn start(place: &Place, is_thread: bool) -> io::Result<Self> {
+        let ((input, requests), (mut replies, output)) = (io::pipe()?, io::pipe()?);
+        let mounts = fs::File::open("/proc/self/mountinfo")?;
+        let mut process = if is_thread {
+            let place = place.clone();
+            thread::Builder::new().spawn(move || serve(&place, input, output))?;
+            None
+        } else {
+            let mut command = Command::new("/proc/self/exe");
+            command
+                .arg0(env::args_os().next().unwrap_or_default())
+                .args(["site", "witness-helper"]);
+            command.args(place.is_trial.then_some("--trial")).arg("--");
+            command.args([&place.path, place.site.path()]);
+            command.stdin(input).stdout(output).stderr(Stdio::null());
+            // Ctrl-C at a terminal is for the warden, whose replica still votes while it stops.
+            Some(tether::untie(&mut command).process_group(0).spawn()?)
+        };
+        // Its start on a busy machine is not held against the volume.
+        replies.read_exact(&mut [0]).inspect_err(|_| drop(process.as_mut().map(Child::wait)))?;
+        Ok(Self { requests, replies, process, mounts })
+    }
+
+    fn take_change_of_mounts(&self) -> bool {
+        poll(&mut [PollFd::new(self.mounts.as_fd(), PollFlags::POLLPRI)], 0_u8) == Ok(1)
+    }
 }
 
-/// `septet site witness-helper`: serves its warden's requests for the file at `path`.
-pub fn run_helper(path: &Path) -> Result<()> {
-    let (mut input, mut output) = (io::stdin().lock(), io::stdout().lock());
-    while let Ok([expects, new]) = <[Option<Record>; 2]>::deserialize_reader(&mut input) {
-        let found = slots::exchange(path, expects.as_ref(), new.as_ref());
-        let reply: Reply = found.map_err(|error| format!("{error:#}"));
-        output.write_all(&borsh::to_vec(&reply)?)?;
-        output.flush()?;
+/// `septet site witness-helper`: serves requests for the file at `path`, which belongs to `site`.
+pub fn run_helper(path: PathBuf, site: Folder, is_trial: bool) -> Result<()> {
+    serve(&Place { path, site, is_trial }, io::stdin().lock(), io::stdout().lock())
+}
+
+fn serve(place: &Place, mut input: impl Read, mut output: impl Write) -> Result<()> {
+    let mut send = |bytes: &[u8]| output.write_all(bytes).and_then(|()| output.flush());
+    send(&[0])?;
+    while let Ok(request) = Request::deserialize_reader(&mut input) {
+        let reply: Reply = place.carry_out(request).map_err(|error| format!("{error:#}"));
+        send(&borsh::to_vec(&reply)?)?;
     }
     Ok(())
 }

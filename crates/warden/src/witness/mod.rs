@@ -12,6 +12,7 @@
 
 mod file;
 mod helper;
+mod place;
 mod record;
 mod rescue;
 mod slots;
@@ -23,6 +24,8 @@ pub use helper::run_helper;
 pub use record::Record;
 
 use anyhow::Result;
+use helper::Helper;
+use place::Request;
 use septet_ledger::{Problem, ProblemKind, Watermark, handover::Order};
 use std::{
     collections::BTreeMap,
@@ -82,15 +85,16 @@ impl Witness {
     }
 
     fn with_file(file: WitnessFile, poll_interval: Duration) -> Self {
-        let read = file.in_time(|file| {
-            let _they_count_then = slots::remove_if_left_over(file.path());
-            file.read()
-        });
-        let mut record =
-            read.inspect_err(|error| warn!("{error:#}")).ok().flatten().unwrap_or_default();
-        let (mut known, copy) = (Some(record.clone()), record.clone());
-        let rewrite = move |file: &WitnessFile| file.check_place().and_then(|()| file.write(&copy));
-        if record != Record::default() && file.in_time(rewrite).is_err() {
+        let mut helper = file.helper();
+        let read = helper.ask(&Request::FirstRead).inspect_err(|error| warn!("{error:#}"));
+        let mut record = read.ok().flatten().unwrap_or_default();
+        // If it has read nothing, its first update only reads.
+        let mut known = Some(record.clone());
+        let mut rewrite = || {
+            helper.ask(&Request::Update { expects: None, new: None })?;
+            helper.change(|it| it.clone_from(&record))
+        };
+        if record != Record::default() && rewrite().is_err() {
             record = record.without_confirmations();
         }
         let witness = Self(Arc::new(Mutex::new(State { record, ..State::default() })));
@@ -99,7 +103,7 @@ impl Witness {
             while let Some(witness) = shared.upgrade().map(Self).filter(|it| !it.state().is_ending)
             {
                 witness.state().tried_at = Some(Instant::now());
-                witness.note_outcome(witness.update(&file, &mut known));
+                witness.note_outcome(witness.update(&mut helper, &mut known));
                 drop(witness);
                 thread::park_timeout(poll_interval);
             }
@@ -110,7 +114,7 @@ impl Witness {
 
     /// `known` is what the file held when this warden last read or wrote it. If it holds something
     /// else, its volume has come late, or this machine was restored with its memory.
-    fn update(&self, file: &WitnessFile, known: &mut Option<Record>) -> Result<()> {
+    fn update(&self, helper: &mut Helper, known: &mut Option<Record>) -> Result<()> {
         let state = self.state();
         let record = state.record.clone();
         let votes = state.voters.values().filter_map(|it| Some((it.run, it.waiting?)));
@@ -119,13 +123,17 @@ impl Witness {
 
         // What it has only read may stem from a write whose flush has failed.
         let new = Some(&record).filter(|_| known.as_ref() != Some(&record) || !votes.is_empty());
-        let (found, outcome) = match file.update(known.as_ref(), new) {
+        let update = Request::Update { expects: known.clone(), new: new.cloned() };
+        let (mut found, outcome) = match helper.ask_patiently(&update) {
             Ok(found) => (found, Ok(())),
-            Err(error) => match file.read() {
+            Err(error) => match helper.ask_patiently(&Request::READ) {
                 Ok(found) => (found, Err(error)),
                 Err(_) => return Err(error),
             },
         };
+        if found.is_some() && known.as_ref().is_none_or(|it| *it == Record::default()) {
+            found = helper.ask_patiently(&Request::FirstRead)?.or(found);
+        }
         let mut state = self.state();
         if found != *known {
             *known = found.clone();

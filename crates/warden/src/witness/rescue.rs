@@ -21,11 +21,7 @@ impl WitnessFile {
     pub fn note_rescue_step(&self, folder: &Folder) -> Result<()> {
         let steps = steps_in(folder) + 1;
         files::write(&count_file(folder), format!("{steps}\n"))?;
-        self.in_time(move |file| {
-            let mut record = file.read()?.unwrap_or_default();
-            record.rescue_steps = record.rescue_steps.max(steps);
-            file.write(&record)
-        })
+        self.helper().change(|record| record.rescue_steps = record.rescue_steps.max(steps))
     }
 
     /// Fails if `folder` is from before a step that the site has taken.

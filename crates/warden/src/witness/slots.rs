@@ -74,8 +74,8 @@ pub(super) fn exchange(
     Ok(found)
 }
 
-/// For a warden that starts. The main file is written first, so slots that are ahead of a whole one
-/// have outlived its deletion, after which release 0.1.0 has run.
+/// For a warden that finds the files. The main file is written first, so slots that are ahead of a
+/// whole one have outlived its deletion, after which release 0.1.0 has run.
 pub(super) fn remove_if_left_over(path: &Path) -> Result<()> {
     let record_in = |path: &Path| -> Result<_> {
         let stored = open(path, false)?.map(|file| read(file, path)).transpose()?;

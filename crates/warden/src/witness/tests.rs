@@ -35,10 +35,17 @@ fn site_with_witness(place: &str, host: &str) -> (tempfile::TempDir, WitnessFile
     let config: Config =
         toml::from_str(&format!("{rest}\npeer_listen = '{host}'\nwitness = '{place}'")).unwrap();
     let file = WitnessFile::of(&Folder::new(dir.path().join("site")), &config, &cluster).unwrap();
+    let file = file.in_this_process();
     let mut record = Record::default();
     record.note(1, watermark);
     file.write(&record).unwrap();
     (dir, file, record)
+}
+
+impl WitnessFile {
+    fn write(&self, record: &Record) -> Result<()> {
+        self.helper().change(|it| it.clone_from(record))
+    }
 }
 
 fn record_of(witness: &Witness) -> Record {
@@ -220,14 +227,21 @@ fn a_witness_whose_main_file_is_deleted_knows_nothing() {
 /// Bug 1162. Operators have deleted only the main file, and release 0.1.0 has gone on from a snapshot.
 #[test]
 fn slots_from_before_a_deliberate_rollback_do_not_count_at_the_next_upgrade() {
-    let (_dir, file, restored) = site_with_witness("../witness", "127.0.0.1");
-    let mut lost = restored.clone();
-    lost.note_in_force(2);
-    file.write(&lost).unwrap();
-    fs::write(file.path(), in_first_format(&restored)).unwrap();
-    let witness = Witness::start(Some(file.clone()));
-    wait_for_attempt(&witness);
-    assert_eq!((record_of(&witness), file.recall()), (restored.clone(), restored));
+    for is_late in [false, true] {
+        let (dir, file, restored) = site_with_witness("../witness", "127.0.0.1");
+        let mut lost = restored.clone();
+        lost.note_in_force(2);
+        file.write(&lost).unwrap();
+        fs::write(file.path(), in_first_format(&restored)).unwrap();
+        let volume = dir.path().join("witness");
+        let at_first = if is_late { dir.path().join("aside") } else { volume.clone() };
+        fs::rename(&volume, &at_first).unwrap();
+        let witness = Witness::start(Some(file.clone()));
+        fs::rename(at_first, volume).unwrap();
+        (0..2).for_each(|_| wait_for_attempt(&witness));
+        let expected = if is_late { restored.without_confirmations() } else { restored };
+        assert_eq!((record_of(&witness), file.recall()), (expected.clone(), expected));
+    }
 }
 
 /// Bug 1020. Only the slots tell two votes of one view apart.

@@ -5,6 +5,10 @@ use super::{
     *,
 };
 use septet_ledger::ProblemKind;
+use std::{
+    fs::{self, File},
+    path::PathBuf,
+};
 
 /// With `serve_stale` even one site would answer by itself.
 #[test]
@@ -111,27 +115,96 @@ fn a_witness_that_takes_no_writes_stops_only_its_sites_votes_and_they_resume_una
     add(&cluster, "later.quill.");
 }
 
+/// The main file of the witness of `site`.
+fn witness_of(cluster: &Cluster, site: Site) -> PathBuf {
+    let files = fs::read_dir(cluster.dir().join("witnesses")).unwrap().flatten();
+    let mut paths = files.map(|it| it.path().with_extension(""));
+    let is_own = |it: &PathBuf| it.to_string_lossy().contains(&format!("/site-{site}-"));
+    paths.find(is_own).unwrap().canonicalize().unwrap()
+}
+
+fn open_files(pid: impl std::fmt::Display) -> Vec<PathBuf> {
+    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten();
+    Vec::from_iter(descriptors.flatten().filter_map(|it| fs::read_link(it.path()).ok()))
+}
+
+fn wait_until_only_a_helper_has_open(cluster: &Cluster, path: &PathBuf) {
+    wait_until("a process waits for the witness", || {
+        let mut all = cluster.processes().into_iter().map(|it| open_files(it.pid()));
+        let Some(open) = all.find(|open| open.contains(path)) else { return false };
+        let is_needed = |it: &str| it.starts_with("socket:") || it.ends_with("/warden");
+        assert!(!open.iter().any(|it| is_needed(&it.to_string_lossy())), "{open:?}");
+        true
+    });
+}
+
 /// Bug 692. A thread that is stuck on a frozen volume would keep a killed warden's lock and ports.
 /// A lock on the file holds the write up here, since only root can freeze a volume.
 #[test]
 fn what_waits_for_a_hung_witness_holds_nothing_that_the_next_warden_needs() {
     let cluster = small_cluster().sites(4).start();
     add(&cluster, "earlier.quill.");
-    let mut files = std::fs::read_dir(cluster.dir().join("witnesses")).unwrap();
-    let path = files.next().unwrap().unwrap().path().with_extension("").canonicalize().unwrap();
-    let hold = std::fs::File::open(&path).unwrap();
+    cluster.wait_until_witnesses_vouch([1]);
+    let path = witness_of(&cluster, 1);
+    let hold = File::open(&path).unwrap();
     hold.lock().unwrap();
-    let open_files = |pid| {
-        let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten();
-        Vec::from_iter(descriptors.flatten().filter_map(|it| std::fs::read_link(it.path()).ok()))
-    };
-    wait_until("a process waits for the witness", || {
-        let mut all = cluster.processes().into_iter().map(|it| open_files(it.pid()));
-        let Some(open) = all.find(|open| open.contains(&path)) else { return false };
-        let is_needed = |it: &str| it.starts_with("socket:") || it.ends_with("/warden");
-        assert!(!open.iter().any(|it| is_needed(&it.to_string_lossy())), "{open:?}");
-        true
-    });
+    wait_until_only_a_helper_has_open(&cluster, &path);
     drop(hold);
     add(&cluster, SAVED);
+}
+
+/// Bugs 1215 and 1216. A process cannot end while a thread of it is stuck on a volume.
+/// A pipe that nobody writes holds the reads up here.
+#[test]
+fn neither_a_starting_warden_nor_a_withdrawal_reads_its_witness_itself() {
+    let mut cluster = small_cluster().sites(4).start();
+    cluster.wait_until_witnesses_vouch([1]);
+    cluster.terminate();
+    let path = witness_of(&cluster, 1);
+    let commands = [
+        &["site", "run"][..],
+        &["rescue", "withdraw", "--lost", "3,4", "--for-good", "--out", "testimony"],
+    ];
+    for words in commands {
+        shell(&cluster, 1, &format!("rm '{0}'; mkfifo '{0}'", path.display()));
+        let _silent_writer = File::options().read(true).write(true).open(&path).unwrap();
+        let mut command = cluster.septet();
+        command.args(words).arg("--dir").arg(cluster.site_dir(1)).current_dir(cluster.dir());
+        let mut child = septet_warden::tether::tie(&mut command).spawn().unwrap();
+        let readers = || {
+            let pids = fs::read_dir("/proc").unwrap().flatten();
+            let pids = pids.filter_map(|it| it.file_name().to_str()?.parse::<u32>().ok());
+            let pids = pids.filter(|pid| open_files(pid).contains(&path));
+            let lines =
+                pids.filter_map(|it| fs::read_to_string(format!("/proc/{it}/cmdline")).ok());
+            Vec::from_iter(lines.filter(|it| it.contains("/septet\0")))
+        };
+        wait_until("a process reads the witness", || {
+            let readers = readers();
+            assert!(readers.iter().all(|it| it.contains("witness-helper")), "{readers:?}");
+            !readers.is_empty()
+        });
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+}
+
+/// Bug 1217.
+#[test]
+fn votes_resume_when_an_empty_volume_is_mounted_in_place_of_a_hung_witness() {
+    if !septet_lab::outside::is_in_own_network() {
+        return;
+    }
+    let cluster = small_cluster().sites(4).start();
+    cluster.wait_until_witnesses_vouch(cluster.sites());
+    let hold = File::open(witness_of(&cluster, 1)).unwrap();
+    hold.lock().unwrap();
+    wait_until("it reports that its witness hangs", || {
+        status(&cluster, 1).problems.iter().any(|it| it.kind == ProblemKind::WitnessUnavailable)
+    });
+    shell(&cluster, 1, "mount -t tmpfs none ../witnesses");
+    cluster.wait_until_witnesses_vouch(cluster.sites());
+    cluster.stop(4);
+    add(&cluster, SAVED);
+    shell(&cluster, 1, "umount --lazy ../witnesses");
 }

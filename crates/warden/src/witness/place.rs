@@ -1,0 +1,100 @@
+//! All that is ever done on a witness's volume. Any of it may hang, so only [a helper](super::helper) does it.
+
+use super::{Record, slots};
+use crate::{Folder, files};
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
+
+/// Where one site's record is kept. Several sites, of any clusters, may share the folder.
+#[derive(Clone)]
+pub(super) struct Place {
+    /// The main file.
+    pub path: PathBuf,
+    pub site: Folder,
+    /// A site on loopback has no other volume to use, and is restored by copying its folder.
+    pub is_trial: bool,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum Request {
+    /// Fails if the witness may be restored with the site, or takes no writes.
+    Check,
+    /// Fails if it shares a file system with the site.
+    CheckVolume,
+    /// A read by a warden that knows of no record there. See [`slots::remove_if_left_over`].
+    FirstRead,
+    /// As [`slots::exchange`].
+    Exchange { expects: Option<Record>, new: Option<Record> },
+    /// The same, but fails if the witness may be restored with the site.
+    Update { expects: Option<Record>, new: Option<Record> },
+}
+
+impl Request {
+    pub const READ: Self = Self::Exchange { expects: None, new: None };
+}
+
+impl Place {
+    /// Returns what the files held, if the request reads them. It acts as the site's owner.
+    pub fn carry_out(&self, request: Request) -> Result<Option<Record>> {
+        let _owner = files::AsOwner::of(self.site.path())?;
+        if let Request::Check | Request::Update { .. } = request {
+            self.check_place()?;
+        }
+        match request {
+            Request::Check => {
+                slots::exchange(&self.path, None, None)?;
+                let probe = self.path.with_extension(format!("probe-{}", std::process::id()));
+                files::write(&probe, [0])?;
+                fs::remove_file(probe)?;
+            }
+            Request::CheckVolume => self.check_volume()?,
+            Request::FirstRead if self.path.try_exists().is_ok_and(|it| !it) => {}
+            Request::FirstRead => {
+                let _they_count_then = slots::remove_if_left_over(&self.path);
+                return slots::exchange(&self.path, None, None);
+            }
+            Request::Exchange { expects, new } | Request::Update { expects, new } => {
+                return slots::exchange(&self.path, expects.as_ref(), new.as_ref());
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.path.parent().unwrap_or(&self.path)
+    }
+
+    fn check_place(&self) -> Result<()> {
+        let name = self.dir().display();
+        let missing = || format!("the witness {name} is missing: mount or create that folder");
+        let dir = self.dir().canonicalize().with_context(missing)?;
+        let holds_it = |own: &PathBuf| own.canonicalize().is_ok_and(|own| dir.starts_with(own));
+        ensure!(
+            !self.own_folders().iter().any(holds_it),
+            "the witness {name} lies in the site's own folder, and would be restored with it: \
+             name a folder on another volume"
+        );
+        if self.is_trial { Ok(()) } else { self.check_volume() }
+    }
+
+    fn check_volume(&self) -> Result<()> {
+        let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
+        ensure!(
+            self.own_folders().iter().all(|own| device(own) != device(self.dir())),
+            "the witness {} is on one of the site's own file systems, so a snapshot would restore \
+             both: mount another volume there",
+            self.dir().display()
+        );
+        Ok(())
+    }
+
+    fn own_folders(&self) -> [PathBuf; 4] {
+        let site = &self.site;
+        [site.path().into(), site.data_dir(), site.secrets_dir(), site.warden_dir()]
+    }
+}
