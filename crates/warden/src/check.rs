@@ -33,6 +33,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
         ensure!(joined == *genesis, "{} has changed: restore it", path.display());
     }
     crate::volumes::check_durable(folder, config.peer_listen)?;
+    crate::volumes::check_access(folder)?;
     let token_warnings = handout.site_key(folder)?.test()?;
     Binary::load(config.binary.as_ref())?;
     check_own_addresses(config, Config::last_good(folder).as_ref())?;

@@ -9,7 +9,10 @@
 
 use crate::{Folder, files};
 use anyhow::{Result, ensure};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statfs, statx};
+use rustix::{
+    fs::{Access, AtFlags, CWD, StatxFlags, accessat, statfs, statx},
+    io::Errno,
+};
 use std::{
     env, fs,
     net::IpAddr,
@@ -49,6 +52,19 @@ pub fn check(folder: &Folder) -> Result<()> {
             "no volume is mounted at {}: mount it, or if it is gone for good, delete {}",
             dir.display(),
             mark.display()
+        );
+    }
+    Ok(())
+}
+
+/// Fails if a folder is not this user's to write, as on a fresh volume.
+pub(crate) fn check_access(folder: &Folder) -> Result<()> {
+    for (dir, _) in marked_folders(folder) {
+        ensure!(
+            accessat(CWD, &dir, Access::WRITE_OK, AtFlags::EACCESS) != Err(Errno::ACCESS),
+            "the site's user may not write {0}: run `chown --reference {1} {0}` and `chmod 700 {0}`",
+            files::quoted(&dir),
+            files::quoted(folder.path())
         );
     }
     Ok(())

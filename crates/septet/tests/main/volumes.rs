@@ -261,6 +261,20 @@ fn folders_that_were_moved_aside_for_a_restore_are_kept() {
     }
 }
 
+/// Bug 1231. A fresh file system is root's. In a user namespace, a mode binds root too.
+#[test]
+fn the_check_fails_on_a_folder_that_the_sites_user_may_not_write() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    machine.up(&format!("--dir c --sites 4 --port {}", ports.base)).stop(Signal::SIGTERM);
+    for folder in ["data", "secrets"] {
+        machine.shell(&format!("chmod u-w c/site-1/{folder}"));
+        let mut check = machine.spawn_under("unshare --user", "site check --dir c/site-1");
+        let has_passed = check.wait().success();
+        machine.shell(&format!("chmod u+w c/site-1/{folder}"));
+        assert!(!has_passed && check.stderr().contains("chown"), "{}", check.stderr());
+    }
+}
+
 #[test]
 fn a_site_outlives_an_edited_genesis_and_the_deletion_of_its_last_good_settings() {
     let rig = Rig::start(&[]);
