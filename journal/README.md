@@ -583,6 +583,11 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1120](bug-1120-votes-before-the-first-version.md): votes before the first version did not wait for the witness.
 - [Bug 1141](bug-1141-slow-mirror-never-serves.md): a mirror whose first fetch was slow never served.
 - [Bug 1162](bug-1162-left-over-slots.md): left-over slots of a witness made sites unfit at their next upgrade.
+- Bugs [1180](bug-1180-end-epoch-below-level-8.md), [1181](bug-1181-obeyed-alone-and-stale.md), [1182](bug-1182-obeyed-alone-and-silent.md), [1183](bug-1183-end-epoch-lost-updates.md), [1184](bug-1184-no-detour-beside-idle-sites.md) and [1191](bug-1191-detours-darkened-guards.md): what was wrong with two fixes that were undone.
+- [Bug 1201](bug-1201-reboots-in-an-outage.md): slow reboots in an outage darken the survivors.
+- [Bug 1230](bug-1230-digest-types-in-a-move.md): a move made the zone bogus if the DS records differed in their digests.
+- [Bug 1231](bug-1231-fresh-volume.md): `site check` passed a folder that the site could not write.
+- [Bug 1215](bug-1215-hung-reads-keep-the-lock.md), [1216](bug-1216-withdrawal-hangs-with-its-witness.md) and [1217](bug-1217-new-volume-never-used.md): a witness whose volume hangs.
 - [Bug 1013](bug-1013-barred-survivor.md): a survivor whose replica was kept down darkens an outage.
 - [Bug 1014](bug-1014-erase-fork-at-a-needed-site.md): `--erase-fork` at a site whose vote is needed stops updates for 14 s.
 - [Bug 1015](bug-1015-stalls-on-small-disks.md): updates stall if every disk is too small for a recovery.

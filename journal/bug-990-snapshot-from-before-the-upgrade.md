@@ -13,6 +13,6 @@ Slots that are ahead count too, but confirm no disk. A restored kernel may find 
 
 Flushing both at once was rejected: a power cut could tear both, or leave the slots ahead.
 
-**Cost.** Most votes wait for a second flush of the witness's volume. The second file caused [bug 1162](bug-1162-left-over-slots.md).
+**Cost.** Most votes wait for a second flush of the witness's volume, which adds [about 4 ms](cost-of-level-8.md) to an update. The second file caused [bug 1162](bug-1162-left-over-slots.md).
 
 **Tests.** `a_machine_that_is_restored_with_release_0_1_0_can_read_its_witness` was the expected failure. `what_release_0_1_0_has_written_since_counts_after_the_next_upgrade` and `a_witness_whose_main_file_is_deleted_knows_nothing` are new.
