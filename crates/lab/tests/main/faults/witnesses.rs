@@ -123,21 +123,6 @@ fn witness_of(cluster: &Cluster, site: Site) -> PathBuf {
     paths.find(is_own).unwrap().canonicalize().unwrap()
 }
 
-fn open_files(pid: impl std::fmt::Display) -> Vec<PathBuf> {
-    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten();
-    Vec::from_iter(descriptors.flatten().filter_map(|it| fs::read_link(it.path()).ok()))
-}
-
-fn wait_until_only_a_helper_has_open(cluster: &Cluster, path: &PathBuf) {
-    wait_until("a process waits for the witness", || {
-        let mut all = cluster.processes().into_iter().map(|it| open_files(it.pid()));
-        let Some(open) = all.find(|open| open.contains(path)) else { return false };
-        let is_needed = |it: &str| it.starts_with("socket:") || it.ends_with("/warden");
-        assert!(!open.iter().any(|it| is_needed(&it.to_string_lossy())), "{open:?}");
-        true
-    });
-}
-
 /// Bug 692. A thread that is stuck on a frozen volume would keep a killed warden's lock and ports.
 /// A lock on the file holds the write up here, since only root can freeze a volume.
 #[test]
@@ -148,44 +133,51 @@ fn what_waits_for_a_hung_witness_holds_nothing_that_the_next_warden_needs() {
     let path = witness_of(&cluster, 1);
     let hold = File::open(&path).unwrap();
     hold.lock().unwrap();
-    wait_until_only_a_helper_has_open(&cluster, &path);
+    let open_files = |pid| {
+        let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten();
+        Vec::from_iter(descriptors.flatten().filter_map(|it| fs::read_link(it.path()).ok()))
+    };
+    wait_until("a process waits for the witness", || {
+        let mut all = cluster.processes().into_iter().map(|it| open_files(it.pid()));
+        let Some(open) = all.find(|open| open.contains(&path)) else { return false };
+        let is_needed = |it: &str| it.starts_with("socket:") || it.ends_with("/warden");
+        assert!(!open.iter().any(|it| is_needed(&it.to_string_lossy())), "{open:?}");
+        true
+    });
     drop(hold);
     add(&cluster, SAVED);
 }
 
 /// Bugs 1215 and 1216. A process cannot end while a thread of it is stuck on a volume.
-/// A pipe that nobody writes holds the reads up here.
 #[test]
 fn neither_a_starting_warden_nor_a_withdrawal_reads_its_witness_itself() {
     let mut cluster = small_cluster().sites(4).start();
     cluster.wait_until_witnesses_vouch([1]);
     cluster.terminate();
-    let path = witness_of(&cluster, 1);
     let commands = [
-        &["site", "run"][..],
-        &["rescue", "withdraw", "--lost", "3,4", "--for-good", "--out", "testimony"],
+        ("run", &["site", "run"][..]),
+        ("withdraw", &["rescue", "withdraw", "--lost", "3,4", "--for-good", "--out", "testimony"]),
     ];
-    for words in commands {
-        shell(&cluster, 1, &format!("rm '{0}'; mkfifo '{0}'", path.display()));
-        let _silent_writer = File::options().read(true).write(true).open(&path).unwrap();
-        let mut command = cluster.septet();
+    for (name, words) in commands {
+        let mut command = septet_warden::tether::command("strace".as_ref());
+        command
+            .args(["-Df", "-s500", "--trace=%file", "-o", name])
+            .arg(cluster.septet().get_program());
         command.args(words).arg("--dir").arg(cluster.site_dir(1)).current_dir(cluster.dir());
-        let mut child = septet_warden::tether::tie(&mut command).spawn().unwrap();
-        let readers = || {
-            let pids = fs::read_dir("/proc").unwrap().flatten();
-            let pids = pids.filter_map(|it| it.file_name().to_str()?.parse::<u32>().ok());
-            let pids = pids.filter(|pid| open_files(pid).contains(&path));
-            let lines =
-                pids.filter_map(|it| fs::read_to_string(format!("/proc/{it}/cmdline")).ok());
-            Vec::from_iter(lines.filter(|it| it.contains("/septet\0")))
-        };
-        wait_until("a process reads the witness", || {
-            let readers = readers();
-            assert!(readers.iter().all(|it| it.contains("witness-helper")), "{readers:?}");
-            !readers.is_empty()
-        });
-        child.kill().unwrap();
-        child.wait().unwrap();
+        let mut child = command.spawn().unwrap();
+        let trace = || fs::read_to_string(cluster.dir().join(name)).unwrap_or_default();
+        if name == "run" {
+            wait_until("it polls its witness", || trace().matches(".slots").count() > 10);
+            child.kill().unwrap();
+        }
+        assert_eq!(child.wait().unwrap().success(), name != "run");
+        let (trace, mut helpers) = (trace(), Vec::new());
+        for call in trace.lines().filter(|it| it.contains("/witnesses")) {
+            let thread = call.split(' ').next();
+            helpers.extend(call.contains("\"witness-helper\"").then_some(thread));
+            assert!(helpers.contains(&thread), "{call}");
+        }
+        assert!(!helpers.is_empty());
     }
 }
 
