@@ -621,3 +621,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1260](bug-1260-testimony-without-its-genesis.md): a second founding dropped the blocks of a testimony.
 - [Bug 1250](bug-1250-sync-overlooks-the-apex.md): `sync` exited with 0 although the apex differed.
 - [Bug 1251](bug-1251-backup-with-a-name-inside-another.md): a backup with a name inside another did not import.
+- [Bug 1235](bug-1235-raise-of-the-serial-is-undone.md): an order for the apex undid a raise of the serial in its block.

@@ -161,3 +161,27 @@ fn an_order_takes_the_serial_above_another_signers_in_one_step() {
         }
     }
 }
+
+#[test]
+fn a_raise_of_the_serial_holds_beside_other_orders_of_its_block() {
+    let raise = |above| Action::RaiseSerial { above };
+    let apex = |rtype: &str, data: &str| Action::SetRecords {
+        name: "quill.".into(),
+        rtype: rtype.into(),
+        ttl: 60,
+        data: vec![data.into()],
+    };
+    for (actions, serial) in [
+        (vec![raise(500), apex("NS", "ns.example.")], 501),
+        (vec![apex("TXT", "a"), raise(500), apex("NS", "ns.example.")], 501),
+        (vec![raise(500), raise(700), raise(600)], 701),
+        (vec![raise(u32::MAX)], 1),
+    ] {
+        let mut log = Log::serving_from(Level::V8, u32::MAX - 9);
+        let mandates = Vec::from_iter(actions.into_iter().map(|it| log.mandate(it)));
+        let before = log.state().clone();
+        log.append(|block| block.mandates = mandates).unwrap();
+        assert_eq!(claim(&log).serial, serial);
+        before.follow(&log.cluster, &log.versions.last().unwrap().1).unwrap();
+    }
+}

@@ -156,7 +156,7 @@ impl Draft {
         (leaf.owner(), rdatas.chain(glue).sum())
     }
 
-    /// The serial of the last version that was finished.
+    /// The serial, with all edits so far.
     pub fn serial(&self) -> u32 {
         soa_serial(self.soa().1)
     }
@@ -399,7 +399,7 @@ impl Draft {
 
     /// The SOA's TTL and rdata.
     fn soa(&self) -> (u32, &[u8]) {
-        let soa = self.finished.get(&self.apex).and_then(|apex| Leaf::new(apex).rrset(Rtype::SOA));
+        let soa = self.apex().rrset(Rtype::SOA);
         soa.and_then(|soa| Some((soa.ttl, soa.rdatas().next()?))).expect("a zone has an SOA")
     }
 }
