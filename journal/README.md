@@ -622,3 +622,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1250](bug-1250-sync-overlooks-the-apex.md): `sync` exited with 0 although the apex differed.
 - [Bug 1251](bug-1251-backup-with-a-name-inside-another.md): a backup with a name inside another did not import.
 - [Bug 1235](bug-1235-raise-of-the-serial-is-undone.md): an order for the apex undid a raise of the serial in its block.
+- [Bug 1236](bug-1236-freed-names-keep-their-quota.md): a name without records never gave its quota back.

@@ -161,6 +161,7 @@ impl Office<'_> {
             return Err(NameObjection::NotDelegable);
         }
         undelegated::set_owner(self.books, name, self.zone.origin(), Some(owner));
+        self.count(name, owner, &[], 1);
         Ok(Change::MovedTo(owner))
     }
 
@@ -176,9 +177,8 @@ impl Office<'_> {
         let is_above_others = records.iter().all(|record| record.name != *name)
             && !(entry.lists_all(self.zone, self.progress.level) && records.iter().all(is_address));
         let is_empty = (records.is_empty() || is_above_others) && !entry.marks.holds.any();
-        if entry.owner.is_none() || !is_empty {
-            return Err(NameObjection::NotUndelegated);
-        }
+        let owner = entry.owner.filter(|_| is_empty).ok_or(NameObjection::NotUndelegated)?;
+        self.count(name, owner, &[], -1);
         undelegated::set_owner(self.books, name, self.zone.origin(), None);
         self.mark(name, |marks| Marks { is_locked: false, ..marks }, Change::Deleted);
         Ok(Change::Deleted)
@@ -193,11 +193,19 @@ impl Office<'_> {
     }
 
     fn charge(&mut self, name: &Name, old: &Registration, new: &Registration) {
-        for (sign, Registration { owner, records, .. }) in [(-1, old), (1, new)] {
-            let bytes =
-                held_bytes(name.as_slice(), self.zone.origin().as_slice(), records_bytes(records));
-            Usage::change(self.books, *owner, |usage| usage.growth_bytes += sign * bytes);
-        }
+        self.count(name, old.owner, &old.records, -1);
+        self.count(name, new.owner, &new.records, 1);
+    }
+
+    /// Adds a name to the usage of `owner`, or takes it off. From level 8 on it counts even without records.
+    fn count(&mut self, name: &Name, owner: Owner, records: &[Record], sign: i64) {
+        let least = usize::from(self.progress.level >= Level::V8);
+        let bytes = held_bytes(
+            name.as_slice(),
+            self.zone.origin().as_slice(),
+            records_bytes(records).max(least),
+        );
+        Usage::change(self.books, owner, |usage| usage.growth_bytes += sign * bytes);
     }
 
     /// Whose the name in an order is, or the delegation that it lies in.

@@ -50,7 +50,7 @@ impl Plan {
         for edit in &edits? {
             mentions.for_pages.remove(edit.cut);
             edit.after.iter().for_each(|record| _ = mentions.free.remove(record.name));
-            plan.add(edit, zone.origin());
+            plan.add(edit, zone.origin(), sender.level);
         }
         if sender.level >= Level::V8 {
             plan.confirmed = mentions.for_pages.into_iter().map(to_name).collect();
@@ -73,11 +73,18 @@ impl Plan {
         }
     }
 
-    fn add(&mut self, edit: &Edit, origin: &[u8]) {
+    fn add(&mut self, edit: &Edit, origin: &[u8], level: Level) {
         let &Edit { cut, owner_before, owner, marks, holds, .. } = edit;
-        self.grow(owner_before, -held_bytes(cut, origin, edit.before.bytes()));
         // A name that has only an owner takes room too.
-        self.grow(owner, held_bytes(cut, origin, edit.after.bytes().max(edit.undelegates.into())));
+        let [was_owned, is_owned] = match level >= Level::V8 {
+            true => [edit.is_undelegated, !edit.deletes()],
+            false => [false, edit.undelegates],
+        };
+        self.grow(
+            owner_before,
+            -held_bytes(cut, origin, edit.before.bytes().max(was_owned.into())),
+        );
+        self.grow(owner, held_bytes(cut, origin, edit.after.bytes().max(is_owned.into())));
         self.net_deletions += edit.net_deletions();
         let name = to_name(cut);
         let after = || Registration { owner, holds, records: edit.after.to_owned(&name) };

@@ -326,3 +326,33 @@ fn a_name_that_no_import_would_take_gets_no_owner() {
     let refused = Err(Objection::OfName { index: 0, why: NameObjection::NotDelegable });
     assert_eq!(it.order(Verb::Move { to: None }, &[&like_hash]), refused);
 }
+
+#[test]
+fn a_name_without_records_counts_once_for_its_owner_until_it_is_free() {
+    let mut it = Registry::new();
+    it.set_role("r1", Role::Backend);
+    let register = "add n~ 0 TXT undelegated\ntransfer n~ r2";
+    it.send(1, register).unwrap();
+    let [_, bytes, _] = it.growth_bytes();
+    assert!(bytes > 0);
+    for (lines, growth) in [
+        ("delete n~ TXT undelegated", [0; 3]),
+        (register, [0, bytes, 0]),
+        ("transfer n~ r3", [0, 0, bytes]),
+        ("add n~ 60 NS a.\ntransfer n~ r2", [0, bytes + 21, 0]),
+        ("delete n~", [0; 3]),
+    ] {
+        it.send(1, lines).unwrap();
+        assert_eq!(it.growth_bytes(), growth, "{lines}");
+    }
+    let give = |to: &str| Verb::Move { to: Some(to.into()) };
+    for (verb, growth) in [
+        (Verb::Reserve, [0; 3]),
+        (give("r2"), [0, bytes, 0]),
+        (give("r3"), [0, 0, bytes]),
+        (Verb::Disown, [0; 3]),
+    ] {
+        it.order(verb, &["n"]).unwrap();
+        assert_eq!(it.growth_bytes(), growth);
+    }
+}
