@@ -6,7 +6,8 @@
 
 **Cause.** The same change with the same message ID in one second has the same bytes, and got the stored outcome. Nothing tells it from a retransmission, so it must not take effect.
 
-**Fix.** A site, or a guard that relays, remembers the updates of stock clients for 15 s (`server/src/repeats.rs`). The repeat of a saved one gets SERVFAIL if an overlapping update with the same key and dates has come in between.
+**Fix.** A site remembers the updates of stock clients that it executes, and a guard those that it relays, for 15 s (`server/src/repeats.rs`). The repeat of a saved one gets SERVFAIL if an overlapping update with the same key and dates was saved in between.
+At first a site noted only what was sent to it, which did not help if the updates went to different sites.
 
 | Option | |
 |---|---|
@@ -16,6 +17,7 @@
 
 **Cost.** Such a client waits up to 15 s (D13). One that asks for signed verdicts, as `septet update` does, is not affected.
 
-**What remains.** The memory is one process's. It does not help if the three updates go to different sites, or a handover falls between them.
+**What remains.** A replica that has not executed the middle update cannot know of it: one that is behind, has fetched that version, or has just taken over. To doubt every repeat there would keep outcomes from all who resend in an outage.
+A guard does not know what went past it.
 
-**Tests.** `a_stock_client_that_repeats_an_overtaken_update_of_the_same_second_is_not_told_noerror`, `a_signed_change_that_is_undone_and_made_again_in_one_second_is_not_called_saved`, and `known_bug_860_a_repeat_at_another_site_is_not_told_noerror`.
+**Tests.** `a_stock_client_that_repeats_an_overtaken_update_of_the_same_second_is_not_told_noerror`, `a_signed_change_that_is_undone_and_made_again_in_one_second_is_not_called_saved`, `nor_is_one_that_has_sent_both_to_other_sites`, and `known_bug_860_nor_at_a_site_that_has_not_executed_them`.

@@ -5,7 +5,7 @@
 //! update that the same key has signed in that same second. Rule: such a repeat is not told NOERROR.
 
 use std::collections::HashMap;
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, Hash, RandomState};
 use std::time::Duration;
 
 use septet_zone::{Name, Validity};
@@ -21,11 +21,11 @@ const KEPT: Duration = Duration::from_secs(15);
 /// Of each generation. That is about 9 MB.
 const MAX_ENTRIES: usize = 200_000;
 
-/// The updates that stock clients have lately brought to one server.
+/// The updates of stock clients that one server has lately seen saved.
 #[derive(Default)]
 pub struct Repeats {
     hasher: RandomState,
-    /// The newer generation first. An update's hash leads to its number and first arrival. The hash of a
+    /// The newer generation first. An update's hash leads to its number, and when it was noted. The hash of a
     /// signer, a validity and a name leads to those of the last update that had all three.
     generations: [HashMap<u64, (u64, Duration)>; 2],
     turned_at: Duration,
@@ -33,29 +33,47 @@ pub struct Repeats {
 }
 
 impl Repeats {
-    /// Notes a genuine update. True if it has come before, and has been overtaken since.
+    /// Notes an update that is saved, unless its `id` is known. That leaves the signature out.
     pub fn note(
         &mut self,
+        id: impl Hash,
         message: &[u8],
-        signer: &Name,
-        validity: Validity,
+        signed: (&Name, Validity),
         now: Duration,
-    ) -> bool {
+    ) {
         if now > self.turned_at + KEPT || self.generations[0].len() >= MAX_ENTRIES {
             self.generations[1] = std::mem::take(&mut self.generations[0]);
             self.turned_at = now;
         }
-        let Self { hasher, generations, count, .. } = self;
-        let signed = (signer.as_slice(), validity.inception, validity.expiration);
-        let (paths, ..) = paths(hasher, message).unwrap_or_default();
-        let names = paths.iter().map(|path| hasher.hash_one((signed, path[0])));
-        let find = |hash| generations.iter().find_map(|it| it.get(&hash).copied());
-        let update = hasher.hash_one(message);
-        if let Some((number, came_at)) = find(update) {
-            return now < came_at + KEPT && names.filter_map(find).any(|(last, _)| last > number);
+        let update = self.hasher.hash_one(id);
+        if self.find(update).is_none() {
+            self.count += 1;
+            let hashes = self.names(message, signed).into_iter().chain([update]);
+            self.generations[0].extend(hashes.map(|hash| (hash, (self.count, now))));
         }
-        *count += 1;
-        generations[0].extend(names.chain([update]).map(|hash| (hash, (*count, now))));
-        false
+    }
+
+    /// Whether this update was noted, and a later one has the same signer, validity and name.
+    pub fn is_overtaken(
+        &self,
+        id: impl Hash,
+        message: &[u8],
+        signed: (&Name, Validity),
+        now: Duration,
+    ) -> bool {
+        self.find(self.hasher.hash_one(id)).is_some_and(|(number, noted_at)| {
+            let names = self.names(message, signed).into_iter();
+            now < noted_at + KEPT && names.filter_map(|it| self.find(it)).any(|it| it.0 > number)
+        })
+    }
+
+    fn names(&self, message: &[u8], (signer, validity): (&Name, Validity)) -> Vec<u64> {
+        let signed = (signer.as_slice(), validity.inception, validity.expiration);
+        let (paths, ..) = paths(&self.hasher, message).unwrap_or_default();
+        paths.iter().map(|path| self.hasher.hash_one((signed, path[0]))).collect()
+    }
+
+    fn find(&self, hash: u64) -> Option<(u64, Duration)> {
+        self.generations.iter().find_map(|it| it.get(&hash).copied())
     }
 }

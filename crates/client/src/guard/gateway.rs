@@ -121,7 +121,9 @@ impl Gateway {
         septet_ledger::update::Request::parse(update.bytes().clone(), &self.origin).is_ok_and(
             |it| {
                 let mut repeats = self.repeats.lock().unwrap_or_else(PoisonError::into_inner);
-                repeats.note(it.bytes(), it.signer(), it.validity(), septet_server::uptime())
+                let now = septet_server::uptime();
+                repeats.note(it.id(), it.bytes(), (it.signer(), it.validity()), now);
+                repeats.is_overtaken(it.id(), it.bytes(), (it.signer(), it.validity()), now)
             },
         )
     }

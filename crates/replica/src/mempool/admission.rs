@@ -16,13 +16,13 @@ use super::{
 };
 use bytes::Bytes;
 use septet_ledger::{
-    Account, State, is_early,
+    Account, Decided, State, is_early,
     update::{Refusal, Request, Verified, acknowledgment},
 };
 use septet_protocol::timing::OUTCOME_WAIT_MS;
 use septet_server::{Dated, Prospect, Stakes};
 use septet_zone::Owner;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::oneshot;
 
 /// Whoever hands in the last update of so many checks them all, which takes about a millisecond.
@@ -183,11 +183,25 @@ impl Mempool {
             Err(Ok(Ok(()))) => Request::parse(bytes.clone(), &self.node.cluster.origin).ok(),
             Err(_) => None,
         };
-        if let Some(it) = request
-            && self.repeats.lock().note(bytes, it.signer(), it.validity(), self.node.meter.now())
-            && let Err(answer) = checked
-        {
-            *answer = Err(Unknown::Overtaken);
+        let Some(it) = request else { return };
+        let (mut repeats, now) = (self.repeats.lock(), self.node.meter.now());
+        // It may have been saved in a version that this replica has fetched.
+        if checked.is_err() {
+            repeats.note(it.id(), bytes, (it.signer(), it.validity()), now);
+        }
+        if repeats.is_overtaken(it.id(), bytes, (it.signer(), it.validity()), now) {
+            *checked = Err(Err(Unknown::Overtaken));
+        }
+    }
+
+    /// Notes what stock clients have saved in a block, whichever site they have sent it to.
+    pub(super) fn note_saved(&self, updates: &[Bytes], decided: &[Decided]) {
+        let of_stock = updates.iter().filter(|it| acknowledgment::asked_for(it).is_none());
+        let parse = |it: &Bytes| Request::parse(it.clone(), &self.node.cluster.origin).ok();
+        let requests = BTreeMap::from_iter(of_stock.filter_map(parse).map(|it| (it.id(), it)));
+        let (mut repeats, now) = (self.repeats.lock(), self.node.meter.now());
+        for it in decided.iter().filter(|it| it.is_saved).filter_map(|it| requests.get(&it.id)) {
+            repeats.note(it.id(), it.bytes(), (it.signer(), it.validity()), now);
         }
     }
 

@@ -250,6 +250,7 @@ impl Mempool {
     pub fn executed(&self, held: &Held, executed: Option<&Executed>) {
         let (Held { block, notices, .. }, final_at) =
             (held, held.finalized_at.get().copied().unwrap_or_default());
+        self.note_saved(&block.updates, executed.map_or(&[], |it| &it.decided));
         let is_in_block = |notice: &Notice| notices.contains(&notice_fingerprint(notice));
         let crowded_out = self.pool.with(|pool| {
             pool.executed(block.height, executed.map_or(&[], |it| &it.decided), final_at);

@@ -1007,9 +1007,30 @@ fn a_stock_client_that_repeats_an_overtaken_update_of_the_same_second_is_not_tol
     assert_eq!(mempool.admit(vec![asks_for_signature]), [Some(Ok(Ok(())))]);
 }
 
+/// Bug 860. Other sites may have acknowledged both updates before this one shows either.
+#[test]
+fn nor_is_one_that_has_sent_both_to_other_sites() {
+    for shown in 0..=2 {
+        let (mut log, mempool) = (Log::serving(1, 0), mempool());
+        let updates = [1, 2].map(|id| ordinary(&log, 1, id));
+        mempool.pool.with(|pool| expose(pool, &log));
+        for (at, update) in updates.iter().enumerate() {
+            let executed = log.append(|block| block.updates = vec![update.clone()]);
+            let block = log.blocks.last().unwrap().block().clone();
+            mempool.executed(&Held::new(block.into()), executed.as_ref());
+            if at < shown {
+                mempool.pool.with(|pool| expose(pool, &log));
+            }
+        }
+        let [first, last] = updates.map(|update| answer_at_once(&mempool, update));
+        assert_eq!(first, Some(Err(Unknown::Overtaken)));
+        assert_eq!(last, (shown == 2).then_some(Ok(Ok(()))));
+    }
+}
+
 #[test]
 #[should_panic(expected = "it is told NOERROR")]
-fn known_bug_860_a_repeat_at_another_site_is_not_told_noerror() {
+fn known_bug_860_nor_at_a_site_that_has_not_executed_them() {
     let (mut log, mempool) = (Log::serving(1, 0), mempool());
     let updates = [1, 2].map(|id| ordinary(&log, 1, id));
     log.append(|block| block.updates = updates.to_vec());
