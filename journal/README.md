@@ -535,7 +535,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 891](bug-891-rollback-loses-a-key.md): a rollback to before a rollover loses the key (no fix).
 - [Bug 1160](bug-1160-referral-passes-as-a-denial.md): `retire-key` took any reply without a DS for the parent's denial.
 - [Bug 1163](bug-1163-glue-goes-back.md): a guard went back behind an address that it had shown as another name's glue.
-- [Bug 1060](bug-1060-two-clocks-one-key.md): a client can bar another of the same key whose clock is behind (open).
+- [Bug 1060](bug-1060-two-clocks-one-key.md): a client can bar another of the same key whose clock is behind.
 - [Bug 850](bug-850-status-misses-stopped-updates.md): the status counted no fault while updates stood still.
 - [Bug 860](bug-860-repeated-nsupdate-is-dropped.md): `nsupdate` got NOERROR for an update that was not applied.
 - [Bug 861](bug-861-serial-falls-in-a-move.md): the serial fell in a move from another signer.
@@ -623,3 +623,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1251](bug-1251-backup-with-a-name-inside-another.md): a backup with a name inside another did not import.
 - [Bug 1235](bug-1235-raise-of-the-serial-is-undone.md): an order for the apex undid a raise of the serial in its block.
 - [Bug 1236](bug-1236-freed-names-keep-their-quota.md): a name without records never gave its quota back.
+- [Bug 1200](bug-1200-names-given-to-the-registry.md): a transfer to the registry put names beyond an undo.
+- [Bug 1232](bug-1232-breaks-without-a-step.md): the changelog lacked some changes that break programs.

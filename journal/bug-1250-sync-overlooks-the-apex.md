@@ -10,5 +10,6 @@
 A registrar's file may still leave out what is not its own. A `ds-only` key is judged by DS records alone, since a scanner's file needs NS records and an apex only to be a zone file.
 
 **Test.** `the_status_is_not_0_while_something_differs_that_no_update_can_change` failed without the fix.
+`an_undo_that_reports_nothing_has_brought_the_export_back` then found one more case, in 4 of 500 seeds: a name of the registry's in the owners file that an order had freed. The opposite happened too: a cluster's own export got status 1 for a name of the registry's with other records than addresses. `flaws_of_backup` now looks for that.
 
 **Cost.** A script whose file has a placeholder for the apex now gets status 1 (D93). The promise check's own had one.

@@ -34,13 +34,15 @@ pub(super) fn check(edits: &[Edit], sender: Authority, zone: &View) -> Result<()
         Refusal::CoversNameServer.unless(!rules::covers_name_server(zone.draft, edit.cut))?;
 
         check_shape(edit)?;
-        if edit.undelegates {
+        let moves_without_ns =
+            sender.level >= Level::V8 && edit.owner != edit.owner_before && !edit.has_ns()[1];
+        if edit.undelegates || moves_without_ns {
             // No update could change such a name of the registry's again.
             Refusal::RegistryName
                 .unless(![edit.owner_before, edit.owner].contains(&Owner::REGISTRY))?;
-            if edit.is_new {
-                check_name(edit.cut, origin)?;
-            }
+        }
+        if edit.undelegates && edit.is_new {
+            check_name(edit.cut, origin)?;
         }
         check_marks(edit, sender.holder())?;
         check_counts(edit, sender.level)?;

@@ -22,6 +22,8 @@ pub(super) struct Change {
     pub new: Domain,
     /// The name is to be registered even without NS records.
     pub undelegates: bool,
+    /// The registrar to which it is transferred first, since no update deletes a name of the registry's.
+    pub via: Option<String>,
 }
 
 /// The most important thing that a change does.
@@ -76,6 +78,10 @@ impl Change {
         level: Level,
         fits: &impl Fn(&Update) -> bool,
     ) -> Vec<Update> {
+        if let Some(owner) = self.via.clone() {
+            let steps = self.split_at(Domain { owner, ..self.old.clone() });
+            return steps.iter().flat_map(|it| it.updates(origin, level, fits)).collect();
+        }
         let whole = self.update(origin, level, true);
         if self.old.records.len() + self.new.records.len() <= FEW_RECORDS || fits(&whole) {
             return vec![whole];
@@ -90,7 +96,7 @@ impl Change {
     /// Two changes that make this one. The hosts that lose addresses come first, then the name
     /// itself, and then the other hosts, so that no state between has too much glue.
     fn halves(&self) -> Option<[Self; 2]> {
-        let Self { name, old, new, .. } = self;
+        let Self { old, new, .. } = self;
         let part = |it: &Record| is_glue(it).then(|| it.name.clone());
         let mut growth = BTreeMap::from([(None, 0)]);
         for (records, sign) in [(lacking(old, new), -1), (lacking(new, old), 1)] {
@@ -111,9 +117,17 @@ impl Change {
         let status = if first.contains(&None) && !new.owner.is_empty() { new } else { old };
         let between =
             Domain { records: sorted(changed.chain(kept).cloned().collect()), ..status.clone() };
-        let halves = [(old.clone(), between.clone()), (between, new.clone())];
-        (!first.is_empty())
-            .then(|| halves.map(|(old, new)| Self { name: name.clone(), old, new, ..*self }))
+        (!first.is_empty()).then(|| self.split_at(between))
+    }
+
+    fn split_at(&self, between: Domain) -> [Self; 2] {
+        [(self.old.clone(), between.clone()), (between, self.new.clone())].map(|(old, new)| Self {
+            name: self.name.clone(),
+            old,
+            new,
+            via: None,
+            ..*self
+        })
     }
 
     /// Owners and holds can be required only from `level` 7 on.

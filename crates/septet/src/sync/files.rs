@@ -167,17 +167,18 @@ impl Files {
     }
 
     /// How the [wish](Self::wish), which is all that an update can do, falls short of the files.
-    pub fn shortfall(&self, name: &Name, wish: &Domain) -> Option<Obstacle> {
+    pub fn shortfall(&self, name: &Name, old: &Domain, wish: &Domain) -> Option<Obstacle> {
         let is_of_registrar = |it: &str| it != septet_client::REGISTRY_AS_OWNER;
-        let is_registered =
-            self.listed(name).is_some_and(is_of_registrar) && self.zone.owner(name).is_some();
+        let lost_owner =
+            self.listed(name).filter(|_| self.zone.owner(name).is_some() && wish.owner.is_empty());
         let is_left_over = self.owners.is_export()
             && self.listed(name).is_none()
             && !wish.owner.is_empty()
             && is_of_registrar(&wish.owner);
         let is_served = |it| is_glue(it) && self.absent_servers.contains(&it.name);
         let obstacles = [
-            (is_registered && wish.owner.is_empty(), Obstacle::NoServers),
+            (lost_owner.is_some_and(is_of_registrar), Obstacle::NoServers),
+            (lost_owner.is_some() && old.owner.is_empty(), Obstacle::OfRegistry),
             (self.zone.marks(name).holds.any() && !wish.has_ns(), Obstacle::NoServers),
             (self.has_only_glue(name) && wish.has_ns(), Obstacle::KeepsServers),
             (is_left_over && wish.records.is_empty(), Obstacle::KeepsOwner),

@@ -170,14 +170,14 @@ impl Plan {
             let old = domain(&zone, &registrars, &name);
             let wish = files.wish(&name, &old, sender);
             let new = sender.part_of(&old, &wish);
-            plan.out_of_scope += usize::from(new != wish);
+            plan.out_of_scope += usize::from(!is_backend && new != wish);
 
             let is_unfit = wish.owner.is_empty() || wish.is_in_dns();
             let line = unfit_lines.get(&name).filter(|_| is_unfit).map(|it| Obstacle::Line(*it));
             let owner = files.listed(&name).or(Some(&*wish.owner).filter(|it| !it.is_empty()));
-            let rest = files.shortfall(&name, &wish).or(line).filter(|_| sender.minds(owner));
+            let rest = files.shortfall(&name, &old, &wish).or(line).filter(|_| sender.minds(owner));
             let rest = rest
-                .or((is_backend && new != wish && !wish.owner.is_empty())
+                .or((is_backend && new.owner != wish.owner && !wish.owner.is_empty())
                     .then_some(Obstacle::OfRegistry))
                 .or((!is_ds_only && new != wish && wanted.holds.any())
                     .then_some(Obstacle::OfAnother))
@@ -186,7 +186,14 @@ impl Plan {
                 continue;
             }
 
-            let change = Change { undelegates: files.undelegates(&name, sender), name, old, new };
+            // Only an export shows that a delegation of the registry's was not its own before.
+            let is_taken_back = is_backend
+                && files.owners.is_as_exported()
+                && (old.owner == REGISTRY_AS_OWNER && old.has_ns())
+                && (new.owner != REGISTRY_AS_OWNER && !new.has_ns());
+            let via = is_taken_back.then(|| sender.standing.registrar.clone());
+            let change =
+                Change { undelegates: files.undelegates(&name, sender), name, old, new, via };
             let Change { name, old, new, .. } = &change;
             let is_unlisted = old.owner.is_empty()
                 && files.listed(name).is_none()
@@ -334,7 +341,10 @@ impl Sender {
             |holder| holder > self.holder() && old.holds.has(holder) != new.holds.has(holder);
         let lifts_a_hold = old.holds.iter().any(|it| !new.holds.has(it));
         let obstacles = [
-            (old.owner == REGISTRY_AS_OWNER && !new.has_ns(), Obstacle::OfRegistry),
+            (
+                old.owner == REGISTRY_AS_OWNER && !new.has_ns() && change.via.is_none(),
+                Obstacle::OfRegistry,
+            ),
             (is_anothers(old), Obstacle::OfAnother),
             (is_anothers(new), Obstacle::NotBackend),
             (marks.is_locked, Obstacle::Locked),

@@ -6,7 +6,7 @@ mod later;
 mod mending;
 mod properties;
 
-use super::{files::Files, limits, plan::*, send};
+use super::{change::Change, files::Files, limits, plan::*, send};
 use domain::base::iana::Rcode;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use septet_client::{DEFAULT_LIFETIME, Fetched, RegistrarKey, Update, script};
@@ -133,9 +133,14 @@ impl Registry {
     }
 
     fn carry_out(&mut self, key: usize, plan: &Plan) -> Vec<Outcome> {
+        let rounds = plan.rounds.iter().filter(|it| !it.is_empty());
+        rounds.flat_map(|round| self.carry_out_round(key, round)).collect()
+    }
+
+    fn carry_out_round(&mut self, key: usize, round: &[Change]) -> Vec<Outcome> {
         let level = self.sender(key).level;
         let fits = |it: &Update| send::fits(it, &origin(), &self.keys[key]);
-        let all = Vec::from_iter(plan.changes().map(|it| it.updates(&origin(), level, &fits)));
+        let all = Vec::from_iter(round.iter().map(|it| it.updates(&origin(), level, &fits)));
         let mut outcomes = self.send(key, &Vec::from_iter(all.iter().map(|it| it[0].clone())));
         for (outcome, updates) in outcomes.iter_mut().zip(all) {
             for update in updates.chunks(1).skip(1) {

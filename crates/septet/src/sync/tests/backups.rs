@@ -84,7 +84,9 @@ pub(super) fn flaws_of_backup(it: &Registry) -> Vec<String> {
     };
     let plan = it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap());
     let lines = old.iter().chain(&new).filter(|line| !old.contains(line) || !new.contains(line));
-    lines.cloned().chain(plan.changes().map(|change| format!("sync: {change}"))).collect()
+    let changes = plan.changes().map(|change| format!("sync: {change}"));
+    let skipped = plan.skipped.iter().map(|(name, why)| format!("sync skips {name}: {why}"));
+    lines.cloned().chain(changes).chain(skipped).collect()
 }
 
 #[test]

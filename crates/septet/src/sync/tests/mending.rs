@@ -197,6 +197,31 @@ fn an_undo_restores_a_name_that_had_an_owner_and_no_delegation() {
     undo_thefts_of_undelegated_names(Level::V8);
 }
 
+/// Bug 1200.
+#[test]
+fn no_transfer_to_the_registry_puts_a_name_beyond_an_undo() {
+    for theft in [
+        &["transfer ink~ @"][..],
+        &["transfer bare~ @"],
+        &["delete ns1.ink~\ntransfer ink~ @"],
+        &["delete bank~\ntransfer bank~ @"],
+        &["delete bank~\nadd bank~ 0 TXT undelegated", "transfer bank~ @"],
+        &["add new~ 60 NS thief.\ntransfer new~ @"],
+        &["add new~ 60 NS thief.\nhold new~", "transfer new~ @"],
+        &["add ink~ 60 NS thief.", "transfer ink~ @"],
+        &["delete bank~", "add x.bank~ 60 NS thief.\ntransfer x.bank~ @"],
+    ] {
+        let mut it = with_undelegated_names(Level::V8);
+        let ([zone, owners], before) = (it.export(), it.content());
+        for lines in theft {
+            let lines = lines.replace('~', ".quill.") + "\nsend\n";
+            it.send(BACKEND, &script::parse(&lines, &origin()).unwrap());
+        }
+        it.sync(BACKEND, &zone, Some(&owners));
+        assert_eq!(it.content(), before, "{theft:?}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "the undo falls short")]
 fn known_bug_627_it_does_at_level_7_too() {

@@ -158,6 +158,27 @@ fn whatever_release_0_1_0_has_let_in_its_export_imports() {
     }
 }
 
+/// Bug 1250. In seeds 40 and 204 an order frees a name of the registry's.
+#[test]
+fn an_undo_that_reports_nothing_has_brought_the_export_back() {
+    let mut clean = 0;
+    for seed in (0..=40).chain([204]) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let Some(mut it) = random_import(&mut rng) else { continue };
+        for _ in 0..8 {
+            let ([zone, owners], before) = (it.export(), it.content());
+            (0..5).for_each(|_| random_step(&mut it, &mut rng));
+            let plan = it.plan_for(BACKEND, &files_as_given(&zone, Some(&owners)).unwrap());
+            if it.carry_out(BACKEND, &plan).iter().all(Outcome::is_ok) && plan.skipped.is_empty() {
+                assert_eq!(it.content(), before, "seed {seed}");
+                clean += usize::from(plan.changes().next().is_some());
+            }
+            (0..3).for_each(|_| random_step(&mut it, &mut rng));
+        }
+    }
+    assert!(clean > 10, "only {clean} undos were complete");
+}
+
 /// Bug 800. It tries each run of up to four blocks.
 #[test]
 fn no_blocks_change_more_than_is_found_without_executing_them() {
