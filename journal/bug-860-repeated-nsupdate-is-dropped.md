@@ -6,8 +6,9 @@
 
 **Cause.** The same change with the same message ID in one second has the same bytes, and got the stored outcome. Nothing tells it from a retransmission, so it must not take effect.
 
-**Fix.** A site remembers the updates of stock clients that it executes, and a guard those that it relays, for 15 s (`server/src/repeats.rs`). The repeat of a saved one gets SERVFAIL if an overlapping update with the same key and dates was saved in between.
+**Fix.** A site remembers the updates of stock clients that it receives or executes, and a guard those that it relays, for 15 s (`server/src/repeats.rs`). The repeat of a saved one gets SERVFAIL if an overlapping update with the same key and dates has come in between.
 At first a site noted only what was sent to it, which did not help if the updates went to different sites.
+Among executed updates, one overtakes another only if it arrived after that was executed. Otherwise a client with several under way would wait 15 s after every outage.
 
 | Option | |
 |---|---|

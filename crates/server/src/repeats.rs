@@ -21,7 +21,7 @@ const KEPT: Duration = Duration::from_secs(15);
 /// Of each generation. That is about 9 MB.
 const MAX_ENTRIES: usize = 200_000;
 
-/// The updates of stock clients that one server has lately seen saved.
+/// The updates of stock clients that one server has lately seen.
 #[derive(Default)]
 pub struct Repeats {
     hasher: RandomState,
@@ -33,13 +33,14 @@ pub struct Repeats {
 }
 
 impl Repeats {
-    /// Notes an update that is saved, unless its `id` is known. That leaves the signature out.
+    /// Notes a genuine update, unless its `id` is known. It overtakes only those that were noted before
+    /// it `came_at` this server.
     pub fn note(
         &mut self,
         id: impl Hash,
         message: &[u8],
         signed: (&Name, Validity),
-        now: Duration,
+        [came_at, now]: [Duration; 2],
     ) {
         if now > self.turned_at + KEPT || self.generations[0].len() >= MAX_ENTRIES {
             self.generations[1] = std::mem::take(&mut self.generations[0]);
@@ -48,8 +49,11 @@ impl Repeats {
         let update = self.hasher.hash_one(id);
         if self.find(update).is_none() {
             self.count += 1;
-            let hashes = self.names(message, signed).into_iter().chain([update]);
-            self.generations[0].extend(hashes.map(|hash| (hash, (self.count, now))));
+            for name in self.names(message, signed) {
+                let last_at = self.find(name).map_or(came_at, |it| came_at.max(it.1));
+                self.generations[0].insert(name, (self.count, last_at));
+            }
+            self.generations[0].insert(update, (self.count, now));
         }
     }
 
@@ -63,7 +67,8 @@ impl Repeats {
     ) -> bool {
         self.find(self.hasher.hash_one(id)).is_some_and(|(number, noted_at)| {
             let names = self.names(message, signed).into_iter();
-            now < noted_at + KEPT && names.filter_map(|it| self.find(it)).any(|it| it.0 > number)
+            now < noted_at + KEPT
+                && names.filter_map(|it| self.find(it)).any(|it| it.0 > number && it.1 >= noted_at)
         })
     }
 

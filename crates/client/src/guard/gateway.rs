@@ -122,7 +122,7 @@ impl Gateway {
             |it| {
                 let mut repeats = self.repeats.lock().unwrap_or_else(PoisonError::into_inner);
                 let now = septet_server::uptime();
-                repeats.note(it.id(), it.bytes(), (it.signer(), it.validity()), now);
+                repeats.note(it.id(), it.bytes(), (it.signer(), it.validity()), [now; 2]);
                 repeats.is_overtaken(it.id(), it.bytes(), (it.signer(), it.validity()), now)
             },
         )

@@ -184,24 +184,36 @@ impl Mempool {
             Err(_) => None,
         };
         let Some(it) = request else { return };
-        let (mut repeats, now) = (self.repeats.lock(), self.node.meter.now());
-        // It may have been saved in a version that this replica has fetched.
-        if checked.is_err() {
-            repeats.note(it.id(), bytes, (it.signer(), it.validity()), now);
-        }
-        if repeats.is_overtaken(it.id(), bytes, (it.signer(), it.validity()), now) {
+        let (signed, now) = ((it.signer(), it.validity()), self.node.meter.now());
+        let mut brought = self.brought.lock();
+        brought.note(it.id(), bytes, signed, [now; 2]);
+        if checked.is_err() && brought.is_overtaken(it.id(), bytes, signed, now)
+            || self.saved.lock().is_overtaken(it.id(), bytes, signed, now)
+        {
             *checked = Err(Err(Unknown::Overtaken));
         }
     }
 
     /// Notes what stock clients have saved in a block, whichever site they have sent it to.
-    pub(super) fn note_saved(&self, updates: &[Bytes], decided: &[Decided]) {
-        let of_stock = updates.iter().filter(|it| acknowledgment::asked_for(it).is_none());
-        let parse = |it: &Bytes| Request::parse(it.clone(), &self.node.cluster.origin).ok();
-        let requests = BTreeMap::from_iter(of_stock.filter_map(parse).map(|it| (it.id(), it)));
-        let (mut repeats, now) = (self.repeats.lock(), self.node.meter.now());
-        for it in decided.iter().filter(|it| it.is_saved).filter_map(|it| requests.get(&it.id)) {
-            repeats.note(it.id(), it.bytes(), (it.signer(), it.validity()), now);
+    pub(super) fn note_saved(&self, held: &Held, decided: &[Decided]) {
+        let of_stock = |(bytes, fingerprint): (&Bytes, &Fingerprint)| {
+            acknowledgment::asked_for(bytes).is_none().then_some(())?;
+            let request = Request::parse(bytes.clone(), &self.node.cluster.origin).ok()?;
+            Some((request.id(), (request, *fingerprint)))
+        };
+        let all = held.block.updates.iter().zip(&held.fingerprints);
+        let (requests, now) =
+            (BTreeMap::from_iter(all.filter_map(of_stock)), self.node.meter.now());
+        let saved = decided.iter().filter(|it| it.is_saved).filter_map(|it| requests.get(&it.id));
+        for (it, fingerprint) in saved {
+            let asked_at = self.asked_at(&[*fingerprint]).pop();
+            let came_at = asked_at.or(held.kept_at.get().copied()).unwrap_or(now);
+            self.saved.lock().note(
+                it.id(),
+                it.bytes(),
+                (it.signer(), it.validity()),
+                [came_at, now],
+            );
         }
     }
 

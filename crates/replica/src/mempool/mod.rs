@@ -78,7 +78,9 @@ pub struct Mempool {
     unsettled: Watched<Option<Arc<State>>>,
     /// Held while clients' updates are checked, so that they enter the pool in their order.
     checking: Mutex<()>,
-    repeats: Mutex<septet_server::Repeats>,
+    /// The updates that stock clients have brought here, and all of theirs that were executed here.
+    brought: Mutex<septet_server::Repeats>,
+    saved: Mutex<septet_server::Repeats>,
     max_state_bytes: OnceLock<u64>,
     /// Those of the newest version, and the time up to which its lease covers what was asked.
     rooms: Mutex<(Option<Arc<Rooms>>, Duration)>,
@@ -102,7 +104,8 @@ impl Mempool {
             unsettled: Watched::new(None),
             pool,
             checking,
-            repeats: Mutex::default(),
+            brought: Mutex::default(),
+            saved: Mutex::default(),
             max_state_bytes,
             rooms,
         }
@@ -250,7 +253,7 @@ impl Mempool {
     pub fn executed(&self, held: &Held, executed: Option<&Executed>) {
         let (Held { block, notices, .. }, final_at) =
             (held, held.finalized_at.get().copied().unwrap_or_default());
-        self.note_saved(&block.updates, executed.map_or(&[], |it| &it.decided));
+        self.note_saved(held, executed.map_or(&[], |it| &it.decided));
         let is_in_block = |notice: &Notice| notices.contains(&notice_fingerprint(notice));
         let crowded_out = self.pool.with(|pool| {
             pool.executed(block.height, executed.map_or(&[], |it| &it.decided), final_at);

@@ -1028,6 +1028,20 @@ fn nor_is_one_that_has_sent_both_to_other_sites() {
     }
 }
 
+/// So no client waits longer for the updates that it had under way together in an outage.
+#[test]
+fn an_update_is_not_overtaken_by_one_that_had_come_before_it_was_noted() {
+    let (log, at) = (Log::serving(1, 0), Duration::from_secs);
+    let [first, second] = [1, 2].map(|id| request(&ordinary(&log, 1, id)));
+    let signed = (first.signer(), first.validity());
+    for (came_at, asked_at, expected) in [(1, 5, false), (3, 5, true), (3, 18, false)] {
+        let mut repeats = septet_server::Repeats::default();
+        repeats.note(first.id(), first.bytes(), signed, [at(0), at(2)]);
+        repeats.note(second.id(), second.bytes(), signed, [at(came_at), at(4)]);
+        assert_eq!(repeats.is_overtaken(first.id(), first.bytes(), signed, at(asked_at)), expected);
+    }
+}
+
 #[test]
 #[should_panic(expected = "it is told NOERROR")]
 fn known_bug_860_nor_at_a_site_that_has_not_executed_them() {
