@@ -51,6 +51,8 @@ pub(crate) fn once(books: &mut Overlay, zone: &mut Draft) -> Repair {
 
 /// Overrules the orders for level 8 among the `mandates` of a block whose repair is refused. They are
 /// decided before its updates, which can still hide a name.
+///
+/// Rule: the objection is one that release 0.1.0 can read, since the cluster stays at its level.
 pub(crate) fn refuse_raises(books: &mut Overlay, mandates: &[Mandate]) {
     for Mandate { proposal, .. } in mandates {
         let key = books::decision_key(proposal);
@@ -58,7 +60,7 @@ pub(crate) fn refuse_raises(books: &mut Overlay, mandates: &[Mandate]) {
         if matches!(proposal.action, Action::RaiseLevel { level, .. } if level >= Level::V8)
             && matches!(decision, Some(Ok(()) | Err(Objection::LevelReached)))
         {
-            books.put(key, Some(books::encode(&Decision::Err(Objection::HiddenDelegation))));
+            books.put(key, Some(books::encode(&Decision::Err(Objection::NotDelegable))));
         }
     }
 }

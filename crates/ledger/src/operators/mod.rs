@@ -281,11 +281,6 @@ pub enum Objection {
          transfer the whole zone anew instead"
     )]
     SerialTooFar,
-    #[error(
-        "a delegation lies below another registered name, which level 8 does not allow: have one of \
-         the two deleted, and propose it again"
-    )]
-    HiddenDelegation,
 }
 
 impl Action {

@@ -153,7 +153,7 @@ fn the_step_is_refused_until_no_delegation_is_hidden() {
                 it.send(2, "hold lab~").unwrap();
             }
             let before = leaves(&it);
-            assert_eq!(try_raise(&mut it.log), Err(Objection::HiddenDelegation));
+            assert_eq!(try_raise(&mut it.log), Err(Objection::NotDelegable));
             assert_eq!((it.log.state().progress.level, leaves(&it)), (Level::V7, before));
             if is_by_order {
                 if is_held {
@@ -173,6 +173,14 @@ fn the_step_is_refused_until_no_delegation_is_hidden() {
             it.send(keeper, &format!("yxrrset {kept} NS\nadd {kept} 60 NS c.")).unwrap();
         }
     }
+}
+
+/// Bug 1301. Sites may still go back to release 0.1.0.
+#[test]
+fn a_refused_step_stores_an_objection_that_level_7_has() {
+    let objection = try_raise(&mut with_hidden_delegation().log).unwrap_err();
+    let [stored, last] = [objection, Objection::ServerOnHold].map(|it| borsh::to_vec(&it).unwrap());
+    assert!(stored <= last, "{objection:?}");
 }
 
 /// Bug 881.

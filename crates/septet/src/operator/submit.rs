@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use septet_client::operators::{Fate, Hindsight, submit};
 use septet_ledger::{
     Cluster,
-    operators::{Mandate, Objection},
+    operators::{Action, Mandate, Objection},
 };
 use std::{
     path::Path,
@@ -25,6 +25,8 @@ use std::{
 
 /// A copy of a void order may have been handed in just before. This is the time for its decision.
 const UNDER_WAY: Duration = Duration::from_secs(2);
+const HAS_HIDDEN_NAME: &str = "refused: a delegation lies below another registered name, which level 8 \
+                               does not allow: have one of the two deleted, and propose it again";
 const IS_UNKNOWN: &str = "unknown: too few sites show a decision; submitting it again is safe";
 
 pub(super) fn run(
@@ -70,7 +72,8 @@ pub(super) fn run(
         _ => sum_up(&order, &outcomes),
     };
     say(words);
-    if let [Some(Fate::Decided(Err(Objection::HiddenDelegation), _))] = &outcomes[..]
+    if let [Some(Fate::Decided(Err(objection), _))] = &outcomes[..]
+        && is_for_hidden_name(order.first(), *objection)
         && let Err(error) = raise_level::list_hidden(&sites)
     {
         note(format_args!("cannot list those names: {error:#}"));
@@ -96,6 +99,13 @@ fn check(
         .with_context(is_void)
 }
 
+fn is_for_hidden_name(part: &Mandate, objection: Objection) -> bool {
+    matches!(
+        (&part.proposal.action, objection),
+        (Action::RaiseLevel { .. }, Objection::NotDelegable)
+    )
+}
+
 fn refusal(part: &Mandate, objection: Objection) -> String {
     match objection {
         Objection::OfName { index, why }
@@ -103,6 +113,7 @@ fn refusal(part: &Mandate, objection: Objection) -> String {
         {
             format!("refused: {}: {why}", printable(name))
         }
+        _ if is_for_hidden_name(part, objection) => HAS_HIDDEN_NAME.into(),
         _ => format!("refused: {objection}"),
     }
 }
