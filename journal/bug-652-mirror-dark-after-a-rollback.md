@@ -12,8 +12,8 @@ A mirror now sends its periodic report only while it answers queries, and the st
 If the lost history was dated in the future, the new seals were neither later nor higher, perhaps for hours. A roster that is over 20 s ahead of the mirror's clock now gives way to one within 10 s of it.
 The cost: if a mirror's clock is set back, a thief at its site's address can pose as the incarnation that was in force at that date.
 
-**What remains.** A mirror stays dark, and is reported, while the restored sites are too few to seal. It then hears just what a thief of an old identity would tell it.
-Only the site key could tell them apart, by signing a mirror's nonce. That takes new messages, and was not tried.
+While the restored sites are too few to seal, a mirror hears just what a thief of an old identity would tell it. Only the site key tells them apart, by [signing the mirror's nonce](bug-758-old-stolen-identities.md#mirrors).
+That counts only while the mirror has no link to a replica that its own roster names.
 
 **Test.** `a_mirror_that_links_before_the_first_seal_after_a_rollback_is_reported_and_then_follows` and `a_roster_from_the_future_gives_way_to_one_that_has_just_been_sealed`.
-`known_bug_652_a_mirror_follows_restored_sites_that_are_too_few_to_seal` shows the rest.
+`a_mirror_follows_restored_sites_that_are_too_few_to_seal` was an expected failure.

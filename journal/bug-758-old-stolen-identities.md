@@ -16,4 +16,19 @@ So the thief must have held both replicas at once, which is [bug 9](bug-09-stale
 
 **Cost.** A survivor that has missed a sealed handover gets no pledge from sites that have erased the old keys, so it refuses until it has fetched that version (D9). One that is over three periods behind gives none until then.
 
-**What remains.** Clusters below level 8, since release 0.1.0 knows only identities here. And a mirror still takes any old identity of its site.
+**What remains.** Clusters below level 8, since release 0.1.0 knows only identities here.
+
+## Mirrors
+
+**How it showed.** By reading. A thief on the path between a mirror and its replica kept all later rosters from the mirror, and so spoke for the site for ever, unmarked.
+
+**Fix.** A mirror heeds nobody without evidence from the last five minutes (`protocol/src/mirror/recency.rs`). One kind is a seal with the mirror's roster, dated by its wall clock. Replacing the victim changes the roster in every later seal.
+When that is 30 s old, the mirror sends a nonce, and the replica has its warden sign that with the site key. One signature covers all mirrors that wait. It has the form of a warrant, so a warden of 0.1.0 makes it too.
+Seals alone would have darkened mirrors in every outage, and nonces alone whenever the token fails.
+
+The links to mirrors call this protocol 8. A mirror makes no exception for a replica of 0.1.0, since a thief could pose as one.
+
+**Test.** `an_identity_counts_only_while_a_recent_seal_or_the_site_key_vouches_for_it`. The simulator's mirrors know no date, so all their runs depend on the nonces.
+
+**Cost** (D78). After five minutes without a seal, a mirror refuses if the site key is out of reach or the replica runs 0.1.0. Otherwise it causes one use of that key in 30 s, and a hostile mirror four a second.
+The thief keeps its voice for five minutes, and for longer if it can hold the mirror's clock back. A site that has withdrawn is never recovered, so its warrant needs no such evidence.

@@ -64,9 +64,14 @@ impl Warrant {
 
     /// Whether it counts for `site` under `roster`.
     pub fn holds(&self, cluster: &Cluster, site: Site, roster: &Roster) -> bool {
+        roster.card(site).is_some_and(|it| it.member.incarnation <= self.last_incarnation)
+            && self.is_signed(cluster, site, roster)
+    }
+
+    /// Whether the key that `site` has in `roster` has signed it.
+    pub fn is_signed(&self, cluster: &Cluster, site: Site, roster: &Roster) -> bool {
         let message = self.signed_bytes(&cluster.id, site);
-        let card = roster.card(site).filter(|it| it.member.incarnation <= self.last_incarnation);
-        card.is_some_and(|card| crate::verifies(&card.site_key, &message, &self.signature))
+        roster.card(site).is_some_and(|it| crate::verifies(&it.site_key, &message, &self.signature))
     }
 
     fn signed_bytes(&self, cluster: &[u8; 32], site: Site) -> [u8; 32] {

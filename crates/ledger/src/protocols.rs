@@ -92,14 +92,24 @@ pub enum Unwelcome {
 impl Cluster {
     /// That of this process.
     pub fn greeting(&self) -> Greeting {
+        self.greeting_in(self.protocols)
+    }
+
+    /// The same on a link that has `protocols` of its own.
+    pub fn greeting_in(&self, protocols: Protocols) -> Greeting {
         let mut greeting = self.id;
         greeting[24..28].iter_mut().for_each(|byte| *byte = !*byte);
-        borsh::to_writer(&mut greeting[28..], &self.protocols).expect("they take four bytes");
+        borsh::to_writer(&mut greeting[28..], &protocols).expect("they take four bytes");
         greeting
     }
 
     /// The protocol in which to answer a caller that has sent `greeting`.
     pub fn welcome(&self, greeting: &Greeting) -> Result<u16, Unwelcome> {
+        self.welcome_in(self.protocols, greeting)
+    }
+
+    /// The same on a link that has `protocols` of its own.
+    pub fn welcome_in(&self, protocols: Protocols, greeting: &Greeting) -> Result<u16, Unwelcome> {
         let theirs = if *greeting == self.id {
             Protocols::UNNAMED
         } else if greeting[..28] == self.greeting()[..28] {
@@ -107,6 +117,6 @@ impl Cluster {
         } else {
             return Err(Unwelcome::OtherCluster);
         };
-        Ok(self.protocols.agree(theirs)?)
+        Ok(protocols.agree(theirs)?)
     }
 }

@@ -2,13 +2,14 @@
 
 use crate::{
     fetch::fetch,
-    link::{self, Handshake, Receiver, Sender, feed_address},
+    link::{self, Handshake, Receiver, Sender, WITH_CHALLENGES, feed_address},
 };
 use anyhow::{Context as _, Result, bail, ensure};
 use commonware_macros::select;
 use commonware_runtime::{Sink, SinkOf, Stream, StreamOf};
 use ed25519_dalek::SigningKey;
 use futures::future::join3;
+use rand::RngExt as _;
 use septet_follower::{
     Node,
     runtime::{Runtime, Watched},
@@ -16,11 +17,11 @@ use septet_follower::{
 use septet_ledger::{CannotVote, Phase, RosterProof, Status};
 use septet_protocol::{
     Identity, encode,
-    mirror::{Session, ToMirror, ToReplica, Voices, best_view},
+    mirror::{Challenge, Recency, Session, ToMirror, ToReplica, Voices, best_view},
     secondaries, status_of_view,
 };
 use septet_server::{Exposed, Journal, Served, View};
-use septet_zone::trie::Trie;
+use septet_zone::{Claim, trie::Trie};
 use std::{
     convert::Infallible,
     io::{self, Read, Write},
@@ -59,6 +60,10 @@ pub struct Mirror {
 
 struct State {
     voices: Voices,
+    /// That of the roster by which `voices` goes.
+    recency: Recency,
+    /// It has logged that it heeds none of its links.
+    lacks_evidence: bool,
     /// By port.
     sessions: [Option<Linked>; 2],
     /// What its predecessor or an ended link has left. No query sees them.
@@ -75,6 +80,11 @@ struct Linked {
     /// By that roster.
     is_in_force: bool,
     unheeded_since: Option<Duration>,
+    takes_challenges: bool,
+    /// An open one, and when it was made.
+    challenge: Option<(Challenge, Duration)>,
+    /// That of its last response.
+    recency: Recency,
     session: Session,
     /// Its view has changed since the journal last saw its versions.
     has_new_versions: bool,
@@ -83,6 +93,38 @@ struct Linked {
 impl State {
     fn session(&mut self, port: usize) -> Option<&mut Session> {
         Some(&mut self.sessions[port].as_mut()?.session)
+    }
+
+    /// The links whose word counts. If the roster names none of them, as after a rollback, the site
+    /// key's word will do.
+    fn heeded(&self, now: Duration) -> impl Iterator<Item = &Linked> {
+        self.sessions.iter().flatten().filter(move |it| {
+            self.voices.is_last(it.identity) || self.recency_of(it).is_some_and(|it| it.holds(now))
+        })
+    }
+
+    /// None if no evidence would make it count.
+    fn recency_of(&self, linked: &Linked) -> Option<Recency> {
+        let is_named = |it: &Linked| self.voices.heeds(it.identity);
+        match is_named(linked) {
+            true => Some(self.recency),
+            false => (!self.sessions.iter().flatten().any(is_named)).then_some(linked.recency),
+        }
+    }
+
+    /// Makes one for the link at `port`, if that is due.
+    fn challenge(
+        &mut self,
+        port: usize,
+        now: Duration,
+        draw: impl FnOnce() -> Challenge,
+    ) -> Option<ToReplica> {
+        let linked = self.sessions[port].as_ref()?;
+        let is_due = linked.takes_challenges
+            && linked.challenge.is_none()
+            && self.recency_of(linked)?.is_due(now);
+        let open = &mut self.sessions[port].as_mut()?.challenge;
+        is_due.then(|| ToReplica::Challenge(open.insert((draw(), now)).0))
     }
 
     /// Those from which a new link starts.
@@ -99,7 +141,14 @@ impl Mirror {
         let (voices, (sessions, leaves)) =
             (Voices::new(node.cluster.clone(), node.site), Default::default());
         let (state, exposed) = (
-            Watched::new(State { voices, sessions, leaves, is_fetching: [true; 2] }),
+            Watched::new(State {
+                voices,
+                recency: Recency::default(),
+                lacks_evidence: false,
+                sessions,
+                leaves,
+                is_fetching: [true; 2],
+            }),
             Exposed::on_demand(),
         );
         exposed.publish(View { cut_off: true, ..View::default() });
@@ -241,7 +290,10 @@ impl Mirror {
         let opening =
             opening.spawn(move |ctx| async move { mirror.open(&ctx, port, connection).await });
         let (session, sender, receiver) = opening.await??;
-        self.state.with(|state| state.sessions[port] = Some(session));
+        self.state.with(|state| {
+            state.sessions[port] = Some(session);
+            self.note_seals(state, port);
+        });
         select! {
             failure = self.keep_listening(port, receiver) => failure,
             failure = self.keep_asking(ctx, port, sender) => failure,
@@ -255,7 +307,7 @@ impl Mirror {
         connection: (O, I),
     ) -> Result<(Linked, Sender<O>, Receiver<I>)> {
         let cluster = &self.node.cluster;
-        let (identity, roster, mut sender, mut receiver) =
+        let (identity, roster, protocol, mut sender, mut receiver) =
             self.handshake.call(ctx, cluster, connection).await?;
         self.state.with(|state| state.is_fetching[port] = true);
         let key = roster.summary.charter.verify(cluster).filter(|_| self.see(roster.clone()));
@@ -282,6 +334,9 @@ impl Mirror {
                 identity,
                 is_in_force: self.puts_in_force(&roster, identity),
                 unheeded_since: None,
+                takes_challenges: protocol >= WITH_CHALLENGES,
+                challenge: None,
+                recency: Recency::default(),
                 roster: roster.into(),
                 session: Session::new(first),
                 has_new_versions: false,
@@ -325,7 +380,10 @@ impl Mirror {
             asked_at = self.node.meter.now();
             let ask = self.state.with(|state| Some(state.session(port)?.ask(asked_at)));
             let report = (is_heartbeat && self.serves()).then(|| secondaries(asked_at));
-            let messages = ask.into_iter().chain(report.map(ToReplica::Secondaries));
+            let draw = || ctx.child("challenge").random();
+            let challenge = self.state.with(|state| state.challenge(port, asked_at, draw));
+            let messages =
+                ask.into_iter().chain(report.map(ToReplica::Secondaries)).chain(challenge);
             link::send(&mut sender, messages.map(|it| encode(&it)).collect()).await?;
         }
     }
@@ -359,13 +417,27 @@ impl Mirror {
             );
         } else if let ToMirror::Warrant(warrant) = message {
             state.voices.see_warrant(port, warrant);
+        } else if let ToMirror::Response(response) = message {
+            let open = linked.challenge.take().filter(|(challenge, _)| {
+                response.challenges.contains(challenge)
+                    && state.voices.is_genuine(&response, &linked.identity)
+            });
+            let (_, made_at) = open.context("the site key has not signed its response")?;
+            match state.voices.heeds(linked.identity) {
+                true => state.recency.renew(made_at, Duration::ZERO),
+                false => linked.recency.renew(made_at, Duration::ZERO),
+            }
         } else if linked.session.receive(message)? {
-            state.voices.hear(linked.identity);
+            let (identity, now) = (linked.identity, self.node.meter.now());
+            state.voices.hear(identity);
             state.is_fetching[port] = false;
-            let (now, is_heeded) = (self.node.meter.now(), state.voices.heeds(linked.identity));
+            self.note_seals(state, port);
+            let is_heeded = state.heeded(now).any(|it| it.identity == identity);
+            let linked = state.sessions[port].as_mut().context("it has no session")?;
             linked.session.time_reply(now);
             let since = linked.unheeded_since.unwrap_or(now);
-            linked.unheeded_since = (linked.is_in_force && !is_heeded).then_some(since);
+            let is_passed_over = linked.is_in_force && !is_heeded && !state.voices.heeds(identity);
+            linked.unheeded_since = is_passed_over.then_some(since);
             ensure!(
                 linked.unheeded_since.is_none_or(|since| now < since + MAX_UNHEEDED),
                 "its roster is older than this mirror's, as after a rollback"
@@ -381,9 +453,34 @@ impl Mirror {
         Ok(())
     }
 
-    fn publish(&self, State { voices, sessions, .. }: &State) {
-        let heeded = sessions.iter().flatten().filter(|it| voices.heeds(it.identity));
-        let view = best_view(heeded.map(|it| &it.session), self.node.meter.now());
+    /// Takes the newest seals of the link at `port` as evidence, if they have the mirror's roster.
+    fn note_seals(&self, State { voices, recency, sessions, .. }: &mut State, port: usize) {
+        let (Some(linked), Some(roster)) = (&sessions[port], voices.roster()) else { return };
+        let newest = linked.session.newest_sealed().map(|it| &it.snapshot.seal().claim);
+        let is_alike = |it: &&Claim| it.roster == roster.summary.seal.claim.roster;
+        for claim in newest.into_iter().chain([&linked.roster.summary.seal.claim]).filter(is_alike)
+        {
+            let age = Duration::from_millis(claim.time_ms.abs_diff(self.node.date_ms()));
+            recency.renew(self.node.meter.now(), age);
+        }
+    }
+
+    fn publish(&self, state: &mut State) {
+        let now = self.node.meter.now();
+        let has_waited = |it: &Linked| it.challenge.is_none_or(|(_, at)| now > at + MAX_UNHEEDED);
+        let lacks_evidence = state.heeded(now).next().is_none()
+            && state
+                .sessions
+                .iter()
+                .flatten()
+                .any(|it| it.is_in_force && it.session.view().is_some() && has_waited(it));
+        if !std::mem::replace(&mut state.lacks_evidence, lacks_evidence) && lacks_evidence {
+            tracing::warn!(
+                "refusing queries, since neither a recent seal nor the site key vouches for the \
+                 replica: check this machine's date, and the site's token and release"
+            );
+        }
+        let view = best_view(state.heeded(now).map(|it| &it.session), now);
         self.exposed.publish(self.node.hooks.publish(view));
     }
 }

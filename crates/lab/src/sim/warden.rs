@@ -55,7 +55,7 @@ pub struct Warden {
     /// one stands for an attacker who has copied its identity.
     pub keeps_its_replica: bool,
     pub witness: Witness,
-    key: SigningKey,
+    pub key: SigningKey,
     run: Option<Run>,
     /// What the simulator knows. The warden itself remembers nothing from one run to the next.
     incarnations: BTreeMap<u64, Rc<Incarnation>>,

@@ -9,6 +9,7 @@
 //!
 //! [dead]: septet_follower::runtime::DEAD_CONNECTION
 
+mod challenges;
 mod line;
 mod press;
 mod subscription;
@@ -18,6 +19,7 @@ use crate::{
     link::{self, Handshake, Receiver, Sender},
 };
 use anyhow::{Context as _, Result, bail};
+use challenges::Challenges;
 use commonware_macros::select;
 use commonware_runtime::{Listener, Sink, Stream};
 use commonware_utils::sync::Mutex;
@@ -65,6 +67,7 @@ pub struct Feed {
     sealed: Milestone,
     identity: Identity,
     warrant: Mutex<Option<Warrant>>,
+    challenges: Mutex<Challenges>,
     handshake: Handshake,
     mirrors: Vec<Arc<Admitted>>,
     /// By address, for connections that have proved no key yet.
@@ -129,6 +132,7 @@ impl Feed {
             sealed,
             identity,
             warrant,
+            challenges: Mutex::default(),
             handshake,
             mirrors,
             handshakes,
@@ -188,9 +192,22 @@ impl Feed {
         (!is_named).then(|| (self.identity, in_force.incarnation, RosterProof::of(&version)))
     }
 
+    /// If mirrors have sent challenges: what the site key is to sign now as a warrant's key, and its
+    /// newest roster. A warrant for the process itself comes first.
+    pub fn challenged(&self) -> Option<([u8; 32], RosterProof)> {
+        let (version, warrant) = (self.sealed.get()?, *self.warrant.lock());
+        let last = warrant.map(|it| it.last_incarnation);
+        self.unnamed().is_none_or(|(_, in_force, _)| last >= Some(in_force)).then_some(())?;
+        let subject = self.challenges.lock().subject(&self.identity, self.node.meter.now())?;
+        Some((subject, RosterProof::of(&version)))
+    }
+
     /// Shows `warrant` to each mirror with the reply to its next ask.
     pub fn show(&self, warrant: Warrant) {
-        *self.warrant.lock() = Some(warrant);
+        match warrant.key == self.identity {
+            true => *self.warrant.lock() = Some(warrant),
+            false => self.challenges.lock().take_signed(&self.identity, warrant),
+        }
     }
 
     /// Adds what it knows of its mirrors and their secondaries to `status`.
@@ -312,7 +329,9 @@ async fn send_first(
         message = match link::receive(receiver).await? {
             ToReplica::Part(at, digests) => fetch::part(version.snapshot.trie(), at, &digests),
             ToReplica::Ask(stamp) => return Ok(stamp),
-            ToReplica::Secondaries(_) => bail!("it sends a message out of turn"),
+            ToReplica::Secondaries(_) | ToReplica::Challenge(_) => {
+                bail!("it sends a message out of turn")
+            }
         };
     }
 }

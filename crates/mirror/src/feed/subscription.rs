@@ -6,11 +6,12 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Sink, Stream};
+use commonware_utils::sync::Mutex;
 use septet_follower::runtime::{Runtime, Watched, within};
 use septet_ledger::{Roster, RosterProof, Warrant};
 use septet_protocol::{
     encode,
-    mirror::{Delta, News, Stamp, Subscriber, ToMirror, ToReplica},
+    mirror::{Challenge, Delta, News, Stamp, Subscriber, ToMirror, ToReplica},
 };
 use septet_server::Served;
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -25,6 +26,8 @@ pub(super) struct Subscription<'a> {
     limit: Duration,
     /// With whether an ask is unanswered.
     state: Watched<(Subscriber, bool)>,
+    /// The last, until its response is sent.
+    challenge: Mutex<Option<Arc<Challenge>>>,
 }
 
 /// The credentials that a mirror has.
@@ -37,7 +40,13 @@ struct Told {
 impl<'a> Subscription<'a> {
     pub fn new(feed: &'a Feed, mirror: &'a Admitted, first: Arc<Served>) -> Self {
         let limit = catching_up(&first);
-        Self { feed, mirror, limit, state: Watched::new((Subscriber::new(first), false)) }
+        Self {
+            feed,
+            mirror,
+            limit,
+            challenge: Mutex::default(),
+            state: Watched::new((Subscriber::new(first), false)),
+        }
     }
 
     pub async fn keep_listening(
@@ -72,6 +81,10 @@ impl<'a> Subscription<'a> {
                     all.truncate(MAX_SECONDARIES);
                     all.iter_mut().for_each(|it| it.mirror = Some(card.name.clone()));
                     *secondaries.lock() = all;
+                }
+                ToReplica::Challenge(challenge) => {
+                    let challenge = self.feed.challenges.lock().add(challenge);
+                    *self.challenge.lock() = Some(challenge);
                 }
                 ToReplica::Part(..) => bail!("it wants a part after its first ask"),
             }
@@ -147,11 +160,20 @@ impl<'a> Subscription<'a> {
         let warrant = (*self.feed.warrant.lock())
             .filter(|it| told.warrant.replace(*it) != Some(*it) || roster.is_some())
             .map(|it| encode(&ToMirror::Warrant(it)));
-        let (credentials, has_version) =
-            (roster.into_iter().chain(warrant).collect(), !news.deltas.is_empty());
+        let (credentials, has_version) = (
+            roster.into_iter().chain(warrant).chain(self.response()).collect(),
+            !news.deltas.is_empty(),
+        );
         within(ctx, self.limit, self.tell(ctx, sender, credentials, news))
             .await
             .map(|()| has_version)
+    }
+
+    fn response(&self) -> Option<Bytes> {
+        let mut challenge = self.challenge.lock();
+        let response = self.feed.challenges.lock().response_to(challenge.as_ref()?)?.clone();
+        *challenge = None;
+        Some(encode(&ToMirror::Response(response.into())))
     }
 
     /// Sends `messages` and then the `news`: in one write, unless the mirror is far behind.

@@ -6,7 +6,8 @@ use commonware_runtime::{
     Clock, Network, Runner, SinkOf, Spawner, StreamOf, Supervisor,
     deterministic::{self, Context},
 };
-use septet_ledger::testing::{Keys, Log};
+use ed25519_dalek::Signer as _;
+use septet_ledger::testing::{Keys, Log, site_key};
 use septet_protocol::served;
 use septet_server::{Unsealed, View};
 use septet_zone::{Claim, Seal, Snapshot, seal, trie::Changes};
@@ -64,7 +65,8 @@ fn with_site(delegations: usize, test: impl AsyncFnOnce(Site)) {
 }
 
 fn node(ctx: &Context, cluster: &Arc<septet_ledger::Cluster>) -> Node {
-    node_with_date(ctx, cluster, SystemTime::now)
+    let (clock, sealed) = (ctx.child("date"), Duration::from_millis(founded(1).time_ms));
+    node_with_date(ctx, cluster, move || clock.current() + sealed)
 }
 
 fn node_with_date(
@@ -91,10 +93,24 @@ impl Site {
         mirror
     }
 
+    /// Lets time pass, with a warden that has the site key of `signer`. Gives the number of its uses.
+    async fn pass(&self, seconds: u32, signer: Option<u8>) -> usize {
+        let mut uses = 0;
+        for _ in 0..5 * seconds {
+            if let Some((signer, (subject, _))) = signer.zip(self.feed.challenged()) {
+                let sign = |it: &[u8; 32]| Ok::<_, ()>(site_key(signer).sign(it).to_bytes());
+                self.feed.show(Warrant::new((&self.log.cluster.id, 1), subject, 1, sign).unwrap());
+                uses += 1;
+            }
+            self.ctx.sleep(SECOND / 5).await;
+        }
+        uses
+    }
+
     /// A link that has had the offer.
     async fn link(&self) -> Result<(Sender<SinkOf<Context>>, Receiver<StreamOf<Context>>)> {
         let connection = self.ctx.dial(feed_address(address(), 1)).await?;
-        let (_, _, sender, mut receiver) =
+        let (.., sender, mut receiver) =
             Handshake::new(&key(1)).call(&self.ctx, &self.feed.node.cluster, connection).await?;
         link::receive::<ToMirror>(&mut receiver).await?;
         Ok((sender, receiver))
@@ -212,11 +228,39 @@ fn a_roster_from_the_future_gives_way_to_one_that_has_just_been_sealed() {
     }
 }
 
+/// Bug 758. A thief has all that the replica had, but no new seal with its roster, and no warden.
 #[test]
-#[should_panic(expected = "the mirror is dark")]
-fn known_bug_652_a_mirror_follows_restored_sites_that_are_too_few_to_seal() {
+fn an_identity_counts_only_while_a_recent_seal_or_the_site_key_vouches_for_it() {
+    with_site(1, async |mut site| {
+        let mirror = site.mirror(1).await;
+        assert_eq!((site.pass(20, Some(1)).await, mirror.serves()), (0, true));
+        site.pass(290, None).await;
+        let restarted = site.mirror(1).await;
+        let serve = || [mirror.serves(), restarted.serves()];
+        assert_eq!(serve(), [false; 2], "an old identity speaks for the site");
+        site.pass(3, Some(2)).await;
+        assert_eq!(serve(), [false; 2], "another site's key counts");
+        site.pass(3, Some(1)).await;
+        assert_eq!(serve(), [true; 2]);
+        assert!((2..=4).contains(&site.pass(65, Some(1)).await));
+        site.pass(305, None).await;
+        assert_eq!(serve(), [false; 2], "an old response counts");
+
+        site.log.idle(680_000);
+        let version = Arc::new(site.log.versions.last().unwrap().0.clone());
+        let exposed = served(&site.log.cluster, &version);
+        site.feed.exposed.publish(View { exposed, ..site.view.clone() });
+        site.pass(1, None).await;
+        assert_eq!(serve(), [true; 2]);
+    });
+}
+
+/// Bug 652.
+#[test]
+fn a_mirror_follows_restored_sites_that_are_too_few_to_seal() {
     with_site(1, async |site| {
         let mirror = mirror_after_a_rollback(&site, 0, 600 * SECOND).await;
+        site.pass(3, Some(1)).await;
         assert!(mirror.serves(), "the mirror is dark");
     });
 }

@@ -2,6 +2,7 @@
 
 use super::{
     fences::{FencePlan, SentSet, Sets},
+    recency::{Challenge, Response},
     versions::{VersionId, Versions},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -38,6 +39,8 @@ pub enum ToReplica {
     Ask(Stamp),
     /// For the site's status. A mirror sends it only while it answers queries.
     Secondaries(Vec<SecondaryStatus>),
+    /// Have the site key sign this. From protocol 8 on.
+    Challenge(Challenge),
 }
 
 /// From a replica.
@@ -65,6 +68,8 @@ pub enum ToMirror {
     Cover(Cover),
     /// Why the mirror may heed a process that the roster does not name.
     Warrant(Warrant),
+    /// To its last challenge.
+    Response(Box<Response>),
 }
 
 /// All of a [`Served`] but its leaves.

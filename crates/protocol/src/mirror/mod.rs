@@ -11,18 +11,21 @@
 //! | The mirror answers from just the versions that the view names, with its fences and doubts | [`Session`] |
 //! | It heeds only its own site, and drops an incarnation once a seal shows its successor and that one replies | [`Voices`] |
 //! | It heeds a process that the log does not name only under a warrant by the site key, until the next incarnation is in force | [`Voices`] |
+//! | It heeds nobody without a recent seal with its roster, or the site key's response to a recent challenge | [`Recency`] |
 //! | It keeps only what verifies against a seal. Unsealed versions end with their link | [`Session`] |
 //!
 //! A link must be authenticated, keep its order, and have keys of its own. `journal/mirrors.md` has the reasons.
 
 mod fences;
 mod message;
+mod recency;
 mod session;
 mod subscriber;
 mod versions;
 mod voices;
 
 pub use message::{Cover, Header, Outlook, Stamp, ToMirror, ToReplica};
+pub use recency::{Challenge, Recency, Response};
 pub use session::{Breach, Session};
 pub use subscriber::{Bulletin, Delta, News, Subscriber};
 pub use voices::{Voices, best_view};

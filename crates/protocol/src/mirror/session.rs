@@ -104,7 +104,12 @@ impl Session {
 
     /// The only leaves that may outlast the link: those of its newest sealed version.
     pub fn sealed_leaves(&self) -> Option<&Trie> {
-        self.held.0.iter().rfind(|(id, _)| id.is_sealed).map(|(_, it)| it.snapshot.trie())
+        self.newest_sealed().map(|it| it.snapshot.trie())
+    }
+
+    /// That version.
+    pub fn newest_sealed(&self) -> Option<&Served> {
+        self.held.0.iter().rfind(|(id, _)| id.is_sealed).map(|(_, it)| &**it)
     }
 
     /// The sealed versions that it holds, from the oldest to the exposed one.
@@ -144,6 +149,7 @@ impl Session {
             | ToMirror::Outline(_)
             | ToMirror::Patch(..)
             | ToMirror::Roster(_)
+            | ToMirror::Response(_)
             | ToMirror::Warrant(_) => {
                 return Err(Breach::OutOfTurn);
             }

@@ -1,6 +1,6 @@
 //! Whose word a mirror takes. During a recovery its site has two incarnations, and it asks both.
 
-use super::session::Session;
+use super::{recency::Response, session::Session};
 use crate::Identity;
 use septet_ledger::{Cluster, Roster, RosterProof, Site, Warrant};
 use septet_server::View;
@@ -55,6 +55,23 @@ impl Voices {
     pub fn see_warrant(&mut self, port: usize, warrant: Warrant) {
         let holds = |it: &Named| warrant.holds(&self.cluster, self.site, &it.roster);
         self.warrants[port] = self.newest.as_ref().is_some_and(holds).then_some(warrant);
+    }
+
+    /// Whether the site key has signed `response` for `identity`. Incarnations go back in a rollback, so
+    /// its number is not compared.
+    pub fn is_genuine(&self, response: &Response, identity: &Identity) -> bool {
+        let Response { challenges, warrant } = response;
+        let is_signed = |it: &Named| warrant.is_signed(&self.cluster, self.site, &it.roster);
+        warrant.key == Response::subject(identity, challenges)
+            && self.newest.as_ref().is_some_and(is_signed)
+    }
+
+    /// Whether `identity` answers for a site that has withdrawn. Nothing replaces that process.
+    pub fn is_last(&self, identity: Identity) -> bool {
+        self.warrants
+            .iter()
+            .flatten()
+            .any(|it| it.key == identity && it.last_incarnation == u64::MAX)
     }
 
     /// The latest that it has seen.

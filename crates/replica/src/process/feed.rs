@@ -55,7 +55,7 @@ impl FeedPort {
 }
 
 /// For a process that has been told to answer. Asks the warden for a warrant, and again under each
-/// new incarnation of the site, unless the log names it.
+/// new incarnation of the site, unless the log names it. It has its mirrors' challenges signed too.
 pub(super) async fn ask_for_warrants(feed: Option<Arc<Feed>>) {
     let (Some(feed), mut asked_under) = (feed, None) else { return };
     feed.note_serving();
@@ -64,6 +64,8 @@ pub(super) async fn ask_for_warrants(feed: Option<Arc<Feed>>) {
             && asked_under.replace(in_force) != Some(in_force)
         {
             warden::report(Report::Unnamed(key, encode(&roster).into()));
+        } else if let Some((subject, roster)) = feed.challenged() {
+            warden::report(Report::Unnamed(subject, encode(&roster).into()));
         }
         tokio::time::sleep(LOOK_AGAIN).await;
     }

@@ -9,14 +9,16 @@ use crate::{
     },
     zone::dice,
 };
-use commonware_runtime::{Handle, Spawner, Supervisor};
-use ed25519_dalek::SigningKey;
+use commonware_macros::select;
+use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
+use ed25519_dalek::{Signer, SigningKey};
 use septet_follower::{Hooks, Node, runtime::Clocked};
-use septet_ledger::{MirrorCard, Site};
+use septet_ledger::{MirrorCard, Site, Warrant};
 use septet_mirror::{Mirror, feed_address};
 use septet_server::View;
 use std::{
     cell::{Cell, OnceCell, RefCell},
+    convert::Infallible,
     net::SocketAddr,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, SystemTime},
@@ -25,6 +27,7 @@ use std::{
 /// The mirror of a site is on the machine with its number plus this. The hostile one is on this one.
 const FIRST_MACHINE: Site = 100;
 const HOSTILE_MIRRORS_SITE: Site = 1;
+const WARDENS_DELAY: Duration = Duration::from_millis(200);
 const RACK_DELAY: Duration = Duration::from_micros(300);
 
 /// Empty in a run without mirrors.
@@ -43,6 +46,7 @@ pub(super) struct Slot {
     pub record: RefCell<Record>,
     pub published: Arc<Published>,
     key: SigningKey,
+    site_key: SigningKey,
     run: RefCell<Option<Run>>,
 }
 
@@ -83,6 +87,7 @@ impl Rack {
                 key: SigningKey::from_bytes(&[number; 32]),
                 record: RefCell::default(),
                 published: Arc::default(),
+                site_key: world.warden(index.max(HOSTILE_MIRRORS_SITE)).key.clone(),
                 run: RefCell::default(),
             }
         };
@@ -105,7 +110,8 @@ impl Rack {
     }
 
     /// Has a replica serve the mirrors. It admits those of other sites too, as a hostile one might.
-    pub fn attach(&self, process: &Process) {
+    /// These mirrors know no date, so they depend on the responses to their challenges.
+    pub fn attach(&self, process: &Process, cluster: [u8; 32], site: Site) {
         let Some(slots) = self.slots.get() else { return };
         let card = |slot: &Slot| MirrorCard {
             name: slot.machine.site.to_string(),
@@ -113,12 +119,26 @@ impl Rack {
             key: slot.key.verifying_key().to_bytes(),
         };
         let cards = Vec::from_iter(slots.iter().map(card));
+        let site_key = slots[usize::from(site)].site_key.clone();
         process.spawn("feed", move |replica, host| async move {
             let (machine, incarnation) = (host.life.machine.clone(), host.life.incarnation);
             let address = feed_address(first_port(machine.site), incarnation);
             let ctx = Clocked::steady(host, Arc::new(move || machine.uptime()));
-            let ended = Arc::new(replica.feed(&cards, || {})).run(ctx, address).await;
-            ended.expect("its port is free");
+            let (feed, clock) = (Arc::new(replica.feed(&cards, || {})), ctx.child("warden"));
+            let sign = |it: &[u8; 32]| Ok::<_, Infallible>(site_key.sign(it).to_bytes());
+            let responding = async {
+                loop {
+                    if let Some((subject, _)) = feed.challenged() {
+                        let Ok(signed) = Warrant::new((&cluster, site), subject, incarnation, sign);
+                        feed.show(signed);
+                    }
+                    clock.sleep(WARDENS_DELAY).await;
+                }
+            };
+            select! {
+                ended = feed.clone().run(ctx, address) => ended.expect("its port is free"),
+                () = responding => {},
+            }
         });
     }
 }
