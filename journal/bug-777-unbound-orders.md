@@ -9,7 +9,7 @@
 **Fix.** The raise notes the latest expiry that an earlier order can have. Up to that, an order of a kind that has a condition is refused without one, unless its nonce says that this is on purpose.
 `propose` says so unless the sites have checked the order below level 8. A field of its own would have kept sites and approvers of 0.1.0 from decoding the order.
 
-**Cost.** Orders that await submission at the raise must be proposed again, a prepared `thaw` too. For a week, `--unchecked` needs the new release.
+**Cost.** Orders that await submission at the raise must be proposed again, apart from `freeze` and [`thaw`](bug-1300-old-thaw-refused.md). For a week, `--unchecked` needs the new release.
 
 **What cannot be had.** An unchecked order is approved to replace a state that does not exist yet. Let `unlock` be prepared, and `lock`, `unlock` and `lock` follow. Its bytes are the same whether it was meant for the first lock or the second, and for the second it must take effect.
 

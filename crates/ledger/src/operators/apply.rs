@@ -48,10 +48,13 @@ impl Office<'_> {
     }
 
     /// Whether `proposal` may lack its condition only because a lower level had none for its kind.
+    ///
+    /// Rule: whoever can freeze can thaw. Release 0.1.0 gives a thaw no condition at any level.
     fn may_be_left_over(&self, proposal: &Proposal) -> bool {
         let until_s: Option<u64> = self.books.get(&books::LEFT_OVERS_UNTIL).map(books::decode);
         until_s.is_some_and(|it| u64::from(proposal.expires_s) <= it)
             && !proposal.nonce.starts_with(&Proposal::UNCONDITIONAL)
+            && proposal.action != Action::Thaw
             && self.prior(&proposal.action).is_some()
     }
 

@@ -166,13 +166,14 @@ fn an_order_that_was_checked_before_the_raise_undoes_no_later_one() {
     let left_over = names(Verb::Unlock);
     assert!(Preview::of(&log.cluster, log.state(), left_over.clone()).prior.is_none());
     let with_condition = bound(&log, orders(&log, 1).remove(1));
-    let earlier = [left_over, with_condition, Action::Freeze].map(|it| log.mandate(it));
+    let earlier =
+        [left_over, with_condition, Action::Freeze, Action::Thaw].map(|it| log.mandate(it));
     let raise = Action::RaiseLevel { level: septet_ledger::Level::V8, without: Vec::new() };
     for action in [raise, names(Verb::Unlock), names(Verb::Lock)] {
         order(&mut log, action).unwrap();
     }
     let decisions = earlier.each_ref().map(|it| crate::operators::post(&mut log, it).unwrap());
-    assert_eq!(decisions, [Err(Objection::Changed), Ok(()), Ok(())]);
+    assert_eq!(decisions, [Err(Objection::Changed), Ok(()), Ok(()), Ok(())]);
 
     // A week later, an unchecked order of release 0.1.0 cannot be left over.
     (0..15).for_each(|_| drop(log.idle(43_200_000)));
