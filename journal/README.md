@@ -627,3 +627,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1200](bug-1200-names-given-to-the-registry.md): a transfer to the registry put names beyond an undo.
 - [Bug 1232](bug-1232-breaks-without-a-step.md): the changelog lacked some changes that break programs.
 - [Bug 1301](bug-1301-refused-raise-aborts-old-sites.md): a refused raise left a decision that release 0.1.0 could not read.
+- [Bug 1302](bug-1302-sync-deletes-a-dropped-name.md): `sync` deleted a name that its export had.

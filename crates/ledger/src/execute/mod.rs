@@ -401,6 +401,7 @@ impl Ledger {
         let repair = (next_level >= Level::V8).then(|| mend::once(&mut self.books, &mut self.zone));
         if let Some(mend::Repair::Refused) = repair {
             mend::refuse_raises(&mut self.books, &block.mandates);
+            // Only this level can hide a name.
             next_level = self.progress.level.max(Level::V7);
         } else if let Some(mend::Repair::Done(deleted)) = repair {
             let is_raise = |it: &&Mandate| matches!(it.proposal.action, Action::RaiseLevel { .. });

@@ -43,6 +43,8 @@ pub(super) struct Files {
     pub notes: Vec<Note>,
     /// Nothing is changed at or above these names.
     pub unusable: Vec<Unusable>,
+    /// Nor at, above or below these, where the import has dropped a part of an export.
+    pub damaged: BTreeSet<Name>,
 }
 
 impl Files {
@@ -66,6 +68,10 @@ impl Files {
         // Only an export is sure to state all holds.
         let ([releases, deletes_held], was_sealed) = ([owners.is_export(); 2], zone.was_sealed);
         let (notes, unusable) = (zone.notes, zone.unusable);
+        let damaged = BTreeSet::from_iter(notes.iter().filter_map(|it| match it {
+            Note::Hidden { cut: name, .. } | Note::InsideAnother(name) => Some(name.clone()),
+            _ => None,
+        }));
         let zone = Zone::new(origin, zone.trie, undelegated, marked);
         Ok(Self {
             orphan_hosts: hosts_by_name(zone.draft.leaves()),
@@ -80,6 +86,7 @@ impl Files {
             ages,
             notes,
             unusable,
+            damaged,
         })
     }
 

@@ -46,6 +46,8 @@ pub(super) enum Obstacle {
     NoKey,
     #[error("line {0} of the zone file cannot be used")]
     Unusable(u64),
+    #[error("the export has one name inside another here, so change those by hand")]
+    Damaged,
     #[error("it is new, and the owners file neither lists it nor proves that it is whole")]
     Unlisted,
     #[error(
@@ -148,18 +150,24 @@ impl Plan {
         );
         names.par_sort_unstable();
         names.dedup();
-        let unusable: HashSet<Name> =
-            files.unusable.iter().flat_map(|it| it.name.iter_suffixes()).collect();
+        let unusable: HashSet<Name> = files
+            .unusable
+            .iter()
+            .map(|it| &it.name)
+            .chain(&files.damaged)
+            .flat_map(|it| it.iter_suffixes())
+            .collect();
         let is_cut = |it: &&Name| {
             files.zone.draft.leaf(it.as_slice()).is_some_and(|it| it.is_delegation())
                 || files.zone.marks(it).holds.any()
         };
         let tops: HashSet<&Name> =
-            files.unusable.iter().map(|it| &it.name).filter(is_cut).collect();
+            files.unusable.iter().map(|it| &it.name).filter(is_cut).chain(&files.damaged).collect();
         let is_below_one = |name: &Name| name.iter_suffixes().any(|it| tops.contains(&it));
         names.retain(|name| unusable.is_empty() || !unusable.contains(name) && !is_below_one(name));
         plan.skipped
             .extend(files.unusable.iter().map(|it| (it.name.clone(), Obstacle::Unusable(it.line))));
+        plan.skipped.extend(files.damaged.iter().map(|it| (it.clone(), Obstacle::Damaged)));
         for name in names {
             let [marks, wanted] = sides.map(|it| it.marks(&name));
             let is_stated = files.owners.is_export() || wanted.is_locked || wanted.is_reserved;

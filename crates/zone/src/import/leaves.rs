@@ -47,7 +47,7 @@ pub(super) struct Remarks {
     /// The first name that breaks [`rules::check_size`].
     pub too_large: Option<Fault>,
     /// The records that a delegation hides. They are left out.
-    pub hidden: Vec<Fault>,
+    pub hidden: Vec<(Name, Fault)>,
     /// With [`OnUnusable::List`], all of those are here instead.
     pub unusable: Vec<Unusable>,
 }
@@ -167,7 +167,7 @@ impl Builder<'_> {
                 {
                     match unless_listed(reason, line) {
                         Some(hidden @ Reason::Occluded { .. }) => {
-                            self.remarks().hidden.push(hidden.at(line))
+                            self.remarks().hidden.push((name.clone(), hidden.at(line)))
                         }
                         Some(reason) => return Err(reason.at(line)),
                         None => {}

@@ -203,7 +203,7 @@ fn build(
     });
     let (mut unloadable, mut hidden) =
         (contents.unloadable.or(remarks.unloadable).or(lame), remarks.hidden);
-    hidden.sort_by_key(|fault| fault.line);
+    hidden.sort_by_key(|(_, fault)| fault.line);
     let is_flawed = unloadable.is_some() || remarks.too_large.is_some() || !hidden.is_empty();
     // Rule: every backup can be restored. A cluster may hold such records from a lower level.
     if is_flawed
@@ -213,10 +213,13 @@ fn build(
         let kept = unloadable.take().into_iter().chain(remarks.too_large);
         zone.notes
             .extend(kept.map(|it| Note::Unloadable { line: it.line, why: it.reason.to_string() }));
-        zone.notes.extend(
-            hidden.iter().map(|it| Note::Hidden { line: it.line, why: it.reason.to_string() }),
-        );
-    } else if let Some(fault) = hidden.into_iter().chain(remarks.too_large).min_by_key(|it| it.line)
+        zone.notes.extend(hidden.into_iter().map(|(cut, it)| Note::Hidden {
+            cut,
+            line: it.line,
+            why: it.reason.to_string(),
+        }));
+    } else if let Some(fault) =
+        hidden.into_iter().map(|it| it.1).chain(remarks.too_large).min_by_key(|it| it.line)
     {
         return Err(gap.unwrap_or(fault));
     }

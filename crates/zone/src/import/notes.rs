@@ -30,6 +30,7 @@ pub enum Note {
     },
     /// A record of an export that lies below a delegation.
     Hidden {
+        cut: Name,
         line: u64,
         why: String,
     },
@@ -100,7 +101,7 @@ impl Display for Note {
             Self::Unloadable { line, why } => {
                 write!(f, "warning: line {line} of this export is kept, and should be corrected: {why}")
             }
-            Self::Hidden { line, why } => {
+            Self::Hidden { line, why, .. } => {
                 write!(f, "warning: line {line} of this export is dropped: {why}")
             }
             Self::AddressInHeldName(host) => {

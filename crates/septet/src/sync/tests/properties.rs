@@ -301,6 +301,14 @@ fn a_backup_is_restored_with_a_name_that_level_7_has_left_below_another() {
             let upper = owners.lines().find(|it| it.starts_with("lab.")).unwrap();
             assert!(owners.contains("shop.") && !new_owners.contains("shop."), "{new_owners}");
             assert!(new_owners.contains(upper), "{new_owners}");
+
+            // Bug 1302. The operators have kept the lower name.
+            let kept = Registry::new(Level::V8, "shop.ns.lab NS a.\n");
+            for owners in [Some(&owners[..]), None] {
+                let plan = kept.plan_for(BACKEND, &files_as_given(&zone, owners).unwrap());
+                assert_eq!(changes(&plan), [""; 0], "{last:?}");
+                assert!(!plan.skipped.is_empty());
+            }
         }
     }
 }
