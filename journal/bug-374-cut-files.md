@@ -47,9 +47,10 @@ An import destroys nothing. The harm comes when the new cluster takes the place 
 | Only when the DS is asked for | Seven sites have joined by then, and registrars may have saved updates |
 | Beyond loopback, as a site without a witness is | It also stops every test cluster in containers or network namespaces, three of our reproducers among them |
 | Only at public addresses | A registry whose sites talk over a private network would have no protection |
-| **Beyond loopback, but for at most 1,000 delegations at private addresses** | Chosen. A large zone that is cut to so few is not overlooked |
+| Beyond loopback, but for at most 1,000 delegations at private addresses | Built first. It judged by the size of the cut file, so a full disk could make a registry a trial |
+| **Beyond loopback, but for private addresses if the founder has all sites' folders** | Chosen. Whoever holds every site's keys on one machine has none of the promises anyway |
 
-The size says only what is a trial, never whether a file is whole. What remains is in [the limits](../docs/limits.md#scope): a small private zone in real use gets only a warning.
+A trial still takes a cut file, with a note: `known_bug_374_nor_is_a_trial`.
 The rule costs a founder's script one line (N39: so does an edited export). `only_a_trial_is_founded_on_files_that_may_be_cut_at_the_end_of_a_line` and `it_founds_more_than_a_trial_unless_it_was_sorted` both failed without it.
 
 **Tests.** `zone/tests/main/cuts.rs` cuts new and older exports, and files signed by BIND and ldns, at every byte. `an_exported_file_that_is_cut_at_any_byte_is_refused` does so for owners files.

@@ -7,7 +7,7 @@ use crate::{
     paths,
     process::say,
     registrar,
-    wholeness::Counts,
+    wholeness::{Counts, is_of_trial},
 };
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
@@ -119,16 +119,16 @@ pub fn run(options: Options) -> Result<()> {
     if let Some(bundle) = &options.bundle {
         ensure!(!bundle.exists(), "{} exists: choose another --bundle", bundle.display());
     }
-    let (cards, operators) =
+    let (cards, operators): (Vec<SiteCard>, _) =
         (paths::read_all(&options.cards)?, paths::read_all(&options.operators)?);
+    let is_trial = cards.iter().zip(&options.cards).all(|(it, path)| is_of_trial(&it.host, path));
     let registrars = options.registrars.iter().map(|path| registrar::load_public(path));
     let registrars = registrars.collect::<Result<_>>()?;
     let mut genesis = assemble(origin, cards, registrars, operators, &options.timing)?;
 
     let owners = owners_in(&genesis, options.owners.as_deref())?;
     let zone = import::from_file(&options.zone, origin, &owners, Flaws::Refuse)?;
-    let hosts = Vec::from_iter(genesis.sites.iter().map(|card| card.host));
-    options.counts.check(&zone, &owners, &hosts)?;
+    options.counts.check(&zone, &owners, is_trial)?;
     genesis.zone_digest = zone.trie.root();
     files::write_json(out, &genesis)?;
     say(format_args!(

@@ -5,11 +5,9 @@
 
 use crate::{owners::Owners, process::note};
 use anyhow::{Result, bail, ensure};
+use septet_warden::Folder;
 use septet_zone::{Imported, frame::HOW_TO_CLOSE};
-use std::net::IpAddr;
-
-/// A cluster at private addresses that has more may well be in real use.
-const MAX_TRIAL_DELEGATIONS: u64 = 1_000;
+use std::{net::IpAddr, path::Path};
 
 /// What the operator states of the files.
 #[derive(Debug, Default, clap::Args)]
@@ -23,11 +21,8 @@ pub(crate) struct Counts {
 }
 
 impl Counts {
-    /// Fails if a file may lack its end, unless sites at these `hosts` are only a trial.
-    pub fn check(&self, zone: &Imported, owners: &Owners, hosts: &[IpAddr]) -> Result<()> {
-        let is_trial = hosts.iter().all(|host| {
-            host.is_loopback() || is_private(host) && zone.delegations <= MAX_TRIAL_DELEGATIONS
-        });
+    /// Fails if a file may lack its end. A trial only gets a note.
+    pub fn check(&self, zone: &Imported, owners: &Owners, is_trial: bool) -> Result<()> {
         let check = |file: &str, is_proven: bool, count: u64, option: &str, stated: Option<u64>| {
             match stated {
                 Some(stated) => ensure!(
@@ -58,6 +53,15 @@ impl Counts {
                 && frame.data_lines() == zone.delegations;
         check("owners", is_proven, frame.data_lines(), "--owners-lines", self.owners_lines)
     }
+}
+
+/// Whether the site at `host`, whose card is at `path`, can only be part of a trial. In real use no
+/// founder has all sites' own folders, which hold their keys.
+pub(crate) fn is_of_trial(host: &IpAddr, path: &Path) -> bool {
+    let folder = path.parent().and_then(|it| Folder::open(it).ok());
+    host.is_loopback()
+        || is_private(host)
+            && folder.is_some_and(|it| it.card_file().file_name() == path.file_name())
 }
 
 /// RFC 1918 and RFC 4193.

@@ -43,7 +43,7 @@ pub(super) fn run(dir: &Dir, options: &Options, program: &Path) -> Result<(Genes
     let zone = match &options.zone {
         Some(path) => {
             let zone = import::from_file(path, &origin, &owners, import::Flaws::Refuse)?;
-            Counts::default().check(&zone, &owners, &[HOST])?;
+            Counts::default().check(&zone, &owners, HOST.is_loopback())?;
             zone
         }
         None => import::from_text(

@@ -93,10 +93,15 @@ pub fn found(sites: &[Machine], acme: &Machine) -> (String, String) {
 /// Bug 374.
 #[test]
 fn only_a_trial_is_founded_on_files_that_may_be_cut_at_the_end_of_a_line() {
-    let founder_at = |network: &str| {
+    let founder_at = |network: &str, has_folders: bool| {
         let machine = || Machine::with_env("SEPTET_ALLOW_TMPFS", "1");
         let sites = (1..=4).map(|id| init_at(machine(), id, &format!("{network}.{id}"), 5300));
-        let (founder, genesis, _) = founder_of(&Vec::from_iter(sites), &Machine::new());
+        let sites = Vec::from_iter(sites);
+        let (founder, mut genesis, _) = founder_of(&sites, &Machine::new());
+        for (site, id) in sites.iter().zip(1..).filter(|_| has_folders) {
+            founder.shell(&format!("cp -a {} site-{id}", site.path("site").display()));
+            genesis = genesis.replace(&format!("card-{id}.json"), &format!("site-{id}/card.json"));
+        }
         move |zone: &str, owners: &str, options: &str| {
             founder.write("quill.zone", zone);
             founder.write("owners.txt", owners);
@@ -106,7 +111,7 @@ fn only_a_trial_is_founded_on_files_that_may_be_cut_at_the_end_of_a_line() {
             if is_written { Ok(()) } else { Err(output.stderr) }
         }
     };
-    let (found, [zone, owners]) = (founder_at("192.0.2"), [ZONE, OWNERS].map(closed));
+    let (found, [zone, owners]) = (founder_at("192.0.2", true), [ZONE, OWNERS].map(closed));
     for (end, _) in zone.match_indices('\n') {
         assert_eq!(found(&zone[..=end], &owners, "").is_ok(), end + 1 == zone.len(), "{end}");
     }
@@ -120,12 +125,20 @@ fn only_a_trial_is_founded_on_files_that_may_be_cut_at_the_end_of_a_line() {
     assert!(found(&zone, &owners, "--owners-lines 3").is_err());
     assert!(found(ZONE.trim_end(), &owners, "--zone-records 4").is_err());
 
-    let large = ZONE.to_owned() + &String::from_iter((0..999).map(|k| format!("d{k} NS a.\n")));
-    for (network, takes_large) in [("127.0.7", true), ("10.9.0", false)] {
-        let found = founder_at(network);
-        assert_eq!(found(ZONE, OWNERS, ""), Ok(()));
-        assert_eq!(found(&large, OWNERS, "").is_ok(), takes_large);
+    for (network, has_folders, is_trial) in
+        [("127.0.7", false, true), ("10.9.0", true, true), ("10.9.0", false, false)]
+    {
+        assert_eq!(founder_at(network, has_folders)(ZONE, OWNERS, "").is_ok(), is_trial);
     }
+}
+
+#[test]
+#[should_panic(expected = "a trial takes a cut file")]
+fn known_bug_374_nor_is_a_trial() {
+    let sites = Vec::from_iter((1..=4).map(|id| init(id, 5300)));
+    let (founder, genesis, _) = founder_of(&sites, &Machine::new());
+    founder.write("quill.zone", &ZONE[..ZONE.find("pine").unwrap()]);
+    assert_ne!(founder.run(&genesis, "").code, Some(0), "a trial takes a cut file");
 }
 
 #[test]
