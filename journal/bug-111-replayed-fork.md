@@ -37,3 +37,9 @@ At a start the warden sees just what it would see if an operator had put the sit
 | A thief makes the folder's true seals pass for planted ones | Read | Only at a site that is really forked, whose files it could delete anyway |
 
 **Since then,** the thief's replica is [kept down](bug-41-thief-holds-on.md#the-bar) once the recovery has been overdue three times. The site still needs its operator, so the expected failure remains.
+
+## Why the rest has no fix
+
+A thief can leave just the files of a site that really holds the lost history, and in a candidate it can send just that site's reports. The warden must treat both alike.
+A recovery erases the old share, without which that history can never be signed again. Keeping the share would let a later intruder add it to stolen ones.
+So only the operators can decide on that recovery. Until they do, the intruder is left without a process.

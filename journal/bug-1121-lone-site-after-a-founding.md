@@ -12,4 +12,18 @@
 
 **Cost.** If one of three survivors takes over a minute from its withdrawal to its restart, the other two refuse meanwhile (promise D9).
 
-A site that still runs 0.1.0 keeps the bug, so the runbook says to end every old site that has not withdrawn.
+## Sites of 0.1.0
+
+Such a site still kept the pledges for ever. It now gets only plain ones from a later release, whose own questions begin their nonce with four fixed bytes.
+A new protocol number would have said the same, but in every handshake.
+
+**Test.** `a_site_of_release_0_1_0_gets_no_pledge_for_good` was seen to fail.
+
+**Cost.** One of three survivors that runs 0.1.0 refuses from another's withdrawal until its own (D62). The nonce has 96 random bits.
+
+## What has no fix
+
+If the two givers run 0.1.0 too, no later code takes part.
+
+Two survivors that have not heard the third for a minute hear just what they would if it had dealt with two sites out of their reach. It may have named those as lost, but lost sites do turn up.
+So they refuse, as `known_bug_1121_a_survivor_serves_beside_withdrawn_ones_that_are_slow_to_restart` shows.

@@ -35,7 +35,14 @@ Seven sites shared four cores and one busy disk, which was busier in the later r
 | `deploy/world.csv`, five sites up | 834 (1,018), 777 (922) | 819 (975) |
 | The same, once they serve after `kill -9` of all five wardens | 810 (907), 829 (883) | 853 (914) |
 
-**What remains.** Votes wait only if both the warden and the replica are later than 0.1.0. A file system that ignores `O_DIRECT`, or moves blocks as it writes, still hides the file from a restored kernel.
-
 A machine that was restored with its memory at first still pledged until its warden had read the file, for up to 350 ms. Such a replica finds its lease gone. So whenever that happens, it now has the witness read, and pledges as unconfirmed until then (`a_machine_that_is_restored_with_its_memory_gives_no_pledge`).
-It waits for a second at most, since one hung witness would otherwise darken three survivors. A snapshot from within an outage has no such moment, as `known_bug_784_nor_does_one_whose_snapshot_was_taken_in_an_outage` shows. Only a read for each pledge would mend that.
+It waits for a second at most, since one hung witness would otherwise darken three survivors.
+A snapshot from within an outage has no such moment, as `known_bug_784_nor_does_one_whose_snapshot_was_taken_in_an_outage` shows.
+
+`rescue withdraw` no longer calls a disk sound on a watermark that release 0.1.0 has written.
+
+## What has no fix
+
+- A machine that is restored with its memory while its witness hangs reads nothing that differs. It could only refuse whenever the witness hangs, but a witness must stop no more than its site's votes (`known_bug_784_nor_does_one_whose_witness_hangs`).
+- On a file system that moves blocks as it writes, a restored kernel looks for the file where it was.
+- A warden of 0.1.0 never says that the witness has a vote, and a replica of 0.1.0 never asks. Votes that waited would stop every upgrade (`known_bug_402_no_vote_passes_the_witness_under_a_warden_of_0_1_0`).

@@ -18,4 +18,14 @@ Ending the replica only while the warden reads the seals would not do, since its
 The warden now copies each seal that it follows into an extended attribute of the folder, and reads that if the files have none. The witness's seal would not do, since its pauses are only the replica's word.
 lab: `a_site_keeps_its_history_if_its_seals_are_destroyed_while_it_is_down`.
 
-**What remains.** The copy is up to a second old, and is not flushed. Keeping every folder that has no seal would let a thief hold its disk full.
+## The last second
+
+The copy is up to a second old, and is not flushed. If the others' snapshots were taken after it, it is in both histories.
+
+**Fix.** The witness has a later seal, whose height and date are genuine. A rollback leaves a pause between the heights of those two seals that is longer than their dates leave room for, and the warden now takes that for a fork.
+It allows a second for each block in between, since leaders can date those back. So no thief can feign this with seals of the one history.
+
+**Tests.** lab: `a_site_without_seals_keeps_the_last_second_of_its_history_by_its_witness`. ledger: `no_two_seals_of_a_history_are_ruled_out_by_it_however_its_leaders_date_their_blocks`.
+
+**What remains.** The proof needs a witness (`known_bug_769_it_does_without_a_witness_too`), and a rollback that takes longer than that allowance. Nor does any seal cover blocks that the site had saved and not sealed.
+In those cases the warden sees just what it sees after a power cut, with a thief that has destroyed the seals. Keeping every such folder would let that thief hold up its replacement in a cluster that was never rolled back.

@@ -14,7 +14,7 @@
 use crate::{Level, Progress, Settings, State, Version, books};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
-    Name, Seal, ZoneKey,
+    Claim, Name, Seal, ZoneKey,
     proof::ProvenLeaf,
     seal,
     trie::{Hash, Overlay},
@@ -145,6 +145,22 @@ impl SealedPauses {
     /// False proves that neither version descends from the other.
     pub fn agrees_with(&self, other: &Self) -> bool {
         self.pauses.agree_up_to(self.height().min(other.height()), &other.pauses)
+    }
+
+    /// True proves that its history does not have both of these versions, of which only the seals are
+    /// known: between their heights it has a longer pause than their dates leave room for.
+    ///
+    /// Rule: each of the other blocks may be dated back by as much as is not listed.
+    pub fn rules_out(&self, from: &Claim, to: &Claim) -> bool {
+        let Pauses { forgotten_ms, list } = &self.pauses;
+        let between = list.iter().filter(|it| it.height > from.height && it.height <= to.height);
+        let lengths_ms = between.map(|it| it.length_ms);
+        let longest_ms = lengths_ms.clone().max().unwrap_or(0);
+        let blocks = to.height.saturating_sub(from.height);
+        let unlisted_ms = blocks.saturating_mul(MIN_PAUSE_MS.max(*forgotten_ms));
+        let others_ms = lengths_ms.fold(unlisted_ms, u64::saturating_add) - longest_ms;
+        self.height() >= to.height
+            && longest_ms.saturating_sub(others_ms) > to.time_ms.abs_diff(from.time_ms)
     }
 }
 

@@ -17,7 +17,7 @@ use futures::{
     future::{join, join_all},
     stream::FuturesUnordered,
 };
-use septet_ledger::{Site, SiteCard, Tenure, Version, rescue::Predecessors};
+use septet_ledger::{PausesProof, Site, SiteCard, Tenure, Version, rescue::Predecessors};
 use septet_protocol::{
     outage::{Fellow, Fellows, KnownSeals, Proven, Seals, Shown},
     wire::{Reply, Request},
@@ -26,6 +26,7 @@ use septet_zone::{Name, Revision, Seal, seal::SEAL_LABEL};
 use std::{
     collections::BTreeSet,
     net::{IpAddr, SocketAddr},
+    ops::DerefMut,
     sync::Arc,
     time::Duration,
 };
@@ -49,30 +50,42 @@ impl Transfers {
     /// Takes seals from anyone.
     pub fn hear_seals(&self, seals: Seals) {
         if let Some(own) = self.chain.sealed.get() {
-            self.hear(&mut self.known_seals.lock(), &own, seals);
+            self.hear(&mut self.known(&own), &own, seals);
         }
     }
 
     fn hear(&self, known: &mut KnownSeals, own: &Version, seals: Seals) -> Option<Shown> {
         let knew_of_successor = known.successor_of(own).is_some();
+        let last_renewal = known.renewal().map(PausesProof::claimed_height);
         let shown = known.hear(&self.node.cluster, own, seals);
-        if !knew_of_successor
-            && let Some((store, seal)) = self.store_successor.get().zip(known.successor_of(own))
+        let successor = known.successor_of(own).filter(|_| !knew_of_successor).cloned();
+        let renewal = known.renewal().filter(|it| Some(it.claimed_height()) != last_renewal);
+        if let Some(store) = self.store_seals.get()
+            && (successor.is_some() || renewal.is_some())
         {
-            store(seal);
+            store(Seals { successor, heard: [None, renewal.cloned()], ..Seals::default() });
         }
         shown
     }
 
-    /// Gives it the successor's seal that an earlier run has `stored`. `store` gets the first that
-    /// this run verifies, and must not wait.
-    pub fn keep_successor(
-        &self,
-        stored: Option<Seal>,
-        store: impl Fn(&Seal) + Send + Sync + 'static,
-    ) {
-        stored.into_iter().for_each(|seal| self.known_seals.lock().recall_successor(seal));
-        self.store_successor.get_or_init(|| Box::new(store));
+    /// What is recalled can be verified only once there is a version.
+    fn known(&self, own: &Version) -> impl DerefMut<Target = KnownSeals> + use<'_> {
+        let mut known = self.known_seals.lock();
+        for seals in std::mem::take(&mut *self.recalled_seals.lock()) {
+            known.hear(&self.node.cluster, own, seals);
+        }
+        known
+    }
+
+    /// Gives it seals that an earlier run has stored. They are trusted no more than a stranger's.
+    pub fn recall_seals(&self, seals: Seals) {
+        self.recalled_seals.lock().push(seals);
+    }
+
+    /// `store` gets the first seal of a successor that it verifies, and that of each later renewal.
+    /// It must not wait.
+    pub fn store_seals_with(&self, store: impl Fn(Seals) + Send + Sync + 'static) {
+        self.store_seals.get_or_init(|| Box::new(store));
     }
 
     /// Sets what it says as its [`Seals::estate_revision`].
@@ -123,7 +136,7 @@ impl Transfers {
 
     /// See [`septet_protocol::outage::KnownSeals::proven`].
     pub fn proven(&self, own: &Version, covered: Revision) -> Proven {
-        self.known_seals.lock().proven(own, covered)
+        self.known(own).proven(own, covered)
     }
 
     /// Whether it has heard of a seal of its log with a later revision than its newest version has.
@@ -134,7 +147,8 @@ impl Transfers {
 
     /// The answer to a caller whose own seal is `callers`.
     pub(super) fn show_seals(&self, callers: Seal) -> Option<Reply> {
-        let seals = self.known_seals.lock().to_show(&*self.chain.sealed.get()?, &callers);
+        let own = self.chain.sealed.get()?;
+        let seals = self.known(&own).to_show(&own, &callers);
         self.hear_seals(Seals { successor: Some(callers), ..Seals::default() });
         Some(Reply::Seals(seals.into()))
     }
@@ -251,7 +265,7 @@ async fn ask(ctx: &impl Runtime, transfers: &Transfers, site: Option<Site>, port
         return true;
     };
     let (cluster, seals) = (&transfers.node.cluster, seals.unwrap_or_default());
-    let (mut known, served) = (transfers.known_seals.lock(), seals.successor.clone());
+    let (mut known, served) = (transfers.known(&own), seals.successor.clone());
     let estate_revision = seals.estate_revision;
     let epoch = seals.own.as_ref().and_then(|proof| proof.epoch());
     let shown = transfers.hear(&mut known, &own, seals);

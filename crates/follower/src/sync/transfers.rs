@@ -17,7 +17,7 @@ use std::{
     time::SystemTime,
 };
 
-type StoreSeal = Box<dyn Fn(&septet_zone::Seal) + Send + Sync>;
+type StoreSeals = Box<dyn Fn(septet_protocol::outage::Seals) + Send + Sync>;
 
 /// Whoever has this can ask a peer's transfer port, through a [`Source`](super::Source).
 pub struct Transfers {
@@ -32,8 +32,10 @@ pub struct Transfers {
     pub(super) transferred_bytes: Mutex<u64>,
     /// The seals that may prove its answers stale, while it has no lease.
     pub(super) known_seals: Mutex<KnownSeals>,
-    /// See [`Self::keep_successor`].
-    pub(super) store_successor: OnceLock<StoreSeal>,
+    /// See [`Self::recall_seals`].
+    pub(super) recalled_seals: Mutex<Vec<septet_protocol::outage::Seals>>,
+    /// See [`Self::store_seals_with`].
+    pub(super) store_seals: OnceLock<StoreSeals>,
     /// Sites outside its roster that may know of a later seal: those of a predecessor or a successor.
     pub(super) further_sites: Mutex<Vec<SiteCard>>,
     pub(super) predecessors: Mutex<Vec<SiteCard>>,
@@ -73,7 +75,8 @@ impl Transfers {
             seen_as,
             transferred_bytes,
             known_seals,
-            store_successor: OnceLock::new(),
+            recalled_seals: Mutex::default(),
+            store_seals: OnceLock::new(),
             further_sites,
             predecessors: Mutex::default(),
             fellows: Mutex::default(),

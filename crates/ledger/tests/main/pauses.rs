@@ -138,3 +138,18 @@ fn no_changed_byte_makes_a_proof_of_other_pauses() {
         assert!(verified.is_none_or(|verified| verified == genuine), "byte {at}");
     }
 }
+
+/// Bug 769. Otherwise a thief could feign a fork with two seals of the one history.
+#[test]
+fn no_two_seals_of_a_history_are_ruled_out_by_it_however_its_leaders_date_their_blocks() {
+    let (mut log, mut rng) = (Log::serving(1, 0), ChaCha20Rng::seed_from_u64(1));
+    for _ in 0..100 {
+        log.idle(500 * (rng.next_u64() % 20));
+        log.time_ms -= [0, 999, 3_000][rng.next_u64() as usize % 3];
+        log.append(|_| {});
+    }
+    let seals = all(&log);
+    for (from, to) in seals.iter().flat_map(|from| seals.iter().map(move |to| (from, to))) {
+        assert!(!seals.iter().any(|it| it.rules_out(&from.seal.claim, &to.seal.claim)));
+    }
+}

@@ -252,9 +252,9 @@ impl KnownSeals {
         }
     }
 
-    /// Takes a successor's seal that an earlier run has verified.
-    pub fn recall_successor(&mut self, seal: Seal) {
-        self.successor = Some(seal);
+    /// The latest seal that the survivors of a rescue have made.
+    pub fn renewal(&self) -> Option<&PausesProof> {
+        self.renewal.as_ref().map(|it| &it.1)
     }
 
     /// The seal of a cluster that was founded after the version `own`.

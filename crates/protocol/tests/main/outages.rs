@@ -933,20 +933,28 @@ fn known_bug_758_stolen_identities_feign_no_outage_at_level_7() {
 }
 
 /// Sites 2 to 4 withdraw, and site 1 then hears nothing more of them, or only of their sites.
+fn serves_on_pledges_for_good(after_s: u64, are_fellows: bool) -> bool {
+    use septet_protocol::outage::{Fellow, Fellows};
+    let mut tally = Tally::new(Timing::new(&Default::default()), roster(), Duration::ZERO);
+    for now in until_ms(1_000 * after_s) {
+        (2..=7).for_each(|site| tally.note_question(site, now));
+        let for_good = Word::Pledges(Duration::MAX, doubts(at(9), Vec::new()));
+        (2..=4).for_each(|site| tally.hear(site, for_good.clone(), now));
+    }
+    let word = Fellow { revision: at(9).revision, until: Duration::from_secs(after_s + 1) };
+    let words = (2..=4).filter(|_| are_fellows).map(|site| (site, word)).collect();
+    tally.note_fellows(&Fellows { words, ..Fellows::default() });
+    matches!(tally.find(at(9), Duration::from_secs(after_s)), Finding::Outage(..))
+}
+
 #[test]
 fn a_pledge_for_good_ends_before_its_giver_can_have_dealt_unless_its_site_renews_it() {
-    use septet_protocol::outage::{Fellow, Fellows};
-    let serves = |after_s: u64, are_fellows: bool| {
-        let mut tally = Tally::new(Timing::new(&Default::default()), roster(), Duration::ZERO);
-        for now in until_ms(1_000 * after_s) {
-            (2..=7).for_each(|site| tally.note_question(site, now));
-            let for_good = Word::Pledges(Duration::MAX, doubts(at(9), Vec::new()));
-            (2..=4).for_each(|site| tally.hear(site, for_good.clone(), now));
-        }
-        let word = Fellow { revision: at(9).revision, until: Duration::from_secs(after_s + 1) };
-        let words = (2..=4).filter(|_| are_fellows).map(|site| (site, word)).collect();
-        tally.note_fellows(&Fellows { words, ..Fellows::default() });
-        matches!(tally.find(at(9), Duration::from_secs(after_s)), Finding::Outage(..))
-    };
+    let serves = serves_on_pledges_for_good;
     assert_eq!([serves(59, false), serves(60, false), serves(60, true)], [true, false, true]);
+}
+
+#[test]
+#[should_panic(expected = "it refuses all queries")]
+fn known_bug_1121_a_survivor_serves_beside_withdrawn_ones_that_are_slow_to_restart() {
+    assert!(serves_on_pledges_for_good(61, false), "it refuses all queries");
 }

@@ -20,11 +20,14 @@ const PERIOD: Duration = Duration::from_secs(5);
 /// Tells `outage` what an earlier run has left in `folder`, and keeps that up to date on a thread of
 /// its own. An incarnation that `is_new` comes into force only through a quorum, and has missed nothing then.
 /// Nor has a replica that was down missed anything before the uptime `quorum_seen`.
+///
+/// Rule: the time in which it knows of a successor, and has not stored that, counts as an absence.
 pub fn keep(
     folder: &Path,
     outage: &Arc<OutageState>,
     is_new: bool,
     quorum_seen: Option<Duration>,
+    has_stored_seals: impl Fn() -> bool + Send + 'static,
 ) -> io::Result<()> {
     let (path, mut last_ms) = (folder.join("present"), [0; 8]);
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
@@ -41,7 +44,7 @@ pub fn keep(
             // The date is read first, or a pause just here would be covered up.
             let date = as_ms(SystemTime::now()).to_le_bytes();
             let Some(is_present) = state.upgrade().map(|it| it.is_present()) else { return };
-            if is_present {
+            if is_present && has_stored_seals() {
                 let _seems_away_then = file.write_all_at(&date, 0).and_then(|()| file.sync_data());
             }
             thread::park_timeout(PERIOD);

@@ -172,6 +172,9 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
     ));
     let follower = &standby.follower;
     follower.use_cards(&setup.replaced);
+    for folder in setup.sources.iter().chain([&setup.data_dir.join(incarnation.to_string())]) {
+        follower.transfers.recall_seals(super::superseded::Stored::read(folder).seals());
+    }
     follower.transfers.ask_predecessors(setup.predecessors.map(|it| it.sites).unwrap_or_default());
     follower.transfers.allowance.limit(setup.transfer_bytes_per_s, super::lower_priority);
     let mut is_loaded = version.is_some_and(|version| follower.adopt(&version));

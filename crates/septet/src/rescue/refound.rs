@@ -121,7 +121,7 @@ pub fn propose(
     // What is kept of a still earlier founding shows nothing of the last, which leaps ahead of that.
     let lead = |it: &Estate| it.serial().wrapping_sub(settled.serial()).cast_signed();
     let has_served = match &salvaged {
-        None => survivor.is_succeeded(),
+        None => survivor.is_succeeded() || survivor.has_seen_successor_of(&settled),
         Some(it) => lead(it) >= (SUCCESSORS_LEAD / 2).cast_signed() || !survivor.has_dealt()?,
     };
     unfound.check(survivor, has_served)?;

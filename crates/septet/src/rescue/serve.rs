@@ -4,8 +4,8 @@
 //! [`Standby`] weighs them against what the other sites say. If the site cannot find out what its estate
 //! has changed, it refuses all queries.
 //!
-//! Rule: this process can write nothing, so a restart makes it forget a successor. One that starts after
-//! the site has dealt answers only on its administrator's word.
+//! Rule: this process can write only the seals that [supersede](superseded) its zone. One that starts
+//! after the site has dealt may have missed a successor, and answers only on its administrator's word.
 //!
 //! Rule: as in any outage, only a confirmed disk counts. Any other answers nothing, and backs nobody,
 //! until it has an estate.
@@ -24,7 +24,7 @@ use septet_follower::{Node, Standby, standby::NOTICE};
 use septet_ledger::{SiteCard, Status, Version};
 use septet_protocol::outage::{Holding, Policy, Seals};
 use septet_replica::{
-    process::{LastZone, PeerPorts, serve_status, start_standby},
+    process::{LastZone, PeerPorts, serve_status, start_standby, superseded},
     remains,
 };
 use septet_server::{Entrance, NoUpdates, Options};
@@ -67,6 +67,8 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let mirrors = Mirrors::open(&survivor).inspect_err(|it| warn!("no mirror is served: {it:#}"));
     let (mirrors, mut listeners) = (mirrors.ok().flatten(), ports.descriptors());
     listeners.extend(mirrors.iter().flat_map(|it| it.port.port.descriptors()));
+    let stored_seals = survivor.stored_seals();
+    let keeper = superseded::Keeper::open(&survivor.path(""));
     // Loading may outlast systemd's patience, and a confined process cannot reach its socket.
     septet_warden::systemd::ready(&format!("site {} has withdrawn, and only serves", config.id));
     // Rule: this process faces strangers, beside a share that no refresh will ever make worthless.
@@ -112,6 +114,10 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     standby.follower.use_cards(card.as_slice());
     standby.follower.transfers.tell_of_moves(&moved);
     standby.follower.transfers.ask_predecessors(predecessors);
+    stored_seals.iter().for_each(|it| standby.follower.transfers.recall_seals(it.seals()));
+    if let Err(error) = keeper.and_then(|it| it.start(&standby.follower.transfers)) {
+        warn!("cannot write rescue/superseded, so a restart would forget a new cluster: {error}");
+    }
     let has_not_dealt = || survivor.has_dealt().is_ok_and(|has_dealt| !has_dealt);
     match has_not_dealt() || config.serve_stale {
         true => standby.confirm_no_successor(),

@@ -16,7 +16,7 @@ use septet_ledger::{
     rescue::{Estate, Predecessors},
 };
 use septet_protocol::outage::LONG_ABSENCE;
-use septet_replica::remains;
+use septet_replica::{process::superseded::Stored, remains};
 use septet_warden::{Config, Folder, files};
 use septet_zone::Seal;
 use serde::{Deserialize, Serialize};
@@ -264,6 +264,20 @@ impl Survivor {
     /// That cluster's seal, for the lost sites that turn up. It has not been verified.
     pub fn successors_seal(&self) -> Option<Seal> {
         borsh::from_slice(&std::fs::read(self.path(SUCCEEDED)).ok()?).ok()
+    }
+
+    /// What its server has heard of a successor or a renewal, and its replicas before that.
+    pub fn stored_seals(&self) -> Vec<Stored> {
+        let replicas = std::fs::read_dir(self.folder.data_dir()).into_iter().flatten().flatten();
+        replicas.map(|it| it.path()).chain([self.path("")]).map(|it| Stored::read(&it)).collect()
+    }
+
+    /// Whether one of those has seen a cluster serve that has more than `estate`.
+    pub fn has_seen_successor_of(&self, estate: &Estate) -> bool {
+        self.stored_seals().iter().filter_map(|it| it.seals().successor).any(|seal| {
+            seal.claim.height > estate.state().height()
+                && seal.verify(&self.cluster.origin, &estate.key())
+        })
     }
 
     /// Tells the server that runs now, and no later one, that no successor has served.

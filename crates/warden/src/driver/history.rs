@@ -22,6 +22,7 @@ use septet_ledger::{
     Cluster, SealedPauses,
     handover::{SEAL_FILES, StoredSeal},
 };
+use septet_zone::Claim;
 use std::{collections::BTreeSet, fs, io::Read, os::unix::fs::OpenOptionsExt, path::Path};
 use tracing::warn;
 
@@ -79,17 +80,21 @@ fn seals_in(
 pub(super) type GivenUp = BTreeSet<u64>;
 
 impl Warden {
-    /// The seals in the folders that would be deleted for incarnation `number`, and are not given up.
+    /// The folders that would be deleted for incarnation `number`, and are not given up.
+    fn kept_before(&self, number: u64) -> Result<Vec<u64>> {
+        let is_kept = |it: &u64| !self.cleaner.is_removing(*it) && !self.given_up.contains(it);
+        Ok(self.folder.data_numbers()?.range(..number).copied().filter(is_kept).collect())
+    }
+
+    /// The seals in those.
     fn seals_before(&self, number: u64) -> Result<Vec<SealedPauses>> {
-        let numbers = self.folder.data_numbers()?;
-        let earlier = numbers.range(..number).copied().filter(|it| !self.cleaner.is_removing(*it));
         let kept_in = |number| {
             let seals = seals_in(&self.folder, number, self.releases.cluster());
             let followed = self.followed.as_ref().filter(move |it| it.0 == number);
             let is_planted = move |seal: &_| followed.is_some_and(|it| !it.1.agrees_with(seal));
             seals.filter(move |seal| !seal.as_ref().is_ok_and(is_planted))
         };
-        earlier.filter(|it| !self.given_up.contains(it)).flat_map(kept_in).collect()
+        self.kept_before(number)?.into_iter().flat_map(kept_in).collect()
     }
 
     /// The height of the site's history, unless a seal cannot be read.
@@ -122,7 +127,10 @@ impl Warden {
         let Some(shown) = self.shown_by(number) else {
             return kept.is_empty() && followed.is_none();
         };
-        let agrees = kept.iter().chain(followed.map(|it| &it.1)).all(|it| it.agrees_with(&shown));
+        let witnessed = self.witnessed_before(number);
+        let lacks = |last| kept.iter().any(|it| shown.rules_out(&it.seal.claim, last));
+        let agrees = kept.iter().chain(followed.map(|it| &it.1)).all(|it| it.agrees_with(&shown))
+            && !witnessed.iter().any(lacks);
         if !agrees {
             if self.forget_cold_order() {
                 self.fail_calls(
@@ -138,7 +146,26 @@ impl Warden {
                 false => self.on_fork(),
             }
         }
-        agrees && kept.iter().all(|seal| shown.height() >= seal.height().min(height))
+        agrees
+            && kept.iter().all(|seal| shown.height() >= seal.height().min(height))
+            && (kept.is_empty() || witnessed.iter().all(|last| shown.height() >= last.height))
+    }
+
+    /// The last versions that the witness has heard of from those folders whose own seals are destroyed.
+    /// Only a watermark's seal counts, since its pauses are the replica's word.
+    fn witnessed_before(&self, number: u64) -> Vec<Claim> {
+        let cluster = self.releases.cluster();
+        let is_unsealed = |it: &u64| {
+            let files = SEAL_FILES.map(|name| self.folder.data_of(*it).join(name));
+            self.followed.as_ref().is_none_or(|followed| followed.0 != *it)
+                && files.iter().all(|file| matches!(read(file, cluster), Ok(None)))
+        };
+        let numbers = self.kept_before(number).into_iter().flatten().filter(is_unsealed);
+        let watermarks =
+            numbers.filter_map(|it| self.witness.with(|all| all.watermark(it).cloned()));
+        watermarks
+            .filter_map(|it| it.proven_height(cluster).map(|_| it.stored.seal.claim))
+            .collect()
     }
 
     fn shown_by(&self, number: u64) -> Option<SealedPauses> {

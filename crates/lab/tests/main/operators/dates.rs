@@ -13,7 +13,7 @@ const HOUR_S: i64 = 3_600;
 const YEAR_S: i64 = 365 * 24 * HOUR_S;
 
 /// The variables that make a process take its date from libfaketime, and leave its uptime alone.
-pub(super) fn faketime() -> [(&'static str, OsString); 2] {
+pub(crate) fn faketime() -> [(&'static str, OsString); 2] {
     let folders = fs::read_dir("/usr/lib").unwrap().flatten();
     let mut libraries = folders.map(|folder| folder.path().join("faketime/libfaketimeMT.so.1"));
     let library = libraries.find(|path| path.exists()).expect("./test installs faketime");

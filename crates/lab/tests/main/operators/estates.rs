@@ -321,6 +321,19 @@ fn a_survivor_that_is_cut_off_from_a_later_estate_does_not_show_the_earlier_seri
     assert!(serial(2).is_none_or(|it| it >= later), "the serial has fallen");
 }
 
+/// Bug 1070. In the end site 1 stands for a survivor that has missed the renewal too.
+#[test]
+fn a_restarted_survivor_still_knows_of_the_renewal_of_a_later_estate() {
+    let (cluster, shell, servers) = renew_a_later_estate(&[1, 3]);
+    wait_until("it has heard of it", || !rescue::serves(cluster.dns_address(2)));
+    second_founding::give_time_to_store_a_seal(&cluster, 2);
+    drop(servers);
+    run_script(&shell, "cd site-2/rescue; cp estate version ../../site-1/rescue");
+    run_script(&shell, "rm -f site-1/rescue/superseded");
+    let _servers = [1, 2].map(|site| shell.at(site).spawn("site run --dir $DIR"));
+    assert!(!second_founding::denies(&cluster, 2, "last"), "it denies a saved name");
+}
+
 #[test]
 fn a_survivor_believes_no_later_seal_that_the_zone_key_has_not_signed() {
     let (cluster, shell) = survivors();
@@ -349,6 +362,7 @@ fn a_copy_of_an_earlier_renewal_does_not_displace_a_later_one() {
     drop(servers);
     shell.copy("site-2/rescue/version", "earlier");
     run_script(&shell, "rm site-1/rescue/estate site-1/rescue/version");
+    run_script(&shell, "rm site-[12]/rescue/superseded");
     let _fellow = shell.at(1).spawn("site run --dir $DIR");
     let _server = shell.at(2).spawn("site run --dir $DIR 2>stderr");
     let give = |file| {

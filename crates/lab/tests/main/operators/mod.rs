@@ -1,7 +1,7 @@
 //! What operators do, by the very commands of their documents.
 
 mod actions;
-mod dates;
+pub(crate) mod dates;
 mod estates;
 mod folders;
 mod harmed_survivors;
@@ -38,7 +38,7 @@ struct Shell {
 }
 
 /// Ends with the test.
-struct Running(Child);
+pub(crate) struct Running(pub Child);
 
 impl Drop for Running {
     fn drop(&mut self) {

@@ -192,6 +192,28 @@ fn known_bug_366_a_founding_that_is_wrongly_called_the_first_keeps_the_earlier_o
     second.assert_has(&["second", "first"]);
 }
 
+/// Returns when the withdrawn `site` has stored one that supersedes it, or should long have.
+pub(super) fn give_time_to_store_a_seal(cluster: &Cluster, site: Site) {
+    let file = cluster.site_dir(site).join("rescue/superseded");
+    poll(PATIENCE, || fs::read(&file).ok().filter(|it| it.iter().any(|byte| *byte != 0)));
+}
+
+/// Bug 1070.
+#[test]
+fn restarted_survivors_still_know_of_a_founding_that_they_have_seen() {
+    let cluster = missed_founding();
+    let shell = Shell::of(&cluster);
+    let run = |dir: &str| shell.spawn(&format!("site run --dir {dir} --refresh off"));
+    let running = ["site-3", "site-4", "first-1"].map(run);
+    give_time_to_store_a_seal(&cluster, 3);
+    assert!(!rescue::serves(cluster.dns_address(3)), "it has not heard of the founding");
+    drop(running);
+    let _running = ["site-3", "site-4"].map(run);
+    assert!(!denies(&cluster, 3, "first"), "it denies a saved name");
+    fs::remove_file(shell.folder.join("founding.json")).unwrap();
+    shell.at(3).fail(&format!("{PROPOSE} --first"), "an earlier founding has served");
+}
+
 /// Bug 366. The last site's store is as if it had been too slow for `last.quill.`.
 #[test]
 fn a_later_founding_keeps_the_updates_that_a_running_site_has_not_sealed() {

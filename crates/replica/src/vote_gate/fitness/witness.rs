@@ -315,6 +315,30 @@ mod tests {
         });
     }
 
+    #[test]
+    #[should_panic(expected = "the witness vouches for a disk that lacks the vote")]
+    fn known_bug_402_no_vote_passes_the_witness_under_a_warden_of_0_1_0() {
+        let version = Log::serving(1, 0).versions.pop().unwrap().0;
+        let [first, restored] = [(); 2].map(|()| {
+            let crate::Replica { gate, follower, .. } = crate::Replica::for_test(0);
+            follower.stored.set(Some(version.clone().into()));
+            gate
+        });
+        deterministic::Runner::default().start(|ctx| async move {
+            first.confirm_disk();
+            let reported = first.watermark().unwrap();
+            let place = JournalPlace { epoch: 0, file: 0, records: 1 };
+            let is_sent = first.wait_for_witness(place).now_or_never().is_some();
+            restored.witnessed.disk.set(DiskState::Unconfirmed);
+            restored.note_watermark(Watermark { identity: restored.node.identity, ..reported });
+            restored.compare_with_witness(&ctx, Mark::default()).await.unwrap();
+            assert!(
+                !(is_sent && restored.is_disk_confirmed()),
+                "the witness vouches for a disk that lacks the vote"
+            );
+        });
+    }
+
     /// Bug 1120.
     #[test]
     fn a_vote_before_the_first_version_waits_until_the_witness_has_been_read() {

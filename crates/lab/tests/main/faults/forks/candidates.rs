@@ -1,6 +1,7 @@
 //! No recovery erases the only copy of a history unasked.
 
 use super::*;
+use crate::operators::{Running, dates::faketime};
 
 /// The warden suspects the disk of having killed the first candidate, and would begin a cold one.
 #[test]
@@ -247,4 +248,43 @@ fn a_site_keeps_its_history_if_its_seals_are_destroyed_while_it_is_down() {
     force_a_cold_candidate(&cluster);
     (1..=3).for_each(|site| cluster.start(site));
     expect_folder_kept(&cluster, "data/1");
+}
+
+/// Site 4's seals and secrets are destroyed, and no candidate can load its folder.
+/// Its warden's copy is from before the snapshots, as if those were of its last second.
+fn roll_back_to_after_the_copy_of_a_seal(has_witness: bool) {
+    let cluster = small_cluster().sites(4).start();
+    let python = |script| format!("python3 -c \"import os; name = 'user.septet.seal'; {script}\"");
+    let mut copy = Command::new("sh");
+    copy.arg("-c").arg(python("open('seal', 'wb').write(os.getxattr('data/1', name))"));
+    copy.current_dir(cluster.site_dir(4)).stderr(Stdio::null());
+    wait_until("the warden has a copy", || copy.status().unwrap().success());
+    let (mut cluster, _) = restore_cluster(cluster, &[1, 2, 3], stop_all);
+    shell(&cluster, 4, &python("os.setxattr('data/1', name, open('seal', 'rb').read())"));
+    shell(&cluster, 4, "rm -r secrets/* data/1/seal-*; mv data/1/images data/1/unreadable");
+    if !has_witness {
+        cluster.lose_witness(4);
+    }
+    cluster.terminate();
+    let an_hour_later = |site| {
+        let mut run = cluster.septet();
+        run.args(["site", "run", "--refresh", "off", "--confirm-date", "--dir"]);
+        run.arg(cluster.site_dir(site)).envs(faketime()).env("FAKETIME", "+3600");
+        septet_warden::tether::tie(&mut run);
+        Running(run.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+    };
+    let _wardens = Vec::from_iter(cluster.sites().map(an_hour_later));
+    expect_folder_kept(&cluster, "data/1");
+}
+
+/// Bug 769.
+#[test]
+fn a_site_without_seals_keeps_the_last_second_of_its_history_by_its_witness() {
+    roll_back_to_after_the_copy_of_a_seal(true);
+}
+
+#[test]
+#[should_panic(expected = "the only copy of a history is erased")]
+fn known_bug_769_it_does_without_a_witness_too() {
+    roll_back_to_after_the_copy_of_a_seal(false);
 }

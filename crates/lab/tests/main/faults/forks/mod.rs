@@ -58,12 +58,23 @@ fn roll_back(restored: &[Site]) -> Cluster {
 
 /// The same, but all sites stay down. Also gives the height of the earlier history.
 fn restore(restored: &[Site]) -> (Cluster, u64) {
-    restore_after(restored, |cluster| cluster.sites().for_each(|site| cluster.stop(site)))
+    restore_after(restored, stop_all)
+}
+
+fn stop_all(cluster: &Cluster) {
+    cluster.sites().for_each(|site| cluster.stop(site));
 }
 
 /// The same, where `stop` ends the earlier history.
 fn restore_after(restored: &[Site], stop: impl FnOnce(&Cluster)) -> (Cluster, u64) {
-    let cluster = small_cluster().sites(4).start();
+    restore_cluster(small_cluster().sites(4).start(), restored, stop)
+}
+
+fn restore_cluster(
+    cluster: Cluster,
+    restored: &[Site],
+    stop: impl FnOnce(&Cluster),
+) -> (Cluster, u64) {
     for site in cluster.sites() {
         cluster.stop(site);
         shell(&cluster, site, "cp -a data data.aside; cp -a secrets secrets.aside");
