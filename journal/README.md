@@ -628,3 +628,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1232](bug-1232-breaks-without-a-step.md): the changelog lacked some changes that break programs.
 - [Bug 1301](bug-1301-refused-raise-aborts-old-sites.md): a refused raise left a decision that release 0.1.0 could not read.
 - [Bug 1302](bug-1302-sync-deletes-a-dropped-name.md): `sync` deleted a name that its export had.
+- [Bug 1218](bug-1218-new-machine-cannot-withdraw.md): a new machine that had its share could not take part in a rescue.
+- [Bug 1219](bug-1219-told-to-serve-backs-others.md): a withdrawn site with `serve_stale` made others deny saved names.

@@ -302,7 +302,7 @@ impl Standby {
         let mut is_present = true;
         if let Duty::Withdrawn { presence, holds, .. } = &mut state.duty {
             is_present = presence.note(now);
-            let holds = holds.as_ref().filter(|_| is_present);
+            let holds = holds.as_ref().filter(|it| is_present && it.holding().backs_others);
             transfers.show_estate_revision(holds.map(|it| it.holding().covered));
         }
         let Some((newest, version)) = chain.sealed.get().zip(self.version(state)) else { return };
@@ -327,7 +327,7 @@ impl Standby {
                 inquiry.conclude(&newest, epoch, None, now)
             }
             Duty::Withdrawn { testified_height, holds: Some(holds), .. }
-                if state.has_listened && is_present =>
+                if state.has_listened && (is_present || self.policy.serve_stale) =>
             {
                 let proven = transfers.proven(&newest, holds.holding().covered);
                 // Its own testimony proves nothing: its administrator may have given that up.

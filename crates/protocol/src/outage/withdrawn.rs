@@ -34,6 +34,8 @@ pub struct Holding {
     pub is_of_estate: bool,
     /// The operators have accepted that the estate may lack saved updates.
     pub accepts_loss: bool,
+    /// False if it answers only because it is told to serve.
+    pub backs_others: bool,
 }
 
 /// A [`Holding`], and what has been worked out from it.
@@ -180,6 +182,7 @@ mod tests {
             has_settled: true,
             is_of_estate: true,
             accepts_loss,
+            backs_others: true,
         };
         let mut site = Withdrawn::new(holding);
         site.conclude(&log.cluster, policy, &mut inquiry, &fellows, own, now).outage.is_some()

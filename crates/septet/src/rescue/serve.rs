@@ -8,7 +8,7 @@
 //! after the site has dealt may have missed a successor, and answers only on its administrator's word.
 //!
 //! Rule: as in any outage, only a confirmed disk counts. Any other answers nothing, and backs nobody,
-//! until it has an estate.
+//! until it has an estate. `serve_stale` can make it answer, but never back another.
 //!
 //! Rule: it announces a renewal for [`NOTICE`] before it shows a new serial from that.
 
@@ -21,7 +21,7 @@ use super::{
 use anyhow::{Context, Result};
 use ed25519_dalek::SigningKey;
 use septet_follower::{Node, Standby, standby::NOTICE};
-use septet_ledger::{SiteCard, Status, Version};
+use septet_ledger::{SiteCard, Status, Tenure, Version};
 use septet_protocol::outage::{Holding, Policy, Seals};
 use septet_replica::{
     process::{LastZone, PeerPorts, serve_status, start_standby, superseded},
@@ -95,6 +95,10 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
             (renewed.clone(), Disk::Unconfirmed, no_ports()?)
         }
     };
+    let roster = &testified.state().affairs.roster;
+    let is_pending = card.as_ref().is_some_and(|it| roster.tenure(&it.site_key) == Tenure::Pending);
+    // It lacks what the site's old machine has voted for.
+    let disk = if is_pending { Disk::Lacking } else { disk };
     let hold = |version: Arc<Version>, is_renewed: bool| {
         let named = version.state().affairs.roster.card(config.id).map(|it| it.member.voting_key);
         let is_named = |key: &&Arc<SigningKey>| Some(key.verifying_key().to_bytes()) == named;
@@ -119,8 +123,9 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         warn!("cannot write rescue/superseded, so a restart would forget a new cluster: {error}");
     }
     let has_not_dealt = || survivor.has_dealt().is_ok_and(|has_dealt| !has_dealt);
-    match has_not_dealt() || config.serve_stale {
+    match has_not_dealt() {
         true => standby.confirm_no_successor(),
+        false if config.serve_stale => {}
         false => warn!(
             "this site has dealt to a new cluster, and refuses all queries: if that has never served, \
              run `septet site confirm-disk`"
@@ -175,8 +180,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     loop {
         thread::sleep(POLL_INTERVAL);
         let word = survivor.administrators_word().or(last_word);
-        if std::mem::replace(&mut last_word, word) != word || has_not_dealt() || config.serve_stale
-        {
+        if std::mem::replace(&mut last_word, word) != word || has_not_dealt() {
             standby.confirm_no_successor();
         }
         ask_further(&held);
@@ -318,9 +322,10 @@ impl Held {
             return None;
         }
         let has_settled = self.estate.as_ref().is_some_and(|it| it.is_settled);
+        let is_confirmed = has_settled || self.disk == Disk::Sound || files.has_administrators_word;
         let doubt = match self.disk {
-            Disk::Lacking => Some("is old or damaged"),
-            Disk::Unconfirmed if !files.has_administrators_word && !serve_stale => {
+            Disk::Lacking => Some("is old, damaged or a new machine's"),
+            Disk::Unconfirmed if !is_confirmed && !serve_stale => {
                 Some("may be an old copy, unless `septet site confirm-disk` says otherwise")
             }
             _ => None,
@@ -355,6 +360,7 @@ impl Held {
             has_settled,
             is_of_estate,
             accepts_loss: files.accepts_loss,
+            backs_others: is_confirmed && self.estate.is_some(),
         })
     }
 }

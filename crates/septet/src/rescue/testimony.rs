@@ -69,7 +69,7 @@ fn signer<'a>(path: &Path, mut cards: impl Iterator<Item = &'a SiteCard>) -> Res
             .flat_map(VerifyingKey::from_bytes)
             .any(has_signed)
     });
-    card.with_context(|| format!("{} is damaged, or not by its site's warden", path.display()))
+    card.with_context(|| format!("{} is damaged, or not by its site's warden: a new machine counts only after its handover", path.display()))
 }
 
 /// What some testimonies hold together.

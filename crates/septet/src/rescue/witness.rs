@@ -38,9 +38,17 @@ impl Survivor {
             let tenure = roster.zip(own.as_ref()).map(|(it, own)| it.tenure(&own.site_key));
             // The warden's note may come from an old roster, which only the administrator can tell.
             ensure!(
-                (may_be_old || !is_displaced) && tenure.is_none_or(|it| it == Tenure::InForce),
+                (may_be_old || !is_displaced) && tenure != Some(Tenure::Absent),
                 "another machine has this site's place, and only that one can take part in a rescue"
             );
+            // Its handover may be final, in blocks that only other survivors have.
+            if tenure == Some(Tenure::Pending) {
+                note(
+                    "warning: no seal shows that this machine has taken over. If no testimony has \
+                     its handover, `rescue settle` rejects this one. So withdraw the site's old \
+                     machine too, if that is left",
+                );
+            }
             let unless_lacking =
                 |disk| if remains.has_losses || is_displaced { Disk::Lacking } else { disk };
             let Some((record, file)) = &witness else {

@@ -89,6 +89,7 @@ impl Keyless {
             has_settled: is_of_estate,
             is_of_estate,
             accepts_loss: false,
+            backs_others: true,
         }));
     }
 

@@ -153,6 +153,21 @@ fn a_survivor_without_a_witness_counts_only_on_its_administrators_word() {
     assert!(!shell.at(2).succeed(&format!("{SETTLE} --not-restored 1")).contains("may lack"));
 }
 
+/// Bug 1219.
+#[test]
+fn a_survivor_that_is_only_told_to_serve_backs_no_other() {
+    let (mut cluster, shell) = cluster();
+    cluster.kill_all();
+    run_script(&shell, "rm witnesses/site-1-*");
+    run_script(&shell, "sed -i 's/^#*serve_stale = .*/serve_stale = true/' site-1/site.toml");
+    at_both(&shell, WITHDRAW);
+    let _servers = [1, 2].map(|site| shell.at(site).spawn("site run --dir $DIR"));
+    wait_until("it serves", || rescue::serves(cluster.dns_address(1)));
+    assert!(!second_founding::denies(&cluster, 2, "any"), "a disk that may be old backs another");
+    shell.at(1).succeed("site confirm-disk $N --dir $DIR");
+    wait_until("the other serves", || rescue::serves(cluster.dns_address(2)));
+}
+
 /// Site 2 is honest, and was down. Site 1 testifies from a copy of its folder and its witness.
 fn with_a_liar() -> (Cluster, Shell) {
     let (mut cluster, shell) = cluster();

@@ -138,7 +138,39 @@ fn a_machine_that_has_not_taken_over_is_no_survivor() {
     cluster.terminate();
     drop(warden);
     let withdraw = "rescue withdraw --dir new-1 --out testimony --for-good --lost 3,4 --old-disk";
-    shell.fail(withdraw, "another machine has this site's place");
+    assert!(shell.succeed(withdraw).contains("no seal shows that this machine has taken over"));
+    shell.succeed("rescue withdraw --dir site-2 --out second --for-good --lost 3,4");
+    let _servers = ["new-1", "site-2"].map(|dir| shell.spawn(&format!("site run --dir {dir}")));
+    for (site, dir) in [(1, "new-1"), (2, "site-2")] {
+        let confirm = format!("site confirm-disk {site} --dir {dir}");
+        wait_until("it runs", || shell.folder.join(dir).join("rescue/superseded").exists());
+        shell.succeed(&confirm);
+    }
+    assert!(!second_founding::denies(&cluster, 2, "any"), "it backs another site");
+    shell.fail("rescue settle --dir site-2 --accept-loss testimony second", "not by its site's");
+}
+
+/// Bug 1218. Its store is as if the handover had never been sealed.
+#[test]
+fn a_new_machine_takes_part_in_a_rescue_before_it_has_a_seal_of_its_handover() {
+    let mut cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
+    let (shell, ports) = (Shell::of(&cluster), Ports::reserve().unwrap());
+    let new = approved(&shell, 1, &ports);
+    let warden = start_behind_a_firewall(&new);
+    wait_until("it has caught up", || log_of_new(&new, 1).contains("too few sites reach"));
+    drop(warden);
+    estates::run_script(&shell, "cp -a new-1/data early");
+    move_peer_ports(&new, UNREACHED, REACHED);
+    let warden = new.spawn(&(step(RUNBOOK, "site run") + " --refresh off"));
+    wait_until("it is in force", || log_of_new(&new, 1).contains("recovery: done"));
+    wait_until("site 2 has noted the move", || cluster.site_dir(2).join("roster.sealed").exists());
+    cluster.terminate();
+    drop(warden);
+    estates::run_script(&shell, "rm -r site-1 new-1/data; mv early new-1/data; mv new-1 site-1");
+    let at_both = |command| [1, 2].map(|site| shell.at(site).succeed(command));
+    at_both("rescue withdraw --dir $DIR --out testimony-$N --for-good --lost 3,4");
+    at_both("rescue settle --dir $DIR --accept-loss testimony-*");
+    estates::renew(&shell, [1, 2], "renewal.json");
 }
 
 #[test]
