@@ -18,7 +18,7 @@ Among executed updates, one overtakes another only if it arrived after that was 
 
 **Cost.** Such a client waits up to 15 s (D13). One that asks for signed verdicts, as `septet update` does, is not affected.
 
-**What remains.** A replica that has not executed the middle update cannot know of it: one that is behind, has fetched that version, or has just taken over. To doubt every repeat there would keep outcomes from all who resend in an outage.
+**What remains.** A replica that has not executed the middle update cannot know of it: one that is behind, has fetched that version, or has just taken over. One that was behind, and had both updates before it executed the first, takes them for concurrent even after it has caught up. To doubt every repeat there would keep outcomes from all who resend in an outage.
 A guard does not know what went past it.
 
 **Tests.** `a_stock_client_that_repeats_an_overtaken_update_of_the_same_second_is_not_told_noerror`, `a_signed_change_that_is_undone_and_made_again_in_one_second_is_not_called_saved`, `nor_is_one_that_has_sent_both_to_other_sites`, and `known_bug_860_nor_at_a_site_that_has_not_executed_them`.
