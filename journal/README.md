@@ -230,7 +230,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 57, the guard's part](bug-57-guard-waits-for-the-seal.md): a registrar makes others wait at a guard.
 - [Bug 58](bug-58-refusals-beside-two-hostile-sites.md): honest sites refuse or hold answers beside two hostile ones, or at a handover (open).
 - [Bug 59](bug-59-undiagnosed.md): failures that nobody has diagnosed.
-- [Bug 60](bug-60-expired-signatures-after-a-stop.md): expired signatures are sent after a stop that outlasts them.
+- [Bug 60](bug-60-expired-signatures-after-a-stop.md): expired signatures were sent after a stop that outlasted them.
 - [Bug 61](bug-61-flooders.md): a flooder that Simplex had cut off went on flooding.
 - [Bug 62](bug-62-guard-shows-a-doubted-serial.md): in an outage a guard showed a serial that the sites withheld.
 - [Bug 63](bug-63-unstored-version-counted-as-stored.md): an outage could make a guard report a false rollback.
