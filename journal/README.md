@@ -588,7 +588,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1201](bug-1201-reboots-in-an-outage.md): slow reboots in an outage darken the survivors.
 - [Bug 1230](bug-1230-digest-types-in-a-move.md): a move made the zone bogus if the DS records differed in their digests.
 - [Bug 1231](bug-1231-fresh-volume.md): `site check` passed a folder that the site could not write.
-- [Bug 1215](bug-1215-hung-reads-keep-the-lock.md), [1216](bug-1216-withdrawal-hangs-with-its-witness.md) and [1217](bug-1217-new-volume-never-used.md): a witness whose volume hangs.
+- [Bug 1215](bug-1215-hung-reads-keep-the-lock.md), [1216](bug-1216-withdrawal-hangs-with-its-witness.md), [1217](bug-1217-new-volume-never-used.md) and [1317](bug-1317-other-mounts.md): a witness whose volume hangs.
 - [Bug 1013](bug-1013-barred-survivor.md): a survivor whose replica was kept down darkens an outage.
 - [Bug 1014](bug-1014-erase-fork-at-a-needed-site.md): `--erase-fork` at a site whose vote is needed stops updates for 14 s.
 - [Bug 1015](bug-1015-stalls-on-small-disks.md): updates stall if every disk is too small for a recovery.

@@ -9,4 +9,4 @@
 **Why it has no fix.** The site could count again once three others that never left pledge to it. But it hears just the same if the three silent sites have founded a successor meanwhile, and those others are merely cut off.
 Returning sites could then keep the old zone served for ever, while the operators end the others one by one. So this can be had only at the price of wrong answers. It is listed in docs/limits.md.
 
-**Test.** `no_old_site_that_starts_after_a_founding_answers_without_its_administrators_word` requires the refusal.
+**Tests.** `known_bug_1201_a_site_that_returns_to_three_survivors_counts_again`. `no_old_site_that_starts_after_a_founding_answers_without_its_administrators_word` requires the refusal.

@@ -6,7 +6,6 @@
 
 **Cause.** The warden waited for its stuck helper without a limit.
 
-**Fix.** A helper that has not replied for 3 s is killed and replaced if anything was mounted or unmounted meanwhile. A plain time limit was rejected: each attempt on a frozen volume would leave a process that cannot end.
-For the same reason a warden leaves at most 16 behind.
+**Fix.** A helper that has not replied for 3 s is killed and replaced if the mounts on the way to the witness have changed. A plain time limit was rejected: each attempt on a frozen volume would leave a process that cannot end.
 
 **Test.** lab: `votes_resume_when_an_empty_volume_is_mounted_in_place_of_a_hung_witness`, which failed before the fix.

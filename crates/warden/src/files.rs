@@ -72,6 +72,11 @@ impl AsOwner {
         Ok(Self(Some((setfsuid(user), setfsgid(group)))))
     }
 
+    /// Acts as this process's own user again.
+    pub(crate) fn suspended() -> Self {
+        Self(geteuid().is_root().then(|| (setfsuid(geteuid()), setfsgid(Gid::effective()))))
+    }
+
     fn of_site_holding(path: &Path) -> Result<Self> {
         // No path that a site writes is deeper than `rescue/signatures/1`.
         let mut folders =

@@ -729,6 +729,20 @@ fn known_bug_91_a_machine_that_is_being_replaced_counts_among_three_survivors() 
     assert_eq!(served_on(&words, 9), EVERYTHING, "three survivors refuse");
 }
 
+/// Site 1 has been down for a minute.
+#[test]
+#[should_panic(expected = "it never counts again")]
+fn known_bug_1201_a_site_that_returns_to_three_survivors_counts_again() {
+    let mut tally = Tally::new(Timing::new(&Default::default()), roster(), STEP);
+    let word = Word::Pledges(STEP * 2, doubts(at(9), Vec::new()));
+    tally.hear(1, unconfirmed(&word), STEP);
+    (2..=4).for_each(|site| tally.hear(site, word.clone(), STEP));
+    let beside_three = tally.rules_out_a_founding(STEP);
+    tally.hear(5, word, STEP);
+    assert!(tally.rules_out_a_founding(STEP));
+    assert!(beside_three, "it never counts again");
+}
+
 /// Only a site that withdraws while it runs leaves a pledge for good.
 #[test]
 #[should_panic(expected = "the other two refuse")]

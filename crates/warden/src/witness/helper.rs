@@ -7,7 +7,7 @@ use super::{
     Record,
     place::{Place, Request},
 };
-use crate::{Folder, tether};
+use crate::{Folder, files, tether};
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use nix::poll::{PollFd, PollFlags, poll};
@@ -15,15 +15,13 @@ use std::{
     env, fs,
     io::{self, BufReader, PipeReader, PipeWriter, Read, Write},
     os::{fd::AsFd, unix::process::CommandExt},
-    path::PathBuf,
+    path::{self, Component, Path, PathBuf},
     process::{Child, Command, Stdio},
     thread,
 };
 
 /// The longest that a command or a starting warden waits for the volume to do one thing.
 const PATIENCE_MS: u16 = 3_000;
-/// With so many killed helpers that cannot end, a warden waits for its present one.
-const MAX_STUCK: usize = 16;
 
 /// What the file held, or the text of an error.
 type Reply = Result<Option<Record>, String>;
@@ -40,8 +38,8 @@ struct Running {
     requests: PipeWriter,
     replies: PipeReader,
     process: Option<Child>,
-    /// The kernel signals on it when something has been mounted or unmounted.
-    mounts: fs::File,
+    /// Those on the way to the witness, when it started.
+    mounts: Vec<String>,
 }
 
 impl Helper {
@@ -68,12 +66,11 @@ impl Helper {
         }
     }
 
-    /// Waits for the volume until another may have been mounted in its place.
+    /// Waits for the volume until it is unmounted, or another is mounted in its place.
     pub fn ask_patiently(&mut self, request: &Request) -> Result<Option<Record>> {
         self.stuck.retain_mut(|it| matches!(it.try_wait(), Ok(None)));
-        let may_leave_one = self.stuck.len() < MAX_STUCK;
-        let _earlier_ones_do_not_count = self.running.as_ref().map(Running::take_change_of_mounts);
-        self.ask_until(request, |running| may_leave_one && running.take_change_of_mounts())
+        let dir = self.place.dir().to_owned();
+        self.ask_until(request, |running| running.mounts != mounts_above(&dir))
     }
 
     fn ask_until(
@@ -129,7 +126,7 @@ impl Running {
     /// It ends when its input does. A tether would end it with the thread that has started it.
     fn start(place: &Place, is_thread: bool) -> io::Result<Self> {
         let ((input, requests), (mut replies, output)) = (io::pipe()?, io::pipe()?);
-        let mounts = fs::File::open("/proc/self/mountinfo")?;
+        let mounts = mounts_above(place.dir());
         let mut process = if is_thread {
             let place = place.clone();
             thread::Builder::new().spawn(move || serve(&place, input, output))?;
@@ -142,6 +139,7 @@ impl Running {
             command.args(place.is_trial.then_some("--trial")).arg("--");
             command.args([&place.path, place.site.path()]);
             command.stdin(input).stdout(output).stderr(Stdio::null());
+            let _to_read_the_program = files::AsOwner::suspended();
             // Ctrl-C at a terminal is for the warden, whose replica still votes while it stops.
             Some(tether::untie(&mut command).process_group(0).spawn()?)
         };
@@ -149,10 +147,25 @@ impl Running {
         replies.read_exact(&mut [0]).inspect_err(|_| drop(process.as_mut().map(Child::wait)))?;
         Ok(Self { requests, replies, process, mounts })
     }
+}
 
-    fn take_change_of_mounts(&self) -> bool {
-        poll(&mut [PollFd::new(self.mounts.as_fd(), PollFlags::POLLPRI)], 0_u8) == Ok(1)
+/// The numbers of the mounts at `dir` and above it. It follows no link, since that might hang.
+fn mounts_above(dir: &Path) -> Vec<String> {
+    let mut plain = PathBuf::new();
+    for part in path::absolute(dir).unwrap_or_default().components() {
+        match part {
+            Component::ParentDir => drop(plain.pop()),
+            part => plain.push(part),
+        }
     }
+    let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
+    let identity = |line: &str| match Vec::from_iter(line.split(' '))[..] {
+        [id, _, device, _, place, ..] if plain.starts_with(place.replace(r"\040", " ")) => {
+            Some(format!("{id} {device}"))
+        }
+        _ => None,
+    };
+    String::from_utf8_lossy(&table).lines().filter_map(identity).collect()
 }
 
 /// `septet site witness-helper`: serves requests for the file at `path`, which belongs to `site`.
@@ -161,6 +174,8 @@ pub fn run_helper(path: PathBuf, site: Folder, is_trial: bool) -> Result<()> {
 }
 
 fn serve(place: &Place, mut input: impl Read, mut output: impl Write) -> Result<()> {
+    // The witness must work even if the site's own disk has failed.
+    let _owner = files::AsOwner::of(place.site.path());
     let mut send = |bytes: &[u8]| output.write_all(bytes).and_then(|()| output.flush());
     send(&[0])?;
     while let Ok(request) = Request::deserialize_reader(&mut input) {

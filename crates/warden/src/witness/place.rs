@@ -39,9 +39,8 @@ impl Request {
 }
 
 impl Place {
-    /// Returns what the files held, if the request reads them. It acts as the site's owner.
+    /// Returns what the files held, if the request reads them.
     pub fn carry_out(&self, request: Request) -> Result<Option<Record>> {
-        let _owner = files::AsOwner::of(self.site.path())?;
         if let Request::Check | Request::Update { .. } = request {
             self.check_place()?;
         }

@@ -181,7 +181,7 @@ fn neither_a_starting_warden_nor_a_withdrawal_reads_its_witness_itself() {
     }
 }
 
-/// Bug 1217.
+/// Bugs 1217 and 1317.
 #[test]
 fn votes_resume_when_an_empty_volume_is_mounted_in_place_of_a_hung_witness() {
     if !septet_lab::outside::is_in_own_network() {
@@ -189,11 +189,20 @@ fn votes_resume_when_an_empty_volume_is_mounted_in_place_of_a_hung_witness() {
     }
     let cluster = small_cluster().sites(4).start();
     cluster.wait_until_witnesses_vouch(cluster.sites());
-    let hold = File::open(witness_of(&cluster, 1)).unwrap();
+    let helpers = || {
+        let words = |pid| fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+        let all = cluster.processes().into_iter().map(|it| it.pid());
+        std::collections::BTreeSet::from_iter(
+            all.filter(|it| words(*it).contains("witness-helper")),
+        )
+    };
+    let (hold, first_helpers) = (File::open(witness_of(&cluster, 1)).unwrap(), helpers());
     hold.lock().unwrap();
     wait_until("it reports that its witness hangs", || {
+        shell(&cluster, 1, "mkdir -p ../other; mount -t tmpfs none ../other; umount ../other");
         status(&cluster, 1).problems.iter().any(|it| it.kind == ProblemKind::WitnessUnavailable)
     });
+    assert_eq!((helpers(), 4), (first_helpers.clone(), first_helpers.len()), "one was given up");
     shell(&cluster, 1, "mount -t tmpfs none ../witnesses");
     cluster.wait_until_witnesses_vouch(cluster.sites());
     cluster.stop(4);
