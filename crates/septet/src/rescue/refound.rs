@@ -74,6 +74,9 @@ pub struct Unfound {
     /// Begin above this serial: the highest that an earlier founding may have shown
     #[arg(long, value_name = "SERIAL")]
     above_serial: Option<u32>,
+    /// Confirms that no site and no folder is left of the last founding, and gives up all that it has saved
+    #[arg(long, requires = "above_serial")]
+    nothing_left: bool,
     /// Confirms that the cluster which this site has dealt to before has never served, and never will
     #[arg(long, conflicts_with = "above_serial")]
     never_served: bool,
@@ -82,13 +85,19 @@ pub struct Unfound {
 impl Unfound {
     /// Rule: there was an earlier founding, and it got further than any copy that is found, unless the
     /// operators say otherwise. Silence shows nothing, since its sites may only be out of reach.
-    fn check(self, survivor: &Survivor, has_served: bool) -> Result<()> {
+    fn check(self, survivor: &Survivor, is_found: bool, was_seen: bool) -> Result<()> {
         if self.above_serial.is_some() {
+            ensure!(
+                is_found || self.nothing_left,
+                "nothing was found of the last founding, so all that it has saved would be lost. Its \
+                 sites may be off, out of reach or at new addresses: give a folder of any of them, or \
+                 a backup of one, with --from. If there is none, add --nothing-left"
+            );
             return Ok(());
         }
         let advice = "give each folder that is left of it with --from, and name the highest serial \
                       that it may have shown with --above-serial";
-        ensure!(!has_served, "an earlier founding has served: {advice}");
+        ensure!(!is_found && !was_seen, "an earlier founding has served: {advice}");
         ensure!(
             self.never_served || !survivor.has_dealt()?,
             "this site has dealt to another cluster, which may be running out of its reach. Ask that \
@@ -120,11 +129,11 @@ pub fn propose(
     let salvaged = salvage::gather(survivor, &settled, sources)?;
     // What is kept of a still earlier founding shows nothing of the last, which leaps ahead of that.
     let lead = |it: &Estate| it.serial().wrapping_sub(settled.serial()).cast_signed();
-    let has_served = match &salvaged {
-        None => survivor.is_succeeded() || survivor.has_seen_successor_of(&settled),
-        Some(it) => lead(it) >= (SUCCESSORS_LEAD / 2).cast_signed() || !survivor.has_dealt()?,
-    };
-    unfound.check(survivor, has_served)?;
+    let has_dealt = survivor.has_dealt()?;
+    let is_of_the_last = |it| !has_dealt || lead(it) >= (SUCCESSORS_LEAD / 2).cast_signed();
+    let was_seen =
+        salvaged.is_none() && (survivor.is_succeeded() || survivor.has_seen_successor_of(&settled));
+    unfound.check(survivor, salvaged.as_ref().is_some_and(is_of_the_last), was_seen)?;
     let above_serial = unfound.above_serial;
     // An earlier dealing may have been told a higher serial than has been salvaged.
     let is_news =

@@ -181,6 +181,19 @@ fn survivors_that_have_missed_a_founding_propose_no_second_in_silence() {
     second.shell.at(3).fail(&format!("{PROPOSE} --first --from first-1"), "--above-serial");
 }
 
+/// Bug 1316.
+#[test]
+fn a_founding_of_which_nothing_is_found_is_given_up_only_on_a_statement() {
+    let cluster = missed_founding();
+    let second = Founding::new(&Shell::of(&cluster), "second");
+    for proposer in [1, 3].map(|site| second.shell.at(site)) {
+        fs::remove_file(proposer.folder.join("founding.json")).unwrap();
+        proposer
+            .fail(&format!("{PROPOSE} --above-serial 1"), "all that it has saved would be lost");
+        proposer.succeed(&format!("{PROPOSE} --above-serial 1 --nothing-left"));
+    }
+}
+
 #[test]
 #[should_panic(expected = "the saved name first is lost")]
 fn known_bug_366_a_founding_that_is_wrongly_called_the_first_keeps_the_earlier_ones_updates() {
