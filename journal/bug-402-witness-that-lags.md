@@ -39,7 +39,7 @@ A machine that was restored with its memory at first still pledged until its war
 It waits for a second at most, since one hung witness would otherwise darken three survivors.
 A snapshot from within an outage has no such moment, as `known_bug_784_nor_does_one_whose_snapshot_was_taken_in_an_outage` shows.
 
-`rescue withdraw` no longer calls a disk sound on a watermark that release 0.1.0 has written.
+We had `rescue withdraw` distrust a watermark that names no last vote, as those of 0.1.0 do, and undid that. A crash between the writes of the witness's two files leaves the same, so sound survivors refused all queries.
 
 ## What has no fix
 

@@ -80,8 +80,6 @@ fn compare(record: &Record, site: Site, remains: &Remains) -> Disk {
         // A successor votes before a seal shows it in force.
         _ if record.watermarks_from(incarnation).any(has_lost_votes) => Disk::Lacking,
         Some(it) if it.stored.height() > own.height() => Disk::Lacking,
-        // Release 0.1.0 has written it, and has sent votes without waiting for that.
-        Some(it) if it.has_votes() && it.last_vote == Default::default() => Disk::Unconfirmed,
         Some(it) if it.confirms(&identity, &own) => Disk::Sound,
         _ => Disk::Unconfirmed,
     }
@@ -111,21 +109,21 @@ mod tests {
         let lagging = Watermark { stored: earlier, ..current.clone() };
         let namesake = Watermark { identity: [7; 32], ..current.clone() };
         let successor = Watermark { round: (epoch + 1, 3), ..namesake.clone() };
-        // Bug 402: release 0.1.0 names no last vote.
-        let of_0_1_0 = Watermark { round: (epoch, 3), ..current.clone() };
-        remains.last_round = of_0_1_0.round;
+        // A crash between the writes of the witness's two files leaves one without its last vote.
+        let interrupted = Watermark { round: (epoch, 3), ..current.clone() };
+        remains.last_round = interrupted.round;
         let records = [
             vec![&current],
             vec![&lagging],
             vec![&namesake],
             vec![&current, &successor],
-            vec![&of_0_1_0],
+            vec![&interrupted],
         ];
         let found = records.map(|watermarks| {
             let mut record = Record::default();
             (incarnation..).zip(watermarks).for_each(|(n, it)| record.note(n, it.clone()));
             compare(&record, 1, remains)
         });
-        assert_eq!(found, [Sound, Unconfirmed, Unconfirmed, Lacking, Unconfirmed]);
+        assert_eq!(found, [Sound, Unconfirmed, Unconfirmed, Lacking, Sound]);
     }
 }

@@ -219,7 +219,7 @@ fn restarted_survivors_still_know_of_a_founding_that_they_have_seen() {
     let run = |dir: &str| shell.spawn(&format!("site run --dir {dir} --refresh off"));
     let running = ["site-3", "site-4", "first-1"].map(run);
     give_time_to_store_a_seal(&cluster, 3);
-    assert!(!rescue::serves(cluster.dns_address(3)), "it has not heard of the founding");
+    wait_until("it refuses", || !rescue::serves(cluster.dns_address(3)));
     drop(running);
     let _running = ["site-3", "site-4"].map(run);
     assert!(!denies(&cluster, 3, "first"), "it denies a saved name");
