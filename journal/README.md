@@ -316,7 +316,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 245](bug-245-backlog-of-a-slow-disk.md): updates wait for the backlog of a site with a slow disk.
 - [Bug 246](bug-246-five-sites-with-slow-disks.md): five sites with slow disks hardly finalized a block.
 - [Bug 172](bug-172-dark-handover-on-full-disks.md): a site whose handover met full disks everywhere refused for the whole outage.
-- [Bug 173](bug-173-refusal-as-a-held-up-replica-restarts.md): in an outage, a site refused a query as its old replica was restarted (partly fixed).
+- [Bug 173](bug-173-refusal-as-a-held-up-replica-restarts.md): in an outage, a site refused a query as its old replica was restarted.
 - [Bug 176](bug-176-denials-without-soa.md): BIND and PowerDNS reject denials that have no SOA. The fix is [an older SOA that no other site shows](older-soas.md).
 - [Bug 226](bug-226-two-majorities-of-halts.md): one hostile site completed two majorities of halts, and the serial fell.
 - [Bug 227](bug-227-noted-halt-beside-a-handover.md): a restarted site pledged its noted halt although it could release a later handover.
@@ -532,6 +532,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 772](bug-772-raise-behind-a-new-operator.md): a raise behind a change of operator aborted a replica that lacked the level.
 - [Bug 779](bug-779-thief-in-a-slow-candidate.md): a thief in a clean candidate can stay for eight periods (open).
 - [Bug 780](bug-780-parent-has-a-lost-key.md): the parent was left with the DS of a key that is gone.
+- [Bug 781](bug-781-restart-of-a-needed-replica.md): three survivors refuse while one is restarted (open).
 - [Bug 891](bug-891-rollback-loses-a-key.md): a rollback to before a rollover loses the key (no fix).
 - [Bug 1160](bug-1160-referral-passes-as-a-denial.md): `retire-key` took any reply without a DS for the parent's denial.
 - [Bug 1163](bug-1163-glue-goes-back.md): a guard went back behind an address that it had shown as another name's glue.

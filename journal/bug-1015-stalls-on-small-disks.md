@@ -8,11 +8,11 @@
 Once site 1 was barred, every other site's suspension did. And each standstill restarted the 20 s of all scouts, so that three wardens then suspended their replicas within 0.2 s.
 
 **Fix.** A scout holds its finding back while f other sites show that they are in a recovery and have no voter. Only replies and refused connections count. A thief can hide a site from the scout, but cannot feign those, so bug 69 stays fixed.
-If f other sites are in a recovery, the scout also waits for its site's lag, and looks again.
 
 **Cost.** While f sites are barred, no further site gets a suspension or a bar for an overdue recovery. Its replica is still restarted in each period. A thief there would be a third fault (B18).
 
-**What remains.** Scouts that are out of step by just the difference of their lags can still act together. An overdue restart still takes a needed vote for one load of the zone, as in [bug 49](bug-49-fifth-vote.md).
+**A second fix.** At first each scout also waited for its site's lag. Scouts that were out of step by just the difference of their lags still acted together. Wardens now [take turns](bug-173-refusal-as-a-held-up-replica-restarts.md#taking-turns), which `seven_overdue_recoveries_keep_a_quorum_running_however_their_timers_fall` tests.
+Beside two sites that stay down, an overdue restart still takes a needed vote for one load of the zone. That is [bug 49](bug-49-fifth-vote.md).
 
 **Tests.** lab: `a_scout_has_no_replica_suspended_while_two_other_sites_keep_theirs_down`. septet: `scout::kept_down::tests`.
 

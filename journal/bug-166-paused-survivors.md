@@ -16,3 +16,8 @@ But three sites that show the same seal twice are no sign of a thief: one of the
 But the fix only narrows the case that showed. A scout of four survivors that looks while a peer takes over 2 s to restart, or beside one that ignores scouts, hears two, and has its site paused for that one second.
 
 **Tried against the fix, by running.** On the rule alone, all combinations were tried of which of four moving sites are heard or known, and of five kinds of reply from two hostile ones. The scout always saw the move, or knew that it was blind.
+
+## Overlapping restarts
+
+The same test failed again on a busy disk. A replica flushes its whole file system at its start, and so does its runtime, so one restart lasted until the next had begun.
+Wardens now [take turns](bug-173-refusal-as-a-held-up-replica-restarts.md#taking-turns), however long a start takes. The remaining pause was [bug 690](bug-690-scout-pauses-three-survivors.md).

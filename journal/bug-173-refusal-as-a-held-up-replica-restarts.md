@@ -1,6 +1,6 @@
 # Bug 173: in an outage, a site refused a query as its old replica was restarted
 
-**Partly fixed.** It takes more than two faults, and no answer is wrong. It breaks D9 and D41 of [the list of promises](../docs/promise-list.md), and Rule 4 of [the promise check](promise-check.md).
+**Fixed** by [taking turns](#taking-turns), apart from [bug 781](bug-781-restart-of-a-needed-replica.md). It takes more than two faults, and no answer is wrong. It breaks D9 and D41 of [the list of promises](../docs/promise-list.md), and Rule 4 of [the promise check](promise-check.md).
 
 **How it showed.** In `septet-check run --disasters --guard --seed 9440312` at e660ed6, writes failed at all seven sites, just after six had begun a recovery. Twenty seconds later five wardens restarted their old replicas within about a second, since the recoveries were held up.
 Site 5 refused a query 0.26 s after its own restart, with "this site cannot tell whether its data is current". The other six and the guard answered it. That was the only violation in the run, among 31,262 queries in outages.
@@ -49,3 +49,21 @@ The lag alone did not pass the test. A restarted replica took the queries back a
 The limit from a site's turn is unchanged, so a thief stays no longer under rolling recovery. Site 7 is suspended 9 s later than before.
 `five_sites_refuse_no_query_when_three_restart_their_held_up_replicas` was the expected failure, and now watches for 5 s more. `at_most_two_sites_suspend_their_replicas_for_a_common_cause` is new.
 A zone that loads for longer than the lags add up to can still lose its pledges when recoveries are overdue together.
+
+## Taking turns
+
+The lags were a guess at how long a restart takes, and assumed that all timers began together. They stood in four places. What was left of this bug, of [166](bug-166-paused-survivors.md) and of [1015](bug-1015-stalls-on-small-disks.md) were the cases in which either was false.
+
+**Fix.** Every restart or suspension for a held-up recovery now passes through `machine/departure.rs`. The scout says whether the cluster has room, and the lag only breaks ties.
+Looking first is not enough, since two wardens can look at the same moment. So a replica stops signing claims of size 3 s before it goes, and other scouts count it as gone. [The manual](../docs/recovery.md#taking-turns) has the rule.
+
+| Who | Can now |
+|---|---|
+| A thief with one accomplice | Stay 3 to 12 s longer before a restart or suspension that had no lag, and 3 s longer before the others. It can feign neither an outage nor two sites that are kept down |
+| A thief beside two other faults | Put its overdue restart off by 150 s and the time for loading, at the default period. That is the cost (B18) |
+| A thief that ignores the notice | Have another replica go together with its own, as it could by exiting |
+| A site of 0.1.0 | Collide as before. Its replica ignores the new order, and its warden the new report |
+| A crash or a restore | Nothing new. The notice is only in memory, and bears on no vote, pledge or file |
+
+**Tests.** lab: `no_second_of_four_survivors_is_restarted_until_the_first_is_back` was seen to fail without the fix. septet: `scout::kept_down::together` runs four to seven machines with the scouts' rule, for 48 combinations of timers, loading times and delays.
+It succeeds the expected failure. warden: `other_sites_put_an_overdue_restart_off_only_for_a_limited_time`. Neither the model nor the simulator has a scout that reports a lack of room.

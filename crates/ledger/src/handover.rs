@@ -128,6 +128,8 @@ pub enum Order {
     PledgeForGood,
     /// Show this to the site's mirrors.
     Warrant(crate::Warrant),
+    /// Whether it is about to be restarted or suspended. Meanwhile it shows scouts no vote.
+    Notice(bool),
     /// Stop answering, give the leases back and end.
     Retire,
 }
@@ -212,6 +214,8 @@ pub enum Report {
     VoteIsMissed,
     /// From a scout: it works, and has no other finding.
     VoteIsUndecided,
+    /// From a scout: whether so many other replicas are away for their recoveries that this one must stay.
+    Crowded(bool),
     /// From a scout: it hears too few sites, and this machine has had no port or memory for a call.
     Obstructed,
     /// From a scout: no site has sealed a new version for some seconds.

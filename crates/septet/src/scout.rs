@@ -15,11 +15,11 @@ use septet_ledger::{
     Cluster, SizeClaim,
     handover::{Order, Report},
 };
-use septet_protocol::wire::{Reply, Request};
-use septet_warden::{
-    Handout,
-    machine::{HANDOVER_TIMEOUT, Policy},
+use septet_protocol::{
+    Timing,
+    wire::{Reply, Request},
 };
+use septet_warden::{Handout, machine::HANDOVER_TIMEOUT};
 use std::{
     io::{self, Read, Write},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream, UdpSocket},
@@ -57,14 +57,15 @@ fn scout(keeps_watch: bool) -> Result<()> {
     let sites = Vec::from_iter(peers.map(|card| [0, 1].map(|it| card.transfer_address(it))));
     let ports = Vec::from_iter(sites.as_flattened().iter().map(SocketAddr::port));
     septet_warden::confine_to_network(&ports)?;
+    let absence = Timing::new(&cluster.genesis.settings).absence;
+    let mut kept_down = KeptDown::new(sites.len(), cluster.faults(), absence);
     if keeps_watch {
         let sealed_height = |port: &_| Some(newest_seal(cluster, *port)?.0);
-        let has_keys = |port: &_| port_at(cluster, *port) == Port::Voter;
-        return watch::report(cluster, &sites, sealed_height, has_keys);
+        return watch::report(cluster, &sites, kept_down, sealed_height, |at| {
+            port_at(cluster, *at)
+        });
     }
-    let (mut before, mut moving_since) = (vec![None; sites.len()], None);
-    let mut kept_down = KeptDown::new(sites.len(), cluster.faults());
-    let look_at_ports = || ask_all(&sites, |port| port_at(cluster, port));
+    let (mut before, mut moving_since, began) = (vec![None; sites.len()], None, Instant::now());
     loop {
         let mut look = Look::at(cluster, &sites);
         // Rule: the replicas may be why few sites are heard, so the warden may pause them.
@@ -84,10 +85,9 @@ fn scout(keeps_watch: bool) -> Result<()> {
         let has_moved = look.has_moved(cluster.faults(), &before);
         before.iter_mut().zip(look.heights).for_each(|(old, new)| *old = new.max(*old));
         moving_since = has_moved.then(|| moving_since.unwrap_or_else(Instant::now));
-        let lag = || thread::sleep(Policy::lag_of(handout.config.id));
-        if kept_down.leaves_room(&look.ports)
+        kept_down.note(began.elapsed(), &look.ports);
+        if kept_down.leaves_votes()
             && moving_since.is_some_and(|since| since.elapsed() >= HANDOVER_TIMEOUT)
-            && kept_down.leaves_room_after(lag, look_at_ports)
         {
             return report(&Report::LogMoves);
         }

@@ -15,7 +15,10 @@ use septet_ledger::{
 use septet_server::{Exposed, Verdict, tls::ServerKey};
 use septet_threshold::with_clean_stack;
 use septet_zone::{proof::VotingKey, trie::Hash};
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 /// Verdicts signed in a second for senders that have not shown a registrar's signature: about 1%
 /// of a core. The rest go unsigned.
@@ -27,11 +30,12 @@ pub struct AckSigner {
     pub keyring: Arc<Keyring>,
     /// The current second, and the strangers served in it.
     strangers: Mutex<(u64, u32)>,
+    gives_notice: AtomicBool,
 }
 
 impl AckSigner {
     pub fn new(node: Arc<Node>, stored: Milestone, keyring: Arc<Keyring>) -> Self {
-        Self { node, stored, keyring, strangers: Mutex::default() }
+        Self { node, stored, keyring, strangers: Mutex::default(), gives_notice: false.into() }
     }
 
     /// Whether one more stranger may have a signature.
@@ -84,8 +88,17 @@ impl AckSigner {
         }
     }
 
-    /// The size of the stored version for a scout, if this incarnation is in force.
+    /// Says whether the warden is about to take this replica away.
+    pub fn set_notice(&self, is_given: bool) {
+        self.gives_notice.store(is_given, Relaxed);
+    }
+
+    /// The size of the stored version for a scout, if this incarnation is in force and is to stay.
+    /// Scouts count the voters by that.
     pub fn sign_size(&self) -> Option<SizeClaim> {
+        if self.gives_notice.load(Relaxed) {
+            return None;
+        }
         let (Node { cluster, site, .. }, version) = (&*self.node, self.stored.get()?);
         let state = version.state();
         let key = self.keyring.statement_key(*site, &state.affairs.roster)?;

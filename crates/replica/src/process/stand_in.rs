@@ -233,6 +233,7 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                 Order::Ticket(_)
                 | Order::Alone
                 | Order::SendVote(_)
+                | Order::Notice(_)
                 | Order::ConfirmDisk
                 | Order::PledgeForGood => {}
             }

@@ -1,19 +1,24 @@
-//! Keeps the wardens of overdue recoveries from suspending more than f replicas between them.
+//! Tells whether the cluster has room for one more replica to be restarted or suspended.
 //!
-//! A site counts as *kept down* if it has shown a process without a vote, and now shows no voter.
+//! A site counts as *away* if it has shown a process without a vote, and now shows no voter. It is
+//! *kept down* if both its ports have also replied or refused.
 //!
-//! Rule: silence never counts, since a thief can hide sites from its scout. Its own site is one of
-//! the f faults, so it cannot have f others count.
+//! Rule: silence counts only in an outage, since a thief can hide sites from its scout. Its own site
+//! is one of the f faults, so it can neither have f others count as kept down, nor feign an outage.
 
 use anyhow::Result;
 use septet_protocol::wire::Reply;
-use std::io::{self, ErrorKind};
+use septet_warden::machine::NOTICE;
+use std::{
+    io::{self, ErrorKind},
+    time::Duration,
+};
 
 /// What is at one of a site's two transfer ports.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Port {
     Voter,
-    /// A process without a vote, such as a candidate.
+    /// A process without a vote, such as a candidate, or one that is about to depart.
     Keyless,
     /// The machine has refused the connection.
     Closed,
@@ -34,42 +39,56 @@ impl Port {
 }
 
 pub(super) struct KeptDown {
-    /// The sites that have shown a process without a vote, and no lone voter since.
-    recovering: Vec<bool>,
+    sites: Vec<Peer>,
     faults: usize,
+    /// After this long, a site that gives no pledge counts as absent.
+    absence: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Peer {
+    ports: [Port; 2],
+    /// It has shown a process without a vote, and no lone voter since.
+    recovers: bool,
+    away_since: Option<Duration>,
 }
 
 impl KeptDown {
-    pub fn new(sites: usize, faults: usize) -> Self {
-        Self { recovering: vec![false; sites], faults }
+    pub fn new(sites: usize, faults: usize, absence: Duration) -> Self {
+        let peer = Peer { ports: [Port::Unknown; 2], recovers: false, away_since: None };
+        Self { sites: vec![peer; sites], faults, absence }
     }
 
-    /// Notes what the other `sites` show now. True if fewer than f are kept down.
-    pub fn leaves_room(&mut self, sites: &[[Port; 2]]) -> bool {
-        let mut count = 0;
-        for (recovers, ports) in self.recovering.iter_mut().zip(sites) {
-            *recovers =
-                ports.contains(&Port::Keyless) || (*recovers && !ports.contains(&Port::Voter));
-            let has_no_voter = ports.iter().all(|it| matches!(it, Port::Keyless | Port::Closed));
-            count += usize::from(*recovers && has_no_voter);
+    /// Notes what the other `sites` show `now`.
+    pub fn note(&mut self, now: Duration, sites: &[[Port; 2]]) {
+        for (peer, &ports) in self.sites.iter_mut().zip(sites) {
+            let has_voter = ports.contains(&Port::Voter);
+            let recovers = ports.contains(&Port::Keyless) || (peer.recovers && !has_voter);
+            let away_since = (recovers && !has_voter).then(|| peer.away_since.unwrap_or(now));
+            *peer = Peer { ports, recovers, away_since };
         }
-        count < self.faults.max(1)
     }
 
-    /// A standstill brings all scouts into step. So if f other sites may be about to suspend their
-    /// replicas, this one waits for its `lag`, and takes another `look`.
-    pub fn leaves_room_after(
-        &mut self,
-        lag: impl FnOnce(),
-        look: impl FnOnce() -> Vec<[Port; 2]>,
-    ) -> bool {
-        if self.recovering.iter().filter(|it| **it).count() < self.faults {
-            return true;
-        }
-        lag();
-        self.leaves_room(&look())
+    /// Whether fewer than f are kept down, so that the wardens leave a quorum between them.
+    pub fn leaves_votes(&self) -> bool {
+        let is_kept_down =
+            |it: &&Peer| it.away_since.is_some() && !it.ports.contains(&Port::Unknown);
+        self.sites.iter().filter(is_kept_down).count() < self.faults.max(1)
+    }
+
+    /// The same for an outage, which needs the pledges of f + 1 sites, and of all but f of those
+    /// that are not absent yet. It is also true if no wait would bring f + 1 others together.
+    pub fn leaves_pledges(&self, now: Duration) -> bool {
+        let voters = self.sites.iter().filter(|it| it.ports.contains(&Port::Voter)).count();
+        let away = || self.sites.iter().filter_map(|it| it.away_since);
+        let not_absent = away().filter(|since| now < *since + NOTICE + self.absence).count();
+        not_absent < self.faults.max(1)
+            && (voters > self.faults || voters + away().count() <= self.faults)
     }
 }
+
+#[cfg(test)]
+mod together;
 
 #[cfg(test)]
 mod tests {
@@ -77,23 +96,26 @@ mod tests {
 
     const SOUND: [Port; 2] = [Voter, Closed];
 
-    fn sites(first: [Port; 2], second: [Port; 2]) -> Vec<[Port; 2]> {
-        vec![first, second, SOUND, SOUND, SOUND, SOUND]
+    /// After each of the `looks` at two sites, beside four sound ones.
+    fn leaves_votes(looks: &[[[Port; 2]; 2]]) -> bool {
+        let mut seen = KeptDown::new(6, 2, Duration::ZERO);
+        looks.iter().for_each(|it| seen.note(Duration::ZERO, &[&it[..], &[SOUND; 4]].concat()));
+        seen.leaves_votes()
     }
 
     /// Bug 1015.
     #[test]
-    fn no_third_replica_is_suspended_even_if_the_scouts_are_in_step() {
-        let mut seen = KeptDown::new(6, 2);
-        assert!(seen.leaves_room(&[[Voter, Keyless]; 6]));
-        assert!(!seen.leaves_room_after(|| (), || sites([Closed, Keyless], [Closed; 2])));
-        assert!(seen.leaves_room(&sites([Closed, Keyless], [Voter, Keyless])));
+    fn no_third_replica_is_suspended() {
+        let recovering = [[Voter, Keyless]; 2];
+        assert!(leaves_votes(&[recovering]));
+        assert!(!leaves_votes(&[recovering, [[Closed, Keyless], [Closed; 2]]]));
+        assert!(leaves_votes(&[recovering, [[Closed, Keyless], [Voter, Keyless]]]));
     }
 
     #[test]
     fn sites_that_are_hidden_or_have_crashed_keep_no_thief_in_place() {
         for other in [[Unknown; 2], [Unknown, Keyless], [Closed; 2]] {
-            assert!(KeptDown::new(6, 2).leaves_room(&sites([Closed, Keyless], other)));
+            assert!(leaves_votes(&[[[Closed, Keyless], other]]));
         }
     }
 }

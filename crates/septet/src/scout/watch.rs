@@ -1,6 +1,7 @@
 //! `septet replica --scout --watch`: tells a warden whether the cluster can do without its replica,
 //! and when the other sites seal nothing.
 
+use super::kept_down::{KeptDown, Port};
 use anyhow::Result;
 use septet_ledger::{Cluster, handover::Report};
 use std::{
@@ -23,20 +24,21 @@ const INTERVAL: Duration = Duration::from_millis(500);
 pub(super) fn report(
     cluster: &Cluster,
     sites: &[[SocketAddr; 2]],
+    mut kept_down: KeptDown,
     sealed_height: impl Fn(&SocketAddr) -> Option<u64> + Sync,
-    has_keys: impl Fn(&SocketAddr) -> bool + Sync,
+    port_at: impl Fn(&SocketAddr) -> Port + Sync,
 ) -> Result<()> {
     let (began, seen) = (Instant::now(), Mutex::new(Seen::new(sites.len())));
     let seen = || seen.lock().expect("a panic ends the process");
     thread::scope(|scope| {
         for (index, port) in sites.as_flattened().iter().enumerate() {
-            let (sealed_height, has_keys) = (&sealed_height, &has_keys);
+            let (sealed_height, port_at) = (&sealed_height, &port_at);
             scope.spawn(move || {
                 loop {
                     let height = sealed_height(port);
                     seen().note(began.elapsed(), index, height);
-                    let is_keyless = height.is_none() || !has_keys(port);
-                    seen().keyless[index] = is_keyless;
+                    let found = port_at(port);
+                    seen().ports[index] = found;
                     thread::sleep(INTERVAL);
                 }
             });
@@ -51,7 +53,12 @@ pub(super) fn report(
                 }
                 found => found.unwrap_or(Report::VoteIsUndecided),
             };
-            if super::report(&finding).is_err() {
+            kept_down.note(now, seen().ports.as_chunks().0);
+            let has_room = match seen().is_outage(now, cluster.faults()) {
+                true => kept_down.leaves_pledges(now),
+                false => kept_down.leaves_votes(),
+            };
+            if [finding, Report::Crowded(!has_room)].iter().try_for_each(super::report).is_err() {
                 std::process::exit(0);
             }
             thread::sleep(INTERVAL / 2);
@@ -63,8 +70,8 @@ pub(super) fn report(
 struct Seen {
     /// What each port has shown at the last call.
     heights: Vec<Option<u64>>,
-    /// The ports of processes that follow the log and have no vote, as a candidate that stands in.
-    keyless: Vec<bool>,
+    /// What is at each. A candidate that stands in follows the log too, and has no vote.
+    ports: Vec<Port>,
     /// The highest that each has shown, and when it has last risen.
     highest: Vec<(Option<u64>, Option<Duration>)>,
     /// For each port: its first and last answer since a call has failed, or its own or the highest seal has risen.
@@ -79,7 +86,14 @@ impl Seen {
     fn new(sites: usize) -> Self {
         let (heights, highest) = (vec![None; 2 * sites], vec![(None, None); 2 * sites]);
         let (standing, rises) = (vec![None; 2 * sites], [(Duration::ZERO, 0)].into());
-        Self { heights, keyless: vec![false; 2 * sites], highest, standing, old_height: 0, rises }
+        Self {
+            heights,
+            ports: vec![Port::Voter; 2 * sites],
+            highest,
+            standing,
+            old_height: 0,
+            rises,
+        }
     }
 
     fn note(&mut self, now: Duration, port: usize, height: Option<u64>) {
@@ -139,7 +153,7 @@ impl Seen {
             self.rises.pop_front();
         }
         let is_new = |height: &Option<u64>| *height > Some(self.old_height);
-        let votes = |port: usize| is_new(&self.heights[port]) && !self.keyless[port];
+        let votes = |port: usize| is_new(&self.heights[port]) && self.ports[port] == Port::Voter;
         let voters = (0..self.heights.len() / 2).filter(|at| votes(2 * at) || votes(2 * at + 1));
         let voters = voters.count();
         match self.heights.chunks(2).filter(|ports| ports.iter().any(is_new)).count() {
@@ -172,7 +186,7 @@ mod tests {
         assert_eq!(finding(7, [9, 0, 11, 11, 11, 11]), Some(Report::VoteIsNeeded));
         assert_eq!(finding(8, [11; 6]), Some(Report::LogStands));
         assert_eq!(finding(9, [12; 6]), Some(Report::VoteIsSpare));
-        seen.keyless[..4].fill(true);
+        seen.ports[..4].fill(Port::Keyless);
         let beside_stand_ins = seen.finding(Duration::from_secs(9), 2, 5);
         assert_eq!(beside_stand_ins, Some(Report::VoteIsNeeded));
     }

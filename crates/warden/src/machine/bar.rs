@@ -22,6 +22,11 @@ impl Machine {
 
     /// A candidate that is not fresh by now could not be parked, and is barred too.
     pub(super) fn count_wasted_round(&mut self) {
+        if let Some(recovery) = self.recovery.as_mut().filter(|it| it.departure.log_moves.is_some())
+        {
+            recovery.departure.is_round_wasted = true;
+            return;
+        }
         let counts = self.vote == Vote::Spare && !self.cannot_start;
         let last = self
             .candidate

@@ -16,11 +16,13 @@
 //! | `recovery` | when a candidate is begun, given up or handed the site |
 //! | `suspension` | when the active replica is kept down for a candidate, and both for a scout |
 //! | `overdue`  | what is done about a recovery that takes too long |
+//! | `departure` | when it is the site's turn to restart or suspend its replica for that |
 //! | `bar`      | which incarnations stay down, when that has failed again and again |
 //! | `folders`  | what is deleted. Nothing else deletes anything |
 //! | `schedule` | when it is the site's turn |
 
 mod bar;
+mod departure;
 mod folders;
 mod overdue;
 mod recovery;
@@ -30,6 +32,7 @@ mod suspension;
 #[cfg(test)]
 mod tests;
 
+pub use departure::NOTICE;
 pub use folders::Folders;
 pub use overdue::MAX_PARKED;
 pub use recovery::{HANDOVER_TIMEOUT, MAX_NUMBER_JUMP, Reason};
@@ -50,17 +53,8 @@ pub struct Policy {
     pub stop_first: bool,
     /// How often the replica is replaced, if at all.
     pub refresh: Option<Duration>,
-    /// How much longer than site 1 it waits before it ends a serving replica. See [`Self::lag_of`].
+    /// For how long the cluster must have had room before the replica departs: [`Self::lag_of`].
     pub lag: Duration,
-}
-
-impl Policy {
-    /// A common cause, such as full disks, holds up the recoveries of all sites at once. The wardens
-    /// then act one after another. The gap lets a scout see that the site before has gone, and lets
-    /// that one count as absent in an outage before the next but one goes.
-    pub fn lag_of(site: septet_ledger::Site) -> Duration {
-        Duration::from_millis(1_500) * u32::from(site.saturating_sub(1))
-    }
 }
 
 /// Something that has happened. A number names an incarnation.
@@ -93,6 +87,8 @@ pub enum Event {
     RoundWasted,
     /// What a scout sees now of the other sites.
     Vote(Vote),
+    /// Whether a scout sees so many other replicas away for their recoveries that this one must stay.
+    Crowded(bool),
     /// A scout has seen no new seal for some seconds of a suspension.
     LogStands,
     /// The active replica's executable does not know the cluster's level, and its next one does.
@@ -250,8 +246,7 @@ pub struct Machine {
     is_stopped: bool,
     cannot_start: bool,
     vote: Vote,
-    /// How much longer a suspension must be called for, without a break, before it begins.
-    suspension_in: Duration,
+    is_crowded: bool,
     actions: Vec<Action>,
 }
 
@@ -271,7 +266,7 @@ impl Machine {
             is_stopped: true,
             cannot_start: false,
             vote: Vote::Undecided,
-            suspension_in: policy.lag,
+            is_crowded: false,
             actions: Vec::new(),
         }
     }
@@ -281,8 +276,8 @@ impl Machine {
         match event {
             Event::Elapsed(time) => {
                 self.replicas_mut().for_each(|replica| replica.elapse(time));
+                self.elapse_before_departure(time);
                 self.elapse_in_recovery(time);
-                self.elapse_before_suspension(time);
             }
             Event::Start => self.start(),
             Event::Stop => self.stop(),
@@ -291,6 +286,7 @@ impl Machine {
             Event::LogMoves { has_room } => self.on_log_moves(has_room),
             Event::RoundWasted => self.count_wasted_round(),
             Event::Vote(vote) => self.on_vote(vote),
+            Event::Crowded(is_crowded) => self.is_crowded = is_crowded,
             Event::LogStands => self.on_log_stands(),
             Event::Outdated => self.restart_active(),
             Event::LoadingTime(time) => self.set_loading_time(time),
@@ -300,6 +296,7 @@ impl Machine {
             Event::Report(number, report) => self.on_report(number, report),
             Event::Exited(number, exit) => self.on_exit(number, exit),
         }
+        self.depart_if_due();
         self.begin_candidate_if_due();
         self.enforce_bar();
         self.run_what_is_due();
@@ -312,7 +309,8 @@ impl Machine {
     pub fn timeout(&self) -> Option<Duration> {
         let of_replicas = self.replicas().filter_map(Replica::timeout);
         let of_recovery = self.recovery.iter().flat_map(Recovery::timeouts);
-        of_replicas.chain(of_recovery).filter(|time| !time.is_zero()).min()
+        let timeouts = of_replicas.chain(of_recovery).chain(self.departure_timeouts());
+        timeouts.filter(|time| !time.is_zero()).min()
     }
 
     /// The incarnation that is in the roster, as far as the warden knows.

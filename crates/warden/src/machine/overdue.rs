@@ -80,9 +80,7 @@ impl Machine {
         }
         self.quarantine_if_due();
         self.suspend_if_starved();
-        if !self.is_suspended() {
-            self.restart_active();
-        }
+        self.restart_overdue();
     }
 
     /// Rule: a replica that the cluster can do without gains no time by a slow loading, its own or
@@ -97,13 +95,25 @@ impl Machine {
         if let Some(new) = self.candidate.filter(|new| !new.replica.is_loaded()) {
             self.end(Action::Retire, new.replica.number);
         }
-        if !self.is_suspended() {
-            self.restart_active();
+        self.restart_overdue();
+    }
+
+    fn restart_overdue(&mut self) {
+        let (limit, is_suspended) =
+            (self.short_time_limit() + self.policy.lag, self.is_suspended());
+        match self.must_wait() {
+            _ if is_suspended => {}
+            Some(departure) => _ = departure.overdue_limit.get_or_insert(limit),
+            None => self.restart_active(),
         }
     }
 
+    fn short_time_limit(&self) -> Duration {
+        MIN_OVERDUE.max(self.bounded_period() / TURN_RATIO) + self.loading_time()
+    }
+
     pub(super) fn shorten_time_limit(&mut self) {
-        let limit = MIN_OVERDUE.max(self.bounded_period() / TURN_RATIO) + self.loading_time();
+        let limit = self.short_time_limit();
         self.recovery.iter_mut().for_each(|it| it.overdue_in = limit.min(it.overdue_in));
     }
 
@@ -111,6 +121,10 @@ impl Machine {
     /// in its files. A candidate that may have a ticket is parked, and so loses nothing.
     pub(super) fn on_log_moves(&mut self, has_room: bool) {
         if !self.is_overdue() || self.cannot_start {
+            return;
+        }
+        if let Some(departure) = self.must_wait() {
+            departure.log_moves = Some(has_room);
             return;
         }
         self.end_suspension();

@@ -6,6 +6,7 @@
 
 use super::{
     Action, Exit, Machine, Stage,
+    departure::Departure,
     folders::share_ports,
     replica::{MAX_EXITS, Replica, backoff},
     suspension::Quarantine,
@@ -88,6 +89,7 @@ pub(super) struct Recovery {
     /// How much longer the active replica is suspended. It stays zero until the recovery is overdue.
     pub suspension: Option<Duration>,
     pub quarantine: Quarantine,
+    pub departure: Departure,
     /// While its time limit is doubled: when the active replica has had another period.
     pub period_in: Option<Duration>,
     /// How often it has been overdue while a quorum of other sites sealed.
@@ -157,7 +159,7 @@ impl Machine {
 
     /// Begins a recovery, unless one is under way.
     pub(super) fn recover(&mut self, reason: Reason, why: &str) {
-        let overdue_in = self.overdue_after(0) + self.policy.lag;
+        let overdue_in = self.overdue_after(0);
         let recovery = self.recovery.get_or_insert_with(|| {
             info!("recovery begins: {why}");
             Recovery {
@@ -174,6 +176,7 @@ impl Machine {
                 handover_in: None,
                 suspension: None,
                 quarantine: Quarantine::Unused,
+                departure: Departure::default(),
                 period_in: None,
                 wasted_rounds: 0,
                 barred_up_to: None,
@@ -278,8 +281,7 @@ impl Machine {
         new.is_fresh = false;
         // If most sites are unfit, the zone is dark until their old replicas are back to pledge.
         let is_out = self.active.is_unfit && !self.active.is_coming();
-        let timeout =
-            if is_out { HANDOVER_TIMEOUT_IF_STOPPED } else { HANDOVER_TIMEOUT + self.policy.lag };
+        let timeout = if is_out { HANDOVER_TIMEOUT_IF_STOPPED } else { HANDOVER_TIMEOUT };
         recovery.handover_in.get_or_insert(timeout);
         self.actions.push(Action::Ticket(new.replica.number));
         if is_first {
@@ -510,15 +512,16 @@ impl Machine {
         }
     }
 
-    fn restart_active_once(&mut self) {
+    pub(super) fn restart_active_once(&mut self) {
         let is_spared = (self.cannot_start && self.active.is_coming()) || self.may_vote_be_needed();
         let Some(recovery) = self.recovery.as_mut().filter(|it| !it.has_restarted_active()) else {
             return;
         };
-        if is_spared {
-            recovery.handover_in = recovery.handover_in.map(|_| HANDOVER_TIMEOUT);
-        } else {
-            self.restart_active();
+        recovery.handover_in = recovery.handover_in.map(|_| HANDOVER_TIMEOUT);
+        match self.must_wait() {
+            _ if is_spared => {}
+            Some(departure) => departure.for_handover = true,
+            None => self.restart_active(),
         }
     }
 
@@ -532,6 +535,7 @@ impl Machine {
     pub(super) fn end_active(&mut self) {
         warn!("recovery is held up: incarnation {} is restarted", self.active.number);
         self.recovery.iter_mut().for_each(|recovery| recovery.handover_in = Some(Duration::ZERO));
+        self.set_departure(Departure::default());
         if let Some(new) = self.candidate.filter(|new| new.replica.is_loaded()) {
             self.serve(new.replica.number);
         }

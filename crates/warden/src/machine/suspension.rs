@@ -125,23 +125,17 @@ impl Machine {
     }
 
     pub(super) fn suspend_if_starved(&mut self) {
-        if self.calls_for_suspension() && self.suspension_in.is_zero() {
-            self.suspend_active_once();
+        if self.calls_for_suspension() {
+            match self.must_wait() {
+                Some(departure) => departure.for_starvation = true,
+                None => self.suspend_active_once(),
+            }
         }
     }
 
-    fn calls_for_suspension(&self) -> bool {
-        self.is_starved() && self.vote == Vote::Spare
-    }
-
-    /// Rule: sites whose votes all look spare at once do not all give them up at once.
-    pub(super) fn elapse_before_suspension(&mut self, time: Duration) {
-        if !self.calls_for_suspension() {
-            self.suspension_in = self.policy.lag;
-        } else if !self.suspension_in.is_zero() {
-            self.suspension_in = self.suspension_in.saturating_sub(time);
-            self.suspend_if_starved();
-        }
+    pub(super) fn calls_for_suspension(&self) -> bool {
+        let is_first = self.recovery.is_some_and(|it| it.suspension.is_none());
+        is_first && self.is_starved() && self.vote == Vote::Spare
     }
 
     pub(super) fn suspend_active_once(&mut self) {
@@ -158,6 +152,9 @@ impl Machine {
     /// nothing by that: as one of at most f faults, it cannot stop the log by its absence.
     pub(super) fn on_log_stands(&mut self) {
         self.lift_bar();
+        if let Some(Recovery { departure, .. }) = &mut self.recovery {
+            (departure.log_moves, departure.is_round_wasted) = (None, false);
+        }
         if self.is_suspended() {
             tracing::warn!(
                 "the log stands still, so incarnation {} runs again",

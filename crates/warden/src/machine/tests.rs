@@ -245,8 +245,8 @@ fn known_bug_774_a_slow_transfer_outlasts_the_period() {
     let mut site = Site::serving(POLICY);
     assert!(site.on(Event::Recover { cold: true }).contains(&begin(2, true)));
     assert_eq!(site.wait_s(59), []);
-    let begins = |action: &Action| matches!(action, Start { is_new: true, .. });
-    assert!(!site.wait_s(2).iter().any(begins), "its recovery begins anew");
+    assert_eq!(deletions(&site.wait_s(25)), [], "a restart keeps the checkpoint");
+    assert!(!site.on(LOG_MOVES).contains(&DeleteData(2)), "its recovery begins anew");
 }
 
 #[test]
@@ -866,17 +866,48 @@ fn at_most_two_sites_suspend_their_replicas_for_a_common_cause() {
     assert_eq!(had_their_turn.len(), 7);
 }
 
+/// Site 1, whose candidate has a ticket, and whose scout sees no room for a departure.
+fn crowded() -> Site {
+    let mut site = Site::serving(Policy { lag: Policy::lag_of(1), ..POLICY });
+    site.on(Event::Turn);
+    site.hear(2, &[Loaded, ActiveIs(1), Ready]);
+    site.on(Event::Crowded(true));
+    site
+}
+
 #[test]
-#[should_panic(expected = "too few are left to pledge")]
-fn known_bug_173_overdue_recoveries_of_a_large_zone_leave_three_replicas_running() {
-    let runs_on = |id: &u8| {
-        let mut site = Site::serving(Policy { lag: Policy::lag_of(*id), ..POLICY });
-        site.on(Event::Vote(Vote::Undecided));
-        site.on(Event::Recover { cold: false });
-        // Site 1 has loaded its zone again 10 s after its restart.
-        !site.wait_s(70).contains(&Retire(1))
-    };
-    assert!((1..=7).filter(runs_on).count() >= 3, "too few are left to pledge");
+fn other_sites_put_an_overdue_restart_off_only_for_a_limited_time() {
+    for flickers in [false, true] {
+        let mut site = crowded();
+        let restarts = |second: &u64| {
+            site.on(Event::Crowded(!flickers || second.is_multiple_of(2)));
+            site.wait_s(1).contains(&Retire(1))
+        };
+        assert_eq!((1..1000).find(restarts), Some(60 + 60 + 3));
+    }
+}
+
+#[test]
+fn a_suspension_that_waits_for_its_turn_is_not_escaped_by_an_exit() {
+    let mut site = crowded();
+    site.wait_s(60);
+    assert_eq!([site.on(LOG_MOVES), site.on(Event::RoundWasted)].concat(), []);
+    site.on(Event::Exited(1, Exit::Failed));
+    assert!(site.0.is_suspended() && site.0.active.run.is_none());
+    assert_eq!(site.0.recovery.unwrap().wasted_rounds, 1);
+}
+
+#[test]
+fn a_suspension_that_waits_for_its_turn_is_called_off_when_the_log_stands_still() {
+    for stands in [false, true] {
+        let mut site = crowded();
+        site.wait_s(60);
+        site.on(LOG_MOVES);
+        stands.then(|| site.on(Event::LogStands));
+        site.on(Event::Crowded(false));
+        assert!(site.0.gives_notice() && site.wait_s(3).contains(&Retire(1)));
+        assert_eq!((site.0.is_suspended(), site.0.gives_notice()), (!stands, false));
+    }
 }
 
 /// The other two survivors refuse meanwhile. A candidate has no key that they know.

@@ -84,6 +84,49 @@ fn survivors_answer_every_query_while_their_replicas_are_restarted() {
     load.audit(&cluster);
 }
 
+/// Bugs 166 and 173. The first replica to be restarted is paused, as if its zone took long to load.
+#[test]
+fn no_second_of_four_survivors_is_restarted_until_the_first_is_back() {
+    let cluster = small_cluster_with(["--refresh", "60s"]).start();
+    cluster.save("r1", "update add saved.quill. 3600 NS ns.example.");
+    for site in 1..=4 {
+        wait_until("it holds a lease", || status(&cluster, site).has_lease);
+    }
+    (5..=7).for_each(|site| cluster.stop(site));
+    for site in 1..=4 {
+        wait_until("it knows of the outage", || status(&cluster, site).is_in_outage);
+    }
+    let restarts = |site| cluster.log(site).matches("is restarted").count();
+    let before = [1, 2, 3, 4].map(|site| (site, restarts(site)));
+    let restarted =
+        || Vec::from_iter(before.iter().filter(|it| restarts(it.0) > it.1).map(|it| it.0));
+    // `replica.pid` names whichever process answers.
+    let active = |site| {
+        let (dir, number) = (cluster.site_dir(site), incarnation(&cluster, site));
+        let words = format!("{}\0--incarnation\0{number}\0", dir.display());
+        let command = |it: &Process| fs::read_to_string(format!("/proc/{}/cmdline", it.pid()));
+        cluster.processes().into_iter().find(|it| command(it).is_ok_and(|it| it.contains(&words)))
+    };
+    let old = [1, 2, 3, 4].map(|site| active(site).unwrap().pid());
+    wait_until("a replica is restarted", || !restarted().is_empty());
+    let (first, mut slow) = (restarted()[0], None);
+    wait_until("it has a new process", || {
+        slow = active(first).filter(|it| !old.contains(&it.pid()));
+        slow.is_some()
+    });
+    let slow = slow.unwrap();
+    slow.signal(Signal::SIGSTOP).unwrap();
+    let next = first % 4 + 1;
+    wait_until("the next recovery is overdue", || {
+        let problems = status(&cluster, next).problems;
+        problems.iter().any(|it| it.kind == septet_ledger::ProblemKind::RecoveryOverdue)
+    });
+    thread::sleep(septet_warden::machine::Policy::lag_of(7));
+    assert_eq!(restarted(), [first], "too few are left to pledge");
+    slow.signal(Signal::SIGCONT).unwrap();
+    wait_until("the next replica is restarted", || restarted().contains(&next));
+}
+
 fn small_cluster_with(args: [&str; 2]) -> Builder {
     Cluster::builder().zone(&Zone::new(200)).args(args)
 }
