@@ -518,7 +518,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 694](bug-694-tight-disks.md): on a tight disk, recoveries waited, looped or left the zone outside segments.
 - [Bug 695](bug-695-package-and-pin.md): the package took a site's folder, and a pinned program could not run.
 - [Bug 697](bug-697-repeated-list-and-old-limit.md): a corrected list was refused, and the brake's warning came back.
-- [Bug 698](bug-698-units-under-systemd.md): the units under a real systemd (open).
+- [Bug 698](bug-698-units-under-systemd.md): the units under a real systemd (mended, and never run).
 - [Bug 699](bug-699-early-update-bars-others.md): an update that was not valid yet barred its whole connection.
 - [Bug 759](bug-759-no-sandbox.md): without Landlock or seccomp, an intruder outlasted every recovery.
 - [Bug 761](bug-761-old-share-of-a-site-that-is-cut-off.md): a site that is cut off keeps its old share (open).

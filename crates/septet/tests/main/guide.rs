@@ -71,17 +71,31 @@ fn seven_empty_machines_come_to_a_ds_record_and_are_upgraded() {
     assert!(refused.contains("export_to"), "{refused}");
 }
 
+/// What `systemd-analyze verify` says of a shipped `unit`. At the level `debug` it lists all settings.
+fn analysis(unit: &str, log_level: &str) -> String {
+    let text = fs::read_to_string(repository().join("deploy").join(unit)).unwrap();
+    let here = |line: &str| match line.starts_with("Exec") {
+        true => line.replacen("septet", env!("CARGO_BIN_EXE_septet"), 1),
+        false => line.into(),
+    };
+    let machine = Machine::new();
+    machine.write(unit, &String::from_iter(text.split_inclusive('\n').map(here)));
+    machine.shell(&format!("SYSTEMD_LOG_LEVEL={log_level} systemd-analyze verify ./{unit} 2>&1"))
+}
+
 #[test]
 fn systemd_accepts_the_units() {
-    let machine = Machine::new();
     for unit in ["septet.service", "septet-guard.service", "septet-mirror.service"] {
-        let text = fs::read_to_string(repository().join("deploy").join(unit)).unwrap();
-        let here = |line: &str| match line.starts_with("Exec") {
-            true => line.replacen("septet", env!("CARGO_BIN_EXE_septet"), 1),
-            false => line.into(),
-        };
-        machine.write(unit, &String::from_iter(text.split_inclusive('\n').map(here)));
-        let complaints = machine.shell(&format!("systemd-analyze verify ./{unit} 2>&1"));
+        let complaints = analysis(unit, "info");
         assert!(!complaints.contains(unit), "{complaints}");
     }
+}
+
+/// Bug 698. Only the warden can do without a volume, and follow one that returns.
+#[test]
+fn systemd_neither_requires_nor_binds_a_volume_of_the_site() {
+    let settings = analysis("septet.service", "debug");
+    let uses = Vec::from_iter(settings.lines().filter(|it| it.contains("/var/lib/septet")));
+    assert!(matches!(uses[..], [only] if only.contains("site run --dir")), "{uses:?}");
+    assert!(settings.lines().any(|it| it.trim() == "ReadWritePaths: /var/lib"));
 }
