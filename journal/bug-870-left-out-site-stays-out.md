@@ -10,4 +10,7 @@
 
 **Tests.** septet: `a_replica_that_lacks_the_level_is_restarted_on_the_new_executable_for_its_successors_ticket` and `a_recovery_that_is_under_way_changes_to_the_executable_that_an_operator_asks_for`.
 
-**What remains.** A pin does not replace the warden. Under a warden of 0.1.0 both still happen, and the manual says to restart the service.
+**Under a warden of 0.1.0.** A pin does not replace the warden, so both still happened. But that warden takes a new pin for all its processes when the site is stopped and started.
+So `site recover` does that first, if the replica reports `unknown-level` and knows fewer levels than the command. Such a replica neither answers nor votes, and a liar gains only its own restart. If the command is killed in between, the site stays stopped.
+The guide now runs the new program's `site recover`. With that of 0.1.0, nothing of this release has a say, and the service must be restarted.
+`a_site_that_was_left_out_of_a_raise_is_started_anew_for_its_recovery` tests the command against a mock warden.

@@ -6,7 +6,6 @@
 
 use crate::roster;
 use anyhow::{Context, Result, bail};
-use septet_client::ReplicaEntry;
 use septet_ledger::{CannotVote, Phase, SealedPauses};
 use septet_warden::{Config, Folder, files::AsOwner, tether};
 use std::{fs, path::Path, process::Stdio};
@@ -18,19 +17,18 @@ const FORKED: &str = "forked";
 
 /// Fails unless the other sites are known to hold all that this one does.
 pub(super) fn ensure_covered(folder: &Folder) -> Result<()> {
-    let Config { id, http_listen: http, .. } = Config::load_or_last_good(folder)?;
-    let verdict =
-        match septet_client::status_of(&ReplicaEntry::remote(id, http.ip(), 0, http.port())) {
-            _ if folder.keeps_lost_history() => FORKED.into(),
-            Some(status) if status.cannot_vote == Some(CannotVote::Forked) => FORKED.into(),
-            Some(status) if status.state == Phase::Serving => COVERED.into(),
-            _ => {
-                let mut child = tether::command(Path::new("/proc/self/exe"));
-                child.args(["site", "compare", "--dir"]).arg(folder.path()).stderr(Stdio::null());
-                let output = child.output().context("cannot compare the site with its peers")?;
-                String::from_utf8_lossy(output.stdout.trim_ascii()).into_owned()
-            }
-        };
+    let config @ Config { id, .. } = Config::load_or_last_good(folder)?;
+    let verdict = match super::own_status(&config) {
+        _ if folder.keeps_lost_history() => FORKED.into(),
+        Some(status) if status.cannot_vote == Some(CannotVote::Forked) => FORKED.into(),
+        Some(status) if status.state == Phase::Serving => COVERED.into(),
+        _ => {
+            let mut child = tether::command(Path::new("/proc/self/exe"));
+            child.args(["site", "compare", "--dir"]).arg(folder.path()).stderr(Stdio::null());
+            let output = child.output().context("cannot compare the site with its peers")?;
+            String::from_utf8_lossy(output.stdout.trim_ascii()).into_owned()
+        }
+    };
     match &verdict[..] {
         COVERED => Ok(()),
         FORKED => bail!(

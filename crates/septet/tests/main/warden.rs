@@ -340,3 +340,41 @@ fn a_replica_that_lacks_the_level_is_restarted_on_the_new_executable_for_its_suc
     let log = machine.read("c/site-1/site.log");
     assert_eq!(log.matches("incarnation 1 is restarted").count(), 1, "{log}");
 }
+
+/// Bugs 870 and 871. The test plays a warden of 0.1.0 and the HTTP port of its replica.
+#[test]
+fn a_site_that_was_left_out_of_a_raise_is_started_anew_for_its_recovery() {
+    use septet_ledger::{Level, Problem, ProblemKind, Status};
+    use std::io::{BufRead, BufReader, Write};
+    use std::{net::TcpListener, os::unix::net::UnixListener, sync::mpsc, thread};
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    machine.up(&format!("--dir c --sites 4 --port {}", ports.base)).stop(Signal::SIGTERM);
+    let folder = septet_warden::Folder::new(machine.path("c/site-1"));
+    let http = septet_warden::Config::load(&folder).unwrap().http_listen;
+    let http = wait_for("the HTTP port", || TcpListener::bind(http).ok());
+    machine.shell("rm -f c/site-1/warden/control.sock");
+    let control = UnixListener::bind(machine.path("c/site-1/warden/control.sock")).unwrap();
+    let (heard, requests) = mpsc::channel();
+    thread::spawn(move || {
+        for mut call in control.incoming().flatten() {
+            heard.send(BufReader::new(&call).lines().next().unwrap().unwrap()).unwrap();
+            writeln!(call, "ok done").unwrap();
+        }
+    });
+    thread::spawn(move || {
+        for (mut call, kind) in
+            http.incoming().flatten().zip([ProblemKind::NoWitness, ProblemKind::UnknownLevel])
+        {
+            BufReader::new(&call).lines().map(Result::unwrap).find(String::is_empty);
+            let problems = vec![Problem { kind, text: String::new() }];
+            let status = Status { id: 1, max_level: Level::V7, problems, ..Status::default() };
+            let body = serde_json::to_string(&status).unwrap();
+            write!(call, "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+                .unwrap();
+        }
+    });
+    for expected in [&["recover"][..], &["stop", "start", "recover"]] {
+        machine.succeed("site recover 1 --dir c");
+        assert_eq!(Vec::from_iter(requests.try_iter()), expected);
+    }
+}
