@@ -63,3 +63,6 @@ The same holds for a step at the very moment of a power cut, which is [bug 27](b
 After a power cut of all sites, one clock was an hour ahead at the start and was then set right. Beside two silent sites none of 500 turns executed anything. Beside two liars the reckoned date ended an hour ahead, where only an order helps.
 No rule can do better. That site hears four others deny its date. Either two silent ones are hostile and its clock was wrong, or they are slow and share its date, and two of the four lie.
 It must vote in the one case, unless two hostile sites may stop updates for good whenever one clock has started ahead, and it must not in the other. A date that five sites share needs no such rule: once they can compare dates they can also make a block of it.
+
+**A review of the limit.** The first argument names a price, and does not show that no fix exists. If two sites' objection made the others wait for an order, nothing expired would take effect, and two liars could force that wait after three reboots (B14).
+That was not built, so this case is a known issue again. Only if the two honest sites are out of reach is there no fix: the other five then see what they see after a short stall beside two sites that are down.

@@ -18,4 +18,4 @@ piled up in five minutes. The sites served throughout, and all was well 1.9 s af
 **A second fix.** Views go on piling up by 580 a day, so that limit was reached after about two weeks, by arithmetic. Small blocks that the site has voted for now count as none. They are in its memory anyway, and the throttle bounds their rate.
 `nor_do_the_blocks_of_a_month` was an expected failure before. Each pass over them takes longer as they grow.
 
-**What is still open.** A pledge has a limit in bytes, which is reached if the small blocks change over 200,000 facts. Any one finalization ends that, and so does [the switch](../docs/runbooks/last-sites.md). No test shows it.
+**What is still open.** A pledge has a limit in bytes, which is reached if the small blocks change 200,000 to 400,000 facts, depending on their number. Any one finalization ends that, and so does [the switch](../docs/runbooks/last-sites.md). `known_bug_116_a_pledge_counts_however_many_small_blocks_it_lists` shows that such a pledge does not count.

@@ -21,3 +21,6 @@ and tried again, within its registrar's share.
 
 **An attempt to break it.** A reviewer who had not written the fix read it for a refusal that rests on the pool, and for two verdicts on one update, and found neither. A hostile leader can propose a crowded-out update again, and its
 registrar is charged for that. The debt in the fair queue is at most 100 ms, and that for large delegations ends when the bucket is empty, since the replay then waits too. The changed test of the pool is stricter than it was.
+
+**A review of the limit.** The argument shows only that 400 quotas of 512 MiB cannot all be honoured. But the pool is four quotas whatever the memory and however few the registrars, and the test has five.
+A default quota that is a share of a pool which the operators set could always be honoured. That was not built, so the bug is a known issue again.

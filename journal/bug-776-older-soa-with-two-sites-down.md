@@ -16,3 +16,5 @@ Found by a model that read the records of earlier checks. Run 7100 had 20 such d
 It was repeated with its seed and options, on three overloaded cores. Five sites were again paused for 27 s, and the outage ended 1.6 s after they woke. None of 194,613 serials broke the rule. Promises of time did fail.
 
 **Test.** `no_denial_has_an_older_soa_beside_two_sites_that_are_down_and_one_that_is_slow`. `older_soas_end_within_a_second_of_a_long_pause` plays the pause in the simulator, and needed no fix.
+
+**A review.** The scene that could be repeated is fixed, and has its test. But neither of the two runs that showed the bug was traced to a cause, and one clean repeat of a rare failure proves little. So the README lists both among the undiagnosed failures.

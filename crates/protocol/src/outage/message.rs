@@ -185,13 +185,42 @@ impl PledgeClient {
 
 #[cfg(test)]
 mod tests {
-    use super::{super::Position, *};
+    use super::{
+        super::{Change, Position},
+        *,
+    };
+    use septet_zone::{Fact, Revision};
+
+    /// Every honest site lists the same blocks, so none has the pledges for an outage.
+    #[test]
+    #[should_panic(expected = "no pledge counts")]
+    fn known_bug_116_a_pledge_counts_however_many_small_blocks_it_lists() {
+        let counts = |blocks: u64| {
+            let revision = Revision::exact(1);
+            let change =
+                |height| Change { height, revision, facts: vec![Fact::Records([0; 20]); 20] };
+            let doubts = Encoded::of(&Doubts {
+                position: Position { height: 0, revision, epoch: 0 },
+                roster: Vec::new(),
+                leaving: None,
+                has_lost_votes: false,
+                is_disk_confirmed: true,
+                changes: (1..=blocks).map(change).collect(),
+            });
+            let (giver, mut asker) = (SigningKey::from_bytes(&[1; 32]), PledgeClient::default());
+            let question = asker.question(giver.verifying_key().to_bytes(), 0, [0; 16]);
+            let answer = Some(doubts.pledge(&question, &giver));
+            matches!(asker.hear(&question, &[], answer, Duration::MAX), Word::Pledges(..))
+        };
+        assert!(counts(10_000), "the control");
+        assert!(counts(20_000), "no pledge counts");
+    }
 
     #[test]
     fn a_pledge_counts_only_from_its_giver_for_its_question_and_with_its_own_doubts() {
         let doubts = |height| {
             Encoded::of(&Doubts {
-                position: Position { height, revision: septet_zone::Revision::exact(1), epoch: 0 },
+                position: Position { height, revision: Revision::exact(1), epoch: 0 },
                 roster: Vec::new(),
                 leaving: None,
                 has_lost_votes: false,

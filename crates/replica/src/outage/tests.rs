@@ -483,10 +483,22 @@ fn a_replica_that_has_released_a_handover_and_stored_nothing_pledges_under_the_n
 /// The successor pledges only once it has that proof, and its predecessor no longer does.
 #[test]
 fn a_replica_that_has_released_a_handover_can_prove_it_after_a_power_cut() {
+    expect_proof_of_a_released_handover(true);
+}
+
+#[test]
+#[should_panic(expected = "it cannot prove the handover")]
+fn known_bug_461_so_can_one_that_has_only_fetched_it() {
+    expect_proof_of_a_released_handover(false);
+}
+
+fn expect_proof_of_a_released_handover(executes: bool) {
     let ((log, before), folder) = (handover_of(3), tempfile::tempdir().unwrap());
     let (block, replica) = (log.blocks.last().unwrap(), run_of_site_7(&log, folder.path()));
-    replica.finalizations.note(finalization(&before, block.block()));
-    assert!(releases(replica, &log, &before, Some(block)));
+    if executes {
+        replica.finalizations.note(finalization(&before, block.block()));
+    }
+    assert!(releases(replica, &log, &before, executes.then_some(block)));
     let (epoch, replica) = (block.block().epoch, run_of_site_7(&log, folder.path()));
     Runner::default().start(|ctx| async move {
         let replica = start_as(replica, &ctx, &before).await;
