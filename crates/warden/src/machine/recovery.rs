@@ -251,9 +251,13 @@ impl Machine {
         }
     }
 
+    /// Under `stop_first` a candidate takes the site's vote, so a routine one waits for a scout's finding.
     pub(super) fn begin_candidate_if_due(&mut self) {
         let is_due = |recovery: &Recovery| recovery.next_candidate_in.is_zero();
         let Some(recovery) = self.recovery.filter(is_due) else { return };
+        if self.stops_first() && recovery.reason == Reason::Turn && self.may_vote_be_needed() {
+            return;
+        }
         let Some(request) = self.request.take_if(|_| self.candidate.is_none()) else { return };
         let number = self.folders.add(recovery.floor, self.active.number);
         let is_cold = request.is_cold || recovery.distrusts_disk;
@@ -263,10 +267,14 @@ impl Machine {
         self.make_room();
     }
 
-    /// Under `stop_first`, the active replica stays down until the recovery meets a setback.
-    fn make_room(&mut self) {
+    /// Whether the active replica makes room for this recovery, as under `stop_first` until a setback.
+    pub fn stops_first(&self) -> bool {
         let goes_well = |it: Recovery| it.failures == 0 && !it.has_restarted_active();
-        if self.policy.stop_first && self.recovery.is_some_and(goes_well) {
+        self.policy.stop_first && self.recovery.is_some_and(goes_well)
+    }
+
+    fn make_room(&mut self) {
+        if self.stops_first() {
             self.end(Action::Retire, self.active.number);
             self.active.stay_down();
         }

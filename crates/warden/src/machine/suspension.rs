@@ -155,6 +155,11 @@ impl Machine {
         if let Some(Recovery { departure, .. }) = &mut self.recovery {
             (departure.log_moves, departure.is_round_wasted) = (None, false);
         }
+        if self.stops_first()
+            && !(self.active.is_coming() || self.active.is_unfit || self.is_stopped)
+        {
+            self.restart_active();
+        }
         if self.is_suspended() {
             tracing::warn!(
                 "the log stands still, so incarnation {} runs again",

@@ -360,6 +360,32 @@ fn without_memory_for_two_the_old_replica_returns_if_its_vote_is_missed() {
     assert_eq!(site.wait_s(5), [start(1, false), Alone(1)]);
 }
 
+/// Bug 1202.
+#[test]
+fn without_memory_for_two_a_turn_takes_no_needed_vote_until_it_is_overdue() {
+    for vote in [Vote::Undecided, Vote::Needed] {
+        let mut site = Site::serving(Policy { stop_first: true, ..POLICY });
+        site.on(Event::Vote(vote));
+        assert_eq!([site.on(Event::Turn), site.wait_s(59)].concat(), []);
+        let new = Start { number: 2, is_new: true, is_cold: false, serve: true };
+        for event in [Event::Vote(Vote::Spare), Event::Recover { cold: false }] {
+            assert_eq!(Site(site.0.clone()).on(event), [Retire(1), new]);
+        }
+        assert_eq!(site.wait_s(1), [Retire(1), start(1, true), begin(2, false), Alone(1)]);
+    }
+}
+
+/// Bug 1203.
+#[test]
+fn without_memory_for_two_the_old_replica_returns_when_the_log_stands_still() {
+    let mut site = Site::serving(Policy { stop_first: true, ..POLICY });
+    site.on(Event::Recover { cold: true });
+    site.hear(2, &[Fetching]);
+    assert_eq!(site.on(Event::LogStands), [start(1, false), Alone(1)]);
+    assert_eq!(site.on(Event::LogStands), []);
+    assert!(site.hear(1, &[Loaded]).contains(&Serve(1)));
+}
+
 #[test]
 fn without_memory_for_two_a_turn_that_fell_into_a_recovery_waits_for_the_next_slot() {
     let mut site = Site::serving(Policy { stop_first: true, ..POLICY });
