@@ -67,3 +67,6 @@ Looking first is not enough, since two wardens can look at the same moment. So a
 
 **Tests.** lab: `no_second_of_four_survivors_is_restarted_until_the_first_is_back` was seen to fail without the fix. septet: `scout::kept_down::together` runs four to seven machines with the scouts' rule, for 48 combinations of timers, loading times and delays.
 It succeeds the expected failure. warden: `other_sites_put_an_overdue_restart_off_only_for_a_limited_time`. Neither the model nor the simulator has a scout that reports a lack of room.
+
+**A gap in the simulator's checker.** Seed 35000000008 then failed P3. Of four sites, one was hostile and silent, and site 4's replica had been dead for 20 s. Its candidate now got the queries without a lag, and gave its older SOA, as the two sound sites did.
+The checker counted site 4 as absent for those two, and never for itself. It now does while a candidate answers and the replica has no process.

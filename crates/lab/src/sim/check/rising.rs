@@ -43,9 +43,14 @@ impl Rising {
         let is_well = |from, to| world.network.link(from, to, |link| link.is_well(now));
         let is_poisoned = world.warden(site).incarnation().is_poisoned.get();
         let is_mute = is_poisoned || may_be_mute(site, world);
+        // A candidate that answers asks its own site's replica, as it asks any other.
+        let lacks_replica = {
+            let warden = world.warden(site);
+            warden.answering().is_some() && warden.replica().is_none()
+        };
         let misses = |by: &Site| match *by == site {
             // A site that has lost data gives no pledge, not even to itself. A restart loses none.
-            true => is_poisoned || world.warden(site).is_damaged(),
+            true => is_poisoned || lacks_replica || world.warden(site).is_damaged(),
             false => is_mute || !is_well(*by, site) || !is_well(site, *by),
         };
         self.missed_at.extend(world.sites().filter(misses).map(|by| ((by, site), now)));
