@@ -9,6 +9,8 @@ An outage that began during a long cold recovery left the zone dark until `site 
 
 **Fix.** A routine turn begins its candidate only when the vote is spare or missed, or once the overdue replica has been restarted. The old replica returns when the log stands still. A scout watches from the start.
 
+The model then found a hostile candidate that stayed for two periods, since [a turn that falls into a recovery is left out](bug-612-sites-stop-together.md). If the recovery is overdue, such a turn now restarts a candidate that has the zone.
+
 **Cost.** A turn takes about 2 s longer. A thief that starves the scout, or has two silent sites beside it, stays until the recovery is overdue, as it does without `stop_first` (B18).
 After a standstill both processes run, as after any setback, and the machine may lack the memory. An operator's `site recover` still takes the vote at once.
 

@@ -204,6 +204,12 @@ impl Machine {
         } else if !self.keeps_to_its_slot() {
             // The candidate may be hostile already, and must not get a second period this way.
             self.request.get_or_insert_default();
+        } else if let Some(Candidate { replica, is_fresh, .. }) = self.candidate
+            && (replica.is_loaded() || !is_fresh)
+            && self.is_overdue()
+        {
+            // Nor must its process, if the turn is left out.
+            self.end(Action::Retire, replica.number);
         }
         if !self.is_overdue() {
             self.shorten_time_limit();
