@@ -587,6 +587,10 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1162](bug-1162-left-over-slots.md): left-over slots of a witness made sites unfit at their next upgrade.
 - Bugs [1180](bug-1180-end-epoch-below-level-8.md), [1181](bug-1181-obeyed-alone-and-stale.md), [1182](bug-1182-obeyed-alone-and-silent.md), [1183](bug-1183-end-epoch-lost-updates.md), [1184](bug-1184-no-detour-beside-idle-sites.md) and [1191](bug-1191-detours-darkened-guards.md): what was wrong with two fixes that were undone.
 - [Bug 1201](bug-1201-reboots-in-an-outage.md): slow reboots in an outage darken the survivors.
+- [Bug 1204](bug-1204-deleted-folder-taken-for-a-full-disk.md): a candidate took its deleted folder for a full disk.
+- [Bug 1205](bug-1205-restarts-after-deleted-folders.md): overdue restarts darkened the zone after all data folders were deleted.
+- [Bug 1206](bug-1206-log-end-overwritten.md): a second deletion overwrote the only copy of saved updates.
+- [Bug 1207](bug-1207-late-rejoin-after-deleted-folders.md): three deleted folders stopped updates for two periods.
 - [Bug 1230](bug-1230-digest-types-in-a-move.md): a move made the zone bogus if the DS records differed in their digests.
 - [Bug 1231](bug-1231-fresh-volume.md): `site check` passed a folder that the site could not write.
 - [Bug 1215](bug-1215-hung-reads-keep-the-lock.md), [1216](bug-1216-withdrawal-hangs-with-its-witness.md), [1217](bug-1217-new-volume-never-used.md) and [1317](bug-1317-other-mounts.md): a witness whose volume hangs.

@@ -218,6 +218,8 @@ pub enum Report {
     Crowded(bool),
     /// From a scout: it hears too few sites, and this machine has had no port or memory for a call.
     Obstructed,
+    /// From a scout: what a replica that has lost its votes could expect of a restart, if that is clear.
+    MayRejoin(Option<bool>),
     /// From a scout: no site has sealed a new version for some seconds.
     LogStands,
     /// From a scout: more than f sites have signed that a version has at least so many bytes.

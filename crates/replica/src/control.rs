@@ -31,6 +31,8 @@ impl Control for Requests {
                 (proposes && mempool.post(*ticket)).then_some(Reply::Noted)
             }
             Request::Mark(mark) => fitness::answer_mark(gate, keyring, mark, is_loading),
+            // Scouts count the voters by this reply.
+            Request::Size if gate.has_lost_its_vote() => None,
             Request::Size => Some(Reply::Size(mempool.ack_signer.sign_size()?.into())),
             Request::Pledge(question) => hooks
                 .pledge(&question)

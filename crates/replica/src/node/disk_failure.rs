@@ -50,13 +50,14 @@ impl Replica {
         });
         loop {
             self.publish_without_lease();
-            let has_lost_files = self.chain.stored.get().is_some() && store::is_gone(ctx).await;
+            let has_lost_files = self.has_lost_files(ctx).await;
             if has_lost_files && !std::mem::replace(&mut has_kept_log_end, true) {
                 self.keep_log_end();
             }
             let has_no_room_to_start =
                 self.chain.stored.get().is_none() && failure.is::<store::NoRoom>();
-            let (fault, kind, text) = if has_lost_files && self.chain.is_in_force() {
+            let is_of_use = self.chain.is_in_force() && self.chain.sealed.get().is_some();
+            let (fault, kind, text) = if has_lost_files && is_of_use {
                 let text = "its data folder is missing or empty, so its version is in memory only: \
                             do not stop it before a new incarnation has stored that";
                 (CannotVote::LostVersions, ProblemKind::DamagedFile, text.into())
@@ -82,6 +83,14 @@ impl Replica {
             transfers.get_or_insert_with(|| self.serve_transfers(ctx));
             following.get_or_insert_with(|| self.follow_in_memory(ctx));
             ctx.sleep(PROBE_INTERVAL).await;
+        }
+    }
+
+    /// One that has stored no image yet misses only the folder, without which no probe would pass.
+    async fn has_lost_files(&self, ctx: &impl Runtime) -> bool {
+        match self.chain.stored.get() {
+            Some(_) => store::is_gone(ctx).await,
+            None => self.folders.path.get().is_some_and(|it| matches!(it.try_exists(), Ok(false))),
         }
     }
 

@@ -1,6 +1,7 @@
 //! What a site's disk holds once its replica has stopped for good, for a rescue.
 
 use crate::{
+    files::{FileSystem as _, OsFiles},
     secrets::{self, Folder, Keyring},
     votes::{Scheme, StoredVotes, journal_of},
 };
@@ -46,17 +47,21 @@ pub(crate) struct LogEnd {
 #[derive(Default)]
 pub struct Notes {
     marks: Vec<(u64, Vec<u8>)>,
-    log_ends: Vec<(u64, Vec<u8>)>,
+    log_ends: Vec<Vec<u8>>,
 }
 
 impl Notes {
     /// For a process that is about to lose its access to `secrets_dir`.
     pub fn read(secrets_dir: &Path) -> Self {
-        let read = |name| {
-            let peek = |number| Some((number, Folder::peek(secrets_dir, number, name)?.to_vec()));
-            incarnations(secrets_dir).into_iter().flatten().filter_map(peek).collect()
-        };
-        Self { marks: read(secrets::MARK), log_ends: read(secrets::LOG_END) }
+        let mut notes = Self::default();
+        for number in incarnations(secrets_dir).into_iter().flatten() {
+            let peek = |name: &str| Some(Folder::peek(secrets_dir, number, name)?.to_vec());
+            notes.marks.extend(peek(secrets::MARK).map(|mark| (number, mark)));
+            let names = OsFiles.list(&secrets_dir.join(number.to_string())).unwrap_or_default();
+            let log_ends = names.iter().filter(|name| name.starts_with(secrets::LOG_END));
+            notes.log_ends.extend(log_ends.filter_map(|name| peek(name)));
+        }
+        notes
     }
 }
 
@@ -102,7 +107,7 @@ impl Remains {
                 .with_context(|| format!("cannot read {}", folder.display()))?;
         }
         let height = remains.version.as_ref().map_or(0, |version| version.height());
-        for end in notes.log_ends.iter().flat_map(|it| borsh::from_slice::<LogEnd>(&it.1)) {
+        for end in notes.log_ends.iter().flat_map(|it| borsh::from_slice::<LogEnd>(it)) {
             remains.blocks.extend(end.blocks);
             remains.certificates.extend(end.certificates);
             if height >= end.after_height {

@@ -41,6 +41,7 @@ const LINEUP: &str = "lineup";
 /// The finalization of the last handover that it has executed.
 const HANDOVER: &str = "handover";
 /// No secret either: the end of the log, if the data folder was deleted while the replica ran.
+/// Each further one has a number too.
 pub(crate) const LOG_END: &str = "log-end";
 
 /// Makes a new incarnation's keys under `secrets_dir`, and gives their public halves.
@@ -297,9 +298,12 @@ impl Keyring {
         Ok(shares)
     }
 
-    /// Stores what [`LOG_END`] holds.
+    /// Stores a [`LOG_END`]. Rule: it replaces none, since this process has not read the earlier ones.
     pub(crate) fn keep_log_end(&self, encoded: &[u8]) -> anyhow::Result<()> {
-        self.vault.write(LOG_END, encoded)
+        let taken = self.vault.list()?;
+        let mut names =
+            [LOG_END.into()].into_iter().chain((2..).map(|it| format!("{LOG_END}-{it}")));
+        self.vault.write(&names.find(|it| !taken.contains(it)).expect("few are taken"), encoded)
     }
 
     fn load_shares(&self, site: Site, period: &Period, is_stored: bool) -> anyhow::Result<Shares> {

@@ -171,6 +171,11 @@ impl VoteGate {
         self.has_lost_files.set(has_lost_files);
     }
 
+    /// Whether only a rejoin would let this incarnation vote again.
+    pub fn has_lost_its_vote(&self) -> bool {
+        self.has_lost_files.get() || self.rejoining.lock().is_waiting
+    }
+
     /// What the check of its disk has found so far.
     pub fn rejoining(&self) -> impl Deref<Target = Rejoining> {
         self.rejoining.lock()

@@ -58,7 +58,9 @@ pub(super) fn report(
                 true => kept_down.leaves_pledges(now),
                 false => kept_down.leaves_votes(),
             };
-            if [finding, Report::Crowded(!has_room)].iter().try_for_each(super::report).is_err() {
+            let may_rejoin = seen().may_rejoin(now, cluster.faults());
+            let reports = [Report::MayRejoin(may_rejoin), finding, Report::Crowded(!has_room)];
+            if reports.iter().try_for_each(super::report).is_err() {
                 std::process::exit(0);
             }
             thread::sleep(INTERVAL / 2);
@@ -127,10 +129,29 @@ impl Seen {
 
     /// The sites that have answered every call for so long, and until just now, with no new seal.
     fn standing_for(&self, time: Duration, now: Duration) -> usize {
-        let stands = |(first, last): &(Duration, Duration)| {
-            *first + time <= *last && now <= *last + super::REPLY_TIMEOUT + INTERVAL
-        };
-        self.standing.chunks(2).filter(|ports| ports.iter().flatten().any(stands)).count()
+        self.sites_with(|port| self.stands(port, time, now))
+    }
+
+    fn stands(&self, port: usize, time: Duration, now: Duration) -> bool {
+        self.standing[port].is_some_and(|(first, last)| {
+            first + time <= last && now <= last + super::REPLY_TIMEOUT + INTERVAL
+        })
+    }
+
+    fn sites_with(&self, port: impl Fn(usize) -> bool) -> usize {
+        (0..self.ports.len() / 2).filter(|site| port(2 * site) || port(2 * site + 1)).count()
+    }
+
+    /// True if 2f voters have long stood still, as a rejoin needs. False if fewer answer, and f sites
+    /// show only processes without a vote, which a thief cannot feign.
+    fn may_rejoin(&self, now: Duration, faults: usize) -> Option<bool> {
+        let votes = |port: usize| self.ports[port] == Port::Voter;
+        if self.sites_with(|it| votes(it) && self.stands(it, MISSED_AFTER, now)) >= 2 * faults {
+            return Some(true);
+        }
+        let voters = self.sites_with(votes);
+        let heard = self.sites_with(|it| votes(it) || self.ports[it] == Port::Keyless);
+        (voters < 2 * faults && heard >= voters + faults).then_some(false)
     }
 
     /// Whether so many sites stand still as serve an outage together with this one. A thief that
@@ -154,8 +175,7 @@ impl Seen {
         }
         let is_new = |height: &Option<u64>| *height > Some(self.old_height);
         let votes = |port: usize| is_new(&self.heights[port]) && self.ports[port] == Port::Voter;
-        let voters = (0..self.heights.len() / 2).filter(|at| votes(2 * at) || votes(2 * at + 1));
-        let voters = voters.count();
+        let voters = self.sites_with(votes);
         match self.heights.chunks(2).filter(|ports| ports.iter().any(is_new)).count() {
             _ if self.is_missed(now, quorum) => Some(Report::VoteIsMissed),
             _ if now >= STANDSTILL && self.rising(now) <= faults => Some(Report::LogStands),
@@ -258,6 +278,23 @@ mod tests {
         );
         assert_eq!(after(70..71, 4, 9), (Some(Report::VoteIsMissed), true));
         assert_eq!(after(71..72, 4, 10), (Some(Report::VoteIsNeeded), false));
+    }
+
+    /// Bugs 1205 and 1207.
+    #[test]
+    fn a_rejoin_takes_four_voters_and_hidden_sites_do_not_rule_it_out() {
+        let beside = |voters: usize, voteless: usize, seconds| {
+            let (mut seen, now) = (Seen::new(6), Duration::from_secs(seconds));
+            seen.ports.fill(Port::Unknown);
+            for site in 0..voters + voteless {
+                seen.ports[2 * site] = if site < voters { Port::Voter } else { Port::Keyless };
+                [Duration::ZERO, now].into_iter().for_each(|at| seen.note(at, 2 * site, Some(9)));
+            }
+            seen.may_rejoin(now, 2)
+        };
+        assert_eq!([beside(4, 2, 9), beside(4, 2, 10)], [None, Some(true)]);
+        assert_eq!([beside(3, 3, 10), beside(0, 2, 10)], [Some(false); 2]);
+        assert_eq!(beside(3, 1, 10), None);
     }
 
     #[test]

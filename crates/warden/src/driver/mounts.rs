@@ -132,7 +132,7 @@ impl Warden {
             Ok(())
         });
         match opened {
-            Ok(()) if self.has_only_copy() && !self.mounts.has_stand_in => self.go_on(),
+            Ok(()) if self.must_run_on() && !self.mounts.has_stand_in => self.go_on(),
             Err(error) if has_zone || !has_changed => self.mounts.set_obstacle(&error),
             _ => {
                 self.start_over("a folder has been moved or mounted again", !self.machine.is_down())

@@ -65,6 +65,43 @@ fn sites_with_witnesses_are_rescued_after_all_data_folders_were_deleted() {
     assert_renewal_has(&cluster, &shell, "last.quill.");
 }
 
+/// Bug 1206.
+#[test]
+fn a_second_deletion_after_a_restart_costs_a_rescue_nothing() {
+    let (mut cluster, shell) = cluster();
+    cluster.save("r1", &add("last"));
+    let all_log = |cluster: &Cluster, text: &str| {
+        wait_until(text, || cluster.sites().all(|site| cluster.log(site).contains(text)));
+    };
+    let delete = |cluster: &Cluster| {
+        cluster.sites().for_each(|site| cluster.pause(site));
+        run_script(&shell, "until rm -rf site-*/data/[12]; do :; done");
+        cluster.sites().for_each(|site| cluster.resume(site));
+    };
+    delete(&cluster);
+    all_log(&cluster, "ticket signed");
+    cluster.kill_all();
+    let wardens =
+        Vec::from_iter(cluster.sites().map(|it| shell.at(it).spawn("site run --dir $DIR")));
+    all_log(&cluster, "it waits to hear whether the others need its vote");
+    // Its warden ends the candidate then, which would otherwise race with the deletion.
+    for site in cluster.sites() {
+        let starts = || cluster.log(site).matches("started incarnation=2").count();
+        wait_until("the old replica has the sockets", || starts() >= 3);
+    }
+    delete(&cluster);
+    for site in cluster.sites() {
+        let is_new = |line: &str| line.contains("ticket signed") && !line.ends_with("=2");
+        wait_until("another candidate has a ticket", || cluster.log(site).lines().any(is_new));
+    }
+    drop(wardens);
+    at_both(&shell, WITHDRAW);
+    // The witnesses found the disks old at the restart, and have vouched for none since.
+    let printed = at_both(&shell, &format!("{SETTLE} --not-restored 1,2"));
+    assert!(!printed[0].contains("may lack"), "{printed:?}");
+    assert_renewal_has(&cluster, &shell, "last.quill.");
+}
+
 #[test]
 fn a_survivor_that_has_lost_its_site_key_takes_part_in_a_rescue() {
     let (mut cluster, shell) = cluster();

@@ -48,7 +48,7 @@ const MOVING_BLOCKS: u64 = 32;
 /// This replica's own part.
 #[derive(Default)]
 pub struct Rejoining {
-    pub(super) is_waiting: bool,
+    pub(in crate::vote_gate) is_waiting: bool,
     /// Its disk may have gone back, and it has yet to hear its peers and to fetch what they show.
     pub may_lack_saved_updates: bool,
     /// Unless this is empty, all that it may lack are the versions of these blocks, whose seals it has seen.
