@@ -17,10 +17,10 @@
 
 **Cost.** Up to 144 bytes more in each proof for a guard.
 
-**The report ended by itself.** A guard that had found a rollback served the other history once the evidence was gone: after 8 more pauses, or when machines that were restored with their clocks passed the lost height.
-A seal now counts as the other history's for as long as it agrees with one that is known to have forked. A restored cluster is known to have forked if its pauses say so, or if five sites lack a stored version and their seals go on for 10 s.
-`a_rollback_stays_reported_when_the_cluster_grows_past_the_lost_version` and `a_rollback_stays_reported_when_its_short_pause_has_left_the_list` were seen to fail.
-The cost (D31): if the first history is then put back, and no pause tells the two apart, the client needs `--accept-rollback` too. So it may if snapshots that are over 10 s apart were restored.
+**The report ended by itself.** A guard that had found a rollback served the other history after 8 more pauses. A seal now counts as the other history's for as long as it agrees with one whose pauses proved the fork.
+`a_rollback_stays_reported_when_its_short_pause_has_left_the_list` was seen to fail. The cost (D31): if the first history is put back, and pauses 8 times before the client looks, that needs `--accept-rollback` too.
+
+The report also ends when machines that were restored with their clocks pass the lost height (`known_bug_767_a_rollback_stays_reported_when_the_cluster_grows_past_the_lost_version`). A fix for that [was undone](bug-1315-dark-after-an-undone-restore.md).
 
 **What remains.** A client misses such a rollback if it first looks after 8 further short pauses, which hostile leaders can make. No list of bounded size holds every pause. Machines that are restored with their clocks leave no pause at all, so a client that comes late misses that too.
 Any block can then be the fork, and the sites would have to keep something of each for ever. Such a [log of all seals](rollback.md#options) was not built.

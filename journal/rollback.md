@@ -79,7 +79,7 @@ order. A guard passes on no marked answer below that version, whether or not eno
 - A hostile site can pass on consensus certificates of the other history, if both have the same epoch. They change no stored
   version, but [stop the log](bug-96-replayed-finalization.md).
 - A snapshot that, when it is restored, is younger than the limit. [Level 8 narrows that](bug-767-young-snapshot.md).
-- Machines that are restored with their clocks, if those are set right only after the cluster has passed the client's height, and the client [was not watching](bug-767-young-snapshot.md).
+- Machines that are restored with their clocks, if those are set right only after the cluster has passed the client's height.
 - A client that has only seen versions from before the snapshot, or from after the restore.
 - A guard with `--serve-stale` that has never seen the cluster can be handed a higher seal of the lost history before three sites have answered.
   It then follows that seal's roster until the cluster has grown past it, or the guard is restarted.

@@ -31,10 +31,6 @@ use std::{
 /// The file starts with a hash of the rest. Its context also names the format.
 const CHECKSUM_CONTEXT: &str = "septet remembered seal 2";
 
-/// Restored sites have gone on sealing if their seal's date rises by this. Snapshots that were taken
-/// together differ by less.
-const GONE_ON_MS: u64 = 10_000;
-
 /// What a client remembers of one cluster, and what each site has shown it last.
 pub struct RollbackDetector {
     threshold: usize,
@@ -72,9 +68,6 @@ struct State {
 struct Memory {
     newest: Option<SealedPauses>,
     /// The highest version of that history that a quorum of sites has shown.
-    ///
-    /// It is one above `newest` once sites that lacked it have gone on. Programs of 0.1.0 may share the
-    /// file, and would discard it for a field of its own.
     stored_height: u64,
     /// The seal that the sites showed at a rollback. Accepting it makes it the newest.
     rival: Option<SealedPauses>,
@@ -297,7 +290,11 @@ impl State {
             let sites = sites.into_keys().copied().collect();
             *rollback =
                 Some(Rollback { lost_height, lost_serial, lost_time_s: claim.time_s(), sites });
-            memory.note_rival(&newest, rival);
+            // One seal from after the fork stands for the whole of the other history.
+            let stands = |it: &SealedPauses| it.agrees_with(&rival) && !it.agrees_with(&newest);
+            if !memory.rival.as_ref().is_some_and(stands) {
+                memory.rival = Some(rival);
+            }
             return;
         }
         let mut ranked: Vec<_> = same.into_iter().collect();
@@ -337,27 +334,9 @@ impl Memory {
     /// Whether `sealed` may be of the remembered history, and not of one that has forked from it.
     fn has(&self, sealed: &SealedPauses) -> bool {
         let Some(newest) = &self.newest else { return false };
-        let has_forked =
-            |it: &&SealedPauses| self.stored_height > newest.height() || !it.agrees_with(newest);
+        let has_forked = |it: &&SealedPauses| !it.agrees_with(newest);
         newest.agrees_with(sealed)
             && !self.rival.as_ref().filter(has_forked).is_some_and(|it| it.agrees_with(sealed))
-    }
-
-    /// Takes the seal of the sites that lack `newest`.
-    fn note_rival(&mut self, newest: &SealedPauses, rival: SealedPauses) {
-        match self.rival.as_ref().filter(|it| it.agrees_with(&rival)) {
-            // One seal from after the fork stands for the whole of the other history.
-            Some(first) if !first.agrees_with(newest) => return,
-            // Machines that are restored with their clocks go on without a pause.
-            Some(first) if rival.agrees_with(newest) && self.stored_height <= newest.height() => {
-                if rival.seal.claim.time_ms < first.seal.claim.time_ms + GONE_ON_MS {
-                    return;
-                }
-                self.stored_height = newest.height() + 1;
-            }
-            _ => {}
-        }
-        self.rival = Some(rival);
     }
 
     /// Rule: programs share the file, so a seal in it gives way only to one that goes on from it, unless
