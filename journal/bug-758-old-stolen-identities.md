@@ -26,6 +26,8 @@ So the thief must have held both replicas at once, which is [bug 9](bug-09-stale
 When that is 30 s old, the mirror sends a nonce, and the replica has its warden sign that with the site key. One signature covers all mirrors that wait. It has the form of a warrant, so a warden of 0.1.0 makes it too.
 Seals alone would have darkened mirrors in every outage, and nonces alone whenever the token fails.
 
+A replaced identity is heeded until its successor replies, which the thief can prevent. At first later seals prolonged that too, as a model found by reading. It now keeps only the evidence from when it was named (`new_seals_do_not_prolong_an_identity_that_they_have_replaced`).
+
 The links to mirrors call this protocol 8. A mirror makes no exception for a replica of 0.1.0, since a thief could pose as one.
 
 **Test.** `an_identity_counts_only_while_a_recent_seal_or_the_site_key_vouches_for_it`. The simulator's mirrors know no date, so all their runs depend on the nonces.

@@ -83,7 +83,7 @@ struct Linked {
     takes_challenges: bool,
     /// An open one, and when it was made.
     challenge: Option<(Challenge, Duration)>,
-    /// That of its last response.
+    /// What counts unless the roster names it: that of the last roster that did, or of its own response.
     recency: Recency,
     session: Session,
     /// Its view has changed since the journal last saw its versions.
@@ -105,11 +105,12 @@ impl State {
 
     /// None if no evidence would make it count.
     fn recency_of(&self, linked: &Linked) -> Option<Recency> {
-        let is_named = |it: &Linked| self.voices.heeds(it.identity);
-        match is_named(linked) {
-            true => Some(self.recency),
-            false => (!self.sessions.iter().flatten().any(is_named)).then_some(linked.recency),
+        if self.voices.names(linked.identity) {
+            return Some(self.recency);
         }
+        let has_voice = |it: &Linked| self.voices.heeds(it.identity);
+        (has_voice(linked) || !self.sessions.iter().flatten().any(has_voice))
+            .then_some(linked.recency)
     }
 
     /// Makes one for the link at `port`, if that is due.
@@ -423,7 +424,7 @@ impl Mirror {
                     && state.voices.is_genuine(&response, &linked.identity)
             });
             let (_, made_at) = open.context("the site key has not signed its response")?;
-            match state.voices.heeds(linked.identity) {
+            match state.voices.names(linked.identity) {
                 true => state.recency.renew(made_at, Duration::ZERO),
                 false => linked.recency.renew(made_at, Duration::ZERO),
             }
@@ -455,13 +456,16 @@ impl Mirror {
 
     /// Takes the newest seals of the link at `port` as evidence, if they have the mirror's roster.
     fn note_seals(&self, State { voices, recency, sessions, .. }: &mut State, port: usize) {
-        let (Some(linked), Some(roster)) = (&sessions[port], voices.roster()) else { return };
+        let (Some(linked), Some(roster)) = (&mut sessions[port], voices.roster()) else { return };
         let newest = linked.session.newest_sealed().map(|it| &it.snapshot.seal().claim);
         let is_alike = |it: &&Claim| it.roster == roster.summary.seal.claim.roster;
         for claim in newest.into_iter().chain([&linked.roster.summary.seal.claim]).filter(is_alike)
         {
             let age = Duration::from_millis(claim.time_ms.abs_diff(self.node.date_ms()));
             recency.renew(self.node.meter.now(), age);
+        }
+        if voices.names(linked.identity) {
+            linked.recency = *recency;
         }
     }
 

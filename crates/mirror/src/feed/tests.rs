@@ -255,6 +255,25 @@ fn an_identity_counts_only_while_a_recent_seal_or_the_site_key_vouches_for_it() 
     });
 }
 
+/// Bug 758. The thief keeps only the successor from the mirror.
+#[test]
+fn new_seals_do_not_prolong_an_identity_that_they_have_replaced() {
+    with_site(1, async |mut site| {
+        let mirror = site.mirror(1).await;
+        site.log.log_keys(1..=7);
+        site.log.open_refresh(1);
+        site.log.finish_resharing();
+        let mut serves = Vec::new();
+        for _ in 0..3 {
+            site.follower.adopt(&Arc::new(site.log.versions.last().unwrap().0.clone()));
+            site.pass(120, None).await;
+            site.log.idle(120_000);
+            serves.push(mirror.serves());
+        }
+        assert_eq!(serves, [true, true, false]);
+    });
+}
+
 /// Bug 652.
 #[test]
 fn a_mirror_follows_restored_sites_that_are_too_few_to_seal() {

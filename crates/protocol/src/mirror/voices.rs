@@ -89,9 +89,13 @@ impl Voices {
     /// Rule: another site's word would give a hostile site a second voice. An incarnation that has
     /// been replaced may be hostile too, and counts only until its successor replies.
     pub fn heeds(&self, identity: Identity) -> bool {
+        self.names(identity) || self.last_heard == Some(identity)
+    }
+
+    /// Whether the latest roster names `identity`, or a warrant that holds under it does.
+    pub fn names(&self, identity: Identity) -> bool {
         let is_named = |it: &Named| it.in_force == identity || it.candidate == Some(identity);
         self.newest.as_ref().is_some_and(is_named)
-            || self.last_heard == Some(identity)
             || self.warrants.iter().flatten().any(|it| it.key == identity)
     }
 }
