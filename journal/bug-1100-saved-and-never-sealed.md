@@ -25,4 +25,6 @@ A seal covers the records' signatures. Sites 1 and 2 never got those, and so cou
 Only those two answered, which is too few for a guard, so guards failed the whole zone. Without the fix, four sites answer for all unchanged names.
 Nor did the fix help beside two sites that are heard and do not sign (bug 1184).
 
+**What is left to try.** Passing finished signatures on would avoid bug 1191, since none is finished unless three sites hear five. But sites 1 and 2 would again refuse all queries, and a guard would depend on all of the other three. It also takes a new message between sites.
+
 **Test.** `known_bug_1100_seals_go_on_beside_two_faults_and_a_cut_link`, in the simulator.

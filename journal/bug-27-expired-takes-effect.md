@@ -72,3 +72,6 @@ The command, the guard and the documents now say what is true: until T the log t
 The units were ordered after `time-sync.target`. That waits for nothing on most machines, and where `systemd-time-wait-sync` is enabled it waits without a limit, though the time servers' names may be in this very zone.
 They now run `septet wait-for-clock` first, which asks the kernel whether any time daemon has set the clock, for a minute at most. Only the first start in a boot waits, or a machine without a time server would be down for a minute at each restart of its warden.
 The units were checked with `systemd-analyze verify`, and not booted.
+
+**A longer wait is no fix.** Take five sites whose time server does not answer after a power cut. In one run the cut lasted two hours and their clocks are right. In another it lasted three, and they are an hour behind.
+Disks, clocks, uptimes and messages are the same, if someone replays an update that was signed an hour ago. P5 demands that the first run save it within 2 s, so the second saves it too.

@@ -11,6 +11,7 @@
 
 **Cost.** Orders that await submission at the raise must be proposed again, apart from `freeze` and [`thaw`](bug-1300-old-thaw-refused.md). For a week, `--unchecked` needs the new release.
 
-**What cannot be had.** An unchecked order is approved to replace a state that does not exist yet. Let `unlock` be prepared, and `lock`, `unlock` and `lock` follow. Its bytes are the same whether it was meant for the first lock or the second, and for the second it must take effect.
+**What remains.** An unchecked order is approved to replace a state that does not exist yet. Let `unlock` be prepared, and `lock`, `unlock` and `lock` follow. Its bytes do not say for which lock it was meant. The same holds for a `thaw` without a condition.
+Such an order could name the one that it is to undo. That was not tried.
 
-**Tests.** `an_order_that_was_checked_before_the_raise_undoes_no_later_one` was the expected failure. `known_bug_777_an_unchecked_order_undoes_only_the_one_that_it_was_meant_for` shows the limit.
+**Tests.** `an_order_that_was_checked_before_the_raise_undoes_no_later_one` was the expected failure. `known_bug_777_an_unchecked_order_undoes_only_the_one_that_it_was_meant_for` shows the rest.
