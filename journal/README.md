@@ -564,6 +564,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 777](bug-777-unbound-orders.md): an order from before the raise to level 8 undid a newer change.
 - [Bug 1300](bug-1300-old-thaw-refused.md): for a week after the raise, the program of 0.1.0 could freeze and not thaw.
 - [Bug 1315](bug-1315-dark-after-an-undone-restore.md): guards stayed dark after a restore had been undone.
+- [Bug 1280](bug-1280-dark-with-clocks-ahead.md): clocks that come back far ahead from a reboot darken the zone for validators (open).
 - [Bug 778](bug-778-unsigned-replies.md): previews, histories and the status could be forged on the path (partly open).
 - [Bug 1000](bug-1000-names-below-a-stray-cut.md): one stray NS line made `sync` delete all names below it.
 - [Bug 1001](bug-1001-swallowed-records.md): a bad DS swallowed other names' records, and `sync` deleted those.

@@ -30,4 +30,4 @@ Now it refuses in both runs. It goes by any date ahead that its uptime does not 
 `after_a_long_stop_no_expired_signature_is_sent_while_the_date_awaits_confirmation` was the expected failure. `a_date_far_ahead_makes_signatures_expire_only_after_a_reboot_and_confirms_no_date` has the rest.
 A first attempt ignored the uptime while the log had a jump of the date pending. A step of the clocks and a mere restart then darkened all sites.
 
-The cost (B16): if most clocks come back from a reboot a week or more ahead, queries with DO get SERVFAIL until they are set right. A process that stands in hears no peer's date, so its own clock is enough for that.
+The cost (B16) is [bug 1280](bug-1280-dark-with-clocks-ahead.md): if most clocks come back from a reboot a week or more ahead, queries with DO get SERVFAIL until they are set right. A process that stands in hears no peer's date, so its own clock is enough for that.

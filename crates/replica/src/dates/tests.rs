@@ -151,6 +151,14 @@ fn a_date_far_ahead_makes_signatures_expire_only_after_a_reboot_and_confirms_no_
     assert_eq!([0, 1].map(days_believed), [0, 30]);
 }
 
+/// No time has passed. The site sees just what it does in the next test.
+#[test]
+#[should_panic(expected = "a wrong date darkens the zone")]
+fn known_bug_1280_clocks_that_come_back_ahead_from_a_reboot_withhold_no_signature() {
+    let (replica, sealed_s) = after_a_stop(30 * DAY_MS);
+    assert_eq!(replica.dates.expiry_time_s(), Some(sealed_s), "a wrong date darkens the zone");
+}
+
 /// Bug 60.
 #[test]
 fn after_a_long_stop_no_expired_signature_is_sent_while_the_date_awaits_confirmation() {
