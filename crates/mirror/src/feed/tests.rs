@@ -265,7 +265,10 @@ fn new_seals_do_not_prolong_an_identity_that_they_have_replaced() {
         site.log.finish_resharing();
         let mut serves = Vec::new();
         for _ in 0..3 {
-            site.follower.adopt(&Arc::new(site.log.versions.last().unwrap().0.clone()));
+            let version = Arc::new(site.log.versions.last().unwrap().0.clone());
+            site.follower.adopt(&version);
+            let exposed = served(&site.log.cluster, &version);
+            site.feed.exposed.publish(View { exposed, ..site.view.clone() });
             site.pass(120, None).await;
             site.log.idle(120_000);
             serves.push(mirror.serves());
