@@ -11,7 +11,7 @@ use std::{
     fs::{File, OpenOptions},
     io::{self, Read},
     os::unix::fs::{FileExt, OpenOptionsExt},
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
@@ -56,23 +56,32 @@ impl Stored {
 }
 
 /// The file, which a process can still write once it is confined.
-pub struct Keeper(File);
+pub struct Keeper {
+    folder: PathBuf,
+    file: Option<File>,
+}
 
 impl Keeper {
-    /// Makes it, if `folder` has none.
-    pub fn open(folder: &Path) -> io::Result<Self> {
+    /// Makes it, if `folder` has none. If that fails, it is tried again once there is a seal to store.
+    pub fn open(folder: &Path) -> Self {
+        let warn =
+            |error: &_| tracing::warn!("cannot open {FILE} in {}: {error}", folder.display());
+        Self { folder: folder.into(), file: Self::make(folder).inspect_err(warn).ok() }
+    }
+
+    fn make(folder: &Path) -> io::Result<File> {
         let file = open(folder, File::options().write(true).create(true))?;
         let length = file.metadata()?.len();
         if let Some(rest @ [_, ..]) = [0; FILE_BYTES].get(length as usize..) {
             file.write_all_at(rest, length)?;
             File::open(folder)?.sync_all()?;
         }
-        Ok(Self(file))
+        Ok(file)
     }
 
     /// Stores what `transfers` hears, on a thread of its own, since the refusals must not wait for a
     /// disk. The result tells whether all of that is on disk.
-    pub fn start(self, transfers: &Transfers) -> io::Result<impl Fn() -> bool + use<>> {
+    pub fn start(mut self, transfers: &Transfers) -> io::Result<impl Fn() -> bool + use<>> {
         let ((sender, heard), waiting) = (mpsc::channel(), Arc::new(AtomicUsize::new(0)));
         let [added, done] = [waiting.clone(), waiting.clone()];
         thread::Builder::new().name(FILE.into()).spawn(move || {
@@ -90,14 +99,18 @@ impl Keeper {
         Ok(move || waiting.load(SeqCst) == 0)
     }
 
-    fn store(&self, Seals { successor, heard: [_, renewal], .. }: &Seals) -> io::Result<()> {
+    fn store(&mut self, Seals { successor, heard: [_, renewal], .. }: &Seals) -> io::Result<()> {
+        let file = match &mut self.file {
+            Some(file) => file,
+            closed => closed.insert(Self::make(&self.folder)?),
+        };
         if let Some(seal) = successor {
-            self.0.write_all_at(&borsh::to_vec(seal)?, 0)?;
+            file.write_all_at(&borsh::to_vec(seal)?, 0)?;
         }
         if let Some(proof) = renewal {
-            self.0.write_all_at(&borsh::to_vec(proof)?, RENEWAL_AT as u64)?;
+            file.write_all_at(&borsh::to_vec(proof)?, RENEWAL_AT as u64)?;
         }
-        self.0.sync_all()
+        file.sync_all()
     }
 }
 
@@ -122,13 +135,13 @@ mod tests {
             run.proven(&own, own.seal().claim.revision()).supersedes(Position::of(&own, 0))
         };
         let first = start();
-        let is_stored = Keeper::open(folder.path()).unwrap().start(&first).unwrap();
+        let is_stored = Keeper::open(folder.path()).start(&first).unwrap();
         assert_eq!(verdict(&start()), None);
         first.hear_seals(hears);
         while !is_stored() {
             thread::sleep(Duration::from_millis(10));
         }
-        Keeper::open(folder.path()).unwrap();
+        Keeper::open(folder.path());
         [first, start()].map(|it| verdict(&it))
     }
 
@@ -154,16 +167,22 @@ mod tests {
     }
 
     #[test]
-    fn a_seal_that_the_disk_has_not_taken_does_not_pass_for_stored() {
+    fn a_seal_passes_for_stored_only_once_the_disk_has_taken_it() {
         let (Replica { follower, .. }, mut log) = (Replica::for_test(0), Log::serving(1, 0));
         follower.adopt(&log.versions.last().unwrap().0.clone().into());
-        let read_only = Keeper(File::open("/dev/null").unwrap());
-        let is_stored = read_only.start(&follower.transfers).unwrap();
+        let parent = tempfile::tempdir().unwrap();
+        let folder = parent.path().join("missing");
+        let is_stored = Keeper::open(&folder).start(&follower.transfers).unwrap();
         assert!(is_stored());
         log.time_ms += 3_600_000;
         let own = PausesProof::of(&log.renewal());
         follower.transfers.hear_seals(Seals { own, ..Seals::default() });
         thread::sleep(2 * RETRY_INTERVAL);
         assert!(!is_stored());
+        std::fs::create_dir(&folder).unwrap();
+        while !is_stored() {
+            thread::sleep(RETRY_INTERVAL);
+        }
+        assert!(Stored::read(&folder).seals().heard[1].as_ref().unwrap().claimed_height() > 0);
     }
 }

@@ -119,9 +119,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     standby.follower.transfers.tell_of_moves(&moved);
     standby.follower.transfers.ask_predecessors(predecessors);
     stored_seals.iter().for_each(|it| standby.follower.transfers.recall_seals(it.seals()));
-    if let Err(error) = keeper.and_then(|it| it.start(&standby.follower.transfers)) {
-        warn!("cannot write rescue/superseded, so a restart would forget a new cluster: {error}");
-    }
+    let _is_stored = keeper.start(&standby.follower.transfers)?;
     let has_not_dealt = || survivor.has_dealt().is_ok_and(|has_dealt| !has_dealt);
     match has_not_dealt() {
         true => standby.confirm_no_successor(),
