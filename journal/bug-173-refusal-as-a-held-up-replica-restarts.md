@@ -70,3 +70,5 @@ It succeeds the expected failure. warden: `other_sites_put_an_overdue_restart_of
 
 **A gap in the simulator's checker.** Seed 35000000008 then failed P3. Of four sites, one was hostile and silent, and site 4's replica had been dead for 20 s. Its candidate now got the queries without a lag, and gave its older SOA, as the two sound sites did.
 The checker counted site 4 as absent for those two, and never for itself. It now does while a candidate answers and the replica has no process.
+
+**What remains.** A scout that hears nobody reports room, or a thief could stay by blinding it. With five clusters on three cores, replies took over the scout's 2 s, two restarts overlapped, and the lab's test failed. The sites were refusing queries before that, as in [bug 70](bug-70-dark-under-overload.md).
