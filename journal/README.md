@@ -638,4 +638,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1218](bug-1218-new-machine-cannot-withdraw.md): a new machine that had its share could not take part in a rescue.
 - [Bug 1219](bug-1219-told-to-serve-backs-others.md): a withdrawn site with `serve_stale` made others deny saved names.
 - [Bug 1316](bug-1316-nothing-found-and-nothing-said.md): a second founding that found nothing of the first did not say so.
-- [Bug 1202](bug-1202-stop-first-takes-a-needed-vote.md): `stop_first` took a replica that the cluster needed. Also bug 1203.
+- [Bug 1202](bug-1202-stop-first-takes-a-needed-vote.md): `stop_first` took a replica that the cluster needed. Also bugs 1203 and 1330.

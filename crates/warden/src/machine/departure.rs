@@ -31,6 +31,8 @@ pub(super) struct Departure {
     pub for_handover: bool,
     /// The replica may be starving its candidates.
     pub for_starvation: bool,
+    /// A routine candidate is due under `stop_first`.
+    pub for_memory: bool,
     /// The recovery is overdue, and the restart waits for this much longer at most.
     pub overdue_limit: Option<Duration>,
     /// What [`Event::LogMoves`](super::Event::LogMoves) has said of the room on the disk.
@@ -45,6 +47,7 @@ impl Departure {
     fn is_wanted(&self) -> bool {
         self.for_handover
             || self.for_starvation
+            || self.for_memory
             || self.overdue_limit.is_some()
             || self.log_moves.is_some()
     }
@@ -92,6 +95,7 @@ impl Machine {
     pub(super) fn depart_if_due(&mut self) {
         let Some(mut due) = self.wanted() else { return };
         due.for_starvation &= self.calls_for_suspension();
+        due.for_memory &= self.is_about_to_stop_for_turn() && !self.may_vote_be_needed();
         // A process that has ended by itself needs no restart. It escapes no suspension that way.
         if !self.active.is_loaded() {
             (due.for_handover, due.overdue_limit) = (false, None);
@@ -119,6 +123,9 @@ impl Machine {
         }
         if self.wanted().is_some_and(|it| it.for_handover) {
             self.restart_active_once();
+        }
+        if self.wanted().is_some_and(|it| it.for_memory) {
+            self.begin_candidate_if_due();
         }
         self.set_departure(Departure::default());
     }

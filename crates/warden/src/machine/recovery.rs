@@ -257,12 +257,19 @@ impl Machine {
         }
     }
 
-    /// Under `stop_first` a candidate takes the site's vote, so a routine one waits for a scout's finding.
+    /// Under `stop_first` a candidate takes the site's vote, so a routine one waits for a scout's finding,
+    /// and then for the site's turn to depart.
     pub(super) fn begin_candidate_if_due(&mut self) {
         let is_due = |recovery: &Recovery| recovery.next_candidate_in.is_zero();
         let Some(recovery) = self.recovery.filter(is_due) else { return };
-        if self.stops_first() && recovery.reason == Reason::Turn && self.may_vote_be_needed() {
-            return;
+        if self.is_about_to_stop_for_turn() {
+            if self.may_vote_be_needed() {
+                return;
+            }
+            if let Some(departure) = self.must_wait() {
+                departure.for_memory = true;
+                return;
+            }
         }
         let Some(request) = self.request.take_if(|_| self.candidate.is_none()) else { return };
         let number = self.folders.add(recovery.floor, self.active.number);
@@ -277,6 +284,11 @@ impl Machine {
     pub fn stops_first(&self) -> bool {
         let goes_well = |it: Recovery| it.failures == 0 && !it.has_restarted_active();
         self.policy.stop_first && self.recovery.is_some_and(goes_well)
+    }
+
+    pub(super) fn is_about_to_stop_for_turn(&self) -> bool {
+        let is_routine = self.recovery.is_some_and(|it| it.reason == Reason::Turn);
+        is_routine && self.stops_first() && self.candidate.is_none()
     }
 
     fn make_room(&mut self) {

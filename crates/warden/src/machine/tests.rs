@@ -375,6 +375,29 @@ fn without_memory_for_two_a_turn_takes_no_needed_vote_until_it_is_overdue() {
     }
 }
 
+/// Bug 1330. Five turns have waited, and `spare` sites return. A scout sees a second late who has gone.
+#[test]
+fn without_memory_for_two_turns_that_have_waited_take_only_the_spare_votes() {
+    for spare in [1, 2] {
+        let site =
+            |id| Site::serving(Policy { stop_first: true, lag: Policy::lag_of(id), ..POLICY });
+        let (mut sites, mut shown) = ([1, 2, 3, 4, 5].map(site), vec![[false; 5]; 10]);
+        for site in &mut sites {
+            site.on(Event::Vote(Vote::Needed));
+            site.on(Event::Turn);
+        }
+        for tick in 0..200 {
+            for (own, site) in sites.iter_mut().enumerate() {
+                let gone = (0..5).filter(|other| *other != own && shown[tick][*other]).count();
+                site.on(Event::Vote(if gone < spare { Vote::Spare } else { Vote::Needed }));
+                site.on(Event::Elapsed(Duration::from_millis(100)));
+            }
+            shown.push(sites.each_ref().map(|it| it.0.gives_notice() || !it.0.active.is_loaded()));
+        }
+        assert_eq!(sites.iter().filter(|it| !it.0.active.is_loaded()).count(), spare);
+    }
+}
+
 /// Bug 1203.
 #[test]
 fn without_memory_for_two_the_old_replica_returns_when_the_log_stands_still() {
