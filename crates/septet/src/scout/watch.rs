@@ -150,8 +150,13 @@ impl Seen {
             return Some(true);
         }
         let voters = self.sites_with(votes);
-        let heard = self.sites_with(|it| votes(it) || self.ports[it] == Port::Keyless);
-        (voters < 2 * faults && heard >= voters + faults).then_some(false)
+        let is_voteless = |it: &&[Port]| {
+            it.contains(&Port::Keyless)
+                && !it.contains(&Port::Voter)
+                && !it.contains(&Port::Unknown)
+        };
+        let voteless = self.ports.chunks(2).filter(is_voteless).count();
+        (voters < 2 * faults && voteless >= faults).then_some(false)
     }
 
     /// Whether so many sites stand still as serve an outage together with this one. A thief that
@@ -283,15 +288,18 @@ mod tests {
     /// Bugs 1205 and 1207.
     #[test]
     fn a_rejoin_takes_four_voters_and_hidden_sites_do_not_rule_it_out() {
-        let beside = |voters: usize, voteless: usize, seconds| {
+        let with = |other_port, voters: usize, voteless: usize, seconds| {
             let (mut seen, now) = (Seen::new(6), Duration::from_secs(seconds));
             seen.ports.fill(Port::Unknown);
             for site in 0..voters + voteless {
+                seen.ports[2 * site + 1] = other_port;
                 seen.ports[2 * site] = if site < voters { Port::Voter } else { Port::Keyless };
                 [Duration::ZERO, now].into_iter().for_each(|at| seen.note(at, 2 * site, Some(9)));
             }
             seen.may_rejoin(now, 2)
         };
+        let beside = |voters, voteless, seconds| with(Port::Closed, voters, voteless, seconds);
+        assert_eq!(with(Port::Unknown, 0, 2, 10), None, "a thief has hidden two sites' voters");
         assert_eq!([beside(4, 2, 9), beside(4, 2, 10)], [None, Some(true)]);
         assert_eq!([beside(3, 3, 10), beside(0, 2, 10)], [Some(false); 2]);
         assert_eq!(beside(3, 1, 10), None);
