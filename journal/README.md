@@ -588,6 +588,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1141](bug-1141-slow-mirror-never-serves.md): a mirror whose first fetch was slow never served.
 - [Bug 1162](bug-1162-left-over-slots.md): left-over slots of a witness made sites unfit at their next upgrade.
 - Bugs [1180](bug-1180-end-epoch-below-level-8.md), [1181](bug-1181-obeyed-alone-and-stale.md), [1182](bug-1182-obeyed-alone-and-silent.md), [1183](bug-1183-end-epoch-lost-updates.md), [1184](bug-1184-no-detour-beside-idle-sites.md) and [1191](bug-1191-detours-darkened-guards.md): what was wrong with two fixes that were undone.
+- [Bug 1350](bug-1350-undo-frees-a-name-of-the-registry.md): an undo freed a name of the registry's.
+- [Bug 1351](bug-1351-undo-hides-an-address.md): an undo hid an address of the registry's.
 - [Bug 1201](bug-1201-reboots-in-an-outage.md): slow reboots in an outage darken the survivors.
 - [Bug 1204](bug-1204-deleted-folder-taken-for-a-full-disk.md): a candidate took its deleted folder for a full disk.
 - [Bug 1205](bug-1205-restarts-after-deleted-folders.md): overdue restarts darkened the zone after all data folders were deleted.

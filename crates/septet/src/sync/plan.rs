@@ -142,6 +142,9 @@ impl Plan {
                 plan.registry_names.push(name.clone());
             }
         }
+        let is_own = |it: &&Name| matches!(files.zone.draft.find(it), Place::Registry(_));
+        let above_own: HashSet<Name> =
+            names.iter().filter(is_own).flat_map(|it| it.iter_suffixes()).collect();
         let unfit_lines = files.owners.unfit_lines();
         let has_key: HashSet<&str> = registrars.values().map(String::as_str).chain([""]).collect();
         names.extend(unfit_lines.keys().cloned());
@@ -206,7 +209,13 @@ impl Plan {
             let is_unlisted = old.owner.is_empty()
                 && files.listed(name).is_none()
                 && files.owners.frame().is_some_and(|it| !it.is_proven_whole());
+            // No update can turn the registry's delegation back into its other records.
+            let was_registry_data = (files.owners.is_export() && old.owner == REGISTRY_AS_OWNER)
+                && files.listed(name).is_none_or(|it| it == REGISTRY_AS_OWNER)
+                && files.zone.delegation(name).is_empty()
+                && (above_own.contains(name) || has_registry_data(&files.zone, name));
             let obstacles = [
+                (was_registry_data, Obstacle::OfRegistry),
                 (
                     change.kind() == Kind::Create && has_registry_data(&zone, name),
                     Obstacle::OfRegistry,

@@ -222,6 +222,30 @@ fn no_transfer_to_the_registry_puts_a_name_beyond_an_undo() {
     }
 }
 
+/// Bugs 1350 and 1351. An address could pass for glue.
+#[test]
+fn an_undo_frees_no_name_that_was_the_registrys_in_the_export_too() {
+    let set = |name: &str, rtype: &str, data: &[&str]| {
+        let (name, data) =
+            (format!("{name}.quill."), data.iter().map(|it| it.to_string()).collect());
+        Action::SetRecords { name, rtype: rtype.into(), ttl: 60, data }
+    };
+    let places = [("own", "own"), ("www.own", "own"), ("own", "sub.own")];
+    for ((host, cut), rtype) in places.into_iter().flat_map(|it| [(it, "TXT"), (it, "A")]) {
+        let mut it = with_undelegated_names(Level::V8);
+        it.order(set(host, rtype, &["192.0.2.7"]));
+        let [zone, owners] = it.export();
+        it.order(set(host, rtype, &[]));
+        it.order(set(cut, "NS", &["ns.example."]));
+        let before = it.content();
+        let plan = it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap());
+        it.carry_out(BACKEND, &plan);
+        assert_eq!(it.content(), before, "{host}");
+        assert_ne!(skipped(&plan), [], "{host}");
+ eprintln!("DBG {host} {rtype} {:?} {:?}", skipped(&plan), Vec::from_iter(before.iter().filter(|it| it.contains("own."))));
+    }
+}
+
 #[test]
 #[should_panic(expected = "the undo falls short")]
 fn known_bug_627_it_does_at_level_7_too() {
