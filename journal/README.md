@@ -230,7 +230,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 57, the guard's part](bug-57-guard-waits-for-the-seal.md): a registrar makes others wait at a guard.
 - [Bug 58](bug-58-refusals-beside-two-hostile-sites.md): honest sites refuse or hold answers beside two hostile ones, or at a handover (open).
 - [Bug 59](bug-59-undiagnosed.md): failures that nobody has diagnosed.
-- [Bug 60](bug-60-expired-signatures-after-a-stop.md): expired signatures were sent after a stop that outlasted them.
+- [Bug 60](bug-60-expired-signatures-after-a-stop.md): expired signatures are sent after a stop that outlasts them.
 - [Bug 61](bug-61-flooders.md): a flooder that Simplex had cut off went on flooding.
 - [Bug 62](bug-62-guard-shows-a-doubted-serial.md): in an outage a guard showed a serial that the sites withheld.
 - [Bug 63](bug-63-unstored-version-counted-as-stored.md): an outage could make a guard report a false rollback.
@@ -564,7 +564,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 777](bug-777-unbound-orders.md): an order from before the raise to level 8 undid a newer change.
 - [Bug 1300](bug-1300-old-thaw-refused.md): for a week after the raise, the program of 0.1.0 could freeze and not thaw.
 - [Bug 1315](bug-1315-dark-after-an-undone-restore.md): guards stayed dark after a restore had been undone.
-- [Bug 1280](bug-1280-dark-with-clocks-ahead.md): clocks that come back far ahead from a reboot darken the zone for validators (open).
 - [Bug 778](bug-778-unsigned-replies.md): previews, histories and the status could be forged on the path (partly open).
 - [Bug 1000](bug-1000-names-below-a-stray-cut.md): one stray NS line made `sync` delete all names below it.
 - [Bug 1001](bug-1001-swallowed-records.md): a bad DS swallowed other names' records, and `sync` deleted those.
@@ -590,6 +589,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - Bugs [1180](bug-1180-end-epoch-below-level-8.md), [1181](bug-1181-obeyed-alone-and-stale.md), [1182](bug-1182-obeyed-alone-and-silent.md), [1183](bug-1183-end-epoch-lost-updates.md), [1184](bug-1184-no-detour-beside-idle-sites.md) and [1191](bug-1191-detours-darkened-guards.md): what was wrong with two fixes that were undone.
 - [Bug 1350](bug-1350-undo-frees-a-name-of-the-registry.md): an undo freed a name of the registry's.
 - [Bug 1351](bug-1351-undo-hides-an-address.md): an undo hid an address of the registry's.
+- Bugs [1280](bug-1280-dark-with-clocks-ahead.md) and [1361](bug-1361-dark-zone-reported-as-served.md): what was wrong with a fix of bug 60 that was undone.
+- [Bug 1331](bug-1331-two-restarts-beside-a-dead-site.md): two overdue restarts can meet beside one dead site.
+- [Bug 1360](bug-1360-dark-mirror-of-an-old-replica.md): a replica of 0.1.0 does not report a mirror that no longer heeds it.
 - [Bug 1201](bug-1201-reboots-in-an-outage.md): slow reboots in an outage darken the survivors.
 - [Bug 1204](bug-1204-deleted-folder-taken-for-a-full-disk.md): a candidate took its deleted folder for a full disk.
 - [Bug 1205](bug-1205-restarts-after-deleted-folders.md): overdue restarts darkened the zone after all data folders were deleted.

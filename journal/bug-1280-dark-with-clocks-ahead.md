@@ -1,11 +1,11 @@
-# Bug 1280: clocks that come back far ahead from a reboot darken the zone for validators (open)
+# Bug 1280: clocks that came back far ahead darkened the zone
 
-**Found by** a model that read the fix of [bug 60](bug-60-expired-signatures-after-a-stop.md), whose cost it is.
+**Found by** a model that reviewed an attempt to fix the rest of [bug 60](bug-60-expired-signatures-after-a-stop.md).
 
-**How it shows.** Queries with DO get SERVFAIL, although the signatures are good. Release 0.1.0 answered them.
+**How it showed.** All sites were rebooted with clocks 40 days ahead, and gave SERVFAIL to every query with DO.
 
-**Cause.** The sites cannot tell this from a stop that has outlasted the signatures. So one of the two runs breaks a promise: this one B16, or that one D11.
+**Cause.** That attempt, commit 8e05c354, let signatures expire by any date that no uptime refutes.
 
-**Choice.** The sites refuse, since a right answer comes before availability. Against that, a validator fails after a true stop whether the signatures are sent or not.
+**Fix.** It was undone, since bug 60 is the milder one. After a true stop a validator fails whether the signatures are sent or not. Under a wrong clock it fails only with the attempt.
 
-**Test.** `known_bug_1280_clocks_that_come_back_ahead_from_a_reboot_withhold_no_signature`.
+**Test.** `a_time_daemon_makes_signatures_expire_only_after_a_reboot_and_confirms_no_date`.

@@ -31,3 +31,5 @@ Beside two other faults, updates then wait. To give it its turn on the word of t
 
 **Tests.** simulator: `a_benched_site_gets_its_turn_to_show_a_stall`, which was seen to fail without the second fix. The test that replays the seed now excuses nothing.
 replica: `a_benched_site_does_not_wait_for_its_turn_to_give_up_a_step_of_the_clocks`. ledger: `a_benched_site_soon_leads_when_a_step_forward_ends_in_a_stall`, and two tests `known_bug_502_…` for what remains.
+
+**A case without a known cause.** With a trial change that only delayed the first pledges, seed 8200000538 showed the first symptom again, at level 8: site 6 stayed benched, and an update waited. So that seed passes only by its schedule.

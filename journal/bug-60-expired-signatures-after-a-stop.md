@@ -17,17 +17,18 @@ A process that stands in has the same rules, but hears no peer's date, and count
 
 - A replica: `after_a_stop_signatures_expire_by_a_date_that_the_next_seal_would_have`, `while_a_site_runs_through_an_outage_signatures_expire_by_its_uptime`,
   `a_wall_clock_that_is_ahead_of_the_others_makes_no_signature_expire` and `after_a_long_stop_without_a_reboot_signatures_expire_by_the_uptime`.
-- A process that stands in: `after_a_reboot_signatures_expire_by_the_wall_clock`.
+- A process that stands in: `signatures_expire_by_a_date_that_is_within_a_day_of_the_logs_or_is_confirmed`.
 - A guard: `no_signature_is_passed_on_that_has_expired_since_the_last_seal`.
 
 **Cost.** In an outage, a site whose clock is up to a day ahead, and which no peers outvote, refuses names that much too early. With the default lifetime that is after a week of outage. A guard whose clock is
 a week or more ahead refuses queries with DO, where it gave marked answers. Resolvers that set DO and do not validate lose the expired names. No format or protocol has changed.
 
-**After a reboot.** The sites see the same after a month without power as after a minute, if their clocks have all come back a month ahead, and then the signatures are good.
-At first a rebooted site therefore sent them until its date was confirmed, or three sites would vote for that. Then it also believed a date that a time daemon had set, which left out machines without one.
+**After a reboot.** A site that awaits confirmation also goes by its date if three sites would vote for that, or if a time daemon had set it when the replica started. The daemon counts only after a reboot, since the uptime is the better witness otherwise.
+Neither lets the date onto the log. The cost (B16): a time source that is a week ahead at a reboot darkens queries with DO, unless the sites in reach outvote it.
+The tests are `after_a_long_stop_signatures_expire_by_a_date_for_which_three_other_sites_would_vote` and `a_time_daemon_makes_signatures_expire_only_after_a_reboot_and_confirms_no_date`. No real daemon was run.
 
-Now it refuses in both runs. It goes by any date ahead that its uptime does not refute, unless the sites in reach outvote it. That lets no date onto the log.
-`after_a_long_stop_no_expired_signature_is_sent_while_the_date_awaits_confirmation` was the expected failure. `a_date_far_ahead_makes_signatures_expire_only_after_a_reboot_and_confirms_no_date` has the rest.
-A first attempt ignored the uptime while the log had a jump of the date pending. A step of the clocks and a mere restart then darkened all sites.
+**What remains.** After a stop of over a day with a reboot, a site that has neither sends the signatures until its administrator confirms the date (`known_bug_60_after_a_long_stop_expired_signatures_are_sent_until_the_date_is_confirmed`).
 
-The cost (B16) is [bug 1280](bug-1280-dark-with-clocks-ahead.md): if most clocks come back from a reboot a week or more ahead, queries with DO get SERVFAIL until they are set right. A process that stands in hears no peer's date, so its own clock is enough for that.
+If all machines were rebooted, that cannot be fixed. The sites see the same after a month without power as after a minute, if their clocks have all come back a month ahead, and then the signatures are good.
+To refuse in both runs would let a wrong date take the zone down for every validator, although sites must serve while a date awaits confirmation. After a true stop a validator fails whether they are sent or not.
+That refusal was built all the same, and [undone](bug-1280-dark-with-clocks-ahead.md).

@@ -575,3 +575,39 @@ which is [what is left of bug 166](bug-166-paused-survivors.md). Starts took up 
 A further model read those last changes, and the tests of bugs 96, 116, 364, 461 and 758. Two tests of the serial had begun to excuse lost queries,
 bug 758 had lost its test at level 7, and the test of `end-epoch` took a silent site for one that votes. All three were tightened.
 The replay of bug 502's seed is still weaker than it was, since it excuses a stall of any length.
+
+## Tests that changed after `e4cfa297`
+
+A model that wrote none of these changes read them, up to `649a6e5b`. It ran nothing. No fault test's time limits, load or seed were loosened.
+
+| Old test | Successor | Verdict |
+|---|---|---|
+| `no_replica_is_paused_for_a_scout_that_hears_three_…` | `…_hears_the_two_other_survivors_of_an_outage` | Stricter for survivors. The old test demanded the pause of bug 690. A thief escapes it only with two accomplices, which is a third fault |
+| `known_bug_173_…` | `scout::kept_down::together`, and `no_second_of_four_survivors_…` | Stricter: 48 timings of four to seven wardens, and real processes. Both need a scout that works, and the second has failed on an overloaded machine |
+| `no_third_replica_is_suspended_even_if_…` | `no_third_replica_is_suspended`, and `seven_overdue_recoveries_…` | As strict: the same three looks. The second has the scouts that are in step |
+| `known_bug_774_…` | The same name | Rightly changed: it failed on a restart, which loses nothing |
+| The simulator's check of P3 | A dead replica is absent for its own candidate | **Slightly looser**, after a seed failed. That is a real fault, and two sites still may not share an older serial |
+| `known_bug_502_nor_does_one_that_was_rebooted_…` | Its opposite, and `a_benched_site_gets_its_turn_…` | Rightly reversed: it demanded a vote by which an expired update could take effect |
+| The seed of bug 502 | It excuses nothing | Stricter. But it failed at level 8 beside a change that only shifted its schedule, so it does not show that the bug is gone |
+| Two assertions that a wrong date after a reboot withholds no signature | Their opposites | **Reversed** by the fix of bug 60. *Since kept as `known_bug_1280_…`* |
+| `known_bug_755_…` | `no_estate_is_settled_in_silence_…`, and an expected failure with a false `--honest` | As strict. The loss now takes a wrong statement |
+| `known_bug_778_a_status_that_nobody_has_signed_…` | `a_forged_report_shows_only_as_a_fault_…`, and an expected failure at level 7 | **Narrower:** a forgery is still shown, as a fault. No expected failure has what remains at level 8 |
+| `known_bug_881_…`, `the_history_tells_of_a_hidden_delegation_…` | `the_step_is_refused_until_…`, `…_of_a_hidden_record_…` | Stricter: the raise may delete no delegation |
+| `a_machine_that_has_not_taken_over_is_no_survivor` | The same name | As strict: the refusal has moved to `rescue settle`, and the machine must back no site |
+| The expected failures of bugs 60, 652, 777 and 1163 | Plain tests | As strict or stricter. That of 652 now has a warden that signs |
+| `known_bug_761_…`, the model of rejoins, `flaws_of_backup`, the left-over slots | The same names | Stricter: a real forgery, cases that must be reached, skipped names, and a late volume |
+| Three tests of `sync` | The same names | As strict: two expect the apex to be reported, and one has the true apex |
+| The tests of rescues and foundings, and `a_copy_of_an_earlier_renewal_…` | The same names | As strict: they add the new statements and counts, or remove the stored seals for their scene |
+
+It also found these, which their authors mended.
+
+| Find | Now |
+|---|---|
+| `restarted_survivors_still_know_…` raced with the site's next view | It waits for the refusal |
+| A replaced identity kept its voice at a mirror by passing new seals on | `new_seals_do_not_prolong_…` |
+| A file that was cut short enough made a registry a trial | The size no longer counts |
+| A witness could not be read without the site's own folder | Its helper looks at that only once. No test shows it |
+| A replica that could not make its file of seals never counted as present | It tries again when it has a seal |
+| Bugs 374, 402, 410, 777 and 784 were listed as limits, with fixes left to try | They are known issues again |
+
+**Not mended.** Bug 1201 has narrowed promise D58. The search that showed bug 234 was not run again.

@@ -86,6 +86,12 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     if mirrors.as_ref().is_some_and(|(feed, _)| feed.port.descriptors().is_empty()) {
         crate::scout::report(&Report::NoFeedPort)?;
     }
+    // The sandbox forbids that question.
+    let synchronized =
+        septet_server::is_clock_synchronized().then(|| septet_replica::Confirmation {
+            date_ms: septet_protocol::timing::as_ms(std::time::SystemTime::now()),
+            uptime_ms: septet_server::since_boot().as_millis() as u64,
+        });
     let mut gaps = Vec::new();
     // Rule: no thread has been started yet, so this binds them all.
     if !options.unconfined {
@@ -129,6 +135,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         dns_settings: config.dns,
         http,
         confirmation: options.confirmed,
+        synchronized,
         awake_since: options.awake_since.map(std::time::Duration::from_millis),
         quorum_seen: quorum_seen_ms.map(std::time::Duration::from_millis),
         watermark: watermark.or(options.watermark.map(|it| *it)),

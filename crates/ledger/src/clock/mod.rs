@@ -360,14 +360,6 @@ impl Clock {
         Some((last.uptime_ms, self.expected_ms.saturating_add(missed_ms)))
     }
 
-    /// Whether the log may have stood still until the date of `block`, for all that its leader's uptime shows.
-    pub fn may_follow_a_stop(&self, block: &Block) -> bool {
-        let elapsed_ms = self.reading(block.leader).and_then(|last| last.elapsed_ms(block));
-        elapsed_ms.is_none_or(|ms| {
-            block.time_ms.saturating_sub(self.expected_ms) <= ms.saturating_add(MAX_DATE_STEP_MS)
-        })
-    }
-
     /// Moves on to a finalized `block`.
     pub(crate) fn advance(&mut self, block: &Block, faults: usize, level: Level) {
         let date_ms = block.time_ms;

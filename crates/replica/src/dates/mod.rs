@@ -71,10 +71,21 @@ fn date_by_own_uptime(clock: &Clock, own: &Block) -> u64 {
     clock.expected_by_leader(own).map_or(0, |(_, expected_ms)| expected_ms.min(own.time_ms))
 }
 
+/// Whether a time daemon has set the date of a site's `own` block, and its uptime cannot judge that.
+/// Rule: that only withholds signatures. It lets no date onto the log.
+fn is_set_since_a_reboot(clock: &Clock, own: &Block, synchronized: Option<Confirmation>) -> bool {
+    clock.expected_by_leader(own).is_none()
+        && synchronized.is_some_and(|it| it.allows(clock, own.time_ms, own.uptime_ms))
+}
+
 /// As [`Dates::believed_date_ms`], for a process that hears no peer's date. `own` has its clocks.
-pub fn date_believed_alone(clock: &Clock, own: &Block, confirmation: Option<Confirmation>) -> u64 {
+pub fn date_believed_alone(
+    clock: &Clock,
+    own: &Block,
+    [confirmation, synchronized]: [Option<Confirmation>; 2],
+) -> u64 {
     let is_confirmed = confirmation.is_some_and(|it| it.allows(clock, own.time_ms, own.uptime_ms))
-        || clock.may_follow_a_stop(own);
+        || is_set_since_a_reboot(clock, own, synchronized);
     match clock.range_of(own.time_ms) {
         DateRange::Plausible => own.time_ms,
         DateRange::TooLate if is_confirmed => own.time_ms,
@@ -87,6 +98,8 @@ pub struct Dates {
     node: Arc<Node>,
     chain: Arc<Chain>,
     pub confirmation: OnceLock<Confirmation>,
+    /// The same word from a time daemon.
+    pub synchronized: OnceLock<Confirmation>,
     pub boot_id: OnceLock<u32>,
     /// Its warden's, which this run carries on.
     pub vigil: Mutex<Option<septet_server::Vigil>>,
@@ -109,6 +122,7 @@ impl Dates {
             node,
             chain,
             confirmation,
+            synchronized: OnceLock::new(),
             boot_id,
             vigil,
             quorum,
@@ -315,7 +329,7 @@ impl Dates {
     ///
     /// Rule: that is its wall clock's only if its uptime bears that out, or if the next seal would have
     /// that date too: this site would vote for it, and most of the sites in reach share it. For a date
-    /// that awaits confirmation, the votes of f + 1 others do as well, or that no uptime refutes it.
+    /// that awaits confirmation, the votes of f + 1 others do as well, or a time daemon after a reboot.
     pub fn believed_date_ms(&self, sealed_ms: u64) -> u64 {
         let (date_ms, now_ms) = (self.node.date_ms(), self.node.uptime_ms());
         let last_new_block = *self.last_new_block.lock();
@@ -331,7 +345,7 @@ impl Dates {
         let would_vote = self.may_follow(date_ms, &[]) && self.date_objection().is_none();
         let is_vouched_for = self.range_of(date_ms) == DateRange::TooLate
             && (self.quorum.voters_for(self.node.site, now_ms) > self.node.cluster.faults()
-                || (last_new_block.is_none() && clock.may_follow_a_stop(&own)));
+                || is_set_since_a_reboot(&clock, &own, self.synchronized.get().copied()));
         let is_believed = self.chain.head.with(|head| head.progress.height > 0)
             && (would_vote || is_vouched_for)
             && (far == 0 || near > far);

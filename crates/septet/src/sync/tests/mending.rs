@@ -242,7 +242,11 @@ fn an_undo_frees_no_name_that_was_the_registrys_in_the_export_too() {
         it.carry_out(BACKEND, &plan);
         assert_eq!(it.content(), before, "{host}");
         assert_ne!(skipped(&plan), [], "{host}");
- eprintln!("DBG {host} {rtype} {:?} {:?}", skipped(&plan), Vec::from_iter(before.iter().filter(|it| it.contains("own."))));
+        eprintln!(
+            "DBG {host} {rtype} {:?} {:?}",
+            skipped(&plan),
+            Vec::from_iter(before.iter().filter(|it| it.contains("own.")))
+        );
     }
 }
 
