@@ -6,4 +6,6 @@
 
 **Cause.** The scout counts only sites that recover as kept down, so that a thief cannot stay in place by hiding sites. So both wardens see room.
 
-**Fix.** None was tried, and there is no test. A scout could report no room while its site's vote is needed and another is kept down.
+**Fix.** None was tried. A scout could report no room while its site's vote is needed and another is kept down.
+
+**Test.** `known_bug_1331_no_second_replica_is_restarted_beside_a_dead_site`.

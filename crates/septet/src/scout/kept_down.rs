@@ -113,6 +113,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a third replica goes")]
+    fn known_bug_1331_no_second_replica_is_restarted_beside_a_dead_site() {
+        let looks = [[[Voter, Keyless], [Closed; 2]], [[Closed, Keyless], [Closed; 2]]];
+        assert!(!leaves_votes(&looks), "a third replica goes");
+    }
+
+    #[test]
     fn sites_that_are_hidden_or_have_crashed_keep_no_thief_in_place() {
         for other in [[Unknown; 2], [Unknown, Keyless], [Closed; 2]] {
             assert!(leaves_votes(&[[[Closed, Keyless], other]]));

@@ -230,9 +230,10 @@ fn an_undo_frees_no_name_that_was_the_registrys_in_the_export_too() {
             (format!("{name}.quill."), data.iter().map(|it| it.to_string()).collect());
         Action::SetRecords { name, rtype: rtype.into(), ttl: 60, data }
     };
-    let places = [("own", "own"), ("www.own", "own"), ("own", "sub.own")];
+    let places = [("own", "own"), ("www.sub.own", "sub.own"), ("own", "sub.own")];
     for ((host, cut), rtype) in places.into_iter().flat_map(|it| [(it, "TXT"), (it, "A")]) {
         let mut it = with_undelegated_names(Level::V8);
+        it.order(set("own", rtype, &["192.0.2.6"]));
         it.order(set(host, rtype, &["192.0.2.7"]));
         let [zone, owners] = it.export();
         it.order(set(host, rtype, &[]));
@@ -241,12 +242,7 @@ fn an_undo_frees_no_name_that_was_the_registrys_in_the_export_too() {
         let plan = it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap());
         it.carry_out(BACKEND, &plan);
         assert_eq!(it.content(), before, "{host}");
-        assert_ne!(skipped(&plan), [], "{host}");
-        eprintln!(
-            "DBG {host} {rtype} {:?} {:?}",
-            skipped(&plan),
-            Vec::from_iter(before.iter().filter(|it| it.contains("own.")))
-        );
+        assert!(skipped(&plan).iter().any(|it| it.1 == Obstacle::OfRegistry), "{host}");
     }
 }
 
