@@ -230,10 +230,11 @@ fn an_undo_frees_no_name_that_was_the_registrys_in_the_export_too() {
             (format!("{name}.quill."), data.iter().map(|it| it.to_string()).collect());
         Action::SetRecords { name, rtype: rtype.into(), ttl: 60, data }
     };
-    let places = [("own", "own"), ("www.sub.own", "sub.own"), ("own", "sub.own")];
-    for ((host, cut), rtype) in places.into_iter().flat_map(|it| [(it, "TXT"), (it, "A")]) {
+    let places = [("own", "own"), ("own", "sub.own")];
+    let cases = places.into_iter().flat_map(|it| [(it, "TXT"), (it, "A")]);
+    for ((host, cut), rtype) in cases.chain([(("a.b.two", "b.two"), "A")]) {
         let mut it = with_undelegated_names(Level::V8);
-        it.order(set("own", rtype, &["192.0.2.6"]));
+        it.order(Action::Move { delegation: "two.quill.".into(), to: None });
         it.order(set(host, rtype, &["192.0.2.7"]));
         let [zone, owners] = it.export();
         it.order(set(host, rtype, &[]));
