@@ -88,3 +88,16 @@ These ran on a build with the fixes of bugs 255 to 260, on two or four cores tha
 | 11, 16, 43, 51: the tests in `dates-tests.patch`, `guard-tests.patch` and `lab.patch` | The patches no longer apply |
 | 9: the scenarios `two` and `long-outage`. 46: `returning-site-memory.py` | There was no time |
 | 54: `world-late`. 56: `race-late`. 59: `septet-lab larkspur` | They measure time, and need quiet cores |
+
+## The reproducers of bugs 600 to 699
+
+All 125 ran once on `6faa02f5`, on shared cores and without their controls.
+
+| Scripts | Result |
+|--:|---|
+| 95 | Held unchanged |
+| 26 | A fix keeps them from setting their scene. Copies with the same trigger held, but were not run on the old code |
+| 1 | Showed [bug 1340](bug-1340-stop-first-after-an-outage.md) |
+| 1 | Showed refusals for 1.25 s, which fit bug 781 |
+| 1 | Its copy held once, and once took 2.1 s where 2 s are allowed, as release 0.1.0 does |
+| 1 | That of bug 611 could not set its scene without a build of `9c93cd50` |

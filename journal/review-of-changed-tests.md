@@ -588,7 +588,7 @@ A model that wrote none of these changes read them, up to `649a6e5b`. It ran not
 | `known_bug_774_…` | The same name | Rightly changed: it failed on a restart, which loses nothing |
 | The simulator's check of P3 | A dead replica is absent for its own candidate | **Slightly looser**, after a seed failed. That is a real fault, and two sites still may not share an older serial |
 | `known_bug_502_nor_does_one_that_was_rebooted_…` | Its opposite, and `a_benched_site_gets_its_turn_…` | Rightly reversed: it demanded a vote by which an expired update could take effect |
-| The seed of bug 502 | It excuses nothing | Stricter. But it failed at level 8 beside a change that only shifted its schedule, so it does not show that the bug is gone |
+| The seed of bug 502 | It excuses nothing | Stricter. But it failed at level 8 beside a change that only shifted its schedule, so it does not show that the bug is gone. *It has since failed, and has its old form again* |
 | Two assertions that a wrong date after a reboot withholds no signature | Their opposites | **Reversed** by the fix of bug 60. *That fix has since been undone* |
 | `known_bug_755_…` | `no_estate_is_settled_in_silence_…`, and an expected failure with a false `--honest` | As strict. The loss now takes a wrong statement |
 | `known_bug_778_a_status_that_nobody_has_signed_…` | `a_forged_report_shows_only_as_a_fault_…`, and an expected failure at level 7 | **Narrower:** a forgery is still shown, as a fault. No expected failure has what remains at level 8 |
