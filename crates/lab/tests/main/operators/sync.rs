@@ -31,7 +31,7 @@ fn yesterdays_export_undoes_a_sync_with_the_wrong_file() {
     let mistake = "sync --cluster cluster.json --key $BACKEND --zone short.zone";
     shell.fail(mistake, "201 names would change, which is more than 5%");
     // An order is done at two sites, and `sync` goes by the median of all four (bug 1370).
-    let key = septet_client::RegistrarKey::load(&cluster.key_file("r3")).unwrap();
+    let key = septet_client::RegistrarKey::load(cluster.key_file("r3")).unwrap();
     let allow = |deletions: u64| {
         order(&shell, &format!("set-quota r3 --deletions-per-hour {deletions}"));
         wait_until("most sites tell of the new limit", || {
