@@ -39,9 +39,9 @@ pub struct Level(pub u32);
 impl Level {
     /// That of commit 9c93cd50, and the lowest.
     pub const V6: Self = Self(6);
-    /// That of release 0.1.
+    /// That of release 0.1.0.
     pub const V7: Self = Self(7);
-    /// That of the release after 0.1.0.
+    /// That of release 0.2.0.
     pub const V8: Self = Self(8);
     /// The highest that this release knows. New clusters begin at it.
     pub const NEWEST: Self = Self::V8;
