@@ -607,6 +607,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1014](bug-1014-erase-fork-at-a-needed-site.md): `--erase-fork` at a site whose vote is needed stops updates for 14 s.
 - [Bug 1015](bug-1015-stalls-on-small-disks.md): updates stall if every disk is too small for a recovery.
 - [Bug 1080](bug-1080-starting-site-passes-as-lost.md): `rescue withdraw` took a site that was starting for lost.
+- [Bug 1330](bug-1330-waiting-turns-stop-together.md): with `stop_first`, the turns that had waited stopped together.
 - [Bug 1121](bug-1121-lone-site-after-a-founding.md): one old site that heard nobody denied saved names after a founding.
 - [Bug 1122](bug-1122-withdrawn-fork-serves.md): a forked site served the lost history once it had withdrawn.
 - [Bug 1123](bug-1123-old-disks-serve-once-withdrawn.md): restored sites denied saved names once they had withdrawn.
@@ -645,4 +646,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1218](bug-1218-new-machine-cannot-withdraw.md): a new machine that had its share could not take part in a rescue.
 - [Bug 1219](bug-1219-told-to-serve-backs-others.md): a withdrawn site with `serve_stale` made others deny saved names.
 - [Bug 1316](bug-1316-nothing-found-and-nothing-said.md): a second founding that found nothing of the first did not say so.
-- [Bug 1202](bug-1202-stop-first-takes-a-needed-vote.md): `stop_first` took a replica that the cluster needed. Also bugs 1203 and 1330.
+- [Bug 1202](bug-1202-stop-first-takes-a-needed-vote.md): `stop_first` took a replica that the cluster needed. Also bug 1203.

@@ -16,8 +16,4 @@ After a standstill both processes run, as after any setback, and the machine may
 
 **Tests.** warden: `without_memory_for_two_a_turn_takes_no_needed_vote_until_it_is_overdue` and `without_memory_for_two_the_old_replica_returns_when_the_log_stands_still`.
 
-## Bug 1330: the waiting turns stopped together
-
-A model that tested this fix found that it had brought bug 612 back. When two sites returned, five wardens saw a spare vote at once, and no site answered for 1.7 s.
-The stop had asked the scout, but had not [taken its turn](bug-173-refusal-as-a-held-up-replica-restarts.md#taking-turns) as every other departure does. It now does, so a routine recovery begins 3 to 12 s later.
-`without_memory_for_two_turns_that_have_waited_take_only_the_spare_votes` tests that.
+This fix at first brought bug 612 back, as [bug 1330](bug-1330-waiting-turns-stop-together.md).

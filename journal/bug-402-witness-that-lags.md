@@ -44,6 +44,6 @@ We had `rescue withdraw` distrust a watermark that names no last vote, as those 
 
 ## What remains
 
-- A machine that is restored with its memory while its witness hangs reads nothing that differs. It could only refuse whenever the witness hangs, but a witness must stop no more than its site's votes (`known_bug_784_nor_does_one_whose_witness_hangs`).
+- A machine that is restored with its memory while its witness hangs reads nothing that differs. It could only refuse whenever the witness hangs, but a witness must stop no more than its site's votes. No test shows that case.
 - On a file system that moves blocks as it writes, a restored kernel looks for the file where it was. Refusing such file systems was not tried.
 - A warden of 0.1.0 never says that the witness has a vote, and a replica of 0.1.0 never asks. Votes that waited would stop every upgrade (`known_bug_402_no_vote_passes_the_witness_under_a_warden_of_0_1_0`). Letting such a watermark confirm no disk was not tried. In an outage it would take `site confirm-disk` after every restart of the replica.

@@ -1,6 +1,6 @@
 # Bug 890: an honest site carried a lost history's certificates over
 
-**Found by** a model that tried to break the fix of [bug 640](bug-640-returning-site-stops-the-log.md).
+**Found by** a model that tried to break the fix of [bug 640](bug-640-honest-site-stops-the-log.md).
 
 **How it showed.** Site 6 was cut off since before the snapshots, and site 7 since the rollback. The other five were restored, and saved updates. Once the network had healed, no update was saved, also after a restart without the two.
 

@@ -1,6 +1,6 @@
 # A zone in segments under 20 minutes of updates
 
-[Bug 603](bug-603-ixfr-history-fills-the-disk.md) had filled a disk of the advised size in three minutes. A model that had not written its fix made this one run, at `c257fba3`.
+[Bug 603](bug-603-old-versions-fill-the-disk.md) had filled a disk of the advised size in three minutes. A model that had not written its fix made this one run, at `c257fba3`.
 
 **Disk and memory stayed level, apart from the growth of the state itself. A site with an empty disk fetched the zone afterwards.**
 

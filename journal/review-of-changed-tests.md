@@ -611,3 +611,13 @@ It also found these, which their authors mended.
 | Bugs 374, 402, 410, 777 and 784 were listed as limits, with fixes left to try | They are known issues again |
 
 **Not mended.** Bug 1201 has narrowed promise D58. The search that showed bug 234 was not run again.
+
+## Three tests of 0.1.0 that are gone
+
+A model that wrote none of these changes read them and their successors, as of `60edc986`.
+
+| Gone | Successor | Verdict |
+|---|---|---|
+| `a_guard_that_has_passed_on_no_soa_shows_that_of_the_sites_also_after_a_restart`, in `541dd59b` | `a_guard_whose_folder_is_lost_shows_the_sites_soa_only_once_its_floor_is_given_up` | Stricter on answers, and **reversed** for a new guard. The old test demanded the SOA by which the serial fell in [bug 766](bug-766-guard-goes-back.md). Its assertion is kept word for word, once `.floor` is removed. The refusal before that is the recorded cost (D55) |
+| `a_survivor_that_withholds_its_version_darkens_no_other`, in `c87b93bc` | `a_survivor_that_withholds_its_version_makes_no_other_deny_its_updates` | Stricter on answers, and **reversed** on refusals. The old test required two survivors to serve while they lacked saved updates, which was bug 179. The new one requires that they refuse, that neither denies an update, and that the third serves. No limit is longer. So a survivor that withholds its version now does darken those that are behind, until they settle. That is the [recorded cost](bug-647-old-sites-serve-until-told.md) (D62) |
+| `grants_that_cover_only_the_queries_before_their_ask_would_outlast_a_freeze`, in `b2b8c6e0` | `a_machine_that_was_frozen_with_its_clock_has_no_grant_for_a_later_query` | Stricter. The scene is the same, but the old test cut the grants itself, and the new one asks the product's `Leases::confirmed_until`. As a control, it requires a stale answer under the plain lease |
