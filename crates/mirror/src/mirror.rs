@@ -128,6 +128,24 @@ impl State {
         is_due.then(|| ToReplica::Challenge(open.insert((draw(), now)).0))
     }
 
+    /// Fails if `identity` lacks only evidence, and cannot be asked for any.
+    ///
+    /// Rule: a mirror has no link to such a replica. That is of 0.1.0, and reports a mirror that asks as sound.
+    fn check_evidence(
+        &self,
+        identity: Identity,
+        takes_challenges: bool,
+        now: Duration,
+    ) -> Result<()> {
+        let needs_some = self.voices.names(identity) && !self.voices.is_last(identity);
+        ensure!(
+            takes_challenges || !needs_some || self.recency.holds(now),
+            "it runs release 0.1.0, and has no seal that is recent by this machine's date: \
+             check that date, and upgrade the site"
+        );
+        Ok(())
+    }
+
     /// Those from which a new link starts.
     fn newest_leaves(&self) -> Trie {
         let in_use = self.sessions.iter().flatten().find_map(|it| it.session.sealed_leaves());
@@ -310,9 +328,15 @@ impl Mirror {
         let cluster = &self.node.cluster;
         let (identity, roster, protocol, mut sender, mut receiver) =
             self.handshake.call(ctx, cluster, connection).await?;
-        self.state.with(|state| state.is_fetching[port] = true);
         let key = roster.summary.charter.verify(cluster).filter(|_| self.see(roster.clone()));
         let key = key.context("it shows a roster that this cluster has not sealed")?;
+        let takes_challenges = protocol >= WITH_CHALLENGES;
+        self.state.with(|state| {
+            self.note_seal(state, &roster.summary.seal.claim);
+            let checked = state.check_evidence(identity, takes_challenges, self.node.meter.now());
+            state.is_fetching[port] = checked.is_ok();
+            checked.context("refusing queries")
+        })?;
         let ToMirror::Offer(offer) = link::receive(&mut receiver).await? else {
             bail!("it offers no version")
         };
@@ -335,7 +359,7 @@ impl Mirror {
                 identity,
                 is_in_force: self.puts_in_force(&roster, identity),
                 unheeded_since: None,
-                takes_challenges: protocol >= WITH_CHALLENGES,
+                takes_challenges,
                 challenge: None,
                 recency: Recency::default(),
                 roster: roster.into(),
@@ -379,6 +403,11 @@ impl Mirror {
                 heartbeat.set(ctx.sleep(HEARTBEAT));
             }
             asked_at = self.node.meter.now();
+            self.state.with(|state| {
+                let check =
+                    |it: &Linked| state.check_evidence(it.identity, it.takes_challenges, asked_at);
+                state.sessions[port].iter().try_for_each(check)
+            })?;
             let ask = self.state.with(|state| Some(state.session(port)?.ask(asked_at)));
             let report = (is_heartbeat && self.serves()).then(|| secondaries(asked_at));
             let draw = || ctx.child("challenge").random();
@@ -454,18 +483,25 @@ impl Mirror {
         Ok(())
     }
 
-    /// Takes the newest seals of the link at `port` as evidence, if they have the mirror's roster.
-    fn note_seals(&self, State { voices, recency, sessions, .. }: &mut State, port: usize) {
-        let (Some(linked), Some(roster)) = (&mut sessions[port], voices.roster()) else { return };
-        let newest = linked.session.newest_sealed().map(|it| &it.snapshot.seal().claim);
-        let is_alike = |it: &&Claim| it.roster == roster.summary.seal.claim.roster;
-        for claim in newest.into_iter().chain([&linked.roster.summary.seal.claim]).filter(is_alike)
-        {
+    /// Takes a sealed `claim` as evidence, if it has the mirror's roster.
+    fn note_seal(&self, state: &mut State, claim: &Claim) {
+        if state.voices.roster().is_some_and(|it| it.summary.seal.claim.roster == claim.roster) {
             let age = Duration::from_millis(claim.time_ms.abs_diff(self.node.date_ms()));
-            recency.renew(self.node.meter.now(), age);
+            state.recency.renew(self.node.meter.now(), age);
         }
-        if voices.names(linked.identity) {
-            linked.recency = *recency;
+    }
+
+    /// The same for the newest seals of the link at `port`.
+    fn note_seals(&self, state: &mut State, port: usize) {
+        let Some(Linked { session, roster, .. }) = &state.sessions[port] else { return };
+        let newest = session.newest_sealed().map(|it| it.snapshot.seal().claim);
+        for claim in newest.into_iter().chain([roster.summary.seal.claim]) {
+            self.note_seal(state, &claim);
+        }
+        if let Some(linked) = &mut state.sessions[port]
+            && state.voices.names(linked.identity)
+        {
+            linked.recency = state.recency;
         }
     }
 
