@@ -2,11 +2,18 @@
 
 **Found by** a model that read the manual for limits that no list named.
 
-**How it shows.** A site that fetches at under 25 MB/s, and has no `transfer_mb_per_s`, can start an overdue recovery again from nothing. An AXFR that lasts longer than the time between two recoveries never ends. Neither was played on real processes.
+**How it shows.** A site that fetches at under 25 MB/s, and has no `transfer_mb_per_s`, can start an overdue recovery again from nothing. An AXFR that lasts longer than the time between two recoveries never ends. Only the second was played on real processes.
 
 **Cause.** The warden cannot tell a slow candidate from [one that an intruder holds](bug-779-thief-in-a-slow-candidate.md), and restarts both. A restart alone keeps the transfer's checkpoint. But if the log moves, a clean candidate takes its place, and the folder is deleted. An AXFR ends with the process that sends it.
 
-**Fix.** None was built. [Taking turns](bug-173-refusal-as-a-held-up-replica-restarts.md#taking-turns) does not bear on it. To spare a candidate that is loading would let an intruder's files stay (Rule 6.3).
-The next candidate could take the checkpoint as one more untrusted source, but it would then no longer be cold.
+**A fix that failed.** We built one, and undid it. It spared a cold candidate that was still loading, until the time limit had doubled three times. Such a candidate reads nothing that the old replica has left, and the rule trusts no report of progress.
+The slow transfer then kept its folder. But the warden's model broke the promise that a liar is ended: one break-in at the cold candidate leaves files that break into each of its next processes.
+At a period of 60 s, those files were deleted after 440 s and not 80 s, and the old replica kept its share for as long. That is worse than a transfer that is repeated.
 
-**Test.** `known_bug_774_a_slow_transfer_outlasts_the_period` shows the deletion. The AXFR has none.
+| Not built | Against it |
+|---|---|
+| The next candidate takes the checkpoint as one more untrusted source | The same files would break into that one, and it would no longer be cold |
+| A scout measures the site's rate, and sets the limit by that | A thief shares the link, and could so choose its own limit |
+| The old replica stays until its transfers end | A thief would keep one open |
+
+**Tests.** warden: `known_bug_774_a_slow_transfer_outlasts_the_period` shows the deletion. lab: `known_bug_774_an_axfr_outlasts_a_recovery`.

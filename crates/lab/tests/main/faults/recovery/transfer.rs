@@ -2,7 +2,11 @@
 
 use super::*;
 use septet_lab::cluster::{PATIENCE, poll};
-use std::time::Instant;
+use std::{
+    io::{self, Read, Write},
+    net::TcpStream,
+    time::Instant,
+};
 
 const LIMIT_BYTES_PER_S: u64 = 1_000_000;
 
@@ -66,6 +70,33 @@ fn a_slow_transfer_of_a_large_zone_restarts_no_replica_and_fetches_nothing_twice
     let [whole] = transfers(&cluster)[..] else { panic!("{:?}", transfers(&cluster)) };
     println!("{whole} bytes in {:?}", began.elapsed());
     assert!(whole > 70 * LIMIT_BYTES_PER_S, "{whole}");
+}
+
+/// Whether an AXFR from site 1 reaches its end, if the secondary reads nothing during `pause`.
+fn axfr_outlasts(cluster: &Cluster, pause: impl FnOnce()) -> bool {
+    let sent = || cluster.log(1).matches("AXFR sent").count();
+    let begin = || {
+        let (mut stream, mut head) = (TcpStream::connect(cluster.dns_address(1)).unwrap(), [0; 6]);
+        stream.write_all(b"\0\x17\0\x01\0\0\0\x01\0\0\0\0\0\0\x05quill\0\0\xfc\0\x01").unwrap();
+        stream.read_exact(&mut head).unwrap();
+        let rcode = head[5] & 15;
+        (rcode == 0).then_some(stream)
+    };
+    let (before, mut stream) = (sent(), poll(PATIENCE, begin).unwrap());
+    pause();
+    let reading = thread::spawn(move || io::copy(&mut stream, &mut io::sink()));
+    wait_until("the transfer ends", || reading.is_finished() || sent() > before);
+    sent() > before
+}
+
+/// This zone does not fit into the sockets' buffers.
+#[test]
+#[should_panic(expected = "the transfer is cut off")]
+fn known_bug_774_an_axfr_outlasts_a_recovery() {
+    let builder = Cluster::builder().zone(&Zone::new(40_000)).sites(4);
+    let cluster = builder.args(["--refresh", "off"]).start();
+    assert!(axfr_outlasts(&cluster, || thread::sleep(Duration::from_secs(2))));
+    assert!(axfr_outlasts(&cluster, || cluster.recover(1)), "the transfer is cut off");
 }
 
 #[test]
