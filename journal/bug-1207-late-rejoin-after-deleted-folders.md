@@ -11,3 +11,5 @@ That start only found the votes lost, and the next came a period later.
 In the case above, updates resume within 30 s. That takes a scout of this release, which the warden runs from the old replica's program.
 
 **Test.** lab: `three_running_sites_whose_data_is_deleted_rejoin_four_sound_ones`.
+
+No test shows what remains under wardens of 0.1.0. The fault is in that program, of which the tests have only stored files, and a mock of it would test only the mock.

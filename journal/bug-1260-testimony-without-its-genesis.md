@@ -8,6 +8,6 @@
 
 **Fix.** The command refuses, and asks for the genesis file.
 
-**Test.** `blocks_that_cannot_be_verified_are_not_dropped_in_silence`.
+**Test.** `blocks_that_cannot_be_verified_are_not_dropped_in_silence` fails without the fix.
 
 **Cost.** None beyond that file, which every site of the lost cluster and its operators have.

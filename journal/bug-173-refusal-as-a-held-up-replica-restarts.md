@@ -72,3 +72,5 @@ It succeeds the expected failure. warden: `other_sites_put_an_overdue_restart_of
 The checker counted site 4 as absent for those two, and never for itself. It now does while a candidate answers and the replica has no process.
 
 **What remains.** A scout that hears nobody reports room, or a thief could stay by blinding it. With five clusters on three cores, replies took over the scout's 2 s, two restarts overlapped, and the lab's test failed. The sites were refusing queries before that, as in [bug 70](bug-70-dark-under-overload.md).
+
+No test shows what remains under wardens of 0.1.0. The fault is in that program, of which the tests have only stored files, and a mock of it would test only the mock. That also holds for bug 1015.

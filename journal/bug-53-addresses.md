@@ -13,6 +13,7 @@ Its four parts were found [by playing an operator's mistakes](operators-mistakes
   septet: `site_check_names_the_idle_ports_that_a_firewall_rejects` uses nftables. The program of `53f28cc` gave no warning in that scene.
   Only a rule that rejects the two idle ports *with a reset* sends exactly what a sound site sends. The warden would have to listen there, which was not tried, since every peer would then meet a port that accepts and does not answer.
   Scouts now rely on the refusal too: it is how they know that a site's replica [is kept down](bug-1015-stalls-on-small-disks.md). And no listener helps before the founding, when the check is first run.
+  We compared the packets: nftables' `reject with tcp reset` and a closed port of Linux sent the same 40 bytes, but for the ports, the acknowledged number and the checksum. The TTL, the IP identifier, the flags and the window were equal. So no attempt to connect can tell them apart.
   `known_bug_53_idle_ports_that_a_firewall_resets_pass_the_check` shows it.
 - **A cold recovery of all sites while all have an old mark: fixed.** The incarnation in force was parked for a cold candidate, which no peer could help, and so no process ever read the newest roster. When such a candidate is overdue and has no source, it now reads the disk
   once, shows the roster, and is deleted without a ticket. The warden then runs the incarnation in force, and begins another cold candidate. warden: `a_cold_recovery_of_all_sites_with_old_marks_reads_the_newest_version` failed as a known bug at `53f28cc`.

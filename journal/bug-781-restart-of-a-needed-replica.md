@@ -2,7 +2,9 @@
 
 **Found by** a model that read the journal for limits that no list named.
 
-**How it shows.** [In one run](bug-690-scout-pauses-three-survivors.md), all three refused for 0.5 to 0.8 s at each overdue recovery. A larger zone takes longer. It breaks D9 and D41.
+**How it shows.** [In one run](bug-690-scout-pauses-three-survivors.md), all three refused for 0.5 to 0.8 s at each overdue recovery. A larger zone takes longer, and so does a table of long delays.
+With one delegation, on loopback and busy cores, six spells lasted 0.7 to 1.6 s at the default delays, and 1.7 to 2.6 s with `deploy/world.csv`. Each survivor causes one in each period.
+It breaks D9 and D41.
 
 **Cause.** An outage needs three pledges, and only the replica in force can give its site's.
 

@@ -14,3 +14,5 @@
 So `site recover` does that first, if the replica reports `unknown-level` and knows fewer levels than the command. Such a replica neither answers nor votes, and a liar gains only its own restart. If the command is killed in between, the site stays stopped.
 The guide now runs the new program's `site recover`. With that of 0.1.0, nothing of this release has a say, and the service must be restarted.
 `a_site_that_was_left_out_of_a_raise_is_started_anew_for_its_recovery` tests the command against a mock warden.
+
+Each of the three tests fails when its fix is taken out. No test shows what remains under wardens of 0.1.0. The fault is in that program, of which the tests have only stored files, and a mock of it would test only the mock.
