@@ -90,21 +90,31 @@ fn while_a_site_runs_through_an_outage_signatures_expire_by_its_uptime() {
     assert_eq!(replica.dates.expiry_time_s(), Some(sealed_s + UPTIME.as_secs() as u32));
 }
 
+/// Every site has led with an uptime of a day, in boot 0. Also gives the date of the stop, 30 days ago.
+fn a_month_after_its_last_block(boot_id: u32, uptime_ms: u64) -> (Replica, u64) {
+    let uptime = Duration::from_millis(uptime_ms);
+    let (replica, mut log) = (Replica::for_test_at(0, uptime), Log::new(1, 1));
+    log.time_ms = replica.node.date_ms() - 30 * DAY_MS;
+    log.make_key();
+    for leader in 1..=7 {
+        log.append(|it| (it.leader, it.uptime_ms, it.sign_more) = (leader, DAY_MS, true));
+        log.time_ms += 2_000 * u64::from(leader == 6);
+    }
+    replica.follower.tip.head.set(Head::of(log.state()));
+    replica.dates.boot_id.get_or_init(|| boot_id);
+    (replica, log.time_ms)
+}
+
+fn days_believed_since(replica: &Replica, stopped_ms: u64) -> u64 {
+    (replica.dates.believed_date_ms(stopped_ms) - stopped_ms + DAY_MS / 2) / DAY_MS
+}
+
 #[test]
 fn after_a_long_stop_without_a_reboot_signatures_expire_by_the_uptime() {
     const STOP_MS: u64 = 30 * DAY_MS;
     let days_believed = |boot_id: u32, uptime_ms: u64| {
-        let uptime = Duration::from_millis(DAY_MS + uptime_ms);
-        let (replica, mut log) = (Replica::for_test_at(0, uptime), Log::new(1, 1));
-        log.time_ms = replica.node.date_ms() - STOP_MS;
-        log.make_key();
-        for leader in 1..=7 {
-            log.append(|it| (it.leader, it.uptime_ms, it.sign_more) = (leader, DAY_MS, true));
-            log.time_ms += 2_000 * u64::from(leader == 6);
-        }
-        replica.follower.tip.head.set(Head::of(log.state()));
-        replica.dates.boot_id.get_or_init(|| boot_id);
-        (replica.dates.believed_date_ms(log.time_ms) - log.time_ms + DAY_MS / 2) / DAY_MS
+        let (replica, stopped_ms) = a_month_after_its_last_block(boot_id, DAY_MS + uptime_ms);
+        days_believed_since(&replica, stopped_ms)
     };
     assert_eq!(days_believed(0, STOP_MS), 30);
     assert_eq!(days_believed(0, 2 * DAY_MS), 2, "the wall clock was stepped");
@@ -131,20 +141,11 @@ fn after_a_long_stop_signatures_expire_by_a_date_for_which_three_other_sites_wou
 #[test]
 fn a_time_daemon_makes_signatures_expire_only_after_a_reboot_and_confirms_no_date() {
     let days_believed = |boot_id: u32| {
-        let (replica, mut log) =
-            (Replica::for_test_at(0, Duration::from_millis(DAY_MS)), Log::new(1, 1));
+        let (replica, stopped_ms) = a_month_after_its_last_block(boot_id, DAY_MS);
         let date_ms = replica.node.date_ms();
-        log.time_ms = date_ms - 30 * DAY_MS;
-        log.make_key();
-        for leader in 1..=7 {
-            log.append(|it| (it.leader, it.uptime_ms, it.sign_more) = (leader, DAY_MS, true));
-            log.time_ms += 2_000 * u64::from(leader == 6);
-        }
-        replica.follower.tip.head.set(Head::of(log.state()));
-        replica.dates.boot_id.get_or_init(|| boot_id);
         replica.dates.synchronized.get_or_init(|| Confirmation { date_ms, uptime_ms: DAY_MS });
         assert!(!replica.dates.may_follow(date_ms, &[]));
-        (replica.dates.believed_date_ms(log.time_ms) - log.time_ms + DAY_MS / 2) / DAY_MS
+        days_believed_since(&replica, stopped_ms)
     };
     assert_eq!([0, 1].map(days_believed), [0, 30]);
 }

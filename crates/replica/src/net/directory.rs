@@ -15,3 +15,7 @@ pub type Directory = Arc<RwLock<BTreeMap<Identity, (Site, PublicKey)>>>;
 pub fn public_key(identity: &Identity) -> PublicKey {
     PublicKey::decode(Bytes::copy_from_slice(identity)).expect("the ledger checks identity keys")
 }
+
+pub fn identity_of(key: &PublicKey) -> Identity {
+    Identity::try_from(&key[..]).expect("an Ed25519 key has 32 bytes")
+}

@@ -6,7 +6,7 @@
 
 use super::Net;
 use crate::net::{
-    directory::Directory,
+    directory::{Directory, identity_of},
     link_pair::{Aliases, LinkBlocker},
 };
 use bytes::{Buf, Bytes};
@@ -117,7 +117,7 @@ impl Ends {
     }
 
     pub fn peer(&self, key: &PublicKey) -> Option<Peer> {
-        let identity = Identity::try_from(&key[..]).expect("an Ed25519 key has 32 bytes");
+        let identity = identity_of(key);
         let site = self.directory.read().get(&identity)?.0;
         // Its link is about to be closed, but messages may be queued already.
         (!self.net.peers.is_forked_peer(site, &identity)).then_some(Peer { site, identity })

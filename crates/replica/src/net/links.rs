@@ -9,6 +9,7 @@ use crate::net::{
     directory::{Directory, public_key},
     inbox::Inbox,
     lane::{Ends, Receiving, Sending},
+    layer::Layered,
     link_pair::{Aliases, LinkBlocker, Paired},
     metered::Metered,
     negotiation::Negotiating,
@@ -67,10 +68,12 @@ pub fn start<E: Runtime>(
     let (signer, version) = (key, sake::Version::V1);
     let handshake = sake::Sake { signer, synchrony_bound: any, max_handshake_age: any, version };
     let handshake = cups::Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1);
-    let (handshake, directory) = (SameHistory(handshake, net.clone()), Directory::default());
+    let handshake = Layered(handshake, SameHistory(net.clone()));
+    let directory = Directory::default();
     let handshake = Watchdog::new(handshake, ctx.child("watchdog"), net.clone(), directory.clone());
-    let handshake = Negotiating(handshake, net.node.cluster.protocols);
-    let handshake = Metered::new(handshake, ctx.child("metered"), net.clone(), directory.clone());
+    let handshake = Layered(handshake, Negotiating(net.node.cluster.protocols));
+    let metered = Metered::new(ctx.child("metered"), net.clone(), directory.clone());
+    let handshake = Layered(handshake, metered);
     let aliases = Aliases::new(&mut ctx);
     let handshake = Paired(handshake, aliases.clone());
     let max_peers = 2 * net.node.cluster.genesis.sites.len() * MAX_INCARNATIONS_PER_SITE + 1;

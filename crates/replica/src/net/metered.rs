@@ -1,19 +1,21 @@
 //! Holds the reading end of every link to its peer's [budget](crate::net::budget).
 
 use super::Net;
-use crate::net::{budget::Verdict, directory::Directory};
+use crate::net::{
+    budget::Verdict,
+    directory::{Directory, identity_of},
+    layer::Layer,
+};
 use bytes::Buf;
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_runtime::{Clock, IoBufs, Sink, Stream};
-use commonware_stream::{Receiver, Upgrader};
+use commonware_runtime::{Clock, IoBufs};
+use commonware_stream::{Receiver, Sender};
 use futures::future::BoxFuture;
-use rand_core::CryptoRng;
 use septet_protocol::{Identity, Peer};
 use std::{sync::Arc, time::Duration};
 
-/// Makes links as `U` does.
 #[derive(Clone)]
-pub struct Metered<U>(U, Arc<Meter>);
+pub struct Metered(Arc<Meter>);
 
 struct Meter {
     net: Arc<Net>,
@@ -39,16 +41,16 @@ pub enum Error<E> {
     OverBudget,
 }
 
-impl<U> Metered<U> {
-    pub fn new(inner: U, clock: impl Clock, net: Arc<Net>, directory: Directory) -> Self {
+impl Metered {
+    pub fn new(clock: impl Clock, net: Arc<Net>, directory: Directory) -> Self {
         let sleep = Box::new(move |length| Box::pin(clock.sleep(length)) as _);
-        Self(inner, Arc::new(Meter { net, directory, sleep }))
+        Self(Arc::new(Meter { net, directory, sleep }))
     }
 }
 
 impl<R> Reader<R> {
     fn new(inner: R, meter: Arc<Meter>, peer: &PublicKey) -> Self {
-        let peer = Identity::try_from(&peer[..]).expect("an Ed25519 key has 32 bytes");
+        let peer = identity_of(peer);
         let made_at = meter.net.node.meter.now();
         Self { inner, meter, peer, made_at, verdict: Verdict::Read, has_spoken: false }
     }
@@ -93,49 +95,16 @@ impl<R: Receiver> Receiver for Reader<R> {
     }
 }
 
-impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Metered<U> {
-    const MAX_SIZE: u32 = U::MAX_SIZE;
+impl Layer for Metered {
+    type Reader<R: Receiver> = Reader<R>;
 
-    type PublicKey = PublicKey;
-    type Error = U::Error;
-    type Sender<I: Stream, O: Sink> = U::Sender<I, O>;
-    type Receiver<I: Stream, O: Sink> = Reader<U::Receiver<I, O>>;
-
-    fn public_key(&self) -> PublicKey {
-        self.0.public_key()
-    }
-
-    async fn dial<C: Clock + CryptoRng, I: Stream, O: Sink>(
+    async fn open<S: Sender, R: Receiver>(
         self,
-        ctx: C,
-        namespace: &[u8],
-        max_bytes: u32,
-        peer: PublicKey,
-        stream: I,
-        sink: O,
-    ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), U::Error> {
-        let (sender, receiver) =
-            self.0.dial(ctx, namespace, max_bytes, peer.clone(), stream, sink).await?;
-        Ok((sender, Reader::new(receiver, self.1, &peer)))
-    }
-
-    async fn listen<C: Clock + CryptoRng, I: Stream, O: Sink, B, F>(
-        self,
-        ctx: C,
-        namespace: &[u8],
-        max_bytes: u32,
-        bouncer: B,
-        stream: I,
-        sink: O,
-    ) -> Result<(PublicKey, Self::Sender<I, O>, Self::Receiver<I, O>), U::Error>
-    where
-        B: FnOnce(PublicKey) -> F + Send,
-        F: Future<Output = bool> + Send,
-    {
-        let (peer, sender, receiver) =
-            self.0.listen(ctx, namespace, max_bytes, bouncer, stream, sink).await?;
-        let reader = Reader::new(receiver, self.1, &peer);
-        Ok((peer, sender, reader))
+        peer: &PublicKey,
+        _: &mut S,
+        inner: R,
+    ) -> Reader<R> {
+        Reader::new(inner, self.0, peer)
     }
 }
 
@@ -166,7 +135,7 @@ mod tests {
             let (identity, directory) =
                 (net.node.cluster.genesis.sites[1].member.identity, Directory::default());
             directory.write().insert(identity, (2, public_key(&identity)));
-            let Metered((), meter) = Metered::new((), ctx, net.clone(), directory);
+            let Metered(meter) = Metered::new(ctx, net.clone(), directory);
             let read = async || {
                 let mut reader =
                     Reader::new(Backlog(25_000), meter.clone(), &public_key(&identity));

@@ -11,6 +11,7 @@ pub mod bundling;
 pub mod directory;
 pub mod inbox;
 pub mod lane;
+mod layer;
 pub mod link_pair;
 pub mod links;
 mod metered;

@@ -12,7 +12,7 @@
 //! count against their limits on handshakes meanwhile, so it makes few.
 
 use super::Net;
-use crate::net::directory::Directory;
+use crate::net::directory::{Directory, identity_of};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_macros::select;
 use commonware_runtime::{Clock, Error, IoBufs, Sink, Stream};
@@ -116,10 +116,6 @@ impl<I: Stream> Stream for TimedStream<I> {
     }
 }
 
-fn identity(key: &PublicKey) -> Identity {
-    Identity::try_from(&key[..]).expect("an Ed25519 key has 32 bytes")
-}
-
 impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Watchdog<U> {
     const MAX_SIZE: u32 = U::MAX_SIZE;
 
@@ -141,7 +137,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Watchdog<U> {
         stream: I,
         sink: O,
     ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), U::Error> {
-        let known = Arc::new(identity(&peer).into());
+        let known = Arc::new(identity_of(&peer).into());
         let stream = TimedStream { inner: stream, timers: self.1.clone(), peer: known };
         let link = self.0.dial(ctx, namespace, max_bytes, peer, stream, sink).await;
         if link.is_err() {
@@ -166,7 +162,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Watchdog<U> {
         let peer = Arc::<OnceLock<Identity>>::default();
         let stream = TimedStream { inner: stream, timers: self.1, peer: peer.clone() };
         let link = self.0.listen(ctx, namespace, max_bytes, bouncer, stream, sink).await?;
-        peer.get_or_init(|| identity(&link.0));
+        peer.get_or_init(|| identity_of(&link.0));
         Ok(link)
     }
 }
