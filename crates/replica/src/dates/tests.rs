@@ -90,11 +90,11 @@ fn while_a_site_runs_through_an_outage_signatures_expire_by_its_uptime() {
     assert_eq!(replica.dates.expiry_time_s(), Some(sealed_s + UPTIME.as_secs() as u32));
 }
 
-/// Every site has led with an uptime of a day, in boot 0. Also gives the date of the stop, 30 days ago.
-fn a_month_after_its_last_block(boot_id: u32, uptime_ms: u64) -> (Replica, u64) {
+/// Every site led `age_ms` ago, in boot 0 and with an uptime of a day. Also gives the log's last date.
+fn after_a_lap(age_ms: u64, boot_id: u32, uptime_ms: u64) -> (Replica, u64) {
     let uptime = Duration::from_millis(uptime_ms);
     let (replica, mut log) = (Replica::for_test_at(0, uptime), Log::new(1, 1));
-    log.time_ms = replica.node.date_ms() - 30 * DAY_MS;
+    log.time_ms = replica.node.date_ms() - age_ms;
     log.make_key();
     for leader in 1..=7 {
         log.append(|it| (it.leader, it.uptime_ms, it.sign_more) = (leader, DAY_MS, true));
@@ -113,7 +113,7 @@ fn days_believed_since(replica: &Replica, stopped_ms: u64) -> u64 {
 fn after_a_long_stop_without_a_reboot_signatures_expire_by_the_uptime() {
     const STOP_MS: u64 = 30 * DAY_MS;
     let days_believed = |boot_id: u32, uptime_ms: u64| {
-        let (replica, stopped_ms) = a_month_after_its_last_block(boot_id, DAY_MS + uptime_ms);
+        let (replica, stopped_ms) = after_a_lap(STOP_MS, boot_id, DAY_MS + uptime_ms);
         days_believed_since(&replica, stopped_ms)
     };
     assert_eq!(days_believed(0, STOP_MS), 30);
@@ -141,7 +141,7 @@ fn after_a_long_stop_signatures_expire_by_a_date_for_which_three_other_sites_wou
 #[test]
 fn a_time_daemon_makes_signatures_expire_only_after_a_reboot_and_confirms_no_date() {
     let days_believed = |boot_id: u32| {
-        let (replica, stopped_ms) = a_month_after_its_last_block(boot_id, DAY_MS);
+        let (replica, stopped_ms) = after_a_lap(30 * DAY_MS, boot_id, DAY_MS);
         let date_ms = replica.node.date_ms();
         replica.dates.synchronized.get_or_init(|| Confirmation { date_ms, uptime_ms: DAY_MS });
         assert!(!replica.dates.may_follow(date_ms, &[]));
@@ -390,17 +390,9 @@ fn a_stall_of_a_day_needs_no_confirmation_at_a_site_that_ran_throughout() {
     const STALL_MS: u64 = DAY_MS + 3_600_000;
     let [led_at, now] = [DAY_MS, DAY_MS + STALL_MS].map(Duration::from_millis);
     let accepts = |[since, seen]: [Duration; 2], boot_id: u32, error_ms: u64| {
-        let (replica, mut log) = (Replica::for_test_at(0, now), Log::new(1, 1));
-        log.time_ms = replica.node.date_ms() - STALL_MS - error_ms;
-        log.make_key();
-        for leader in 1..=7 {
-            log.append(|it| (it.leader, it.uptime_ms, it.sign_more) = (leader, DAY_MS, true));
-            log.time_ms += 2_000 * u64::from(leader == 6);
-        }
-        replica.follower.tip.head.set(Head::of(log.state()));
-        replica.dates.boot_id.get_or_init(|| boot_id);
+        let (replica, stopped_ms) = after_a_lap(STALL_MS + error_ms, boot_id, DAY_MS + STALL_MS);
         *replica.dates.vigil.lock() = Some(septet_server::Vigil::kept(since, seen));
-        replica.dates.accepts_date(&replica.dates.own_block(replica.node.date_ms()), log.time_ms)
+        replica.dates.accepts_date(&replica.dates.own_block(replica.node.date_ms()), stopped_ms)
     };
     assert!(accepts([led_at, now], 0, 0), "the true date needs a confirmation");
     assert!(!accepts([led_at, now], 0, 3_600_000), "the wall clock was stepped");
