@@ -165,6 +165,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 ## Bugs
 
 One file for each: how it showed, its cause, the fix, its tests and its cost. The [open bugs](../README.md#known-issues) and the [limits](../docs/limits.md) have a page each.
+[all-bugs](all-bugs.md) says what became of each between releases 0.1.0 and 0.2.0. Bugs with one cause can share a file.
 
 - [Bug 1](bug-01-mapped-source.md): one forged datagram had a guard sign any update.
 - [Bug 2](bug-02-tsig-replay.md): a copy of a TSIG update was applied again.
@@ -608,6 +609,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1015](bug-1015-stalls-on-small-disks.md): updates stall if every disk is too small for a recovery.
 - [Bug 1080](bug-1080-starting-site-passes-as-lost.md): `rescue withdraw` took a site that was starting for lost.
 - [Bug 1330](bug-1330-waiting-turns-stop-together.md): with `stop_first`, the turns that had waited stopped together.
+- [Bug 775](bug-775-failures-of-the-last-check.md): no entry named some failures of the last check of 0.1.0.
+- [Bug 783](bug-783-two-more-undiagnosed-failures.md): mirrors refused two queries, and a replica kept its memory.
 - [Bug 1121](bug-1121-lone-site-after-a-founding.md): one old site that heard nobody denied saved names after a founding.
 - [Bug 1122](bug-1122-withdrawn-fork-serves.md): a forked site served the lost history once it had withdrawn.
 - [Bug 1123](bug-1123-old-disks-serve-once-withdrawn.md): restored sites denied saved names once they had withdrawn.
