@@ -1,10 +1,10 @@
 //! Tells whether the cluster has room for one more replica to be restarted or suspended.
 //!
 //! A site counts as *away* if it has shown a process without a vote, and now shows no voter. It is
-//! *kept down* if both its ports have also replied or refused.
+//! *down* if both its ports have replied or refused, and neither has a voter. One that is both is *kept down*.
 //!
 //! Rule: silence counts only in an outage, since a thief can hide sites from its scout. Its own site
-//! is one of the f faults, so it can neither have f others count as kept down, nor feign an outage.
+//! is one of the f faults, so it can neither have f others count as down, nor feign an outage.
 
 use anyhow::Result;
 use septet_protocol::wire::Reply;
@@ -69,11 +69,13 @@ impl KeptDown {
         }
     }
 
-    /// Whether fewer than f are kept down, so that the wardens leave a quorum between them.
+    /// Whether fewer than f are down, so that the wardens leave a quorum between them. It is also true
+    /// if none of those is kept down, since there is then no turn to wait for.
     pub fn leaves_votes(&self) -> bool {
-        let is_kept_down =
-            |it: &&Peer| it.away_since.is_some() && !it.ports.contains(&Port::Unknown);
-        self.sites.iter().filter(is_kept_down).count() < self.faults.max(1)
+        let is_down =
+            |it: &&Peer| it.ports.iter().all(|it| matches!(it, Port::Keyless | Port::Closed));
+        let down = || self.sites.iter().filter(is_down);
+        down().count() < self.faults.max(1) || down().all(|it| it.away_since.is_none())
     }
 
     /// The same for an outage, which needs the pledges of f + 1 sites, and of all but f of those
@@ -112,17 +114,33 @@ mod tests {
         assert!(leaves_votes(&[recovering, [[Closed, Keyless], [Voter, Keyless]]]));
     }
 
-    #[test]
-    #[should_panic(expected = "a third replica goes")]
-    fn known_bug_1331_no_second_replica_is_restarted_beside_a_dead_site() {
-        let looks = [[[Voter, Keyless], [Closed; 2]], [[Closed, Keyless], [Closed; 2]]];
+    fn expect_no_second_restart_beside(dead: [Port; 2]) {
+        let looks = [[[Voter, Keyless], dead], [[Closed, Keyless], dead]];
         assert!(!leaves_votes(&looks), "a third replica goes");
     }
 
+    /// Bug 1331.
     #[test]
-    fn sites_that_are_hidden_or_have_crashed_keep_no_thief_in_place() {
-        for other in [[Unknown; 2], [Unknown, Keyless], [Closed; 2]] {
-            assert!(leaves_votes(&[[[Closed, Keyless], other]]));
+    fn no_second_replica_is_restarted_beside_a_dead_site() {
+        expect_no_second_restart_beside([Closed; 2]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a third replica goes")]
+    fn known_bug_1331_nor_beside_a_silent_one() {
+        expect_no_second_restart_beside([Unknown; 2]);
+    }
+
+    /// The one other fault may show anything. The thief hides a sound site, or its voter.
+    #[test]
+    fn no_accomplice_and_no_crashed_sites_keep_a_thief_in_place() {
+        let any = [Voter, Keyless, Closed, Unknown];
+        for faulty in any.into_iter().flat_map(|first| any.map(|second| [first, second])) {
+            for hidden in [[Unknown; 2], [Unknown, Keyless], [Unknown, Closed]] {
+                assert!(leaves_votes(&[[faulty, hidden]]));
+                assert!(leaves_votes(&[[[Voter, Keyless]; 2], [faulty, hidden]]));
+            }
         }
+        assert!(leaves_votes(&[[[Closed; 2]; 2]]));
     }
 }

@@ -17,12 +17,12 @@ struct Site {
 }
 
 impl Site {
-    fn new(id: u8, count: u8, loading_s: u32) -> Self {
+    fn new(id: u8, loading_s: u32) -> Self {
         let (refresh, lag) = (Some(Duration::from_secs(600)), Policy::lag_of(id));
         let policy = Policy { restart: true, stop_first: false, refresh, lag };
         let mut site = Self {
             machine: Machine::new(policy, Folders::new([1].into(), [1].into(), Some(1))),
-            scout: KeptDown::new(usize::from(count) - 1, 2, Duration::from_secs(2)),
+            scout: KeptDown::new(6, 2, Duration::from_secs(2)),
             processes: BTreeMap::new(),
             loading_ticks: loading_s * TICKS_PER_S,
             departures: 0,
@@ -69,8 +69,9 @@ impl Site {
 }
 
 /// The fewest replicas that run at once, if site `i` begins its recovery `i` times `gap` ticks before site 0.
+/// All but `count` of the seven are dead.
 fn fewest_voters(count: u8, is_outage: bool, loading_s: u32, gap: u32, delay: usize) -> usize {
-    let mut sites = Vec::from_iter((1..=count).map(|id| Site::new(id, count, loading_s)));
+    let mut sites = Vec::from_iter((1..=count).map(|id| Site::new(id, loading_s)));
     let (mut shown, mut fewest) = (Vec::new(), usize::MAX);
     // A zone of 6 GB takes 20 s to load, and is allowed 240 s.
     let allowed_s = 12 * loading_s;
@@ -79,6 +80,7 @@ fn fewest_voters(count: u8, is_outage: bool, loading_s: u32, gap: u32, delay: us
         for (index, site) in sites.iter_mut().enumerate() {
             let mut others = shown[shown.len().saturating_sub(delay)].clone();
             others.remove(index);
+            others.resize(6, [Closed; 2]);
             site.scout.note(TICK * tick, &others);
             let has_room = match is_outage {
                 true => site.scout.leaves_pledges(TICK * tick),
@@ -125,4 +127,10 @@ fn four_or_more_survivors_keep_three_replicas_running_however_their_timers_fall(
 #[test]
 fn seven_overdue_recoveries_keep_a_quorum_running_however_their_timers_fall() {
     expect_voters(7, false, 5);
+}
+
+/// Bug 1331.
+#[test]
+fn so_do_six_beside_a_dead_site() {
+    expect_voters(6, false, 5);
 }
