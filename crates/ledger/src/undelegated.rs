@@ -321,7 +321,7 @@ pub(crate) fn take_from_import(books: &mut Overlay, zone: &mut Draft) -> u32 {
 /// Notes the names above orphan glue when a cluster reaches level 7. That glue has been the
 /// registry's, so the names are too. This reads the whole zone, once in a cluster's life.
 pub(crate) fn adopt_orphan_glue(books: &mut Overlay, zone: &Draft) {
-    add(books, zone.origin(), above_orphan_glue(|| zone.leaves(), Owner::REGISTRY));
+    add(books, zone.origin(), above_orphan_glue(|| zone.leaves(), Owner::REGISTRY, |_| false));
 }
 
 /// Brings the entries of level 7 to level 8. Gives the hosts that their lists have overlooked.

@@ -1,6 +1,6 @@
 //! Reads a zone file, for each of the commands that need one.
 
-use crate::{owners::Owners, process::note, progress::Metered};
+use crate::{marked::Misfits, owners::Owners, process::note, progress::Metered};
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
 use septet_ledger::Level;
@@ -90,6 +90,7 @@ pub(crate) struct Parts {
     pub zone: Imported,
     pub undelegated: Vec<Undelegated>,
     pub marked: Vec<Marked>,
+    pub misfits: Misfits,
 }
 
 /// Reads `path` for a cluster that has its key already, and so says nothing of earlier signers.
@@ -113,17 +114,17 @@ fn read(
     let (mut zone, flaw) = import(origin, name, &mut text, |cut: &Name| owners.owner_of(cut))?;
     drop(text); // and with it the progress bar
     owners.check_version(&zone)?;
-    let (mut undelegated, mut marked) = (Vec::new(), Vec::new());
+    let (mut undelegated, mut marked, mut misfits) = (Vec::new(), Vec::new(), Misfits::default());
     if owners.level >= Level::V7 {
         crate::marked::check_records(owners)?;
-        marked = crate::marked::apply_holds(origin, &mut zone, owners)?;
+        marked = crate::marked::apply_holds(origin, &mut zone, owners, &mut misfits)?;
         undelegated = crate::undelegated::find(origin, &zone, owners);
-        crate::marked::settle(origin, &zone, owners, &undelegated, &mut marked)?;
+        crate::marked::settle(origin, &zone, owners, &undelegated, &mut marked, &mut misfits)?;
     }
     let flaw = flaw.map(anyhow::Error::from);
     let flaw = flaw.or_else(|| crate::marked::check_servers(origin, &zone, owners, &marked).err());
     let flaw = flaw.or_else(|| crate::undelegated::check_hosts(&undelegated, &zone, owners).err());
-    Ok((Parts { zone, undelegated, marked }, flaw))
+    Ok((Parts { zone, undelegated, marked, misfits }, flaw))
 }
 
 /// Imports `text`, which messages call `name`.
@@ -135,7 +136,7 @@ pub(crate) fn from_text(
     flaws: Flaws,
 ) -> Result<Imported> {
     let started = Instant::now();
-    let (Parts { mut zone, undelegated, marked }, flaw) = read(text, name, origin, owners)?;
+    let (Parts { mut zone, undelegated, marked, .. }, flaw) = read(text, name, origin, owners)?;
     zone.trie = septet_zone::undelegated::attach(&zone.trie, &undelegated);
     zone.trie = septet_zone::marks::attach(&zone.trie, &marked);
     if zone.was_sealed && owners.level >= Level::V8 {

@@ -1,7 +1,7 @@
 //! Which names of an import are held, locked or reserved.
 
 use crate::owners::Owners;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use domain::base::iana::Rtype;
 use septet_zone::{
     Draft, Imported, Leaf, Name, Note, Owner, Place, Record, loadable,
@@ -10,6 +10,22 @@ use septet_zone::{
     undelegated::{Undelegated, hosts_by_name},
 };
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+/// The names whose marks do not fit the zone file, each with its line. `sync` passes over them.
+#[derive(Default)]
+pub(crate) struct Misfits(pub BTreeMap<Name, u32>);
+
+impl Misfits {
+    /// Fails with `why`, unless the files are only compared. In an export it shows that they are of two.
+    fn add(&mut self, owners: &Owners, name: &Name, why: anyhow::Error) -> Result<()> {
+        ensure!(
+            owners.is_to_compare && !owners.is_as_exported(),
+            why.context(owners.line_of(name))
+        );
+        self.0.insert(name.clone(), owners.line_number_of(name).try_into()?);
+        Ok(())
+    }
+}
 
 /// Fails if the import would not take a held name's records in the zone file.
 ///
@@ -48,6 +64,7 @@ pub(crate) fn apply_holds(
     origin: &Name,
     zone: &mut Imported,
     owners: &Owners,
+    misfits: &mut Misfits,
 ) -> Result<Vec<Marked>> {
     let mut all = Vec::from_iter(owners.marked().cloned());
     let mut draft = Draft::new(origin.clone(), zone.trie.clone());
@@ -67,8 +84,10 @@ pub(crate) fn apply_holds(
     let (as_read, hosts) = (draft.clone(), hosts_by_name(draft.leaves()));
     for it in &mut held {
         let notes = owners.is_as_exported().then_some(&mut zone.notes);
-        let was_delegated = withdraw(&mut draft, it, &hosts, notes.filter(|_| zone.was_sealed));
-        zone.delegations -= u64::from(was_delegated.with_context(|| owners.line_of(&it.name))?);
+        match withdraw(&mut draft, it, &hosts, notes.filter(|_| zone.was_sealed)) {
+            Ok(was_delegated) => zone.delegations -= u64::from(was_delegated),
+            Err(why) => misfits.add(owners, &it.name, why)?,
+        }
         owners.ask_again(&it.name);
     }
 
@@ -173,6 +192,7 @@ pub(crate) fn settle(
     owners: &Owners,
     undelegated: &[Undelegated],
     marked: &mut Vec<Marked>,
+    misfits: &mut Misfits,
 ) -> Result<()> {
     let draft = Draft::new(origin.clone(), zone.trie.clone());
     let owned: HashSet<&Name> = undelegated.iter().map(|it| &it.name).collect();
@@ -185,18 +205,15 @@ pub(crate) fn settle(
             Place::Delegation { cut, .. } => Some(cut),
             _ => name.iter_suffixes().filter(|it| registered.contains(it)).last(),
         };
-        if let Some(above) = cut.as_ref().filter(|cut| *cut != name) {
-            bail!("{}: the name lies inside {above}", owners.line_of(name));
-        }
         let is_owned = owned.contains(name);
-        ensure!(
-            is_owned || !marks.holds.any(),
-            "{}: this name cannot be delegated",
-            owners.line_of(name)
-        );
+        if let Some(above) = cut.as_ref().filter(|cut| *cut != name) {
+            misfits.add(owners, name, anyhow!("the name lies inside {above}"))?;
+        } else if marks.holds.any() && !is_owned {
+            misfits.add(owners, name, anyhow!("this name cannot be delegated"))?;
+        }
         marks.is_locked &= is_owned || cut.is_some();
     }
-    marked.retain(|it| it.marks.any());
+    marked.retain(|it| it.marks.any() && !misfits.0.contains_key(&it.name));
     Ok(())
 }
 

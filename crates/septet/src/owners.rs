@@ -199,7 +199,11 @@ impl Owners {
     /// `FILE:LINE` of one of those names.
     pub fn line_of(&self, name: &Name) -> String {
         let file_name = self.source.as_ref().map_or("", |source| &source.file_name);
-        format!("{file_name}:{}", self.marked[name.as_slice()].1)
+        format!("{file_name}:{}", self.line_number_of(name))
+    }
+
+    pub fn line_number_of(&self, name: &Name) -> u64 {
+        self.marked[name.as_slice()].1
     }
 
     /// Unlike [`Self::owner_of`], this does not take `name` for a delegation.
@@ -465,6 +469,27 @@ mod tests {
         let zone = septet_zone::import::import(&origin, "", text.as_bytes(), |_| Owner(1)).unwrap();
         let found = crate::undelegated::find(&origin, &zone, &owners);
         assert_eq!(Vec::from_iter(found.iter().map(|it| it.owner)), [Owner(2), Owner::REGISTRY]);
+    }
+
+    #[test]
+    fn orphan_glue_beside_a_held_or_listed_name_gets_an_owner_from_level_8() {
+        let origin = "quill.".parse().unwrap();
+        for (neighbour, line) in [
+            ("live.ac NS a.", "live.ac r2 held"),
+            ("ns.live.ac AAAA ::1\nx NS ns.live.ac", "live.ac r2"),
+        ] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let text = "@ 9 SOA a. b. 1 1 1 1 1\n@ NS a.\nx NS ns.old.ac\nns.old.ac AAAA ::1";
+            std::fs::write(&file, format!("{text}\n{neighbour}\n")).unwrap();
+            let names_at = |level| {
+                let owners = Owners { level, ..read(line, Strangers::Refuse).unwrap() };
+                let parts = import::parts_of(file.path(), &origin, &owners).unwrap();
+                let names = parts.undelegated.into_iter();
+                Vec::from_iter(names.map(|it| format!("{} r{}", it.name, it.owner.0)))
+            };
+            assert_eq!(names_at(Level::V8), ["live.ac.quill r2", "old.ac.quill r1"]);
+            assert_eq!(names_at(Level::V7), ["live.ac.quill r2"], "an old genesis has fixed this");
+        }
     }
 
     #[test]

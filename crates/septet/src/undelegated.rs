@@ -16,7 +16,7 @@ pub(crate) fn find(origin: &Name, zone: &Imported, owners: &Owners) -> Vec<Undel
     let hosts = hosts_by_name(draft.leaves());
     // An export lists each registrar's names, so what it leaves out is the registry's own data.
     let default_owner = if zone.was_sealed { Owner::REGISTRY } else { Owner(1) };
-    let mut unlisted = above_orphan_glue(|| draft.leaves(), default_owner);
+    let mut unlisted = above_orphan_glue(|| draft.leaves(), default_owner, |_| false);
     let has_orphan_glue: BTreeSet<&Name> = unlisted.iter().map(|it| &it.name).collect();
 
     // Level 7 can give a registrar a name that has other records than addresses below it.
@@ -42,6 +42,13 @@ pub(crate) fn find(origin: &Name, zone: &Imported, owners: &Owners) -> Vec<Undel
     });
 
     let taken: BTreeSet<Name> = found.iter().flat_map(|it| it.name.iter_suffixes()).collect();
+    // The zone does not show a suffix whose only names are held or have no delegation.
+    let listed = BTreeSet::from_iter(found.iter().map(|it| &it.name));
+    let is_suffix =
+        |name: &Name| taken.contains(name) && !name.iter_suffixes().any(|it| listed.contains(&it));
+    if owners.level >= Level::V8 && unlisted.iter().any(|it| is_suffix(&it.name)) {
+        unlisted = above_orphan_glue(|| draft.leaves(), default_owner, is_suffix);
+    }
     unlisted.retain(|it| !is_backup && !taken.contains(&it.name));
     found.extend(unlisted);
     found.sort_by(|a, b| a.name.cmp(&b.name));

@@ -125,12 +125,14 @@ pub fn hosts_by_name<'a>(leaves: impl Iterator<Item = Leaf<'a>>) -> BTreeMap<Nam
 
 /// The highest names at and below which there are only addresses, of which a delegation uses one
 /// and the apex none. If all of them are below it and used, the name is `registrar`'s. Otherwise it
-/// may be a name such as `nic` or `ns`, and is the registry's.
+/// may be a name such as `nic` or `ns`, and is the registry's. No suffix such as `co` is among them.
 pub fn above_orphan_glue<'a, I: Iterator<Item = Leaf<'a>>>(
     leaves: impl Fn() -> I,
     registrar: Owner,
+    is_suffix: impl Fn(&Name) -> bool,
 ) -> Vec<Undelegated> {
-    let all = hosts_by_name(leaves());
+    let mut all = hosts_by_name(leaves());
+    all.retain(|name, _| !is_suffix(name));
     let is_highest = |name: &Name| name.parent().is_some_and(|parent| !all.contains_key(&parent));
     let highest = || all.iter().filter(|(name, _)| is_highest(name));
     let hosts: BTreeSet<&[u8]> =

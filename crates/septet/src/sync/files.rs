@@ -7,6 +7,7 @@ use super::{
 };
 use crate::{
     import,
+    marked::Misfits,
     owners::{Owners, Strangers},
 };
 use anyhow::Result;
@@ -45,6 +46,8 @@ pub(super) struct Files {
     pub unusable: Vec<Unusable>,
     /// Nor at, above or below these, where the import has dropped a part of an export.
     pub damaged: BTreeSet<Name>,
+    /// Nor at, above or below these.
+    pub misfits: Misfits,
 }
 
 impl Files {
@@ -54,7 +57,7 @@ impl Files {
         let mut owners = Owners::load(owners, origin, vec![String::new()], Strangers::Admit)?;
         owners.is_to_compare = true;
         owners.check_frame()?;
-        let import::Parts { zone, undelegated, marked } =
+        let import::Parts { zone, undelegated, marked, misfits } =
             import::parts_of(zone_file, origin, &owners)?;
         owners.check_not_empty("change no owner")?;
         if zone.was_sealed {
@@ -87,6 +90,7 @@ impl Files {
             notes,
             unusable,
             damaged,
+            misfits,
         })
     }
 

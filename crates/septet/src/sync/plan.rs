@@ -153,11 +153,12 @@ impl Plan {
         );
         names.par_sort_unstable();
         names.dedup();
+        let in_doubt = || files.damaged.iter().chain(files.misfits.0.keys());
         let unusable: HashSet<Name> = files
             .unusable
             .iter()
             .map(|it| &it.name)
-            .chain(&files.damaged)
+            .chain(in_doubt())
             .flat_map(|it| it.iter_suffixes())
             .collect();
         let is_cut = |it: &&Name| {
@@ -165,12 +166,14 @@ impl Plan {
                 || files.zone.marks(it).holds.any()
         };
         let tops: HashSet<&Name> =
-            files.unusable.iter().map(|it| &it.name).filter(is_cut).chain(&files.damaged).collect();
+            files.unusable.iter().map(|it| &it.name).filter(is_cut).chain(in_doubt()).collect();
         let is_below_one = |name: &Name| name.iter_suffixes().any(|it| tops.contains(&it));
         names.retain(|name| unusable.is_empty() || !unusable.contains(name) && !is_below_one(name));
         plan.skipped
             .extend(files.unusable.iter().map(|it| (it.name.clone(), Obstacle::Unusable(it.line))));
         plan.skipped.extend(files.damaged.iter().map(|it| (it.clone(), Obstacle::Damaged)));
+        let misfits = files.misfits.0.iter();
+        plan.skipped.extend(misfits.map(|(name, line)| (name.clone(), Obstacle::Line(*line))));
         for name in names {
             let [marks, wanted] = sides.map(|it| it.marks(&name));
             let is_stated = files.owners.is_export() || wanted.is_locked || wanted.is_reserved;

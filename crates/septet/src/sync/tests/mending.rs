@@ -28,6 +28,26 @@ fn each_line_of_an_owners_file_is_used_or_reported() {
     assert_eq!(skipped(&plan), [("b".into(), Obstacle::Held)], "the back end's hold stays");
 }
 
+/// Bug 1424.
+#[test]
+fn a_mark_that_does_not_fit_stops_only_its_own_name() {
+    let hash = "a".repeat(32);
+    for (name, rest) in [
+        ("www.a", "- reserved"),
+        ("www.a", "r1 locked"),
+        ("www.a", "r1 held | www.a.quill. 60 NS a."),
+        ("a", "r1 held | a.quill. 60 NS c."),
+        (&hash, "r1 held"),
+    ] {
+        let mut it = Registry::new(Level::NEWEST, "a NS a.\nb NS a.\n");
+        let (zone, owners) =
+            (format!("{APEX}a NS a.\nb NS b.\n"), format!("b r1\n{name} {rest}\n"));
+        let plan = it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap());
+        assert_eq!(plan.skipped, [(format!("{name}.quill.").parse().unwrap(), Obstacle::Line(2))]);
+        assert_eq!(it.sync(BACKEND, &zone, Some(&owners)), ["change b"]);
+    }
+}
+
 /// Bug 624.
 #[test]
 fn the_files_of_two_exports_are_refused() {
