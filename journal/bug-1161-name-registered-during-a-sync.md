@@ -11,3 +11,5 @@
 **Test.** `a_name_that_is_registered_without_a_delegation_during_the_run_keeps_its_owner`.
 
 A registrar's deletion of a missing name does not stop a creation that is already on its way. The two updates are concurrent, so either order is right.
+
+`known_bug_1161_a_name_that_an_order_gives_away_during_the_run_keeps_its_owner_at_level_7` shows what remains below level 8.

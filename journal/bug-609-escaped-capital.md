@@ -9,3 +9,5 @@
 **Fix.** `check_form` refuses it. Counts that are spoilt already are not repaired.
 
 **Test.** `a_move_with_an_escaped_capital_is_refused`.
+
+`known_bug_609_it_spoils_no_count_at_level_7` shows what remains below level 8.

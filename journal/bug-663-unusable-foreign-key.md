@@ -12,3 +12,5 @@ The objection to the tag is the old one to the cluster's own key, since a client
 **Test.** `foreign_keys_that_would_fail_the_zone_are_refused_from_level_8`.
 
 **Cost.** One foreign key in 65,536 must be rolled before a move (D89).
+
+`known_bug_663_a_mistyped_one_is_refused_at_level_7` shows what remains below level 8.

@@ -12,3 +12,5 @@ A page for each free name let any key wipe the history ([1003](bug-1003-empty-de
 If that was after the stamp, `sync` creates none of that registrar's names. Without an owners file, a back end's run then creates none at all. Each such update rewrites up to 1.3 kB.
 
 **Tests.** `a_later_update_stays_even_if_it_found_nothing_to_change`, `a_registrars_later_deletion_of_a_missing_name_stays`.
+
+`known_bug_883_a_later_deletion_of_a_missing_name_stays_at_level_7` shows what remains below level 8.

@@ -401,6 +401,16 @@ fn foreign_keys_that_would_fail_the_zone_are_refused_from_level_8() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the mistyped key is published")]
+fn known_bug_663_a_mistyped_one_is_refused_at_level_7() {
+    let mut log = Log::serving_at(Level::V7, 9, 0);
+    let before = log.affairs().zone_keys();
+    let mandate = log.mandate(foreign(&[P256_KEY.replace("Goj", "Gaj")], true));
+    log.append(|block| block.mandates.push(mandate));
+    assert!(log.affairs().zone_keys() == before, "the mistyped key is published");
+}
+
 /// How long the sites then lead in turn until the keys' states change. The first `rebooted` have a new boot.
 fn time_to_next_step(log: &mut Log, rebooted: u8, gap_ms: u64) -> u64 {
     let (before, since_ms) = (states(log), log.time_ms);

@@ -78,6 +78,14 @@ fn no_name_is_delegated_over_a_record_that_its_list_overlooks() {
 }
 
 #[test]
+#[should_panic(expected = "the record is hidden")]
+fn known_bug_601_nor_at_level_7() {
+    let mut it = with_overlooked_host(Level::V7);
+    order(&mut it.log, give("lab.quill.", "r2")).unwrap();
+    assert!(it.send(2, "add lab~ 60 NS a.").is_err(), "the record is hidden");
+}
+
+#[test]
 fn level_7_executes_the_blocks_that_remove_a_hidden_record() {
     let mut it = with_hidden_host();
     it.send(1, "add ink~ 60 NS ns.lab~").unwrap();
@@ -214,6 +222,13 @@ fn no_order_deletes_the_record_of_the_cluster_key_and_level_8_restores_it() {
 }
 
 #[test]
+#[should_panic(expected = "it is carried out")]
+fn known_bug_606_level_7_refuses_that_order_too() {
+    let mut log = Log::serving_at(Level::V7, 1, 0);
+    assert!(order(&mut log, delete("_seal.quill.", "TXT")).is_err(), "it is carried out");
+}
+
+#[test]
 fn no_delegation_grows_beyond_what_an_import_takes() {
     // With its NS this has 119,995 bytes.
     let hosts = String::from_iter((0..4_137).map(|k| format!("h{k:04}.d A 192.0.2.1\n")));
@@ -343,6 +358,14 @@ fn a_move_with_an_escaped_capital_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "the name is counted twice")]
+fn known_bug_609_it_spoils_no_count_at_level_7() {
+    let mut it = Registry::of(Level::V7, "ink NS a.\n");
+    order(&mut it.log, give("\\073nk.quill.", "r2")).unwrap();
+    assert_ne!(it.log.state().delegations(), Some(2), "the name is counted twice");
+}
+
+#[test]
 fn a_checked_move_of_a_reserved_name_is_refused_once_the_name_has_an_owner() {
     let (mut it, action) = (Registry::of(Level::V8, ""), give("vip.quill.", "r1"));
     it.order(Verb::Reserve, &["vip"]).unwrap();
@@ -360,6 +383,15 @@ fn a_list_that_is_given_to_nobody_may_be_repeated() {
         ["a", "a", "d"].map(|name| it.order(Verb::Disown, &[name]).is_ok()),
         [true, true, false]
     );
+}
+
+#[test]
+#[should_panic(expected = "the repeat is refused")]
+fn known_bug_697_it_may_at_level_7_too() {
+    let mut it = Registry::of(Level::V7, "a TXT t\n");
+    set(&mut it.log, "a.quill.", "TXT", &[]).unwrap();
+    it.order(Verb::Disown, &["a"]).unwrap();
+    assert!(it.order(Verb::Disown, &["a"]).is_ok(), "the repeat is refused");
 }
 
 #[test]

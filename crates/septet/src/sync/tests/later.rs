@@ -112,6 +112,29 @@ fn known_bug_1002_level_7_does_not_know_of_a_restore() {
     assert_eq!(changes(&plan(&it, &format!("{APEX}{NAMES}"), None).unwrap()), [""; 0]);
 }
 
+#[test]
+#[should_panic(expected = "the deletion is undone")]
+fn known_bug_883_a_later_deletion_of_a_missing_name_stays_at_level_7() {
+    let mut it = Registry::new(Level::V7, NAMES);
+    let stamp = last_changes(&it).stamp();
+    it.script("delete missed~");
+    let found = plan(&it, &format!("{stamp}\n{APEX}{NAMES}missed NS a.\n"), None).unwrap();
+    assert_ne!(changes(&found), ["create missed"], "the deletion is undone");
+}
+
+#[test]
+#[should_panic(expected = "the name is taken")]
+fn known_bug_1161_a_name_that_an_order_gives_away_during_the_run_keeps_its_owner_at_level_7() {
+    let mut it = Registry::new(Level::V7, NAMES);
+    let files = files(&format!("{APEX}{NAMES}new NS b.\n"), Some("new r1\n")).unwrap();
+    let plan = it.plan_for(BACKEND, &files);
+    assert_eq!(changes(&plan), ["create new"]);
+    it.order(Action::ForNames { verb: Verb::Reserve, names: vec!["new.quill.".into()] });
+    it.order(Action::Move { delegation: "new.quill.".into(), to: Some("r3".into()) });
+    it.order(Action::ForNames { verb: Verb::Unreserve, names: vec!["new.quill.".into()] });
+    assert!(it.carry_out(BACKEND, &plan)[0].is_err(), "the name is taken");
+}
+
 /// Bug 883. A registrar that deletes more such names than are kept holds up only its own.
 #[test]
 fn a_registrars_later_deletion_of_a_missing_name_stays() {
