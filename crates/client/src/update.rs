@@ -7,7 +7,7 @@ use septet_ledger::update::{
     Directive, Refusal, Request, acknowledgment, growth_claim, limits::MAX_MESSAGE_BYTES,
 };
 use septet_server::Claim;
-use septet_zone::{Name, Record, Validity, answer::UDP_REPLY_BYTES, marks::Holder};
+use septet_zone::{Name, Owner, Record, Validity, answer::UDP_REPLY_BYTES, marks::Holder};
 use std::{
     collections::HashMap,
     sync::{
@@ -160,6 +160,12 @@ impl Update {
     /// From level 8 on: requires that nobody owns `name`, even without records. Otherwise NXRRSET.
     pub fn require_free(&mut self, name: &Name) -> &mut Self {
         self.require_record(&directive(name, Directive::Free))
+    }
+
+    /// From level 8 on: requires that no update or order has touched `name` after the cluster's first
+    /// `count` changes. Of registrars' deletions that found it free, those of `deleter` count. Otherwise NXRRSET.
+    pub fn require_untouched(&mut self, name: &Name, count: u64, deleter: Owner) -> &mut Self {
+        self.require_record(&directive(name, Directive::UntouchedSince(count, deleter)))
     }
 
     /// Requires that `name` has the hold of `holder`, or from level 8 on that it has not. Otherwise NXRRSET.

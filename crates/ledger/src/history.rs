@@ -99,8 +99,8 @@ struct IdleDeletions {
     dropped: Option<Moment>,
 }
 
-fn short_key(name: &Name) -> [u8; 8] {
-    *page_key(name).last_chunk().expect("a key is longer")
+fn short_key(page: Key) -> [u8; 8] {
+    *page.last_chunk().expect("a key is longer")
 }
 
 fn page_key(name: &Name) -> Key {
@@ -165,7 +165,7 @@ pub(crate) fn note_idle_deletions(books: &mut Overlay, time_ms: u64, by: Owner, 
     let mut totals = Totals::read(books.get(&books::HISTORY));
     let key = books::owner_key(books::IDLE_DELETIONS, by);
     let mut list: IdleDeletions = books.get(&key).map(books::decode).unwrap_or_default();
-    for name in names.iter().map(short_key) {
+    for name in names.iter().map(page_key).map(short_key) {
         list.names.retain(|it| it.0 != name);
         list.names.push((name, (totals.changes, (time_ms / 1000) as u32)));
         if list.names.len() > IDLE_DELETIONS {
@@ -189,6 +189,20 @@ pub(crate) fn last_change_of_holds(books: &Overlay, name: &[u8]) -> (u64, u32) {
     let Some(Page { dropped, entries, .. }) = page else { return (0, 0) };
     let of_holds = (dropped..).zip(entries).filter(|it| matches!(it.1.2, Change::Holds(_)));
     of_holds.last().map_or((dropped, 0), |(number, (time_s, ..))| (number, time_s))
+}
+
+/// Whether it is certain that the lower-case `name` has had no change after the first `count`, and no
+/// idle deletion by `deleter`.
+pub(crate) fn is_untouched_since(books: &Overlay, name: &[u8], count: u64, deleter: Owner) -> bool {
+    let key = page_key_of(&nsec3::hash(name));
+    let has_no_change = match books.get(&key).map(books::decode::<Page>) {
+        Some(page) => page.place < count,
+        None => Totals::read(books.get(&books::HISTORY)).first_place < Some(place_key(count)),
+    };
+    let list = books.get(&books::owner_key(books::IDLE_DELETIONS, deleter));
+    let IdleDeletions { names, dropped } = list.map(books::decode).unwrap_or_default();
+    let deletions = names.into_iter().filter(|it| it.0 == short_key(key)).map(|it| it.1);
+    has_no_change && deletions.chain(dropped).all(|(place, _)| place < count)
 }
 
 /// Drops the oldest pages until [`NAMES`] are left. Each version ends with this.
@@ -366,8 +380,10 @@ impl LastChanges {
         time_ms: u64,
     ) -> Option<bool> {
         let is_later = |at: &Moment| is_after(*at, changes, time_ms);
-        let is_known =
-            self.idle_deletions.get(&short_key(name)).is_some_and(|it| it.iter().any(is_later));
+        let is_known = self
+            .idle_deletions
+            .get(&short_key(page_key(name)))
+            .is_some_and(|it| it.iter().any(is_later));
         let is_in_doubt =
             self.dropped_deletions.iter().any(|(by, at)| is_later(at) && may_own(*by));
         (is_known || !is_in_doubt).then_some(is_known)
@@ -394,6 +410,9 @@ mod tests {
             }
         }
         drop_oldest_pages(&mut books);
+        // The last page to be dropped is that of d10, whose change was the 20th.
+        let is_untouched = |count| is_untouched_since(&books, name(10).as_slice(), count, Owner(1));
+        assert_eq!([19, 20].map(is_untouched), [false, true]);
         let kept = Trie::default().apply(&books.commit(1));
         assert_eq!(kept.len() as u32, 1 + 2 * NAMES);
         let page = |number| kept.get(&page_key(&name(number))).map(books::decode::<Page>);

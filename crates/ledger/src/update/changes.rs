@@ -89,7 +89,13 @@ pub(super) fn edits<'a>(
             }
             (Class::IN, Directive::Undelegated) => edit.undelegates = true,
             (_, Directive::Undelegated) => edit.disowns = edit.is_undelegated,
-            (_, Directive::Owner(_) | Directive::NoHold(_) | Directive::Free) => {
+            (
+                _,
+                Directive::Owner(_)
+                | Directive::NoHold(_)
+                | Directive::Free
+                | Directive::UntouchedSince(..),
+            ) => {
                 return Err(Refusal::ForbiddenType);
             }
         }

@@ -24,6 +24,9 @@ pub enum Directive {
     NoHold(Holder),
     /// `free`, likewise: nobody owns the name.
     Free,
+    /// `untouched-since=COUNT,NUMBER`, likewise: nothing has touched the name after the cluster's first
+    /// so many changes, not even a deletion by the registrar of this number that found it free.
+    UntouchedSince(u64, Owner),
 }
 
 impl Directive {
@@ -36,6 +39,10 @@ impl Directive {
             Some(("owner", name)) => Some(Self::Owner(name.trim_end_matches('.').into())),
             _ if level < Level::V8 => None,
             Some(("no-hold", holder)) => Some(Self::NoHold(holder.parse().ok()?)),
+            Some(("untouched-since", rest)) => {
+                let (count, registrar) = rest.split_once(',')?;
+                Some(Self::UntouchedSince(count.parse().ok()?, Owner(registrar.parse().ok()?)))
+            }
             None if text == "free" => Some(Self::Free),
             None if text == KEYWORD => Some(Self::Undelegated),
             _ => None,
@@ -51,6 +58,9 @@ impl fmt::Display for Directive {
             Self::Owner(registrar) => write!(f, "owner={registrar}"),
             Self::NoHold(holder) => write!(f, "no-hold={}", holder.as_str()),
             Self::Free => f.write_str("free"),
+            Self::UntouchedSince(count, Owner(registrar)) => {
+                write!(f, "untouched-since={count},{registrar}")
+            }
             Self::Undelegated => f.write_str(KEYWORD),
         }
     }

@@ -10,6 +10,7 @@ use super::{
     view::{Standing, View, is_within},
     wire::Entry,
 };
+use crate::history;
 use domain::base::iana::{Class, Rtype};
 
 /// Follows the pseudocode of section 3.2.5, so that the first failure is the one reported.
@@ -58,20 +59,22 @@ pub(super) fn check<'a>(
     })
 }
 
-/// If `record` is a directive at a registered name: whether the name has that hold or that owner.
-/// Any other name meets only `free`.
+/// If `record` is a directive: whether its name meets it. Those of holds and owners are directives only
+/// at a registered name.
 fn is_met<'a>(record: &Record<'a>, sender: Authority, zone: &mut View<'a>) -> Option<bool> {
     let directive = sender.directive(record)?;
     let found = zone.find(record.name);
-    let Some((_, owner)) = found.registered().filter(|(cut, _)| *cut == record.name) else {
-        return matches!(directive, Directive::Free).then_some(true);
-    };
+    let owner = found.registered().filter(|(cut, _)| *cut == record.name).map(|it| it.1);
     Some(match directive {
-        Directive::Free => false,
+        Directive::Free => owner.is_none(),
+        Directive::UntouchedSince(count, deleter) => {
+            history::is_untouched_since(zone.books, record.name, count, deleter)
+        }
+        _ if owner.is_none() => return None,
         Directive::Hold(None) => found.marks.holds.any(),
         Directive::Hold(Some(holder)) => found.marks.holds.has(holder),
         Directive::NoHold(holder) => !found.marks.holds.has(holder),
-        Directive::Owner(name) => sender.directory.owner(zone.books, &name) == Ok(owner),
+        Directive::Owner(name) => sender.directory.owner(zone.books, &name).ok() == owner,
         Directive::Undelegated => matches!(found.standing, Standing::Undelegated { .. }),
     })
 }

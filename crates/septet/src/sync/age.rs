@@ -65,6 +65,11 @@ impl Later {
         Ok(Self { changes, ages: ages.into() })
     }
 
+    /// How many changes it knows of.
+    pub fn count(&self) -> u64 {
+        self.changes.stamp().changes
+    }
+
     /// Why `name` must be left alone, if it must.
     pub fn obstacle(&self, name: &Name) -> Option<Obstacle> {
         self.judge(|count, time_ms| self.changes.has_changed(name, count, time_ms))

@@ -7,7 +7,7 @@ use super::zone::{Domain, is_glue, sorted};
 use domain::base::iana::Rtype;
 use septet_client::Update;
 use septet_ledger::{Level, update::limits::MAX_GLUE};
-use septet_zone::{Name, Record, marks::Holder, rdata_text};
+use septet_zone::{Name, Owner, Record, marks::Holder, rdata_text};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     fmt,
@@ -24,6 +24,8 @@ pub(super) struct Change {
     pub undelegates: bool,
     /// The registrar to which it is transferred first, since no update deletes a name of the registry's.
     pub via: Option<String>,
+    /// For [`Update::require_untouched`], since a later update may leave the name just as it was read.
+    pub untouched_since: Option<(u64, Owner)>,
 }
 
 /// The most important thing that a change does.
@@ -121,11 +123,13 @@ impl Change {
     }
 
     fn split_at(&self, between: Domain) -> [Self; 2] {
-        [(self.old.clone(), between.clone()), (between, self.new.clone())].map(|(old, new)| Self {
+        let first = (self.old.clone(), between.clone(), self.untouched_since);
+        [first, (between, self.new.clone(), None)].map(|(old, new, untouched_since)| Self {
             name: self.name.clone(),
             old,
             new,
             via: None,
+            untouched_since,
             ..*self
         })
     }
@@ -134,6 +138,9 @@ impl Change {
     fn update(&self, origin: &Name, level: Level, requires_all_glue: bool) -> Update {
         let (Self { name, old, new, .. }, mut update) = (self, Update::new(origin));
         self.require_old_records(&mut update, requires_all_glue);
+        if let Some((count, deleter)) = self.untouched_since.filter(|_| level >= Level::V8) {
+            update.require_untouched(name, count, deleter);
+        }
         if level >= Level::V8 && old.owner.is_empty() {
             update.require_free(name);
         }

@@ -28,7 +28,7 @@ use plan::{Obstacle, Plan, Sender};
 use send::Outcomes;
 use septet_client::{Cluster, Fetched, RegistrarKey, Wanted, operators};
 use septet_ledger::{Level, Role, Standing, Status};
-use septet_zone::Name;
+use septet_zone::{Claim, Name};
 use std::{
     collections::{BTreeMap, HashSet},
     path::PathBuf,
@@ -186,13 +186,15 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
     progress.show("comparing", None);
     let (sender, zone) = fetching.join().expect("a panic has ended the process")?;
     let claim = zone.snapshot.seal().claim;
-    let later = match options.undo_later_changes || files.ages.iter().all(|it| it.is_of(&claim)) {
+    let are_of = |claim: &Claim| files.ages.iter().all(|it| it.is_of(claim));
+    let later = match options.undo_later_changes || are_of(&claim) && sender.level < Level::V8 {
         true => None,
         false => {
             let changes = septet_client::last_changes(cluster, &claim).with_context(|| {
                 format!("{NO_PROOF}. If no update has been sent since the files' data was read, add --undo-later-changes")
             })?;
-            Some(Later::new(changes, &files.ages)?)
+            let ages = if are_of(&changes.claim) { &[] } else { &files.ages[..] };
+            Some(Later::new(changes, ages)?)
         }
     };
     Ok((Plan::new(zone, &files, &sender, later.as_ref()), files, sender))

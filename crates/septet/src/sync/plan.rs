@@ -14,7 +14,7 @@ use septet_zone::{
     Name, Owner, Place,
     marks::{Holder, Marks},
 };
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// The key that sends the updates.
 pub(super) struct Sender {
@@ -146,7 +146,7 @@ impl Plan {
         let above_own: HashSet<Name> =
             names.iter().filter(is_own).flat_map(|it| it.iter_suffixes()).collect();
         let unfit_lines = files.owners.unfit_lines();
-        let has_key: HashSet<&str> = registrars.values().map(String::as_str).chain([""]).collect();
+        let numbers: HashMap<&str, Owner> = registrars.iter().map(|it| (&**it.1, *it.0)).collect();
         names.extend(unfit_lines.keys().cloned());
         names.extend(
             sides.iter().flat_map(|it| it.undelegated.keys().chain(it.marked.keys())).cloned(),
@@ -206,8 +206,16 @@ impl Plan {
                 && (old.owner == REGISTRY_AS_OWNER && old.has_ns())
                 && (new.owner != REGISTRY_AS_OWNER && !new.has_ns());
             let via = is_taken_back.then(|| sender.standing.registrar.clone());
-            let change =
-                Change { undelegates: files.undelegates(&name, sender), name, old, new, via };
+            let number = numbers.get(&*new.owner).copied().unwrap_or(Owner::REGISTRY);
+            let untouched_since = later.map(|it| (it.count(), number));
+            let change = Change {
+                undelegates: files.undelegates(&name, sender),
+                name,
+                old,
+                new,
+                via,
+                untouched_since,
+            };
             let Change { name, old, new, .. } = &change;
             let is_unlisted = old.owner.is_empty()
                 && files.listed(name).is_none()
@@ -223,7 +231,7 @@ impl Plan {
                     change.kind() == Kind::Create && has_registry_data(&zone, name),
                     Obstacle::OfRegistry,
                 ),
-                (!has_key.contains(&*new.owner), Obstacle::NoKey),
+                (!new.owner.is_empty() && !numbers.contains_key(&*new.owner), Obstacle::NoKey),
                 (rest == Some(Obstacle::NoServers), Obstacle::NoServers),
                 (is_unlisted, Obstacle::Unlisted),
             ];

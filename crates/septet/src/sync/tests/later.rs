@@ -2,7 +2,10 @@
 
 use super::*;
 use crate::sync::age::Later;
-use septet_ledger::history::{LastChanges, LastChangesProof};
+use septet_ledger::{
+    history::{LastChanges, LastChangesProof},
+    update::Refusal,
+};
 use septet_zone::stamp::Stamp;
 
 const NAMES: &str = "a NS a.\nb NS a.\nc NS a.\nd NS a.\ne NS a.\n";
@@ -42,6 +45,64 @@ fn it_mends_what_changed_before_the_stamp_and_lists_what_changed_after() {
     }
     let foreign = Stamp { cluster: [0; 8], ..stamp };
     assert!(plan(&it, &format!("{foreign}\n{zone}"), None).is_err());
+}
+
+/// Bug 1426.
+#[test]
+fn an_update_during_the_run_stays_even_if_it_leaves_the_name_as_it_was() {
+    update_during_a_run(Level::NEWEST);
+}
+
+#[test]
+#[should_panic(expected = "later updates were undone")]
+fn known_bug_1426_below_level_8_such_an_update_is_undone() {
+    update_during_a_run(Level::V7);
+}
+
+fn update_during_a_run(level: Level) {
+    let mut it = Registry::new(level, NAMES);
+    it.script("add e~ 60 NS drift.\ndelete free~");
+    let stamp = last_changes(&it).stamp();
+    let names = "b NS b.\nc NS b.\nd NS a.\ne NS a.\nfree NS a.\ngone NS a.\nown NS a.\n";
+    let found =
+        plan(&it, &format!("{stamp}\n{APEX}{names}"), Some(&format!("{stamp}\nown r1"))).unwrap();
+    it.script("delete gone~\ndelete a~\nadd b~ 60 NS b.");
+    it.script("add a~ 60 NS a.\ntransfer a~ r1\ndelete b~ NS b.");
+    let deletion = script::parse("delete own.quill.\nsend\n", &origin()).unwrap();
+    assert_eq!(it.send(REGISTRAR, &deletion), [Ok(())]);
+
+    let outcomes = changes(&found).into_iter().zip(it.carry_out(BACKEND, &found));
+    let (saved, refused): (Vec<_>, Vec<_>) = outcomes.partition(|it| it.1.is_ok());
+    assert_eq!(
+        Vec::from_iter(saved.iter().map(|it| &it.0)),
+        ["change c", "change e", "create free"],
+        "later updates were undone"
+    );
+    let expected = ["change b", "create gone", "create own", "delete a"];
+    assert_eq!(refused, expected.map(|it| (it.into(), Err(Refusal::StatusDiffers))));
+}
+
+#[test]
+fn the_updates_of_one_run_do_not_count_as_later_changes() {
+    for seed in 0..40 {
+        let (mut rng, mut it) = (StdRng::seed_from_u64(seed), Registry::new(Level::NEWEST, ""));
+        for _ in 0..3 {
+            let stamp = last_changes(&it).stamp();
+            let [zone, owners] = random_files(&mut rng).map(|text| format!("{stamp}\n{text}"));
+            let files = Files {
+                releases: true,
+                deletes_held: true,
+                ..files(&zone, Some(&owners)).unwrap()
+            };
+            let later = Later::new(last_changes(&it), &files.ages).unwrap();
+            let found = Plan::new(it.fetch(), &files, &it.sender(BACKEND), Some(&later));
+            assert!(found.changes().count() > 0);
+            for (outcome, change) in it.carry_out(BACKEND, &found).into_iter().zip(found.changes())
+            {
+                assert_eq!(outcome, Ok(()), "seed {seed}: {change}");
+            }
+        }
+    }
 }
 
 #[test]
