@@ -5,7 +5,7 @@ use nix::sys::signal::Signal;
 use septet_lab::cluster::{PATIENCE, Process, poll};
 use septet_ledger::{ProblemKind, Status};
 use septet_warden::{Folder, Gap};
-use std::thread;
+use std::{thread, time::Duration};
 
 const RUNBOOK: &str = include_str!("../../../../../docs/runbooks/token.md");
 const REPLACE: &str = include_str!("../../../../../docs/runbooks/replace-a-site.md");
@@ -63,8 +63,8 @@ impl SoftHsm {
 }
 
 /// Four sites, of which the first has moved its key into the token. Gives that site's shell.
-fn cluster_with_token() -> (Cluster, SoftHsm, Shell) {
-    let cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
+fn cluster_with_token(refresh: &str) -> (Cluster, SoftHsm, Shell) {
+    let cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", refresh]).start();
     let token = SoftHsm::new(&cluster);
     let shell = token.shell(&Shell::of(&cluster).at(1));
     let key_file = cluster.site_dir(1).join("warden/site.key");
@@ -116,7 +116,7 @@ fn helper(cluster: &Cluster) -> Option<Process> {
 
 #[test]
 fn a_site_serves_while_its_token_is_gone_or_hangs_and_recovers_when_it_is_back() {
-    let (cluster, token, shell) = cluster_with_token();
+    let (cluster, token, shell) = cluster_with_token("off");
     let (check, recover) = (step(RUNBOOK, "site check"), step(RUNBOOK, "site recover"));
     shell.succeed(&recover);
 
@@ -167,9 +167,26 @@ fn assert_no_process_has_the_token(cluster: &Cluster, token: &SoftHsm) {
     }
 }
 
+/// The replica is restarted, suspended for over 5 s, and restarted again in the next period.
+#[test]
+#[should_panic(expected = "the site refuses")]
+fn known_bug_1402_a_site_whose_token_hangs_answers_when_its_recovery_is_overdue() {
+    let (cluster, token, _) = cluster_with_token("60s");
+    set_timeout(&cluster, 1);
+    token.hang();
+    cluster.site_command("recover", 1).output().unwrap();
+    let has_ended = poll(Duration::from_secs(400), || {
+        let restarts = cluster.log(1).matches("recovery is held up").count();
+        let rcode = cluster.ask(1, "quill.", Rtype::NS).ok().map(|it| it.rcode);
+        assert!(restarts == 0 || rcode != Some(Rcode::SERVFAIL), "the site refuses");
+        (restarts >= 3).then_some(())
+    });
+    assert!(has_ended.is_some());
+}
+
 #[test]
 fn a_refused_pin_is_not_presented_again_and_no_replica_can_read_the_token() {
-    let (cluster, token, shell) = cluster_with_token();
+    let (cluster, token, shell) = cluster_with_token("off");
     let (check, recover) = (step(RUNBOOK, "site check"), step(RUNBOOK, "site recover"));
     // Another token with that label, and with another PIN.
     token.run("mkdir other; echo directories.tokendir = $PWD/other > other.conf");
@@ -247,7 +264,7 @@ fn a_key_that_was_made_in_a_token_takes_a_site_over_and_signs_its_testimony() {
 /// Site 2 moves to a machine with other ports, and site 1 must then reach it.
 #[test]
 fn a_site_with_a_token_lets_its_replica_call_only_peers_and_follows_one_that_moves() {
-    let (cluster, _token, first) = cluster_with_token();
+    let (cluster, _token, first) = cluster_with_token("off");
     first.succeed(&step(RUNBOOK, "site recover"));
     let calls = || {
         let pid = fs::read_to_string(cluster.site_dir(1).join("replica.pid")).ok()?;
@@ -276,7 +293,7 @@ fn a_site_with_a_token_lets_its_replica_call_only_peers_and_follows_one_that_mov
 
 #[test]
 fn another_sites_token_file_costs_no_key_and_no_withdrawal() {
-    let (mut cluster, token, first) = cluster_with_token();
+    let (mut cluster, token, first) = cluster_with_token("off");
     let second = first.at(2).with("LOST", "3,4");
     second.copy("site-1/warden/token.toml", "site-2/warden/token.toml");
     second.fail(&token.step("site move-key"), "names another key");
