@@ -22,6 +22,8 @@ const HOUR_MS: f64 = 3_600_000.0;
 const MAX_ERROR_MS: f64 = 3.0 * 365.0 * 24.0 * HOUR_MS;
 /// Long enough for the timeouts of consensus to back off as far as they can.
 const LONG_STEP: Duration = Duration::from_secs(100);
+/// A longer leap of the odometer voids an order to take the date back.
+const VOIDING_LEAP_S: i64 = 30;
 
 /// What the clients and checkers must know of this act.
 #[derive(Default)]
@@ -83,7 +85,10 @@ pub async fn excuse_the_two_seconds(world: &World) {
 }
 
 /// Operators who are told by status that the date has gone back, and who may be needed, order that.
+/// As the runbook says, they propose it anew if the end of a standstill has made it void, and only then.
 async fn take_date_back_if_asked(world: &World) {
+    // How far the odometer was ahead of the true date at their last proposal.
+    let mut proposed_at_lead_s = None;
     loop {
         world.time.sleep(25 * TICK).await;
         if !world.stop.may_need_order.get() {
@@ -94,12 +99,16 @@ async fn take_date_back_if_asked(world: &World) {
         let is_recent = |date_ms: u64| date_ms.abs_diff(self::date_ms(world)) < 20_000;
         let asking =
             reports.filter(|it| it.date_jump_ms < 0 && it.log_date_ms.is_some_and(is_recent));
-        if let Some(odometer_s) = asking.filter_map(|report| report.odometer_s).max() {
+        let Some(odometer_s) = asking.filter_map(|report| report.odometer_s).max() else {
+            continue;
+        };
+        let not_before_s = world.time.date().as_secs() as u32;
+        let lead_s = odometer_s as i64 - i64::from(not_before_s);
+        if proposed_at_lead_s.is_none_or(|then_s| lead_s > then_s + VOIDING_LEAP_S) {
             tracing::info!("the operators take the date back");
-            let not_before_s = world.time.date().as_secs() as u32;
             let action = Action::TakeDateBack { not_before_s, odometer_s };
             doubt::submit(world, &doubt::mandate(world, action, 600));
-            world.stop.may_need_order.set(false);
+            proposed_at_lead_s = Some(lead_s);
         }
     }
 }
