@@ -106,11 +106,19 @@ impl Standby {
         self.publish();
     }
 
-    /// Tells a withdrawn site that no cluster to which it has dealt has served so far. It refuses until
-    /// then, and again after a long absence.
+    /// Tells a withdrawn site that no successor has served so far. It refuses until then, and again
+    /// after a long absence.
     pub fn confirm_no_successor(&self) {
         if let Duty::Withdrawn { presence, .. } = &mut self.state.lock().duty {
             *presence = Presence::since(self.follower.node.meter.now());
+        }
+    }
+
+    /// False if it has withdrawn, and may have missed a founding since.
+    pub fn is_present(&self) -> bool {
+        match &mut self.state.lock().duty {
+            Duty::Withdrawn { presence, .. } => presence.note(self.follower.node.meter.now()),
+            Duty::StandIn => true,
         }
     }
 
@@ -144,9 +152,7 @@ impl Standby {
         status.release = Some(env!("CARGO_PKG_VERSION").into());
         (status.protocols, status.max_level) = (cluster.protocols, cluster.max_level);
         status.signature_lifetime_s = settings.signature_lifetime_s;
-        if let Duty::Withdrawn { presence, .. } = &mut self.state.lock().duty {
-            status.is_disk_unconfirmed = !presence.note(self.follower.node.meter.now());
-        }
+        status.is_disk_unconfirmed |= !self.is_present();
         if let Some(version) = self.version(&self.state.lock()) {
             let (claim, state) = (version.seal().claim, version.state());
             (status.serial, status.height) = (Some(claim.serial), claim.height);

@@ -13,7 +13,7 @@ use septet_protocol::{
 };
 use septet_zone::{Seal, ZoneKey};
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io::{self, Read, Write},
     net::TcpStream,
     time::Duration,
@@ -49,12 +49,11 @@ pub fn running(cluster: &Cluster, cards: &[SiteCard]) -> Vec<Site> {
     cards.par_iter().filter(listens).map(|card| card.id).collect()
 }
 
-/// The sites that give their status, and have not withdrawn. A site does so while it starts or
-/// changes its process, when nothing may listen on its peer ports.
-fn reporting(cluster: &Cluster, cards: &[SiteCard]) -> Vec<Site> {
+/// The sites that give their status, and whether they have withdrawn. A site gives it also while it
+/// starts or changes its process, when nothing may listen on its peer ports.
+fn reporting(cluster: &Cluster, cards: &[SiteCard]) -> BTreeMap<Site, bool> {
     let reports = septet_client::status(&roster::sites_at(cluster, cards));
-    let reports = cards.iter().zip(reports).filter_map(|(card, it)| Some((card.id, it?)));
-    reports.filter(|(_, report)| !report.has_withdrawn).map(|(site, _)| site).collect()
+    cards.iter().zip(reports).filter_map(|(card, it)| Some((card.id, it?.has_withdrawn))).collect()
 }
 
 /// A site that has withdrawn or only stands in listens too, and says that it has no identity.
@@ -91,14 +90,16 @@ pub fn check_withdrawal(
         "the cluster is alive: sites {} run, and with this one they are a quorum. {IF_UNFIT}",
         list(&alive)
     );
-    if let Some(site) = lost.iter().find(|site| running.contains(site) || reporting.contains(site))
-    {
+    let runs = |site: &Site| running.contains(site) || reporting.get(site) == Some(&false);
+    if let Some(site) = lost.iter().copied().find(runs) {
         anyhow::bail!("site {site} is not lost: its replica is running. {IF_UNFIT}");
     }
-    let is_silent = |site: &Site| !running.contains(site) && !given_up.contains(site);
+    let withdrawn = reporting.keys().filter(|site| !runs(site));
+    let gone = BTreeSet::from_iter(withdrawn.chain(&given_up));
+    let is_silent = |site: &Site| !running.contains(site) && !gone.contains(site);
     let silent: Vec<_> = others.iter().map(|card| card.id).filter(is_silent).collect();
     ensure!(
-        given_up.len() > faults,
+        gone.len() > faults,
         "the cluster goes on by itself when enough of sites {} are back, so wait for them. Only if \
          {} sites are gone for good, disks included, name those with --lost",
         list(&silent),

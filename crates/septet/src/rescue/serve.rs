@@ -4,8 +4,9 @@
 //! [`Standby`] weighs them against what the other sites say. If the site cannot find out what its estate
 //! has changed, it refuses all queries.
 //!
-//! Rule: this process can write only the seals that [supersede](superseded) its zone. One that starts
-//! after the site has dealt may have missed a successor, and answers only on its administrator's word.
+//! Rule: this process can write only the seals that [supersede](superseded) its zone, and its [presence].
+//! One that starts after the site has dealt may have missed a successor. So may any after a long absence,
+//! since other survivors can deal without it. It then answers only on its administrator's word.
 //!
 //! Rule: as in any outage, only a confirmed disk counts. Any other answers nothing, and backs nobody,
 //! until it has an estate. `serve_stale` can make it answer, but never back another.
@@ -24,7 +25,7 @@ use septet_follower::{Node, Standby, standby::NOTICE};
 use septet_ledger::{SiteCard, Status, Tenure, Version};
 use septet_protocol::outage::{Holding, Policy, Seals};
 use septet_replica::{
-    process::{LastZone, PeerPorts, serve_status, start_standby, superseded},
+    process::{LastZone, PeerPorts, presence, serve_status, start_standby, superseded},
     remains,
 };
 use septet_server::{Entrance, NoUpdates, Options};
@@ -69,6 +70,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     listeners.extend(mirrors.iter().flat_map(|it| it.port.port.descriptors()));
     let stored_seals = survivor.stored_seals();
     let keeper = superseded::Keeper::open(&survivor.path(""));
+    let presence = presence::Keeper::open(&survivor.path(""));
     // Loading may outlast systemd's patience, and a confined process cannot reach its socket.
     septet_warden::systemd::ready(&format!("site {} has withdrawn, and only serves", config.id));
     // Rule: this process faces strangers, beside a share that no refresh will ever make worthless.
@@ -119,15 +121,22 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     standby.follower.transfers.tell_of_moves(&moved);
     standby.follower.transfers.ask_predecessors(predecessors);
     stored_seals.iter().for_each(|it| standby.follower.transfers.recall_seals(it.seals()));
-    let _is_stored = keeper.start(&standby.follower.transfers)?;
-    let has_not_dealt = || survivor.has_dealt().is_ok_and(|has_dealt| !has_dealt);
-    match has_not_dealt() {
-        true => standby.confirm_no_successor(),
-        false if config.serve_stale => {}
-        false => warn!(
+    let has_stored_seals = keeper.start(&standby.follower.transfers)?;
+    match (survivor.has_dealt().unwrap_or(true), presence.has_just_run) {
+        (false, true) => standby.confirm_no_successor(),
+        _ if config.serve_stale => {}
+        (true, _) => warn!(
             "this site has dealt to a new cluster, and refuses all queries: if that has never served, \
              run `septet site confirm-disk`"
         ),
+        (false, false) => warn!(
+            "this site was down for over a minute, and refuses all queries: if no other survivors \
+             have founded a new cluster, run `septet site confirm-disk`"
+        ),
+    }
+    let present = standby.clone();
+    if let Err(error) = presence.start(move || Some(present.is_present() && has_stored_seals())) {
+        warn!("cannot note in {} that it runs: {error}", survivor.path("").display());
     }
     let sites = standby.clone();
     options.is_site = Some(Box::new(move |host| sites.is_site(host)));
@@ -178,7 +187,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     loop {
         thread::sleep(POLL_INTERVAL);
         let word = survivor.administrators_word().or(last_word);
-        if std::mem::replace(&mut last_word, word) != word || has_not_dealt() {
+        if std::mem::replace(&mut last_word, word) != word {
             standby.confirm_no_successor();
         }
         ask_further(&held);

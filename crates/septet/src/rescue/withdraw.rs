@@ -32,7 +32,7 @@ use septet_client::ReplicaEntry;
 use septet_ledger::Settings;
 use septet_protocol::Timing;
 use septet_replica::{
-    process::newest_version,
+    process::{newest_version, presence},
     remains::{self, Notes, Remains},
 };
 use septet_warden::{Folder, SiteKey, control::Request, files, tether};
@@ -57,7 +57,8 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
     };
     survivor.check_steps()?;
     let mut next = "start";
-    if !folder.has_withdrawn()? || !files::exists(&survivor.path(TESTIMONY))? {
+    let is_first = !folder.has_withdrawn()? || !files::exists(&survivor.path(TESTIMONY))?;
+    if is_first {
         // A withdrawal cannot be undone, and is of no use without a signed testimony.
         key.as_ref().map(drop).or_else(|why| identities(folder, why).map(drop))?;
         // An old copy may lie under the mount point, and a testimony is given only once.
@@ -100,6 +101,10 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
     }
     stored.rewind()?;
     files::write_with(out, |file| io::copy(&mut stored, file).and(file.write_all(&signatures)))?;
+    if is_first {
+        // Whoever withdraws a site has just asked the operators how the rescue stands.
+        files::write(&survivor.path(presence::FILE), presence::stamp())?;
+    }
     say(format_args!("site {} has withdrawn", config.id));
     say(format_args!(
         "next: {next} the site, which then only serves; send the testimony to every other survivor"

@@ -362,6 +362,52 @@ fn no_old_site_that_starts_after_a_founding_answers_without_its_administrators_w
     }
 }
 
+/// Bug 1442. Sites 3 and 4 withdraw too, and are down while the other two wait for a minute and deal.
+#[test]
+fn nor_does_a_survivor_that_has_not_dealt() {
+    let withdraw_the_others = |shell: &Shell| {
+        for site in [3, 4] {
+            shell
+                .at(site)
+                .succeed("rescue withdraw --dir $DIR --out late-$N --for-good --lost 1,2");
+        }
+        estates::run_script(shell, "touch site-*/rescue/testimony");
+    };
+    let (cluster, first, mut wardens) = founded_again_after(withdraw_the_others);
+    first.lose(&mut wardens, 0);
+    let run = |site| first.shell.at(site).spawn("site run --dir $DIR --refresh off");
+    let running = [3, 4].map(run);
+    cluster.first_reply(4, "quill.", Rtype::DNSKEY);
+    assert!(!denies(&cluster, 3, "first"), "it denies a saved name");
+
+    for site in [3, 4] {
+        let noted = || fs::read(cluster.site_dir(site).join("rescue/present")).unwrap();
+        let before = noted();
+        first.shell.at(site).succeed("site confirm-disk $N --dir $DIR");
+        wait_until("it notes that it runs", || noted() != before);
+    }
+    drop(running);
+    let _restarted = [3, 4].map(run);
+    wait_until("a restart needs no word", || rescue::serves(cluster.dns_address(3)));
+}
+
+/// Bug 1440.
+#[test]
+fn a_survivor_that_turns_up_can_withdraw_beside_those_that_have() {
+    let mut cluster = Cluster::builder().zone(&Zone::new(20)).sites(4).no_restart().start();
+    let shell = Shell::of(&cluster);
+    cluster.kill_all();
+    let withdraw = "rescue withdraw --dir $DIR --out testimony-$N --for-good --lost";
+    let _survivors = [1, 2].map(|site| {
+        shell.at(site).succeed(&format!("{withdraw} 3,4"));
+        let running = shell.at(site).spawn("site run --dir $DIR --refresh off");
+        cluster.first_reply(site, "quill.", Rtype::DNSKEY);
+        running
+    });
+    // On a busy machine a status can be too late.
+    wait_until("it withdraws", || shell.at(3).run(&format!("{withdraw} 4")).0 == Some(0));
+}
+
 #[test]
 fn a_share_is_erased_after_its_successor_has_been_rescued_too() {
     let (cluster, first, mut wardens) = founded_again();
