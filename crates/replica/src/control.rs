@@ -7,6 +7,7 @@ use crate::{
     secrets::Keyring,
     vote_gate::{VoteGate, fitness},
 };
+use futures::future::BoxFuture;
 use septet_follower::{Chain, sync::Control};
 use septet_protocol::wire::{Reply, Request};
 use std::sync::Arc;
@@ -22,7 +23,13 @@ pub struct Requests {
 }
 
 impl Control for Requests {
-    fn answer(&self, request: Request, is_loading: bool) -> Option<Reply> {
+    fn answer(&self, request: Request, is_loading: bool) -> BoxFuture<'_, Option<Reply>> {
+        Box::pin(self.reply(request, is_loading))
+    }
+}
+
+impl Requests {
+    async fn reply(&self, request: Request, is_loading: bool) -> Option<Reply> {
         let Self { chain, gate, outage, hooks, mempool, keyring } = self;
         match request {
             Request::Ticket(ticket) => {
@@ -34,10 +41,10 @@ impl Control for Requests {
             // Scouts count the voters by this reply.
             Request::Size if gate.has_lost_its_vote() => None,
             Request::Size => Some(Reply::Size(mempool.ack_signer.sign_size()?.into())),
-            Request::Pledge(question) => hooks
-                .pledge(&question)
-                .or_else(|| outage.answer(&question, keyring))
-                .map(Reply::Pledge),
+            Request::Pledge(question) => Some(Reply::Pledge(match hooks.pledge(&question) {
+                Some(answer) => answer,
+                None => outage.answer(&question, keyring).await?,
+            })),
             Request::Standing(nonce) => {
                 let own = fitness::rejoin::standing(gate, keyring, nonce).map(Reply::Standing);
                 own.or_else(|| fitness::rejoin::standing_of_predecessor(gate, keyring, nonce))

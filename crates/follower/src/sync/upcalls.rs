@@ -1,6 +1,7 @@
 //! What transfers need to know from the program that runs the follower.
 
 use crate::runtime::{Reader, Writer};
+use futures::future::BoxFuture;
 use septet_protocol::wire::{Reply, Request};
 
 /// The process's part in consensus.
@@ -15,7 +16,7 @@ pub trait Role: Send + Sync {
 /// Answers the requests on a transfer port that need a voter's keys or state.
 pub trait Control: Send + Sync {
     /// With no reply, the asker is told that the process lacks what was asked for.
-    fn answer(&self, request: Request, is_loading: bool) -> Option<Reply>;
+    fn answer(&self, request: Request, is_loading: bool) -> BoxFuture<'_, Option<Reply>>;
 }
 
 /// A process that only follows. It never votes, and has no votes that its disk could lose.
@@ -32,7 +33,7 @@ impl Role for Bystander {
 }
 
 impl Control for Bystander {
-    fn answer(&self, _: Request, _: bool) -> Option<Reply> {
-        None
+    fn answer(&self, _: Request, _: bool) -> BoxFuture<'_, Option<Reply>> {
+        Box::pin(async { None })
     }
 }

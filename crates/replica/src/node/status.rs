@@ -54,7 +54,8 @@ impl Replica {
             state,
             has_lease,
             is_disk_unconfirmed: self.gate.witnessed.disk() == DiskState::Unconfirmed
-                || !self.outage.is_present(),
+                || !self.outage.is_present()
+                || self.watcher.misses_witness(),
             cannot_vote: self.gate.objection(&self.outage.known_head().affairs.roster),
             problems: self.node.problems.list().into_iter().chain(self.chain.replaced()).collect(),
             serial: revision.map(|it| it.serial),

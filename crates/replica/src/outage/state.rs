@@ -72,6 +72,8 @@ pub(super) struct Offer {
     /// By the version on which its doubts build.
     pub length: Duration,
     pub doubts: Encoded,
+    /// They call its disk confirmed, and its machine may have been restored with its memory since.
+    pub needs_witness: bool,
 }
 
 impl OutageState {
@@ -216,7 +218,7 @@ impl OutageState {
     }
 
     /// Nothing, if the question is not for this incarnation, or if that [is faulty](Self::is_faulty).
-    pub fn answer(&self, question: &Question, keyring: &Keyring) -> Option<Answer> {
+    pub async fn answer(&self, question: &Question, keyring: &Keyring) -> Option<Answer> {
         let Head { progress: Progress { epoch, level, .. }, affairs, .. } = self.known_head();
         let is_in_force = self.node.is_in(&affairs.roster);
         if question.wants_proof
@@ -229,7 +231,10 @@ impl OutageState {
         let is_meant = if epoch > question.epoch { is_in_force } else { keyring.has(&question.to) };
         let is_for_good = self.pledges.lock().are_for_good;
         match is_meant.then(|| self.pledge())? {
-            Some(Offer { doubts, .. }) => {
+            Some(Offer { doubts, needs_witness, .. }) => {
+                if needs_witness {
+                    self.gate.reread_witness().await;
+                }
                 let sign = |key: &_| match is_for_good {
                     true => doubts.pledge_for_good(question, key),
                     false => doubts.pledge(question, key),

@@ -28,15 +28,15 @@ use septet_follower::{
     sync::{self, Source, deltas::Fetched},
 };
 use septet_ledger::{
-    Block, Finalized, Notice, PausesProof, SiteCard, Statement, Version, operators::Action,
-    testing::Log,
+    Block, Finalized, Notice, PausesProof, SiteCard, Statement, Version, handover::Report,
+    operators::Action, testing::Log,
 };
 use septet_protocol::{
     Identity, encode,
     outage::{Change, Conclusion, Doubts, Inquiry, PledgeClient, Position, Word},
     wire::{Reply, Request},
 };
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{cell::Cell, path::Path, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
 const MOMENT: Duration = Duration::from_millis(100);
@@ -76,7 +76,7 @@ async fn stance(ctx: &Context, replica: &Replica) -> (Option<Arc<Doubts>>, bool)
     let word = witness.hear(
         &question,
         &[],
-        replica.outage.answer(&question, &replica.watcher.keyring),
+        replica.outage.answer(&question, &replica.watcher.keyring).await,
         Duration::MAX,
     );
     let Conclusion { awaits_pledges, .. } = replica.outage.take_conclusion().0;
@@ -129,21 +129,92 @@ fn a_machine_that_is_restored_with_its_memory_gives_no_pledge() {
     });
 }
 
-/// The witness had been read when the outage began, and nothing tells the replica that it has slept.
+/// A site that may be paused, in an outage.
+struct Pausable<'a> {
+    ctx: &'a Context,
+    replica: &'a Replica,
+    /// Its warden answers no more once the witness has later votes, or hangs.
+    is_answered: &'a Cell<bool>,
+}
+
+impl Pausable<'_> {
+    fn play(is_answered: bool, scene: impl AsyncFnOnce(Pausable)) {
+        let (own, is_answered) = (newest(&Log::serving(1, 0)), &Cell::new(is_answered));
+        Runner::default().start(|ctx| async move {
+            let (clock, began) = (ctx.child("uptime"), ctx.current());
+            let replica = Replica::for_test_with(|config| {
+                config.policy.may_be_paused = true;
+                config.uptime = Arc::new(move || clock.current().duration_since(began).unwrap());
+            });
+            let (ctx, replica) = (&ctx, &start_as(replica, &ctx, &own).await);
+            replica.expect_witness();
+            replica.gate.witnessed.note_lease();
+            let warden = |report| match report {
+                Report::Vote(number, _) if is_answered.get() => replica.send_vote(number),
+                _ => {}
+            };
+            let scene = async {
+                ctx.sleep(20 * MOMENT).await;
+                scene(Pausable { ctx, replica, is_answered }).await
+            };
+            select! {
+                _ = replica.watcher.watch_for_outage(ctx.child("outage")) => unreachable!("it never ends"),
+                _ = replica.gate.report_watermarks(ctx, || true, &warden) => unreachable!("it never ends"),
+                _ = replica.gate.serve_rereads(ctx) => unreachable!("it never ends"),
+                _ = scene => {},
+            }
+        });
+    }
+
+    /// Whether its pledge is that of a confirmed disk, if it gives one within a moment.
+    async fn counts(&self) -> Option<bool> {
+        let (mut asker, Replica { node, outage, watcher, .. }) =
+            (PledgeClient::default(), self.replica);
+        let question = asker.question(node.identity, u64::MAX, [0; 16]);
+        let answer = select! {
+            answer = outage.answer(&question, &watcher.keyring) => answer,
+            _ = self.ctx.sleep(MOMENT) => None,
+        };
+        match asker.hear(&question, &[], answer, Duration::MAX) {
+            Word::Pledges(_, doubts) => Some(doubts.is_disk_confirmed),
+            _ => None,
+        }
+    }
+}
+
+/// Bug 784. Nothing tells the replica that it has slept.
+#[test]
+fn nor_does_one_whose_snapshot_was_taken_in_an_outage() {
+    Pausable::play(true, async |site| {
+        assert_eq!(site.counts().await, Some(true));
+        site.is_answered.set(false);
+        assert_eq!(site.counts().await, None, "its pledge counts");
+    });
+}
+
+/// Bug 784.
+#[test]
+fn a_site_whose_witness_stops_counts_again_when_that_answers_or_on_its_administrators_word() {
+    let remedies: [fn(&Pausable); 2] =
+        [|it| it.is_answered.set(true), |it| it.replica.confirm_disk()];
+    Pausable::play(true, async |site| {
+        for remedy in remedies {
+            site.is_answered.set(false);
+            site.ctx.sleep(20 * MOMENT).await;
+            assert_eq!(site.counts().await, Some(false), "its pledge counts");
+            assert!(site.replica.status().is_disk_unconfirmed);
+            remedy(&site);
+            site.ctx.sleep(20 * MOMENT).await;
+            assert_eq!(site.counts().await, Some(true));
+        }
+    });
+}
+
 #[test]
 #[should_panic(expected = "its pledge counts")]
-fn known_bug_784_nor_does_one_whose_snapshot_was_taken_in_an_outage() {
-    let own = newest(&Log::serving(1, 0));
-    Runner::default().start(|ctx| async move {
-        let replica = start(&ctx, &own).await;
-        replica.expect_witness();
-        replica.confirm_disk();
-        stance(&ctx, &replica).await;
-        replica.send_vote(1);
-        select! {
-            _ = replica.gate.wait_for_witness(Default::default()) => unreachable!("no warden answers"),
-            _ = ctx.sleep(MOMENT) => assert!(!replica.gate.is_disk_confirmed(), "its pledge counts"),
-        }
+fn known_bug_784_nor_does_one_whose_witness_has_failed_since_it_started() {
+    Pausable::play(false, async |site| {
+        assert_ne!(site.counts().await, Some(true), "its pledge counts");
     });
 }
 

@@ -64,6 +64,8 @@ struct Hearing {
     wanted: Watched<Vec<Hash>>,
     /// The incarnations that a handover which this site has missed may have put in force.
     successors: Mutex<BTreeSet<(Site, Successor)>>,
+    /// The uptime until which its witness has shown that the machine was not restored with its memory.
+    witnessed_until: Mutex<Duration>,
 }
 
 /// The task that asks for pledges and prepares this replica's own. It outlasts the stages.
@@ -105,8 +107,9 @@ impl Watcher {
                 Inquiry::new(cluster, self.node.site, self.outage_policy(), &roster, now);
             earlier.iter().for_each(|earlier| inquiry.tally.go_on_from(earlier));
             let inquiry = Mutex::new(inquiry);
-            let (is_heard, shown, wanted, successors) = Default::default();
-            let hearing = &Hearing { head, inquiry, is_heard, shown, wanted, successors };
+            let (is_heard, shown, wanted, successors, witnessed_until) = Default::default();
+            let hearing =
+                &Hearing { head, inquiry, is_heard, shown, wanted, successors, witnessed_until };
             let others = roster.sites.iter().filter(|it| it.member.identity != self.node.identity);
             let asking = join_all(others.map(|card| self.ask(&ctx, card, hearing)));
             let deliberating = async {
@@ -114,6 +117,7 @@ impl Watcher {
                     select! {
                         _ = standing.is_unsure.until(|is_unsure| !*is_unsure) => {},
                         _ = self.deliberate(&ctx, hearing) => {},
+                        _ = self.ask_own_witness(&ctx, hearing) => {},
                     }
                     standing.withdraw();
                     hearing.wanted.set(Vec::new());
@@ -239,6 +243,26 @@ impl Watcher {
                 reason_to_ask().await;
             }
         }
+    }
+
+    /// Its own pledge waits for the witness, as those do that it gives to others. Never ends.
+    async fn ask_own_witness(&self, ctx: &impl Runtime, hearing: &Hearing) {
+        if !self.policy.may_be_paused {
+            return std::future::pending().await;
+        }
+        loop {
+            let asked_at = self.node.meter.now();
+            self.gate.reread_witness().await;
+            *hearing.witnessed_until.lock() = asked_at;
+            hearing.is_heard.set(true);
+            let due_at = asked_at + self.node.timing.renewal;
+            ctx.sleep(due_at.saturating_sub(self.node.meter.now())).await;
+        }
+    }
+
+    /// Whether it cannot vouch, and its witness no longer shows that its memory was not restored.
+    pub fn misses_witness(&self) -> bool {
+        self.policy.may_be_paused && self.outage.is_unsure.get() && self.gate.has_witness_stopped()
     }
 
     /// Never ends. A block that it cannot get leaves its pledge as it is.
@@ -375,14 +399,19 @@ impl Watcher {
                 height: executed.progress.height,
                 length,
                 doubts: own.encoded.clone(),
+                needs_witness: self.policy.may_be_paused && own.doubts.is_disk_confirmed,
             });
             *self.outage.offer.lock() = offer;
             *self.outage.has_gone_back.lock() = self.has_gone_back(lists);
             *successors.lock() = successors_after(&head, own);
             let (doubts, now) = (own.map(|own| &own.doubts), self.node.meter.now());
             if self.node.is_in(&head.affairs.roster) {
-                let pledged = self.outage.pledge().and(doubts.cloned());
-                let until = now + length;
+                let offer = self.outage.pledge();
+                let until = match offer.as_ref().is_some_and(|it| it.needs_witness) {
+                    true => *hearing.witnessed_until.lock(),
+                    false => now + length,
+                };
+                let pledged = offer.and(doubts.cloned());
                 let otherwise =
                     if self.outage.is_faulty() { Word::Nothing } else { Word::Abstains };
                 let word = pledged.map_or(otherwise, |doubts| Word::Pledges(until, doubts));
@@ -449,7 +478,8 @@ impl Watcher {
         let lineup = self.lineup(head);
         let position = Position::of(sealed, lineup.since.0);
         let has_lost_votes = self.gate.rejoining().has_lost_votes();
-        let is_disk_confirmed = self.outage.is_present() && self.gate.is_disk_confirmed();
+        let is_disk_confirmed =
+            self.outage.is_present() && self.gate.is_disk_confirmed() && !self.misses_witness();
         if own.as_ref().is_none_or(|own| {
             (own.doubts.position, &own.blocks) != (position, &digests)
                 || own.doubts.has_lost_votes != has_lost_votes

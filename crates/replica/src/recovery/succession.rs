@@ -142,6 +142,7 @@ impl Succession {
             self.report_moves(&report),
             self.report_delays(&report),
             self.gate.report_watermarks(&ctx, || self.watcher.blocks.get().is_some(), &report),
+            self.gate.serve_rereads(&ctx),
             founded,
             sourceless,
             voting,

@@ -100,10 +100,11 @@ impl Witness {
         let witness = Self(Arc::new(Mutex::new(State { record, ..State::default() })));
         let shared = Arc::downgrade(&witness.0);
         let writer = thread::spawn(move || {
+            let mut is_flushed = false;
             while let Some(witness) = shared.upgrade().map(Self).filter(|it| !it.state().is_ending)
             {
                 witness.state().tried_at = Some(Instant::now());
-                witness.note_outcome(witness.update(&mut helper, &mut known));
+                witness.note_outcome(witness.update(&mut helper, &mut known, &mut is_flushed));
                 drop(witness);
                 thread::park_timeout(poll_interval);
             }
@@ -114,7 +115,14 @@ impl Witness {
 
     /// `known` is what the file held when this warden last read or wrote it. If it holds something
     /// else, its volume has come late, or this machine was restored with its memory.
-    fn update(&self, helper: &mut Helper, known: &mut Option<Record>) -> Result<()> {
+    ///
+    /// Once that `is_flushed` it is only read, since each pledge of an outage comes as a vote does.
+    fn update(
+        &self,
+        helper: &mut Helper,
+        known: &mut Option<Record>,
+        is_flushed: &mut bool,
+    ) -> Result<()> {
         let state = self.state();
         let record = state.record.clone();
         let votes = state.voters.values().filter_map(|it| Some((it.run, it.waiting?)));
@@ -122,8 +130,10 @@ impl Witness {
         drop(state);
 
         // What it has only read may stem from a write whose flush has failed.
-        let new = Some(&record).filter(|_| known.as_ref() != Some(&record) || !votes.is_empty());
-        let update = Request::Update { expects: known.clone(), new: new.cloned() };
+        let was_flushed = std::mem::take(is_flushed);
+        let writes = known.as_ref() != Some(&record) || !(votes.is_empty() || was_flushed);
+        let update =
+            Request::Update { expects: known.clone(), new: writes.then(|| record.clone()) };
         let (mut found, outcome) = match helper.ask_patiently(&update) {
             Ok(found) => (found, Ok(())),
             Err(error) => match helper.ask_patiently(&Request::READ) {
@@ -142,7 +152,7 @@ impl Witness {
                 state.voters.clear();
             }
         } else if outcome.is_ok() {
-            *known = Some(record);
+            (*known, *is_flushed) = (Some(record), writes || was_flushed);
             for voter in state.voters.values_mut() {
                 votes.get(&voter.run).inspect(|vote| voter.let_send(**vote));
             }

@@ -318,7 +318,7 @@ impl Server {
             | Request::Mark(_)
             | Request::Size
             | Request::Pledge(_)
-            | Request::Standing(_) => self.control.answer(request, self.is_loading.get()),
+            | Request::Standing(_) => self.control.answer(request, self.is_loading.get()).await,
             // Only a stranger has anything to claim.
             Request::Claim { .. } => Some(Reply::Noted),
             Request::Address { told_by } => {

@@ -9,6 +9,9 @@
 //!
 //! Rule: no vote leaves the site before its witness has it, however long that takes. Otherwise the
 //! witness would confirm a snapshot that lacks the vote (journal/bug-402-witness-that-lags.md).
+//!
+//! Rule: a machine that may be restored with its memory counts for an outage only by a read of its
+//! witness that began after it was asked (journal/bug-784-pledges-of-a-restored-memory.md).
 
 use crate::{vote_gate::VoteGate, votes::StoredVotes};
 use commonware_utils::sync::Mutex;
@@ -25,6 +28,8 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const REPEAT_INTERVALS: u64 = 10;
 /// A site whose vote has waited for this long counts as a fault.
 const LATE_AFTER: Duration = Duration::from_secs(1);
+/// Between two reads for pledges, so that no peer's questions can use up the warden's allowance of votes.
+const REREAD_PAUSE: Duration = Duration::from_millis(5);
 
 /// What the site's witness remembers of this incarnation, and what follows for its disk.
 #[derive(Default)]
@@ -37,6 +42,8 @@ pub struct Witnessed {
     kept_round: Mutex<Round>,
     shows_lost_votes: Mutex<bool>,
     votes: Watched<Votes>,
+    /// How many pledges have begun to wait for a read, and how many of those have had it.
+    rereads: Watched<(u64, u64)>,
 }
 
 /// The votes of this run, on their way to the witness.
@@ -52,6 +59,8 @@ struct Votes {
     waiting_since: Duration,
     /// The number of the last recheck, which is counted among them, and the uptime at which it is given up.
     recheck: (u64, Duration),
+    /// The witness has answered in this run, and since any word of the administrator. Pledges wait for no other.
+    has_answered: bool,
 }
 
 impl Votes {
@@ -158,11 +167,38 @@ impl VoteGate {
             && (witnessed >= number || (self.node.uptime)() >= until)
     }
 
+    /// Returns after a read of the witness that begins later, and shows nothing that this run lacks.
+    pub(crate) async fn reread_witness(&self) {
+        let number = self.witnessed.rereads.update(|(begun, _)| {
+            *begun += 1;
+            *begun
+        });
+        self.witnessed.rereads.until(|(_, done)| *done >= number).await;
+    }
+
+    /// All pledges that wait share one read. Never ends.
+    pub(crate) async fn serve_rereads(&self, ctx: &impl Runtime) {
+        let Witnessed { votes, rereads, .. } = &*self.witnessed;
+        loop {
+            let begun = rereads.wait(|(begun, done)| (begun > done).then_some(*begun)).await;
+            let number = self.ask_witness(JournalPlace::default());
+            votes.until(|votes| votes.witnessed >= number || !votes.has_answered).await;
+            rereads.update(|(_, done)| *done = begun);
+            ctx.sleep(REREAD_PAUSE).await;
+        }
+    }
+
+    /// Whether a [reread](Self::reread_witness) would wait in vain.
+    pub(crate) fn has_witness_stopped(&self) -> bool {
+        self.witnessed.votes.get().has_answered && self.is_witness_late()
+    }
+
     /// See [`septet_ledger::handover::Order::SendVote`].
     pub fn send_vote(&self, number: u64) {
         self.witnessed.votes.update(|votes| {
             if number > votes.witnessed {
                 (votes.witnessed, votes.waiting_since) = (number, (self.node.uptime)());
+                votes.has_answered = true;
             }
         });
     }
@@ -175,6 +211,7 @@ impl VoteGate {
     /// Passes on an administrator's word that the disk was not restored. A witness outweighs that.
     pub fn confirm_disk(&self) {
         self.witnessed.confirm();
+        self.witnessed.votes.update(|votes| votes.has_answered = false);
     }
 
     /// To be called once it has loaded its version, and before it pledges or votes. It writes nothing.
