@@ -204,7 +204,7 @@ impl Standby {
             let (own, height) = (chain.sealed.get(), chain.sealed.height());
             if std::mem::replace(&mut before, height) != height {
                 unfinished = None;
-            } else if self.is_behind() {
+            } else if self.is_behind() || self.lacks_only_a_roster() {
                 let own = own.map(|it| [it.state().zone.clone(), it.state().books.clone()]);
                 let mut tries = unfinished.take().or(own).unwrap_or_default();
                 match fetcher.newer_than(ctx, transfers, height, &mut tries, |_| async {}).await {
@@ -286,6 +286,15 @@ impl Standby {
     /// Whether it has no version, or knows of a seal with a later revision.
     fn is_behind(&self) -> bool {
         self.follower.chain.sealed.height() == 0 || self.follower.transfers.knows_later_revision()
+    }
+
+    /// Whether it answers from a version of the log that has its estate's zone, and an older roster than
+    /// another survivor's. No renewal need follow, and a new guard counts only seals of one roster together.
+    fn lacks_only_a_roster(&self) -> bool {
+        let height = self.follower.chain.sealed.height();
+        let is_whole = |it: &Holding| it.is_of_estate && it.version.height() <= height;
+        matches!(&self.state.lock().duty, Duty::Withdrawn { holds: Some(it), .. } if is_whole(it.holding()))
+            && self.follower.transfers.knows_later_roster()
     }
 
     /// The version that it holds, or else the newest that it has.

@@ -145,6 +145,11 @@ impl Transfers {
         own.is_some_and(|own| self.proven(&own, own.seal().claim.revision()).has_later_revision())
     }
 
+    /// The same for a later roster.
+    pub(crate) fn knows_later_roster(&self) -> bool {
+        self.chain.sealed.get().is_some_and(|own| self.known(&own).has_later_roster(&own))
+    }
+
     /// The answer to a caller whose own seal is `callers`.
     pub(super) fn show_seals(&self, callers: Seal) -> Option<Reply> {
         let own = self.chain.sealed.get()?;

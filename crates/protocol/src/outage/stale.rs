@@ -252,6 +252,15 @@ impl KnownSeals {
         }
     }
 
+    /// Whether a later seal of the log of `own` names another roster.
+    pub fn has_later_roster(&self, own: &Version) -> bool {
+        self.of_log.as_ref().is_some_and(|Verified(theirs, _)| {
+            theirs.height() > own.height()
+                && theirs.seal.claim.roster != own.seal().claim.roster
+                && theirs.agrees_with(&SealedPauses::of(own))
+        })
+    }
+
     /// The latest seal that the survivors of a rescue have made.
     pub fn renewal(&self) -> Option<&PausesProof> {
         self.renewal.as_ref().map(|it| &it.1)

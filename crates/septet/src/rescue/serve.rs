@@ -85,7 +85,11 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         survivor.renewed_version().inspect_err(|error| warn!("{error:#}; {advice}")).ok()
     });
     let mut options = Options { settings: config.dns.clone(), ..Options::default() };
-    let tls = options.tls.clone();
+    let (tls, keys) = (options.tls.clone(), voting_keys.clone());
+    // It may have missed the last key periods, and guards go by the roster of a survivor that has not.
+    tls.offer_later(move |key| {
+        keys.iter().find(|it| it.verifying_key().as_bytes() == key).cloned()
+    });
     let testified_seal = survivor.testified_seal();
     let renewed = renewed.map(Arc::new);
     let (testified, disk, ports) = match (survivor.testified(), &renewed) {
@@ -193,6 +197,16 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         ask_further(&held);
         let last = std::mem::replace(&mut seen, Files::of(&survivor));
         if last == seen {
+            let fetched = standby.follower.chain.sealed.get();
+            if let Some(mut new) = fetched
+                .filter(|it| held.lacks_only_roster_of(it, &seen))
+                .map(|version| hold(version, false))
+                .filter(|new| new.voting_key.is_some())
+            {
+                (new.estate, new.equals) = (held.estate.take(), seen.estate_digest);
+                held = new;
+                show(&held, &seen);
+            }
             continue;
         }
         // Loading takes long, so the serial is withheld first.
@@ -283,6 +297,16 @@ impl Held {
     fn is_of_estate(&self, files: &Files) -> bool {
         let own = self.version.state().progress.digest;
         files.estate_digest.is_some_and(|it| it == own || Some(it) == self.equals)
+    }
+
+    /// Whether `later` is a version of the same zone, which is the estate's, from a later key period.
+    fn lacks_only_roster_of(&self, later: &Version, files: &Files) -> bool {
+        let (own, theirs) = (self.version.seal().claim, later.seal().claim);
+        !self.is_renewed
+            && self.is_of_estate(files)
+            && (theirs.height > own.height && theirs.roster != own.roster)
+            && theirs.revision() == own.revision()
+            && later.state().zone.root() == self.version.state().zone.root()
     }
 
     /// A testimony that was given up with `--drop-own` may be higher than any renewal. And the others

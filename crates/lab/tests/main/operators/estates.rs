@@ -738,8 +738,10 @@ fn a_survivor_sends_no_expired_signature() {
         dates::faketime().iter().fold(late, |it, (name, value)| it.with(name, value.display()));
     [3, 4].iter().for_each(|site| drop(shell.at(*site).succeed(&settle([3, 4]))));
     let _servers = [shell.at(3), late.at(4)].map(|it| it.spawn("site run --dir $DIR"));
-    wait_until("the one with today's date serves", || rescue::serves(cluster.dns_address(3)));
     cluster.first_reply(4, "quill.", Rtype::DNSKEY);
+    // By its clock it has been down for all those days.
+    shell.at(4).succeed("site confirm-disk $N --dir $DIR");
+    wait_until("the one with today's date serves", || rescue::serves(cluster.dns_address(3)));
     let serves = || rescue::serves(cluster.dns_address(4)).then_some(());
     assert!(poll(Duration::from_secs(2), serves).is_none(), "it sends expired signatures");
 }

@@ -391,6 +391,29 @@ fn nor_does_a_survivor_that_has_not_dealt() {
     wait_until("a restart needs no word", || rescue::serves(cluster.dns_address(3)));
 }
 
+/// Bug 1443.
+#[test]
+fn guards_answer_beside_a_survivor_that_has_missed_a_key_period() {
+    let mut cluster =
+        Cluster::builder().zone(&Zone::new(20)).sites(4).args(["--refresh", "off"]).start();
+    let shell = Shell::of(&cluster);
+    cluster.wait_until_witnesses_vouch(cluster.sites());
+    wait_until("site 2 has logged its next keys", || {
+        let roster = septet_client::operators::newest_roster(cluster.description());
+        roster.is_some_and(|it| !it.key_queue(&it.card(2).unwrap().member).unused.is_empty())
+    });
+    cluster.stop(2);
+    shell.succeed("site recover 1 --dir .");
+    cluster.kill_all();
+    let at_both = |command: &str| [1, 2].map(|site| shell.at(site).succeed(command));
+    at_both("rescue withdraw --dir $DIR --out testimony-$N --for-good --lost 3,4");
+    at_both("rescue settle --dir $DIR --honest 1,2 --not-restored 1,2 testimony-*");
+    let _survivors = [1, 2].map(|site| shell.at(site).spawn("site run --dir $DIR"));
+    let guard = septet_lab::cluster::Guard::start(&cluster, &["--workers", "1"]).unwrap();
+    let answers = || guard.ask("quill.", Rtype::DNSKEY).is_ok_and(|it| it.rcode == Rcode::NOERROR);
+    wait_until("a new guard answers", answers);
+}
+
 /// Bug 1440.
 #[test]
 fn a_survivor_that_turns_up_can_withdraw_beside_those_that_have() {
