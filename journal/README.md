@@ -430,12 +430,14 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bugs 465 to 468](bug-465-keys-in-a-rescue.md): a rescue took a rollover back, and could not deal a P-256 key near its signatures' expiry.
 - [Bugs 491, 500 and 512 to 515](bug-491-backups-open-whole.md): two orders spoiled the zone and its backup, and smaller faults of input files.
 - [Bugs 402, 754 and 784](bug-402-witness-that-lags.md): a witness vouched for a disk that lacked votes.
+- [Bug 784](bug-784-pledges-of-a-restored-memory.md): a machine that was restored with its memory pledged.
 - [Bugs 511, 372 and 501](bug-511-old-disks-make-an-outage.md): old disks counted towards an outage.
 - [Bugs 23, 373 and 753](bug-373-no-witness-by-default.md): a site had no witness by default.
 - [Bugs 510 and 511](bug-510-snapshot-before-a-restart.md): a snapshot from before a restart got past the witness.
 - [Bugs 520 and 521](bug-520-verdicts-stop-a-far-registrar.md): far sites closed the connection of a large registrar.
 - [Bug 492](bug-492-guard-with-one-socket.md): a guard with one socket lost queries.
 - [Bug 502](bug-502-benched-site-waits-for-its-turn.md): a benched site withheld its vote after a step of the clocks.
+- [Bug 1460](bug-1460-void-order-in-the-simulator.md): the simulator's operators did not repeat a void order.
 - [Bugs 550 to 552](bug-550-first-deployment.md): a false warning, a wrong default folder and a bare 403 in a first deployment.
 - [Bug 600](bug-600-name-of-256-octets.md): a name of 256 octets aborted every replica.
 - [Bug 601](bug-601-delegation-over-a-record.md): a name was delegated over a record that stayed.
@@ -616,6 +618,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 775](bug-775-failures-of-the-last-check.md): no entry named some failures of the last check of 0.1.0.
 - [Bug 783](bug-783-two-more-undiagnosed-failures.md): mirrors refused two queries, and a replica kept its memory.
 - [Bug 1121](bug-1121-lone-site-after-a-founding.md): one old site that heard nobody denied saved names after a founding.
+- [Bug 1440](bug-1440-late-survivor-cannot-withdraw.md): a survivor that turned up was told to wait for a cluster that had ended.
+- [Bug 1442](bug-1442-survivor-that-has-not-dealt.md): a survivor that had not dealt ignored a long absence.
+- [Bug 1443](bug-1443-survivor-of-an-earlier-key-period.md): guards refused beside a survivor that had missed a key period.
 - [Bug 1122](bug-1122-withdrawn-fork-serves.md): a forked site served the lost history once it had withdrawn.
 - [Bug 1123](bug-1123-old-disks-serve-once-withdrawn.md): restored sites denied saved names once they had withdrawn.
 - [Bug 1124](bug-1124-switching-one-survivor.md): the runbook of a founding darkened the zone.

@@ -37,13 +37,11 @@ Seven sites shared four cores and one busy disk, which was busier in the later r
 
 A machine that was restored with its memory at first still pledged until its warden had read the file, for up to 350 ms. Such a replica finds its lease gone. So whenever that happens, it now has the witness read, and pledges as unconfirmed until then (`a_machine_that_is_restored_with_its_memory_gives_no_pledge`).
 It waits for a second at most, since one hung witness would otherwise darken three survivors.
-A snapshot from within an outage has no such moment, as `known_bug_784_nor_does_one_whose_snapshot_was_taken_in_an_outage` shows.
-Its only sign is that its connections have broken. A fix that has the witness read before the first pledge on each connection passed its own tests, and is not included: its new timing made the simulator show [bug 502](bug-502-benched-site-waits-for-its-turn.md) again.
+A snapshot from within an outage has no such moment, and needed [a further rule](bug-784-pledges-of-a-restored-memory.md).
 
 We had `rescue withdraw` distrust a watermark that names no last vote, as those of 0.1.0 do, and undid that. A crash between the writes of the witness's two files leaves the same, so sound survivors refused all queries.
 
 ## What remains
 
-- A machine that is restored with its memory while its witness hangs reads nothing that differs. It could only refuse whenever the witness hangs, but a witness must stop no more than its site's votes. No test shows that case.
 - On a file system that moves blocks as it writes, a restored kernel looks for the file where it was. Refusing such file systems was not tried.
 - A warden of 0.1.0 never says that the witness has a vote, and a replica of 0.1.0 never asks. Votes that waited would stop every upgrade (`known_bug_402_no_vote_passes_the_witness_under_a_warden_of_0_1_0`). Letting such a watermark confirm no disk was not tried. In an outage it would take `site confirm-disk` after every restart of the replica.

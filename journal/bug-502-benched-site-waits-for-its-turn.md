@@ -32,5 +32,4 @@ Beside two other faults, updates then wait. To give it its turn on the word of t
 **Tests.** simulator: `a_benched_site_gets_its_turn_to_show_a_stall`, which was seen to fail without the second fix.
 replica: `a_benched_site_does_not_wait_for_its_turn_to_give_up_a_step_of_the_clocks`. ledger: `a_benched_site_soon_leads_when_a_step_forward_ends_in_a_stall`, and two tests `known_bug_502_…` for what remains.
 
-**A case without a known cause.** With a trial change that only delayed the first pledges, seed 8200000538 showed the first symptom again, at level 8: site 6 stayed benched, and an update waited. The seed had passed only by its schedule, and since 6faa02f5 it fails without that change too.
-Its test, which had been made strict with the second fix, therefore excuses that one wait again, as it did before.
+**A wrong guess.** Seed 8200000538 later failed again at level 8, while site 6 was benched, and we took that for this bug. It was [bug 1460](bug-1460-void-order-in-the-simulator.md), a fault of the simulator.

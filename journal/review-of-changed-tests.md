@@ -548,7 +548,7 @@ A model that wrote none of these changes read them.
 | `a_wrong_date_neither_…` | Rightly removed, since no date decides any more. Tests with real processes cover both of its halves |
 | `one_old_disk_makes_…` | Stricter: the same cases, and up to five old disks |
 | The attack on a sleeper, 8 views ahead in place of 5,000 | As strict: its control fails unless the forgery arrives. Far views have only a unit test, of the filter that drops them |
-| The seed of bug 502, removed | **Looser.** *Since mended: it is replayed, and only that bug's wait is excused* |
+| The seed of bug 502, removed | **Looser.** *Since mended: it is replayed, and nothing is excused* |
 | `c257fba3`, a third query | Stricter: it adds a condition, also to the check that the site does not go back |
 | `known_bug_766_the_serial_does_not_fall_…` | **Its scene still failed, and had no test.** *Since restored, under bug 9* |
 | A guard with an empty folder, torn and damaged witnesses | As strict or stricter. They demand the new refusals, and keep their old cases |
@@ -574,7 +574,7 @@ which is [what is left of bug 166](bug-166-paused-survivors.md). Starts took up 
 
 A further model read those last changes, and the tests of bugs 96, 116, 364, 461 and 758. Two tests of the serial had begun to excuse lost queries,
 bug 758 had lost its test at level 7, and the test of `end-epoch` took a silent site for one that votes. All three were tightened.
-The replay of bug 502's seed is still weaker than it was, since it excuses a stall of any length.
+The replay of bug 502's seed is still weaker than it was, since it excuses a stall of any length. *Since [mended](bug-1460-void-order-in-the-simulator.md).*
 
 ## Tests that changed after `e4cfa297`
 
@@ -588,7 +588,7 @@ A model that wrote none of these changes read them, up to `649a6e5b`. It ran not
 | `known_bug_774_…` | The same name | Rightly changed: it failed on a restart, which loses nothing |
 | The simulator's check of P3 | A dead replica is absent for its own candidate | **Slightly looser**, after a seed failed. That is a real fault, and two sites still may not share an older serial |
 | `known_bug_502_nor_does_one_that_was_rebooted_…` | Its opposite, and `a_benched_site_gets_its_turn_…` | Rightly reversed: it demanded a vote by which an expired update could take effect |
-| The seed of bug 502 | It excuses nothing | Stricter. But it failed at level 8 beside a change that only shifted its schedule, so it does not show that the bug is gone. *It has since failed, and has its old form again* |
+| The seed of bug 502 | It excuses nothing | Stricter. But it failed at level 8 beside a change that only shifted its schedule, so it does not show that the bug is gone. *That failure was [bug 1460](bug-1460-void-order-in-the-simulator.md), and not 502. The test excuses nothing again* |
 | Two assertions that a wrong date after a reboot withholds no signature | Their opposites | **Reversed** by the fix of bug 60. *That fix has since been undone* |
 | `known_bug_755_…` | `no_estate_is_settled_in_silence_…`, and an expected failure with a false `--honest` | As strict. The loss now takes a wrong statement |
 | `known_bug_778_a_status_that_nobody_has_signed_…` | `a_forged_report_shows_only_as_a_fault_…`, and an expected failure at level 7 | **Narrower:** a forgery is still shown, as a fault. No expected failure has what remains at level 8 |
