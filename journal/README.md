@@ -597,7 +597,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1402](bug-1402-refusals-without-the-site-key.md): a site whose token fails refuses queries at each overdue restart (open).
 - [Bug 1332](bug-1332-warnings-under-an-old-warden.md): a new replica filled its log under a warden of 0.1.0.
 - [Bug 1340](bug-1340-stop-first-after-an-outage.md): the reproducer of bug 612 showed again.
-- [Bug 1370](bug-1370-sync-right-after-a-quota.md): `sync` can miss a limit that was set a moment before.
+- [Bug 1370](bug-1370-sync-right-after-a-quota.md): `sync` missed a limit that was set a moment before.
 - [Bug 1360](bug-1360-dark-mirror-of-an-old-replica.md): a replica of 0.1.0 did not report a mirror that no longer heeded it.
 - [Bug 1400](bug-1400-orphan-glue-beside-a-held-name.md): orphan glue beside a held name got no owner.
 - [Bug 1424](bug-1424-one-mark-stops-sync.md): one mark that did not fit stopped all of `sync`.

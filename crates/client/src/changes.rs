@@ -1,6 +1,6 @@
 //! Fetching the proof of which names have changed, from sites that are not trusted.
 
-use crate::{Cluster, ReplicaEntry, http};
+use crate::{Cluster, ReplicaEntry, current::Informed, http};
 use borsh::BorshDeserialize;
 use septet_ledger::history::{LastChanges, LastChangesProof};
 use septet_zone::Claim;
@@ -30,8 +30,10 @@ pub fn last_changes(cluster: &Cluster, floor: &Claim) -> Option<LastChanges> {
     })
 }
 
-/// The same, in a version that is not older than what f + 1 sites have stored.
+/// The same, in a version that is not older than what f + 1 sites have stored. An update is saved before
+/// it is sealed, so they first get the time to store all that is saved.
 pub fn recent_changes(cluster: &Cluster) -> Option<LastChanges> {
+    Informed::ask(cluster);
     let mut claims = Vec::from_iter(http::seals(cluster).into_iter().map(|it| it.1.seal.claim));
     claims.sort_by_key(|claim| Reverse(claim.time_ms));
     last_changes(cluster, claims.get(cluster.threshold() - 1)?)

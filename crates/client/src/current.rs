@@ -10,10 +10,11 @@
 
 use crate::{Cluster, ReplicaEntry, http, signed::Signers};
 use septet_ledger::{
-    SealedPauses, Site,
+    SealedPauses, Site, Status,
     update::acknowledgment::{Acknowledgment, Finding, fence_digest},
 };
 use septet_zone::{Claim, ZoneKey};
+use serde::de::DeserializeOwned;
 use std::{thread, time::Duration};
 
 const MAX_FENCE_BYTES: u64 = 8 << 10;
@@ -102,6 +103,43 @@ pub(crate) fn up_to_date(cluster: &Cluster, signers: &Signers) -> Vec<Site> {
         None
     });
     sites.into_iter().flatten().collect()
+}
+
+/// The sites to ask about what an order may just have changed. It is done at f + 1 sites, so all the
+/// others may still tell the old value.
+///
+/// Rule: if 2f + 1 sites are up to date, no other is asked. Of fewer, the hostile ones could be most.
+pub(crate) struct Informed<'a> {
+    cluster: &'a Cluster,
+    signers: Signers<'a>,
+    sites: Vec<Site>,
+}
+
+impl<'a> Informed<'a> {
+    /// Waits for the sites that are just behind. None unless f + 1 show one roster.
+    pub fn ask(cluster: &'a Cluster) -> Option<Self> {
+        let signers = Signers::ask(cluster)?;
+        let mut sites = up_to_date(cluster, &signers);
+        if sites.len() < 2 * cluster.threshold() - 1 {
+            sites = cluster.replicas.iter().map(|it| it.id).collect();
+        }
+        Some(Self { cluster, signers, sites })
+    }
+
+    /// The JSON at `path`.
+    pub fn ask_all<T: DeserializeOwned + Send>(&self, path: &str, max_bytes: u64) -> Vec<T> {
+        self.at_each(|site| self.signers.request(site, path, None, max_bytes)?.json())
+    }
+
+    fn at_each<T: Send>(&self, ask: impl Fn(&ReplicaEntry) -> Option<T> + Sync) -> Vec<T> {
+        let ask = |site: &ReplicaEntry| self.sites.contains(&site.id).then(|| ask(site))?;
+        http::at_all(self.cluster, ask).into_iter().flatten().collect()
+    }
+}
+
+/// As [`crate::signed_status`], without the sites that may lack the last order, if enough others remain.
+pub fn current_status(cluster: &Cluster) -> Vec<Status> {
+    Informed::ask(cluster).map(|it| it.at_each(|site| it.signers.status(site))).unwrap_or_default()
 }
 
 /// The newest of the things that sites have just `shown`, each under a seal of `key`. If they differ,

@@ -56,6 +56,7 @@ mod window;
 pub use changes::{last_changes, recent_changes};
 pub use client::Client;
 pub use cluster::{Cluster, MirrorEntry, RegistrarEntry, ReplicaEntry};
+pub use current::current_status;
 pub use export::{
     ExportError, Exported, Fetched, REGISTRY_AS_OWNER, Wanted, export, export_with_owners, fetch,
 };

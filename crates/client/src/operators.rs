@@ -235,8 +235,7 @@ pub fn history(cluster: &Cluster, name: &Name) -> Option<(History, bool)> {
 /// role. Their counts may differ while the key is in use, and the median is given.
 pub fn standing(cluster: &Cluster, signer: &Name) -> Option<Standing> {
     let path = format!("/standing/{}", hex::encode(signer.as_slice()));
-    let told = Signers::ask(cluster)?.ask_all(&path, MAX_DECISION_BYTES);
-    vouched_standing(cluster, told.into_iter().flatten().collect())
+    vouched_standing(cluster, current::Informed::ask(cluster)?.ask_all(&path, MAX_DECISION_BYTES))
 }
 
 /// The same for each key that the brake has refused in the last hour.

@@ -226,7 +226,7 @@ impl Reply {
         (self.status == 200).then_some(&self.body)
     }
 
-    fn json<T: DeserializeOwned>(&self) -> Option<T> {
+    pub fn json<T: DeserializeOwned>(&self) -> Option<T> {
         serde_json::from_slice(self.content()?).ok()
     }
 }

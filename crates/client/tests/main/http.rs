@@ -3,7 +3,7 @@
 use super::*;
 use septet_client::{ExportError, Wanted, export, fetch, operators, status};
 use septet_ledger::{
-    Account, Level, Pauses, Progress, Registrar, Status,
+    Account, Level, Pauses, Progress, Registrar, Role, Standing, Status,
     history::{Event, History},
     undelegated,
     update::acknowledgment::{
@@ -179,7 +179,7 @@ fn serve_signing(
     image: impl Fn(Option<Summary>) -> Vec<u8> + Send + 'static,
     sign: impl Fn(Exchange) -> Option<Acknowledgment> + Send + 'static,
 ) -> u16 {
-    // A name's history takes the place of the image.
+    // A name's history or a key's standing takes the place of the image.
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let port = listener.local_addr().unwrap().port();
     let status = serde_json::to_vec(&status).unwrap();
@@ -196,7 +196,9 @@ fn serve_signing(
             let body = match path.strip_prefix("/fence/") {
                 Some(nonce) => fence(nonce.parse().unwrap()).into_bytes(),
                 None if path == "/seal" => seal(query.parse().ok()).into_bytes(),
-                None if path == "/zone" || path.starts_with("/history/") => {
+                None if path == "/zone"
+                    || ["/history/", "/standing/"].iter().any(|it| path.starts_with(it)) =>
+                {
                     request.extend(hex::decode(query).unwrap());
                     image(Summary::from_bytes(request))
                 }
@@ -505,6 +507,30 @@ fn a_names_history_has_every_saved_change_or_says_that_it_may_not() {
     assert_eq!(told(&[current, (Some(5), 1), cut_off]), None);
     assert_eq!(told(&[current, current, cut_off]), Some(2));
     assert_eq!(told(&[current, current, liar]), Some(2));
+}
+
+/// Bug 1370. An order has lowered the limit from 9 to 1, and is done at sites 1 and 2.
+#[test]
+fn a_limit_that_was_just_set_is_not_outvoted_by_sites_that_lack_it() {
+    let site = |id, has_lease: bool| {
+        let limit = Arc::new(AtomicU64::new(if id <= 2 { 1 } else { 9 }));
+        let told = limit.clone();
+        let fence = move |nonce| {
+            signed_fence(id, 1, has_lease.then_some(5).inspect(|_| limit.store(1, Relaxed)), nonce)
+        };
+        let standing = move |_| {
+            let (registrar, deletions_per_hour) = ("r1".into(), Some(told.load(Relaxed)));
+            let role = Role::Registrar;
+            serde_json::to_vec(&Standing { registrar, role, deletions_per_hour, net_deletions: 0 })
+                .unwrap()
+        };
+        let status = Status { height: 4 + u64::from(has_lease), ..Status::default() };
+        serve_all(status, fence, move |nonce| Sealed::at(4).shown_by(id, nonce), standing)
+    };
+    // Site 3 has the order once it has shown its fence. Site 4 is cut off.
+    let cluster = cluster([1, 2, 3, 4].map(|id| site(id, id < 4)));
+    let told = operators::standing(&cluster, &name("r1"));
+    assert_eq!(told.unwrap().deletions_left(), Some(1));
 }
 
 /// Someone on the path passes the sites' other statements on, and replaces their histories.

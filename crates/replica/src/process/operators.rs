@@ -121,7 +121,9 @@ impl Desk {
             return Err(NOT_FOR_STRANGERS);
         }
         let exposed = self.replica.mempool.exposed().ok_or(NOT_READY)?;
-        read(&exposed).map(Json)
+        // Clients go by the height in the status, which is the stored one.
+        let stored = self.replica.stored().filter(|it| it.state().height() > exposed.height());
+        read(stored.as_ref().map_or(&exposed, |it| it.state())).map(Json)
     }
 
     fn has_time_for_stranger(&self) -> bool {

@@ -24,7 +24,15 @@ pub(super) fn check_order(
         septet_client::signed_status(sites).iter().flatten().filter(|it| is_so(it.level)).count()
     };
     let needed = action.min_level();
-    if needed > cluster.genesis.first_level() && count(&|level| level < needed) > cluster.faults() {
+    let is_too_low = || {
+        let reports = septet_client::current_status(sites);
+        reports.iter().filter(|it| it.level < needed).count() > cluster.faults()
+    };
+    // The first count spares most orders the wait for sites that are behind.
+    if needed > cluster.genesis.first_level()
+        && count(&|level| level < needed) > cluster.faults()
+        && is_too_low()
+    {
         return Err(Void::NeedsLevel(needed).into());
     }
     match action {

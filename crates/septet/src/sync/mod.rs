@@ -162,7 +162,7 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
         // Silent sites make each question take seconds, so these are asked meanwhile.
         let (cluster, name) = (own.clone(), signer.clone());
         let asking = thread::spawn(move || {
-            (septet_client::signed_status(&cluster), operators::standing(&cluster, &name))
+            (septet_client::current_status(&cluster), operators::standing(&cluster, &name))
         });
         let tell = move |done| _ = teller.try_send(done);
         let zone = septet_client::fetch(&own, WANTED, tell)?;
@@ -218,7 +218,7 @@ fn still_different(names: &[Name], cluster: &Cluster, files: &Files, sender: &Se
 fn sender(
     cluster: &Cluster,
     zone: &Fetched,
-    (reports, standing): (Vec<Option<Status>>, Option<Standing>),
+    (reports, standing): (Vec<Status>, Option<Standing>),
     signer: &Name,
     dry_run: bool,
 ) -> Result<Sender> {
@@ -226,7 +226,7 @@ fn sender(
         bail!("no registrar has a key with the name {}", signer.fmt_with_dot());
     };
     let is_so = |says: fn(&Status) -> bool| {
-        reports.iter().flatten().filter(|it| says(it)).count() >= cluster.threshold()
+        reports.iter().filter(|it| says(it)).count() >= cluster.threshold()
     };
     ensure!(dry_run || !is_so(|it| it.frozen), "the registry's operators have frozen updates");
     if is_so(|it| it.level >= Level::V7) {

@@ -30,18 +30,9 @@ fn yesterdays_export_undoes_a_sync_with_the_wrong_file() {
     fs::write(shell.folder.join("short.zone"), as_windows_saves_it).unwrap();
     let mistake = "sync --cluster cluster.json --key $BACKEND --zone short.zone";
     shell.fail(mistake, "201 names would change, which is more than 5%");
-    // An order is done at two sites, and `sync` goes by the median of all four (bug 1370).
-    let key = septet_client::RegistrarKey::load(cluster.key_file("r3")).unwrap();
-    let allow = |deletions: u64| {
-        order(&shell, &format!("set-quota r3 --deletions-per-hour {deletions}"));
-        wait_until("most sites tell of the new limit", || {
-            let told = septet_client::operators::standing(cluster.description(), key.name());
-            told.and_then(|it| it.deletions_left()) == Some(deletions)
-        });
-    };
-    allow(198);
+    order(&shell, "set-quota r3 --deletions-per-hour 198");
     shell.fail(&format!("{mistake} --max-change 100"), "set-quota r3 --deletions-per-hour 199");
-    allow(199);
+    order(&shell, "set-quota r3 --deletions-per-hour 199");
     let (code, printed) = shell.run(&format!("{mistake} --max-change 100"));
     assert!(code == Some(1) && printed.contains("skipped quill.: its records differ"), "{printed}");
     assert!(printed.contains("201 of 201 updates saved"), "{printed}");
