@@ -62,7 +62,9 @@ impl Office<'_> {
         if self.progress.level >= Level::V8 {
             mandate.proposal.action.check_form(self.zone.origin())?;
         }
-        if let Action::IfUnchanged { prior, order } = &mandate.proposal.action {
+        if let Action::IfUnchanged { prior, order } = &mandate.proposal.action
+            && !self.is_idle_thaw(order)
+        {
             Objection::Changed.unless(self.prior(order).as_ref() == Some(prior))?;
         }
         match mandate.proposal.action.plain() {

@@ -234,8 +234,6 @@ impl Office<'_> {
             }
             Action::ReplaceSite(new) => machine(roster.card(new.id)?),
             Action::CancelReplacement { .. } => machine(&roster.pending.as_ref()?.card),
-            // A thaw that is proposed ahead of its freeze is meant for a later one.
-            Action::Thaw if books(&crate::books::FROZEN).is_none() => return None,
             Action::Thaw
             | Action::Suspend { .. }
             | Action::Reinstate { .. }

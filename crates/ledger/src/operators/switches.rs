@@ -4,7 +4,7 @@
 //! those that it would undo.
 
 use super::{Action, Office, Prior, Verb};
-use crate::{books, census, history, undelegated::Entry};
+use crate::{Level, books, census, history, undelegated::Entry};
 use septet_zone::{Name, trie::Key};
 
 /// The numbers are part of the replicated state.
@@ -71,10 +71,19 @@ impl Office<'_> {
         subjects.iter().for_each(|it| _ = census::add(self.books, key(switch as u8, it), 1));
     }
 
+    /// Whether `action` is a thaw that finds no freeze. Below level 8 that makes no difference.
+    pub(super) fn is_idle_thaw(&self, action: &Action) -> bool {
+        self.progress.level >= Level::V8
+            && *action == Action::Thaw
+            && self.books.get(&books::FROZEN).is_none()
+    }
+
     pub(super) fn prior_switches(&self, action: &Action) -> Option<Prior> {
         let (switch, subjects) = Switch::of(action, self.zone.origin())?;
         // This one also lifts the holds that updates have made.
         let lifts_all = matches!(action, Action::ForNames { verb: Verb::Release, .. });
+        // A thaw that is proposed ahead of its freeze is meant for the next one.
+        let to_come = u32::from(self.is_idle_thaw(action));
         let undone = Vec::from_iter(subjects.iter().map(|subject| {
             let holds = lifts_all.then(|| {
                 (
@@ -82,7 +91,9 @@ impl Office<'_> {
                     history::last_change_of_holds(self.books, subject),
                 )
             });
-            (self.books.get(&key(switch.opposite(), subject)), holds)
+            let so_far = self.books.get(&key(switch.opposite(), subject));
+            let count = so_far.map_or(0, books::decode::<u32>).saturating_add(to_come);
+            ((count > 0).then(|| books::encode(&count).to_vec()), holds)
         }));
         let digest = crate::digest("septet 1 switches", &undone);
         Some(Prior::Records { ttl: None, count: 0, digest })

@@ -193,6 +193,25 @@ fn a_release_lifts_no_hold_that_a_registrar_has_made_since() {
     assert_eq!(order(&mut it.log, release), Err(Objection::Changed));
 }
 
+/// Bug 777.
+#[test]
+fn a_thaw_that_is_kept_ready_ends_only_the_next_freeze() {
+    let mut log = Log::serving(1, 1);
+    for _ in 0..2 {
+        let kept_ready = match Preview::of(&log.cluster, log.state(), Action::Thaw).prior {
+            Some(prior) => Action::IfUnchanged { prior, order: Action::Thaw.into() },
+            None => Action::Thaw,
+        };
+        order(&mut log, Action::Freeze).unwrap();
+        assert_eq!(order(&mut log, kept_ready.clone()), Ok(()));
+        order(&mut log, Action::Freeze).unwrap();
+        assert_eq!(order(&mut log, kept_ready), Err(Objection::Changed));
+        let in_time = bound(&log, Action::Thaw);
+        assert_eq!(order(&mut log, in_time.clone()), Ok(()));
+        assert_eq!(order(&mut log, in_time), Ok(()), "with no freeze it undoes nothing");
+    }
+}
+
 #[test]
 #[should_panic(expected = "the newer lock is gone")]
 fn known_bug_777_an_unchecked_order_undoes_only_the_one_that_it_was_meant_for() {
