@@ -43,8 +43,10 @@ mod vigil;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use domain::base::{Header, iana::Rcode};
 use septet_zone::answer::Transport;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -165,8 +167,14 @@ pub fn serve_with(
     });
 
     let (intake, clerk) = Intake::new(updates.clone(), settings.listed());
-    let limiter = front.clone();
-    tasks.spawn(clerk.run(move |to, reply| udp::send_verdict(&limiter, to, reply)));
+    let leaves_updates_to_heir = Arc::<AtomicBool>::default();
+    let (limiter, is_leaving) = (front.clone(), leaves_updates_to_heir.clone());
+    tasks.spawn(clerk.run(move |to, reply| {
+        if !is_leaving.load(Relaxed) || Header::for_message_slice(&reply).rcode() != Rcode::SERVFAIL
+        {
+            udp::send_verdict(&limiter, to, reply);
+        }
+    }));
     let for_udp = udp::Service {
         exposed: exposed.clone(),
         front: front.clone(),
@@ -206,5 +214,5 @@ pub fn serve_with(
     let serving = reactor.handle.spawn(tcp::run(Listener::new(entrances, capacity), service));
     tasks.spawn(async move { drop((serving.await, reactor)) });
     let workers = udp::Workers::start(sockets.udp, for_udp)?;
-    Ok(Server { tasks, workers, seats, phase })
+    Ok(Server { tasks, workers, seats, phase, leaves_updates_to_heir })
 }

@@ -1,6 +1,7 @@
-//! Stopping a server so that every message that it has read gets a reply.
+//! Stopping a server so that every message that it has read gets a reply, from it or from its heir.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,6 +26,16 @@ pub struct Grace {
     pub updates: Duration,
     /// A query that is cut short is answered marked. While one waits, updates may too.
     pub queries: Duration,
+    /// Another server goes on with the sockets. An update over UDP that is cut short then gets no
+    /// reply: `nsupdate` gives up at a SERVFAIL, but after silence it sends the same bytes again.
+    pub has_heir: bool,
+}
+
+impl Grace {
+    /// The same for all messages, and with no heir.
+    pub fn of(limit: Duration) -> Self {
+        Self { updates: limit, queries: limit, has_heir: false }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +58,8 @@ pub struct Server {
     pub(crate) workers: udp::Workers,
     pub(crate) seats: [Seats; 2],
     pub(crate) phase: watch::Sender<Phase>,
+    /// From now on only outcomes are sent over UDP.
+    pub(crate) leaves_updates_to_heir: Arc<AtomicBool>,
 }
 
 impl Server {
@@ -54,7 +67,7 @@ impl Server {
     /// 20 ms. What was read has its `grace` to finish as usual, so go on publishing views and giving
     /// verdicts. Once this returns, at most 0.2 s later, the server has sent its last reply.
     pub async fn stop(self, grace: Grace) {
-        let Server { mut tasks, mut workers, seats, phase } = self;
+        let Server { mut tasks, mut workers, seats, phase, leaves_updates_to_heir } = self;
         phase.send_replace(Phase::Draining);
         let deadline = uptime().saturating_add(grace.queries);
         let threads = spawn_blocking(move || workers.finish(deadline));
@@ -62,6 +75,7 @@ impl Server {
         while seats.iter().any(Seats::are_taken) && uptime() < deadline {
             sleep(LOOK_AGAIN).await;
         }
+        leaves_updates_to_heir.store(grace.has_heir, Relaxed);
         phase.send_replace(Phase::Closing);
         join_within(CLOSING_LIMIT, &mut tasks).await;
         phase.send_replace(Phase::Closed);

@@ -83,7 +83,7 @@ pub fn run_mirror(setup: MirrorSetup) -> Result<()> {
                 Order::Retire => {
                     let grace = told.query_wait.max(mirror.node.timing.query_wait);
                     if let Some(server) = server {
-                        server.stop(Grace { updates: grace, queries: grace }).await;
+                        server.stop(Grace::of(grace)).await;
                     }
                     septet_server::totals::finish();
                     std::process::exit(0);

@@ -228,7 +228,7 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                 Order::Recovery(progress) => status.lock().recovery = progress,
                 Order::Retire => {
                     if let Some(server) = server {
-                        server.stop(Grace { updates: UPDATE_GRACE, queries: UPDATE_GRACE }).await;
+                        server.stop(Grace::of(UPDATE_GRACE)).await;
                     }
                     septet_server::totals::finish();
                     std::process::exit(0);
@@ -243,7 +243,7 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
         }
         // What it has not read by then waits in the sockets for the incarnation's next process.
         if let Some(server) = server {
-            server.stop(Grace { updates: UPDATE_GRACE, queries: UPDATE_GRACE }).await;
+            server.stop(Grace::of(UPDATE_GRACE)).await;
         }
         Ok(())
     })

@@ -109,7 +109,7 @@ impl Fixture {
     }
 
     pub fn stop(&mut self, limit: Duration) -> JoinHandle<()> {
-        self.stop_with(septet_server::Grace { updates: limit, queries: limit })
+        self.stop_with(septet_server::Grace::of(limit))
     }
 
     pub fn stop_with(&mut self, grace: septet_server::Grace) -> JoinHandle<()> {

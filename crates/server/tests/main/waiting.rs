@@ -212,6 +212,24 @@ fn what_does_not_finish_before_the_server_stops_still_gets_a_reply() {
     wait_until("the server has stopped", || stopping.is_finished());
 }
 
+/// Bug 272. The first reply is the one that `nsupdate` takes.
+#[test]
+fn an_update_over_udp_that_outlasts_a_handover_gets_its_outcome_from_the_heir() {
+    let sockets = bind_in_order();
+    let inherited = sockets.try_clone().unwrap();
+    let mut old = Fixture::empty(sockets, patient());
+    let client = Udp::to(old.address);
+    client.send(&update(2));
+    let (_undecided, limit) = (old.next_update(), Duration::from_millis(1));
+    let stopping =
+        old.stop_with(septet_server::Grace { updates: limit, queries: limit, has_heir: true });
+    wait_until("the server has stopped", || stopping.is_finished());
+    let heir = Fixture::empty(inherited, patient());
+    client.send(&update(2));
+    heir.next_update().decide(Rcode::NOERROR);
+    assert_eq!(id_and_rcode(&client.receive()), (2, Rcode::NOERROR));
+}
+
 #[test]
 fn a_stopping_server_outstays_its_grace_for_updates_only_while_a_query_waits() {
     let (mut server, clients) = serving(between(1, 2), patient());
@@ -221,7 +239,8 @@ fn a_stopping_server_outstays_its_grace_for_updates_only_while_a_query_waits() {
         server.next_update()
     });
     let (updates, began) = (Duration::from_millis(1), uptime());
-    let stopping = server.stop_with(septet_server::Grace { updates, queries: 10 * PATIENCE });
+    let stopping =
+        server.stop_with(septet_server::Grace { updates, queries: 10 * PATIENCE, has_heir: false });
     wait_until("the grace for updates is long over", || uptime() > began + 100 * updates);
     server.exposed.publish(between(2, 2));
     for client in &clients {
