@@ -4,6 +4,7 @@
 //! come in part from sites that knew nothing of those steps. After another step all sites crash.
 
 use std::thread::sleep;
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use rand::RngExt;
@@ -43,19 +44,29 @@ pub fn crash(stage: &mut Stage, running: &[u8]) -> Result<()> {
 }
 
 fn change_places(stage: &mut Stage, absent: &[u8], leaving: &[u8]) -> Result<()> {
-    // An outage takes three sites, and four if some have rebooted without a witness.
-    let needed = match stage.absence {
-        Absence::Restored => 5,
-        Absence::Lost if !stage.witnesses => 4,
-        _ => 3,
-    };
+    // An outage takes three sites with confirmed disks, and restored ones have none.
+    let needed = if stage.absence == Absence::Restored { 5 } else { 3 };
     if SITES.len() - leaving.len() < needed {
         stage.begin("too few sound sites are left", Effect::Dark, leaving);
     }
     stage.take_away(leaving)?;
     stage.bring_back(absent)?;
+    if stage.absence == Absence::Lost && !stage.witnesses {
+        absent.iter().try_for_each(|&site| confirm_disk(stage, site))?;
+    }
     sleep(WATCH);
     stage.bring_back(leaving)?;
     stage.end(Effect::Dark, leaving);
     Ok(())
+}
+
+/// `docs/runbooks/last-sites.md`, as soon as the warden takes requests.
+fn confirm_disk(stage: &Stage, site: u8) -> Result<()> {
+    let deadline = Instant::now() + WATCH;
+    loop {
+        match stage.fleet.run(site, "site confirm-disk $N --dir $DIR") {
+            Err(_) if Instant::now() < deadline => sleep(WATCH / 100),
+            result => return result,
+        }
+    }
 }
