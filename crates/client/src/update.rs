@@ -248,6 +248,15 @@ impl SignedUpdate {
         })
     }
 
+    /// As [`Self::from_bytes`], for a sender that may not know that it [repeats](septet_server::Repeats)
+    /// itself. Only the sites know what it has sent by other ways.
+    pub(crate) fn relayed(bytes: Bytes, zone: &Name) -> Result<Self, Refusal> {
+        let update = Self::from_bytes(bytes, zone)?;
+        let mut sent = Vec::from(update.sent);
+        acknowledgment::mark_as_relayed(&mut sent);
+        Ok(Self { sent: sent.into(), ..update })
+    }
+
     /// Signs a well-framed update that another program has built. It gets an ID of ours, so that
     /// two signings within one second differ.
     pub(crate) fn adopt(

@@ -102,7 +102,7 @@ impl Gateway {
     ) -> Verdict {
         let message = tsig.map_or(message, |tsig| &tsig.message);
         let deadline = Instant::now() + PATIENCE;
-        match SignedUpdate::from_bytes(Bytes::copy_from_slice(message), &self.origin) {
+        match SignedUpdate::relayed(Bytes::copy_from_slice(message), &self.origin) {
             Ok(update) => match self.relayed.submit(&update, from, deadline, room).await {
                 Verdict { rcode: Rcode::NOERROR, .. } if self.is_overtaken(&update) => {
                     Verdict::unknown(septet_server::OVERTAKEN)

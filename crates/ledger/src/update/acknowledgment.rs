@@ -291,6 +291,20 @@ pub fn asked_for(message: &Bytes) -> Option<Bytes> {
     Some(if enclosed.is_empty() { message.clone() } else { Bytes::copy_from_slice(enclosed) })
 }
 
+/// A byte of the header, and a bit in it that no UPDATE uses. Sites of release 0.1.0 ignore it.
+const RELAYED: (usize, u8) = (3, 0x10);
+
+/// Says in an [enclosure](enclose) that a stock client has signed its update, and may mean a repeat
+/// of those bytes as a new one.
+pub fn mark_as_relayed(enclosure: &mut [u8]) {
+    enclosure[RELAYED.0] |= RELAYED.1;
+}
+
+/// Whether `message` is so [marked](mark_as_relayed).
+pub fn is_relayed(message: &[u8]) -> bool {
+    message.get(RELAYED.0).is_some_and(|flags| flags & RELAYED.1 != 0)
+}
+
 /// A message that asks for the acknowledgment of `update`, which was signed without [`OPTION`]
 /// and so cannot be given one. `update` is within the size limit.
 pub fn enclose(update: &[u8], message_id: u16) -> Vec<u8> {

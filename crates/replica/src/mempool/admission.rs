@@ -48,6 +48,7 @@ impl Mempool {
             asked_at: self.node.meter.now(),
             give_up_ms: now_ms + OUTCOME_WAIT_MS,
             wants_signature: enclosed.is_some(),
+            is_relayed: acknowledgment::is_relayed(&bytes),
             is_first: false,
             owner: None,
             sender,
@@ -177,19 +178,23 @@ impl Mempool {
 
     /// Withholds NOERROR from a stock client that may not know that it repeats itself.
     fn doubt_repeat(&self, Unchecked { bytes, waiter }: &Unchecked, checked: &mut Checked) {
+        let Some(waiter) = waiter.as_ref().filter(|it| it.is_relayed || !it.wants_signature) else {
+            return;
+        };
         let request = match checked {
-            _ if waiter.as_ref().is_none_or(|it| it.wants_signature) => None,
             Ok((update, _)) => Some(update.request().clone()),
             Err(Ok(Ok(()))) => Request::parse(bytes.clone(), &self.node.cluster.origin).ok(),
             Err(_) => None,
         };
         let Some(it) = request else { return };
         let (signed, now) = ((it.signer(), it.validity()), self.node.meter.now());
-        let mut brought = self.brought.lock();
-        brought.note(it.id(), bytes, signed, [now; 2]);
-        if checked.is_err() && brought.is_overtaken(it.id(), bytes, signed, now)
-            || self.saved.lock().is_overtaken(it.id(), bytes, signed, now)
-        {
+        // A guard does this for itself, and asks again for updates that are open together.
+        let is_overtaken_here = !waiter.wants_signature && {
+            let mut brought = self.brought.lock();
+            brought.note(it.id(), bytes, signed, [now; 2]);
+            checked.is_err() && brought.is_overtaken(it.id(), bytes, signed, now)
+        };
+        if is_overtaken_here || self.saved.lock().is_overtaken(it.id(), bytes, signed, now) {
             *checked = Err(Err(Unknown::Overtaken));
         }
     }

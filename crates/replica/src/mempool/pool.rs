@@ -94,6 +94,8 @@ pub struct Waiter {
     pub give_up_ms: u64,
     /// Such a client needs f + 1 signatures, and so sends its update to every site.
     pub wants_signature: bool,
+    /// It is a guard that asks for a stock client.
+    pub is_relayed: bool,
     /// Its update is in the pool, and no other client brought it before.
     pub is_first: bool,
     /// Its update's registrar, once the signature has been checked.

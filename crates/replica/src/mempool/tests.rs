@@ -32,6 +32,7 @@ fn waiter(wants_signature: bool) -> Waiter {
         asked_at: START,
         give_up_ms: u64::MAX,
         wants_signature,
+        is_relayed: false,
         is_first: false,
         owner: None,
         sender: oneshot::channel().0,
@@ -1026,6 +1027,29 @@ fn nor_is_one_that_has_sent_both_to_other_sites() {
         assert_eq!(first, Some(Err(Unknown::Overtaken)));
         assert_eq!(last, (shown == 2).then_some(Ok(Ok(()))));
     }
+}
+
+/// Bug 860. A guard asks for signed verdicts, and does not know what went through another.
+#[test]
+fn nor_is_one_whose_repeat_goes_through_another_guard() {
+    let (mut log, mempool) = (Log::serving(1, 0), mempool());
+    let updates = [1, 2].map(|id| ordinary(&log, 1, id));
+    for update in &updates {
+        let executed = log.append(|block| block.updates = vec![update.clone()]);
+        let block = log.blocks.last().unwrap().block().clone();
+        mempool.executed(&Held::new(block.into()), executed.as_ref());
+    }
+    mempool.pool.with(|pool| expose(pool, &log));
+    let answer = |at: usize, is_relayed: bool| {
+        let mut message = acknowledgment::enclose(&updates[at], 0);
+        if is_relayed {
+            acknowledgment::mark_as_relayed(&mut message);
+        }
+        let _reply = mempool.submit(message.into(), 0);
+        mempool.admit(mempool.pool.with(|pool| std::mem::take(&mut pool.unchecked)))[0]
+    };
+    assert_eq!(answer(0, true), Some(Err(Unknown::Overtaken)));
+    assert_eq!([answer(1, true), answer(0, false)], [Some(Ok(Ok(()))); 2]);
 }
 
 /// So no client waits longer for the updates that it had under way together in an outage.

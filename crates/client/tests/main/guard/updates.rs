@@ -390,3 +390,24 @@ async fn a_signed_change_that_is_undone_and_made_again_in_one_second_is_not_call
     }
     assert_eq!(exchange(&guard, add.bytes()).await.header().rcode(), Rcode::SERVFAIL);
 }
+
+/// Bug 860. Only the sites know what went through another guard.
+#[tokio::test]
+async fn the_sites_are_told_that_a_stock_client_has_signed_an_update() {
+    let stage = Stage::new(&ALL);
+    let marks = Arc::new(Mutex::new(HashSet::new()));
+    for site in ALL {
+        let marks = marks.clone();
+        stage.play(site, move |_, message| {
+            (message[2] == 0x28).then_some(())?;
+            marks.lock().unwrap().insert(acknowledgment::is_relayed(message));
+            Some(Voice::new(site, &FIRST, 1).reply(message, SAVED).split_off(2))
+        });
+    }
+    let (guard, key) = (stage.guard(Mode::Fresh, &ALL).await, RegistrarKey::generate(name("r1.")));
+    let update =
+        septet_client::script::parse("delete ink.quill.\nsend", &origin()).unwrap().remove(0);
+    let update = update.sign(&key, std::time::SystemTime::now(), septet_client::DEFAULT_LIFETIME);
+    assert_eq!(exchange(&guard, update.bytes()).await.header().rcode(), Rcode::NOERROR);
+    assert_eq!(*marks.lock().unwrap(), [true].into());
+}
