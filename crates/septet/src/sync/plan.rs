@@ -4,7 +4,7 @@ use super::{
     age::Later,
     change::{Change, Kind},
     files::Files,
-    zone::{Domain, Zone, sorted},
+    zone::{Domain, Zone, is_glue, sorted},
 };
 use domain::base::iana::Rtype;
 use rayon::prelude::*;
@@ -142,7 +142,15 @@ impl Plan {
                 plan.registry_names.push(name.clone());
             }
         }
-        let is_own = |it: &&Name| matches!(files.zone.draft.find(it), Place::Registry(_));
+        // Only an export lists each name that has orphan glue.
+        let is_own = |it: &&Name| match files.zone.draft.find(it) {
+            Place::Registry(records)
+                if files.owners.is_export() || !records.iter().all(is_glue) =>
+            {
+                has_registry_data(&files.zone, it)
+            }
+            _ => false,
+        };
         let above_own: HashSet<Name> =
             names.iter().filter(is_own).flat_map(|it| it.iter_suffixes()).collect();
         let unfit_lines = files.owners.unfit_lines();
@@ -186,6 +194,17 @@ impl Plan {
             let new = sender.part_of(&old, &wish);
             plan.out_of_scope += usize::from(!is_backend && new != wish);
 
+            // No update can turn a registered name back into the registry's other records. A
+            // registrar's name below those can go.
+            let is_of_registry = old.owner == REGISTRY_AS_OWNER;
+            let was_registry_data = (above_own.contains(&name)
+                || is_of_registry
+                    && files.owners.is_export()
+                    && has_registry_data(&files.zone, &name))
+                && !old.owner.is_empty()
+                && files.listed(&name).is_none_or(|it| it == REGISTRY_AS_OWNER)
+                && files.zone.delegation(&name).is_empty();
+            let hides_it = was_registry_data && (old.has_ns() || !is_of_registry);
             let is_unfit = wish.owner.is_empty() || wish.is_in_dns();
             let line = unfit_lines.get(&name).filter(|_| is_unfit).map(|it| Obstacle::Line(*it));
             let owner = files.listed(&name).or(Some(&*wish.owner).filter(|it| !it.is_empty()));
@@ -195,7 +214,8 @@ impl Plan {
                     .then_some(Obstacle::OfRegistry))
                 .or((!is_ds_only && new != wish && wanted.holds.any())
                     .then_some(Obstacle::OfAnother))
-                .or((!is_ds_only && has_other_marks).then_some(Obstacle::OtherMarks));
+                .or((!is_ds_only && has_other_marks).then_some(Obstacle::OtherMarks))
+                .or((is_backend && hides_it).then_some(Obstacle::OfRegistry));
             if old == new && rest.is_none() {
                 continue;
             }
@@ -220,11 +240,6 @@ impl Plan {
             let is_unlisted = old.owner.is_empty()
                 && files.listed(name).is_none()
                 && files.owners.frame().is_some_and(|it| !it.is_proven_whole());
-            // No update can turn the registry's delegation back into its other records.
-            let was_registry_data = (files.owners.is_export() && old.owner == REGISTRY_AS_OWNER)
-                && files.listed(name).is_none_or(|it| it == REGISTRY_AS_OWNER)
-                && files.zone.delegation(name).is_empty()
-                && (above_own.contains(name) || has_registry_data(&files.zone, name));
             let obstacles = [
                 (was_registry_data, Obstacle::OfRegistry),
                 (

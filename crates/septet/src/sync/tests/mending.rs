@@ -267,6 +267,35 @@ fn an_undo_frees_no_name_that_was_the_registrys_in_the_export_too() {
     }
 }
 
+/// Bug 1420.
+#[test]
+fn nor_one_that_has_since_gone_to_a_registrar() {
+    let set = |name: &str, rtype: &str, data: &[&str]| {
+        let data = data.iter().map(|it| it.to_string()).collect();
+        Action::SetRecords { name: name.into(), rtype: rtype.into(), ttl: 60, data }
+    };
+    let cases = ["own.quill.", "host.own.quill."].map(|it| [(it, "TXT"), (it, "A")]).concat();
+    for ((host, rtype), more) in
+        cases.into_iter().flat_map(|it| [(it, ""), (it, "hold own.quill.\n")])
+    {
+        let mut it = with_undelegated_names(Level::V8);
+        it.order(set(host, rtype, &["192.0.2.7"]));
+        let [zone, owners] = it.export();
+        it.order(set(host, rtype, &[]));
+        it.order(set("own.quill.", "NS", &["ns.example."]));
+        it.script(&format!("transfer own.quill. r1\n{more}"));
+        // Only the export's owners file shows that an address is no glue.
+        for owners in [Some(&*owners)].into_iter().chain((rtype == "TXT").then_some(None)) {
+            let plan = it.plan_for(BACKEND, &files(&zone, owners).unwrap());
+            assert_eq!(plan.changes().count(), 0, "{host} {rtype} {more}");
+            assert!(
+                skipped(&plan).iter().any(|it| it.1 == Obstacle::OfRegistry),
+                "{host} {rtype} {more}"
+            );
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "the undo falls short")]
 fn known_bug_627_it_does_at_level_7_too() {
