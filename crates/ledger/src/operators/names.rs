@@ -50,7 +50,9 @@ impl Office<'_> {
                     }
                     Verb::Disown => office.disown(&name).map(Some),
                 };
-                change.map_err(object)?.into_iter().for_each(|it| office.note(author, &name, it));
+                let confirmed = (office.progress.level >= Level::V8).then_some(Change::Confirmed);
+                let change = change.map_err(object)?.or(confirmed);
+                change.into_iter().for_each(|it| office.note(author, &name, it));
             }
             Ok(())
         })

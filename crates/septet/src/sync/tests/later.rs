@@ -141,6 +141,18 @@ fn a_later_update_stays_even_if_it_found_nothing_to_change() {
     assert_eq!((changes(&found), skipped(&found)), (vec![], later.into()));
 }
 
+/// Bug 1421. The cluster had missed a hold, which is lifted after the dump.
+#[test]
+fn so_does_a_later_order() {
+    let mut it = Registry::new(Level::NEWEST, NAMES);
+    let stamp = last_changes(&it).stamp();
+    it.order(Action::ForNames { verb: Verb::Release, names: vec!["a.quill.".into()] });
+    let owners = format!("{stamp}\na r1 held=backend\n");
+    let found = plan(&it, &format!("{stamp}\n{APEX}{NAMES}"), Some(&owners)).unwrap();
+    let later = vec![("a".into(), Obstacle::ChangedLater)];
+    assert_eq!((changes(&found), skipped(&found)), (vec![], later));
+}
+
 fn changes_in_a_restored_cluster(older_file: impl Fn(String) -> String) -> Vec<String> {
     let mut it = Registry::new(Level::NEWEST, NAMES);
     let [monday, _] = it.export();
