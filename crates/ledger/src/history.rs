@@ -5,10 +5,10 @@
 //! name has a page, and a place in a queue that says which page goes when there are too many. So
 //! its size is bounded whatever the rate of updates, and a busy name pushes no other out.
 
-use crate::{State, Version, books};
+use crate::{State, Version, books, undelegated::Entry};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
-    Claim, Name, Owner, Seal, ZoneKey,
+    Claim, Leaf, Name, Owner, Seal, ZoneKey,
     marks::{Holder, Holds},
     nsec3, seal,
     stamp::Stamp,
@@ -45,7 +45,7 @@ pub(crate) enum Change {
     Holds(Holds),
     Locked(bool),
     Reserved(bool),
-    /// An update found it as it should be. From level 8 on this is noted, since older files may differ.
+    /// An update or an order found it as it should be. From level 8 on this is noted, since older files may differ.
     Confirmed,
 }
 
@@ -83,6 +83,16 @@ struct Page {
 impl Page {
     fn blank(totals: &Totals) -> Self {
         Self { place: 0, dropped: 0, since_s: totals.since_s, entries: Vec::new() }
+    }
+
+    fn merged(mut self, other: Self) -> Self {
+        self.entries.extend(other.entries);
+        self.entries.sort_by_key(|it| it.0);
+        Self {
+            dropped: self.dropped + other.dropped,
+            since_s: self.since_s.max(other.since_s),
+            ..self
+        }
     }
 }
 
@@ -244,10 +254,12 @@ pub struct History {
 }
 
 impl History {
-    /// All that is retained.
+    /// All that is retained. Glue counts as the name that it lies in.
     pub fn of(state: &State, name: &Name) -> Self {
         let totals = Totals::read(state.books.get(&books::HISTORY));
-        let page = state.books.get(&page_key(name)).map_or(Page::blank(&totals), books::decode);
+        let names = name.iter_suffixes().filter(|it| it == name || may_have_had_glue(state, it));
+        let pages = names.filter_map(|it| state.books.get(&page_key(&it))).map(books::decode);
+        let page = pages.reduce(Page::merged).unwrap_or(Page::blank(&totals));
         let accounts = books::accounts(state.books.iter_from(&books::REGISTRARS));
         let names: BTreeMap<_, _> = accounts.map(|a| (a.owner.0, a.registrar.name)).collect();
         let name_of = |owner: Owner| names.get(&owner.0).map_or("the registry", String::as_str);
@@ -280,6 +292,17 @@ impl History {
             since_s: page.since_s,
             events: (page.dropped..).zip(page.entries).map(tell).collect(),
         }
+    }
+}
+
+/// Whether `name` is a delegation, is a registrar's, or is gone. Below any other, names have pages of
+/// their own.
+fn may_have_had_glue(state: &State, name: &Name) -> bool {
+    let name = name.as_slice().to_ascii_lowercase();
+    let leaf = state.zone.get(&nsec3::hash(&name)).map(Leaf::new);
+    match Entry::read(&Overlay::new(state.books.clone()), &name) {
+        Entry { owner: Some(owner), marks, .. } => owner != Owner::REGISTRY || marks.holds.any(),
+        Entry { below, .. } => leaf.map_or(below == 0, |it| it.is_delegation()),
     }
 }
 
