@@ -592,6 +592,10 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - Bugs [1180](bug-1180-end-epoch-below-level-8.md), [1181](bug-1181-obeyed-alone-and-stale.md), [1182](bug-1182-obeyed-alone-and-silent.md), [1183](bug-1183-end-epoch-lost-updates.md), [1184](bug-1184-no-detour-beside-idle-sites.md) and [1191](bug-1191-detours-darkened-guards.md): what was wrong with two fixes that were undone.
 - [Bug 1350](bug-1350-undo-frees-a-name-of-the-registry.md): an undo freed a name of the registry's.
 - [Bug 1351](bug-1351-undo-hides-an-address.md): an undo hid an address of the registry's.
+- [The gap in the scene `sync`](scene-of-four-rebooted-sites.md): the check expected unconfirmed disks to serve.
+- [Bug 1420](bug-1420-undo-frees-a-transferred-name.md): an undo freed a name of the registry's that had gone to a registrar.
+- [Bug 1421](bug-1421-sync-undoes-an-idle-order.md): `sync` undid a later order that had changed nothing.
+- [Bug 1441](bug-1441-history-of-glue.md): `history` denied the changes of a glue address.
 - Bugs [1280](bug-1280-dark-with-clocks-ahead.md) and [1361](bug-1361-dark-zone-reported-as-served.md): what was wrong with a fix of bug 60 that was undone.
 - [Bug 1331](bug-1331-two-restarts-beside-a-dead-site.md): two overdue restarts can meet beside one dead site.
 - [Bug 1402](bug-1402-refusals-without-the-site-key.md): a site whose token fails refuses queries at each overdue restart (open).

@@ -9,7 +9,7 @@
 **Fix.** `Informed` waits until each site with a lease has stored all that is saved, as `history` does. If 2f + 1 have, only they are asked. Otherwise all are, as before, and the sites apply the limit in any case.
 A site now tells a standing or a history from its stored version if that is newer than the exposed one, since the stored height is what the client has waited for.
 
-| Other readers | |
+| Other readers, found by reading | |
 |---|---|
 | `sync`, of a freeze and of the key's role | It could refuse to run just after a `thaw`. Fixed alike |
 | `operator submit`, of the level | It could call an order void just after `raise-level`. Fixed alike |

@@ -16,6 +16,8 @@ The guard's rule is unchanged, so old keys count for nothing. A site of 0.1.0 ig
 **Cost.** A site that was cut off just before a change of keys now counts at a guard as one that was cut off just after it. Beside two hostile sites, that is [limit 9](bug-09-stale-answers-from-sites-that-are-cut-off.md).
 
 **What remains.** A survivor that the early roster replaces never had its successor's key.
+No rule of the guard can end that. It hears two keys of the newest roster and one of the roster before. So it does from one hostile site, one that is cut off, and a key that was stolen in the last period, which are only two faults.
+The survivor's candidate has the key, but must not sign for the replica that it replaces. Nothing was built.
 
 **Tests.** client: `an_early_roster_does_not_end_the_answers_in_an_outage`, which was an expected failure, and `known_bug_151_an_early_roster_that_replaces_a_survivor_does_not_end_the_answers`. `a_site_proves_its_next_key_only_in_an_outage` has real sites, but no guard.
 

@@ -30,9 +30,22 @@ It holds its leases for as long. In the simulator, with every old replica stayin
 - By running: a client that keeps an idle connection open holds the old replica for 0.16 s. By reading: one that sends slowly or does not read can now keep it until the warden's limit, so that its leases run out and are not given back. A thief could do that before.
 - By reading: a replica that retires reads no new query, and those that wait have no more time than before. It acknowledges only what a quorum has released, and the warden ends it and erases its secrets within the same limit.
 
+## Over UDP
+
+`nsupdate` gives up at a SERVFAIL, but after 3 s of silence it sends the same bytes again. So a replica with a successor no longer answers the updates over UDP that it cuts short, and the successor gives the outcome.
+Four sites were 150 ms apart under a table of 25 ms, and `nsupdate`s ran through four handovers, once each:
+
+| Failed | Over UDP | Over TCP |
+|---|---|---|
+| Before | 19 of 195 | 7 of 63 |
+| After | 0 of 160 | 8 of 63 |
+
+Such an update takes 3.1 s, which is still late. A client that would have sent again after the SERVFAIL now waits for its own timeout.
+`an_update_over_udp_that_outlasts_a_handover_gets_its_outcome_from_the_heir` failed without the change.
+
 ## What remains
 
-An update that takes longer than a query may, as beside two hostile leaders (16 D + 395 ms), is still cut short. That happens on busy machines that are far apart too, and at a replica that lags so far that it has not heard of the ticket.
+Over TCP, an update that takes longer than a query may, as beside two hostile leaders (16 D + 395 ms), is still cut short. That happens on busy machines that are far apart too, and at a replica that lags so far that it has not heard of the ticket.
 To wait for those, the warden would have to let every old replica stay longer, and so every thief. The old replica could instead pass its open updates and their connections to its successor, which was not tried: it would give a thief a way to speak to the clean process.
 `known_bug_272_a_replaced_replica_outwaits_an_update_that_hostile_leaders_hold_up` compares the two times. It plays no scene.
 

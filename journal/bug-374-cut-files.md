@@ -1,6 +1,6 @@
 # Bug 374: a backup that was cut short founded a cluster
 
-**Fixed,** but for trials. Half of a zone's names were denied, and one was served with half a name server's name.
+**Fixed.** Half of a zone's names were denied, and one was served with half a name server's name.
 
 **Cause.** Almost any prefix of a zone file is a zone file. The import dropped the old chain unread, and an owners file had no end.
 
@@ -65,6 +65,14 @@ The rule costs a founder's script one line (N39: so does an edited export). `onl
 | Without, so judged by its chain | 5.7, 5.4 | 272 |
 
 Twenty million names were not run.
+
+## Why a trial is no fault
+
+A trial runs the same test as `genesis` and `sync`, and refuses every file that shows a cut: an export without its end, a wrong count, a transfer that broke off, a last line without its newline.
+It differs only for a file that proves nothing either way. `sync` also takes such a file, as long as it removes nothing, and a trial has nothing to remove.
+
+Every ordinary zone file is of that kind, and `septet up --zone quill.zone` is among the first examples of release 0.1.0. No program can take the whole file of a small zone and refuse the same bytes as the start of a larger one.
+So the choice is to refuse them all, for a cluster that keeps none of the promises, or to serve just what the file says and print the count. The second stays, as [a limit](../docs/limits.md#scope).
 
 ## Attempts to break the fix
 

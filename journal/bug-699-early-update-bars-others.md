@@ -19,6 +19,9 @@ So it now holds back only its own names. A site goes by the serial that it shows
 **What remains.** If the serial is yet to come, a later update could bring it about, and so take effect first. The [promised order](../docs/updates.md#their-order) forbids that, so such an update still bars its connection.
 `known_bug_699_nor_does_a_test_of_a_serial_that_is_yet_to_come` shows it.
 
+**That has no fix.** Let the zone be at serial 7, let T require 8 and not be valid yet, and let L follow it. In their order T is refused. If L is saved first, the serial is 8, and a site that has kept T can have it executed once it is valid.
+T cannot be refused beforehand either, since the date that makes it early may be wrong ([26](bug-26-valid-update-refused.md)). So L must wait or get SERVFAIL, and this is now listed as a limit.
+
 **Cost.** Near a quota, a valid update can now take the room that an earlier one would have had once it became valid.
 
 **Tests.** In `server/src/sequencer/tests.rs`: `of_all_that_names_the_apex_only_a_test_of_the_serial_overlaps_other_names`, `an_early_update_holds_up_no_other_name_even_near_a_quota` and `nor_does_it_at_a_guard_that_has_not_learned_the_room`.

@@ -11,7 +11,11 @@
 
 **Cost.** Orders that await submission at the raise must be proposed again, apart from `freeze` and [`thaw`](bug-1300-old-thaw-refused.md). For a week, `--unchecked` needs the new release.
 
-**What remains.** An unchecked order is approved to replace a state that does not exist yet. Let `unlock` be prepared, and `lock`, `unlock` and `lock` follow. Its bytes do not say for which lock it was meant. The same holds for a `thaw` without a condition.
-Such an order could name the one that it is to undo. That was not tried.
+**A thaw that is kept ready** had no condition, so a spare one ended a later freeze, also on real sites. The sites now bind it to the count of freezes that the next one will bring. With no freeze in force it changes nothing, and is not refused.
+If two freezes are carried out first, it must be proposed again.
 
-**Tests.** `an_order_that_was_checked_before_the_raise_undoes_no_later_one` was the expected failure. `known_bug_777_an_unchecked_order_undoes_only_the_one_that_it_was_meant_for` shows the rest.
+**What remains.** An unchecked order is approved to replace a state that does not exist yet. Let `unlock` be prepared, and `lock`, `unlock` and `lock` follow. Its bytes do not say for which lock it was meant. The same holds for a `thaw` without a condition.
+Its proposer has not asked the sites, so it writes the same file whether the first `lock` and `unlock` came before the proposal or after it. In the first case the order must work, and in the second it must not.
+Only the proposer's clock or word could tell the two apart. A clock would not do, since an order that is prepared ahead is meant to undo a newer one. Naming that one takes a new option, and orders without it would be as they are. Neither was built.
+
+**Tests.** `an_order_that_was_checked_before_the_raise_undoes_no_later_one` was the expected failure. `a_thaw_that_is_kept_ready_ends_only_the_next_freeze` failed without its fix. `known_bug_777_an_unchecked_order_undoes_only_the_one_that_it_was_meant_for` shows the rest.

@@ -18,7 +18,12 @@ Among executed updates, one overtakes another only if it arrived after that was 
 
 **Cost.** Such a client waits up to 15 s (D13). One that asks for signed verdicts, as `septet update` does, is not affected.
 
-**What remains.** A replica that has not executed the middle update cannot know of it: one that is behind, has fetched that version, or has just taken over. One that was behind, and had both updates before it executed the first, takes them for concurrent even after it has caught up. To doubt every repeat there would keep outcomes from all who resend in an outage.
-A guard does not know what went past it.
+**Through guards.** A guard does not know what went past it, and the sites exempted it because it asks for signed verdicts. It now sets a bit in the header of the enclosure of each update that it relays, and the sites doubt those by what they have executed.
+Five sites have released the middle update, so with two faults no three sign NOERROR. Updates that a guard signs itself, and those of the client library, are not marked.
+On seven real sites with two guards, three routes that each got NOERROR now get SERVFAIL, after the guard's 8 s. Sites of 0.1.0 ignore the bit.
+The cost: if a guard must ask again for a saved update, and another connection has meanwhile changed that name with the same key and dates, its client gets SERVFAIL.
 
-**Tests.** `a_stock_client_that_repeats_an_overtaken_update_of_the_same_second_is_not_told_noerror`, `a_signed_change_that_is_undone_and_made_again_in_one_second_is_not_called_saved`, `nor_is_one_that_has_sent_both_to_other_sites`, and `known_bug_860_nor_at_a_site_that_has_not_executed_them`.
+**What remains.** A replica that has not executed the middle update cannot know of it: one that is behind, has fetched that version, or has just taken over. One that was behind, and had both updates before it executed the first, takes them for concurrent even after it has caught up. To doubt every repeat there would keep outcomes from all who resend in an outage.
+Such a site sees the same in both cases: bytes that have an outcome, or get one. It could refuse all stock clients for 15 s after each fetched version and whenever it lacks a lease. Then no site would acknowledge their updates after a restart of all, nor a replaced replica those of [bug 272](bug-272-update-open-at-a-handover.md). That was not built.
+
+**Tests.** `nor_is_one_whose_repeat_goes_through_another_guard`, `the_sites_are_told_that_a_stock_client_has_signed_an_update`, `a_stock_client_that_repeats_an_overtaken_update_of_the_same_second_is_not_told_noerror`, `a_signed_change_that_is_undone_and_made_again_in_one_second_is_not_called_saved`, `nor_is_one_that_has_sent_both_to_other_sites`, and `known_bug_860_nor_at_a_site_that_has_not_executed_them`.
