@@ -85,7 +85,11 @@ impl Page {
         Self { place: 0, dropped: 0, since_s: totals.since_s, entries: Vec::new() }
     }
 
+    /// Within one second, the changes of the page that was written last come last.
     fn merged(mut self, other: Self) -> Self {
+        if other.place < self.place {
+            return other.merged(self);
+        }
         self.entries.extend(other.entries);
         self.entries.sort_by_key(|it| it.0);
         Self {

@@ -109,7 +109,12 @@ fn a_held_name_leaves_only_the_glue_that_others_use_and_comes_back_whole() {
 fn glue_has_the_history_of_its_delegation() {
     let mut it = Registry::of(Level::NEWEST, "host NS ns.host\nns.host A 192.0.2.1\na.co NS a.\n");
     let changes = |it: &Registry, of| History::of(it.log.state(), &name(of)).events.len();
-    let steps = ["add ns.host~ 60 A 192.0.2.66", "hold host~", "release host~", "delete host~"];
+    let steps = [
+        "add ns.host~ 60 A 192.0.2.66",
+        "hold host~",
+        "release host~",
+        "delete host~\ndelete ns.host~",
+    ];
     for (count, lines) in (1..).zip(steps) {
         it.send(1, lines).unwrap();
         assert_eq!(changes(&it, "ns.host.quill."), count, "{lines}");
