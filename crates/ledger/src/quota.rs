@@ -188,7 +188,9 @@ impl Budget {
     pub fn barred(&self, pool: &Pool, account: &Account) -> Option<Barred> {
         match account.suspended {
             true => Some(Barred::Suspended),
-            false => matches!(self.left(pool), [_, ..=0]).then_some(Barred::TooManyOutcomes),
+            false if self.left(pool)[1] > 0 => None,
+            false if self.usage.outcomes < self.quota.outcomes => Some(Barred::PoolUsedUp),
+            false => Some(Barred::TooManyOutcomes),
         }
     }
 
@@ -225,6 +227,10 @@ pub enum Barred {
     Suspended,
     #[error("this registrar's quota of remembered outcomes is full: sign for a shorter time")]
     TooManyOutcomes,
+    #[error(
+        "the pool behind the default quotas is used up: ask the registry for a quota of your own"
+    )]
+    PoolUsedUp,
 }
 
 fn room_bytes<'a>(books: impl Fn(&Key) -> Option<&'a [u8]> + Copy, owner: Owner) -> i64 {

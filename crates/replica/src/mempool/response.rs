@@ -171,10 +171,9 @@ pub fn verdict(answer: Answer) -> Verdict {
         Err(Unknown::Barred(why @ Barred::TooManyOutcomes)) => {
             unknown(TOO_MANY_OUTCOMES_ERROR, &why.to_string())
         }
-        Err(Unknown::PoolUsedUp) => unknown(
-            POOL_USED_UP_ERROR,
-            "the pool behind the default quotas is used up: ask the registry for a quota of your own",
-        ),
+        Err(Unknown::PoolUsedUp | Unknown::Barred(Barred::PoolUsedUp)) => {
+            unknown(POOL_USED_UP_ERROR, &Barred::PoolUsedUp.to_string())
+        }
         Err(Unknown::TooLongLived) => unknown(
             0,
             "it expires over a day after the log's date: sign for less, or check that date",
