@@ -595,6 +595,10 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [The gap in the scene `sync`](scene-of-four-rebooted-sites.md): the check expected unconfirmed disks to serve.
 - [Bug 1420](bug-1420-undo-frees-a-transferred-name.md): an undo freed a name of the registry's that had gone to a registrar.
 - [Bug 1421](bug-1421-sync-undoes-an-idle-order.md): `sync` undid a later order that had changed nothing.
+- [Bug 1401](bug-1401-pool-of-outcomes-blames-the-registrar.md): a used-up pool of outcomes was reported as a full quota.
+- [Bug 1422](bug-1422-hidden-address-becomes-glue.md): an address that a delegation hid became its glue.
+- [Bug 1423](bug-1423-skipped-name-is-deleted.md): `sync` deleted a name that it reported as skipped.
+- [Bug 1425](bug-1425-undo-misses-a-name-of-the-registry.md): an undo did not report a free name that had become the registry's.
 - [Bug 1441](bug-1441-history-of-glue.md): `history` denied the changes of a glue address.
 - Bugs [1280](bug-1280-dark-with-clocks-ahead.md) and [1361](bug-1361-dark-zone-reported-as-served.md): what was wrong with a fix of bug 60 that was undone.
 - [Bug 1331](bug-1331-two-restarts-beside-a-dead-site.md): two overdue restarts can meet beside one dead site.

@@ -73,6 +73,7 @@ impl Files {
         let (notes, unusable) = (zone.notes, zone.unusable);
         let damaged = BTreeSet::from_iter(notes.iter().filter_map(|it| match it {
             Note::Hidden { cut: name, .. } | Note::InsideAnother(name) => Some(name.clone()),
+            Note::HiddenAddress { cut, .. } => Some(cut.clone()),
             _ => None,
         }));
         let zone = Zone::new(origin, zone.trie, undelegated, marked);

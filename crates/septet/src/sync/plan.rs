@@ -205,6 +205,10 @@ impl Plan {
                 && files.listed(&name).is_none_or(|it| it == REGISTRY_AS_OWNER)
                 && files.zone.delegation(&name).is_empty();
             let hides_it = was_registry_data && (old.has_ns() || !is_of_registry);
+            // An export lists each name that the registry has without records.
+            let was_free = (files.owners.is_export() && files.listed(&name).is_none())
+                && (is_of_registry && old.records.is_empty())
+                && !matches!(files.zone.draft.find(&name), Place::Registry(_));
             let is_unfit = wish.owner.is_empty() || wish.is_in_dns();
             let line = unfit_lines.get(&name).filter(|_| is_unfit).map(|it| Obstacle::Line(*it));
             let owner = files.listed(&name).or(Some(&*wish.owner).filter(|it| !it.is_empty()));
@@ -215,7 +219,8 @@ impl Plan {
                 .or((!is_ds_only && new != wish && wanted.holds.any())
                     .then_some(Obstacle::OfAnother))
                 .or((!is_ds_only && has_other_marks).then_some(Obstacle::OtherMarks))
-                .or((is_backend && hides_it).then_some(Obstacle::OfRegistry));
+                .or((is_backend && hides_it).then_some(Obstacle::OfRegistry))
+                .or((is_backend && was_free).then_some(Obstacle::KeepsOwner));
             if old == new && rest.is_none() {
                 continue;
             }
@@ -250,7 +255,7 @@ impl Plan {
                 (rest == Some(Obstacle::NoServers), Obstacle::NoServers),
                 (is_unlisted, Obstacle::Unlisted),
             ];
-            let obstacle = first_of(obstacles).or(sender.obstacle(&change, marks, files));
+            let obstacle = first_of(obstacles).or(line).or(sender.obstacle(&change, marks, files));
             // The history has an order for a host under the host's name.
             let hosts = old.records.iter().chain(&new.records).map(|it| &it.name);
             let known_owner = files.listed(name).or((!is_backend).then_some(&new.owner));

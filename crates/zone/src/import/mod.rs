@@ -197,6 +197,10 @@ fn build(
         }
     }
     zone.is_frameless_export = zone.is_as_exported && !frame.is_export() && is_in_export_order;
+    if zone.is_as_exported {
+        let hidden = contents.signatures.signed_glue(&draft);
+        zone.notes.extend(hidden.map(|(cut, host)| Note::HiddenAddress { cut, host }));
+    }
     let lame = loadable::servers_without_address(&draft).into_iter().next().map(|server| {
         let line = contents.server_lines[server.as_slice()];
         Reason::from(Unloadable::NoAddress(server)).at(line)

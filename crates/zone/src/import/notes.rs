@@ -34,6 +34,11 @@ pub enum Note {
         line: u64,
         why: String,
     },
+    /// The same for an address, which is kept as glue: a genesis may have fixed the zone with it.
+    HiddenAddress {
+        cut: Name,
+        host: Name,
+    },
     /// A host of an export, with an address that the held name above it does not have.
     AddressInHeldName(String),
     /// A name of an export that level 7 has let stay inside a registered one.
@@ -103,6 +108,9 @@ impl Display for Note {
             }
             Self::Hidden { line, why, .. } => {
                 write!(f, "warning: line {line} of this export is dropped: {why}")
+            }
+            Self::HiddenAddress { cut, host } => {
+                write!(f, "warning: {cut} hid an address of {host}, which this export mixes with its glue")
             }
             Self::AddressInHeldName(host) => {
                 write!(f, "warning: an address of {host} is dropped, since the held name lacks it")

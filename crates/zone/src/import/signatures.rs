@@ -76,6 +76,16 @@ impl Signatures {
         })
     }
 
+    /// Each delegation and host below it whose address is signed. No cluster signs glue.
+    pub fn signed_glue(&self, zone: &Draft) -> impl Iterator<Item = (Name, Name)> {
+        let addresses = self.rrsigs.keys().filter(|it| [Rtype::A, Rtype::AAAA].contains(&it.1));
+        addresses.filter_map(|(host, _)| {
+            let host = Name::from_octets(host.clone().into()).ok()?;
+            let Place::Delegation { cut, .. } = zone.find(&host) else { return None };
+            Some((cut, host))
+        })
+    }
+
     /// After a rollover the file has no seal, and its place has a record that a zone key has signed.
     fn key_of_seal(&self, origin: &Name) -> Option<PublicKey> {
         let name = Name::from_octets([SEAL_LABEL, origin.as_slice()].concat().into()).ok()?;

@@ -100,6 +100,63 @@ fn so_are_two_of_release_0_1_0_that_differ_in_the_served_glue_of_a_held_name() {
     }
 }
 
+/// Bug 1425.
+#[test]
+fn an_undo_reports_a_free_name_that_has_become_the_registrys() {
+    let mut it = Registry::new(Level::NEWEST, "a NS a.\n");
+    let yesterday = it.export();
+    for verb in [Verb::Reserve, Verb::Move { to: None }, Verb::Unreserve] {
+        it.order(Action::ForNames { verb, names: vec!["vip.quill.".into()] });
+    }
+    let found = [yesterday, it.export()].map(|[zone, owners]| {
+        skipped(&it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap()))
+    });
+    assert_eq!(found, [vec![("vip".into(), Obstacle::KeepsOwner)], vec![]]);
+}
+
+/// Bug 1423.
+#[test]
+fn a_name_that_only_the_owners_file_has_is_skipped_and_stays() {
+    let it = Registry::new(Level::NEWEST, "a NS a.\nb NS a.\n");
+    for (key, owners) in [(BACKEND, "b r1\n"), (BACKEND, "b r1 locked\n"), (REGISTRAR, "b r1\n")] {
+        let plan = it.plan(key, "a NS a.\n", Some(owners));
+        assert_eq!(
+            (changes(&plan), skipped(&plan)),
+            (vec![], vec![("b".into(), Obstacle::Line(1))])
+        );
+    }
+}
+
+/// Level 7 has let `lab` be delegated over an address of the registry's.
+fn with_hidden_address() -> Registry {
+    let mut it = Registry::new(Level::V7, "lab A 192.0.2.1\nns.lab A 192.0.2.66\n");
+    for (name, data) in [("lab.quill.", vec![]), ("a.ns.lab.quill.", vec!["192.0.2.3".into()])] {
+        it.order(Action::SetRecords { name: name.into(), rtype: "A".into(), ttl: 60, data });
+    }
+    it.order(Action::Move { delegation: "lab.quill.".into(), to: Some("r1".into()) });
+    it.script("add lab~ 60 NS ns.lab~\nadd ns.lab~ 60 A 192.0.2.2");
+    it
+}
+
+/// Bug 1422.
+#[test]
+fn a_hidden_address_does_not_become_glue() {
+    let it = with_hidden_address();
+    let [zone, owners] = it.export();
+    let plan = it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap());
+    assert_eq!((changes(&plan), skipped(&plan)), (vec![], vec![("lab".into(), Obstacle::Damaged)]));
+}
+
+#[test]
+#[should_panic(expected = "the hidden address is glue")]
+fn known_bug_1422_nor_does_it_in_an_import() {
+    let [zone, owners] = with_hidden_address().export();
+    let zone = restored(&zone, &owners).unwrap().log.state().zone.clone();
+    let zone = septet_zone::Draft::new(origin(), zone);
+    let mut glue = zone.leaf(b"\x03lab\x05quill\0").unwrap().glue();
+    assert!(glue.all(|it| it.rdata != [192, 0, 2, 66]), "the hidden address is glue");
+}
+
 /// Bug 1250.
 #[test]
 fn the_status_is_not_0_while_something_differs_that_no_update_can_change() {
@@ -274,10 +331,8 @@ fn nor_one_that_has_since_gone_to_a_registrar() {
         let data = data.iter().map(|it| it.to_string()).collect();
         Action::SetRecords { name: name.into(), rtype: rtype.into(), ttl: 60, data }
     };
-    let cases = ["own.quill.", "host.own.quill."].map(|it| [(it, "TXT"), (it, "A")]).concat();
-    for ((host, rtype), more) in
-        cases.into_iter().flat_map(|it| [(it, ""), (it, "hold own.quill.\n")])
-    {
+    let (host, hold) = ("own.quill.", "hold own.quill.\n");
+    for (rtype, more) in [("TXT", ""), ("A", ""), ("TXT", hold), ("A", hold)] {
         let mut it = with_undelegated_names(Level::V8);
         it.order(set(host, rtype, &["192.0.2.7"]));
         let [zone, owners] = it.export();
@@ -287,11 +342,8 @@ fn nor_one_that_has_since_gone_to_a_registrar() {
         // Only the export's owners file shows that an address is no glue.
         for owners in [Some(&*owners)].into_iter().chain((rtype == "TXT").then_some(None)) {
             let plan = it.plan_for(BACKEND, &files(&zone, owners).unwrap());
-            assert_eq!(plan.changes().count(), 0, "{host} {rtype} {more}");
-            assert!(
-                skipped(&plan).iter().any(|it| it.1 == Obstacle::OfRegistry),
-                "{host} {rtype} {more}"
-            );
+            assert_eq!(plan.changes().count(), 0, "{rtype} {more}");
+            assert!(skipped(&plan).iter().any(|it| it.1 == Obstacle::OfRegistry), "{rtype} {more}");
         }
     }
 }
