@@ -2,13 +2,14 @@
 
 use crate::{Folder, token_bucket::TokenBucket};
 use anyhow::{Result, bail};
-use serde_json::{Map, Value, json};
+use serde_json::{Value, json};
 use std::{
     env,
     fs::{self, File, OpenOptions},
     io::{self, Write},
     path::{Path, PathBuf},
     sync::Mutex,
+    time::SystemTime,
 };
 
 /// At this size the file becomes site.log.old, so that logs never fill the disk.
@@ -42,10 +43,18 @@ impl LogFormat {
         if self == Self::Text {
             return format!("[{incarnation}] {line}\n");
         }
-        let plain = |_| Map::from_iter([("fields".into(), json!({ "message": line }))]);
-        let mut event: Map<String, Value> = serde_json::from_str(line).unwrap_or_else(plain);
-        event.insert("replica".into(), incarnation.into());
-        format!("{}\n", Value::Object(event))
+        let plain = || {
+            json!({
+                "timestamp": humantime::format_rfc3339_micros(SystemTime::now()).to_string(),
+                "level": if line.starts_with("error: ") { "ERROR" } else { "WARN" },
+                "target": "stderr",
+                "fields": { "message": line },
+            })
+        };
+        let mut event =
+            serde_json::from_str(line).ok().filter(Value::is_object).unwrap_or_else(plain);
+        event["replica"] = incarnation.into();
+        format!("{event}\n")
     }
 }
 
@@ -146,7 +155,24 @@ mod tests {
     fn in_json_too_a_replica_cannot_pass_for_another() {
         let relayed = |line| LogFormat::Json.relayed(4, line);
         assert_eq!(relayed(r#"{"replica":null}"#), "{\"replica\":4}\n");
-        assert_eq!(relayed("}{"), "{\"fields\":{\"message\":\"}{\"},\"replica\":4}\n");
+    }
+
+    /// Bug 1403.
+    #[test]
+    fn a_replicas_plain_line_becomes_a_whole_event() {
+        for (line, level) in [("error: its secrets are lost", "ERROR"), ("}{", "WARN")] {
+            let text = LogFormat::Json.relayed(4, line);
+            let timestamp = &serde_json::from_str::<Value>(&text).unwrap()["timestamp"];
+            assert!(timestamp.as_str().is_some_and(|it| humantime::parse_rfc3339(it).is_ok()));
+            let expected = json!({
+                "timestamp": timestamp,
+                "level": level,
+                "target": "stderr",
+                "fields": { "message": line },
+                "replica": 4,
+            });
+            assert_eq!(text, format!("{expected}\n"));
+        }
     }
 
     #[test]
