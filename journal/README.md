@@ -603,6 +603,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - Bugs [1280](bug-1280-dark-with-clocks-ahead.md) and [1361](bug-1361-dark-zone-reported-as-served.md): what was wrong with a fix of bug 60 that was undone.
 - [Bug 1331](bug-1331-two-restarts-beside-a-dead-site.md): two overdue restarts can meet beside one dead site.
 - [Bug 1402](bug-1402-refusals-without-the-site-key.md): a site whose token fails refuses queries at each overdue restart (open).
+- [Bug 1403](bug-1403-json-line-without-a-level.md): a replica's fatal error had no level in a JSON log.
+- [Bug 1404](bug-1404-mirror-run-by-root.md): root's run of a mirror left files that its service could not open.
 - [Bug 1332](bug-1332-warnings-under-an-old-warden.md): a new replica filled its log under a warden of 0.1.0.
 - [Bug 1340](bug-1340-stop-first-after-an-outage.md): the reproducer of bug 612 showed again.
 - [Bug 1370](bug-1370-sync-right-after-a-quota.md): `sync` missed a limit that was set a moment before.

@@ -139,6 +139,9 @@ pub(crate) fn new_config(
 }
 
 fn run_warden(RunOptions { dir, refresh, quiet }: RunOptions) -> Result<()> {
+    if dir.is_dir() {
+        crate::site::ensure_own(&dir)?;
+    }
     let folder = MirrorFolder(dir);
     let name = folder.load()?.config.name;
     let (log, warnings) = Log::at(folder.log_file());
@@ -178,4 +181,19 @@ fn serve() -> Result<()> {
     let mut settings = config.dns;
     settings.nsid.get_or_insert(config.name);
     run_mirror(MirrorSetup { mirror, dns, settings, http, inheritance, bequest })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 1404. Only root can give a folder away, and to anyone else `/` is another's.
+    #[test]
+    fn a_mirror_does_not_run_in_another_users_folder() {
+        let own = tempfile::tempdir().unwrap();
+        let is_given_away = std::os::unix::fs::chown(&own, Some(65_534), None).is_ok();
+        let dir = if is_given_away { own.path().into() } else { "/".into() };
+        let error = run_warden(RunOptions { dir, refresh: Refresh(None), quiet: true });
+        assert!(error.unwrap_err().to_string().contains("belongs to user"));
+    }
 }

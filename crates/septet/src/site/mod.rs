@@ -169,6 +169,16 @@ fn check(folder: &Folder) -> Result<()> {
     Ok(())
 }
 
+/// Fails if a warden would leave files in `folder` that its owner cannot use.
+pub(crate) fn ensure_own(folder: &Path) -> Result<()> {
+    let Some((user, _)) = files::other_owner(folder)? else { return Ok(()) };
+    bail!(
+        "{} belongs to user {user}, who could not read what this run would write: start the \
+         service, or run this as that user",
+        folder.display()
+    )
+}
+
 fn run_warden(options: RunOptions) -> Result<()> {
     let RunOptions {
         dir,
@@ -183,14 +193,8 @@ fn run_warden(options: RunOptions) -> Result<()> {
     replica_args.extend(confirm_date.replica_arg()?);
     let folder = Folder::open(dir)?;
     // A site that has withdrawn writes nothing but its log.
-    if let Some((user, _)) =
-        files::other_owner(folder.path())?.filter(|_| !folder.has_withdrawn().unwrap_or(false))
-    {
-        bail!(
-            "{} belongs to user {user}, who could not read what this run would write: start the \
-             service, or run this as that user",
-            folder.path().display()
-        );
+    if !folder.has_withdrawn().unwrap_or(false) {
+        ensure_own(folder.path())?;
     }
     let id = Config::load_or_last_good(&folder)?.id;
     let (log, warnings) = files::AsOwner::of(folder.path()).map(|_owner| Log::open(&folder))?;
