@@ -4,13 +4,13 @@ These are the bugs and limits that were open in 0.1.0, and all that were found s
 
 | Verdict | Bugs | Meaning |
 |---|--:|---|
-| [Fixed](#fixed) | 196 | Nothing is known to be left in a cluster that is wholly upgraded, beyond what its row or file notes |
-| [Fixed in part](#fixed-in-part) | 38 | A case is left. Its row says whether a fix for that failed, does not exist, or was not reached |
+| [Fixed](#fixed) | 211 | Nothing is known to be left in a cluster that is wholly upgraded, beyond what its row or file notes |
+| [Fixed in part](#fixed-in-part) | 42 | A case is left. Its row says whether a fix for that failed, does not exist, or was not reached |
 | [Tried and failed](#tried-and-failed) | 5 | Open. A fix was built or modelled, and not kept |
 | [Shown to have no fix](#shown-to-have-no-fix) | 16 | Its file has the argument, and it is among [the limits](../docs/limits.md) |
-| [Not reached](#not-reached) | 38 | Open, and no fix was built since 0.1.0. That includes those whose options were only weighed |
+| [Not reached](#not-reached) | 34 | Open, and no fix was built since 0.1.0. That includes those whose options were only weighed |
 | [Gone with the fix that caused them](#gone-with-the-fix-that-caused-them) | 9 | No release has them, and no new code cured them |
-| All | 302 | |
+| All | 317 | |
 
 *Level 8* means that the fix needs `raise-level 8`, and *new wardens* that a pin is not enough. A fix in a command, a guard or a mirror needs that program's upgrade.
 Many of the bugs from 880 on came with earlier fixes, and are in no release. A bug without a file of its own links to the one that it shares.
@@ -214,9 +214,24 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 | [1316](bug-1316-nothing-found-and-nothing-said.md) | A second founding that found nothing of the first did not say so | |
 | [1317](bug-1317-other-mounts.md) | Other mounts used up a hung witness's helpers | New wardens |
 | [1330](bug-1330-waiting-turns-stop-together.md) | With `stop_first`, the turns that had waited stopped together | New wardens |
+| [1332](bug-1332-warnings-under-an-old-warden.md) | A new replica filled its log under a warden of 0.1.0 | |
 | [1340](bug-1340-stop-first-after-an-outage.md) | The reproducer of bug 612 showed again | New wardens. It has the cause of 1330 |
 | [1350](bug-1350-undo-frees-a-name-of-the-registry.md) | An undo freed a name of the registry's | |
 | [1351](bug-1351-undo-hides-an-address.md) | An undo hid an address of the registry's | |
+| [1360](bug-1360-dark-mirror-of-an-old-replica.md) | A replica of 0.1.0 did not report a mirror that no longer heeded it | Only the report. The refusals stay, as the cost of 758 |
+| [1370](bug-1370-sync-right-after-a-quota.md) | `sync` missed a limit that was set a moment before | |
+| [1400](bug-1400-orphan-glue-beside-a-held-name.md) | Orphan glue beside a held name got no owner | Clusters that begin at level 8 |
+| [1401](bug-1401-pool-of-outcomes-blames-the-registrar.md) | A used-up pool of outcomes was reported as a full quota | |
+| [1420](bug-1420-undo-frees-a-transferred-name.md) | An undo freed a name of the registry's that had gone to a registrar | |
+| [1421](bug-1421-sync-undoes-an-idle-order.md) | `sync` undid a later order that had changed nothing | Level 8 |
+| [1423](bug-1423-skipped-name-is-deleted.md) | `sync` deleted a name that it reported as skipped | |
+| [1424](bug-1424-one-mark-stops-sync.md) | One mark that did not fit stopped all of `sync` | |
+| [1425](bug-1425-undo-misses-a-name-of-the-registry.md) | An undo did not report a free name that had become the registry's | |
+| [1440](bug-1440-late-survivor-cannot-withdraw.md) | A survivor that turned up was told to wait for a cluster that had ended | |
+| [1441](bug-1441-history-of-glue.md) | `history` denied the changes of a glue address | |
+| [1442](bug-1442-survivor-that-has-not-dealt.md) | A survivor that had not dealt ignored a long absence | |
+| [1443](bug-1443-survivor-of-an-earlier-key-period.md) | Guards refused beside a survivor that had missed a key period | A survivor that has missed updates too counts at a new guard only after a renewal, and one without a key of the last period never |
+| [1460](bug-1460-void-order-in-the-simulator.md) | The simulator's operators did not repeat a void order | A fault of the simulator |
 
 ## Fixed in part
 
@@ -233,33 +248,37 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 | [116](bug-116-dark-without-finalizations.md) | Sites refuse if no block becomes final | The limit on small blocks is gone. That on a pledge's bytes was not reached |
 | [151](bug-151-early-roster.md) | An early roster darkens a guard | Not reached if that roster replaces a survivor |
 | [236](bug-236-thief-in-a-candidate-feigns-a-fork.md) | A thief in a candidate feigns a fork | As 111 |
+| [272](bug-272-update-open-at-a-handover.md) | An update that is open at a handover gets SERVFAIL | Fixed over UDP. For TCP a longer wait failed, since the old replica stayed beyond its promised time |
 | [366](bug-366-second-founding.md) | A second founding loses the first one's updates | The silent cases are fixed. No fix if no copy is left, or `--first` is false |
 | [371](bug-647-old-sites-serve-until-told.md) | Old sites deny saved names after a rescue | Fixed for those that were down. No fix for three that keep running, cut off |
 | [373](bug-373-no-witness-by-default.md) | Three restored sites lose saved updates | As 23 |
-| [374](bug-374-cut-files.md) | Files that were cut short were taken | A trial still only warns. Refusing there was weighed, and not built |
+| [374](bug-374-cut-files.md) | Files that were cut short were taken | A trial still takes one that shows no cut. Only refusing every plain file could end that, which was decided against |
 | [392](bug-392-backlog.md) | An overload lowers the rate of saved updates | A false acknowledgment no longer ends the back-off. The overload itself was not reached |
 | [402](bug-402-witness-that-lags.md) | A witness vouched for a disk that lacked votes | Fixed with new wardens. File systems that move blocks were not reached |
 | [461](bug-461-handover-without-its-proof.md) | Survivors lack a handover's proof | Not reached if they have only fetched it |
-| [502](bug-502-benched-site-waits-for-its-turn.md) | Updates wait for a benched site | Two causes are fixed, one only at level 8. **Its first seed still fails.** The rest was not reached |
+| [502](bug-502-benched-site-waits-for-its-turn.md) | Updates wait for a benched site | Two causes are fixed, one only at level 8. Not reached if a step hides the whole stall. Its seed's later failure was 1460 |
 | [604](bug-604-one-entry-for-many-names.md) | One entry listed every name below `co` | Fixed at level 8. Not reached for a registrar's list that 0.1.0 has imported |
 | [605](bug-605-outage-never-ends.md) | An outage did not end after a table of delays had once been too long | Fixed at level 8. The wait at each restart was not reached |
 | [610](bug-610-large-names-cannot-shrink.md) | A large apex or held name could not be shrunk | Fixed at level 8. Not reached for a name with about 480 used hosts |
 | [624](bug-624-reading-two-exports.md) | The files of two exports were read as one backup | Fixed for new exports. No fix for two of 0.1.0 that have the same names |
 | [698](bug-698-units-under-systemd.md) | The units under a real systemd | They were changed by systemd's manual. A run under a real systemd was not reached |
-| [699](bug-699-early-update-bars-others.md) | An update that was not valid yet barred its whole connection | Not reached for an update that requires a serial which is yet to come |
+| [699](bug-699-early-update-bars-others.md) | An update that was not valid yet barred its whole connection | No fix for an update that requires a serial which is yet to come |
 | [755](bug-755-rescue-loses-updates-in-silence.md) | A rescue lost saved updates in silence | No fix if the operators wrongly call a survivor honest |
 | [767](bug-767-young-snapshot.md) | A rollback to a young snapshot went unnoticed | Fixed at level 8, for a client that looks in time. A fix for restored clocks failed (1315). Late clients were not reached |
-| [769](bug-769-erase-fork-went-by-the-date.md) | `--erase-fork` went by the date | Fixed with new wardens. Not reached for the last second, without a witness or a seal |
+| [769](bug-769-erase-fork-went-by-the-date.md) | `--erase-fork` went by the date | Fixed with new wardens. Keeping every such folder failed. Updates that were never sealed, and a rollback within 30 s, were not reached |
 | [773](bug-603-old-versions-fill-the-disk.md) | A peer pinned old versions, and one registrar can take all loans of memory | The loans were not reached |
 | [776](bug-776-older-soa-with-two-sites-down.md) | Marked denials had an older SOA where none is allowed | The scene that could be repeated is fixed. The two runs were never traced |
-| [777](bug-777-unbound-orders.md) | An order from before the raise to level 8 undid a newer change | Fixed at level 8. Unchecked orders, and a `thaw` that is kept ready, were not reached |
+| [777](bug-777-unbound-orders.md) | An order from before the raise to level 8 undid a newer change | Fixed at level 8. Orders that the sites have not checked were not reached |
 | [778](bug-778-unsigned-replies.md) | Previews, histories and the status could be forged on the path | Fixed at level 8. The reports of sites without a key were not reached |
 | [779](bug-779-thief-in-a-slow-candidate.md) | A thief in a clean candidate can stay for eight periods | Fixed with new wardens while a quorum seals. The rest was not reached |
 | [780](bug-780-parent-has-a-lost-key.md) | The parent was left with the DS of a key that is gone | Fixed for `retire-key`. No fix if the key is lost with its cluster |
-| [784](bug-402-witness-that-lags.md) | A machine that is restored with its memory passes as current | Fixed with new wardens for votes. A fix for a snapshot from an outage was not kept. A hung witness was not reached |
+| [784](bug-784-pledges-of-a-restored-memory.md) | A machine that was restored with its memory pledged | Fixed with new wardens. Not reached if the witness has not answered since the replica's start |
 | [800](bug-800-failing-execution.md) | A block whose execution panicked ended every replica | Not reached beside a raise of the level, or a change of sites or people |
-| [860](bug-860-repeated-nsupdate-is-dropped.md) | `nsupdate` got NOERROR for an update that was not applied | Not reached for another guard, or a site that is behind |
+| [860](bug-860-repeated-nsupdate-is-dropped.md) | `nsupdate` got NOERROR for an update that was not applied | Not reached for a site that is behind or was restarted |
 | [1121](bug-1121-lone-site-after-a-founding.md) | One old site that heard nobody denied saved names after a founding | No fix among sites of 0.1.0, nor for the refusals beside a slow survivor |
+| [1331](bug-1331-two-restarts-beside-a-dead-site.md) | Two overdue restarts can meet beside one dead site | Narrowed beside a site that refuses connections. Not reached beside a silent one |
+| [1422](bug-1422-hidden-address-becomes-glue.md) | An address that a delegation hid became its glue | Fixed for `sync`. The import only warns, and a fix for it was not reached |
+| [1426](bug-1426-sync-undoes-updates-during-its-run.md) | `sync` undid updates that were saved during its run | Fixed at level 8. Not reached for a change in several parts, or an order for a host |
 
 ## Tried and failed
 
@@ -267,8 +286,8 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 |--:|---|---|
 | [43](bug-43-long-timeouts.md) | Long pauses and timeouts outlast their cause | Two cures, in the simulator. One used up memory, and one stopped updates on slow links |
 | [96](bug-96-replayed-finalization.md) | Replayed votes stop the log after a rollback | An order that ended the epoch caused 1180 to 1183 |
-| [272](bug-272-update-open-at-a-handover.md) | An update that is open at a handover gets SERVFAIL | A longer wait let the old replica stay beyond its promised time |
 | [761](bug-761-old-share-of-a-site-that-is-cut-off.md) | A site that is cut off keeps its old share | Two ways to erase the share failed in the model, and neither was built. A third was not tried |
+| [774](bug-774-slow-recovery-begins-anew.md) | A slow recovery begins anew, and recoveries cut transfers off | Sparing a slow candidate let an intruder stay. Nothing was built for the transfers |
 | [1100](bug-1100-saved-and-never-sealed.md) | Beside two faults and a cut link, updates were saved and never sealed | Passing nonce rows on caused 1191 |
 
 ## Shown to have no fix
@@ -326,14 +345,10 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 | [454](bug-454-new-links.md) | A peak on new links is late | Attempts to show it in a test failed |
 | [455](bug-455-stampede.md) | Late updates as sites return to a race | |
 | [611](bug-611-raise-holds-updates-up.md) | `raise-level` holds updates up in a large zone | |
-| [774](bug-774-slow-recovery-begins-anew.md) | A slow recovery begins anew, and recoveries cut transfers off | |
 | [775](bug-775-failures-of-the-last-check.md) | No entry named some failures of the last check of 0.1.0 | |
 | [781](bug-781-restart-of-a-needed-replica.md) | Three survivors refuse while one is restarted | |
 | [783](bug-783-two-more-undiagnosed-failures.md) | Mirrors refused two queries, and a replica kept its memory | |
-| [1331](bug-1331-two-restarts-beside-a-dead-site.md) | Two overdue restarts can meet beside one dead site | |
-| [1332](bug-1332-warnings-under-an-old-warden.md) | A new replica filled its log under a warden of 0.1.0 | |
-| [1360](bug-1360-dark-mirror-of-an-old-replica.md) | A replica of 0.1.0 did not report a mirror that no longer heeded it | |
-| [1370](bug-1370-sync-right-after-a-quota.md) | `sync` can miss a limit that was set a moment before | |
+| [1402](bug-1402-refusals-without-the-site-key.md) | A site whose token fails refuses queries at each overdue restart | |
 
 ## Gone with the fix that caused them
 
