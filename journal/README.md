@@ -631,6 +631,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1440](bug-1440-late-survivor-cannot-withdraw.md): a survivor that turned up was told to wait for a cluster that had ended.
 - [Bug 1442](bug-1442-survivor-that-has-not-dealt.md): a survivor that had not dealt ignored a long absence.
 - [Bug 1443](bug-1443-survivor-of-an-earlier-key-period.md): guards refused beside a survivor that had missed a key period.
+- [Bug 1444](bug-1444-survivor-that-missed-a-rollover.md): a survivor that had missed a rollover gave bogus answers.
 - [Bug 1122](bug-1122-withdrawn-fork-serves.md): a forked site served the lost history once it had withdrawn.
 - [Bug 1123](bug-1123-old-disks-serve-once-withdrawn.md): restored sites denied saved names once they had withdrawn.
 - [Bug 1124](bug-1124-switching-one-survivor.md): the runbook of a founding darkened the zone.

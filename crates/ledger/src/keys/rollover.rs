@@ -7,9 +7,9 @@ use super::{
     CLUSTER_KEY, Caches, KeyNumber,
     foreign::{MAX_BYTES, MAX_KEYS},
 };
-use crate::Level;
+use crate::{Level, State};
 use borsh::{BorshDeserialize, BorshSerialize, io};
-use septet_zone::{Draft, PublicKey, ZoneKey, trie};
+use septet_zone::{Draft, Fact, PublicKey, ZoneKey, differences, trie};
 use serde::{Deserialize, Serialize};
 
 /// The walk signs one leaf for each millisecond, within these limits for one version.
@@ -99,6 +99,24 @@ pub enum KeyObjection {
          zone: roll one side to the other's algorithm first, or add --other-algorithm"
     )]
     OtherAlgorithm,
+}
+
+impl State {
+    /// What a site must not answer from this state, if it knows of a `later` one. That is everything if
+    /// a key has been published since that has not signed all of this zone.
+    pub fn outdated_by(&self, later: &Self) -> Vec<Fact> {
+        let [own, theirs] =
+            [self, later].map(|it| it.affairs.zone_keys().map_or(Vec::new(), |it| it.signing));
+        let is_published =
+            |key: &&Key| !matches!(key.stage, Stage::Signing { .. } | Stage::Withdrawn { .. });
+        let has_signed =
+            |key: &Key| own.iter().filter(is_published).any(|it| it.public == key.public);
+        let mut facts = differences(&self.zone, &later.zone);
+        if !theirs.iter().filter(is_published).all(has_signed) {
+            facts.extend(differences(&self.zone, &trie::Trie::default()));
+        }
+        facts
+    }
 }
 
 impl ZoneKeys {

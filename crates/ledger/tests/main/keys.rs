@@ -596,6 +596,24 @@ fn a_new_key_waits_for_the_longest_ttl_that_the_zone_has_had() {
     }
 }
 
+/// Bug 1444.
+#[test]
+fn a_version_is_wholly_outdated_just_if_a_key_is_published_that_has_not_signed_it() {
+    let mut log = Log::serving(20, 0);
+    let first = log.versions.len() - 1;
+    roll(&mut log, None);
+    let versions = Vec::from_iter(log.versions[first..].iter().map(|it| &it.0));
+    for (index, own) in versions.iter().enumerate() {
+        for later in &versions[index..] {
+            let published = at_apex(&log, later, Rtype::DNSKEY);
+            let validates = published.into_iter().all(|key| has_signed_all(&log, own, key));
+            let facts = own.state().outdated_by(later.state());
+            let mut names = own.state().zone.iter().map(|it| septet_zone::Fact::Records(*it.0));
+            assert_eq!(names.all(|it| facts.contains(&it)), !validates, "version {index}");
+        }
+    }
+}
+
 /// The second log is the first as it was before its rollover.
 #[test]
 #[should_panic(expected = "the zone is bogus")]

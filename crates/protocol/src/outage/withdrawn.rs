@@ -16,7 +16,7 @@ use super::{Conclusion, Fellow, Fellows, Inquiry, Policy, Position, Proven, Tall
 use crate::served;
 use septet_ledger::{Cluster, Version};
 use septet_server::{Denials, Fences, Outage};
-use septet_zone::{Fact, Revision, differences};
+use septet_zone::{Fact, Revision};
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
 /// What a withdrawn site knows from its own files.
@@ -62,7 +62,7 @@ impl Withdrawn {
     pub fn note_version(&mut self, theirs: &Version) {
         let (own, revision) = (&self.holding.version, theirs.seal().claim.revision());
         if revision.is_after(self.later.as_ref().map_or(own.seal().claim.revision(), |it| it.0)) {
-            self.later = Some((revision, differences(&own.state().zone, &theirs.state().zone)));
+            self.later = Some((revision, own.state().outdated_by(theirs.state())));
             self.last = None;
         }
     }

@@ -30,7 +30,7 @@ use septet_replica::{
 };
 use septet_server::{Entrance, NoUpdates, Options};
 use septet_warden::{Config, Listeners, files};
-use septet_zone::{Fact, Revision, Seal, differences};
+use septet_zone::{Fact, Revision, Seal};
 use std::{
     fs,
     path::Path,
@@ -336,7 +336,7 @@ impl Held {
             (false, true) => testimony::own_estate(survivor, &survivor.testified_version()?)?,
             (false, false) => testimony::own_estate(survivor, &self.version)?,
         };
-        let facts = differences(&self.version.state().zone, &estate.state().zone);
+        let facts = self.version.state().outdated_by(estate.state());
         if is_settled && facts.is_empty() && estate.serial() == self.version.seal().claim.serial {
             self.equals = Some(estate.state().progress.digest);
         }
