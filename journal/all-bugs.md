@@ -4,13 +4,13 @@ These are the bugs and limits that were open in 0.1.0, and all that were found s
 
 | Verdict | Bugs | Meaning |
 |---|--:|---|
-| [Fixed](#fixed) | 211 | Nothing is known to be left in a cluster that is wholly upgraded, beyond what its row or file notes |
-| [Fixed in part](#fixed-in-part) | 42 | A case is left. Its row says whether a fix for that failed, does not exist, or was not reached |
+| [Fixed](#fixed) | 213 | Nothing is known to be left in a cluster that is wholly upgraded, beyond what its row or file notes |
+| [Fixed in part](#fixed-in-part) | 43 | A case is left. Its row says whether a fix for that failed, does not exist, or was not reached |
 | [Tried and failed](#tried-and-failed) | 5 | Open. A fix was built or modelled, and not kept |
 | [Shown to have no fix](#shown-to-have-no-fix) | 16 | Its file has the argument, and it is among [the limits](../docs/limits.md) |
-| [Not reached](#not-reached) | 34 | Open, and no fix was built since 0.1.0. That includes those whose options were only weighed |
+| [Not reached](#not-reached) | 40 | Open, and no fix was built since 0.1.0. That includes those whose options were only weighed |
 | [Gone with the fix that caused them](#gone-with-the-fix-that-caused-them) | 9 | No release has them, and no new code cured them |
-| All | 317 | |
+| All | 326 | |
 
 *Level 8* means that the fix needs `raise-level 8`, and *new wardens* that a pin is not enough. A fix in a command, a guard or a mirror needs that program's upgrade.
 Many of the bugs from 880 on came with earlier fixes, and are in no release. A bug without a file of its own links to the one that it shares.
@@ -222,6 +222,8 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 | [1370](bug-1370-sync-right-after-a-quota.md) | `sync` missed a limit that was set a moment before | |
 | [1400](bug-1400-orphan-glue-beside-a-held-name.md) | Orphan glue beside a held name got no owner | Clusters that begin at level 8 |
 | [1401](bug-1401-pool-of-outcomes-blames-the-registrar.md) | A used-up pool of outcomes was reported as a full quota | |
+| [1403](bug-1403-json-line-without-a-level.md) | A replica's fatal error had no level in a JSON log | New wardens |
+| [1404](bug-1404-mirror-run-by-root.md) | Root's run of a mirror left files that its service could not open | |
 | [1420](bug-1420-undo-frees-a-transferred-name.md) | An undo freed a name of the registry's that had gone to a registrar | |
 | [1421](bug-1421-sync-undoes-an-idle-order.md) | `sync` undid a later order that had changed nothing | Level 8 |
 | [1423](bug-1423-skipped-name-is-deleted.md) | `sync` deleted a name that it reported as skipped | |
@@ -230,7 +232,7 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 | [1440](bug-1440-late-survivor-cannot-withdraw.md) | A survivor that turned up was told to wait for a cluster that had ended | |
 | [1441](bug-1441-history-of-glue.md) | `history` denied the changes of a glue address | |
 | [1442](bug-1442-survivor-that-has-not-dealt.md) | A survivor that had not dealt ignored a long absence | |
-| [1443](bug-1443-survivor-of-an-earlier-key-period.md) | Guards refused beside a survivor that had missed a key period | A survivor that has missed updates too counts at a new guard only after a renewal, and one without a key of the last period never |
+| [1444](bug-1444-survivor-that-missed-a-rollover.md) | A survivor that had missed a rollover gave bogus answers | |
 | [1460](bug-1460-void-order-in-the-simulator.md) | The simulator's operators did not repeat a void order | A fault of the simulator |
 
 ## Fixed in part
@@ -276,9 +278,10 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 | [800](bug-800-failing-execution.md) | A block whose execution panicked ended every replica | Not reached beside a raise of the level, or a change of sites or people |
 | [860](bug-860-repeated-nsupdate-is-dropped.md) | `nsupdate` got NOERROR for an update that was not applied | Not reached for a site that is behind or was restarted |
 | [1121](bug-1121-lone-site-after-a-founding.md) | One old site that heard nobody denied saved names after a founding | No fix among sites of 0.1.0, nor for the refusals beside a slow survivor |
-| [1331](bug-1331-two-restarts-beside-a-dead-site.md) | Two overdue restarts can meet beside one dead site | Narrowed beside a site that refuses connections. Not reached beside a silent one |
+| [1331](bug-1331-two-restarts-beside-a-dead-site.md) | Two overdue restarts can meet beside one dead site | Narrowed beside a site that refuses connections, where short refusals remain. Not reached beside a silent one |
 | [1422](bug-1422-hidden-address-becomes-glue.md) | An address that a delegation hid became its glue | Fixed for `sync`. The import only warns, and a fix for it was not reached |
 | [1426](bug-1426-sync-undoes-updates-during-its-run.md) | `sync` undid updates that were saved during its run | Fixed at level 8. Not reached for a change in several parts, or an order for a host |
+| [1443](bug-1443-survivor-of-an-earlier-key-period.md) | Guards refused beside a survivor that had missed a key period | Not reached for a new guard, if the survivor has missed updates too (1512) |
 
 ## Tried and failed
 
@@ -349,6 +352,12 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 | [781](bug-781-restart-of-a-needed-replica.md) | Three survivors refuse while one is restarted | |
 | [783](bug-783-two-more-undiagnosed-failures.md) | Mirrors refused two queries, and a replica kept its memory | |
 | [1402](bug-1402-refusals-without-the-site-key.md) | A site whose token fails refuses queries at each overdue restart | |
+| [1445](bug-1207-late-rejoin-after-deleted-folders.md) | Overdue restarts keep three sites without files from rejoining | Seen only with a period of 60 s |
+| [1510](bug-1442-survivor-that-has-not-dealt.md) | The advice that came with the fix of 1442 can have a restored disk confirmed | Found by reading |
+| [1511](bug-784-pledges-of-a-restored-memory.md) | Since the fix of 784, a failed witness can darken three survivors, against D59 | Found by reading |
+| [1512](bug-1443-survivor-of-an-earlier-key-period.md) | New guards refuse beside a survivor that has missed a key period and updates | Found by reading |
+| [1513](bug-1426-sync-undoes-updates-during-its-run.md) | Since the fix of 1426, idle deletions can hold up `sync` | Found by reading |
+| [1514](bug-1331-two-restarts-beside-a-dead-site.md) | The lists say less of 1331 and 769 than their files | Found by reading |
 
 ## Gone with the fix that caused them
 
