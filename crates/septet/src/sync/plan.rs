@@ -231,8 +231,9 @@ impl Plan {
                 && (old.owner == REGISTRY_AS_OWNER && old.has_ns())
                 && (new.owner != REGISTRY_AS_OWNER && !new.has_ns());
             let via = is_taken_back.then(|| sender.standing.registrar.clone());
-            let number = numbers.get(&*new.owner).copied().unwrap_or(Owner::REGISTRY);
-            let untouched_since = later.map(|it| (it.count(), number));
+            let deleter = numbers.get(&*new.owner).filter(|_| old.owner.is_empty());
+            let untouched_since =
+                later.map(|it| (it.count(), *deleter.unwrap_or(&Owner::REGISTRY)));
             let change = Change {
                 undelegates: files.undelegates(&name, sender),
                 name,

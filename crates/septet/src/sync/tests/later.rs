@@ -82,6 +82,17 @@ fn update_during_a_run(level: Level) {
     assert_eq!(refused, expected.map(|it| (it.into(), Err(Refusal::StatusDiffers))));
 }
 
+/// Bug 1513.
+#[test]
+fn many_deletions_of_free_names_during_the_run_hold_up_no_name_that_exists() {
+    let mut it = Registry::new(Level::NEWEST, "a NS a.\n");
+    let stamp = last_changes(&it).stamp();
+    let found = plan(&it, &format!("{stamp}\n{APEX}a NS b.\n"), None).unwrap();
+    let lines = String::from_iter((0..70).map(|k| format!("delete x{k}.quill.\nsend\n")));
+    assert_eq!(it.send(REGISTRAR, &script::parse(&lines, &origin()).unwrap()), [Ok(()); 70]);
+    assert_eq!(it.carry_out(BACKEND, &found), [Ok(())]);
+}
+
 #[test]
 fn the_updates_of_one_run_do_not_count_as_later_changes() {
     for seed in 0..40 {
