@@ -11,3 +11,5 @@
 **Test.** lab: `nor_does_a_survivor_that_has_not_dealt`.
 
 **Cost.** A survivor needs `site confirm-disk` if it starts over a minute after its withdrawal or its last run, or has last run under 0.1.0. If it is one of three, all refuse until then.
+
+**Bug 1510.** A model that read the fix noticed that `site confirm-disk` also vouches for the disk of a survivor that has not settled, which the new advice left out. The warning, the runbook and the changelog now say to settle first if the disk may have been restored. No test covers those texts.

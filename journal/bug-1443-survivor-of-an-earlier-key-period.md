@@ -11,4 +11,9 @@ So a survivor that has its estate's zone also fetches a later version with anoth
 
 **Test.** lab: `guards_answer_beside_a_survivor_that_has_missed_a_key_period`.
 
-**Cost.** One fetch of the books. A survivor that has missed updates too still needs the renewal before a new guard counts it. One that has missed so many key periods that it holds no key of the last never counts.
+**Cost.** One fetch of the books.
+
+## What remains
+
+A survivor that has missed updates too still needs the renewal before a new guard counts it (`known_bug_1443_so_they_do_if_it_has_missed_an_update_too`). In a busy registry that is the usual case, as a model that read the fix pointed out (bug 1512).
+Answering from the newest version that it has fetched should cure that, and was not built. A survivor that holds no key of the last period never counts.

@@ -15,6 +15,7 @@ An earlier attempt read the witness once for each connection. It was left out be
 
 **Cost.** If the witness of one of three survivors stops, or its warden is paused, they refuse until that ends or its administrator runs `site confirm-disk`. Each pledge waits for a read.
 With the witness on tmpfs, the median of 60 answers in an outage was 42 ms, against 38 ms before.
+So **promise D59 is weaker**: it had said that a failing witness stops only its site's votes. A model that read the fix found that and three pages outdated (bug 1511).
 
 ## What remains
 

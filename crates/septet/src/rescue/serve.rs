@@ -135,7 +135,8 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         ),
         (false, false) => warn!(
             "this site was down for over a minute, and refuses all queries: if no other survivors \
-             have founded a new cluster, run `septet site confirm-disk`"
+             have founded a new cluster, run `septet site confirm-disk`. That also vouches for its \
+             disk, so if that may be a snapshot or a backup, run `septet rescue settle` first"
         ),
     }
     let present = standby.clone();

@@ -391,9 +391,9 @@ fn nor_does_a_survivor_that_has_not_dealt() {
     wait_until("a restart needs no word", || rescue::serves(cluster.dns_address(3)));
 }
 
-/// Bug 1443.
-#[test]
-fn guards_answer_beside_a_survivor_that_has_missed_a_key_period() {
+/// Whether a new guard answers `within` that time, beside a survivor that has missed a key period and
+/// what happens `meanwhile`.
+fn does_a_new_guard_answer(meanwhile: fn(&Cluster), within: std::time::Duration) -> bool {
     let mut cluster =
         Cluster::builder().zone(&Zone::new(20)).sites(4).args(["--refresh", "off"]).start();
     let shell = Shell::of(&cluster);
@@ -403,15 +403,30 @@ fn guards_answer_beside_a_survivor_that_has_missed_a_key_period() {
         roster.is_some_and(|it| !it.key_queue(&it.card(2).unwrap().member).unused.is_empty())
     });
     cluster.stop(2);
+    meanwhile(&cluster);
     shell.succeed("site recover 1 --dir .");
     cluster.kill_all();
     let at_both = |command: &str| [1, 2].map(|site| shell.at(site).succeed(command));
     at_both("rescue withdraw --dir $DIR --out testimony-$N --for-good --lost 3,4");
     at_both("rescue settle --dir $DIR --honest 1,2 --not-restored 1,2 testimony-*");
     let _survivors = [1, 2].map(|site| shell.at(site).spawn("site run --dir $DIR"));
+    wait_until("both serve", || [1, 2].iter().all(|it| rescue::serves(cluster.dns_address(*it))));
     let guard = septet_lab::cluster::Guard::start(&cluster, &["--workers", "1"]).unwrap();
     let answers = || guard.ask("quill.", Rtype::DNSKEY).is_ok_and(|it| it.rcode == Rcode::NOERROR);
-    wait_until("a new guard answers", answers);
+    poll(within, || answers().then_some(())).is_some()
+}
+
+/// Bug 1443.
+#[test]
+fn guards_answer_beside_a_survivor_that_has_missed_a_key_period() {
+    assert!(does_a_new_guard_answer(|_| {}, PATIENCE), "the guard refuses");
+}
+
+#[test]
+#[should_panic(expected = "the guard refuses")]
+fn known_bug_1443_so_they_do_if_it_has_missed_an_update_too() {
+    let save = |cluster: &Cluster| cluster.save("r1", &add("missed"));
+    assert!(does_a_new_guard_answer(save, std::time::Duration::from_secs(5)), "the guard refuses");
 }
 
 /// Bug 1440.
