@@ -613,6 +613,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1424](bug-1424-one-mark-stops-sync.md): one mark that did not fit stopped all of `sync`.
 - [Bug 1426](bug-1426-sync-undoes-updates-during-its-run.md): `sync` undid updates that were saved during its run.
 - [Bug 1513](bug-1513-idle-deletions-hold-up-sync.md): deletions of free names held up a run of `sync`.
+- [Bug 1445](bug-1445-restarts-delay-a-rejoin.md): overdue restarts delay a rejoin.
+- [Bug 1540](bug-1540-history-of-a-suffix.md): `history` told the changes of a suffix as those of a name below it.
 - [Bug 1201](bug-1201-reboots-in-an-outage.md): slow reboots in an outage darken the survivors.
 - [Bug 1204](bug-1204-deleted-folder-taken-for-a-full-disk.md): a candidate took its deleted folder for a full disk.
 - [Bug 1205](bug-1205-restarts-after-deleted-folders.md): overdue restarts darkened the zone after all data folders were deleted.

@@ -24,5 +24,6 @@ At 600 s a replica was suspended just as it had restarted, so without notice. It
 
 **Cost.** Beside a dead site, wardens go one at a time and not two, so more of them can reach the limit on their wait. A thief beside one dead and one barred site is no longer suspended. That is three faults, and the log needs its vote.
 
-**What remains.** A machine that is off or cut off refuses nothing, and looks like one that a thief hides. To count it would let a thief with one accomplice escape its suspension, which is [bug 69](bug-69-silent-sites.md).
+**What remains.** The short refusals in the table: a scout still sees room beside a killed site if no site that is down shows that it is away for a recovery.
+And a machine that is off or cut off refuses nothing, and looks like one that a thief hides. To count it would let a thief with one accomplice escape its suspension, which is [bug 69](bug-69-silent-sites.md).
 To count it for a limited time would give that thief a further quarter of a period, within two faults, to avoid refusals that take three. Neither was built. `known_bug_1331_nor_beside_a_silent_one` shows the rest.

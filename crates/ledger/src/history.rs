@@ -84,20 +84,6 @@ impl Page {
     fn blank(totals: &Totals) -> Self {
         Self { place: 0, dropped: 0, since_s: totals.since_s, entries: Vec::new() }
     }
-
-    /// Within one second, the changes of the page that was written last come last.
-    fn merged(mut self, other: Self) -> Self {
-        if other.place < self.place {
-            return other.merged(self);
-        }
-        self.entries.extend(other.entries);
-        self.entries.sort_by_key(|it| it.0);
-        Self {
-            dropped: self.dropped + other.dropped,
-            since_s: self.since_s.max(other.since_s),
-            ..self
-        }
-    }
 }
 
 /// A change's place in the queue, and its Unix time.
@@ -262,12 +248,18 @@ impl History {
     pub fn of(state: &State, name: &Name) -> Self {
         let totals = Totals::read(state.books.get(&books::HISTORY));
         let names = name.iter_suffixes().filter(|it| it == name || may_have_had_glue(state, it));
-        let pages = names.filter_map(|it| state.books.get(&page_key(&it))).map(books::decode);
-        let page = pages.reduce(Page::merged).unwrap_or(Page::blank(&totals));
+        let read = |it: Name| Some((books::decode(state.books.get(&page_key(&it))?), it));
+        let mut pages: Vec<(Page, Name)> = names.filter_map(read).collect();
+        // Within one second, the changes of the page that was written last come last.
+        pages.sort_by_key(|it| it.0.place);
+        let entries =
+            pages.iter().flat_map(|(page, of)| page.entries.iter().map(move |it| (*it, of)));
+        let mut entries = Vec::from_iter(entries);
+        entries.sort_by_key(|((time_s, ..), _)| *time_s);
         let accounts = books::accounts(state.books.iter_from(&books::REGISTRARS));
         let names: BTreeMap<_, _> = accounts.map(|a| (a.owner.0, a.registrar.name)).collect();
         let name_of = |owner: Owner| names.get(&owner.0).map_or("the registry", String::as_str);
-        let tell = |(number, (time_s, author, change))| {
+        let tell = |(number, ((time_s, author, change), of)): (_, (_, &Name))| {
             let by = match author {
                 Author::Registrar(owner) => name_of(owner).into(),
                 Author::Operators(id) => format!("the operators ({})", hex::encode(id)),
@@ -290,11 +282,15 @@ impl History {
                 Change::Reserved(false) => "unreserved".into(),
                 Change::Confirmed => "confirmed".into(),
             };
+            let what = if of == name { what } else { format!("{} {what}", of.fmt_with_dot()) };
             Event { number, time_s, by, what }
         };
         Self {
-            since_s: page.since_s,
-            events: (page.dropped..).zip(page.entries).map(tell).collect(),
+            since_s: pages.iter().map(|it| it.0.since_s).max().unwrap_or(totals.since_s),
+            events: (pages.iter().map(|it| it.0.dropped).sum::<u64>()..)
+                .zip(entries)
+                .map(tell)
+                .collect(),
         }
     }
 }

@@ -123,6 +123,17 @@ fn glue_has_the_history_of_its_delegation() {
     assert_eq!(["a.co.quill.", "free.co.quill."].map(|of| changes(&it, of)), [0, 0]);
 }
 
+/// Bug 1540.
+#[test]
+fn the_changes_of_a_name_above_bear_that_name() {
+    let mut it = Registry::of(Level::NEWEST, "shop.org NS a.\n");
+    for lines in ["delete shop.org~", "add org~ 60 NS a."] {
+        it.send(1, lines).unwrap();
+    }
+    let events = History::of(it.log.state(), &name("shop.org.quill.")).events;
+    assert_eq!(Vec::from_iter(events.iter().map(|it| &it.what)), ["deleted", "org.quill. created"]);
+}
+
 #[test]
 fn no_trick_lifts_the_hold_of_a_higher_rank() {
     for holder_is_backend in [true, false] {

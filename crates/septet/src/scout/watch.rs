@@ -306,6 +306,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "no rejoin in two minutes")]
+    fn known_bug_1445_four_voters_that_restart_in_turn_allow_a_rejoin() {
+        let mut seen = Seen::new(6);
+        seen.ports.fill(Port::Closed);
+        (0..6).for_each(|at| seen.ports[2 * at] = if at < 4 { Port::Voter } else { Port::Keyless });
+        let is_allowed = (0..120).any(|second| {
+            let now = Duration::from_secs(second as u64);
+            let restarting = (second % 10 == 0).then_some(second / 10 % 4);
+            (0..6).for_each(|at| seen.note(now, 2 * at, (restarting != Some(at)).then_some(9)));
+            seen.may_rejoin(now, 2) == Some(true)
+        });
+        assert!(is_allowed, "no rejoin in two minutes");
+    }
+
+    #[test]
     fn no_vote_is_missed_while_a_quorum_of_other_sites_stands_still() {
         let mut seen = Seen::new(6);
         for second in 0..30 {
