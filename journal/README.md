@@ -615,6 +615,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1513](bug-1513-idle-deletions-hold-up-sync.md): deletions of free names held up a run of `sync`.
 - [Bug 1445](bug-1445-restarts-delay-a-rejoin.md): overdue restarts delay a rejoin.
 - [Bug 1540](bug-1540-history-of-a-suffix.md): `history` told the changes of a suffix as those of a name below it.
+- [Bugs 1530 and 1531](bug-1530-power-cut-passes-for-a-fork.md): what was wrong with a fix of bug 769 that was undone.
+- [Bug 1532](bug-1532-failed-withdrawal-darkens.md): a withdrawal that had to be repeated darkened the survivors.
+- [Bug 1533](bug-1533-late-withdrawal-ends-an-absence.md): a late survivor denied saved names once it had withdrawn.
 - [Bug 1201](bug-1201-reboots-in-an-outage.md): slow reboots in an outage darken the survivors.
 - [Bug 1204](bug-1204-deleted-folder-taken-for-a-full-disk.md): a candidate took its deleted folder for a full disk.
 - [Bug 1205](bug-1205-restarts-after-deleted-folders.md): overdue restarts darkened the zone after all data folders were deleted.

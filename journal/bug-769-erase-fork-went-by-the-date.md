@@ -27,22 +27,15 @@ It allows a second for each block in between, since leaders can date those back.
 
 **Tests.** lab: `a_site_without_seals_keeps_the_last_second_of_its_history_by_its_witness`. ledger: `no_two_seals_of_a_history_are_ruled_out_by_it_however_its_leaders_date_their_blocks`.
 
-## Keeping what cannot be shown to be held elsewhere
+**What remains.** The proof needs a witness (`known_bug_769_it_does_without_a_witness_too`), and a rollback that takes longer than that allowance. Nor does any seal cover blocks that the site had saved and not sealed.
+In those cases the warden sees just what it sees after a power cut, with a thief that has destroyed the seals. Keeping every such folder would let that thief hold up its replacement in a cluster that was never rolled back.
 
-That proof needs a witness, and a rollback that takes longer than its allowance. So the burden was turned round: a folder is kept unless the peers' history ran on, without a pause of over 30 s, from the warden's copy to the folder's end.
+## Tried and failed: keeping what cannot be shown to be held elsewhere
+
+The burden was turned round: a folder is kept unless the peers' history ran on, without a pause of over 30 s, from the warden's copy to the folder's end.
 The end is the witness's seal, or else 4,096 blocks after the copy. Two forms were built.
 
 | The rule holds for | Outcome |
 |---|---|
-| Every folder that the warden has not followed since its start | **Failed.** After a long stop of all sites, one damaged disk passed for a fork and waited for `--erase-fork`. That ordinary fault must heal unaided |
-| **Those whose seal files are both destroyed** | Kept. No crash destroys both |
-
-**Tests.** lab: `a_site_without_seals_keeps_that_second_without_a_witness_too` was an expected failure. `a_damaged_folder_with_its_seals_is_replaced_unasked_after_a_long_stop` failed with the first form.
-
-**Cost.** After a power cut of the whole cluster, a site whose seal files are both destroyed can need `--erase-fork`, above all if it has no witness. A thief can bring that about, as in [limit 111](bug-111-replayed-fork.md), but without a rollback.
-
-## What remains
-
-No seal covers blocks that the site had saved and not sealed (`known_bug_769_a_damaged_folder_keeps_the_updates_that_it_never_sealed`). The warden parses no blocks, so it sees just what it sees after a power cut that has damaged a disk.
-Setting every such folder aside was not built. It would take the room of the next recovery, and nothing could load it.
-The rule also misses a pause of under 30 s, and one that [has left the list](bug-767-young-snapshot.md).
+| Every folder that the warden has not followed since its start | After a long stop of all sites, one damaged disk passed for a fork and waited for `--erase-fork` |
+| Those whose seal files are both destroyed (commit `60f37e3e`) | It passed the test without a witness. But a power cut then [stopped a sound site's recoveries](bug-1530-power-cut-passes-for-a-fork.md), so it was undone |

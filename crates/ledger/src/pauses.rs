@@ -147,12 +147,6 @@ impl SealedPauses {
         self.pauses.agree_up_to(self.height().min(other.height()), &other.pauses)
     }
 
-    /// The longest listed pause before a block above the height `after`, up to `last`.
-    pub fn longest_pause_ms(&self, after: u64, last: u64) -> u64 {
-        let between = self.pauses.list.iter().filter(|it| it.height > after && it.height <= last);
-        between.map(|it| it.length_ms).max().unwrap_or(0)
-    }
-
     /// True proves that its history does not have both of these versions, of which only the seals are
     /// known: between their heights it has a longer pause than their dates leave room for.
     ///

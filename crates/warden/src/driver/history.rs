@@ -27,10 +27,6 @@ use std::{collections::BTreeSet, fs, io::Read, os::unix::fs::OpenOptionsExt, pat
 use tracing::warn;
 
 const MAX_SEAL_BYTES: u64 = 32 << 10;
-/// A pause of the log that is longer may be a rollback. Hostile leaders cannot make one by their dates.
-const ROLLBACK_PAUSE_MS: u64 = 3 * septet_ledger::MAX_CLOCK_SKEW_MS;
-/// More blocks than a log has in the half minute for which a copy of a seal may stay unflushed.
-const UNCOPIED_BLOCKS: u64 = 4_096;
 
 /// The genuine seal in `file`. Fails only for a fault of the disk, which no replica can feign.
 fn read(file: &Path, cluster: &Cluster) -> Result<Option<SealedPauses>> {
@@ -131,12 +127,10 @@ impl Warden {
         let Some(shown) = self.shown_by(number) else {
             return kept.is_empty() && followed.is_none();
         };
-        let witnessed =
-            Vec::from_iter(self.unsealed_before(number).filter_map(|it| self.witnessed_in(it)));
+        let witnessed = self.witnessed_before(number);
         let lacks = |last| kept.iter().any(|it| shown.rules_out(&it.seal.claim, last));
         let agrees = kept.iter().chain(followed.map(|it| &it.1)).all(|it| it.agrees_with(&shown))
-            && !witnessed.iter().any(lacks)
-            && !self.unsealed_before(number).any(|it| self.may_end_after_a_fork(it, &shown));
+            && !witnessed.iter().any(lacks);
         if !agrees {
             if self.forget_cold_order() {
                 self.fail_calls(
@@ -157,34 +151,21 @@ impl Warden {
             && (kept.is_empty() || witnessed.iter().all(|last| shown.height() >= last.height))
     }
 
-    /// Those of the folders whose own seals are destroyed.
-    fn unsealed_before(&self, number: u64) -> impl Iterator<Item = u64> {
-        self.kept_before(number).into_iter().flatten().filter(|it| {
+    /// The last versions that the witness has heard of from those folders whose own seals are destroyed.
+    /// Only a watermark's seal counts, since its pauses are the replica's word.
+    fn witnessed_before(&self, number: u64) -> Vec<Claim> {
+        let cluster = self.releases.cluster();
+        let is_unsealed = |it: &u64| {
             let files = SEAL_FILES.map(|name| self.folder.data_of(*it).join(name));
             self.followed.as_ref().is_none_or(|followed| followed.0 != *it)
-                && files.iter().all(|file| matches!(read(file, self.releases.cluster()), Ok(None)))
-        })
-    }
-
-    /// The last version that the witness has heard of from folder `number`. Only a watermark's seal
-    /// counts, since its pauses are the replica's word.
-    fn witnessed_in(&self, number: u64) -> Option<Claim> {
-        let watermark = self.witness.with(|all| all.watermark(number).cloned())?;
-        watermark.proven_height(self.releases.cluster()).map(|_| watermark.stored.seal.claim)
-    }
-
-    /// Rule: a folder without seals is kept unless the `shown` history ran on from the warden's copy to
-    /// that folder's end. A long pause in between may be a rollback, though a power cut looks the same.
-    fn may_end_after_a_fork(&self, number: u64, shown: &SealedPauses) -> bool {
-        let copy =
-            self.folder.noted_seal(number).and_then(|it| verify(&it, self.releases.cluster()));
-        let is_emptied =
-            fs::read_dir(self.folder.data_of(number)).is_ok_and(|mut it| it.next().is_none());
-        copy.filter(|_| !is_emptied).is_some_and(|copy| {
-            let end =
-                self.witnessed_in(number).map_or(copy.height() + UNCOPIED_BLOCKS, |it| it.height);
-            shown.longest_pause_ms(copy.height(), end) > ROLLBACK_PAUSE_MS
-        })
+                && files.iter().all(|file| matches!(read(file, cluster), Ok(None)))
+        };
+        let numbers = self.kept_before(number).into_iter().flatten().filter(is_unsealed);
+        let watermarks =
+            numbers.filter_map(|it| self.witness.with(|all| all.watermark(it).cloned()));
+        watermarks
+            .filter_map(|it| it.proven_height(cluster).map(|_| it.stored.seal.claim))
+            .collect()
     }
 
     fn shown_by(&self, number: u64) -> Option<SealedPauses> {
