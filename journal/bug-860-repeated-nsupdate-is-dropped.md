@@ -21,7 +21,7 @@ Among executed updates, one overtakes another only if it arrived after that was 
 **Through guards.** A guard does not know what went past it, and the sites exempted it because it asks for signed verdicts. It now sets a bit in the header of the enclosure of each update that it relays, and the sites doubt those by what they have executed.
 Five sites have released the middle update, so with two faults no three sign NOERROR. Updates that a guard signs itself, and those of the client library, are not marked.
 On seven real sites with two guards, three routes that each got NOERROR now get SERVFAIL, after the guard's 8 s. Sites of 0.1.0 ignore the bit.
-The cost: if a guard must ask again for a saved update, and another connection has meanwhile changed that name with the same key and dates, its client gets SERVFAIL.
+The cost: if a guard must ask again for a saved update [before three sites have signed](bug-1541-guard-doubts-its-own-repeat.md), and another connection has meanwhile changed that name with the same key and dates, its client gets SERVFAIL.
 
 **What remains.** A replica that has not executed the middle update cannot know of it: one that is behind, has fetched that version, or has just taken over. One that was behind, and had both updates before it executed the first, takes them for concurrent even after it has caught up. To doubt every repeat there would keep outcomes from all who resend in an outage.
 Such a site sees the same in both cases: bytes that have an outcome, or get one. It could refuse all stock clients for 15 s after each fetched version and whenever it lacks a lease. Then no site would acknowledge their updates after a restart of all, nor a replaced replica those of [bug 272](bug-272-update-open-at-a-handover.md). That was not built.

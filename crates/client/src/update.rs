@@ -257,6 +257,15 @@ impl SignedUpdate {
         Ok(Self { sent: sent.into(), ..update })
     }
 
+    /// The same without the mark of [`Self::relayed`].
+    pub(crate) fn unmarked(&self) -> Self {
+        let sent = match acknowledgment::is_relayed(&self.sent) {
+            true => acknowledgment::enclose(&self.bytes, self.message_id).into(),
+            false => self.sent.clone(),
+        };
+        Self { sent, ..self.clone() }
+    }
+
     /// Signs a well-framed update that another program has built. It gets an ID of ours, so that
     /// two signings within one second differ.
     pub(crate) fn adopt(

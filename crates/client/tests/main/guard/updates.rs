@@ -404,10 +404,35 @@ async fn the_sites_are_told_that_a_stock_client_has_signed_an_update() {
             Some(Voice::new(site, &FIRST, 1).reply(message, SAVED).split_off(2))
         });
     }
+    assert_eq!(relay_a_deletion(&stage).await, Rcode::NOERROR);
+    assert_eq!(*marks.lock().unwrap(), [true].into());
+}
+
+/// Bug 1541. The first signatures are of different rosters. By then a later update has changed the name.
+#[tokio::test]
+async fn a_guard_that_asks_for_signatures_again_is_not_taken_for_a_stock_client_that_repeats() {
+    let stage = Stage::new(&ALL);
+    for site in ALL {
+        let has_signed = Mutex::new(false);
+        stage.play(site, move |_, message| {
+            (message[2] == 0x28).then_some(())?;
+            if !std::mem::replace(&mut *has_signed.lock().unwrap(), true) {
+                let roster = [site as u8 + 1; 7];
+                return Some(
+                    Voice::new(site, &roster, site as u64).reply(message, SAVED).split_off(2),
+                );
+            }
+            let reply = || Voice::new(site, &[9; 7], 9).reply(message, SAVED).split_off(2);
+            (!acknowledgment::is_relayed(message)).then(reply)
+        });
+    }
+    assert_eq!(relay_a_deletion(&stage).await, Rcode::NOERROR);
+}
+
+async fn relay_a_deletion(stage: &Stage) -> Rcode {
     let (guard, key) = (stage.guard(Mode::Fresh, &ALL).await, RegistrarKey::generate(name("r1.")));
     let update =
         septet_client::script::parse("delete ink.quill.\nsend", &origin()).unwrap().remove(0);
     let update = update.sign(&key, std::time::SystemTime::now(), septet_client::DEFAULT_LIFETIME);
-    assert_eq!(exchange(&guard, update.bytes()).await.header().rcode(), Rcode::NOERROR);
-    assert_eq!(*marks.lock().unwrap(), [true].into());
+    exchange(&guard, update.bytes()).await.header().rcode()
 }
