@@ -210,6 +210,22 @@ fn a_site_whose_witness_stops_counts_again_when_that_answers_or_on_its_administr
     });
 }
 
+/// Bug 1534.
+#[test]
+fn that_word_outlasts_a_late_answer_of_the_witness_but_not_a_lease() {
+    Pausable::play(true, async |site| {
+        site.replica.confirm_disk();
+        for counts in [true, false] {
+            for is_answered in [true, false] {
+                site.is_answered.set(is_answered);
+                site.ctx.sleep(20 * MOMENT).await;
+            }
+            assert_eq!(site.counts().await, Some(counts));
+            site.replica.gate.witnessed.note_lease();
+        }
+    });
+}
+
 #[test]
 #[should_panic(expected = "its pledge counts")]
 fn known_bug_784_nor_does_one_whose_witness_has_failed_since_it_started() {

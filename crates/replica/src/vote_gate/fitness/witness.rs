@@ -59,8 +59,10 @@ struct Votes {
     waiting_since: Duration,
     /// The number of the last recheck, which is counted among them, and the uptime at which it is given up.
     recheck: (u64, Duration),
-    /// The witness has answered in this run, and since any word of the administrator. Pledges wait for no other.
+    /// The witness has answered in this run, and since any waiver. Pledges wait for no other.
     has_answered: bool,
+    /// The administrator's word stands in for the witness, until the next lease.
+    is_waived: bool,
 }
 
 impl Votes {
@@ -96,6 +98,7 @@ impl Witnessed {
 
     /// A lease takes every version that a quorum has fenced, and so every saved update.
     pub fn note_lease(&self) {
+        self.votes.with(|votes| votes.is_waived = false);
         if self.disk() != DiskState::Confirmed {
             self.disk.set(DiskState::Confirmed);
         }
@@ -198,7 +201,7 @@ impl VoteGate {
         self.witnessed.votes.update(|votes| {
             if number > votes.witnessed {
                 (votes.witnessed, votes.waiting_since) = (number, (self.node.uptime)());
-                votes.has_answered = true;
+                votes.has_answered = !votes.is_waived;
             }
         });
     }
@@ -211,7 +214,7 @@ impl VoteGate {
     /// Passes on an administrator's word that the disk was not restored. A witness outweighs that.
     pub fn confirm_disk(&self) {
         self.witnessed.confirm();
-        self.witnessed.votes.update(|votes| votes.has_answered = false);
+        self.witnessed.votes.update(|votes| (votes.has_answered, votes.is_waived) = (false, true));
     }
 
     /// To be called once it has loaded its version, and before it pledges or votes. It writes nothing.
