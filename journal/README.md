@@ -618,6 +618,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bugs 1530 and 1531](bug-1530-power-cut-passes-for-a-fork.md): what was wrong with a fix of bug 769 that was undone.
 - [Bug 1532](bug-1532-failed-withdrawal-darkens.md): a withdrawal that had to be repeated darkened the survivors.
 - [Bug 1533](bug-1533-late-withdrawal-ends-an-absence.md): a late survivor denied saved names once it had withdrawn.
+- [Bug 1534](bug-1534-slow-witness-undoes-a-confirmation.md): a slow witness undid `site confirm-disk`.
+- [Bug 1535](bug-1535-read-only-survivor.md): a withdrawn survivor on a read-only disk refuses after a restart.
+- [Bug 1541](bug-1541-guard-doubts-its-own-repeat.md): a guard failed saved updates at handovers.
 - [Bug 1201](bug-1201-reboots-in-an-outage.md): slow reboots in an outage darken the survivors.
 - [Bug 1204](bug-1204-deleted-folder-taken-for-a-full-disk.md): a candidate took its deleted folder for a full disk.
 - [Bug 1205](bug-1205-restarts-after-deleted-folders.md): overdue restarts darkened the zone after all data folders were deleted.

@@ -6,7 +6,7 @@
 
 **Cause.** It took its own not having dealt for proof that nobody had.
 
-**Fix.** It follows [the replicas' rule](bug-647-old-sites-serve-until-told.md), with the same code and a file `rescue/present`. After a minute for which it was down or paused, it answers only on its administrator's word. The withdrawal counts as such a word.
+**Fix.** It follows [the replicas' rule](bug-647-old-sites-serve-until-told.md), with the same code and a file `rescue/present`. After a minute for which it was down or paused, it answers only on its administrator's word. At first the withdrawal counted as such a word, which was [bug 1533](bug-1533-late-withdrawal-ends-an-absence.md).
 
 **Test.** lab: `nor_does_a_survivor_that_has_not_dealt`.
 

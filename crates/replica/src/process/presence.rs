@@ -8,7 +8,7 @@ use septet_protocol::{outage::LONG_ABSENCE, timing::as_ms};
 use std::{
     fs::File,
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::Path,
     sync::Arc,
     thread::{self, Thread},
@@ -25,6 +25,23 @@ pub fn stamp() -> [u8; 8] {
     as_ms(SystemTime::now()).to_le_bytes()
 }
 
+fn is_recent(file: &File) -> bool {
+    let mut last_ms = [0; 8];
+    let is_read = file.read_exact_at(&mut last_ms, 0).is_ok();
+    let away_ms = as_ms(SystemTime::now()).abs_diff(u64::from_le_bytes(last_ms));
+    is_read && Duration::from_millis(away_ms) < LONG_ABSENCE
+}
+
+/// Whether the file in the `folder` of another process, which may be hostile, shows no long absence.
+pub fn has_just_run(folder: &Path) -> bool {
+    let flags = nix::libc::O_NOFOLLOW | nix::libc::O_NONBLOCK;
+    File::options()
+        .read(true)
+        .custom_flags(flags)
+        .open(folder.join(FILE))
+        .is_ok_and(|it| is_recent(&it))
+}
+
 /// That file, which a confined process can write only if it has opened it before.
 pub struct Keeper {
     file: io::Result<File>,
@@ -35,11 +52,9 @@ pub struct Keeper {
 impl Keeper {
     /// Makes it, if `folder` has none.
     pub fn open(folder: &Path) -> Self {
-        let (path, mut last_ms) = (folder.join(FILE), [0; 8]);
+        let path = folder.join(FILE);
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
-        let is_read = file.as_ref().is_ok_and(|it| it.read_exact_at(&mut last_ms, 0).is_ok());
-        let away_ms = as_ms(SystemTime::now()).abs_diff(u64::from_le_bytes(last_ms));
-        Self { file, has_just_run: is_read && Duration::from_millis(away_ms) < LONG_ABSENCE }
+        Self { has_just_run: file.as_ref().is_ok_and(is_recent), file }
     }
 
     /// Keeps it up to date on a thread of its own, until `is_present` gives nothing.

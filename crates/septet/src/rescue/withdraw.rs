@@ -10,6 +10,8 @@
 //! that is confined as a replica is. The parent, which loads the site key, signs the child's
 //! output as plain bytes.
 //!
+//! Rule: a withdrawal does not end a long absence, in which others may have founded a new cluster.
+//!
 //! Rule: a sound share is enough to take part. If the site key is lost, as with a dead token, the keys
 //! that lie beside the share sign in its place.
 
@@ -68,8 +70,13 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
             ensure!(withdraw_while_running(&survivor, losses)?, "{in_use:#}");
             next = "restart";
         }
+        let active = folder.incarnation().map(|it| folder.data_dir().join(it.to_string()));
+        let was_present = active.is_ok_and(|it| presence::has_just_run(&it));
         store_testimony(&survivor, losses)?;
         folder.withdraw()?;
+        if was_present {
+            files::write(&survivor.path(presence::FILE), presence::stamp())?;
+        }
         survivor.note_step();
     }
     let path = survivor.path(TESTIMONY);
@@ -101,14 +108,17 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
     }
     stored.rewind()?;
     files::write_with(out, |file| io::copy(&mut stored, file).and(file.write_all(&signatures)))?;
-    if is_first {
-        // Whoever withdraws a site has just asked the operators how the rescue stands.
-        files::write(&survivor.path(presence::FILE), presence::stamp())?;
-    }
     say(format_args!("site {} has withdrawn", config.id));
     say(format_args!(
         "next: {next} the site, which then only serves; send the testimony to every other survivor"
     ));
+    if !presence::has_just_run(&survivor.path("")) {
+        say(
+            "it was down for over a minute, and so will refuse all queries: if no new cluster has \
+             served, run `septet site confirm-disk` once it runs. If its disk may have been \
+             restored, settle first",
+        );
+    }
     Ok(())
 }
 

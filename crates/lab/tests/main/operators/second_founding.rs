@@ -429,6 +429,39 @@ fn known_bug_1443_so_they_do_if_it_has_missed_an_update_too() {
     assert!(does_a_new_guard_answer(save, std::time::Duration::from_secs(5)), "the guard refuses");
 }
 
+/// Bug 1533. Sites 3 and 4 have been down since before the other two waited for a minute and dealt.
+#[test]
+fn nor_does_one_that_withdraws_after_a_long_absence() {
+    let wait_in_full = |shell: &Shell| {
+        estates::run_script(shell, "touch site-*/rescue/testimony");
+    };
+    let (cluster, first, mut wardens) = founded_again_after(wait_in_full);
+    first.lose(&mut wardens, 0);
+    let withdraw = "rescue withdraw --dir $DIR --out late-$N --for-good --lost 1,2";
+    let said = [3, 4].map(|site| first.shell.at(site).succeed(withdraw));
+    let _late = [3, 4].map(|site| first.shell.at(site).spawn("site run --dir $DIR --refresh off"));
+    cluster.first_reply(4, "quill.", Rtype::DNSKEY);
+    assert!(!denies(&cluster, 3, "first"), "it denies a saved name");
+    assert!(said[0].contains("confirm-disk"), "{said:?}");
+}
+
+/// Bug 1532.
+#[test]
+fn survivors_serve_after_a_withdrawal_that_had_to_be_repeated() {
+    let mut cluster = Cluster::builder().zone(&Zone::new(20)).sites(4).no_restart().start();
+    let shell = Shell::of(&cluster);
+    cluster.wait_until_witnesses_vouch(cluster.sites());
+    cluster.kill_all();
+    let withdraw = "rescue withdraw --dir $DIR --for-good --lost 3,4 --out";
+    assert_ne!(shell.at(1).run(&format!("{withdraw} /proc/testimony")).0, Some(0));
+    assert!(cluster.site_dir(1).join("rescue/testimony").exists(), "it has failed too early");
+    let _survivors = [1, 2].map(|site| {
+        shell.at(site).succeed(&format!("{withdraw} testimony-$N"));
+        shell.at(site).spawn("site run --dir $DIR --refresh off")
+    });
+    wait_until("they serve", || rescue::serves(cluster.dns_address(1)));
+}
+
 /// Bug 1440.
 #[test]
 fn a_survivor_that_turns_up_can_withdraw_beside_those_that_have() {
