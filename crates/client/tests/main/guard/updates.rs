@@ -417,9 +417,9 @@ async fn a_guard_that_asks_for_signatures_again_is_not_taken_for_a_stock_client_
         stage.play(site, move |_, message| {
             (message[2] == 0x28).then_some(())?;
             if !std::mem::replace(&mut *has_signed.lock().unwrap(), true) {
-                let roster = [site as u8 + 1; 7];
+                let roster = [site + 1; 7];
                 return Some(
-                    Voice::new(site, &roster, site as u64).reply(message, SAVED).split_off(2),
+                    Voice::new(site, &roster, site.into()).reply(message, SAVED).split_off(2),
                 );
             }
             let reply = || Voice::new(site, &[9; 7], 9).reply(message, SAVED).split_off(2);
