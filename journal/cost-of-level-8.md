@@ -21,3 +21,19 @@ The same runs, and `"map-300 --seconds 10"`, after the fix of [bug 990](bug-990-
 | 10,000 a second on the map | 682/1027/1341, 646/899/1088, 655/882/1037 | 682/986/1115, 680/908/977, 692/949/1105 |
 
 Near sites now need about 8 ms more than in 0.1.0, and those on the map 10 to 35 ms. The CPU time is the same within 8%. The seven witnesses shared the sites' one disk.
+
+## Shortly before 0.2.0
+
+The same three cases. The fixes after 568d3483 were not measured. No run had an unsaved or missing update, a wrong answer or a lost query.
+
+| Case | b0f4b3d2 | 568d3483 |
+|---|---|---|
+| 300 a second | 16.0/26.5/36, 16.8/27.3/60, 15.3/23.9/34 | 21.2/30.4/38, 22.4/32.5/41, 20.2/29.6/38 |
+| 300 a second on the map | 577/686/731, 578/688/746, 576/683/743 | 586/697/753, 583/708/746, 586/698/755 |
+| 10,000 a second on the map | 666/1096/1397, 668/899/1029, 654/889/1046 | 798/1121/1268, 744/1047/1177, 690/931/993 |
+| The replicas' CPU time in the three cases, s | 49/20/245, 54/24/244, 45/18/222 | 47/19/254, 51/17/241, 45/18/238 |
+| The machine's wait for its host's cores, s | 28, 6, 4 | 60, 53, 8 |
+
+By the middle run of three, the median rose by 5 ms between near sites, and by 9 ms on the map. At 10,000 a second it rose by 77 ms, and the p99 from 899 to 1,047 ms.
+**The aim of a p99 under 1 s was missed in two runs of three,** and by 0.1.0 in one. Those are the three runs with the longest waits for the host, so these runs cannot tell its share from that of the fixes.
+In the last pair, when the host was quiet for both, the median rose by 37 ms and the p99 by 42 ms. The CPU times overlap in every case.
