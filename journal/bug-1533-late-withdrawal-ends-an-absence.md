@@ -8,6 +8,6 @@ A model that tested the fix of bug 1442 found it.
 
 **Fix.** A withdrawal only carries the replica's presence over. After a long absence the command says that the site will refuse, and what ends that.
 
-**Cost.** A survivor that was down for a minute before it withdrew, or ran 0.1.0, needs `site confirm-disk`. If it is one of three, all refuse until then.
+**Cost.** A survivor that was down for a minute before it withdrew, ran 0.1.0, or has lost its data folder needs `site confirm-disk`. If it is one of three, all refuse until then.
 
 **Test.** `nor_does_one_that_withdraws_after_a_long_absence`.

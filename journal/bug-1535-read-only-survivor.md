@@ -7,4 +7,5 @@ A model that tested the fix of bug 1442 found it. That fix caused it.
 **Cause.** The file `rescue/present` is read through a descriptor for writing. And a minute after the fault it would show an absence anyway.
 
 **No fix was built.** Such a site cannot store news of a successor either, so it cannot tell that it has none. But its administrator's word should reach it without a file. The fix of 1442 stays, since that bug gave wrong answers.
-No test shows it.
+
+**Test.** `known_bug_1535_a_survivor_on_a_read_only_disk_is_present_after_a_quick_restart`.

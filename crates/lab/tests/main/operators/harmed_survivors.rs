@@ -23,8 +23,23 @@ fn at_both(shell: &Shell, command: &str) -> [String; 2] {
 
 #[track_caller]
 fn assert_renewal_has(cluster: &Cluster, shell: &Shell, name: &str) {
+    assert_renewal_has_after(cluster, shell, name, |_| {});
+}
+
+/// A site's record of its presence goes with its data, so it cannot tell that it has missed no founding.
+#[track_caller]
+fn assert_renewal_has_on_a_word(cluster: &Cluster, shell: &Shell, name: &str) {
+    assert_renewal_has_after(cluster, shell, name, |site| {
+        cluster.first_reply(site, "quill.", Rtype::DNSKEY);
+        shell.at(site).succeed("site confirm-disk $N --dir $DIR");
+    });
+}
+
+#[track_caller]
+fn assert_renewal_has_after(cluster: &Cluster, shell: &Shell, name: &str, step: impl Fn(Site)) {
     renew(shell, [1, 2], "renewal.json");
     let _servers = [1, 2].map(|site| shell.at(site).spawn("site run --dir $DIR"));
+    [1, 2].into_iter().for_each(step);
     wait_until("it serves", || rescue::serves(cluster.dns_address(1)));
     assert_eq!(cluster.query(1, name, Rtype::DS).records(Rtype::DS).count(), 1, "{name} is lost");
 }
@@ -62,7 +77,7 @@ fn sites_with_witnesses_are_rescued_after_all_data_folders_were_deleted() {
     at_both(&shell, WITHDRAW);
     let printed = at_both(&shell, SETTLE);
     assert!(!printed[0].contains("may lack"), "{printed:?}");
-    assert_renewal_has(&cluster, &shell, "last.quill.");
+    assert_renewal_has_on_a_word(&cluster, &shell, "last.quill.");
 }
 
 /// Bug 1206.
@@ -99,7 +114,7 @@ fn a_second_deletion_after_a_restart_costs_a_rescue_nothing() {
     // The witnesses found the disks old at the restart, and have vouched for none since.
     let printed = at_both(&shell, &format!("{SETTLE} --not-restored 1,2"));
     assert!(!printed[0].contains("may lack"), "{printed:?}");
-    assert_renewal_has(&cluster, &shell, "last.quill.");
+    assert_renewal_has_on_a_word(&cluster, &shell, "last.quill.");
 }
 
 #[test]

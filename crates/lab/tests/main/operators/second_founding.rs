@@ -462,6 +462,24 @@ fn survivors_serve_after_a_withdrawal_that_had_to_be_repeated() {
     wait_until("they serve", || rescue::serves(cluster.dns_address(1)));
 }
 
+#[test]
+#[should_panic(expected = "it takes itself for long absent")]
+fn known_bug_1535_a_survivor_on_a_read_only_disk_is_present_after_a_quick_restart() {
+    let mut cluster = Cluster::builder().zone(&Zone::new(20)).sites(4).no_restart().start();
+    let shell = Shell::of(&cluster);
+    cluster.wait_until_witnesses_vouch(cluster.sites());
+    cluster.kill_all();
+    shell.at(1).succeed("rescue withdraw --dir $DIR --out testimony --for-good --lost 3,4");
+    let script = r#"mount --bind -o ro "$1/rescue" "$1/rescue" && exec "$0" site run --dir "$1""#;
+    let (mut run, log) = (Command::new("unshare"), shell.folder.join("read-only.log"));
+    run.args(["--map-root-user", "--mount", "sh", "-c", script]);
+    run.arg(cluster.septet().get_program()).arg(cluster.site_dir(1));
+    let _running = Running(run.stderr(fs::File::create(&log).unwrap()).spawn().unwrap());
+    cluster.first_reply(1, "quill.", Rtype::DNSKEY);
+    let said = fs::read_to_string(log).unwrap();
+    assert!(!said.contains("and refuses all queries"), "it takes itself for long absent");
+}
+
 /// Bug 1440.
 #[test]
 fn a_survivor_that_turns_up_can_withdraw_beside_those_that_have() {
