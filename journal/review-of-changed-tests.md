@@ -621,3 +621,16 @@ A model that wrote none of these changes read them and their successors, as of `
 | `a_guard_that_has_passed_on_no_soa_shows_that_of_the_sites_also_after_a_restart`, in `541dd59b` | `a_guard_whose_folder_is_lost_shows_the_sites_soa_only_once_its_floor_is_given_up` | Stricter on answers, and **reversed** for a new guard. The old test demanded the SOA by which the serial fell in [bug 766](bug-766-guard-goes-back.md). Its assertion is kept word for word, once `.floor` is removed. The refusal before that is the recorded cost (D55) |
 | `a_survivor_that_withholds_its_version_darkens_no_other`, in `c87b93bc` | `a_survivor_that_withholds_its_version_makes_no_other_deny_its_updates` | Stricter on answers, and **reversed** on refusals. The old test required two survivors to serve while they lacked saved updates, which was bug 179. The new one requires that they refuse, that neither denies an update, and that the third serves. No limit is longer. So a survivor that withholds its version now does darken those that are behind, until they settle. That is the [recorded cost](bug-647-old-sites-serve-until-told.md) (D62) |
 | `grants_that_cover_only_the_queries_before_their_ask_would_outlast_a_freeze`, in `b2b8c6e0` | `a_machine_that_was_frozen_with_its_clock_has_no_grant_for_a_later_query` | Stricter. The scene is the same, but the old test cut the grants itself, and the new one asks the product's `Leases::confirmed_until`. As a control, it requires a stale answer under the plain lease |
+
+## The last changes before 0.2.0
+
+Models that wrote none of these changes read them.
+
+| Test | Verdict |
+|---|---|
+| The scenes of `septet-check` in which sites change places | Looser on unconfirmed disks, as D58 requires, and stricter for three sites |
+| `no_accomplice_and_no_crashed_sites_keep_a_thief_in_place` | It drops the one case that contradicts bug 1331, and is otherwise stricter |
+| The replay of seed 8200000538, and `yesterdays_export_…` | Stricter: the first excuses no wait, and the second no longer waits for its limit |
+| The expected failure of bug 784 | Stricter, but it no longer covers `never_paused` |
+| `a_survivor_sends_no_expired_signature` | As strict, with a `site confirm-disk` for the site whose clock has leapt |
+| Two rescues after deleted data folders, in `harmed_survivors.rs` | As strict on the data, and **reversed** on serving unaided. They failed after the fix of [bug 1533](bug-1533-late-withdrawal-ends-an-absence.md), and now require a refusal until `site confirm-disk` |

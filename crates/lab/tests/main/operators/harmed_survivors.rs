@@ -31,6 +31,7 @@ fn assert_renewal_has(cluster: &Cluster, shell: &Shell, name: &str) {
 fn assert_renewal_has_on_a_word(cluster: &Cluster, shell: &Shell, name: &str) {
     assert_renewal_has_after(cluster, shell, name, |site| {
         cluster.first_reply(site, "quill.", Rtype::DNSKEY);
+        assert!(!rescue::serves(cluster.dns_address(site)), "it serves without a word");
         shell.at(site).succeed("site confirm-disk $N --dir $DIR");
     });
 }
