@@ -4,13 +4,13 @@ These are the bugs and limits that were open in 0.1.0, and all that were found s
 
 | Verdict | Bugs | Meaning |
 |---|--:|---|
-| [Fixed](#fixed) | 213 | Nothing is known to be left in a cluster that is wholly upgraded, beyond what its row or file notes |
+| [Fixed](#fixed) | 221 | Nothing is known to be left in a cluster that is wholly upgraded, beyond what its row or file notes |
 | [Fixed in part](#fixed-in-part) | 43 | A case is left. Its row says whether a fix for that failed, does not exist, or was not reached |
 | [Tried and failed](#tried-and-failed) | 5 | Open. A fix was built or modelled, and not kept |
 | [Shown to have no fix](#shown-to-have-no-fix) | 16 | Its file has the argument, and it is among [the limits](../docs/limits.md) |
-| [Not reached](#not-reached) | 40 | Open, and no fix was built since 0.1.0. That includes those whose options were only weighed |
-| [Gone with the fix that caused them](#gone-with-the-fix-that-caused-them) | 9 | No release has them, and no new code cured them |
-| All | 326 | |
+| [Not reached](#not-reached) | 38 | Open, and no fix was built since 0.1.0. That includes those whose options were only weighed |
+| [Gone with the fix that caused them](#gone-with-the-fix-that-caused-them) | 11 | No release has them, and no new code cured them |
+| All | 334 | |
 
 *Level 8* means that the fix needs `raise-level 8`, and *new wardens* that a pin is not enough. A fix in a command, a guard or a mirror needs that program's upgrade.
 Many of the bugs from 880 on came with earlier fixes, and are in no release. A bug without a file of its own links to the one that it shares.
@@ -234,6 +234,14 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 | [1442](bug-1442-survivor-that-has-not-dealt.md) | A survivor that had not dealt ignored a long absence | |
 | [1444](bug-1444-survivor-that-missed-a-rollover.md) | A survivor that had missed a rollover gave bogus answers | |
 | [1460](bug-1460-void-order-in-the-simulator.md) | The simulator's operators did not repeat a void order | A fault of the simulator |
+| [1510](bug-1442-survivor-that-has-not-dealt.md) | The advice that came with the fix of 1442 could have a restored disk confirmed | In the texts |
+| [1513](bug-1513-idle-deletions-hold-up-sync.md) | Deletions of free names held up a run of `sync` | |
+| [1514](bug-1331-two-restarts-beside-a-dead-site.md) | The lists said less of 1331 and 769 than their files | In the texts |
+| [1532](bug-1532-failed-withdrawal-darkens.md) | A withdrawal that had to be repeated darkened the survivors | |
+| [1533](bug-1533-late-withdrawal-ends-an-absence.md) | A late survivor denied saved names once it had withdrawn | |
+| [1534](bug-1534-slow-witness-undoes-a-confirmation.md) | A slow witness undid `site confirm-disk` | |
+| [1540](bug-1540-history-of-a-suffix.md) | `history` told a suffix's changes as those of a name below it | |
+| [1541](bug-1541-guard-doubts-its-own-repeat.md) | A guard failed saved updates at handovers | |
 
 ## Fixed in part
 
@@ -267,20 +275,20 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 | [699](bug-699-early-update-bars-others.md) | An update that was not valid yet barred its whole connection | No fix for an update that requires a serial which is yet to come |
 | [755](bug-755-rescue-loses-updates-in-silence.md) | A rescue lost saved updates in silence | No fix if the operators wrongly call a survivor honest |
 | [767](bug-767-young-snapshot.md) | A rollback to a young snapshot went unnoticed | Fixed at level 8, for a client that looks in time. A fix for restored clocks failed (1315). Late clients were not reached |
-| [769](bug-769-erase-fork-went-by-the-date.md) | `--erase-fork` went by the date | Fixed with new wardens. Keeping every such folder failed. Updates that were never sealed, and a rollback within 30 s, were not reached |
+| [769](bug-769-erase-fork-went-by-the-date.md) | `--erase-fork` went by the date | Fixed with new wardens. For the last second, two forms of a fix were built and failed |
 | [773](bug-603-old-versions-fill-the-disk.md) | A peer pinned old versions, and one registrar can take all loans of memory | The loans were not reached |
 | [776](bug-776-older-soa-with-two-sites-down.md) | Marked denials had an older SOA where none is allowed | The scene that could be repeated is fixed. The two runs were never traced |
 | [777](bug-777-unbound-orders.md) | An order from before the raise to level 8 undid a newer change | Fixed at level 8. Orders that the sites have not checked were not reached |
 | [778](bug-778-unsigned-replies.md) | Previews, histories and the status could be forged on the path | Fixed at level 8. The reports of sites without a key were not reached |
 | [779](bug-779-thief-in-a-slow-candidate.md) | A thief in a clean candidate can stay for eight periods | Fixed with new wardens while a quorum seals. The rest was not reached |
 | [780](bug-780-parent-has-a-lost-key.md) | The parent was left with the DS of a key that is gone | Fixed for `retire-key`. No fix if the key is lost with its cluster |
-| [784](bug-784-pledges-of-a-restored-memory.md) | A machine that was restored with its memory pledged | Fixed with new wardens. Not reached if the witness has not answered since the replica's start |
+| [784](bug-784-pledges-of-a-restored-memory.md) | A machine that was restored with its memory pledged | Fixed with new wardens. Not reached if the witness has not answered since the replica's start, or after `site confirm-disk` |
 | [800](bug-800-failing-execution.md) | A block whose execution panicked ended every replica | Not reached beside a raise of the level, or a change of sites or people |
 | [860](bug-860-repeated-nsupdate-is-dropped.md) | `nsupdate` got NOERROR for an update that was not applied | Not reached for a site that is behind or was restarted |
 | [1121](bug-1121-lone-site-after-a-founding.md) | One old site that heard nobody denied saved names after a founding | No fix among sites of 0.1.0, nor for the refusals beside a slow survivor |
 | [1331](bug-1331-two-restarts-beside-a-dead-site.md) | Two overdue restarts can meet beside one dead site | Narrowed beside a site that refuses connections, where short refusals remain. Not reached beside a silent one |
 | [1422](bug-1422-hidden-address-becomes-glue.md) | An address that a delegation hid became its glue | Fixed for `sync`. The import only warns, and a fix for it was not reached |
-| [1426](bug-1426-sync-undoes-updates-during-its-run.md) | `sync` undid updates that were saved during its run | Fixed at level 8. Not reached for a change in several parts, or an order for a host |
+| [1426](bug-1426-sync-undoes-updates-during-its-run.md) | `sync` undid updates that were saved during its run | Fixed at level 8. Not reached in three narrow cases |
 | [1443](bug-1443-survivor-of-an-earlier-key-period.md) | Guards refused beside a survivor that had missed a key period | Not reached for a new guard, if the survivor has missed updates too (1512) |
 
 ## Tried and failed
@@ -352,12 +360,10 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 | [781](bug-781-restart-of-a-needed-replica.md) | Three survivors refuse while one is restarted | |
 | [783](bug-783-two-more-undiagnosed-failures.md) | Mirrors refused two queries, and a replica kept its memory | |
 | [1402](bug-1402-refusals-without-the-site-key.md) | A site whose token fails refuses queries at each overdue restart | |
-| [1445](bug-1207-late-rejoin-after-deleted-folders.md) | Overdue restarts keep three sites without files from rejoining | Seen only with a period of 60 s |
-| [1510](bug-1442-survivor-that-has-not-dealt.md) | The advice that came with the fix of 1442 can have a restored disk confirmed | Found by reading |
-| [1511](bug-784-pledges-of-a-restored-memory.md) | Since the fix of 784, a failed witness can darken three survivors, against D59 | Found by reading |
+| [1445](bug-1445-restarts-delay-a-rejoin.md) | Overdue restarts delay a rejoin | Seen only with a period of 60 s |
+| [1511](bug-784-pledges-of-a-restored-memory.md) | Since the fix of 784, a failed witness can darken three survivors | Kept as that fix's cost. Promise D59 is narrowed |
 | [1512](bug-1443-survivor-of-an-earlier-key-period.md) | New guards refuse beside a survivor that has missed a key period and updates | Found by reading |
-| [1513](bug-1426-sync-undoes-updates-during-its-run.md) | Since the fix of 1426, idle deletions can hold up `sync` | Found by reading |
-| [1514](bug-1331-two-restarts-beside-a-dead-site.md) | The lists say less of 1331 and 769 than their files | Found by reading |
+| [1535](bug-1535-read-only-survivor.md) | A withdrawn survivor on a read-only disk refuses after a restart | It came with the fix of 1442 |
 
 ## Gone with the fix that caused them
 
@@ -372,6 +378,8 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 | [1280](bug-1280-dark-with-clocks-ahead.md) | Clocks that came back far ahead darkened the zone | That of the rest of 60 |
 | [1315](bug-1315-dark-after-an-undone-restore.md) | Guards stayed dark after a restore had been undone | That of the rest of 767 |
 | [1361](bug-1361-dark-zone-reported-as-served.md) | The status missed refusals by a wrong clock | That of the rest of 60 |
+| [1530](bug-1530-power-cut-passes-for-a-fork.md) | A power cut during a deletion passed for a fork | 769 |
+| [1531](bug-1530-power-cut-passes-for-a-fork.md) | An emptied folder passed for a fork | 769 |
 
 ## Limits without a number
 

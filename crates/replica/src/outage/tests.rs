@@ -210,6 +210,16 @@ fn a_site_whose_witness_stops_counts_again_when_that_answers_or_on_its_administr
     });
 }
 
+#[test]
+#[should_panic(expected = "its pledge does not count")]
+fn known_bug_1511_a_site_whose_witness_stops_still_counts() {
+    Pausable::play(true, async |site| {
+        site.is_answered.set(false);
+        site.ctx.sleep(20 * MOMENT).await;
+        assert_eq!(site.counts().await, Some(true), "its pledge does not count");
+    });
+}
+
 /// Bug 1534.
 #[test]
 fn that_word_outlasts_a_late_answer_of_the_witness_but_not_a_lease() {
