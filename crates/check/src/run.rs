@@ -8,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
-use clap::Args;
+use clap::{Args, ValueEnum};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -41,6 +41,9 @@ pub struct Options {
     /// Also start a guard, and ask it
     #[arg(long)]
     guard: bool,
+    /// How the sites rule out a pause of their machines [default: peers if the seed is odd]
+    #[arg(long)]
+    clock: Option<Clock>,
     /// As for `septet-lab up`
     #[arg(long, value_name = "ID=BEHAVIOUR")]
     hostile: Vec<String>,
@@ -68,6 +71,14 @@ pub struct Options {
     up: Vec<String>,
 }
 
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Clock {
+    /// `never_paused = true`, which is the default on loopback
+    Shared,
+    /// `never_paused = false`, which is the default of real sites
+    Peers,
+}
+
 /// Leaves `history.jsonl` and `faults.jsonl` in the folder, to be judged again.
 pub fn run(options: &Options) -> Result<Report> {
     if options.disasters.is_some() {
@@ -87,12 +98,17 @@ pub fn run(options: &Options) -> Result<Report> {
     let sites = options.hostile.iter().map(|it| it.split('=').next().unwrap_or_default().parse());
     let hostile = sites.collect::<Result<Vec<u8>, _>>().context("--hostile takes ID=BEHAVIOUR")?;
 
+    let may_be_paused = options.clock.map_or(options.load.seed % 2 == 1, |it| it == Clock::Peers);
+    eprintln!("the sites have never_paused = {}", !may_be_paused);
+
     let mut up = Command::new(founding.join("septet-lab"));
     let (staged_registrars, staged_names) =
         scene.map(scenes::Scene::own_registrars_and_names).unwrap_or_default();
     let registrars = (staged_registrars + REGISTRARS + options.load.bulk_registrars()).to_string();
     up.args(["up", "--no-restart", "--registrars", &registrars, "--workers", "1", "--port"]);
     up.arg(port.to_string()).arg("--dir").arg(&cluster_dir).args(&options.up);
+    // A scene sets that at each site that it starts, also in the clusters that it founds.
+    up.args((may_be_paused && scene.is_none()).then_some("--clock=peers"));
     up.args((options.disasters.is_none() && scene.is_none()).then_some("--partitions"));
     up.args(options.settings.serial_period_ms.map(|it| format!("--serial-period={it}ms")));
     let lifetime = options.scene.signature_lifetime();
@@ -116,6 +132,7 @@ pub fn run(options: &Options) -> Result<Report> {
             &options.refresh,
             options.load.seed,
             options.roll_key,
+            may_be_paused,
         )?);
     }
 

@@ -1,6 +1,7 @@
 //! `septet-lab up`: the same cluster as `septet up`, whose replicas have the lab's [`Conduct`].
 
 use crate::{
+    clock::Clock,
     cue,
     delay::{self, Cuts},
     hostile::{self, Attack, Hostile, Plan, Role},
@@ -34,6 +35,9 @@ pub struct Options {
     /// that is given too. In place of this, the delays of --delays are played
     #[arg(long, value_name = "ONE_WAY", default_value_t = 0, conflicts_with = "delays")]
     delay_ms: u32,
+    /// How the sites rule out a pause of their machines. Kept in site.toml [default: as last time, or shared]
+    #[arg(long)]
+    clock: Option<Clock>,
     /// Put a site in an attacker's hands, also across its recoveries. May be repeated
     #[arg(long, value_name = "ID=BEHAVIOUR[,BEHAVIOUR]", long_help = behaviours())]
     hostile: Vec<Role>,
@@ -71,7 +75,8 @@ fn behaviours() -> String {
 
 /// Runs a cluster until SIGINT or SIGTERM.
 pub fn run(options: Options) -> Result<()> {
-    let Options { mut up, delay_ms, hostile, attack_from, partitions, no_fences } = options;
+    let Options { mut up, delay_ms, clock, hostile, attack_from, partitions, no_fences } = options;
+    up.never_paused = clock.map(Clock::never_paused);
     let delay = Duration::from_millis(delay_ms.into());
     let played = up.timing.delays.unwrap_or(Delays::uniform(delay));
     if delay > Delays::default().longest() && !up.dir.join("genesis.json").exists() {

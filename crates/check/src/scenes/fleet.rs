@@ -31,12 +31,14 @@ pub struct Fleet {
     /// What the next warden or command is started from.
     pub septet: PathBuf,
     refresh: String,
+    /// Every site then has `never_paused = false`.
+    may_be_paused: bool,
     wardens: BTreeMap<u8, Child>,
 }
 
 impl Fleet {
     /// Takes over a cluster that has been founded and stopped.
-    pub fn new(dir: &Path, septet: &Path, refresh: &str) -> Result<Self> {
+    pub fn new(dir: &Path, septet: &Path, refresh: &str, may_be_paused: bool) -> Result<Self> {
         let dir = dir.canonicalize()?;
         let founded = dir.with_extension("founded");
         fs::rename(&dir, &founded)?;
@@ -48,7 +50,7 @@ impl Fleet {
         fs::copy(dir.join("genesis.json"), dir.join("genesis-0.json"))?;
         let outside = dir.parent().context("the cluster's folder has no parent")?.into();
         let (septet, refresh) = (septet.canonicalize()?, refresh.into());
-        Ok(Self { dir, outside, septet, refresh, wardens: BTreeMap::new() })
+        Ok(Self { dir, outside, septet, refresh, may_be_paused, wardens: BTreeMap::new() })
     }
 
     fn folder(&self, site: u8) -> PathBuf {
@@ -133,7 +135,10 @@ impl Fleet {
 
     pub fn switch_on(&mut self, sites: &[u8]) -> Result<()> {
         let line = format!("exec \"$SEPTET\" site run --dir \"$DIR\" --refresh {}", self.refresh);
-        sites.iter().try_for_each(|&site| self.start(site, self.command(site, &line)))
+        sites.iter().try_for_each(|&site| {
+            self.set(site, "never_paused", self.may_be_paused.then_some("false"))?;
+            self.start(site, self.command(site, &line))
+        })
     }
 
     /// A mirror is a machine of its own, so it stays on whatever happens to its site.

@@ -226,6 +226,7 @@ impl Stage {
         refresh: &str,
         seed: u64,
         algorithm: Option<u8>,
+        may_be_paused: bool,
     ) -> Result<Self> {
         let (scene, mut rng) =
             (options.scene.context("no scene")?, ChaCha8Rng::seed_from_u64(seed));
@@ -236,7 +237,7 @@ impl Stage {
         let absence = options.absence.or(Absence::value_variants().choose(&mut rng).copied());
         let first_septet = options.old_binaries.as_deref().unwrap_or(binaries).join("septet");
         let mut stage = Self {
-            fleet: Fleet::new(dir, &first_septet, refresh)?,
+            fleet: Fleet::new(dir, &first_septet, refresh, may_be_paused)?,
             scene,
             absence: absence.context("no absence")?,
             after,

@@ -25,7 +25,7 @@ pub struct Options {
     /// in this folder. Its zone must be that of `septet-lab zone`. Its CPU, memory and disk are
     /// reported as 0, and --hostile only says which sites are not judged
     #[arg(long, value_name = "DIR")]
-    #[arg(conflicts_with_all = ["delays", "delay_ms", "dead", "kill_at", "guard", "mirrors", "seed"])]
+    #[arg(conflicts_with_all = ["delays", "delay_ms", "dead", "kill_at", "guard", "mirrors", "seed", "clock"])]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cluster: Option<PathBuf>,
     /// How many updates the earlier runs on that cluster have offered in all

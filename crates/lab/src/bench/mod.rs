@@ -117,6 +117,7 @@ fn start_cluster(options: &Options, restart: bool, runtime: &Runtime) -> Result<
             Some(file) => format!("--delays={}", std::path::absolute(file)?.display()),
             None => format!("--delay-ms={}", options.delay_ms),
         }])
+        .args(options.clock.map(|clock| format!("--clock={}", clock.name())))
         .args(options.refresh.iter().flat_map(|period| ["--refresh", period]))
         .args(options.serial_period.iter().flat_map(|period| ["--serial-period", period]))
         .args(options.algorithm.iter().flat_map(|number| ["--algorithm", number]))
@@ -152,7 +153,8 @@ fn load(
 ) -> Result<Usage> {
     let checker = Checker::new(&run.model, &cluster.first_dnskey()?)?;
     let delays = options.delays.as_ref().map(|_| cluster.genesis().settings.delays);
-    let one_way = |site| delays.map_or(Duration::ZERO, |it| it.one_way(CLIENTS_SITE, site));
+    let home = options.home.unwrap_or(CLIENTS_SITE);
+    let one_way = |site| delays.map_or(Duration::ZERO, |it| it.one_way(home, site));
     let (file, processes) = (cluster.file_from_afar(one_way)?, options.registrar_processes);
     let enough = options.updates.div_ceil(schedule::UPDATES_PER_PROCESS_S).max(1);
     let updates = registrars::orders(run, cluster, &file, processes.unwrap_or(enough));

@@ -2,11 +2,13 @@
 
 use super::{elsewhere, resolvers::Demand, rivals};
 use crate::{
+    clock::Clock,
     hostile::{Attack, Plan, Role},
     zone::Zone,
 };
 use anyhow::{Result, ensure};
 use clap::value_parser;
+use septet_ledger::Site;
 use serde::Serialize;
 
 /// What to measure.
@@ -42,11 +44,18 @@ pub struct Options {
     /// Delay between any two sites, one way. Clients have none
     #[arg(long, value_name = "ONE_WAY", default_value_t = 0)]
     pub delay_ms: u32,
-    /// In place of --delay-ms: the round trip between each two sites, as in deploy/world.csv.
-    /// The registrars are then beside site 2
+    /// In place of --delay-ms: the round trip between each two sites, as in deploy/world.csv
     #[arg(long, value_name = "FILE", conflicts_with = "delay_ms")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub delays: Option<String>,
+    /// With --delays: the registrars are beside this site [default: 2]
+    #[arg(long, value_name = "SITE", requires = "delays")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub home: Option<Site>,
+    /// How the sites rule out a pause of their machines [default: shared]
+    #[arg(long)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub clock: Option<Clock>,
     /// As for `septet up`
     #[arg(long, value_name = "PERIOD|off")]
     pub refresh: Option<String>,
@@ -125,6 +134,11 @@ impl Options {
         ensure!(
             self.kill_at.iter().all(|&at| at < self.seconds),
             "--kill-at must be below --seconds"
+        );
+        ensure!(
+            self.home.is_none_or(|site| (1..=self.sites).contains(&site)),
+            "--home must be one of the sites 1 to {}",
+            self.sites
         );
         let names = u64::from(self.size) + u64::from(self.updates) * u64::from(self.seconds);
         let names = names + u64::from(self.elsewhere.after.unwrap_or(0));

@@ -58,7 +58,7 @@ pub struct Options {
     /// With --seed: in place of the seed's faults, this site of seven is hostile. May be repeated
     #[arg(long, value_name = "ID=BEHAVIOUR[,BEHAVIOUR]", conflicts_with_all = ["seeds", "aim", "case", "plant"])]
     hostile: Vec<Role>,
-    /// With --seed: leave out the hostile neighbour and the signed acknowledgments that it may draw
+    /// With --seed: leave out the hostile neighbour, the signed acknowledgments and the `never_paused = false` that it may draw
     #[arg(long, conflicts_with_all = ["seeds", "aim", "case", "hostile", "timed"])]
     plain: bool,
     /// Give every site a mirror, and one a hostile mirror too. The seed's faults also strike those

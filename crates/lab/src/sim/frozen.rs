@@ -1,7 +1,7 @@
 //! A hypervisor stops a machine together with its clocks, while the others go on saving updates.
 
 use super::{Outcome, Plot, Violation, clients, faults::Blow, world::World};
-use crate::{hostile::Plan, zone::dice};
+use crate::{clock::Clock, hostile::Plan, zone::dice};
 use septet_ledger::Site;
 use std::time::Duration;
 
@@ -28,7 +28,8 @@ pub fn under_siege(seed: u64, plan: Plan) -> Outcome {
 }
 
 fn play(seed: u64, plot: Plot, is_foreseen: bool) -> Outcome {
-    super::play(seed, if is_foreseen { Plot::Pausable(plot.into()) } else { plot }, None, None)
+    let clock = if is_foreseen { Clock::Peers } else { Clock::Shared };
+    super::play(seed, Plot::Clocked(plot.into(), clock), None, None)
 }
 
 async fn tell(world: &World, outage: Duration) -> Result<(), Violation> {

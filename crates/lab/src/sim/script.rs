@@ -4,7 +4,12 @@
 //! the others getting in its way.
 
 use super::{disk_faults::DiskFault, faults::Fault, planted::Bug};
-use crate::zone::{Dice, dice};
+use crate::{
+    clock::Clock,
+    zone::{Dice, dice},
+};
+use anyhow::{Result, anyhow};
+use clap::ValueEnum;
 use rand::{RngExt, seq::IndexedRandom};
 use septet_follower::store::StoreLimits;
 use septet_ledger::{Delays, Site};
@@ -22,6 +27,20 @@ pub const SMALL_STORE: StoreLimits = StoreLimits {
 };
 /// With these even the small zone lies in several segments.
 pub const SEGMENTED_STORE: StoreLimits = StoreLimits { min_segmented_bytes: 0, ..SMALL_STORE };
+
+/// Names the [`Clock`] of every run whose scene does not set one, in place of the seed's.
+const CLOCK: &str = "SEPTET_SIM_CLOCK";
+
+/// Half of all seeds have what real sites have by default. No other draw depends on this one.
+pub fn draw_clock(seed: u64) -> Clock {
+    if dice(seed, b'P', 0).random() { Clock::Peers } else { Clock::Shared }
+}
+
+/// The clock that the environment names, if it does.
+pub fn chosen_clock() -> Result<Option<Clock>> {
+    let parse = |name: String| Clock::from_str(&name, false).map_err(|it| anyhow!("{CLOCK}: {it}"));
+    std::env::var(CLOCK).ok().map(parse).transpose()
+}
 
 #[derive(Debug)]
 pub struct Script {

@@ -86,6 +86,9 @@ pub struct Options {
     /// A site that is cut off serves what it has, marked, though it may be stale. Kept in site.toml
     #[arg(long)]
     serve_stale: bool,
+    /// What the lab writes into each site.toml. `None` leaves that setting as it is.
+    #[arg(skip)]
+    pub never_paused: Option<bool>,
     #[command(flatten)]
     confirm_date: ConfirmDate,
     /// The cluster's settings
@@ -198,6 +201,7 @@ fn configure(
             http_listen: (HOST, ports.http).into(),
             workers: options.workers.or(Some(share)),
             serve_stale: options.serve_stale || before.serve_stale,
+            never_paused: options.never_paused.or(before.never_paused),
             ..before
         };
         mirrors::admit(mirrors, genesis, ports, config.workers, &mut config)?;

@@ -57,6 +57,9 @@ pub struct Options {
     delay_ms: u32,
     /// As for `bench`
     #[arg(long)]
+    clock: Option<crate::clock::Clock>,
+    /// As for `bench`
+    #[arg(long)]
     favour_queries: bool,
     /// Query threads for each replica [default: 2 at full scale]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
@@ -144,6 +147,8 @@ impl Options {
             workers: self.workers.unwrap_or(part(2)),
             delay_ms: self.delay_ms,
             delays: None,
+            home: None,
+            clock: self.clock,
             serial_period: None,
             algorithm: None,
             refresh: Some(format!("{}s", self.seconds / 2)),
