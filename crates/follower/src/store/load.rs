@@ -78,6 +78,14 @@ pub struct Loaded {
     pub files: Vec<StoredFile>,
     /// The zone's segments that an image lists, and that are damaged or missing.
     pub lost_segments: Vec<u64>,
+    /// The height of each state that did not verify, and why.
+    unsound: Vec<(u64, Unsound)>,
+}
+
+fn warn_of(unsound: &[(u64, Unsound)], folder: &str) {
+    for (height, why) in unsound {
+        tracing::warn!(height, folder, "a stored state is not to be believed: {why}");
+    }
 }
 
 /// Reads folders.
@@ -123,18 +131,31 @@ impl Loader<'_> {
     /// Reads the replica's own folder.
     pub async fn own(self, storage: &impl Storage) -> anyhow::Result<Loaded> {
         let images = Reader::own_files(storage, image::PARTITION).await?;
-        self.read(images, Reader::own_files(storage, STEPS).await?).await
+        let loaded = self.read(images, Reader::own_files(storage, STEPS).await?).await?;
+        warn_of(&loaded.unsound, "its own");
+        Ok(loaded)
     }
 
     /// Reads another incarnation's folder. Its steps are not passed on to peers: only their result
     /// is verified, and a peer would blame this site for a false one.
+    ///
+    /// An owner that finishes an image shrinks the files before it, also while they are read here.
+    /// So what does not verify is reported only if the images have stayed as they were.
     pub async fn foreign<B: Blob>(self, folder: &dyn DataFolder) -> anyhow::Result<Found> {
         let (loader, mut found) = (Self { history: None, ..self }, Found::Remains(<_>::default()));
-        let mut seen = Vec::new();
-        for _ in 0..MAX_READINGS {
+        let (mut seen, mut unsound) = (Vec::new(), Vec::new());
+        for reading in 0..=MAX_READINGS {
             let images = Reader::<B>::foreign_files(folder, image::PARTITION);
             let listing: Vec<_> = images.iter().map(|it| (it.name.clone(), it.size)).collect();
             if std::mem::replace(&mut seen, listing) == seen {
+                warn_of(&unsound, &folder.name());
+                break;
+            }
+            if reading == MAX_READINGS {
+                tracing::warn!(
+                    folder = folder.name(),
+                    "its images have changed during each reading"
+                );
                 break;
             }
             let loaded = loader.read(images, Reader::foreign_files(folder, STEPS)).await?;
@@ -142,6 +163,7 @@ impl Loader<'_> {
             if loaded.is_complete {
                 break;
             }
+            unsound = loaded.unsound;
         }
         Ok(found)
     }
@@ -160,6 +182,7 @@ impl Loader<'_> {
         let mut segments: Vec<_> = segment_files.into_iter().map(segment).collect();
 
         let (mut found, mut base) = (Found::Remains(<_>::default()), None);
+        let mut unsound = Vec::new();
         // With no image at all the steps are read all the same, for the heights in each segment.
         for index in 0..images.len().clamp(1, MAX_IMAGES) {
             let ((tries, soas), seal) = match images.get_mut(index) {
@@ -168,7 +191,7 @@ impl Loader<'_> {
             };
             let mut replay = Replay::new(self, tries, seal, soas);
             replay.run(&mut segments).await?;
-            let (result, is_complete) = replay.finish()?;
+            let (result, is_complete) = replay.finish(&mut unsound)?;
             let is_best = result.rank() >= found.rank();
             found.keep_better(result);
             if is_complete && is_best {
@@ -190,6 +213,7 @@ impl Loader<'_> {
         let segments = segments.iter().filter_map(|it| StoredFile::of(STEPS, &it.file, it.height));
         Ok(Loaded {
             found,
+            unsound,
             lost_segments: images.iter().flat_map(|it| it.lost_segments.clone()).collect(),
             is_complete: base.is_some(),
             base: base.and_then(|index| describe(images.get(index)?)),
@@ -336,14 +360,14 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    /// Gives the best state, and whether that is the one after the last step.
+    /// Gives the best state, and whether that is the one after the last step. If not, `unsound` gets why.
     ///
     /// Rule: a version of an unknown level is not damage. The start fails before any file is removed.
-    fn finish(mut self) -> Result<(Found, bool), UnknownLevel> {
+    fn finish(mut self, unsound: &mut Vec<(u64, Unsound)>) -> Result<(Found, bool), UnknownLevel> {
         let outcome = self.verify();
         self.level?;
-        if let (Err(unsound), false) = (outcome, self.tries[0].is_empty()) {
-            tracing::warn!(height = self.height, "a stored state is not to be believed: {unsound}");
+        if let (Err(why), false) = (outcome, self.tries[0].is_empty()) {
+            unsound.push((self.height, why));
         }
         Ok((self.verified.unwrap_or(Found::Remains(self.tries)), outcome.is_ok()))
     }

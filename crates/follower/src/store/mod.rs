@@ -175,7 +175,8 @@ impl<E: Runtime> Store<E> {
         stored_before: u64,
         problems: &Problems,
     ) -> anyhow::Result<(Self, Found)> {
-        let Loaded { found, is_complete, base, files, lost_segments } = loader.own(&ctx).await?;
+        let Loaded { found, is_complete, base, files, lost_segments, .. } =
+            loader.own(&ctx).await?;
         // A crash tears only what was never flushed, so a tear that has cost something is damage.
         let has_lost = found.height() < stored_before || (!is_complete && stored_before > 0);
         let is_base = |file: &StoredFile| base.as_ref().is_some_and(|it| it.name() == file.name());

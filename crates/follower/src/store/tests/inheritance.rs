@@ -134,6 +134,53 @@ fn a_source_that_is_pruned_meanwhile_is_read_again() {
     assert_eq!(start(&new, &log, vec![source]).height(), log.state().height());
 }
 
+/// Its last step but one is shrunk just after it has been opened. The folder is `after` from then on.
+struct Shrunk {
+    before: FolderOnDisk,
+    after: FolderOnDisk,
+    has_shrunk: Mutex<bool>,
+}
+
+impl DataFolder for Shrunk {
+    fn name(&self) -> String {
+        "shrunk".into()
+    }
+
+    fn open_files(&self, partition: &str) -> Vec<(String, Box<dyn ReadOnlyFile>)> {
+        let mut has_shrunk = self.has_shrunk.lock();
+        let opened = if *has_shrunk { &self.after } else { &self.before }.open_files(partition);
+        if partition == STEPS && !std::mem::replace(&mut has_shrunk, true) {
+            let steps = self.before.0.join(STEPS);
+            fs::write(steps.join(names(&steps).into_iter().nth_back(1).unwrap()), "").unwrap();
+        }
+        opened
+    }
+}
+
+#[test]
+fn a_source_that_does_not_verify_is_reported_unless_its_owner_has_replaced_the_image() {
+    let mut log = log();
+    for name in ["_one.quill.", "_two.quill."] {
+        let (name, rtype, data) = (name.into(), "TXT".into(), vec!["text".into()]);
+        let mandate = log.mandate(Action::SetRecords { name, rtype, ttl: 60, data });
+        log.append(|block| block.mandates.push(mandate));
+    }
+    let start_beside = |has_new_image: bool| {
+        let dir = tempfile::tempdir().unwrap();
+        let [before, after, new, said] = ["1", "2", "3", "log"].map(|name| dir.path().join(name));
+        predecessor(&before, &log, log.versions.len() - 1);
+        start(&after, &log, on_disk(&[&before]));
+        let after = FolderOnDisk(if has_new_image { after } else { before.clone() });
+        let source = Shrunk { before: FolderOnDisk(before), after, has_shrunk: Mutex::new(false) };
+        let logger = tracing_subscriber::fmt().with_writer(fs::File::create(&said).unwrap());
+        let run = || start(&new, &log, vec![Arc::new(source)]).height();
+        let height = tracing::subscriber::with_default(logger.finish(), run);
+        (height == log.state().height(), fs::read_to_string(said).unwrap().contains("believed"))
+    };
+    assert_eq!(start_beside(false), (false, true), "whether it has all, and whether it warns");
+    assert_eq!(start_beside(true), (true, false), "whether it has all, and whether it warns");
+}
+
 #[test]
 fn the_recent_soas_outlast_a_recovery_and_the_journal_that_had_them() {
     let (mut log, dir) = (log(), tempfile::tempdir().unwrap());
