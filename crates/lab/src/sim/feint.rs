@@ -4,7 +4,7 @@
 //! since its own. Meanwhile its links to the four honest sites carry nothing. One hostile site
 //! can do the same to two victims.
 
-use super::{Outcome, Plot, Violation, clients, faults::take_over, world::World};
+use super::{Outcome, Plot, Violation, clients, faults::take_over, tap::Feint, world::World};
 use crate::hostile::Attack;
 use septet_ledger::Site;
 use septet_protocol::{
@@ -58,6 +58,38 @@ pub fn during_a_cut_of_two<const SHOWS_SEALS: bool>(seed: u64) -> Outcome {
 /// No packet is lost, but a round trip between the victim and the honest sites takes `ROUND_TRIP_MS`.
 pub fn beside_slow_links<const ROUND_TRIP_MS: u64>(seed: u64) -> Outcome {
     super::play(seed, Plot::Story(|world| Box::pin(tell_slow(world, ROUND_TRIP_MS))), None, None)
+}
+
+/// The hostile sites pledge for good, and then owe the victim an answer for over 2 s. No honest site
+/// does, though the victim's links to them stall once, and the leases of one do not reach it.
+pub fn by_pledging_and_being_absent(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(tell_both(world))), None, None)
+}
+
+async fn tell_both(world: &World) -> Result<(), Violation> {
+    recruit(world, TWO_LIARS).await?;
+    let tap = |site| world.warden(site).replica().expect("it runs").tap.clone();
+    // The victim then cannot vouch, and keeps asking.
+    tap(2).lose(Some(Arc::new(|_, to: Peer, _: &[u8]| to.site == 1)));
+    // At first it often dials the silent sites anew, which cuts its questions short.
+    let start = world.time.now() + Duration::from_secs(9);
+    let feign_until = async |ms| {
+        while world.time.now() < start + Duration::from_millis(ms) {
+            // The checkers cannot see that messages are lost.
+            world.checkers.borrow_mut().live.disturb(&[1]);
+            feign_until(world, TWO_LIARS, world.time.now() + 5 * LOOK_AGAIN).await;
+        }
+    };
+    feign_until(0).await;
+    TWO_LIARS.1.iter().for_each(|site| tap(*site).set_feint(Feint::ForGood));
+    feign_until(300).await;
+    TWO_LIARS.1.iter().for_each(|site| tap(*site).set_feint(Feint::Dawdles(STALL)));
+    feign_until(1_200).await;
+    for (from, to) in (2..=5).flat_map(|other| [(1, other), (other, 1)]) {
+        world.network.link(from, to, |link| link.cut_until = world.time.now() + STALL);
+    }
+    feign_until(4_000).await;
+    Ok(())
 }
 
 async fn tell_slow(world: &World, round_trip_ms: u64) -> Result<(), Violation> {

@@ -207,7 +207,7 @@ impl Tally {
         let pledging = self.recent(now).filter(|it| matches!(it.1, Word::Pledges(..)));
         let mut round_trips = Vec::from_iter(pledging.map(|it| self.round_trip(it.0)));
         round_trips.sort_unstable();
-        let needed = Quota::of_outage(self.faults, self.roster.len() - self.absent(), 0).sites;
+        let needed = Quota::of_outage(self.faults, self.roster.len() - self.absent(now), 0).sites;
         round_trips.get(needed - 1).map_or(Duration::ZERO, |it| 2 * *it)
     }
 
@@ -247,22 +247,36 @@ impl Tally {
         self.listened = (total + elapsed, last.max(now));
     }
 
-    fn absent(&self) -> usize {
-        let is_absent = |it: &&Owed| self.listened.0 >= it.since() + self.timing.absence;
-        self.unanswered.values().filter(is_absent).count()
+    /// The sites that are absent once it has listened for a further `more`.
+    ///
+    /// Rule: a site whose pledge counts is present. A hostile one would otherwise lower the quota,
+    /// and also help to meet it.
+    fn absent_within(&self, more: Duration, now: Duration) -> impl Iterator<Item = Site> {
+        let pledges = move |site| {
+            self.recent(now).any(|it| it.0 == site && matches!(it.1, Word::Pledges(..)))
+        };
+        let is_due = move |it: &Owed| self.listened.0 + more >= it.since() + self.timing.absence;
+        self.unanswered.iter().filter(move |it| is_due(it.1) && !pledges(*it.0)).map(|it| *it.0)
     }
 
-    /// How many sites have pledged for good. They count as present, but never vote again.
-    fn withdrawn(&self, now: Duration) -> usize {
-        self.recent(now).filter(|it| matches!(it.1, Word::Pledges(Duration::MAX, _))).count()
+    fn absent(&self, now: Duration) -> usize {
+        self.absent_within(Duration::ZERO, now).count()
+    }
+
+    /// The sites that have pledged for good. They count as present, but never vote again.
+    fn withdrawn(&self, now: Duration) -> impl Iterator<Item = Site> {
+        self.recent(now).filter(|it| matches!(it.1, Word::Pledges(Duration::MAX, _))).map(|it| it.0)
+    }
+
+    /// The sites that count as gone for the [SOA of a denial](DenialRule).
+    fn gone(&self, now: Duration) -> Vec<Site> {
+        self.absent_within(Duration::ZERO, now).chain(self.withdrawn(now)).collect()
     }
 
     /// Whether more than f sites are about to be absent, which it began to ask a moment apart.
-    fn awaits_absences(&self) -> bool {
-        let soon = self.listened.0 + 2 * self.timing.longest_lease();
-        let is_due = |it: &&Owed| soon >= it.since() + self.timing.absence;
-        self.absent() <= self.faults
-            && self.unanswered.values().filter(is_due).count() > self.faults
+    fn awaits_absences(&self, now: Duration) -> bool {
+        self.absent(now) <= self.faults
+            && self.absent_within(2 * self.timing.longest_lease(), now).count() > self.faults
     }
 
     /// How long until one more site is absent, unless it answers.
@@ -275,7 +289,7 @@ impl Tally {
     /// How many sites have withdrawn, or have not lately answered as replicas do.
     pub(super) fn silent(&self, now: Duration) -> usize {
         let heard = self.recent(now).filter(|it| !matches!(it.1, Word::Nothing)).count();
-        self.roster.len() - heard + self.withdrawn(now)
+        self.roster.len() - heard + self.withdrawn(now).count()
     }
 
     fn recent(&self, now: Duration) -> impl Iterator<Item = (Site, &Word)> {
@@ -345,7 +359,7 @@ impl Tally {
             return Finding::Superseded(why);
         }
         // Rule: a site that is slow, abstains or says anything else may know of a saved update.
-        let present = self.roster.len() - self.absent();
+        let present = self.roster.len() - self.absent(now);
         let lost = pledges.iter().filter(|it| it.2.has_lost_votes).count();
         let quota = Quota::of_outage(self.faults, present, lost);
         let end_of = |set: &Vec<Pledge>| {
@@ -522,6 +536,8 @@ pub struct Inquiry {
     /// Until then the outage may have only just ended.
     is_ending_until: Duration,
     pub(super) denials: DenialRule,
+    /// What it has last logged of them.
+    gone: Vec<Site>,
 }
 
 impl Inquiry {
@@ -535,12 +551,13 @@ impl Inquiry {
     ) -> Self {
         let tally = Tally::new(Timing::new(&cluster.genesis.settings), roster.identities(), now);
         let denials = DenialRule::new(cluster.clone(), site);
-        Self { tally, denials, cluster, policy, last: None, is_ending_until: Duration::ZERO }
+        let (last, is_ending_until, gone) = Default::default();
+        Self { tally, denials, cluster, policy, last, is_ending_until, gone }
     }
 
     /// Frees the version of an outage that has ended. It costs the memory of all that changes later.
     pub fn forget_outage(&mut self) {
-        self.last = None;
+        (self.last, self.gone) = Default::default();
     }
 
     /// What may be served of `sealed`, by a site that has doubts of its `own` about that version.
@@ -560,7 +577,9 @@ impl Inquiry {
         let (until, pledged) = match self.tally.find(position, now) {
             // An outage that began a moment sooner would give its first denials without an SOA.
             Finding::Outage(..)
-                if !serve_stale && now >= self.is_ending_until && self.tally.awaits_absences() =>
+                if !serve_stale
+                    && now >= self.is_ending_until
+                    && self.tally.awaits_absences(now) =>
             {
                 return Conclusion::default();
             }
@@ -603,8 +622,17 @@ impl Inquiry {
             let outage = Outage { doubts, is_serial_sure, denials, ..Outage::lasting(version) };
             self.last = Some((pledged, own.cloned(), outage));
         }
-        let denials =
-            self.denials.decide(sealed, self.tally.absent() + self.tally.withdrawn(now), now);
+        let gone = self.tally.gone(now);
+        let denials = self.denials.decide(sealed, gone.len(), now);
+        if gone != self.gone {
+            let has_older_soa = matches!(denials, Denials::WithOlderSoa(_));
+            tracing::info!(
+                ?gone,
+                has_older_soa,
+                "the sites that are gone in this outage have changed"
+            );
+            self.gone = gone;
+        }
         let outage = self.last.as_ref().map(|(.., outage)| match outage.denials {
             Denials::WithOlderSoa(_) if !outage.is_serial_sure => {
                 Outage { until, ..outage.clone() }
@@ -625,16 +653,38 @@ mod tests {
     use super::*;
     use septet_ledger::Settings;
 
-    #[test]
-    fn a_site_that_has_pledged_for_good_counts_as_gone_for_the_soa_of_denials() {
-        let doubts = Arc::new(Doubts {
+    fn no_doubts() -> Arc<Doubts> {
+        Arc::new(Doubts {
             position: Position { height: 1, revision: Revision::exact(1), epoch: 0 },
             roster: vec![Identity::default(); 7],
             leaving: None,
             has_lost_votes: false,
             is_disk_confirmed: true,
             changes: Vec::new(),
-        });
+        })
+    }
+
+    /// Bug 776. Sites 2 to 5 are only late, by less than it takes to be absent.
+    #[test]
+    fn a_site_that_has_pledged_for_good_and_owes_an_answer_counts_once() {
+        let (doubts, timing) = (no_doubts(), Timing::new(&Settings::default()));
+        let mut tally = Tally::new(timing, doubts.roster.clone(), Duration::ZERO);
+        for site in [6, 7] {
+            tally.hear(site, Word::Pledges(Duration::MAX, doubts.clone()), Duration::ZERO);
+            tally.note_question(site, Duration::ZERO);
+        }
+        let end = timing.absence + timing.renewal;
+        for now in (0..).map(|step| step * timing.renewal).take_while(|now| *now <= end) {
+            tally.hear(1, Word::Pledges(now + timing.longest_lease(), doubts.clone()), now);
+            (2..=5).filter(|_| now > end / 2).for_each(|site| tally.note_question(site, now));
+        }
+        assert!(matches!(tally.find(doubts.position, end), Finding::Unconfirmed));
+        assert_eq!(tally.gone(end), [6, 7]);
+    }
+
+    #[test]
+    fn a_site_that_has_pledged_for_good_counts_as_gone_for_the_soa_of_denials() {
+        let doubts = no_doubts();
         let (timing, now) = (Timing::new(&Settings::default()), Duration::ZERO);
         let mut tally = Tally::new(timing, doubts.roster.clone(), now);
         for site in 1..=7 {
