@@ -156,38 +156,84 @@ fn sites_that_may_be_paused_answer_only_after_their_peers_have() {
     assert!(is_marked_after_a_round_trip());
 }
 
+/// A stock `nsupdate` at site 1, each run of which adds a name of its own.
+struct Nsupdate<'a> {
+    cluster: &'a Cluster,
+    sent: AtomicUsize,
+}
+
+impl<'a> Nsupdate<'a> {
+    fn once_it_works(cluster: &'a Cluster) -> Self {
+        let this = Self { cluster, sent: AtomicUsize::new(0) };
+        wait_until("site 1 takes updates", || this.send(true).1.code == Some(0));
+        this
+    }
+
+    fn send(&self, over_tcp: bool) -> (String, outside::Finished) {
+        let mut command = Command::new("nsupdate");
+        command.args(over_tcp.then_some("-v")).args(["-t", "180", "-u", "30"]);
+        command.arg("-k").arg(self.cluster.key_file("r1"));
+        let port = self.cluster.dns_address(1).port();
+        let name = format!("once-{}.quill.", self.sent.fetch_add(1, Relaxed));
+        let update = format!("update add {name} 60 NS ns.example.");
+        let script = format!("server 127.0.0.1 {port}\nzone quill.\n{update}\nsend\n");
+        (name, outside::run(&mut command, &script))
+    }
+
+    /// Keeps six runs going during `scene`, and gives those that fail, each with its name.
+    fn failures(
+        &self,
+        over_tcp: [bool; 6],
+        scene: impl FnOnce() + Send,
+    ) -> Vec<(String, outside::Finished)> {
+        let stop = AtomicBool::new(false);
+        thread::scope(|scope| {
+            let registrar = |over_tcp| {
+                let runs =
+                    std::iter::from_fn(|| (!stop.load(Relaxed)).then(|| self.send(over_tcp)));
+                Vec::from_iter(runs.filter(|(_, run)| run.code != Some(0)))
+            };
+            let registrars = over_tcp.map(|it| scope.spawn(move || registrar(it)));
+            let played = scope.spawn(scene).join();
+            stop.store(true, Relaxed);
+            played.unwrap();
+            registrars.into_iter().flat_map(|it| it.join().unwrap()).collect()
+        })
+    }
+}
+
 /// Each takes longer than a replica without a successor would wait, and several are open at any
 /// moment. The slack leaves time for a busy machine.
 #[test]
 fn updates_that_are_sent_to_one_site_have_their_outcomes_at_its_handover() {
     let far = ["--delay-ms", "100", "--site-delay", "100ms", "--slack", "2s"];
     let cluster = small_cluster().sites(4).lab().args(far).start();
-    let (sent, stop) = (AtomicUsize::new(0), AtomicBool::new(false));
-    let send = |over_tcp: bool| {
-        let mut command = Command::new("nsupdate");
-        command.args(over_tcp.then_some("-v")).args(["-t", "180", "-u", "30"]);
-        command.arg("-k").arg(cluster.key_file("r1"));
-        let (port, number) = (cluster.dns_address(1).port(), sent.fetch_add(1, Relaxed));
-        let update = format!("update add once-{number}.quill. 60 NS ns.example.");
-        outside::run(
-            &mut command,
-            &format!("server 127.0.0.1 {port}\nzone quill.\n{update}\nsend\n"),
-        )
-    };
-    wait_until("site 1 takes updates", || send(true).code == Some(0));
-    let failures: Vec<_> = thread::scope(|scope| {
-        let registrar = |over_tcp| {
-            let runs = std::iter::from_fn(|| (!stop.load(Relaxed)).then(|| send(over_tcp)));
-            Vec::from_iter(runs.filter(|run| run.code != Some(0)))
-        };
-        let registrars =
-            [true, false, true, false, true, false].map(|it| scope.spawn(move || registrar(it)));
-        let recovery = scope.spawn(|| cluster.recover(1)).join();
-        stop.store(true, Relaxed);
-        recovery.unwrap();
-        registrars.into_iter().flat_map(|it| it.join().unwrap()).collect()
-    });
+    let failures = Nsupdate::once_it_works(&cluster)
+        .failures([true, false, true, false, true, false], || cluster.recover(1));
     assert!(failures.is_empty(), "{failures:?}");
+}
+
+/// The links are slower than the setting, so an update takes longer than the old replica stays.
+/// The first seconds, without a handover, are the control.
+#[test]
+#[should_panic(expected = "a saved update gets SERVFAIL")]
+fn known_bug_272_a_slow_update_over_tcp_has_its_outcome_at_a_handover() {
+    let slow = ["--delay-ms", "150", "--site-delay", "25ms"];
+    let cluster = small_cluster().sites(4).lab().args(slow).start();
+    let nsupdate = Nsupdate::once_it_works(&cluster);
+    let failures = nsupdate.failures([true; 6], || thread::sleep(Duration::from_secs(3)));
+    assert!(failures.is_empty(), "the control: {failures:?}");
+    // All six may happen to be near their outcomes at one handover.
+    for _ in 0..8 {
+        let failures = nsupdate.failures([true; 6], || cluster.recover(1));
+        if let Some((name, run)) = failures.first() {
+            assert!(run.text.contains("update failed: SERVFAIL"), "{run:?}");
+            let is_shown =
+                || cluster.ask(2, name, Rtype::NS).is_ok_and(|it| it.rcode == Rcode::NOERROR);
+            wait_until("the update has taken effect", is_shown);
+            panic!("a saved update gets SERVFAIL");
+        }
+    }
 }
 
 /// A paused replica does nothing that its warden asks, and tells it nothing.
