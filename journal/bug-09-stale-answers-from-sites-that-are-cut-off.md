@@ -80,16 +80,16 @@ and a restarted replica is silent for the longest grant.
 ## What remains
 
 **Three faults can still feign an outage**, if one of them is a hostile site. The plainest case is a site that is cut off together with two hostile ones
-(`known_bug_09_two_hostile_sites_feign_an_outage_to_one_that_is_cut_off`). No rule prevents that and lets three true survivors serve, since the site hears exactly what one of those would.
+(`limit_09_two_hostile_sites_feign_an_outage_to_one_that_is_cut_off`). No rule prevents that and lets three true survivors serve, since the site hears exactly what one of those would.
 Two stolen identities that it last knew do as well as two hostile sites.
-One hostile site does the same to two that are cut off with it, while it helps the other four to save updates (`known_bug_09_one_hostile_site_feigns_an_outage_to_two_that_are_cut_off`).
+One hostile site does the same to two that are cut off with it, while it helps the other four to save updates (`limit_09_one_hostile_site_feigns_an_outage_to_two_that_are_cut_off`).
 All of 16 seeds gave a stale answer, and in two the first was an old serial. In either case three sites can say the same, so a client that takes marked answers from three is deceived too.
 
-The third fault can also be a crash, while a second honest site is behind too (`known_bug_09_two_liars_and_a_crash_deceive_two_sites_that_are_behind`). Two honest sites then do object, but four survivors beside two liars
+The third fault can also be a crash, while a second honest site is behind too (`limit_09_two_liars_and_a_crash_deceive_two_sites_that_are_behind`). Two honest sites then do object, but four survivors beside two liars
 would hear the same. Heeding a single objection would let one hostile site keep the zone dark through every outage, as long as an objection is only a word.
 A seal cannot be invented, so [a site that has seen one far above its own refuses](bug-93-stale-answers-while-catching-up.md). It cannot wait for the version of every seal, since a liar may withhold a recent one.
 Nor would that end the bug: the two objections can be up to 2 s late, and so be from before the update.
-One liar is enough if two sites have crashed (`known_bug_09_one_liar_and_two_crashes_deceive_two_sites_that_are_behind`). The simulator showed that in 8 of 20 seeds, in one of them 1.7 s after the link to a site that was ahead had come back.
+One liar is enough if two sites have crashed (`limit_09_one_liar_and_two_crashes_deceive_two_sites_that_are_behind`). The simulator showed that in 8 of 20 seeds, in one of them 1.7 s after the link to a site that was ahead had come back.
 
 Two fixes were tried later.
 

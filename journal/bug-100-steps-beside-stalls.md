@@ -56,7 +56,7 @@ The cost is that after every step forward, and not only after a short one, updat
 ## What remains
 
 **Three honest sites are rebooted during the stall,** and the clocks are stepped back. Two honest sites show the stall, and five sites do not. The log sees just the same if there was no stall and those two lie.
-So no fix is possible, unless two hostile sites may stop updates after any reboot of three others. `known_bug_100_two_liars_hide_a_stall_in_a_step_back_if_three_sites_are_rebooted_in_it` shows it.
+So no fix is possible, unless two hostile sites may stop updates after any reboot of three others. `limit_100_two_liars_hide_a_stall_in_a_step_back_if_three_sites_are_rebooted_in_it` shows it.
 The same holds for a step at the very moment of a power cut, which is [bug 27](bug-27-expired-takes-effect.md#what-remains).
 
 **The three may have had right clocks for a while,** if the step came after their reboots and before they had seen a block. So it was tried, on the log's clock and the voters' rule, to let a rebooted site witness its own wall clock.

@@ -58,10 +58,10 @@ cuts, stalls and steps beside two liars. The voters' part is in `after_a_stall_t
 
 **Clocks that fall behind where no uptime can show it.** If five sites' clocks come back from a power cut behind the true date, or are [stepped back at that moment](bug-100-steps-beside-stalls.md), what has expired since the date that they show can take effect.
 No fix is possible: after a cut of three hours with clocks that are an hour behind, the log, every site and every update look just as they do after a cut of two hours with right clocks. One could only make
-every power cut wait for people. `known_bug_27_clocks_that_come_back_behind_from_a_power_cut_give_effect_to_what_has_expired` shows it. When such clocks are set right, that looks like a step forward, and for a week a step back to
+every power cut wait for people. `limit_27_clocks_that_come_back_behind_from_a_power_cut_give_effect_to_what_has_expired` shows it. When such clocks are set right, that looks like a step forward, and for a week a step back to
 the old error looks like its end. Status reports the jump, and `take-date-back` ends that week at once. Uptimes are trusted only to 30 s and a 32nd of a stall, and a step back can give effect to what has expired within that.
 While a log that is over a day ahead waits for its order, it counts no time either: a step back then revives an unused order of that kind, and what has expired since.
-That looks just like a new order and clocks that have been set right (`known_bug_27_clocks_that_are_set_too_far_back_revive_an_order_for_which_the_log_waits`).
+That looks just like a new order and clocks that have been set right (`limit_27_clocks_that_are_set_too_far_back_revive_an_order_for_which_the_log_waits`).
 
 **"It may take effect until T" was false,** with right clocks too (`after-until.py`). A block that five sites voted for before T is final, also if an outage keeps
 it from showing until after T. It cannot be dropped then, since the sites that remain do not know whether others have acknowledged it.

@@ -23,4 +23,4 @@ up to a 32nd of the stall ago. The log cannot tell this from two fast uptimes be
 
 **Why the cost stays.** Two sites are down, three were rebooted, and the other two have uptimes that show 20 h 10 min where all dates show 20 h. Either the clocks were stepped back by ten minutes, or those two uptimes run 0.8% fast, which the promises allow.
 No site can tell these runs apart. The second has five sound sites with right clocks, so an update that expires in two minutes must be saved, and in the first it has expired.
-Only the width could shrink, from a 32nd towards the 1% that is promised. `known_bug_410_two_honest_sites_give_up_a_step_back_of_under_a_32nd_of_a_stall` shows it.
+Only the width could shrink, from a 32nd towards the 1% that is promised. `limit_410_two_honest_sites_give_up_a_step_back_of_under_a_32nd_of_a_stall` shows it.

@@ -27,7 +27,7 @@ a week or more ahead refuses queries with DO, where it gave marked answers. Reso
 Neither lets the date onto the log. The cost (B16): a time source that is a week ahead at a reboot darkens queries with DO, unless the sites in reach outvote it.
 The tests are `after_a_long_stop_signatures_expire_by_a_date_for_which_three_other_sites_would_vote` and `a_time_daemon_makes_signatures_expire_only_after_a_reboot_and_confirms_no_date`. No real daemon was run.
 
-**What remains.** After a stop of over a day with a reboot, a site that has neither sends the signatures until its administrator confirms the date (`known_bug_60_after_a_long_stop_expired_signatures_are_sent_until_the_date_is_confirmed`).
+**What remains.** After a stop of over a day with a reboot, a site that has neither sends the signatures until its administrator confirms the date (`limit_60_after_a_long_stop_expired_signatures_are_sent_until_the_date_is_confirmed`).
 
 If all machines were rebooted, that cannot be fixed. The sites see the same after a month without power as after a minute, if their clocks have all come back a month ahead, and then the signatures are good.
 To refuse in both runs would let a wrong date take the zone down for every validator, although sites must serve while a date awaits confirmation. After a true stop a validator fails whether they are sent or not.

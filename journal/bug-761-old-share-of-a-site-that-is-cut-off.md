@@ -23,5 +23,5 @@ Site 3 hears the same in both, and so keeps the same secrets. In the second case
 After a power cut it would then have to learn from four other sites that the period has not ended, and believe neither its replica nor a stored seal. A fault in that would stop all signing, and each recovery beside a lost site would take a lease longer.
 That is a new design for the warden, and was not built.
 
-**Tests.** `known_bug_761_a_site_that_is_cut_off_during_a_resharing_gives_a_thief_no_old_share` opens the old share from that site's secrets, and signs with it and two stolen ones.
+**Tests.** `limit_761_a_site_that_is_cut_off_during_a_resharing_gives_a_thief_its_old_share` opens the old share from that site's secrets, and signs with it and two stolen ones.
 model: `erasing_at_a_site_that_is_cut_off_loses_the_key_and_only_a_lease_keeps_it_secret` has the table.

@@ -10,4 +10,4 @@
 
 **What remains.** Without such a quorum the limit still doubles, since a slow site may then be the one that the cluster waits for.
 
-**Tests.** warden: `a_candidate_that_never_loads_is_restarted_after_each_period` was the expected failure. `known_bug_779_so_is_one_whose_scout_hears_no_quorum` shows the rest.
+**Tests.** warden: `a_candidate_that_never_loads_is_restarted_after_each_period` was the expected failure. `limit_779_one_whose_scout_hears_no_quorum_stays_for_over_a_period` shows the rest.

@@ -32,11 +32,24 @@ fn judged(dir: &Path, terms: &Terms) -> Report {
 
 const FAULTS: &str = "--seed 1 --guard --kinds isolate,flicker,relay,kill-all";
 
+/// Returns the settings of site 1.
+fn expect_promises_to_hold(options: &str) -> String {
+    let dir = tempfile::tempdir().unwrap();
+    let passed = run(dir.path(), &format!("{options} -- --refresh off"));
+    assert!(passed, "the history and the sites' logs are in {}", dir.keep().display());
+    std::fs::read_to_string(dir.path().join("cluster/site-1/site.toml")).unwrap()
+}
+
 #[test]
 fn the_promises_hold_while_sites_fail_under_load() {
-    let dir = tempfile::tempdir().unwrap();
-    let passed = run(dir.path(), &format!("{FAULTS} -- --refresh off"));
-    assert!(passed, "the history and the sites' logs are in {}", dir.keep().display());
+    assert!(expect_promises_to_hold(FAULTS).contains("\nnever_paused = false"));
+}
+
+#[test]
+fn so_they_do_at_sites_that_share_a_clock() {
+    assert!(
+        !expect_promises_to_hold(&format!("{FAULTS} --clock shared")).contains("\nnever_paused")
+    );
 }
 
 #[test]

@@ -6,7 +6,10 @@ use super::{
     in_parallel, play_at,
     search::{self, Arena},
 };
-use crate::hostile::{Plan, Role};
+use crate::{
+    clock::Clock,
+    hostile::{Plan, Role},
+};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use septet::genesis::read_delays;
@@ -61,6 +64,9 @@ pub struct Options {
     /// With --seed: leave out the hostile neighbour, the signed acknowledgments and the `never_paused = false` that it may draw
     #[arg(long, conflicts_with_all = ["seeds", "aim", "case", "hostile", "timed"])]
     plain: bool,
+    /// How the sites rule out a pause [default: as the seed draws it, or with --measure shared]
+    #[arg(long, conflicts_with_all = ["aim", "case", "search", "plan"])]
+    clock: Option<Clock>,
     /// Give every site a mirror, and one a hostile mirror too. The seed's faults also strike those
     #[arg(long, conflicts_with_all = ["aim", "case"])]
     mirrors: bool,
@@ -132,9 +138,11 @@ pub fn run(options: Options) -> Result<bool> {
     let Options {
         seed, seeds, aim, case, round, every, skip, only, log, first, hostile, plant, delay_ms,
         delays, measure, trial, searching, plain, roll_key, retire_key, mirrors, serial_period,
+        clock,
     } = options;
     let with_mirrors = |plot: Plot| if mirrors { Plot::Mirrored(plot.into(), None) } else { plot };
-    let play_at = |delays, seed, plot, bug, log| {
+    let play_at = |delays, seed, plot: Plot, bug, log| {
+        let plot = clock.into_iter().fold(plot, |plot, clock| Plot::Clocked(plot.into(), clock));
         let play = || play_at(delays, seed, plot, bug, log);
         super::ticks::with_period(serial_period.unwrap_or_default(), play)
     };

@@ -73,7 +73,12 @@ async fn look_up_at_first(world: &World) -> Result<(), Violation> {
                 return tracing::info!("a lookup succeeds");
             }
         }
-        tracing::info!("a lookup fails");
+        // A site that is never paused answers this one under what is left of its lease.
+        let misses_a_lease = ASK_AGAIN * number + ROUND_TRIP < world.answer_allowance();
+        match misses_a_lease {
+            true => tracing::info!("a lookup fails, for lack of one round trip"),
+            false => tracing::info!("a lookup fails"),
+        }
     };
     // PowerDNS Recursor takes a denial without an SOA as final.
     let check_denial = |number| async move {

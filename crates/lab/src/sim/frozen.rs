@@ -17,11 +17,6 @@ pub fn with_pledges(seed: u64, is_foreseen: bool) -> Outcome {
     play(seed, Plot::Story(|world| Box::pin(tell(world, 4 * SECOND))), is_foreseen)
 }
 
-/// The random faults of `seed`, at sites that allow for a freeze.
-pub fn among_other_faults(seed: u64) -> Outcome {
-    play(seed, Plot::Random, true)
-}
-
 /// The hostile sites of `plan`, beside sites that allow for a freeze.
 pub fn under_siege(seed: u64, plan: Plan) -> Outcome {
     play(seed, Plot::Siege(plan, Vec::new()), true)

@@ -11,10 +11,10 @@ use super::{
     workload::Question,
     world::World,
 };
-use crate::{dns::Reply, zone::dice};
+use crate::{dns::Reply, hostile::Attack, zone::dice};
 use commonware_macros::select;
 use domain::base::iana::Rcode;
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rand::{RngExt, seq::SliceRandom};
 use septet_ledger::{Delays, Site};
 use septet_protocol::{
@@ -121,6 +121,22 @@ pub fn beside_a_liar() -> Outcome {
     }
     let plot = Plot::Story(|world| Box::pin(lose(world, 3, BatchId::SEAL_PART, lie)));
     super::play(0, plot, None, None)
+}
+
+/// Site 3 is lost at that moment, and two hostile sites fall silent towards their peers.
+pub fn beside_two_silent_liars() -> Outcome {
+    async fn tell(world: &World) -> Result<(), Violation> {
+        come_of_age(world).await?;
+        [1, 2].into_iter().for_each(|site| take_over(world, site, [].into()));
+        stop_signing(world, &[1, 2, 3], BatchId::SEAL_PART);
+        world.time.sleep(Duration::from_millis(1_500)).await;
+        [1, 2].into_iter().for_each(|site| take_over(world, site, [Attack::Silent].into()));
+        Blow { world, dice: dice(world.seed, b'h', 1) }
+            .cut_power(3, world.time.now() + 2 * SETTLING);
+        world.time.sleep(SETTLING).await;
+        expect_soas(world, &[4, 5, 6, 7], &[4, 5, 6, 7]).await
+    }
+    super::play(0, Plot::Story(|world| Box::pin(tell(world))), None, None)
 }
 
 /// One of the four that are left is restarted at once.
@@ -384,8 +400,11 @@ fn tap(world: &World, site: Site) -> Arc<Tap> {
 
 /// Asks `sites` twice, so that the checkers see if a serial falls. Those that are `sure` must show one.
 async fn expect_soas(world: &World, sites: &[Site], sure: &[Site]) -> Result<(), Violation> {
-    for (site, number) in sites.repeat(2).into_iter().flat_map(|it| (0..8).map(move |n| (it, n))) {
-        expect_soa(world, site, number, sure.contains(&site)).await?;
+    // One after the other, the round trips of the answers would make the scene's faults last longer.
+    let at_once = if world.setup.policy.may_be_paused { 8 } else { 1 };
+    for site in sites.repeat(2) {
+        let ask = |number| expect_soa(world, site, number, sure.contains(&site));
+        stream::iter(0..8).map(Ok).try_for_each_concurrent(at_once, ask).await?;
     }
     Ok(())
 }

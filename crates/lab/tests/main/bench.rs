@@ -46,6 +46,26 @@ fn a_short_run_with_delay_and_a_kill_is_clean() {
 }
 
 #[test]
+fn the_registrars_can_be_far_from_the_sites_and_answers_can_wait_for_the_peers() {
+    let table = tempfile::NamedTempFile::new().unwrap();
+    // Site 4 is 300 ms from the others and back, and they are 40 ms from each other.
+    fs::write(
+        &table,
+        "site,a,b,c,d\na,0,40,40,300\nb,40,0,40,300\nc,40,40,0,300\nd,300,300,300,0\n",
+    )
+    .unwrap();
+    let load = format!("--seconds 2 --updates 10 --delays {}", table.path().display());
+    let report = report(&format!("{load} --home 4 --clock peers"));
+    assert!(report["wrong_answers"] == 0 && report["unsaved"] == 0, "{report}");
+    // The way there and back, and a proposal and two rounds of votes.
+    assert!(report["saved_p50_ms"].as_f64() > Some(300.0 + 3.0 * 20.0), "{report}");
+    assert!(report["query_p50_ms"].as_f64() > Some(40.0), "{report}");
+
+    let refused = bench(&format!("{load} --home 5")).output().unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("one of the sites 1 to 4"));
+}
+
+#[test]
 fn a_run_through_a_guard_is_clean() {
     let report = report("--seconds 2 --updates 20 --guard fresh --guard-delay-ms 10");
     for field in ["wrong_answers", "stale_answers"] {

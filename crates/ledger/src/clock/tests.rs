@@ -472,7 +472,7 @@ fn sites_that_have_not_led_yet_show_a_stall_that_they_have_witnessed() {
 /// what it sees if there was no stall, and sites 4 and 5 lie.
 #[test]
 #[should_panic(expected = "what has expired takes effect")]
-fn known_bug_100_two_liars_hide_a_stall_in_a_step_back_if_three_sites_are_rebooted_in_it() {
+fn limit_100_two_liars_hide_a_stall_in_a_step_back_if_three_sites_are_rebooted_in_it() {
     let mut sites = Sites::new();
     sites.cut_power(HOUR_MS as u64, 2);
     assert!(!has_votes(&sites, -HOUR_MS), "two are enough");
@@ -487,7 +487,7 @@ fn known_bug_100_two_liars_hide_a_stall_in_a_step_back_if_three_sites_are_reboot
 /// Sites 6 and 7 are down. To the log, 4 and 5 look like two whose uptimes run fast.
 #[test]
 #[should_panic(expected = "what has expired takes effect")]
-fn known_bug_410_two_honest_sites_give_up_a_step_back_of_under_a_32nd_of_a_stall() {
+fn limit_410_two_honest_sites_give_up_a_step_back_of_under_a_32nd_of_a_stall() {
     let mut sites = Sites::new();
     sites.cut_power(20 * HOUR_MS as u64, 3);
     (1..=5).cycle().take(20).for_each(|site| sites.lead(site, -HOUR_MS / 2));

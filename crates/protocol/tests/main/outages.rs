@@ -623,7 +623,7 @@ fn a_site_that_abstains_or_whose_pledge_has_run_out_clears_nothing() {
 /// has crashed since. Four survivors beside two liars that vouch would hear the very same.
 #[test]
 #[should_panic(expected = "it denies a saved update")]
-fn known_bug_09_two_liars_and_a_crash_deceive_two_sites_that_are_behind() {
+fn limit_09_two_liars_and_a_crash_deceive_two_sites_that_are_behind() {
     let words = [vec![pledge(9, &[]); 4], vec![Word::Vouches; 2]].concat();
     assert_eq!(served_on(&words, 9), None, "it denies a saved update");
 }
@@ -631,7 +631,7 @@ fn known_bug_09_two_liars_and_a_crash_deceive_two_sites_that_are_behind() {
 /// The same with one liar, site 3, if two of the four that have saved the update have crashed.
 #[test]
 #[should_panic(expected = "it denies a saved update")]
-fn known_bug_09_one_liar_and_two_crashes_deceive_two_sites_that_are_behind() {
+fn limit_09_one_liar_and_two_crashes_deceive_two_sites_that_are_behind() {
     let words = [vec![pledge(9, &[]); 3], vec![pledge(10, &[]); 2]].concat();
     assert_eq!(served_on(&words, 9), None, "it denies a saved update");
 }

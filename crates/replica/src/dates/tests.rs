@@ -153,7 +153,7 @@ fn a_time_daemon_makes_signatures_expire_only_after_a_reboot_and_confirms_no_dat
 /// The site cannot tell this stop from a step forward, in which the same signatures are good.
 #[test]
 #[should_panic(expected = "expired signatures are sent")]
-fn known_bug_60_after_a_long_stop_expired_signatures_are_sent_until_the_date_is_confirmed() {
+fn limit_60_after_a_long_stop_expired_signatures_are_sent_until_the_date_is_confirmed() {
     let (replica, _) = after_a_stop(30 * DAY_MS);
     let expiration = replica.chain.sealed.get().unwrap().seal().claim.validity.expiration;
     assert!(u64::from(expiration) < replica.node.date_ms() / 1000, "this log is of the past");

@@ -217,7 +217,7 @@ fn summands_go_when_a_version_of_a_later_period_is_stored_and_no_sooner() {
 /// The thief has held sites 2 and 3. It breaks into site 1 once it has lost site 3.
 #[test]
 #[should_panic(expected = "the thief signs with the zone key")]
-fn known_bug_761_a_site_that_is_cut_off_during_a_resharing_gives_a_thief_no_old_share() {
+fn limit_761_a_site_that_is_cut_off_during_a_resharing_gives_a_thief_its_old_share() {
     let mut site = Site1::new();
     let old = site.log.period();
     site.decrypt();

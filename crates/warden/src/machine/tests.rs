@@ -808,7 +808,7 @@ fn a_candidate_that_never_loads_is_restarted_after_each_period() {
 
 #[test]
 #[should_panic(expected = "it stays for over a period")]
-fn known_bug_779_so_is_one_whose_scout_hears_no_quorum() {
+fn limit_779_one_whose_scout_hears_no_quorum_stays_for_over_a_period() {
     expect_restart_of_a_candidate_that_never_loads(Vote::Needed);
 }
 

@@ -429,7 +429,7 @@ async fn an_earlier_version_answers_only_what_agrees_with_the_glue_that_was_show
 /// Three sites are sure of an older serial, which takes the deceit of bug 9.
 #[tokio::test]
 #[should_panic(expected = "the serial has fallen")]
-async fn known_bug_09_the_serial_does_not_fall_if_the_guards_state_is_lost() {
+async fn limit_09_deceived_sites_make_the_serial_fall_at_a_guard_whose_state_is_lost() {
     let stage = Stage::new(&[1, 2, 3]);
     let at_a_new_guard = async |height| {
         let folder = tempfile::tempdir().unwrap();

@@ -110,10 +110,11 @@ impl Server {
         Ok(Self(site, world.warden(site).replica().context("none runs")?.replica.exposed().clone()))
     }
 
-    /// Nothing, if it refuses or makes the query wait.
+    /// Nothing, if it refuses or makes the query wait for longer than [allowed](World::answer_allowance).
     pub fn answer(&self, world: &World, question: Question) -> Option<Reply> {
         let (now, mut buffer) = (world.warden(self.0).machine.uptime(), [0; 4096]);
-        let (view, wait) = (self.1.view(), &mut Wait::new(now));
+        let arrived = now.saturating_sub(world.answer_allowance());
+        let (view, wait) = (self.1.view(), &mut Wait::new(arrived));
         let response = view.respond(&question.query(), Transport::Tcp, wait, now, &mut buffer);
         let Response::Reply(length) = response else { return None };
         Reply::parse(&buffer[..length]).ok().filter(|reply| reply.rcode != Rcode::SERVFAIL)
