@@ -47,7 +47,8 @@ Such an update takes 3.1 s, which is still late. A client that would have sent a
 
 Over TCP, an update that takes longer than a query may, as beside two hostile leaders (16 D + 395 ms), is still cut short. That happens on busy machines that are far apart too, and at a replica that lags so far that it has not heard of the ticket.
 To wait for those, the warden would have to let every old replica stay longer, and so every thief. The old replica could instead pass its open updates and their connections to its successor, which was not tried: it would give a thief a way to speak to the clean process.
-`known_bug_272_a_replaced_replica_outwaits_an_update_that_hostile_leaders_hold_up` compares the two times. It plays no scene.
+`known_bug_272_a_slow_update_over_tcp_has_its_outcome_at_a_handover` shows it with six `nsupdate`s, on four sites that are 150 ms apart under a setting of 25 ms. None may fail before the handover, and the one that gets SERVFAIL must then be in the zone.
+Its forerunner only compared two constants, and would have gone on failing after any fix but a longer wait.
 
 **The longer wait was then tried.** The old replica waited for 16 D + 545 ms at the default settings, and its warden for 100 ms more. Four sites were 100 ms apart under a table of 25 ms, and six `nsupdate`s ran through four handovers.
 Without it 22 of 239 failed, and with it 2 of 242, in one run each. But the old replica could then stay for 1.05 s, where D37 of the promises allows 0.9 s. So it was not kept.
