@@ -130,6 +130,13 @@ impl Fleet {
     pub fn set_witness(&self, site: u8, has_one: bool) -> Result<()> {
         let place = self.outside.join(format!("witnesses/site-{site}"));
         fs::create_dir_all(&place)?;
+        // A site that has voted needs the record that its witness under `up` has of that.
+        for file in fs::read_dir(self.dir.join("witnesses")).into_iter().flatten() {
+            let file = file?;
+            if file.file_name().to_string_lossy().starts_with(&format!("site-{site}-")) {
+                fs::copy(file.path(), place.join(file.file_name()))?;
+            }
+        }
         self.set(site, "witness", has_one.then_some(&format!("{place:?}")))
     }
 
