@@ -14,7 +14,7 @@
 
 **Reproduced** with [a script](../experiments/pruned-source/run) and release 0.2.0 on XFS, with 450,000 names. Two recoveries that began at once did not warn. Of two whose candidates were stopped until the imported image was gone, one warned at height 230, and 0.5 s later inherited height 247 from the same folder.
 
-**Fix.** A candidate warns only if the folder's images have stayed as they were, or have changed during each of its three readings. The warning names the folder. What it believes has not changed.
+**Fix.** A candidate warns only if the folder's images have stayed as they were, or have changed during each of its three readings. The warning names the folder. What it believes has not changed. The same script then gave no warning in two stopped recoveries.
 
 | Option that lost | |
 |---|---|
