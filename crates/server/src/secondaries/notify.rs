@@ -1,4 +1,8 @@
 //! What a primary does unasked: NOTIFY (RFC 1996), and forgetting old versions.
+//!
+//! A NOTIFY that is answered does not show that the refresh went through: this server may have refused
+//! it, or the transfer may have broken off. The secondary would then wait for the SOA's retry time. So
+//! reminders follow, at intervals that double, and they begin again when this server has had no lease.
 
 use std::convert::Infallible;
 use std::io;
@@ -16,14 +20,16 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::Primary;
-use crate::Exposed;
 use crate::tsig::{Key, Signer};
+use crate::{Exposed, Served, View, uptime};
 
 /// The serial may change a hundred times a second. A secondary hears of it once in this time.
 const NOTIFY_PAUSE: Duration = Duration::from_secs(1);
 const REPLY_LIMIT: Duration = Duration::from_secs(2);
-/// For one serial (RFC 1996 §3.6).
-const MAX_ATTEMPTS: u32 = 5;
+/// One that gets no reply is sent again after pauses that double up to this.
+const LONGEST_RETRY: Duration = Duration::from_secs(8);
+/// An idle zone then has 14 reminders on its first day, and one on its second.
+const FIRST_REMINDER: Duration = Duration::from_secs(4);
 const TRIM_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Target {
@@ -48,21 +54,62 @@ async fn trim(primary: &Arc<Primary>, exposed: &Exposed) -> Infallible {
     }
 }
 
+/// The version that a refresh would get now. In an outage a secondary gets none.
+fn on_offer(view: &View, now: Duration) -> Option<&Served> {
+    // A mirror's lease always lies a little in the past.
+    let has_lease = view.has_lease(now.saturating_sub(view.wait_limit)) && !view.cut_off;
+    view.exposed.as_deref().filter(|_| has_lease)
+}
+
+/// When one secondary is next told of the serial.
+#[derive(Default)]
+struct Schedule {
+    /// None while no refresh can be served.
+    serial: Option<u32>,
+    due_at: Duration,
+    /// The last pause after silence, and the last after a reply.
+    retry: Duration,
+    reminder: Duration,
+}
+
+impl Schedule {
+    fn is_due(&mut self, serial: Option<u32>, now: Duration) -> bool {
+        if self.serial != serial {
+            *self = Self { serial, ..Self::default() };
+        }
+        serial.is_some() && now >= self.due_at
+    }
+
+    /// Notes the reply to a NOTIFY, if one came.
+    fn note(&mut self, reply: Option<Rcode>, now: Duration) {
+        let pause = match reply {
+            None => {
+                self.reminder = Duration::ZERO;
+                self.retry = (2 * self.retry).clamp(NOTIFY_PAUSE, LONGEST_RETRY);
+                self.retry
+            }
+            Some(Rcode::NOERROR | Rcode::SERVFAIL) => {
+                self.reminder = (2 * self.reminder).max(FIRST_REMINDER);
+                self.reminder
+            }
+            // It wants none (RFC 1996 §3.12).
+            Some(_) => Duration::MAX,
+        };
+        self.due_at = now.saturating_add(pause);
+    }
+}
+
 impl Target {
     async fn follow(&self, exposed: &Exposed) -> Infallible {
-        let (mut known, mut attempts_left, mut was_failing) = (None, 0, false);
+        let (mut schedule, mut was_failing) = (Schedule::default(), false);
         loop {
             sleep(NOTIFY_PAUSE).await;
-            let zone = exposed.current().map(|it| (it.snapshot.origin().clone(), it.serial()));
-            let Some((origin, serial)) = zone else { continue };
-            if known.replace(serial) != Some(serial) {
-                attempts_left = MAX_ATTEMPTS;
-            }
-            if attempts_left == 0 {
-                continue;
-            }
+            let zone = |it: &Served| (it.snapshot.origin().clone(), it.serial());
+            let (origin, serial) = on_offer(&exposed.view(), uptime()).map(zone).unzip();
+            let is_due = schedule.is_due(serial, uptime());
+            let Some(origin) = origin.filter(|_| is_due) else { continue };
             let result = self.notify(&origin).await;
-            attempts_left = if result.is_ok() { 0 } else { attempts_left - 1 };
+            schedule.note(result.as_ref().ok().copied(), uptime());
             let result = result.and_then(|rcode| match rcode {
                 Rcode::NOERROR => Ok(()),
                 _ => Err(io::Error::other(format!("it replied {rcode}"))),
@@ -74,8 +121,7 @@ impl Target {
         }
     }
 
-    /// Any reply ends the retries (RFC 1996 §3.6 and §3.12). It does no more, so its signature is
-    /// not checked.
+    /// A reply only decides when the next is sent, so its signature is not checked.
     async fn notify(&self, origin: &Name) -> io::Result<Rcode> {
         let any: IpAddr = match self.to {
             SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
@@ -106,5 +152,36 @@ impl Target {
             Signer::new(key).sign(&mut message);
         }
         Ok(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds, of the first 100, in which a NOTIFY goes out.
+    fn sent(serial: impl Fn(u64) -> Option<u32>, reply: impl Fn(u64) -> Option<Rcode>) -> Vec<u64> {
+        let mut schedule = Schedule::default();
+        let mut is_sent = |second: &u64| {
+            let now = Duration::from_secs(*second);
+            schedule.is_due(serial(*second), now).then(|| schedule.note(reply(*second), now))
+        };
+        Vec::from_iter((0..100).filter(|it| is_sent(it).is_some()))
+    }
+
+    #[test]
+    fn reminders_thin_out_and_begin_again_with_a_new_serial_or_lease() {
+        let is_answered = |_| Some(Rcode::NOERROR);
+        assert_eq!(sent(|_| Some(1), is_answered), [0, 4, 12, 28, 60]);
+        let changes = |second| Some(u32::from(second >= 90));
+        assert_eq!(sent(changes, is_answered), [0, 4, 12, 28, 60, 90, 94]);
+        let has_outage = |second| (!(1..80).contains(&second)).then_some(1);
+        assert_eq!(sent(has_outage, is_answered), [0, 80, 84, 92]);
+    }
+
+    #[test]
+    fn a_secondary_that_was_out_of_reach_is_told_within_seconds_of_its_return() {
+        let sent = sent(|_| Some(1), |second| (second >= 50).then_some(Rcode::NOERROR));
+        assert_eq!(sent, [0, 1, 3, 7, 15, 23, 31, 39, 47, 55, 59, 67, 83]);
     }
 }

@@ -501,3 +501,26 @@ fn in_an_outage_a_secondary_is_refused_the_soa_and_a_guard_at_its_address_is_not
         assert!(views::is_marked(&tcp.receive()), "{wants:?}");
     }
 }
+
+#[test]
+fn a_secondary_is_notified_when_the_lease_is_back_and_reminded_after_its_reply() {
+    let secondary = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let notify = vec![Notify { to: secondary.local_addr().unwrap(), from: None, key: None }];
+    let fixture = serving(Secondaries { notify, ..Secondaries::default() });
+    let is_notified_within = |seconds| {
+        let mut buffer = [0; 512];
+        secondary.set_read_timeout(Some(Duration::from_secs(seconds))).unwrap();
+        let Ok((length, site)) = secondary.recv_from(&mut buffer) else { return false };
+        buffer[2] |= 0x80;
+        secondary.send_to(&buffer[..length], site).is_ok()
+    };
+    assert!(is_notified_within(60));
+    assert!(is_notified_within(60), "it has not fetched the zone, and is not reminded");
+    let lapsed = View { lease_until: Duration::ZERO, ..version(2, 2) };
+    for unvouched in [View { cut_off: true, ..version(2, 2) }, lapsed] {
+        fixture.exposed.publish(unvouched);
+        assert!(!is_notified_within(2), "its refresh would be refused");
+        fixture.exposed.publish(version(2, 2));
+        assert!(is_notified_within(60));
+    }
+}

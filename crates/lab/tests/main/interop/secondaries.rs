@@ -58,6 +58,29 @@ fn knot_and_nsd_follow_a_site_under_load_and_their_zones_verify() {
     assert!(transfer(primary, &[&signed.replace("YSBz", "AAAA")]).is_empty(), "a wrong key is");
 }
 
+/// The NOTIFY leaves within a second of the update, so mostly in the outage.
+#[test]
+fn secondaries_catch_up_after_an_outage_that_follows_the_last_update() {
+    let builder = Cluster::builder().sites(4).args(["--refresh", "off"]).no_restart();
+    let cluster = builder.zone_text(ORIGIN, ZONE).start();
+    let primary = cluster.dns_address(1);
+    let secondaries = [Secondary::knot(ORIGIN, &[primary]), Secondary::nsd(ORIGIN, &[primary])];
+    configure(&cluster, &secondaries);
+    for round in 0..3 {
+        settle(&cluster);
+        for secondary in &secondaries {
+            wait_until("it has caught up", || serial(secondary.address()) == serial(primary));
+        }
+        if round < 2 {
+            cluster.save("r1", &format!("update add new{round}.quill. 60 NS ns.example.\n"));
+            [3, 4].into_iter().for_each(|site| cluster.pause(site));
+            thread::sleep(Duration::from_secs(4));
+            [3, 4].into_iter().for_each(|site| cluster.resume(site));
+            cluster.save("r1", "prereq yxdomain quill.\n");
+        }
+    }
+}
+
 #[test]
 fn a_primary_that_was_replaced_or_killed_goes_on_by_ixfr() {
     let builder = Cluster::builder().sites(4).args(["--refresh", "off"]).no_restart();
