@@ -91,7 +91,7 @@ async fn converse(
         let in_order = sequencer.enter(&message, worker.claim(&message));
         let is_late_copy = !in_order.is_last();
         async move {
-            let replies = match worker.transfer(&message) {
+            let replies = match worker.transfer(&message).await {
                 Some(mut it) => stream::poll_fn(move |task| it.poll_recv(task)).left_stream(),
                 None => {
                     let reply = respond_in_turn(worker, &message, from, (in_order, is_late_copy));

@@ -12,7 +12,7 @@ use super::{
 use crate::{RollbackDetector, floor::Floor, trust::Vouched};
 use domain::base::iana::{Class, ExtendedErrorCode, OptRcode, Rtype};
 use septet_ledger::Site;
-use septet_server::{TRANSFER_PROHIBITED, tsig, uptime};
+use septet_server::{Messages, TRANSFER_PROHIBITED, tsig, uptime};
 use septet_zone::{
     Claim,
     answer::{Kind, Query, Reply, Shows, TCP_REPLY_BYTES, Transport, UDP_REPLY_BYTES},
@@ -44,6 +44,8 @@ const LAST_DEADLINE: Duration = Duration::from_secs(5);
 /// More sites are asked after twice the usual round trip and this much.
 const HEDGE_SLACK: Duration = Duration::from_millis(5);
 const MAX_HEDGE_GAP: Duration = Duration::from_millis(250);
+const UNVOUCHED: (ExtendedErrorCode, &str) =
+    (ExtendedErrorCode::NO_REACHABLE_AUTHORITY, "too few sites vouch for it");
 
 /// How a query was answered.
 #[derive(Clone, Copy)]
@@ -99,7 +101,9 @@ impl Worker {
             let have_vouched = |it: Arc<Vouched>| core.sites.exposed_by_enough(1, &it) > 0;
             if !core.trust.newest().is_some_and(have_vouched) {
                 sleep(PAUSE).await;
-            } else if let Some(finding) = self.inquire(&query).await.filter(|it| !it.marked) {
+            } else if let Some(finding) =
+                self.inquire(&query, core.mode).await.filter(|it| !it.marked)
+            {
                 self.raise_floor(&finding).await;
                 core.passed_soa.complete_floor();
             } else {
@@ -134,11 +138,33 @@ impl Worker {
     }
 
     /// The replies to a message that came by TCP, if it asks for the zone and may have it.
-    pub fn transfer(&self, message: &[u8]) -> Option<mpsc::Receiver<Vec<u8>>> {
+    pub async fn transfer(&self, message: &[u8]) -> Option<mpsc::Receiver<Vec<u8>>> {
         let (core, query) = (&*self.core, Query::parse(message)?);
         (self.asks_for_zone(&query) && core.rollbacks.rollback().is_none()).then_some(())?;
         let signed = tsig::check(&core.tsig_key.0, message, &query).ok()??;
+        if query.qtype() == Rtype::IXFR
+            && let (reply, false) = Box::pin(self.answer_ixfr(message, &query)).await
+        {
+            let (sender, replies) = mpsc::channel(1);
+            sender.try_send(signed.signer.sign_reply(reply, &query, Transport::Tcp)).ok()?;
+            return Some(replies);
+        }
         Some(self.core.clone().transfer(message, signed))
+    }
+
+    /// The SOA alone, or a refusal, and whether the client needs the zone. Over UDP that SOA then tells it
+    /// to use TCP (RFC 1995 section 2).
+    ///
+    /// Rule: in either mode, f+1 sites vouch for this serial. The client would drop a mark.
+    async fn answer_ixfr(&self, message: &[u8], query: &Query<'_>) -> (Vec<u8>, bool) {
+        let about_soa = about_apex(&self.core, Rtype::SOA);
+        let about_soa = Query::parse(&about_soa).expect("it is a query");
+        let finding = self.inquire(&about_soa, Mode::Fresh).await.filter(|it| !it.marked);
+        let soa = self.reply_from(finding, &about_soa, Transport::Tcp).await;
+        match Messages::new(message, &[], None).soa_from(&soa) {
+            Some((reply, is_up_to_date)) => (reply, !is_up_to_date),
+            None => (failure(query, OptRcode::SERVFAIL, Some(UNVOUCHED)), false),
+        }
     }
 
     fn asks_for_zone(&self, query: &Query) -> bool {
@@ -170,10 +196,13 @@ impl Worker {
                 let reason = (ExtendedErrorCode::OTHER, "the cluster was rolled back");
                 failure(query, OptRcode::SERVFAIL, Some(reason))
             }
-            _ if signed.is_some() && self.asks_for_zone(query) => {
-                let reason = (ExtendedErrorCode::NOT_SUPPORTED, "a transfer needs TCP");
-                failure(query, OptRcode::NOTIMP, Some(reason))
-            }
+            _ if signed.is_some() && self.asks_for_zone(query) => match query.qtype() {
+                Rtype::IXFR => Box::pin(self.answer_ixfr(message, query)).await.0,
+                _ => {
+                    let reason = (ExtendedErrorCode::NOT_SUPPORTED, "AXFR needs TCP");
+                    failure(query, OptRcode::NOTIMP, Some(reason))
+                }
+            },
             // Passed on, it would be taken for the guard's own wish for a transfer.
             Kind::Question if matches!(query.qtype(), Rtype::AXFR | Rtype::IXFR) => {
                 let reason = (ExtendedErrorCode::PROHIBITED, TRANSFER_PROHIBITED);
@@ -183,7 +212,10 @@ impl Worker {
             Kind::Question if !self.is_about_zone(query) => {
                 failure(query, OptRcode::REFUSED, Some((ExtendedErrorCode::NOT_AUTHORITATIVE, "")))
             }
-            Kind::Question => self.answer(query, transport).await,
+            Kind::Question => {
+                let finding = self.inquire(query, self.core.mode).await;
+                self.reply_from(finding, query, transport).await
+            }
             Kind::Error(rcode) => failure(query, rcode, None),
             Kind::Update if query.has_later_edns() => failure(query, OptRcode::BADVERS, None),
             Kind::Update => {
@@ -263,8 +295,13 @@ impl Worker {
         }
     }
 
-    async fn answer(&self, query: &Query<'_>, transport: Transport) -> Vec<u8> {
-        let (core, finding) = (&*self.core, self.inquire(query).await);
+    async fn reply_from(
+        &self,
+        finding: Option<Finding>,
+        query: &Query<'_>,
+        transport: Transport,
+    ) -> Vec<u8> {
+        let core = &*self.core;
         let kind = match finding {
             Some(Finding { marked: false, .. }) => Answered::Unmarked,
             Some(_) => Answered::Marked,
@@ -272,8 +309,7 @@ impl Worker {
         };
         self.answers[kind as usize].fetch_add(1, Ordering::Relaxed);
         let Some(mut finding) = finding else {
-            let reason = (ExtendedErrorCode::NO_REACHABLE_AUTHORITY, "too few sites vouch for it");
-            return failure(query, OptRcode::SERVFAIL, Some(reason));
+            return failure(query, OptRcode::SERVFAIL, Some(UNVOUCHED));
         };
         let (now_s, floor) = (self.expiry_time_s(&finding.proof), core.rollbacks.floor.height());
         let other_soa = (finding.withholds_serial && query.edns().is_some())
@@ -312,20 +348,21 @@ impl Worker {
         Claim { time_ms, ..claim }.time_s()
     }
 
-    fn open_inquiry(&self, query: &Query, roster: &Vouched) -> QuorumRead<'_> {
+    fn open_inquiry(&self, query: &Query, mode: Mode, roster: &Vouched) -> QuorumRead<'_> {
         let (core, threshold) = (&*self.core, roster.threshold());
         let asks_for_serial = query.wants_version()
             || query.name().starts_with(SEAL_LABEL)
             || (query.qtype() == Rtype::SOA && query.name() == core.trust.origin.as_slice());
-        let (needed, floor) = self.new_enough(roster).map_or((threshold, 0), |height| (1, height));
+        let (needed, floor) =
+            self.new_enough(mode, roster).map_or((threshold, 0), |height| (1, height));
         let floor = floor.max(core.rollbacks.floor.height());
         QuorumRead::new(&core.sites, (needed, threshold), floor, asks_for_serial)
     }
 
     /// In `nearest` mode, a height that has all but the updates of the last `max_age`, since f+1
     /// sites have vouched for it or a lower one. Without that, a query is treated as in `fresh` mode.
-    fn new_enough(&self, roster: &Vouched) -> Option<u64> {
-        let Mode::Nearest(_) = self.core.mode else { return None };
+    fn new_enough(&self, mode: Mode, roster: &Vouched) -> Option<u64> {
+        let Mode::Nearest(_) = mode else { return None };
         let since = uptime().saturating_sub(self.core.max_age());
         let heights = self.lines.iter().filter_map(|line| line.vouched_height(roster, since));
         let mut heights: Vec<_> = heights.collect();
@@ -379,9 +416,9 @@ impl Worker {
     /// The sites end all connections with each key period, and can lack a lease for a moment. So a
     /// query that lacks an answer waits until its deadline, and is put to each site again that comes
     /// back meanwhile.
-    async fn inquire(&self, query: &Query<'_>) -> Option<Finding> {
+    async fn inquire(&self, query: &Query<'_>, mode: Mode) -> Option<Finding> {
         let (core, began, roster) = (&*self.core, Instant::now(), self.core.trust.newest()?);
-        let mut inquiry = self.open_inquiry(query, &roster);
+        let mut inquiry = self.open_inquiry(query, mode, &roster);
         // While every reply is fresh, it needs no other sites than the first.
         let (needed, mut is_all_fresh, mut knows_all) = (inquiry.needed(), true, false);
         let mut hedge_gap = self.admit_sites(&mut inquiry, &roster, needed);

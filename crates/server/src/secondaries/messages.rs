@@ -10,6 +10,7 @@ use domain::base::record::ComposeRecord;
 use domain::base::wire::Composer;
 use domain::base::{Message, MessageBuilder};
 use domain::dep::octseq::OctetsBuilder;
+use domain::rdata::Soa;
 use septet_zone::answer::{Query, TCP_REPLY_BYTES, UDP_REPLY_BYTES};
 use septet_zone::{Record, Records, Snapshot};
 use tokio::sync::mpsc;
@@ -90,6 +91,19 @@ impl Messages {
         let is_signed = query.qtype() == Rtype::SOA && query.edns().is_some_and(|it| it.dnssec_ok);
         let signatures = is_signed.then(|| records.soa_signatures()).into_iter().flatten();
         self.next(&mut [records.soa().clone()].into_iter().chain(signatures).peekable())
+    }
+
+    /// The SOA in `reply`, which answers a query for it, as the whole reply to an IXFR (RFC 1995 §2). It
+    /// comes with whether the sender has that serial or a newer one.
+    pub fn soa_from(&mut self, reply: &[u8]) -> Option<(Vec<u8>, bool)> {
+        let answer = Message::from_slice(reply).ok()?.answer().ok()?;
+        let soa = answer.limit_to::<Soa<_>>().next()?.ok()?;
+        let theirs = super::serial_of(self.request.as_slice());
+        let is_up_to_date = theirs.is_some_and(|theirs| theirs >= soa.data().serial());
+        let mut message = self.start(Rcode::NOERROR)?;
+        message.header_mut().set_aa(true);
+        message.push(soa).ok()?;
+        Some((self.finish(message, None)?, is_up_to_date))
     }
 
     /// A message with the next of `records`. None if one is too large for any message.
