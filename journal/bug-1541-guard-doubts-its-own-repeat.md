@@ -1,5 +1,7 @@
 # Bug 1541: a guard failed saved updates at handovers
 
+The fix below did not end the bug, and its test could not show that. See [the same bytes get the same outcome](same-bytes-same-outcome.md).
+
 A model that tested a fix of [bug 860](bug-860-repeated-nsupdate-is-dropped.md) found it before the release.
 
 **How it showed.** With one site of four down, 16 connections changed four names through a guard. At routine recoveries, 11 saved updates got SERVFAIL after 8 s.

@@ -1,5 +1,7 @@
 # Bug 860: `nsupdate` got NOERROR for an update that was not applied
 
+The fix below has been replaced: see [the same bytes get the same outcome](same-bytes-same-outcome.md).
+
 **Found by** a model that tested the clients.
 
 **How it showed.** A loop that added and deleted one name got such a reply within 560 to 2,520 updates, with no fault.

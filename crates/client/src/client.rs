@@ -17,7 +17,7 @@ use septet_server::{BEHIND_UNKNOWN, BUSY, Sequencer};
 use std::{
     future::pending,
     pin::pin,
-    sync::{Arc, OnceLock},
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 use tokio::{
@@ -168,13 +168,7 @@ impl Client {
         let start = Some(Instant::now()).filter(|now| *now < deadline)?;
         // It holds one reply for each site at most.
         let (sender, mut replies) = mpsc::unbounded_channel();
-        // Once an honest site has signed, a repeat is this client's own, and no sender's.
-        let unmarked = OnceLock::new();
-        let send = |to: usize| {
-            self.links[to]
-                .1
-                .send(unmarked.get().unwrap_or(update), ReplyTo::new(to, sender.clone()))
-        };
+        let send = |to: usize| self.links[to].1.send(update, ReplyTo::new(to, sender.clone()));
         (0..self.links.len()).for_each(send);
 
         let (mut permit, mut retry) = (Some(permit), None);
@@ -205,7 +199,6 @@ impl Client {
                         }
                         // An honest site has decided it, and the others need no room to say the same.
                         if signers.len() >= threshold {
-                            unmarked.get_or_init(|| update.unmarked());
                             are_full.drain(..).for_each(pause);
                         }
                         have_signed.push((from, Instant::now() + SIGNATURES_APART));

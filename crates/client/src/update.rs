@@ -138,7 +138,7 @@ impl Update {
 
     /// Registers `name`, or keeps it registered, although this update leaves it no NS records. Its
     /// addresses are then orphan glue. With `false`, frees a name that has an owner and no records.
-    /// Only a back end can do either, from level 8 on.
+    /// Only a back end can do either.
     pub fn set_undelegated(&mut self, name: &Name, is_registered: bool) -> &mut Self {
         let record = directive(name, Directive::Undelegated);
         if is_registered { self.add(&record) } else { self.delete(&record) }
@@ -157,18 +157,18 @@ impl Update {
         }
     }
 
-    /// From level 8 on: requires that nobody owns `name`, even without records. Otherwise NXRRSET.
+    /// Requires that nobody owns `name`, even without records. Otherwise NXRRSET.
     pub fn require_free(&mut self, name: &Name) -> &mut Self {
         self.require_record(&directive(name, Directive::Free))
     }
 
-    /// From level 8 on: requires that no update or order has touched `name` after the cluster's first
+    /// Requires that no update or order has touched `name` after the cluster's first
     /// `count` changes. Of registrars' deletions that found it free, those of `deleter` count. Otherwise NXRRSET.
     pub fn require_untouched(&mut self, name: &Name, count: u64, deleter: Owner) -> &mut Self {
         self.require_record(&directive(name, Directive::UntouchedSince(count, deleter)))
     }
 
-    /// Requires that `name` has the hold of `holder`, or from level 8 on that it has not. Otherwise NXRRSET.
+    /// Requires that `name` has the hold of `holder`, or that it has not. Otherwise NXRRSET.
     pub fn require_hold(&mut self, name: &Name, holder: Holder, is_held: bool) -> &mut Self {
         let wanted =
             if is_held { Directive::Hold(Some(holder)) } else { Directive::NoHold(holder) };
@@ -248,24 +248,6 @@ impl SignedUpdate {
         })
     }
 
-    /// As [`Self::from_bytes`], for a sender that may not know that it [repeats](septet_server::Repeats)
-    /// itself. Only the sites know what it has sent by other ways.
-    pub(crate) fn relayed(bytes: Bytes, zone: &Name) -> Result<Self, Refusal> {
-        let update = Self::from_bytes(bytes, zone)?;
-        let mut sent = Vec::from(update.sent);
-        acknowledgment::mark_as_relayed(&mut sent);
-        Ok(Self { sent: sent.into(), ..update })
-    }
-
-    /// The same without the mark of [`Self::relayed`].
-    pub(crate) fn unmarked(&self) -> Self {
-        let sent = match acknowledgment::is_relayed(&self.sent) {
-            true => acknowledgment::enclose(&self.bytes, self.message_id).into(),
-            false => self.sent.clone(),
-        };
-        Self { sent, ..self.clone() }
-    }
-
     /// Signs a well-framed update that another program has built. It gets an ID of ours, so that
     /// two signings within one second differ.
     pub(crate) fn adopt(
@@ -287,7 +269,7 @@ impl SignedUpdate {
         signed_at_s: u64,
     ) -> Result<Self, Refusal> {
         let signed_at = UNIX_EPOCH + Duration::from_secs(signed_at_s);
-        // It does not say when it was signed, since a guard of 0.1.0 must make the same update.
+        // These bytes must never change: a replay at an upgraded guard would be a second update.
         let validity = validity(signed_at, TSIG_LIFETIME);
         let signed =
             septet_ledger::update::sign(message.to_vec(), key.name(), &key.secret, validity);
@@ -377,4 +359,25 @@ fn put_fields(message: &mut Vec<u8>, rtype: Rtype, class: u16, ttl: u32, rdata: 
     message.put_u32(ttl);
     message.put_u16(rdata.len() as u16);
     message.put_slice(rdata);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The sites would delay their replies (Rule 3.6).
+    #[test]
+    fn no_update_that_is_signed_here_looks_like_one_of_nsupdate() {
+        let (zone, now): (Name, _) = ("quill.".parse().unwrap(), SystemTime::now());
+        let (key, update) = (RegistrarKey::generate("r1.".parse().unwrap()), Update::new(&zone));
+        let message = update.encode(7, [0; 16]);
+        let own = [540, 540, 600].map(|it| update.sign(&key, now, Duration::from_secs(it)));
+        let adopted = [(); 2].map(|()| SignedUpdate::adopt(&message, &zone, &key, now).unwrap());
+        let dated = [SignedUpdate::adopt_dated(&message, &zone, &key, 1_000).unwrap()];
+        let mut ids = std::collections::HashSet::new();
+        for update in own.iter().chain(&adopted).chain(&dated) {
+            let request = Request::parse(update.bytes().clone(), &zone).unwrap();
+            assert!(!request.has_form_of_nsupdate() && ids.insert(request.id()));
+        }
+    }
 }

@@ -61,7 +61,7 @@ pub use crate::hatch::{Entrance, Hatch, Porter, Unserved};
 use crate::intake::Intake;
 pub use crate::listener::{Capacity, Listener, Slot, source_of};
 pub use crate::quota_order::{Amount, Claim};
-pub use crate::repeats::{OVERTAKEN, Repeats};
+pub use crate::repeats::{REPEAT_WAIT, Repeatable, Repeats};
 pub use crate::respond::{OUTAGE, Response, Wait};
 use crate::room::Seats;
 pub use crate::secondaries::{

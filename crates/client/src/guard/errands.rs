@@ -105,7 +105,9 @@ impl Errands {
             |errand: &Errand| errand.from == from.into() && errand.settled.initialized();
         let earlier = known.or(self.by_hash.get(&hash).filter(|errand| !is_done_with(errand)));
         let is_ambiguous = match earlier {
-            Some(it) => self.is_overtaken(it) || (tsig.is_none() && it.settled.initialized()),
+            // Its sender has had no outcome, so it cannot yet have gone on to mean the same again.
+            Some(it) if tsig.is_some() => it.settled.initialized() && self.is_overtaken(it),
+            Some(it) => it.settled.initialized() || self.is_overtaken(it),
             None => !self.by_hash.contains_key(&hash) && self.signed.has(&hash),
         };
         let errand = match earlier {

@@ -26,6 +26,8 @@ use tokio::{sync::Semaphore, time::Instant};
 const PATIENCE: Duration = Duration::from_secs(8);
 /// For the updates that wait in one lane, as [`size_kib`] counts them.
 pub(super) const LANE_KIB: usize = 2_048;
+const OVER_BY_THIS_CLOCK: &str =
+    "expired by this guard's clock, but the log's date decides: check the clocks";
 
 /// A reply's code and its Extended DNS Error.
 #[derive(Clone)]
@@ -61,7 +63,6 @@ pub(super) struct Gateway {
     key: Option<RegistrarKey>,
     signs_plain: bool,
     errands: Mutex<Errands>,
-    repeats: Mutex<septet_server::Repeats>,
 }
 
 /// Connections to all sites, and a bound on the updates that wait for them.
@@ -83,7 +84,7 @@ impl Gateway {
         let (own, relayed) =
             (Lane::new(client.sibling(cluster), LANE_KIB), Relay::new(cluster, client));
         let (origin, errands) = (cluster.origin.clone(), Errands::new(signed).into());
-        Self { own, relayed, origin, key, signs_plain, errands, repeats: Mutex::default() }
+        Self { own, relayed, origin, key, signs_plain, errands }
     }
 
     /// None if `message` can take nothing of any quota.
@@ -102,30 +103,13 @@ impl Gateway {
     ) -> Verdict {
         let message = tsig.map_or(message, |tsig| &tsig.message);
         let deadline = Instant::now() + PATIENCE;
-        match SignedUpdate::relayed(Bytes::copy_from_slice(message), &self.origin) {
-            Ok(update) => match self.relayed.submit(&update, from, deadline, room).await {
-                Verdict { rcode: Rcode::NOERROR, .. } if self.is_overtaken(&update) => {
-                    Verdict::unknown(septet_server::OVERTAKEN)
-                }
-                verdict => verdict,
-            },
+        match SignedUpdate::from_bytes(Bytes::copy_from_slice(message), &self.origin) {
+            Ok(update) => self.relayed.submit(&update, from, deadline, room).await,
             Err(Refusal::Unsigned) => {
                 self.sign_and_submit(message, tsig, from, deadline, room).await
             }
             Err(refusal) => refusal.into(),
         }
-    }
-
-    /// Notes an `update` that is saved.
-    fn is_overtaken(&self, update: &SignedUpdate) -> bool {
-        septet_ledger::update::Request::parse(update.bytes().clone(), &self.origin).is_ok_and(
-            |it| {
-                let mut repeats = self.repeats.lock().unwrap_or_else(PoisonError::into_inner);
-                let now = septet_server::uptime();
-                repeats.note(it.id(), it.bytes(), (it.signer(), it.validity()), [now; 2]);
-                repeats.is_overtaken(it.id(), it.bytes(), (it.signer(), it.validity()), now)
-            },
-        )
     }
 
     async fn sign_and_submit(
@@ -189,7 +173,7 @@ impl Lane {
             }
             Outcome::Unknown { until, reason } => {
                 let has_expired = until <= std::time::SystemTime::now();
-                let reason = reason.or(has_expired.then(|| "expired: check the clocks".into()));
+                let reason = reason.or(has_expired.then(|| OVER_BY_THIS_CLOCK.into()));
                 let until = humantime::format_rfc3339_seconds(until);
                 let reason = reason.map_or(String::new(), |reason| format!(" ({reason})"));
                 let text = format!("outcome unknown: the log takes it in until {until}{reason}");

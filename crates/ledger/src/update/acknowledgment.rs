@@ -20,7 +20,8 @@ const PARENT_KEY: &[u8; 32] = b"septet 1 two trees of findings..";
 
 /// The room that is left in a registrar's quota and at its brake, rounded down so far that sites agree on it.
 ///
-/// It is signed as the sibling of a finding's leaf, so whoever checks a receipt need not know of it.
+/// It is signed as the first one or two entries of a finding's path, which are labelled and are no hashes.
+/// So one signature covers it, and whoever only checks a receipt need not know of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Room {
     /// The quota has room for 2 to this power.
@@ -61,11 +62,12 @@ impl Room {
         if self.power == 0 { 0 } else { 1 << u32::from(self.power).min(Self::POWERS.1) }
     }
 
+    /// The first entry of the path.
     fn sibling(self) -> Hash {
         std::array::from_fn(|k| *Self::LABEL.get(k).unwrap_or(&self.power))
     }
 
-    /// The next sibling up. Release 0.1.0 takes it for a hash.
+    /// The second entry of the path, unless the brake is far.
     fn brake_sibling(self) -> Option<Hash> {
         let sibling =
             std::array::from_fn(|k| *Self::BRAKE_LABEL.get(k).unwrap_or(&self.brake_bits));
@@ -289,20 +291,6 @@ pub fn asked_for(message: &Bytes) -> Option<Bytes> {
     let query = Query::parse(message)?;
     let (_, enclosed) = query.edns()?.options().find(|(code, _)| *code == OPTION)?;
     Some(if enclosed.is_empty() { message.clone() } else { Bytes::copy_from_slice(enclosed) })
-}
-
-/// A byte of the header, and a bit in it that no UPDATE uses. Sites of release 0.1.0 ignore it.
-const RELAYED: (usize, u8) = (3, 0x10);
-
-/// Says in an [enclosure](enclose) that a stock client has signed its update, and may mean a repeat
-/// of those bytes as a new one.
-pub fn mark_as_relayed(enclosure: &mut [u8]) {
-    enclosure[RELAYED.0] |= RELAYED.1;
-}
-
-/// Whether `message` is so [marked](mark_as_relayed).
-pub fn is_relayed(message: &[u8]) -> bool {
-    message.get(RELAYED.0).is_some_and(|flags| flags & RELAYED.1 != 0)
 }
 
 /// A message that asks for the acknowledgment of `update`, which was signed without [`OPTION`]

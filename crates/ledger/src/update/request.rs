@@ -133,6 +133,13 @@ impl Request {
         self.0.sig0.validity
     }
 
+    /// Whether its SIG(0) is dated as `nsupdate` dates them: five minutes each way, and no original TTL.
+    /// That program draws its message IDs, and adds no nonce.
+    pub fn has_form_of_nsupdate(&self) -> bool {
+        let Sig0 { validity: Validity { inception, expiration }, backdating_s, .. } = self.0.sig0;
+        backdating_s.is_none() && expiration.wrapping_sub(inception) == 2 * sig0::MAX_BACKDATING_S
+    }
+
     /// When it was signed, as a Unix time. If it does not say, that is the latest time at which it can
     /// have been, for a log that has it at `date_s`.
     pub(crate) fn signed_at_s(&self, date_s: u32) -> u32 {

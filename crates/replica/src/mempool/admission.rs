@@ -16,13 +16,13 @@ use super::{
 };
 use bytes::Bytes;
 use septet_ledger::{
-    Account, Decided, State, is_early,
+    Account, State, is_early,
     update::{Refusal, Request, Verified, acknowledgment},
 };
 use septet_protocol::timing::OUTCOME_WAIT_MS;
 use septet_server::{Dated, Prospect, Stakes};
 use septet_zone::Owner;
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 use tokio::sync::oneshot;
 
 /// Whoever hands in the last update of so many checks them all, which takes about a millisecond.
@@ -48,7 +48,7 @@ impl Mempool {
             asked_at: self.node.meter.now(),
             give_up_ms: now_ms + OUTCOME_WAIT_MS,
             wants_signature: enclosed.is_some(),
-            is_relayed: acknowledgment::is_relayed(&bytes),
+            stock: None,
             is_first: false,
             owner: None,
             sender,
@@ -147,14 +147,13 @@ impl Mempool {
 
     /// Gives each update's answer, unless it has entered the pool to wait for one. The senders of
     /// the others are told theirs.
-    pub(super) fn admit(&self, updates: Vec<Unchecked>) -> Vec<Option<Answer>> {
+    pub(super) fn admit(&self, mut updates: Vec<Unchecked>) -> Vec<Option<Answer>> {
         if updates.is_empty() {
             return Vec::new();
         }
         let fingerprints = acknowledgment::digests(updates.iter().map(|update| &update.bytes));
         let (exposed, known) = self.find_all(&fingerprints);
-        let mut checked = self.check_all(&updates, known, exposed.as_deref());
-        updates.iter().zip(&mut checked).for_each(|(update, it)| self.doubt_repeat(update, it));
+        let checked = self.check_all(&mut updates, known, exposed.as_deref());
         let (now, mut turned_away) = (self.node.meter.now(), Vec::new());
         let answers = self.pool.update(|pool| {
             let is_current =
@@ -176,56 +175,10 @@ impl Mempool {
         answers
     }
 
-    /// Withholds NOERROR from a stock client that may not know that it repeats itself.
-    fn doubt_repeat(&self, Unchecked { bytes, waiter }: &Unchecked, checked: &mut Checked) {
-        let Some(waiter) = waiter.as_ref().filter(|it| it.is_relayed || !it.wants_signature) else {
-            return;
-        };
-        let request = match checked {
-            Ok((update, _)) => Some(update.request().clone()),
-            Err(Ok(Ok(()))) => Request::parse(bytes.clone(), &self.node.cluster.origin).ok(),
-            Err(_) => None,
-        };
-        let Some(it) = request else { return };
-        let (signed, now) = ((it.signer(), it.validity()), self.node.meter.now());
-        // A guard does this for itself, and asks again for updates that are open together.
-        let is_overtaken_here = !waiter.wants_signature && {
-            let mut brought = self.brought.lock();
-            brought.note(it.id(), bytes, signed, [now; 2]);
-            checked.is_err() && brought.is_overtaken(it.id(), bytes, signed, now)
-        };
-        if is_overtaken_here || self.saved.lock().is_overtaken(it.id(), bytes, signed, now) {
-            *checked = Err(Err(Unknown::Overtaken));
-        }
-    }
-
-    /// Notes what stock clients have saved in a block, whichever site they have sent it to.
-    pub(super) fn note_saved(&self, held: &Held, decided: &[Decided]) {
-        let of_stock = |(bytes, fingerprint): (&Bytes, &Fingerprint)| {
-            acknowledgment::asked_for(bytes).is_none().then_some(())?;
-            let request = Request::parse(bytes.clone(), &self.node.cluster.origin).ok()?;
-            Some((request.id(), (request, *fingerprint)))
-        };
-        let all = held.block.updates.iter().zip(&held.fingerprints);
-        let (requests, now) =
-            (BTreeMap::from_iter(all.filter_map(of_stock)), self.node.meter.now());
-        let saved = decided.iter().filter(|it| it.is_saved).filter_map(|it| requests.get(&it.id));
-        for (it, fingerprint) in saved {
-            let asked_at = self.asked_at(&[*fingerprint]).pop();
-            let came_at = asked_at.or(held.kept_at.get().copied()).unwrap_or(now);
-            self.saved.lock().note(
-                it.id(),
-                it.bytes(),
-                (it.signer(), it.validity()),
-                [came_at, now],
-            );
-        }
-    }
-
     /// Checks the signatures, and all that `exposed` has to say. Those in the pool are `known`.
     fn check_all(
         &self,
-        updates: &[Unchecked],
+        updates: &mut [Unchecked],
         known: Vec<Option<Verified>>,
         exposed: Option<&State>,
     ) -> Vec<Checked> {
@@ -234,7 +187,7 @@ impl Mempool {
         };
         let obstacle = self.is_out_of_memory().then_some(Unknown::OutOfMemory);
         let screen = |(update, known)| self.screen(update, known, exposed, obstacle);
-        let screened: Vec<_> = updates.iter().zip(known).map(screen).collect();
+        let screened: Vec<_> = updates.iter_mut().zip(known).map(screen).collect();
         let new = screened.iter().flatten().filter(|it| it.known.is_none());
         let new = new.map(|it| (it.request.clone(), it.account.registrar.public_key));
         let mut verdicts = Request::verify_each(&new.collect::<Vec<_>>()).into_iter();
@@ -261,7 +214,7 @@ impl Mempool {
     /// Only the log can refuse it for good, and a sender who is told SERVFAIL comes back.
     fn screen(
         &self,
-        Unchecked { bytes, waiter }: &Unchecked,
+        Unchecked { bytes, waiter }: &mut Unchecked,
         known: Option<Verified>,
         exposed: &State,
         obstacle: Option<Unknown>,
@@ -271,6 +224,9 @@ impl Mempool {
             Some(update) => update.request().clone(),
             None => Request::parse(bytes.clone(), origin).map_err(refused)?,
         };
+        if let Some(waiter) = waiter {
+            waiter.stock = request.has_form_of_nsupdate().then(|| request.clone());
+        }
         // The peer may be behind, and is told nothing in any case.
         if waiter.is_none() && judge(exposed, &request).is_some() {
             return Err(Err(Unknown::Busy));

@@ -10,6 +10,7 @@ mod gossiped;
 mod held;
 mod load;
 mod pool;
+mod repeats;
 mod response;
 mod settling;
 mod slow_start;
@@ -24,6 +25,7 @@ use crate::{
 use commonware_utils::sync::Mutex;
 use content::NOTICE_BYTES;
 use pool::{Pool, Waiter};
+use repeats::StockUpdates;
 use response::{Answer, Unknown, is_for_stranger, verdict};
 use septet_follower::{
     Chain, Node,
@@ -36,6 +38,7 @@ use septet_ledger::{
     update::acknowledgment::{self, Room},
 };
 use septet_protocol::{leases::Run, timing::GOSSIP_PERIOD, wire::Gossip};
+use septet_server::View;
 use septet_zone::trie::Hash;
 use std::{
     sync::{Arc, OnceLock},
@@ -78,9 +81,7 @@ pub struct Mempool {
     unsettled: Watched<Option<Arc<State>>>,
     /// Held while clients' updates are checked, so that they enter the pool in their order.
     checking: Mutex<()>,
-    /// The updates that stock clients have brought here, and all of theirs that were executed here.
-    brought: Mutex<septet_server::Repeats>,
-    saved: Mutex<septet_server::Repeats>,
+    stock: Mutex<StockUpdates>,
     max_state_bytes: OnceLock<u64>,
     /// Those of the newest version, and the time up to which its lease covers what was asked.
     rooms: Mutex<(Option<Arc<Rooms>>, Duration)>,
@@ -104,8 +105,7 @@ impl Mempool {
             unsettled: Watched::new(None),
             pool,
             checking,
-            brought: Mutex::default(),
-            saved: Mutex::default(),
+            stock: Mutex::default(),
             max_state_bytes,
             rooms,
         }
@@ -132,9 +132,10 @@ impl Mempool {
         let _freed_outside_the_lock = self.rooms.lock().0.replace(Arc::new(rooms));
     }
 
-    /// Whatever was acknowledged by `until`, anywhere, is in a version that this replica has fenced.
-    pub fn note_lease(&self, until: Duration) {
-        self.rooms.lock().1 = until;
+    /// Whatever was acknowledged within the lease of `view`, anywhere, is in a version that this replica has fenced.
+    pub fn note_lease(&self, view: &View) {
+        self.rooms.lock().1 = view.granted_until;
+        self.stock.lock().note_lease(view.lease_until, view.fenced, self.node.meter.now());
     }
 
     /// Rule: the room is told only under a lease, and from the newest version. So it follows all that was
@@ -147,9 +148,24 @@ impl Mempool {
             .map(|it| Room::of(it.bytes(owner)).with_deletions(it.deletions(owner)))
     }
 
-    /// Tells each sender its answer. Those who asked for a signature share one. A replica whose key is
-    /// no longer in force sends them to another.
-    fn reply(&self, mut answers: Vec<(Waiter, Fingerprint, Answer)>) {
+    /// Tells each sender its answer, as soon as that is [due](StockUpdates::due_at).
+    fn reply(&self, answers: Vec<(Waiter, Fingerprint, Answer)>) {
+        let now = self.node.meter.now();
+        let withhold = |told: (Waiter, Fingerprint, Answer)| {
+            let (waiter, _, answer) = &told;
+            let stock =
+                waiter.stock.as_ref().filter(|_| answer.is_ok() && !is_for_stranger(*answer));
+            match stock.and_then(|it| self.stock.lock().due_at(it, waiter.asked_at, now)) {
+                Some(due_at) => self.pool.update(|pool| pool.withhold(told, due_at)),
+                None => Some(told),
+            }
+        };
+        self.tell(answers.into_iter().filter_map(withhold).collect());
+    }
+
+    /// Those who asked for a signature share one. A replica whose key is no longer in force sends them
+    /// to another.
+    fn tell(&self, mut answers: Vec<(Waiter, Fingerprint, Answer)>) {
         // A connection that gets all its verdicts together sends them in one packet.
         answers.sort_by_cached_key(|(waiter, ..)| waiter.owner.map(|it| it.0));
         let mut verdicts = Vec::from_iter(answers.iter().map(|(.., answer)| verdict(*answer)));
@@ -253,7 +269,7 @@ impl Mempool {
     pub fn executed(&self, held: &Held, executed: Option<&Executed>) {
         let (Held { block, notices, .. }, final_at) =
             (held, held.finalized_at.get().copied().unwrap_or_default());
-        self.note_saved(held, executed.map_or(&[], |it| &it.decided));
+        self.note_stock_updates(held, executed.map_or(&[], |it| &it.decided));
         let is_in_block = |notice: &Notice| notices.contains(&notice_fingerprint(notice));
         let crowded_out = self.pool.with(|pool| {
             pool.executed(block.height, executed.map_or(&[], |it| &it.decided), final_at);
@@ -304,11 +320,11 @@ impl Mempool {
     }
 
     /// Passes on the updates for which clients wait here, since `nsupdate` tells only one
-    /// replica, and sends away the clients that have waited too long.
+    /// replica, tells the answers that have become due, and sends away the clients that have waited too long.
     async fn tick(&self, ctx: impl Runtime, outbox: &Outbox<Gossip>) {
         let Node { meter, timing, .. } = &*self.node;
         loop {
-            self.pool.until(|pool| !pool.pending.is_empty() || !pool.unchecked.is_empty()).await;
+            self.pool.until(Pool::has_work).await;
             ctx.sleep(GOSSIP_PERIOD).await;
             self.try_check_waiting();
             let signers = Signers::of(&self.node, &self.chain);
@@ -320,7 +336,7 @@ impl Mempool {
                     pool.take_gossip(now_ms, meter.now(), timing.retry),
                 )
             });
-            self.reply(late);
+            self.tell(late);
             if !due.is_empty() {
                 outbox.broadcast(&Gossip::Updates(due));
             }

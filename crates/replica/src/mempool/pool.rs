@@ -12,7 +12,7 @@ use bytes::Bytes;
 use septet_ledger::{
     Decided, Notice, Site, State,
     operators::Mandate,
-    update::{UpdateId, Verified},
+    update::{Request, UpdateId, Verified},
 };
 use septet_protocol::leases::Run;
 use std::{
@@ -53,6 +53,8 @@ pub struct Pool {
     pub gossiped: Gossiped,
     /// When the first sender of each update gives up, with the update's number of arrival.
     pub(super) deadlines: BTreeSet<(u64, u64)>,
+    /// Outcomes that [may not yet be told](super::repeats), by the uptime at which they may.
+    withheld: BTreeMap<(Duration, u64), (Waiter, Fingerprint, Answer)>,
     /// All earlier arrivals have their `seen_ms`.
     first_unseen: u64,
     /// By site, topic, and whether the sender is the site's pending machine.
@@ -94,8 +96,8 @@ pub struct Waiter {
     pub give_up_ms: u64,
     /// Such a client needs f + 1 signatures, and so sends its update to every site.
     pub wants_signature: bool,
-    /// It is a guard that asks for a stock client.
-    pub is_relayed: bool,
+    /// Its update, once that is known to have the form of `nsupdate`'s.
+    pub stock: Option<Request>,
     /// Its update is in the pool, and no other client brought it before.
     pub is_first: bool,
     /// Its update's registrar, once the signature has been checked.
@@ -249,15 +251,35 @@ impl Pool {
         Some(pending)
     }
 
-    /// Takes out the clients that have waited too long. `now_ms` is on the timers' clock, and `now`
-    /// on the uptime.
+    /// Keeps an outcome until the first [tick](Self::tick) from `due_at` on. If there is no room, it gives
+    /// what the sender is to be told instead.
+    pub fn withhold(
+        &mut self,
+        told: (Waiter, Fingerprint, Answer),
+        due_at: Duration,
+    ) -> Option<(Waiter, Fingerprint, Answer)> {
+        if self.withheld.len() >= MAX_PENDING {
+            return Some((told.0, told.1, Err(Unknown::Busy)));
+        }
+        self.arrivals += 1;
+        self.withheld.insert((due_at, self.arrivals), told)
+    }
+
+    /// Whether a [tick](Self::tick) may have something to do.
+    pub fn has_work(&self) -> bool {
+        !(self.pending.is_empty() && self.unchecked.is_empty() && self.withheld.is_empty())
+    }
+
+    /// Takes out the clients whose answers are due, and those that have waited too long. `now_ms` is on
+    /// the timers' clock, and `now` on the uptime.
     pub fn tick(&mut self, now_ms: u64, now: Duration) -> Vec<(Waiter, Fingerprint, Answer)> {
         // Updates may have become due.
         self.arrivals += 1;
         self.queue.forget_idle(now);
         let unseen = std::mem::replace(&mut self.first_unseen, self.arrivals);
         self.pending.range_mut(unseen..).for_each(|(_, it)| it.seen_ms = Some(now_ms));
-        let mut late = Vec::new();
+        let not_due = self.withheld.split_off(&(now, u64::MAX));
+        let mut late = Vec::from_iter(std::mem::replace(&mut self.withheld, not_due).into_values());
         while let Some(&(_, arrival)) = self.deadlines.first().filter(|(ms, _)| *ms <= now_ms) {
             self.deadlines.pop_first();
             let Pending { waiters, fingerprint, .. } =

@@ -30,8 +30,6 @@ pub enum Unknown {
     /// The log had a date of its validity by mistake, before its key came into force.
     DateUsedUp,
     KeyMayCome,
-    /// It is saved, but its sender may mean a [new one](septet_server::Repeats).
-    Overtaken,
     NoQuorum,
 }
 
@@ -193,7 +191,6 @@ pub fn verdict(answer: Answer) -> Verdict {
             "the log once had this date by mistake, before it had this key: sign it again later",
         ),
         Err(Unknown::KeyMayCome) => unknown(0, septet_server::KEY_MAY_COME),
-        Err(Unknown::Overtaken) => unknown(0, septet_server::OVERTAKEN),
         Err(Unknown::NoQuorum) => unknown(0, "not decided in time: send the same bytes again"),
     };
     Verdict { rcode, reason, option: None }

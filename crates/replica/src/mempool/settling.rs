@@ -51,6 +51,7 @@ impl Mempool {
     pub(super) fn settle(&self, exposed: Arc<State>) {
         let (signers, judged) = (Signers::of(&self.node, &self.chain), self.judge_all(&exposed));
         let height = exposed.height();
+        self.stock.lock().skip_to(height, signers.now);
         // The version before is freed, and the senders are woken, outside the lock.
         let (settled, _before) = self.pool.with(|pool| {
             if let Some(came_at) = pool.decided.get(&exposed.height()).and_then(|it| it.came_at) {

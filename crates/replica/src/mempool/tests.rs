@@ -1,4 +1,5 @@
 mod backlog;
+mod repeats;
 
 use super::{
     fairness::Source,
@@ -32,7 +33,7 @@ fn waiter(wants_signature: bool) -> Waiter {
         asked_at: START,
         give_up_ms: u64::MAX,
         wants_signature,
-        is_relayed: false,
+        stock: None,
         is_first: false,
         owner: None,
         sender: oneshot::channel().0,
@@ -844,9 +845,10 @@ fn a_replica_that_lags_does_not_tell_the_room_of_its_time_with_an_old_outcome() 
     let told = || mempool.room(&resent, Ok(Ok(()))).map(Room::bytes);
     mempool.note_rooms(rooms(&log));
     mempool.settle(Arc::new(log.state().clone()));
-    mempool.note_lease(START - Duration::from_millis(1));
+    mempool
+        .note_lease(&View { granted_until: START - Duration::from_millis(1), ..View::default() });
     assert_eq!(told(), None, "the others may have filled the quota since its lease ended");
-    mempool.note_lease(START);
+    mempool.note_lease(&View { granted_until: START, ..View::default() });
     assert_eq!(told(), Some(128 << 20));
 
     let quota = septet_ledger::Quota { growth_mib: 0, ..septet_ledger::Quota::DEFAULT };
@@ -989,93 +991,4 @@ fn each_update_of_a_batch_gets_its_own_answer_and_a_block_needs_no_tick_to_take_
     assert!(!block.updates.is_empty() && genuine.starts_with(&block.updates));
     let rcodes = replies.iter_mut().map(|it| Some(it.try_recv().ok()?.verdict.rcode.to_int()));
     assert_eq!(Vec::from_iter(rcodes), [&[Some(9), None].repeat(9)[..], &[Some(0)]].concat());
-}
-
-/// Bug 860.
-#[test]
-fn a_stock_client_that_repeats_an_overtaken_update_of_the_same_second_is_not_told_noerror() {
-    let (mut log, mempool) = (Log::serving(1, 0), mempool());
-    let [first, second] = [1, 2].map(|id| ordinary(&log, 1, id));
-    mempool.pool.with(|pool| expose(pool, &log));
-    for update in [&first, &second] {
-        assert_eq!(answer_at_once(&mempool, update.clone()), None);
-        log.append(|block| block.updates = vec![update.clone()]);
-        mempool.pool.with(|pool| expose(pool, &log));
-        assert_eq!(answer_at_once(&mempool, update.clone()), Some(Ok(Ok(()))));
-    }
-    assert!(answer_at_once(&mempool, first.clone()).unwrap().is_err());
-    let asks_for_signature = Unchecked { bytes: first, waiter: Some(waiter(true)) };
-    assert_eq!(mempool.admit(vec![asks_for_signature]), [Some(Ok(Ok(())))]);
-}
-
-/// Bug 860. Other sites may have acknowledged both updates before this one shows either.
-#[test]
-fn nor_is_one_that_has_sent_both_to_other_sites() {
-    for shown in 0..=2 {
-        let (mut log, mempool) = (Log::serving(1, 0), mempool());
-        let updates = [1, 2].map(|id| ordinary(&log, 1, id));
-        mempool.pool.with(|pool| expose(pool, &log));
-        for (at, update) in updates.iter().enumerate() {
-            let executed = log.append(|block| block.updates = vec![update.clone()]);
-            let block = log.blocks.last().unwrap().block().clone();
-            mempool.executed(&Held::new(block.into()), executed.as_ref());
-            if at < shown {
-                mempool.pool.with(|pool| expose(pool, &log));
-            }
-        }
-        let [first, last] = updates.map(|update| answer_at_once(&mempool, update));
-        assert_eq!(first, Some(Err(Unknown::Overtaken)));
-        assert_eq!(last, (shown == 2).then_some(Ok(Ok(()))));
-    }
-}
-
-/// Bug 860. A guard asks for signed verdicts, and does not know what went through another.
-#[test]
-fn nor_is_one_whose_repeat_goes_through_another_guard() {
-    let (mut log, mempool) = (Log::serving(1, 0), mempool());
-    let updates = [1, 2].map(|id| ordinary(&log, 1, id));
-    for update in &updates {
-        let executed = log.append(|block| block.updates = vec![update.clone()]);
-        let block = log.blocks.last().unwrap().block().clone();
-        mempool.executed(&Held::new(block.into()), executed.as_ref());
-    }
-    mempool.pool.with(|pool| expose(pool, &log));
-    let answer = |at: usize, is_relayed: bool| {
-        let mut message = acknowledgment::enclose(&updates[at], 0);
-        if is_relayed {
-            acknowledgment::mark_as_relayed(&mut message);
-        }
-        let _reply = mempool.submit(message.into(), 0);
-        mempool.admit(mempool.pool.with(|pool| std::mem::take(&mut pool.unchecked)))[0]
-    };
-    assert_eq!(answer(0, true), Some(Err(Unknown::Overtaken)));
-    assert_eq!([answer(1, true), answer(0, false)], [Some(Ok(Ok(()))); 2]);
-}
-
-/// So no client waits longer for the updates that it had under way together in an outage.
-#[test]
-fn an_update_is_not_overtaken_by_one_that_had_come_before_it_was_noted() {
-    let (log, at) = (Log::serving(1, 0), Duration::from_secs);
-    let [first, second] = [1, 2].map(|id| request(&ordinary(&log, 1, id)));
-    let signed = (first.signer(), first.validity());
-    for (came_at, asked_at, expected) in [(1, 5, false), (3, 5, true), (3, 18, false)] {
-        let mut repeats = septet_server::Repeats::default();
-        repeats.note(first.id(), first.bytes(), signed, [at(0), at(2)]);
-        repeats.note(second.id(), second.bytes(), signed, [at(came_at), at(4)]);
-        assert_eq!(repeats.is_overtaken(first.id(), first.bytes(), signed, at(asked_at)), expected);
-    }
-}
-
-#[test]
-#[should_panic(expected = "it is told NOERROR")]
-fn known_bug_860_nor_at_a_site_that_has_not_executed_them() {
-    let (mut log, mempool) = (Log::serving(1, 0), mempool());
-    let updates = [1, 2].map(|id| ordinary(&log, 1, id));
-    log.append(|block| block.updates = updates.to_vec());
-    mempool.pool.with(|pool| expose(pool, &log));
-    assert_ne!(
-        answer_at_once(&mempool, updates[0].clone()),
-        Some(Ok(Ok(()))),
-        "it is told NOERROR"
-    );
 }

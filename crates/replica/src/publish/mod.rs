@@ -251,7 +251,7 @@ impl Publisher {
             self.publish(&mut leases, &mut unexposed, &mut view, now);
             let released = leases.agreed().records.min(leases.agreed().nsec3);
             self.findings.released.set(released);
-            self.mempool.note_lease(view.granted_until);
+            self.mempool.note_lease(&view);
             self.acknowledge(released, &mut unexposed.unacknowledged);
             // Only now that queries see the fences may peers hear of them.
             self.send(&mut leases, &outbox, &mut told);

@@ -370,69 +370,58 @@ async fn a_refusal_keeps_the_code_that_the_sites_have_signed() {
     assert_eq!(reply.opt().unwrap().opt().extended_error().unwrap().code().to_int(), 49_162);
 }
 
-/// Bug 860.
+/// Bug 1541. It is the sites that keep a stock client from making these bytes twice.
 #[tokio::test]
-async fn a_signed_change_that_is_undone_and_made_again_in_one_second_is_not_called_saved() {
+async fn a_saved_update_is_acknowledged_again_after_a_later_one_of_its_name() {
     let stage = Stage::new(&ALL);
     let (_updates, guard) = (decide(&stage, |_| SAVED), stage.guard(Mode::Fresh, &ALL).await);
     let (key, now) = (RegistrarKey::generate(name("r1.")), std::time::SystemTime::now());
-    let [add, other, delete] =
-        ["add ink.quill. 60 NS ns.example.", "delete pen.quill.", "delete ink.quill."].map(
-            |line| {
-                let update = septet_client::script::parse(&format!("{line}\nsend"), &origin())
-                    .unwrap()
-                    .remove(0);
-                update.sign(&key, now, septet_client::DEFAULT_LIFETIME)
-            },
-        );
-    for update in [&add, &other, &add, &delete, &delete] {
+    let [add, delete] = ["add ink.quill. 60 NS ns.example.", "delete ink.quill."].map(|line| {
+        let script = septet_client::script::parse(&format!("{line}\nsend"), &origin());
+        script.unwrap()[0].sign(&key, now, septet_client::DEFAULT_LIFETIME)
+    });
+    for update in [&add, &delete, &add] {
         assert_eq!(exchange(&guard, update.bytes()).await.header().rcode(), Rcode::NOERROR);
     }
-    assert_eq!(exchange(&guard, add.bytes()).await.header().rcode(), Rcode::SERVFAIL);
 }
 
-/// Bug 860. Only the sites know what went through another guard.
+/// Bug 1541. The first signatures are of different rosters.
 #[tokio::test]
-async fn the_sites_are_told_that_a_stock_client_has_signed_an_update() {
-    let stage = Stage::new(&ALL);
-    let marks = Arc::new(Mutex::new(HashSet::new()));
+async fn a_guard_that_asks_for_signatures_again_sends_the_same_message() {
+    let (stage, messages) = (Stage::new(&ALL), Arc::new(Mutex::new(HashSet::new())));
     for site in ALL {
-        let marks = marks.clone();
+        let (has_signed, messages) = (AtomicBool::new(false), messages.clone());
         stage.play(site, move |_, message| {
             (message[2] == 0x28).then_some(())?;
-            marks.lock().unwrap().insert(acknowledgment::is_relayed(message));
-            Some(Voice::new(site, &FIRST, 1).reply(message, SAVED).split_off(2))
+            messages.lock().unwrap().insert(message.to_vec());
+            let number = if has_signed.swap(true, Relaxed) { 9 } else { site + 1 };
+            Some(Voice::new(site, &[number; 7], number.into()).reply(message, SAVED).split_off(2))
         });
     }
-    assert_eq!(relay_a_deletion(&stage).await, Rcode::NOERROR);
-    assert_eq!(*marks.lock().unwrap(), [true].into());
+    let guard = stage.guard(Mode::Fresh, &ALL).await;
+    let reply = exchange(&guard, sign(septet_client::DEFAULT_LIFETIME).bytes()).await;
+    assert_eq!((reply.header().rcode(), messages.lock().unwrap().len()), (Rcode::NOERROR, 1));
 }
 
-/// Bug 1541. The first signatures are of different rosters. By then a later update has changed the name.
 #[tokio::test]
-async fn a_guard_that_asks_for_signatures_again_is_not_taken_for_a_stock_client_that_repeats() {
-    let stage = Stage::new(&ALL);
-    for site in ALL {
-        let has_signed = Mutex::new(false);
-        stage.play(site, move |_, message| {
-            (message[2] == 0x28).then_some(())?;
-            if !std::mem::replace(&mut *has_signed.lock().unwrap(), true) {
-                let roster = [site + 1; 7];
-                return Some(
-                    Voice::new(site, &roster, site.into()).reply(message, SAVED).split_off(2),
-                );
-            }
-            let reply = || Voice::new(site, &[9; 7], 9).reply(message, SAVED).split_off(2);
-            (!acknowledgment::is_relayed(message)).then(reply)
-        });
+async fn a_tsig_retransmission_shares_an_open_outcome_behind_a_later_update_of_its_name() {
+    let (mut stage, folder) = (Stage::new(&[1]), tempfile::tempdir().unwrap());
+    let updates = decide(&stage, |_| SAVED);
+    let key = RegistrarKey::generate(name("r1.")).save(&folder).unwrap();
+    let ((tsig_file, tsig), now) = (tsig_key(folder.path()), Time48::now());
+    let guard = keyed_guard(&stage, &key, TsigKey::load(&tsig_file).ok());
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    for (id, class) in [(7, Class::IN), (8, Class::NONE), (7, Class::IN)] {
+        let mut message = update(id, "ink.quill.", class);
+        ClientTransaction::request(&tsig, &mut message, now).unwrap();
+        socket.send_to(message.as_slice(), guard.address()).await.unwrap();
     }
-    assert_eq!(relay_a_deletion(&stage).await, Rcode::NOERROR);
-}
-
-async fn relay_a_deletion(stage: &Stage) -> Rcode {
-    let (guard, key) = (stage.guard(Mode::Fresh, &ALL).await, RegistrarKey::generate(name("r1.")));
-    let update =
-        septet_client::script::parse("delete ink.quill.\nsend", &origin()).unwrap().remove(0);
-    let update = update.sign(&key, std::time::SystemTime::now(), septet_client::DEFAULT_LIFETIME);
-    exchange(&guard, update.bytes()).await.header().rcode()
+    // The guard reads its datagrams in order.
+    assert_eq!(send(&socket, &guard, &question("elsewhere.", Rtype::NS)).await, Rcode::REFUSED);
+    (2..=3).for_each(|site| stage.run(site, (site, 1)));
+    for mut reply in [[0; 512]; 3] {
+        socket.recv(&mut reply).await.unwrap();
+        assert_eq!(reply[3], 0);
+    }
+    assert_eq!(updates(), 2);
 }

@@ -10,6 +10,7 @@ mod mirror_primaries;
 mod random;
 mod registrars;
 mod renewal;
+mod repeats;
 mod resend;
 pub mod secondaries;
 mod sizes;

@@ -1,0 +1,115 @@
+//! When the outcome of an update from `nsupdate` may be told. See [`septet_server::Repeats`].
+//!
+//! Rule 3.6: a replica that cannot rule a repeat out delays the reply, and never changes it.
+
+use super::{Held, Mempool};
+use bytes::Bytes;
+use septet_ledger::{
+    Decided,
+    update::{Request, UpdateId, Verified},
+};
+use septet_server::{REPEAT_WAIT, Repeatable, Repeats};
+use std::{
+    collections::{HashMap, HashSet},
+    hash::Hash,
+    ops::Range,
+    time::Duration,
+};
+
+/// A guard asks again for 8 s.
+const ARRIVALS_KEPT: Duration = Duration::from_secs(8);
+const MAX_ARRIVALS: usize = 200_000;
+
+/// What a replica knows of the updates that `nsupdate` has signed in the last second.
+#[derive(Default)]
+pub struct StockUpdates {
+    executed: Repeats,
+    /// When each was first asked for or executed, so that asking again adds nothing to its wait.
+    arrivals: HashMap<UpdateId, Duration>,
+    swept_at: Duration,
+    /// Each block up to this one was executed here, or is accounted for in `unsure`.
+    height: Option<u64>,
+    /// Whatever was acknowledged by then, anywhere, is in one of those blocks.
+    covered_until: Duration,
+    /// An update that comes in this time may follow one of a block that was not executed here.
+    unsure: Range<Duration>,
+}
+
+impl StockUpdates {
+    /// Notes the block at `height`, and those of `nsupdate`'s updates that it has decided.
+    pub fn executed(&mut self, height: u64, decided: &[Request], now: Duration) {
+        self.skip_to(height.saturating_sub(1), now);
+        self.height = self.height.max(Some(height));
+        for update in decided {
+            self.executed.note(repeatable(update), now);
+            self.first_arrival(update.id(), now, now);
+        }
+    }
+
+    /// Notes that outcomes up to `height` may be told. After a start or a fetch, that is beyond the
+    /// last executed block.
+    pub fn skip_to(&mut self, height: u64, now: Duration) {
+        if self.height < Some(height) {
+            self.height = Some(height);
+            let is_unsure = self.unsure.contains(&now);
+            let start = if is_unsure { self.unsure.start } else { self.covered_until.min(now) };
+            self.unsure = start..now + REPEAT_WAIT;
+        }
+    }
+
+    /// Whatever is acknowledged by `until` is in a version that this replica has `fenced`, or fences first.
+    /// So the versions that it fetches once it has handed over delay no update that was open by then.
+    pub fn note_lease(&mut self, until: Duration, fenced: u64, now: Duration) {
+        let is_known = Some(fenced) <= self.height;
+        self.covered_until = if is_known { until } else { self.covered_until.min(now) };
+    }
+
+    /// When the outcome of a genuine `update` may be told, if that is not now. It was signed before
+    /// it came, so its own second is over at most [`REPEAT_WAIT`] after that.
+    pub fn due_at(
+        &mut self,
+        update: &Request,
+        asked_at: Duration,
+        now: Duration,
+    ) -> Option<Duration> {
+        let came_at = self.first_arrival(update.id(), asked_at, now);
+        let unsure_until = self.unsure.contains(&came_at).then_some(self.unsure.end);
+        let until = self.executed.possible_until(repeatable(update));
+        let until = until.max(unsure_until.unwrap_or_default()).min(came_at + REPEAT_WAIT);
+        (until > now).then_some(until)
+    }
+
+    fn first_arrival(&mut self, id: UpdateId, asked_at: Duration, now: Duration) -> Duration {
+        if now >= self.swept_at + ARRIVALS_KEPT || self.arrivals.len() >= MAX_ARRIVALS {
+            // To forget one only makes its next copy wait anew.
+            let has_room = self.arrivals.len() < MAX_ARRIVALS;
+            self.arrivals.retain(|_, came_at| has_room && now < *came_at + ARRIVALS_KEPT);
+            self.swept_at = now;
+        }
+        *self.arrivals.entry(id).and_modify(|it| *it = asked_at.min(*it)).or_insert(asked_at)
+    }
+}
+
+fn repeatable(update: &Request) -> Repeatable<'_, impl Hash> {
+    let id = u64::from_le_bytes(*update.id().0.first_chunk().expect("it has 32 bytes"));
+    let second = (update.signer().as_slice(), update.validity().inception);
+    Repeatable { id, second, message: update.bytes() }
+}
+
+impl Mempool {
+    /// Notes a finalized block, whichever sites its updates were sent to. Refused ones count too, since
+    /// a stored refusal can be just as stale.
+    pub(super) fn note_stock_updates(&self, held: &Held, decided: &[Decided]) {
+        let request = |(bytes, known): (&Bytes, Option<Verified>)| {
+            let parse = || Request::parse(bytes.clone(), &self.node.cluster.origin).ok();
+            known.map(|it| it.request().clone()).or_else(parse)
+        };
+        let all = held.block.updates.iter().zip(self.checked(held)).filter_map(request);
+        let mut stock = Vec::from_iter(all.filter(Request::has_form_of_nsupdate));
+        if !stock.is_empty() {
+            let decided = HashSet::<UpdateId>::from_iter(decided.iter().map(|it| it.id));
+            stock.retain(|it| decided.contains(&it.id()));
+        }
+        self.stock.lock().executed(held.block.height, &stock, self.node.meter.now());
+    }
+}

@@ -1,0 +1,69 @@
+# The same bytes always get the same outcome
+
+This ends bugs [860](bug-860-repeated-nsupdate-is-dropped.md) and [1541](bug-1541-guard-doubts-its-own-repeat.md) for updates with a SIG(0), and is Rule 3.6.
+
+## The problem
+
+`nsupdate` signs with a resolution of one second, draws a 16-bit message ID, and adds no nonce. If it adds a name, deletes it and adds it again within a second, then once in 65,536 times the third
+update has the bytes of the first. It gets the stored NOERROR, and the name stays deleted (860). A retransmission of the first update has those bytes too, and must get that NOERROR.
+
+Release 0.2.0 guessed which of the two a copy was, from the order of arrival, and gave SERVFAIL for 15 s. Guards set a spare header bit so that the sites would guess for them too.
+Each guess was wrong one way or the other. With no fault at all, and a guard whose messages to three of four sites took 500 ms longer, 40 to 42 of about 200 saved updates were reported as failed.
+The text told their senders to sign them again, which undoes the later update (1541). The test of 1541 passed meanwhile: its mock sites all signed at the first request, which is the one case that the patch covered.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Guess better | Three patches did. The two cases are the same bytes, so every rule is wrong for one of them |
+| Delete the guess, and cite Rule 3.3 | Ends 1541. A tight `nsupdate` loop again loses a change in every 560 to 2,520, with no fault |
+| Hold every reply to `nsupdate` until its second is over | Needs no table, but every script falls to one update a second. Not built |
+| Hold a reply behind any update with the same key and dates | Needs no names, but a script that changes many names falls to two a second. Not built |
+| **Hold a reply behind an overlapping update with the same key and dates** | Kept. It was the first option in the file of 860, and was turned down there for its delay |
+
+The client's next update is then signed in another second, and has other bytes. A site that is unsure costs a delay, and never a verdict.
+
+## How it works
+
+- `nsupdate`'s form is a validity of 600 s and an original TTL of 0. That is under the signature, so no relay has to mark anything. The client library always sets the original TTL and adds a nonce. A guard signs for 180 or 360 s. The simulator's registrars sign for 900 s.
+- Each replica notes the names of such updates as it executes them, refused ones too, since a stored refusal can be just as stale. Overlap is that of [the order of updates](../docs/updates.md#their-order).
+  The old table went by the label just below the zone, which would have made all names under one suffix wait for each other.
+- A site cannot answer the second update without having executed or fetched the first. After a start or a fetch it knows no names, so every such reply waits. So it does while the table is full.
+- A guard needs f + 1 signatures, of which one is from an honest site that has waited.
+- An update was signed before it came. So no reply waits beyond 1.05 s after the update was first asked for or executed here, and asking again adds nothing.
+- Only genuine updates are noted. A forgery could otherwise set an early time of arrival for bytes that it has guessed.
+
+## What the first design missed
+
+**A replica that has handed over fetches versions.** It no longer executes blocks, and stays for only 8 D + 300 ms. "After a fetch every reply waits" would have held its open updates until it ended, and so brought
+[bug 272](bug-272-update-open-at-a-handover.md) back for every `nsupdate -v`. This was found by reading, and the plain form was not run. The lease decides it: whatever was acknowledged before an update came is in a version that a site with a lease had fenced by then.
+If the replica had executed all that it had fenced, a later fetch cannot hide that update's predecessor, and the update does not wait.
+
+**The first update with given dates is not the one to count from.** That looked simpler, and faster for a pipeline. But two hosts can share a key, and their clocks can differ. The first of them would then start the count too early for the second. So the count is from the last overlapping update.
+
+## Results
+
+On four cores of a machine that was overloaded by other work. Each row is one run. The figures of 0.2.0 in the first and third rows are from earlier runs of its release build.
+
+| Scene: 16 connections change four names through a guard | 0.2.0: saved, but reported as failed | Now | Slowest reply now |
+|---|---|---|---|
+| Three of four sites 500 ms further away, dates unlike `nsupdate`'s | 40 to 42 of 185 to 203 | 0 of 556 | |
+| The same in the lab's test, half of them in `nsupdate`'s form | 23 of 96 | 0 of 96 | |
+| `nsupdate`'s form, one site of four down, handovers | 17 of 22,213 | 0 of 979, in 16 handovers | 1.31 s |
+| `nsupdate`'s form, seven sites between continents, two down, 5 handovers | 0 of 1,222, slowest 1.48 s | 0 of 735 | 1.86 s |
+
+The last scene took 1.97 s before a block counted as an arrival. Eight clients with one fixed message ID, which add and delete through random sites and guards, lose changes on 0.2.0 as soon as they resend until they have an outcome. They now lose none, across kills and recoveries.
+
+**The cost** is in the third row: an `nsupdate` script changes one name twice a second at most. Other programs lose the 15 s of SERVFAIL, and must vary their message IDs.
+
+## What stays
+
+- Another key or program can undo a change between two identical runs of `nsupdate` in one second. That is Rule 3.3.
+- A replica that is replaced while it holds a reply cuts that short, with the true "unknown" of bug 272 over TCP, and with silence over UDP.
+- **TSIG through a guard.** The guard must make the same update from the same message, or a replay would take effect twice. So `nsupdate` with TSIG can make the same bytes twice too, and they do not have the form that the sites delay.
+  A copy of an update that is still open now shares its outcome, since its sender cannot have gone on. A copy of a settled one gets "outcome unknown" if the guard has signed another update of that name and second, as before, and NOERROR if that other one went through another guard.
+  The same delay would end both, and would slow every tool that uses TSIG to two changes of a name in a second. It was not built.
+
+## Tests
+
+`replica/src/mempool/tests/repeats.rs` has the rule. The two tests in `lab/tests/main/interop/repeats.rs` play the scenes, and both fail on the programs of 0.2.0.
