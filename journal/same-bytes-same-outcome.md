@@ -39,6 +39,8 @@ The client's next update is then signed in another second, and has other bytes. 
 [bug 272](bug-272-update-open-at-a-handover.md) back for every `nsupdate -v`. This was found by reading, and the plain form was not run. The lease decides it: whatever was acknowledged before an update came is in a version that a site with a lease had fenced by then.
 If the replica had executed all that it had fenced, a later fetch cannot hide that update's predecessor, and the update does not wait.
 
+**The guard had a further guess.** On one TCP connection it gave SERVFAIL to the copy of an open update if any other had come in between. That now applies only to messages that the guard signs itself.
+
 **The first update with given dates is not the one to count from.** That looked simpler, and faster for a pipeline. But two hosts can share a key, and their clocks can differ. The first of them would then start the count too early for the second. So the count is from the last overlapping update.
 
 ## Results

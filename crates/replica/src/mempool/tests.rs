@@ -403,42 +403,36 @@ fn hostile_leaders_that_keep_the_window_full_keep_no_large_update_and_no_backlog
 
 #[test]
 fn only_an_open_update_that_comes_to_this_site_alone_may_be_held_back() {
-    use septet_ledger::Level;
     use septet_server::{Dated, Prospect, Stakes};
-    // From level 8 the saved update puts the expired one below the replay floor.
-    for (level, expired) in [(Level::V7, Some(Dated::ExpiredAt(9))), (Level::NEWEST, None)] {
-        let (mut log, mempool) = (Log::serving_at(level, 1, 1), mempool());
-        let [saved, open] = [0, 1].map(|id| ordinary(&log, 1, id));
-        log.append(|block| block.updates.push(saved.clone()));
-        mempool.pool.with(|pool| expose(pool, &log));
-        assert_eq!(mempool.prospect(&saved), Prospect::Decided);
-        assert_eq!(
-            mempool.prospect(&acknowledgment::enclose(&open, 0).into()),
-            Prospect::SentToAll
-        );
-        let prospect = mempool.prospect(&open);
-        assert!(matches!(
-            prospect,
-            Prospect::Open(Stakes {
-                most_bytes: 1..,
-                left: septet_server::Amount { bytes: 0x2000_0000, deletions: 10_000..=10_010 },
-                dated: Dated::ValidFrom(_),
-                ..
-            })
-        ));
+    let (mut log, mempool) = (Log::serving(1, 1), mempool());
+    let dated = |inception, expiration| {
+        let message = b"\0\0\x28\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x06\0\x01".to_vec();
+        let validity = Validity { inception, expiration };
+        let update = sign(message, &"r1.".parse().unwrap(), &registrar_key(), validity);
+        match mempool.prospect(&update.into()) {
+            Prospect::Open(stakes) => Some(stakes.dated),
+            _ => None,
+        }
+    };
+    mempool.pool.with(|pool| expose(pool, &log));
+    assert_eq!(dated(5, 9), Some(Dated::ExpiredAt(9)));
 
-        let dated = |inception, expiration| {
-            let message = b"\0\0\x28\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x06\0\x01".to_vec();
-            let validity = Validity { inception, expiration };
-            match mempool.prospect(
-                &sign(message, &"r1.".parse().unwrap(), &registrar_key(), validity).into(),
-            ) {
-                Prospect::Open(stakes) => Some(stakes.dated),
-                _ => None,
-            }
-        };
-        assert_eq!([dated(5, 9), dated(u32::MAX - 1, u32::MAX)], [expired, Some(Dated::Early)]);
-    }
+    let [saved, open] = [0, 1].map(|id| ordinary(&log, 1, id));
+    log.append(|block| block.updates.push(saved.clone()));
+    mempool.pool.with(|pool| expose(pool, &log));
+    assert_eq!(mempool.prospect(&saved), Prospect::Decided);
+    assert_eq!(mempool.prospect(&acknowledgment::enclose(&open, 0).into()), Prospect::SentToAll);
+    assert!(matches!(
+        mempool.prospect(&open),
+        Prospect::Open(Stakes {
+            most_bytes: 1..,
+            left: septet_server::Amount { bytes: 0x2000_0000, deletions: 10_000..=10_010 },
+            dated: Dated::ValidFrom(_),
+            ..
+        })
+    ));
+    // The saved update has put the expired one below the replay floor.
+    assert_eq!([dated(5, 9), dated(u32::MAX - 1, u32::MAX)], [None, Some(Dated::Early)]);
 }
 
 #[test]

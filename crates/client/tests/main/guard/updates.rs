@@ -380,7 +380,12 @@ async fn a_saved_update_is_acknowledged_again_after_a_later_one_of_its_name() {
         let script = septet_client::script::parse(&format!("{line}\nsend"), &origin());
         script.unwrap()[0].sign(&key, now, septet_client::DEFAULT_LIFETIME)
     });
-    for update in [&add, &delete, &add] {
+    let (mut stream, updates) = (connect(&guard, 1).await, [&add, &delete, &add]);
+    stream.write_all(&updates.map(|it| framed(it.bytes())).concat()).await.unwrap();
+    for _ in updates {
+        assert_eq!(receive(&mut stream).await.unwrap()[3] & 0xf, 0, "while it is open");
+    }
+    for update in updates {
         assert_eq!(exchange(&guard, update.bytes()).await.header().rcode(), Rcode::NOERROR);
     }
 }
