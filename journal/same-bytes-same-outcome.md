@@ -1,6 +1,6 @@
 # The same bytes always get the same outcome
 
-This ends bugs [860](bug-860-repeated-nsupdate-is-dropped.md) and [1541](bug-1541-guard-doubts-its-own-repeat.md) for updates with a SIG(0), and is Rule 3.6.
+This ends bugs [860](bug-860-repeated-nsupdate-is-dropped.md) and [1541](bug-1541-guard-doubts-its-own-repeat.md), and is Rule 3.6.
 
 ## The problem
 
@@ -25,7 +25,7 @@ The client's next update is then signed in another second, and has other bytes. 
 
 ## How it works
 
-- `nsupdate`'s form is a validity of 600 s and an original TTL of 0. That is under the signature, so no relay has to mark anything. The client library always sets the original TTL and adds a nonce. A guard signs for 180 or 360 s. The simulator's registrars sign for 900 s.
+- `nsupdate`'s form is a validity of 600 s and an original TTL of 0. That is under the signature, so no relay has to mark anything. The client library always sets the original TTL and adds a nonce. A guard signs a plain update for 180 s, under an ID of its own. The simulator's registrars sign for 900 s.
 - Each replica notes the names of such updates as it executes them, refused ones too, since a stored refusal can be just as stale. Overlap is that of [the order of updates](../docs/updates.md#their-order).
   The old table went by the label just below the zone, which would have made all names under one suffix wait for each other.
 - A site cannot answer the second update without having executed or fetched the first. After a start or a fetch it knows no names, so every such reply waits. So it does while the table is full.
@@ -39,7 +39,10 @@ The client's next update is then signed in another second, and has other bytes. 
 [bug 272](bug-272-update-open-at-a-handover.md) back for every `nsupdate -v`. This was found by reading, and the plain form was not run. The lease decides it: whatever was acknowledged before an update came is in a version that a site with a lease had fenced by then.
 If the replica had executed all that it had fenced, a later fetch cannot hide that update's predecessor, and the update does not wait.
 
-**The guard had a further guess.** On one TCP connection it gave SERVFAIL to the copy of an open update if any other had come in between. That now applies only to messages that the guard signs itself.
+**The guard had a further guess.** On one TCP connection it gave SERVFAIL to the copy of an open update if any other had come in between. That now applies only to plain messages, of which each signing makes a new update.
+
+**Updates that a guard signs can be made twice.** The design took it that they cannot. But a guard must make the same update from the same TSIG message, or a replay would take effect twice, and `nsupdate` makes the same TSIG message twice as readily as the same SIG(0).
+The guard had the same guess for those, with the same two faults. A delay in the guard would have missed a client that uses two guards, and needed a second table. So the sites also delay the form that a guard gives these updates, a validity of 360 s with an original TTL of 0. Their bytes have not changed.
 
 **The first update with given dates is not the one to count from.** That looked simpler, and faster for a pipeline. But two hosts can share a key, and their clocks can differ. The first of them would then start the count too early for the second. So the count is from the last overlapping update.
 
@@ -54,17 +57,16 @@ On four cores of a machine that was overloaded by other work. Each row is one ru
 | `nsupdate`'s form, one site of four down, handovers | 17 of 22,213 | 0 of 979, in 16 handovers | 1.31 s |
 | `nsupdate`'s form, seven sites between continents, two down, 5 handovers | 0 of 1,222, slowest 1.48 s | 0 of 735 | 1.86 s |
 
-The last scene took 1.97 s before a block counted as an arrival. Eight clients with one fixed message ID, which add and delete through random sites and guards, lose changes on 0.2.0 as soon as they resend until they have an outcome. They now lose none, across kills and recoveries.
+The last scene took 1.97 s before a block counted as an arrival. Clients with one fixed message ID, which add and delete through random sites and guards, and resend until they have an outcome, lose changes on 0.2.0. They now lose none, across kills and recoveries.
 
-**The cost** is in the third row: an `nsupdate` script changes one name twice a second at most. Other programs lose the 15 s of SERVFAIL, and must vary their message IDs.
+**The cost** is in the third row: an `nsupdate` script, or any tool that uses TSIG through a guard, changes one name twice a second at most. Other programs lose the 15 s of SERVFAIL, and must vary their message IDs.
 
 ## What stays
 
 - Another key or program can undo a change between two identical runs of `nsupdate` in one second. That is Rule 3.3.
 - A replica that is replaced while it holds a reply cuts that short, with the true "unknown" of bug 272 over TCP, and with silence over UDP.
-- **TSIG through a guard.** The guard must make the same update from the same message, or a replay would take effect twice. So `nsupdate` with TSIG can make the same bytes twice too, and they do not have the form that the sites delay.
-  A copy of an update that is still open now shares its outcome, since its sender cannot have gone on. A copy of a settled one gets "outcome unknown" if the guard has signed another update of that name and second, as before, and NOERROR if that other one went through another guard.
-  The same delay would end both, and would slow every tool that uses TSIG to two changes of a name in a second. It was not built.
+- A client that signs several updates before it has the first reply must vary its message IDs, as RFC 7766 asks anyway.
+- A plain update, which a guard signs only with `--plain-updates`, has no time in it. Its copy still gets "outcome unknown".
 
 ## Tests
 

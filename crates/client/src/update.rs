@@ -270,6 +270,7 @@ impl SignedUpdate {
     ) -> Result<Self, Refusal> {
         let signed_at = UNIX_EPOCH + Duration::from_secs(signed_at_s);
         // These bytes must never change: a replay at an upgraded guard would be a second update.
+        // The sites also tell by this form that the client may repeat itself (Rule 3.6).
         let validity = validity(signed_at, TSIG_LIFETIME);
         let signed =
             septet_ledger::update::sign(message.to_vec(), key.name(), &key.secret, validity);
@@ -365,19 +366,20 @@ fn put_fields(message: &mut Vec<u8>, rtype: Rtype, class: u16, ttl: u32, rdata: 
 mod tests {
     use super::*;
 
-    /// The sites would delay their replies (Rule 3.6).
+    /// The sites delay replies by that (Rule 3.6).
     #[test]
-    fn no_update_that_is_signed_here_looks_like_one_of_nsupdate() {
+    fn only_an_update_for_a_tsig_can_be_made_twice_and_says_so() {
         let (zone, now): (Name, _) = ("quill.".parse().unwrap(), SystemTime::now());
         let (key, update) = (RegistrarKey::generate("r1.".parse().unwrap()), Update::new(&zone));
         let message = update.encode(7, [0; 16]);
-        let own = [540, 540, 600].map(|it| update.sign(&key, now, Duration::from_secs(it)));
+        let parse = |it: SignedUpdate| Request::parse(it.bytes, &zone).unwrap();
+        let own = [300, 540, 540, 600].map(|it| update.sign(&key, now, Duration::from_secs(it)));
         let adopted = [(); 2].map(|()| SignedUpdate::adopt(&message, &zone, &key, now).unwrap());
-        let dated = [SignedUpdate::adopt_dated(&message, &zone, &key, 1_000).unwrap()];
         let mut ids = std::collections::HashSet::new();
-        for update in own.iter().chain(&adopted).chain(&dated) {
-            let request = Request::parse(update.bytes().clone(), &zone).unwrap();
-            assert!(!request.has_form_of_nsupdate() && ids.insert(request.id()));
+        for request in own.into_iter().chain(adopted).map(parse) {
+            assert!(!request.may_be_made_twice() && ids.insert(request.id()));
         }
+        let for_tsig = SignedUpdate::adopt_dated(&message, &zone, &key, 1_000).unwrap();
+        assert!(parse(for_tsig).may_be_made_twice());
     }
 }

@@ -1,7 +1,8 @@
 //! Which messages of local clients are new updates, and which repeat an earlier one.
 //!
 //! Rule: a message with a TSIG always makes the same signed update, whose dates follow from the
-//! TSIG's. The cluster applies that once, so no replay depends on this memory or this clock.
+//! TSIG's. The cluster applies that once, so no replay depends on this memory or this clock. The sites
+//! keep its sender from making that message twice (Rule 3.6).
 //!
 //! Without a TSIG each signing makes a new update, and nothing tells a retransmission from the wish
 //! to make the same change again. Rule: a repeated message shares the first one's outcome only while
@@ -37,7 +38,7 @@ pub(super) struct Errand {
     pub settled: OnceCell<Verdict>,
     hash: [u8; 32],
     from: Channel,
-    /// Hashes of the names of its prerequisites and changes.
+    /// Hashes of the names of its prerequisites and changes, unless it has a TSIG.
     names: Vec<u64>,
     stamp: Stamp,
 }
@@ -45,8 +46,6 @@ pub(super) struct Errand {
 #[derive(Clone, Copy, PartialEq)]
 struct Stamp {
     number: u64,
-    /// That of the TSIG. Messages of different seconds cannot be taken for each other.
-    signed_at_s: Option<u64>,
     kept_until: Instant,
 }
 
@@ -105,9 +104,7 @@ impl Errands {
             |errand: &Errand| errand.from == from.into() && errand.settled.initialized();
         let earlier = known.or(self.by_hash.get(&hash).filter(|errand| !is_done_with(errand)));
         let is_ambiguous = match earlier {
-            // Its sender has had no outcome, so it cannot yet have gone on to mean the same again.
-            Some(it) if tsig.is_some() => it.settled.initialized() && self.is_overtaken(it),
-            Some(it) => it.settled.initialized() || self.is_overtaken(it),
+            Some(it) => tsig.is_none() && (it.settled.initialized() || self.is_overtaken(it)),
             None => !self.by_hash.contains_key(&hash) && self.signed.has(&hash),
         };
         let errand = match earlier {
@@ -155,11 +152,11 @@ impl Errands {
         // Without a TSIG a later update can have the earlier date, and must not be forgotten first.
         let left = signed_at_s.map_or(DEFAULT_LIFETIME, |_| left);
         self.count += 1;
-        let stamp = Stamp { number: self.count, signed_at_s, kept_until: Instant::now() + left };
+        let stamp = Stamp { number: self.count, kept_until: Instant::now() + left };
         let message = Message::from_octets(&update.bytes()[..]).expect("it has been parsed");
         let records = [message.prerequisite(), message.update()].into_iter().flatten().flatten();
         let names = records.flatten().map(|record| self.by_name.hasher().hash_one(record.owner()));
-        let mut names: Vec<_> = names.collect();
+        let mut names: Vec<_> = names.filter(|_| signed_at_s.is_none()).collect();
         names.dedup();
         self.by_name.extend(names.iter().map(|&name| (name, stamp)));
         let errand = Arc::new(Errand {
@@ -178,7 +175,7 @@ impl Errands {
 
     fn is_overtaken(&self, Errand { names, stamp, .. }: &Errand) -> bool {
         let mut last = names.iter().filter_map(|name| self.by_name.get(name));
-        last.any(|last| last.number > stamp.number && last.signed_at_s == stamp.signed_at_s)
+        last.any(|last| last.number > stamp.number)
     }
 
     fn sweep(&mut self) {

@@ -94,6 +94,11 @@ impl Gateway {
         Some(Claim { signer: Some(signer), ..claim })
     }
 
+    /// Whether a copy of `message` could become another update. One with a SIG(0) or a TSIG cannot.
+    pub fn signs_anew(&self, message: &[u8]) -> bool {
+        self.signs_plain && claim_of(message, &self.origin).is_none_or(|it| it.signer.is_none())
+    }
+
     pub async fn pass_on(
         &self,
         message: &[u8],

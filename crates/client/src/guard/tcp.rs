@@ -89,7 +89,7 @@ async fn converse(
         (stream::abortable(messages), Sequencer::of_connection());
     let respond = |(message, from, place): (Vec<u8>, _, _)| {
         let in_order = sequencer.enter(&message, worker.claim(&message));
-        let is_late_copy = !in_order.is_last() && !worker.has_sig0(&message);
+        let is_late_copy = !in_order.is_last() && worker.signs_anew(&message);
         async move {
             let replies = match worker.transfer(&message).await {
                 Some(mut it) => stream::poll_fn(move |task| it.poll_recv(task)).left_stream(),
@@ -134,7 +134,7 @@ async fn respond_in_turn(
     (place, is_late_copy): (Place, bool),
 ) -> Option<Vec<u8>> {
     let room = Room::new();
-    // One that the guard signs may be meant to take effect again, after an update that the gateway has not yet seen.
+    // It may be meant to take effect again, after an update that the gateway has not yet seen.
     let obstacle = match is_late_copy {
         true => Some(AMBIGUOUS),
         false => (!place.turn().await).then_some(BEHIND_UNKNOWN),

@@ -9,7 +9,7 @@ use super::{
     inquiry::{Finding, QuorumRead},
     line::{Line, Rank, about_apex},
 };
-use crate::{RollbackDetector, floor::Floor, trust::Vouched, update::claim_of};
+use crate::{RollbackDetector, floor::Floor, trust::Vouched};
 use domain::base::iana::{Class, ExtendedErrorCode, OptRcode, Rtype};
 use septet_ledger::Site;
 use septet_server::{Messages, TRANSFER_PROHIBITED, tsig, uptime};
@@ -137,8 +137,8 @@ impl Worker {
         Some(septet_server::Claim { zone_serial, ..self.core.gateway.claim(message)? })
     }
 
-    pub fn has_sig0(&self, message: &[u8]) -> bool {
-        claim_of(message, &self.core.trust.origin).is_some_and(|it| it.signer.is_some())
+    pub fn signs_anew(&self, message: &[u8]) -> bool {
+        self.core.gateway.signs_anew(message)
     }
 
     /// The replies to a message that came by TCP, if it asks for the zone and may have it.

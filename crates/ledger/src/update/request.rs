@@ -133,11 +133,14 @@ impl Request {
         self.0.sig0.validity
     }
 
-    /// Whether its SIG(0) is dated as `nsupdate` dates them: five minutes each way, and no original TTL.
-    /// That program draws its message IDs, and adds no nonce.
-    pub fn has_form_of_nsupdate(&self) -> bool {
+    /// Whether its SIG(0) has the form of a signer that adds no nonce, and so may make the same bytes twice
+    /// in one second: no original TTL, and one of two lengths of validity.
+    pub fn may_be_made_twice(&self) -> bool {
+        const OF_NSUPDATE_S: u32 = 600;
+        const OF_A_GUARD_FOR_TSIG_S: u32 = 360;
         let Sig0 { validity: Validity { inception, expiration }, backdating_s, .. } = self.0.sig0;
-        backdating_s.is_none() && expiration.wrapping_sub(inception) == 2 * sig0::MAX_BACKDATING_S
+        backdating_s.is_none()
+            && matches!(expiration.wrapping_sub(inception), OF_NSUPDATE_S | OF_A_GUARD_FOR_TSIG_S)
     }
 
     /// When it was signed, as a Unix time. If it does not say, that is the latest time at which it can

@@ -225,7 +225,7 @@ impl Mempool {
             None => Request::parse(bytes.clone(), origin).map_err(refused)?,
         };
         if let Some(waiter) = waiter {
-            waiter.stock = request.has_form_of_nsupdate().then(|| request.clone());
+            waiter.stock = request.may_be_made_twice().then(|| request.clone());
         }
         // The peer may be behind, and is told nothing in any case.
         if waiter.is_none() && judge(exposed, &request).is_some() {

@@ -96,7 +96,7 @@ pub struct Waiter {
     pub give_up_ms: u64,
     /// Such a client needs f + 1 signatures, and so sends its update to every site.
     pub wants_signature: bool,
-    /// Its update, once that is known to have the form of `nsupdate`'s.
+    /// Its update, once that is known to be one that [may be made twice](Request::may_be_made_twice).
     pub stock: Option<Request>,
     /// Its update is in the pool, and no other client brought it before.
     pub is_first: bool,

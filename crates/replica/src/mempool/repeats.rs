@@ -92,7 +92,8 @@ impl StockUpdates {
 
 fn repeatable(update: &Request) -> Repeatable<'_, impl Hash> {
     let id = u64::from_le_bytes(*update.id().0.first_chunk().expect("it has 32 bytes"));
-    let second = (update.signer().as_slice(), update.validity().inception);
+    // Both forms expire five minutes after their signing.
+    let second = (update.signer().as_slice(), update.validity().expiration);
     Repeatable { id, second, message: update.bytes() }
 }
 
@@ -105,7 +106,7 @@ impl Mempool {
             known.map(|it| it.request().clone()).or_else(parse)
         };
         let all = held.block.updates.iter().zip(self.checked(held)).filter_map(request);
-        let mut stock = Vec::from_iter(all.filter(Request::has_form_of_nsupdate));
+        let mut stock = Vec::from_iter(all.filter(Request::may_be_made_twice));
         if !stock.is_empty() {
             let decided = HashSet::<UpdateId>::from_iter(decided.iter().map(|it| it.id));
             stock.retain(|it| decided.contains(&it.id()));

@@ -409,17 +409,20 @@ async fn a_guard_that_asks_for_signatures_again_sends_the_same_message() {
 }
 
 #[tokio::test]
-async fn a_tsig_retransmission_shares_an_open_outcome_behind_a_later_update_of_its_name() {
+async fn a_tsig_retransmission_gets_its_outcome_behind_a_later_update_of_its_name() {
     let (mut stage, folder) = (Stage::new(&[1]), tempfile::tempdir().unwrap());
     let updates = decide(&stage, |_| SAVED);
     let key = RegistrarKey::generate(name("r1.")).save(&folder).unwrap();
     let ((tsig_file, tsig), now) = (tsig_key(folder.path()), Time48::now());
     let guard = keyed_guard(&stage, &key, TsigKey::load(&tsig_file).ok());
     let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-    for (id, class) in [(7, Class::IN), (8, Class::NONE), (7, Class::IN)] {
+    let messages = [(7, Class::IN), (8, Class::NONE), (7, Class::IN)].map(|(id, class)| {
         let mut message = update(id, "ink.quill.", class);
         ClientTransaction::request(&tsig, &mut message, now).unwrap();
-        socket.send_to(message.as_slice(), guard.address()).await.unwrap();
+        message.finish()
+    });
+    for message in &messages {
+        socket.send_to(message, guard.address()).await.unwrap();
     }
     // The guard reads its datagrams in order.
     assert_eq!(send(&socket, &guard, &question("elsewhere.", Rtype::NS)).await, Rcode::REFUSED);
@@ -428,5 +431,5 @@ async fn a_tsig_retransmission_shares_an_open_outcome_behind_a_later_update_of_i
         socket.recv(&mut reply).await.unwrap();
         assert_eq!(reply[3], 0);
     }
-    assert_eq!(updates(), 2);
+    assert_eq!((send(&socket, &guard, &messages[0]).await, updates()), (Rcode::NOERROR, 2));
 }

@@ -8,6 +8,7 @@ use septet_lab::{
     cluster::{Cluster, Guard, PATIENCE, poll},
     dns,
 };
+use septet_server::tsig::{Key, Signer};
 use septet_zone::Validity;
 use std::{
     net::SocketAddr,
@@ -23,9 +24,10 @@ use std::{
 const REPLY_LIMIT: Duration = Duration::from_secs(10);
 /// The seconds before and after now for which `nsupdate` signs.
 const AS_NSUPDATE: (u32, u32) = (300, 300);
+const TSIG_SECRET: &str = "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA";
 
 /// Adds a name server to `name`, or deletes all that it has.
-fn change(key: &RegistrarKey, dates_s: (u32, u32), id: u16, name: &str, adds: bool) -> Vec<u8> {
+fn change(id: u16, name: &str, adds: bool) -> Vec<u8> {
     let mut message = [id, 0x2800, 1, 0, 1, 0].map(u16::to_be_bytes).concat();
     dns::push_question(&mut message, ORIGIN, Rtype::SOA);
     dns::push_name(&mut message, name);
@@ -33,9 +35,19 @@ fn change(key: &RegistrarKey, dates_s: (u32, u32), id: u16, name: &str, adds: bo
         true => b"\0\x02\0\x01\0\0\0\x3c\0\x0c\x02ns\x07example\0",
         false => b"\0\x02\0\xff\0\0\0\0\0\0",
     });
+    message
+}
+
+fn with_sig0(message: Vec<u8>, key: &RegistrarKey, dates_s: (u32, u32)) -> Vec<u8> {
     let now_s = UNIX_EPOCH.elapsed().unwrap().as_secs() as u32;
     let validity = Validity { inception: now_s - dates_s.0, expiration: now_s + dates_s.1 };
     septet_ledger::update::sign(message, key.name(), key.secret(), validity)
+}
+
+fn with_tsig(mut message: Vec<u8>) -> Vec<u8> {
+    let key = Key::new("local", "hmac-sha256", TSIG_SECRET, 1).unwrap();
+    Signer::new(key.into()).sign(&mut message);
+    message
 }
 
 fn outcome(server: SocketAddr, update: &[u8]) -> Option<Rcode> {
@@ -55,7 +67,7 @@ fn a_guard_acknowledges_each_of_many_updates_of_one_name() {
         let fails = |round: &u16| {
             thread::sleep(Duration::from_millis(rand::random_range(0..400)));
             let dates_s = dates_s[usize::from(number % 2)];
-            outcome(guard, &change(key, dates_s, 100 * number + round, &name, true))
+            outcome(guard, &with_sig0(change(100 * number + round, &name, true), key, dates_s))
                 != Some(Rcode::NOERROR)
         };
         (0..6).filter(fails).count()
@@ -67,24 +79,37 @@ fn a_guard_acknowledges_each_of_many_updates_of_one_name() {
     assert_eq!(failed, 0);
 }
 
-/// Bug 860. Each client signs the same bytes whenever it repeats a change within a second.
+/// Bug 860. Each client signs the same bytes whenever it repeats a change within a second. Those with
+/// TSIG can use only the guards.
 #[test]
 fn a_client_with_one_message_id_gets_each_change_made_by_any_route_and_across_restarts() {
     let builder = Cluster::builder().sites(4).args(["--refresh", "off"]).no_restart();
     let cluster = &builder.zone_text(ORIGIN, ZONE).start();
-    let start_guard = || Guard::start(cluster, &["--workers", "1"]).unwrap();
+    let (key_file, tsig_file) = (cluster.key_file("r1"), cluster.dir().join("tsig.key"));
+    let statement = format!("key local {{ algorithm hmac-sha256; secret {TSIG_SECRET}; }};");
+    std::fs::write(&tsig_file, statement).unwrap();
+    let [key_file, tsig_file] = [&key_file, &tsig_file].map(|it| it.to_str().unwrap());
+    let args = ["--workers", "1", "--key", key_file, "--tsig-key", tsig_file];
+    let start_guard = || Guard::start(cluster, &args).unwrap();
     let (guards, key) = (Mutex::new([start_guard(), start_guard()]), &key(cluster, "r1"));
-    let any_server = || {
-        let mut all = Vec::from_iter(cluster.sites().map(|site| cluster.dns_address(site)));
-        all.extend(guards.lock().unwrap().iter().map(Guard::address));
+    let any_server = |only_guards: bool| {
+        let mut all = Vec::from_iter(guards.lock().unwrap().iter().map(Guard::address));
+        all.extend(cluster.sites().filter(|_| !only_guards).map(|site| cluster.dns_address(site)));
         *all.choose(&mut rand::rng()).unwrap()
     };
     let (is_over, changes) = (AtomicBool::new(false), AtomicU32::new(0));
-    let client = |name: &str| {
+    let client = |name: &str, has_tsig: bool| {
         for adds in [true, false].into_iter().cycle().take_while(|_| !is_over.load(Relaxed)) {
-            let update = change(key, AS_NSUPDATE, 7, name, adds);
-            assert_eq!(poll(PATIENCE, || outcome(any_server(), &update)), Some(Rcode::NOERROR));
-            let ask = || dns::ask(any_server(), name, Rtype::NS, Duration::from_millis(300)).ok();
+            let update = match change(7, name, adds) {
+                message if has_tsig => with_tsig(message),
+                message => with_sig0(message, key, AS_NSUPDATE),
+            };
+            assert_eq!(
+                poll(PATIENCE, || outcome(any_server(has_tsig), &update)),
+                Some(Rcode::NOERROR)
+            );
+            let ask =
+                || dns::ask(any_server(false), name, Rtype::NS, Duration::from_millis(300)).ok();
             let is_fresh = |it: &dns::Reply| !it.marked && it.rcode != Rcode::SERVFAIL;
             let reply = poll(PATIENCE, || ask().filter(is_fresh)).unwrap();
             assert_eq!(reply.rcode == Rcode::NOERROR, adds, "{name} lacks an acknowledged change");
@@ -93,7 +118,7 @@ fn a_client_with_one_message_id_gets_each_change_made_by_any_route_and_across_re
     };
     let go_on = || {
         let before = changes.load(Relaxed);
-        poll(PATIENCE, || (changes.load(Relaxed) >= before + 24).then_some(())).unwrap();
+        poll(PATIENCE, || (changes.load(Relaxed) >= before + 36).then_some(())).unwrap();
     };
     let disturb = || {
         for site in cluster.sites() {
@@ -108,8 +133,8 @@ fn a_client_with_one_message_id_gets_each_change_made_by_any_route_and_across_re
         go_on();
     };
     thread::scope(|scope| {
-        for number in 0..8 {
-            scope.spawn(move || client(&format!("n{number}.quill.")));
+        for number in 0..12 {
+            scope.spawn(move || client(&format!("n{number}.quill."), number >= 8));
         }
         let disturbed = scope.spawn(disturb).join();
         is_over.store(true, Relaxed);

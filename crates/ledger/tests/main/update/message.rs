@@ -48,7 +48,7 @@ fn signs_exactly_as_stock_nsupdate_does() {
     let request = parse(&bytes).unwrap();
     let mut unsigned = bytes[..bytes.len() - 103].to_vec();
     unsigned[11] = 0;
-    assert!(request.has_form_of_nsupdate());
+    assert!(request.may_be_made_twice());
     assert_eq!(sign(unsigned, request.signer(), &nsupdate_key(), request.validity()), bytes);
     assert_eq!(key_tag(nsupdate_key().verifying_key().as_bytes()), 31294);
 }
