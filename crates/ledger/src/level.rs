@@ -37,14 +37,10 @@ use serde::{Deserialize, Serialize};
 pub struct Level(pub u32);
 
 impl Level {
-    /// That of commit 9c93cd50, and the lowest.
-    pub const V6: Self = Self(6);
-    /// That of release 0.1.0.
-    pub const V7: Self = Self(7);
-    /// That of release 0.2.0.
-    pub const V8: Self = Self(8);
-    /// The highest that this release knows. New clusters begin at it.
-    pub const NEWEST: Self = Self::V8;
+    /// That of this release.
+    pub const V9: Self = Self(9);
+    /// The live level: the only one at which this release takes updates. New clusters begin at it.
+    pub const NEWEST: Self = Self::V9;
 
     /// Writes the end of a [`Progress`](crate::Progress), which has no level at level 6.
     ///

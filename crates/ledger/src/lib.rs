@@ -20,6 +20,7 @@ mod genesis;
 pub mod handover;
 pub mod history;
 pub mod keys;
+mod legacy;
 mod level;
 mod mend;
 mod mirrors;

@@ -124,10 +124,13 @@ impl Ticker {
         self.period = period;
     }
 
-    /// What a tick adds to the `serial` of a version at `level`. From level 7 on it skips zero, which
+    /// What a tick adds to the `serial` of a version at `level`. It skips zero, which
     /// some secondaries take for no serial at all (RFC 2136 §7.11).
     pub fn step(serial: u32, level: Level) -> u32 {
-        1 + u32::from(serial == u32::MAX && level >= Level::V7)
+        if let Some(step) = crate::legacy::blocks::serial_step(level) {
+            return step;
+        }
+        1 + u32::from(serial == u32::MAX)
     }
 
     fn has_period_passed(&self, steady_ms: u64) -> bool {
