@@ -163,7 +163,7 @@ pub enum Flaw {
     Forgeries,
     #[error("a block with updates, since the zone needs all of this site's memory")]
     OutOfMemory,
-    #[error("a block with an order that this level or this release does not permit")]
+    #[error("a block that raises the cluster to another level than that of this release")]
     Level,
 }
 

@@ -22,9 +22,9 @@ const PERIOD: Key = key(0x20);
 const OPEN: Key = key(0x30);
 const CHARTER: Key = key(0x40);
 pub(crate) const ZONE_KEYS: Key = key(0x42);
-/// From level 8 on, present while a rollover waits.
+/// Present while a rollover waits.
 pub(crate) const STOPWATCH: Key = key(0x43);
-/// From level 8 on, the date of the last tick under a serial period.
+/// The date of the last tick under a serial period.
 pub(crate) const TICK_DATE: Key = key(0x44);
 /// How many serials orders have skipped, if any.
 pub(crate) const SKIPPED_SERIALS: Key = key(0x45);
@@ -45,12 +45,12 @@ pub(crate) const USAGE: Key = key(0x6c);
 pub(crate) const POOL: Key = key(0x6d);
 /// Present while the search for outcomes to forget is part of the way through them.
 pub(crate) const FORGETTING: Key = key(0x6e);
-/// Present from level 7 on.
+/// How many delegations are in the DNS.
 pub(crate) const DELEGATIONS: Key = key(0x6f);
 pub(crate) const DECISIONS: Key = key(0x70);
 /// From level 8 on, how often each order such as `freeze` or `lock` has been carried out.
 pub(crate) const SWITCHES: Key = key(0x72);
-/// If an order has raised the level to 8: the latest expiry of those that were proposed before.
+/// If the cluster has been raised from level 6 or 7: the latest expiry of the orders from before.
 pub(crate) const LEFT_OVERS_UNTIL: Key = key(0x73);
 /// The longest TTL that the zone has ever had, if it was imported at level 8 or higher.
 pub(crate) const LONGEST_TTL: Key = key(0x74);
@@ -58,13 +58,19 @@ pub(crate) const LONGEST_TTL: Key = key(0x74);
 pub(crate) const FROZEN: Key = key(0x78);
 /// Present once the cluster has had a serial period.
 pub(crate) const TICKER: Key = key(0x7a);
-/// Present from level 8 on.
+/// Present unless the entries of names are kept by the [old rules](crate::legacy::names).
 pub(crate) const MENDED: Key = key(0x7b);
+/// Present while old data [bars](crate::legacy::bar) the raise of the level.
+pub(crate) const BAR: Key = {
+    let mut key = MENDED;
+    key[19] = 1;
+    key
+};
 pub(crate) const UNDELEGATED: Key = key(0x7c);
 /// The records of held names. One proof covers these and the entries before them.
 pub(crate) const HELD: Key = key(0x7d);
 pub(crate) const HOST_USERS: Key = key(0x7e);
-/// From level 8 on, for each name that has held names below it, how many.
+/// For each name that has held names below it, how many.
 pub(crate) const HELD_BELOW: Key = key(0x7f);
 pub(crate) const HISTORY: Key = key(0x80);
 /// Present if the zone may have had changes in an earlier cluster. One proof covers this and [`HISTORY`].
@@ -73,7 +79,7 @@ pub(crate) const EARLIER_LIFE: Key = {
     key[19] = 1;
     key
 };
-/// From level 8 on, each registrar's last deletions of names that were free. That proof covers these too.
+/// Each registrar's last deletions of names that were free. That proof covers these too.
 pub(crate) const IDLE_DELETIONS: Key = {
     let mut key = HISTORY;
     key[19] = 2;

@@ -10,9 +10,9 @@ use septet_zone::{
     answer::is_within,
     trie::{Key, Overlay},
 };
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
-/// How many delegations are in the DNS. None below level 7.
+/// How many delegations are in the DNS.
 pub(crate) fn delegations<'a>(books: impl Fn(&Key) -> Option<&'a [u8]>) -> Option<u64> {
     books(&DELEGATIONS).map(books::decode)
 }
@@ -22,20 +22,25 @@ pub(crate) fn is_used(books: &Overlay, host: &[u8]) -> bool {
     books.get(&books::name_key(HOST_USERS, host)).is_some()
 }
 
-/// Reads the whole zone, unless that has been done in this cluster or in a predecessor.
-pub(crate) fn take_once(books: &mut Overlay, zone: &Draft) {
-    if books.get(&DELEGATIONS).is_some() {
-        return;
+/// Reads the whole zone.
+pub(crate) fn take(books: &mut Overlay, zone: &Draft) {
+    let parts = zone.read_in_parts(|leaves| {
+        let (mut count, mut users) = (0_u64, Vec::new());
+        for leaf in leaves.filter(Leaf::is_delegation) {
+            count += 1;
+            let hosts =
+                servers(leaf).filter(|it| is_sibling(it, leaf.name(), zone.origin().as_slice()));
+            users.extend(hosts.map(|host| books::name_key(HOST_USERS, host)));
+        }
+        (count, users)
+    });
+    let (counts, users): (Vec<u64>, Vec<_>) = parts.into_iter().unzip();
+    let mut users = users.concat();
+    users.sort_unstable();
+    for of_host in users.chunk_by(PartialEq::eq) {
+        add(books, of_host[0], of_host.len() as i32);
     }
-    let (mut count, mut users) = (0_u64, HashMap::new());
-    for leaf in zone.leaves().filter(Leaf::is_delegation) {
-        count += 1;
-        let hosts =
-            servers(leaf).filter(|it| is_sibling(it, leaf.name(), zone.origin().as_slice()));
-        hosts.for_each(|it| *users.entry(it).or_insert(0) += 1);
-    }
-    users.into_iter().for_each(|(host, count)| _ = add_users(books, host, count));
-    books.put(DELEGATIONS, Some(books::encode(&count)));
+    books.put(DELEGATIONS, Some(books::encode(&counts.iter().sum::<u64>())));
 }
 
 /// Counts `new` in the place of what `zone` has at `cut`. Gives the hosts that thereby get their first

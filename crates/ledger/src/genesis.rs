@@ -3,6 +3,7 @@
 use crate::{
     Delays, Level, Member, SerialPeriod, Site,
     keys::Algorithm,
+    legacy,
     operators::{self, OPERATORS, Operator},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -112,7 +113,7 @@ impl Genesis {
     /// The format of a new cluster's file.
     pub const FORMAT: u32 = Level::NEWEST.0;
     /// The formats that this release reads.
-    pub const FORMATS: RangeInclusive<u32> = Level::V6.0..=Self::FORMAT;
+    pub const FORMATS: RangeInclusive<u32> = Level::OLDEST.0..=Self::FORMAT;
 
     /// The level at which the cluster begins.
     pub fn first_level(&self) -> Level {
@@ -135,7 +136,8 @@ impl Genesis {
         self.check_operators()?;
         self.check_administrators()?;
         self.settings.check(self.sites.len())?;
-        let is_new = self.first_level() >= Level::V7 && self.heritage.is_none();
+        let is_new =
+            self.heritage.is_none() && !legacy::blocks::begins_without_options(self.first_level());
         ensure(
             is_new || (self.serial_period.is_off() && self.algorithm.is_none()),
             "only a new cluster of format 7 or later can begin with a serial period or algorithm 13",

@@ -1,25 +1,18 @@
 //! The level: which rules a cluster executes by.
 //!
-//! A cluster keeps its genesis file for ever, and its sites change releases one at a time. So no
-//! release changes execution by itself. It adds a level, and the operators raise the cluster to
-//! that level once every site knows it. Execution asks `progress.level >= Level::V7`.
+//! A release takes updates and orders at one level, the live one. A cluster whose data is older
+//! finishes its stored blocks by their [old rules](crate::legacy), and then raises its level by itself.
 //!
-//! **Rule:** at each level, every release executes exactly as the release that brought it did. A
-//! block that was acknowledged before an upgrade may be executed again after it.
+//! **Rule:** any change of execution after a release belongs to a new level. A block that was
+//! acknowledged before an upgrade may be executed again after it.
 //!
 //! **Rule:** a release stops at a level that it does not know, and erases nothing.
 
-use crate::{
-    Block, Cluster, Roster,
-    operators::{Action, Mandate},
-};
-use borsh::{
-    BorshDeserialize, BorshSerialize,
-    io::{self, Read, Write},
-};
+use crate::{Block, Cluster, Notice, Statement};
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-/// A set of execution rules. Each level permits all orders of the lower ones.
+/// A set of execution rules.
 #[derive(
     Clone,
     Copy,
@@ -41,23 +34,6 @@ impl Level {
     pub const V9: Self = Self(9);
     /// The live level: the only one at which this release takes updates. New clusters begin at it.
     pub const NEWEST: Self = Self::V9;
-
-    /// Writes the end of a [`Progress`](crate::Progress), which has no level at level 6.
-    ///
-    /// Commit 9c93cd50 stops at the extra bytes. It would overlook an entry with a key of its own.
-    pub(crate) fn write_last(&self, writer: &mut impl Write) -> io::Result<()> {
-        if *self == Self::V6 { Ok(()) } else { BorshSerialize::serialize(self, writer) }
-    }
-
-    /// Reads what [`Self::write_last`] wrote. Whatever a later level has put behind it is skipped,
-    /// so that every release can read the level of any state.
-    pub(crate) fn read_last(reader: &mut impl Read) -> io::Result<Self> {
-        let mut rest = Vec::new();
-        match reader.read_to_end(&mut rest)? {
-            0 => Ok(Self::V6),
-            _ => BorshDeserialize::deserialize(&mut &rest[..]),
-        }
-    }
 }
 
 /// The cluster has gone on to rules that this release does not have.
@@ -71,24 +47,27 @@ impl Cluster {
         (level <= self.max_level).then_some(()).ok_or(UnknownLevel(level))
     }
 
-    /// Whether `block` has an order, approved by the operators in `roster`, for a level that this
-    /// release does not know. A replica does not execute it, and so stores nothing that it cannot read.
-    pub fn is_outgrown_by(&self, block: &Block, roster: &Roster) -> bool {
-        self.unknown_raises(block).any(|mandate| mandate.check_approvals(self, roster).is_ok())
-    }
-
-    /// The orders in `block` for a level that this release does not know, whoever has approved them.
-    pub fn unknown_raises<'a>(&self, block: &'a Block) -> impl Iterator<Item = &'a Mandate> {
-        block.mandates.iter().filter(|mandate| {
-            matches!(mandate.proposal.action, Action::RaiseLevel { level, .. } if level > self.max_level)
-        })
+    /// Whether this release can execute `block`, which a later release may have stored.
+    pub fn knows_raise_in(&self, block: &Block) -> Result<(), UnknownLevel> {
+        block.raise().map_or(Ok(()), |level| self.knows(level))
     }
 }
 
-/// What a state or a report without a level means.
-impl Default for Level {
-    fn default() -> Self {
-        Self::V6
+impl Notice {
+    /// Raises the cluster to the live level. No site signs it: the votes for its block decide it.
+    pub fn raise() -> Self {
+        Self { site: 0, statement: Statement::Raise(Level::NEWEST), signature: [0; 64] }
+    }
+}
+
+impl Block {
+    /// The level to which it raises the cluster.
+    pub fn raise(&self) -> Option<Level> {
+        let level = |notice: &Notice| match notice.statement {
+            Statement::Raise(level) => Some(level),
+            _ => None,
+        };
+        self.notices.iter().filter_map(level).max()
     }
 }
 

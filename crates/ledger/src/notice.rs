@@ -1,6 +1,6 @@
 //! What a site puts on the log. Each notice is signed, so a leader can carry it but not forge it.
 
-use crate::{Cluster, Member, PeriodKeys, Site};
+use crate::{Cluster, Level, Member, PeriodKeys, Site};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
 use septet_threshold::{Dealing, any};
@@ -61,6 +61,8 @@ pub enum Statement {
         /// Those of each later key, in order.
         later: Vec<any::Dealing>,
     },
+    /// See [`Notice::raise`].
+    Raise(Level),
 }
 
 /// A new incarnation's keys, and its own word that they are for this site.
@@ -122,6 +124,7 @@ impl Statement {
             Self::Dealing { .. } | Self::Dealings { .. } => (2, 0),
             Self::Acknowledgment { dealer, .. } => (3, *dealer),
             Self::Witness(_) => (4, 0),
+            Self::Raise(_) => (5, 0),
         }
     }
 }

@@ -7,7 +7,7 @@
 //! Rule: each registrar has a *replay floor*, the latest expiry among its forgotten outcomes. No
 //! update that expires at or before it is executed or refused, since it may have been saved.
 //!
-//! Rule: from level 8 on, the floor also covers all that expired before a saved update was signed. So
+//! Rule: the floor also covers all that expired before a saved update was signed. So
 //! whatever the clocks do, an update that its sender has given up cannot undo a later one.
 
 use crate::{

@@ -5,13 +5,13 @@
 //! a shorter one. So every version lists the longest pauses in its log, and two seals are in one
 //! history only if their lists agree up to the lower of their heights.
 //!
-//! The pause of a young snapshot may be too short for that list. So from level 8 on it also has the
-//! latest pauses, whatever their length. Release 0.1.0 ignores those.
+//! The pause of a young snapshot may be too short for that list. So it also has the latest pauses,
+//! whatever their length.
 //!
 //! Rule: two seals of one history always agree, whatever the leaders and the clocks did. Time only
 //! decides which pauses are listed. The comparison itself reads no clock.
 
-use crate::{Level, Progress, Settings, State, Version, books};
+use crate::{Level, Progress, Settings, State, Version, books, legacy};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
     Claim, Name, Seal, ZoneKey,
@@ -25,7 +25,7 @@ const MAX_PAUSES: usize = 32;
 /// Besides those.
 const MAX_SHORT_PAUSES: usize = 8;
 /// An idle log has several blocks in this time, and no cluster is restored so fast.
-const MIN_PAUSE_MS: u64 = 1_000;
+pub(crate) const MIN_PAUSE_MS: u64 = 1_000;
 
 /// The time between two consecutive blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,7 +58,7 @@ impl Pauses {
         self.list.retain(|pause| pause.length_ms > self.forgotten_ms);
     }
 
-    /// The same from level 8 on. The marker moves up to each short pause that is dropped.
+    /// The same, and keeps the latest pauses too. The marker moves up to each short pause that is dropped.
     fn note_with_latest(&mut self, height: u64, length_ms: u64) {
         let (mut marker, mut all) =
             (self.complete_after().min(height.saturating_sub(1)), self.list.clone());
@@ -88,9 +88,9 @@ impl Pauses {
         let known: Option<Self> = metadata.get(&Self::KEY).map(books::decode);
         let mut pauses = known.clone().unwrap_or_default();
         match known {
-            Some(_) if level >= Level::V8 => pauses.note_with_latest(height, length_ms),
-            Some(_) if length_ms < MIN_PAUSE_MS => {}
-            _ => pauses.note(height, length_ms),
+            None => pauses.note(height, length_ms),
+            Some(_) if legacy::blocks::note_pause(level, &mut pauses, height, length_ms) => {}
+            Some(_) => pauses.note_with_latest(height, length_ms),
         }
         if length_ms >= MIN_PAUSE_MS || known.as_ref() != Some(&pauses) {
             metadata.put(Self::KEY, Some(books::encode(&pauses)));

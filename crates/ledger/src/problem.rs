@@ -65,6 +65,8 @@ pub enum ProblemKind {
     NoWitness,
     /// The replica votes again though its disk has gone back, and has yet to be replaced.
     Rejoined,
+    /// The cluster stays at an old level, because a delegation lies below another registered name.
+    RaiseBarred,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -91,6 +93,7 @@ impl ProblemKind {
         Self::WitnessUnavailable,
         Self::NoWitness,
         Self::Rejoined,
+        Self::RaiseBarred,
         Self::Other,
     ];
 }

@@ -41,8 +41,6 @@ pub struct Quota {
 impl Quota {
     /// Over a million more delegations, and 13,000 updates a second that are signed for five minutes.
     pub const DEFAULT: Self = Self { growth_mib: 512, outcomes: 4_000_000 };
-    /// What books without a default mean. From level 7 on they have one.
-    const BEFORE_LEVEL_7: Self = Self { growth_mib: 512, outcomes: 2_000_000 };
 
     /// Writes [`Self::DEFAULT`], unless the operators have set another.
     pub(crate) fn write_default(books: &mut Overlay) {
@@ -55,7 +53,7 @@ impl Quota {
         let set_for = |owner| books(&books::owner_key(QUOTAS, owner));
         set_for(owner)
             .or_else(|| set_for(Owner::REGISTRY))
-            .map_or(Self::BEFORE_LEVEL_7, books::decode)
+            .map_or(crate::legacy::blocks::QUOTA, books::decode)
     }
 
     /// Sets it for `owner`, or for all that have none of their own.

@@ -10,7 +10,7 @@
 //! - in a rollover, the apex and the seal's name.
 
 use crate::{
-    Block, Cluster, Level, State, books, census,
+    Block, Cluster, Level, State, books, census, legacy,
     operators::{Action, Rrset},
     undelegated::{self, Entry},
     update::Request,
@@ -46,6 +46,8 @@ impl State {
             reach.add_keys();
         }
         for block in blocks {
+            cluster.knows_raise_in(block).ok()?;
+            (!legacy::raise::may_mend(self.progress.level, block)).then_some(())?;
             // A site that moves changes whose pledges count, and who approves orders.
             (roster.pending.is_none() || block.notices.is_empty()).then_some(())?;
             for order in &block.mandates {

@@ -62,7 +62,7 @@ pub(crate) struct Evidence {
     pub carried_ms: Option<[u64; 2]>,
     /// What f + 1 sites have reached by their own uptimes, if so many have led.
     pub reached_ms: Option<u64>,
-    /// The own date that f + 1 sites have reached. There is none below level 8.
+    /// The own date that f + 1 sites have reached.
     pub own_ms: Option<u64>,
     /// The steady time before it, and after it.
     pub steady_ms: [u64; 2],

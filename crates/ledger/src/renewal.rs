@@ -44,7 +44,7 @@ pub(crate) struct Turn {
     pub gap_ms: u64,
     /// Its leader offers a batch.
     pub has_room: bool,
-    /// False at level 6, where each version renews what is due.
+    /// It may leave what is due to a later version, which renews more at once.
     pub may_gather: bool,
 }
 

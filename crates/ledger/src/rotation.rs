@@ -190,7 +190,7 @@ mod tests {
         for (sites, remote) in [4, 7, 10].into_iter().flat_map(|n| [1, n / 2, n].map(|it| (n, it)))
         {
             let ms = |a, b| u16::from(a * b) + if [a, b].contains(&remote) { 300 } else { 0 };
-            let seating = Seating::of(&crate::Delays::from_fn(sites, ms), crate::Level::V7);
+            let seating = Seating::of(&crate::Delays::from_fn(sites, ms), crate::Level::NEWEST);
             let first = Rotation::new((1..=sites).collect(), &[]).seated(seating.as_ref(), &[]);
             assert!(first.changes_at > 0);
             for (benched, view) in benches(sites).iter().zip((11..100).cycle()) {

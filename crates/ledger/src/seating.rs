@@ -4,7 +4,7 @@
 //! row make the slowest updates. The order is found by hill climbing, on a model of Simplex with no
 //! fault. It is part of execution, so all arithmetic is exact and every tie is broken the same way.
 
-use crate::{Delays, Level, Site, rotation::lap};
+use crate::{Delays, Level, Site, legacy, rotation::lap};
 
 /// How the sites of an uneven table take turns.
 pub(crate) struct Seating {
@@ -13,10 +13,11 @@ pub(crate) struct Seating {
 }
 
 impl Seating {
-    /// None where the sites lead by their numbers: below level 7, or if all are equally far apart.
+    /// None where the sites lead by their numbers, because all are equally far apart.
     pub fn of(delays: &Delays, level: Level) -> Option<Self> {
         let is_even = delays.shortest_round_trip() == 2 * delays.longest();
-        let sites = delays.sites().filter(|_| level >= Level::V7 && !is_even)?;
+        let sites =
+            delays.sites().filter(|_| !is_even && !legacy::blocks::leads_by_numbers(level))?;
         let row = |a| (1..=sites).map(|b| delays.round_trip(a, b).as_millis() as u32).collect();
         Some(Self { round_trips_ms: (1..=sites).map(row).collect() })
     }
@@ -86,13 +87,12 @@ impl Seating {
 mod tests {
     use super::*;
 
-    /// Once level 7 is released, this result must never change.
+    /// Stored blocks depend on this result.
     #[test]
     fn on_the_map_remote_leaders_are_kept_apart() {
         let map = include_str!("../../../deploy/world.csv").parse().unwrap();
-        let seating = Seating::of(&map, Level::V7).unwrap();
+        let seating = Seating::of(&map, Level::NEWEST).unwrap();
         assert_eq!((seating.order(), seating.resting()), (vec![7, 2, 1, 5, 4, 6, 3], Some(6)));
-        assert!(Seating::of(&map, Level::V6).is_none());
-        assert!(Seating::of(&Delays::from_fn(7, |_, _| 9), Level::V7).is_none());
+        assert!(Seating::of(&Delays::from_fn(7, |_, _| 9), Level::NEWEST).is_none());
     }
 }

@@ -362,6 +362,18 @@ impl Log {
         }
     }
 
+    /// Finalizes a block that raises the cluster to the live level.
+    pub fn raise(&mut self) -> Option<Executed> {
+        self.post([Notice::raise()])
+    }
+
+    /// Seals a version of the next level, as a later release would. Gives that level.
+    pub fn reach_unknown_level(&mut self) -> Level {
+        self.ledger.progress.level = Level(Level::NEWEST.0 + 1);
+        self.idle(5_000).expect("a seal is due");
+        self.ledger.progress.level
+    }
+
     /// Finalizes a block of notices.
     pub fn post(&mut self, notices: impl IntoIterator<Item = Notice>) -> Option<Executed> {
         self.append(|block| block.notices.extend(notices))

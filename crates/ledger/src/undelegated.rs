@@ -1,10 +1,10 @@
 //! The books' entries for [names that have an owner and no delegation](septet_zone::undelegated), and
-//! for those that are [held, locked or reserved](septet_zone::marks). There are none below level 7.
+//! for those that are [held, locked or reserved](septet_zone::marks).
 //!
 //! Rule: only its owner can delegate a name without a delegation, and nobody a name above it or above
 //! a reserved one. So each name above those has an entry too, which only counts.
 
-use crate::{Level, books, census};
+use crate::{books, census, legacy};
 use borsh::{BorshDeserialize, BorshSerialize};
 use domain::base::iana::Rtype;
 use septet_zone::{
@@ -13,23 +13,23 @@ use septet_zone::{
     marks::{Holds, Marked, Marks},
     names::suffixes,
     trie::{Excerpt, Hash, Key, Overlay, Prefix, Trie},
-    undelegated::{Attached, MAX_HOSTS, Undelegated, above_orphan_glue},
+    undelegated::{Attached, MAX_HOSTS, Undelegated},
 };
 use std::collections::BTreeSet;
 
 /// RFC 1035 section 2.3.4.
-const MAX_NAME_BYTES: usize = 255;
+pub(crate) const MAX_NAME_BYTES: usize = 255;
 
 /// What the books have for one name. Names are in wire form and lower case.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Entry {
-    name: Vec<u8>,
+    pub name: Vec<u8>,
     /// None if the name is delegated, or is nobody's.
     pub owner: Option<Owner>,
     /// The names at or below it that have records, but for those that had them before it got this
     /// entry by losing its own. Only a pass over the whole zone could find those.
     ///
-    /// Rule: from level 8 on it has only those that could become this name's glue: see
+    /// Rule: it has only those that could become this name's glue: see
     /// [`Self::should_list`]. Every update below the name reads this list.
     pub hosts: BTreeSet<Vec<u8>>,
     /// How many names below it are reserved, or have an owner and no delegation.
@@ -50,7 +50,14 @@ impl Entry {
         books.get(&key(name)).map(books::decode).unwrap_or_default()
     }
 
-    fn change(books: &mut Overlay, name: &Name, change: impl FnOnce(&mut Self)) {
+    /// All entries, with their keys.
+    pub fn all(books: &Overlay) -> impl Iterator<Item = (Key, Self)> {
+        let all = books.iter_from(&books::UNDELEGATED);
+        all.take_while(|(key, _)| key[0] == books::UNDELEGATED[0])
+            .map(|(key, value)| (*key, books::decode(value)))
+    }
+
+    pub fn change(books: &mut Overlay, name: &Name, change: impl FnOnce(&mut Self)) {
         let mut entry = Self { name: name.as_slice().into(), ..Self::read(books, name.as_slice()) };
         change(&mut entry);
         let stays = entry.owner.is_some() || entry.below > 0 || entry.marks.any();
@@ -76,20 +83,37 @@ impl Entry {
         }
     }
 
-    /// Whether a delegation of this name would take in all that lies below it. `level` 7 overlooks
-    /// the records that lie between the name and a listed host.
-    pub fn is_delegable(&self, zone: &Draft, level: Level) -> bool {
-        self.below == 0 && self.lists_all(zone, level)
+    /// Whether a delegation of this name would take in all that lies below it.
+    pub fn is_delegable(&self, zone: &Draft) -> bool {
+        self.below == 0 && self.lists_all(zone)
     }
 
     /// Whether [`Self::hosts`] leaves nothing out.
-    pub fn lists_all(&self, zone: &Draft, level: Level) -> bool {
+    pub fn lists_all(&self, zone: &Draft) -> bool {
+        let is_known = |it: Leaf| it.is_empty_non_terminal() || self.hosts.contains(it.name());
+        self.has_no_other_branch(zone)
+            && self.ways_to_hosts().into_iter().filter_map(|it| zone.leaf(it)).all(is_known)
+    }
+
+    /// Whether every name below it is one of its hosts, or lies above one.
+    pub fn has_no_other_branch(&self, zone: &Draft) -> bool {
         let leaves =
             Vec::from_iter(self.ways_to_hosts().into_iter().filter_map(|it| zone.leaf(it)));
         let children: usize = leaves.iter().map(|leaf| leaf.children() as usize).sum();
-        let is_known = |it: &Leaf| it.is_empty_non_terminal() || self.hosts.contains(it.name());
         children == leaves.len().saturating_sub(1)
-            && (level < Level::V8 || leaves.iter().all(is_known))
+    }
+
+    /// Takes the hosts off its list that it [should not list](Self::should_list). Gives those on the
+    /// ways to the others that it has overlooked.
+    pub fn trim_hosts(mut self, books: &mut Overlay, zone: &Draft) -> Vec<Vec<u8>> {
+        let hosts = self.hosts.iter().filter(|host| self.should_list(books, zone, host));
+        let hosts = BTreeSet::from_iter(hosts.take(self.max_hosts()).cloned());
+        if hosts != self.hosts {
+            Self::change(books, &to_name(&self.name), |it| it.hosts = hosts.clone());
+            self.hosts = hosts;
+        }
+        let unlisted = self.ways_to_hosts().into_iter().filter(|it| !self.hosts.contains(*it));
+        unlisted.filter(|it| self.should_list(books, zone, it)).map(Vec::from).collect()
     }
 
     /// The name, its hosts, and the names between them.
@@ -122,13 +146,8 @@ impl Entry {
     }
 }
 
-/// Whether the books are kept as level 8 has it.
-pub(crate) fn is_mended(books: &Overlay) -> bool {
-    books.get(&books::MENDED).is_some()
-}
-
 /// `name`, and the names between it and the apex.
-fn upwards<'a>(name: &'a Name, origin: &Name) -> impl Iterator<Item = Name> + use<'a> {
+pub(crate) fn upwards<'a>(name: &'a Name, origin: &Name) -> impl Iterator<Item = Name> + use<'a> {
     name.iter_suffixes().take(name.label_count().saturating_sub(origin.label_count()))
 }
 
@@ -163,7 +182,7 @@ pub(crate) fn set_held(
     held: Option<(Holds, Delegation)>,
 ) {
     let rise = i32::from(held.is_some()) - i32::from(self::held(books, name.as_slice()).is_some());
-    if rise != 0 && is_mended(books) {
+    if rise != 0 && !legacy::names::is_unmended(books) {
         count_held(books, name, origin, rise);
     }
     let (holds, delegation) = held.unzip();
@@ -171,13 +190,13 @@ pub(crate) fn set_held(
     books.put(books::name_key(books::HELD, name.as_slice()), delegation.map(|it| it.encode(name)));
 }
 
-fn count_held(books: &mut Overlay, name: &Name, origin: &Name, rise: i32) {
+pub(crate) fn count_held(books: &mut Overlay, name: &Name, origin: &Name, rise: i32) {
     for above in upwards(name, origin).skip(1) {
         census::add(books, books::name_key(books::HELD_BELOW, above.as_slice()), rise);
     }
 }
 
-/// Whether a name below `name` is held. Below level 8 that is not known, and this is false.
+/// Whether a name below `name` is held.
 pub(crate) fn has_held_below(books: &Overlay, name: &[u8]) -> bool {
     books.get(&books::name_key(books::HELD_BELOW, name)).is_some()
 }
@@ -185,7 +204,8 @@ pub(crate) fn has_held_below(books: &Overlay, name: &[u8]) -> bool {
 /// Whether the zone serves the addresses of `host`, if that lies in a held name.
 pub(crate) fn is_served(books: &Overlay, zone: &Draft, host: &[u8]) -> bool {
     census::is_used(books, host)
-        || census::servers(zone.apex()).any(|server| server == host) && is_mended(books)
+        || census::servers(zone.apex()).any(|server| server == host)
+            && !legacy::names::is_unmended(books)
 }
 
 /// The delegation of the held name that `host` is at or below.
@@ -232,20 +252,18 @@ pub(crate) fn serve_held_glue(books: &mut Overlay, zone: &mut Draft, host: &[u8]
 
 /// Brings the lists of hosts up to date, after `host` has got or lost records.
 pub(crate) fn note_host(books: &mut Overlay, zone: &Draft, host: &Name) {
-    let is_mended = is_mended(books);
-    let leaf = zone.leaf(host.as_slice()).filter(|it| !(is_mended && it.is_delegation()));
-    let has_records = leaf.is_some_and(|it| !it.is_empty_non_terminal());
-    for name in upwards(host, zone.origin()) {
-        if Entry::read(books, name.as_slice()).owner.is_some() {
-            Entry::change(books, &name, |entry| {
-                entry.hosts.remove(host.as_slice());
-                let has_room = !is_mended || entry.hosts.len() < entry.max_hosts();
-                entry.hosts.extend((has_records && has_room).then(|| host.as_slice().into()));
-            });
-            if is_mended {
-                break;
-            }
-        }
+    if legacy::names::note_host(books, zone, host) {
+        return;
+    }
+    let leaf = zone.leaf(host.as_slice());
+    let has_records = leaf.is_some_and(|it| !it.is_delegation() && !it.is_empty_non_terminal());
+    let has_owner = |name: &Name| Entry::read(books, name.as_slice()).owner.is_some();
+    if let Some(name) = upwards(host, zone.origin()).find(has_owner) {
+        Entry::change(books, &name, |entry| {
+            entry.hosts.remove(host.as_slice());
+            let has_room = entry.hosts.len() < entry.max_hosts();
+            entry.hosts.extend((has_records && has_room).then(|| host.as_slice().into()));
+        });
     }
 }
 
@@ -265,7 +283,6 @@ pub(crate) fn rewrite(
         set_delegation(books, zone, name, None);
     }
     hosts.iter().for_each(|host| zone.set_records(host, Vec::new()));
-    // Only the entries above it are then left for `note_host`, and mostly there are none.
     set_owner(books, name, zone.origin(), None);
     let mut glue = None;
     if records.iter().any(|record| record.rtype == Rtype::NS) {
@@ -277,13 +294,15 @@ pub(crate) fn rewrite(
         }
         glue = Some(BTreeSet::from_iter(records.into_iter().map(|record| record.name)));
     }
-    if !is_mended(books) {
-        hosts.iter().chain(glue.iter().flatten()).for_each(|host| note_host(books, zone, host));
-    }
+    legacy::names::note_hosts(books, zone, hosts.iter().chain(glue.iter().flatten()));
     add(books, zone.origin(), glue.map(|hosts| Undelegated { name: name.clone(), owner, hosts }));
 }
 
-fn add(books: &mut Overlay, origin: &Name, names: impl IntoIterator<Item = Undelegated>) {
+pub(crate) fn add(
+    books: &mut Overlay,
+    origin: &Name,
+    names: impl IntoIterator<Item = Undelegated>,
+) {
     for Undelegated { name, owner, hosts } in names {
         set_owner(books, &name, origin, Some(owner));
         let hosts = hosts.iter().map(|host| host.as_slice().into()).collect();
@@ -316,49 +335,6 @@ pub(crate) fn take_from_import(books: &mut Overlay, zone: &mut Draft) -> u32 {
         }
     }
     longest_s
-}
-
-/// Notes the names above orphan glue when a cluster reaches level 7. That glue has been the
-/// registry's, so the names are too. This reads the whole zone, once in a cluster's life.
-pub(crate) fn adopt_orphan_glue(books: &mut Overlay, zone: &Draft) {
-    add(books, zone.origin(), above_orphan_glue(|| zone.leaves(), Owner::REGISTRY, |_| false));
-}
-
-/// Brings the entries of level 7 to level 8. Gives the hosts that their lists have overlooked.
-pub(crate) fn mend_entries(books: &mut Overlay, zone: &Draft) -> Vec<Vec<u8>> {
-    let (before, origin, mut overlooked) = (books.clone(), zone.origin(), Vec::new());
-    let all = before.iter_from(&books::UNDELEGATED);
-    for (key, value) in all.take_while(|(key, _)| key[0] == books::UNDELEGATED[0]) {
-        let mut entry: Entry = books::decode(value);
-        if entry.name.len() > MAX_NAME_BYTES {
-            books.put(*key, None);
-            for above in suffixes(&entry.name).skip(1).take_while(|it| it.len() > origin.len()) {
-                Entry::change(books, &to_name(above), |it| it.below = it.below.saturating_sub(1));
-            }
-            continue;
-        }
-        if entry.marks.holds.any() {
-            count_held(books, &to_name(&entry.name), origin, 1);
-        }
-        let hosts = entry.hosts.iter().filter(|host| entry.should_list(books, zone, host));
-        let hosts = BTreeSet::from_iter(hosts.take(entry.max_hosts()).cloned());
-        if hosts != entry.hosts {
-            Entry::change(books, &to_name(&entry.name), |it| it.hosts = hosts.clone());
-            entry.hosts = hosts;
-        }
-        let unlisted = entry.ways_to_hosts().into_iter().filter(|it| !entry.hosts.contains(*it));
-        overlooked.extend(unlisted.filter(|it| entry.should_list(books, zone, it)).map(Vec::from));
-    }
-    overlooked
-}
-
-/// Serves and lists `host` as it would be had it never been overlooked.
-pub(crate) fn mend_host(books: &mut Overlay, zone: &mut Draft, host: &[u8]) {
-    let name = to_name(host);
-    if name.ends_with(zone.origin()) && !matches!(zone.find(&name), Place::Delegation { .. }) {
-        serve_held_glue(books, zone, host);
-        note_host(books, zone, &name);
-    }
 }
 
 fn prefix() -> Prefix {

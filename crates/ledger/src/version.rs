@@ -1,8 +1,8 @@
 //! The replicated state, and the only ways to come by a sealed one.
 
 use crate::{
-    Account, Affairs, Charter, Clock, Cluster, DeletionLimit, Executed, Level, Pauses, Progress,
-    RecentSoas, UnknownLevel, books, rescue, ticker::Ticker,
+    Account, Affairs, Charter, Clock, Cluster, DeletionLimit, Executed, Pauses, Progress,
+    RecentSoas, UnknownLevel, books, legacy, rescue, ticker::Ticker,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
@@ -145,7 +145,7 @@ impl State {
             let ticker = Ticker::at_genesis(cluster.genesis.serial_period);
             entries.insert(books::TICKER, Some(books::encode(&ticker)));
         }
-        if heritage.is_none() && progress.level >= Level::V7 {
+        if heritage.is_none() && !legacy::blocks::begins_without_brake(progress.level) {
             entries.insert(DeletionLimit::key(None), Some(books::encode(&DeletionLimit::Standard)));
         }
         for (registrar, number) in cluster.genesis.registrars.iter().zip(1..) {

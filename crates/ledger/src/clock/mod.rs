@@ -6,7 +6,7 @@
 //! `journal/wrong-dates.md` has the reasons.
 
 use crate::{
-    Block, ClockEvidence, Level, Reckoning, Settings, Sighting, Site, Spans,
+    Block, ClockEvidence, Level, Reckoning, Settings, Sighting, Site, Spans, legacy,
     operators::Mandate,
     reckoning::{Evidence, MAX_JITTER_MS},
 };
@@ -391,7 +391,9 @@ impl Clock {
                 log_ms: date_ms,
                 carried_ms,
                 reached_ms: self.reached(faults, |it| it.date_ms),
-                own_ms: self.reached(faults, |it| it.own_ms).filter(|_| level >= Level::V8),
+                own_ms: self
+                    .reached(faults, |it| it.own_ms)
+                    .filter(|_| !legacy::blocks::ignores_own_dates(level)),
                 steady_ms: [self.steady_ms, self.steady_ms + elapsed_ms],
             };
             self.reckon(&evidence, faults, level);
@@ -433,7 +435,7 @@ impl Clock {
     /// to site could collect f + 1 false readings.
     pub(crate) fn forget_uptime(&mut self, site: Site, level: Level) {
         // The reading's uptime would carry a later date through a stall for a second time.
-        let then = self.reading(site).filter(|_| level >= Level::V8);
+        let then = self.reading(site).filter(|_| !legacy::blocks::forgets_date_of_reading(level));
         self.void_reading(site, then.map_or(u64::MAX, |it| it.date_ms).min(self.reckoning.date_ms));
     }
 
@@ -531,7 +533,7 @@ impl Clock {
                 reading.date_ms = reading.date_ms.max(then_ms);
                 // A site that insists on more has carried that through the whole stall, and its
                 // uptime may err by a part of all that (journal/bug-410-fast-uptime-withholds-its-vote.md).
-                if level < Level::V7 || reading.reckoned_ms <= then_ms {
+                if reading.reckoned_ms <= then_ms || legacy::blocks::always_agrees(level) {
                     reading.agreed_ms = reading.agreed_ms.max(then_ms);
                 }
                 reading.reckoned_ms = reading.reckoned_ms.max(then_ms);

@@ -13,8 +13,6 @@ struct Sites {
     /// By site, the true time from which its uptime counts. A hostile one chooses it.
     booted_ms: [u64; 8],
     boot_ids: [u32; 8],
-    /// If it is not the newest.
-    level: Option<Level>,
 }
 
 impl Sites {
@@ -61,7 +59,7 @@ impl Sites {
 
     fn append(&mut self, block: Block) {
         assert_eq!(self.clock.range_of(block.time_ms), DateRange::Plausible);
-        self.clock.advance(&block, 2, self.level.unwrap_or(Level::NEWEST));
+        self.clock.advance(&block, 2, Level::NEWEST);
         assert!(self.clock.reckoning.earliest_ms <= self.true_ms, "a signature starts late");
         self.last = block;
     }
@@ -363,16 +361,13 @@ fn no_site_insists_on_as_much_of_a_stall_as_uptimes_may_differ_by() {
 
 #[test]
 fn nor_does_one_if_the_log_has_believed_the_date_between_two_of_its_turns() {
-    let insists = |level| {
-        let mut sites = Sites::new();
-        sites.true_ms += 10 * HOUR_MS as u64;
-        sites.booted_ms[1] -= HOUR_MS as u64 / 10;
-        for site in (1..=7).chain(1..=7) {
-            sites.clock.advance(&sites.block_of(site, -HOUR_MS), 2, level);
-        }
-        sites.clock.has_missed_stall(&sites.block_of(1, -HOUR_MS))
-    };
-    assert_eq!([Level::V6, Level::V7].map(insists), [true, false]);
+    let mut sites = Sites::new();
+    sites.true_ms += 10 * HOUR_MS as u64;
+    sites.booted_ms[1] -= HOUR_MS as u64 / 10;
+    for site in (1..=7).chain(1..=7) {
+        sites.clock.advance(&sites.block_of(site, -HOUR_MS), 2, Level::NEWEST);
+    }
+    assert!(!sites.clock.has_missed_stall(&sites.block_of(1, -HOUR_MS)));
 }
 
 #[test]
@@ -761,12 +756,12 @@ fn a_site_that_has_given_up_its_witness_of_one_stall_still_witnesses_the_next() 
 
 /// The log stands still for an hour, in which sites 1 and 2 are rebooted and the clocks are stepped
 /// forward by as much. Sites 6 and 7 bear that out. Site 5 has a handover before it leads.
-fn is_step_of_a_stalls_length_believed(level: Level) -> bool {
+fn is_step_of_a_stalls_length_believed() -> bool {
     let mut sites = Sites::new();
     sites.cut_power(HOUR_MS as u64, 2);
     sites.booted_ms[6..].iter_mut().for_each(|ms| *ms -= HOUR_MS as u64);
     [6, 7, 4].into_iter().for_each(|site| sites.lead(site, HOUR_MS));
-    sites.clock.forget_uptime(5, level);
+    sites.clock.forget_uptime(5, Level::NEWEST);
     [5, 6, 7, 1, 2, 3].into_iter().for_each(|site| sites.lead(site, HOUR_MS));
     sites.run(1, 0);
     sites.is_ahead()
@@ -774,13 +769,7 @@ fn is_step_of_a_stalls_length_believed(level: Level) -> bool {
 
 #[test]
 fn a_site_that_is_replaced_after_a_stall_bears_out_no_step_of_its_length() {
-    assert!(!is_step_of_a_stalls_length_believed(Level::V8), "valid updates wait for an order");
-}
-
-#[test]
-#[should_panic(expected = "valid updates wait for an order")]
-fn known_bug_215_nor_at_level_7() {
-    assert!(!is_step_of_a_stalls_length_believed(Level::V7), "valid updates wait for an order");
+    assert!(!is_step_of_a_stalls_length_believed(), "valid updates wait for an order");
 }
 
 /// Some sites see the first block of a step forward at once. The others see it only after a stall,
@@ -824,8 +813,9 @@ fn known_bug_233_a_rebooted_site_that_alone_has_seen_a_step_end_in_a_stall_withh
 
 /// Two sites have shown a stall when the clocks are stepped back. Sites 6 and 7 let the steady time
 /// take some of it in by leaps that are too short to be left out, and then bear out any date.
-fn expect_a_stall_to_count_once(level: Level) {
-    let mut sites = Sites { level: Some(level), ..Sites::new() };
+#[test]
+fn a_step_back_just_after_a_stall_lets_no_leader_count_some_of_it_twice() {
+    let mut sites = Sites::new();
     sites.true_ms += HOUR_MS as u64;
     (1..=2).for_each(|site| sites.lead(site, 0));
     for (site, shown_ms) in [(6, 25_000), (7, 50_000)] {
@@ -837,17 +827,6 @@ fn expect_a_stall_to_count_once(level: Level) {
     sites.run(1, 0);
     let ahead_ms = sites.clock.reckoning.date_ms.saturating_sub(sites.true_ms);
     assert!(ahead_ms <= MAX_JITTER_MS, "the reckoned date is ahead by {ahead_ms} ms");
-}
-
-#[test]
-fn a_step_back_just_after_a_stall_lets_no_leader_count_some_of_it_twice() {
-    expect_a_stall_to_count_once(Level::V8);
-}
-
-#[test]
-#[should_panic(expected = "the reckoned date is ahead")]
-fn known_bug_234_nor_at_level_7() {
-    expect_a_stall_to_count_once(Level::V7);
 }
 
 /// Steps both ways, stalls, power cuts, restarts and handovers follow each other within a few blocks,

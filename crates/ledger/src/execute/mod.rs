@@ -6,18 +6,17 @@
 mod updates;
 
 use crate::{
-    Affairs, Block, Cluster, Finalized, Level, Pauses, Period, Progress, Quota, Roster, State,
-    books, census, history,
+    Affairs, Block, Cluster, Finalized, Level, Pauses, Period, Progress, Roster, State, books,
+    history, import,
     keys::{Caches, KeyNumber, Stopwatch, ZoneKeys},
-    mend,
-    operators::{Action, Mandate, Office},
+    legacy,
+    operators::{Mandate, Office},
     outcomes,
     reckoning::MAX_JITTER_MS,
     registry::brake,
     renewal::Turn,
     seating::Seating,
     ticker::Ticker,
-    undelegated,
     update::{UpdateId, Verified},
 };
 use septet_zone::{
@@ -39,11 +38,11 @@ const LEAP_MS: u64 = 1_000;
 /// The state after the last executed block, signed or not.
 #[derive(Clone)]
 pub struct Ledger {
-    cluster: Arc<Cluster>,
-    zone: Draft,
-    books: Overlay,
-    progress: Progress,
-    affairs: Affairs,
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) zone: Draft,
+    pub(crate) books: Overlay,
+    pub(crate) progress: Progress,
+    pub(crate) affairs: Affairs,
     /// As they were at the last version.
     written: (Progress, Affairs),
 }
@@ -230,23 +229,13 @@ impl Ledger {
         self.books.rebase(signed.books.clone(), signed.height());
     }
 
-    /// As [`Cluster::is_outgrown_by`], for the next block. An earlier order in that block may have
-    /// changed who approves.
-    pub fn is_outgrown_by(&self, finalized: &Finalized) -> bool {
-        let block = finalized.block();
-        let level = || self.rehearse(block, finalized.digest, |_| None).progress().level;
-        self.cluster.is_outgrown_by(block, &self.affairs.roster)
-            || self.cluster.unknown_raises(block).next().is_some()
-                && self.cluster.knows(level()).is_err()
-    }
-
     /// Executes the next block. `checked` is called with the index of each update, and may spare
     /// the check of its signature.
     ///
     /// # Panics
     ///
-    /// If the block does not follow the last one in this epoch, or if that one has
-    /// [outgrown](Cluster::is_outgrown_by) this release.
+    /// If the block does not follow the last one in this epoch, or if it raises the cluster to a
+    /// level that this release [does not know](Cluster::knows_raise_in).
     pub fn execute(
         &mut self,
         finalized: &Finalized,
@@ -289,7 +278,7 @@ impl Ledger {
     ) -> Option<Executed> {
         let before = self.affairs.clone();
         assert_eq!((block.parent, block.epoch), (self.progress.digest, self.progress.epoch));
-        self.cluster.knows(self.progress.level).unwrap_or_else(|unknown| panic!("{unknown}"));
+        self.cluster.knows_raise_in(block).unwrap_or_else(|unknown| panic!("{unknown}"));
         self.progress.height = block.height;
         self.progress.digest = digest;
         let parent_ms = std::mem::replace(&mut self.progress.time_ms, block.time_ms);
@@ -305,14 +294,14 @@ impl Ledger {
         let leap_ms =
             (steady_ms - parent_steady_ms).saturating_sub(block.time_ms.saturating_sub(parent_ms));
         // Rule: the steady time takes in a stall a few blocks late. What those blocks began is not aged by it.
-        if self.progress.level >= Level::V8 && leap_ms > LEAP_MS {
+        if leap_ms > LEAP_MS && !legacy::blocks::ignores_leaps(self.progress.level) {
             Ticker::allow_for_leap(&mut self.books, [parent_steady_ms, steady_ms], block.time_ms);
             brake::allow_for_leap(&mut self.books, [parent_steady_ms, steady_ms]);
         }
         let gap_ms = steady_ms.saturating_sub(self.written.0.clock.steady_ms);
         // Also in a block that is put off. A benched site may vote for no other until it has led.
-        if self.progress.level >= Level::V8
-            && self.progress.clock.reckoning.awaits_uptimes(block.time_ms)
+        if self.progress.clock.reckoning.awaits_uptimes(block.time_ms)
+            && !legacy::blocks::keeps_bench_in_stall(self.progress.level)
             && let Some(schedule) = self.affairs.schedule.with_all_leading(block.view)
         {
             self.affairs.schedule = Arc::new(schedule);
@@ -361,10 +350,12 @@ impl Ledger {
             self.take_import(&key);
             changed = true;
         }
+        changed |= whole && legacy::raise::run(self, block, &key);
         let (mut results, mut next_level) = (updates::Results::default(), self.progress.level);
         if whole {
             self.zone.has_pending_changes = Ticker::read(&self.books).pending().is_some();
-            changed |= self.run_mandates(&block.mandates, &mut next_level);
+            let mandates = legacy::bar::let_through(self, &block.mandates);
+            changed |= self.run_mandates(&mandates, &mut next_level);
             let Self { cluster, zone, books, progress, written, .. } = self;
             let dates = [progress, &written.0];
             results = updates::run(&cluster.origin, zone, books, dates, &block.updates, checked);
@@ -384,46 +375,14 @@ impl Ledger {
         if whole {
             let settings = &self.cluster.genesis.settings;
             let time_ms = self.progress.clock.signing_ms;
-            let may_gather = self.progress.level >= Level::V7;
+            let may_gather = !legacy::blocks::never_gathers_renewals(self.progress.level);
             let turn = Turn { time_ms, gap_ms, has_room: block.sign_more, may_gather };
             self.progress.renewal.renew(&mut self.zone, settings, turn);
         }
         let updates::Results { decided, deferred, crowded_out, .. } = results;
         history::drop_oldest_pages(&mut self.books);
         outcomes::forget_expired(&mut self.books, &self.progress, decided.len());
-        if self.progress.level < Level::V7 && next_level >= Level::V7 {
-            undelegated::adopt_orphan_glue(&mut self.books, &self.zone);
-        }
-        if next_level >= Level::V7 {
-            Quota::write_default(&mut self.books);
-            census::take_once(&mut self.books, &self.zone);
-        }
-        let repair = (next_level >= Level::V8).then(|| mend::once(&mut self.books, &mut self.zone));
-        if let Some(mend::Repair::Refused) = repair {
-            mend::refuse_raises(&mut self.books, &block.mandates);
-            // Only this level can hide a name.
-            next_level = self.progress.level.max(Level::V7);
-        } else if let Some(mend::Repair::Done(deleted)) = repair {
-            let is_raise = |it: &&Mandate| matches!(it.proposal.action, Action::RaiseLevel { .. });
-            if let Some(by) = block.mandates.iter().rfind(is_raise).map(Office::author) {
-                // Lower levels do not note whether the cluster began with a backup.
-                history::note_earlier_life(&mut self.books);
-                let until_s = self.progress.latest_date_s() + Mandate::MAX_LIFETIME_S;
-                self.books.put(books::LEFT_OVERS_UNTIL, Some(books::encode(&until_s)));
-                for name in &deleted {
-                    history::note(
-                        &mut self.books,
-                        block.time_ms,
-                        by,
-                        name,
-                        history::Change::Deleted,
-                    );
-                }
-            }
-            // At level 7 an order can delete the record that names the cluster key.
-            self.affairs.zone_keys().expect("the key is made").publish(&mut self.zone, &key);
-        }
-        self.progress.level = next_level;
+        legacy::raise::run_ordered(self, block, &key, next_level);
         Some(Executed {
             decided,
             deferred,
@@ -433,15 +392,14 @@ impl Ledger {
         })
     }
 
-    /// For the first version. Of a zone that was served before, or that begins below level 8, the
-    /// longest TTL stays unknown and that of the keys stays as it is.
+    /// For the first version. A cluster that is founded again has inherited all that this makes.
     fn take_import(&mut self, key: &ZoneKey) {
-        let genesis = &self.cluster.genesis;
-        let held_ttl_s = undelegated::take_from_import(&mut self.books, &mut self.zone);
-        if self.progress.level >= Level::V8 && genesis.heritage.is_none() {
-            self.affairs.zone_keys().expect("the key is made").publish(&mut self.zone, key);
-            Caches::begin(&mut self.zone, &mut self.books, &genesis.settings, held_ttl_s);
+        if legacy::raise::take_import(self, key) || self.cluster.genesis.heritage.is_some() {
+            return;
         }
+        let held_ttl_s = import::take(&mut self.books, &mut self.zone);
+        self.affairs.zone_keys().expect("the key is made").publish(&mut self.zone, key);
+        Caches::begin(&mut self.zone, &mut self.books, &self.cluster.genesis.settings, held_ttl_s);
     }
 
     /// Takes a rollover's next step, and publishes the keys. Gives those that sign this version.
@@ -465,7 +423,9 @@ impl Ledger {
                 let caches = Caches::of(&self.zone, &self.books, &self.progress, settings);
                 Arc::make_mut(keys).advance(&mut self.zone, caches, now_ms, gap_ms);
             }
-            if self.progress.level >= Level::V8 && self.progress.clock.has_uptimes(faults) {
+            if self.progress.clock.has_uptimes(faults)
+                && !legacy::keys::has_no_stopwatch(self.progress.level)
+            {
                 Stopwatch::start(&mut self.books, keys, turn);
             }
         }
@@ -520,7 +480,7 @@ impl Ledger {
             ticker.start_over();
         } else if ticker.count(self.zone.is_changed(), height, clock.steady_ms) {
             self.zone.advance_serial(Ticker::step(self.zone.serial(), last_level));
-            if last_level >= Level::V8 && !ticker.period.is_off() {
+            if !ticker.period.is_off() && !legacy::blocks::leaves_ticks_undated(last_level) {
                 self.books.put(books::TICK_DATE, Some(books::encode(&time_ms)));
             }
         }

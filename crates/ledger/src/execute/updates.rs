@@ -2,8 +2,9 @@
 
 use super::Decided;
 use crate::{
-    Account, Level, Outcome, Progress, Role, books,
+    Account, Outcome, Progress, Role, books,
     history::{self, Author},
+    legacy,
     outcomes::{self, Floors},
     quota::{Budget, Pool},
     update::{Authority, Directory, Plan, Refusal, Request, Verified, limits::REWRITE_BURST_BYTES},
@@ -68,6 +69,9 @@ pub(super) fn run(
         None => Some((Request::parse(bytes.clone(), origin).ok()?, None)),
     };
     let mut parsed: Vec<Parsed> = updates.iter().enumerate().filter_map(parse).collect();
+    if let Some(bar) = legacy::bar::Bar::read(progress.level, |key| books.get(key)) {
+        parsed.retain(|(request, _)| !bar.bars_update(request));
+    }
     let is_frozen = books.get(&books::FROZEN).is_some();
     let pool = Pool::of(|key| books.get(key));
     let (budgets, directory, results) = Default::default();
@@ -171,7 +175,7 @@ impl Run<'_> {
             return None;
         };
         outcomes::remember(self.books, self.progress, (&sender.account, request), outcome);
-        if outcome.is_ok() && self.progress.level >= Level::V8 {
+        if outcome.is_ok() && !legacy::updates::leaves_floor(self.progress.level) {
             sender.floors.pass(self.books, owner, request, self.progress.latest_date_s());
         }
         budget(&mut self.budgets, owner).change(&mut self.pool, |usage| usage.outcomes += 1);
@@ -181,7 +185,9 @@ impl Run<'_> {
 
     fn plan(&mut self, update: &Verified, sender: &Sender) -> Result<Plan, Refusal> {
         let has_later_edns = update.request().edns_version() != 0;
-        Refusal::EdnsVersion.unless(!has_later_edns || self.progress.level < Level::V7)?;
+        Refusal::EdnsVersion.unless(
+            !has_later_edns || legacy::updates::ignores_edns_version(self.progress.level),
+        )?;
         Refusal::Frozen.unless(!self.is_frozen)?;
         let (owner, role, level) = (sender.account.owner, sender.role, self.progress.level);
         let authority = Authority { owner, role, level, directory: &self.directory };
@@ -204,7 +210,7 @@ impl Run<'_> {
             }
         }
         let Self { zone, books, progress, pool, budgets, .. } = self;
-        if progress.level >= Level::V7 && plan.net_deletions != 0 {
+        if plan.net_deletions != 0 && !legacy::updates::has_no_brake(progress.level) {
             let tally = budget(budgets, sender).deletions();
             if !tally.admit(books, sender, progress.clock.steady_ms, plan.net_deletions) {
                 return Some(Err(Refusal::Braked));

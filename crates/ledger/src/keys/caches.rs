@@ -1,10 +1,7 @@
 //! How long resolvers may go on using what the zone has had until now.
 
-use crate::{Level, MAX_CLOCK_SKEW_MS, Progress, Settings, books, update::limits::MAX_TTL_S};
+use crate::{MAX_CLOCK_SKEW_MS, Progress, Settings, books, legacy, update::limits::MAX_TTL_S};
 use septet_zone::{DNSKEY_TTL_S, Draft, trie::Overlay};
-
-/// Each wait allows so much for secondaries to follow.
-const PROPAGATION_S: u64 = 3_600;
 
 /// The lengths of a rollover's waits.
 #[derive(Clone, Copy)]
@@ -16,21 +13,23 @@ pub(crate) struct Caches {
 }
 
 impl Caches {
+    /// Each wait allows so much for secondaries to follow.
+    pub const PROPAGATION_S: u64 = 3_600;
+
     /// For a wait that begins now.
     pub fn of(zone: &Draft, books: &Overlay, progress: &Progress, settings: &Settings) -> Self {
-        let lifetime_s = settings.signature_lifetime_s;
-        let cached_s = |ttl_s: u32, signed_s: u64| (u64::from(ttl_s) + PROPAGATION_S).min(signed_s);
-        if progress.level < Level::V8 {
-            let [records_s, dnskeys_s] =
-                [MAX_TTL_S, DNSKEY_TTL_S].map(|ttl_s| cached_s(ttl_s, lifetime_s.into()));
-            return Self { records_s, dnskeys_s };
+        if let Some(old) = legacy::keys::caches(progress.level, settings) {
+            return old;
         }
+        let lifetime_s = settings.signature_lifetime_s;
+        let cached_s =
+            |ttl_s: u32, signed_s: u64| (u64::from(ttl_s) + Self::PROPAGATION_S).min(signed_s);
         // Signatures that were made under clocks that were ahead last longer by as much.
         let date_ms = progress.time_ms.min(progress.clock.reckoning.settled_ms());
         let ahead_ms = progress.clock.latest_signing_ms() + MAX_CLOCK_SKEW_MS - date_ms;
         let signed_s = u64::from(lifetime_s) + ahead_ms / 1000;
         // BIND and Unbound trust a DNSKEY set for its whole TTL, even if its signature ends sooner.
-        let dnskeys_s = u64::from(zone.keys_ttl_s()) + PROPAGATION_S.min(signed_s);
+        let dnskeys_s = u64::from(zone.keys_ttl_s()) + Self::PROPAGATION_S.min(signed_s);
         let longest_s = books.get(&books::LONGEST_TTL).map_or(lifetime_s, books::decode);
         Self { records_s: cached_s(longest_s.max(MAX_TTL_S), signed_s).max(dnskeys_s), dnskeys_s }
     }

@@ -3,7 +3,6 @@
 //! Whoever holds such a key can sign any record. So publishing one takes the administrators too.
 
 use super::{KeyObjection, ZoneKeys};
-use crate::Level;
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED, ECDSA_P384_SHA384_FIXED, ParsedPublicKey};
 use domain::{
     base::iana::{Rtype, SecurityAlgorithm},
@@ -18,14 +17,18 @@ pub(super) const MAX_BYTES: usize = 1_100;
 
 impl ZoneKeys {
     /// The wire form of a DNSKEY's data, if it is that of a zone key which validators could use.
-    pub fn foreign_rdata(text: &str, level: Level) -> Result<Vec<u8>, KeyObjection> {
+    pub fn foreign_rdata(text: &str) -> Result<Vec<u8>, KeyObjection> {
+        let rdata = Self::zone_key_rdata(text)?;
+        can_be_loaded(rdata[3], &rdata[4..]).then_some(rdata).ok_or(KeyObjection::BadKey)
+    }
+
+    /// The part of that which goes by the flags, the algorithm and the length.
+    pub(crate) fn zone_key_rdata(text: &str) -> Result<Vec<u8>, KeyObjection> {
         let is_usable = |rdata: &Vec<u8>| match &rdata[..] {
-            [1, 0 | 1, 3, algorithm, key @ ..] => {
-                matches!(
-                    (algorithm, key.len()),
-                    (5 | 7 | 8 | 10, 130..) | (13, 64) | (14, 96) | (15, 32) | (16, 57)
-                ) && (level < Level::V8 || can_be_loaded(*algorithm, key))
-            }
+            [1, 0 | 1, 3, algorithm, key @ ..] => matches!(
+                (algorithm, key.len()),
+                (5 | 7 | 8 | 10, 130..) | (13, 64) | (14, 96) | (15, 32) | (16, 57)
+            ),
             _ => false,
         };
         record_data(Rtype::DNSKEY, text).ok().filter(is_usable).ok_or(KeyObjection::BadKey)
@@ -42,10 +45,23 @@ impl ZoneKeys {
         &mut self,
         keys: &[String],
         other_algorithm: bool,
-        level: Level,
     ) -> Result<(), KeyObjection> {
-        let mut keys: Vec<_> =
-            keys.iter().map(|it| Self::foreign_rdata(it, level)).collect::<Result<_, _>>()?;
+        let keys = keys.iter().map(|it| Self::foreign_rdata(it)).collect::<Result<_, _>>()?;
+        let keys = self.fit_foreign(keys, other_algorithm)?;
+        let own = self.signing[0].public.dnskey_rdata();
+        if keys.iter().any(|key| key[3] == own[3] && tag(key) == tag(&own)) {
+            return Err(KeyObjection::OwnKey);
+        }
+        self.foreign = keys;
+        Ok(())
+    }
+
+    /// `keys` without this cluster's own, if the zone has room for them now.
+    pub(crate) fn fit_foreign(
+        &self,
+        mut keys: Vec<Vec<u8>>,
+        other_algorithm: bool,
+    ) -> Result<Vec<Vec<u8>>, KeyObjection> {
         let own = self.signing[0].public.dnskey_rdata();
         let were_given = !keys.is_empty();
         keys.retain(|key| key[2..] != own[2..]);
@@ -57,13 +73,8 @@ impl ZoneKeys {
             return Err(KeyObjection::TooManyKeys);
         } else if !other_algorithm && keys.iter().any(|key| key[3] != own[3]) {
             return Err(KeyObjection::OtherAlgorithm);
-        } else if level >= Level::V8
-            && keys.iter().any(|key| key[3] == own[3] && tag(key) == tag(&own))
-        {
-            return Err(KeyObjection::OwnKey);
         }
-        self.foreign = keys;
-        Ok(())
+        Ok(keys)
     }
 }
 

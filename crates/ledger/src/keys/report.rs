@@ -51,7 +51,7 @@ impl ZoneKeys {
         let keys = self.signing.iter().map(|key| {
             let state = match key.stage {
                 Stage::Signing { .. } => KeyState::Signing,
-                Stage::Published { .. } => KeyState::Published,
+                Stage::Published { .. } | Stage::Recalled => KeyState::Published,
                 Stage::Active => KeyState::Active,
                 Stage::Retiring { .. } => KeyState::Retiring,
                 Stage::Withdrawn { .. } => KeyState::Withdrawn,

@@ -7,7 +7,7 @@ use super::{
     CLUSTER_KEY, Caches, KeyNumber,
     foreign::{MAX_BYTES, MAX_KEYS},
 };
-use crate::{Level, State};
+use crate::{State, legacy};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use septet_zone::{Draft, Fact, PublicKey, ZoneKey, differences, trie};
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,9 @@ pub enum Stage {
     Retiring { until_ms: u64 },
     /// Its DNSKEY is gone too, but caches may still hold it.
     Withdrawn { until_ms: u64 },
+    /// The rollover to it was cancelled after the CDS had named it. It stays published until a second
+    /// order vouches that the parent has no DS for it.
+    Recalled,
 }
 
 /// Why the log refused an order about keys. The order is part of the replicated state.
@@ -173,13 +176,12 @@ impl ZoneKeys {
     /// cancels the rollover.
     ///
     /// Rule: nobody can vouch for that while the CDS names the key, since the parent may read it at
-    /// any time. From level 8 on, such an order only [recalls](Stage::RECALLED) the key.
+    /// any time. Such an order only [recalls](Stage::Recalled) the key.
     pub(crate) fn retire(
         &mut self,
         tag: u16,
         ds_ttl_s: u32,
         now_ms: u64,
-        level: Level,
     ) -> Result<(), KeyObjection> {
         let is_named = |key: &Key| key.public.id().tag == tag;
         let is_offered = self.active().is_some_and(is_named);
@@ -188,9 +190,9 @@ impl ZoneKeys {
         key.stage = match key.stage {
             Stage::Retiring { .. } | Stage::Withdrawn { .. } => return Err(KeyObjection::Retired),
             _ if !has_other => return Err(KeyObjection::NoOtherKey),
-            _ if is_offered && level >= Level::V8 => Stage::RECALLED,
+            _ if is_offered => Stage::Recalled,
             Stage::Signing { .. } => Stage::Withdrawn { until_ms: now_ms },
-            Stage::Published { .. } | Stage::Active => {
+            Stage::Published { .. } | Stage::Active | Stage::Recalled => {
                 Stage::Retiring { until_ms: now_ms + 1000 * u64::from(ds_ttl_s) }
             }
         };
@@ -206,7 +208,7 @@ impl ZoneKeys {
     pub(super) fn put_off(&mut self, end_ms: u64) {
         for key in &mut self.signing {
             match &mut key.stage {
-                Stage::Signing { .. } | Stage::Active => {}
+                Stage::Signing { .. } | Stage::Active | Stage::Recalled => {}
                 Stage::Published { until_ms }
                 | Stage::Retiring { until_ms }
                 | Stage::Withdrawn { until_ms } => *until_ms = end_ms,
@@ -230,7 +232,8 @@ impl ZoneKeys {
                     Some(cursor) => Stage::Signing { cursor },
                     None => Stage::Published { until_ms: after(caches.records_s) },
                 },
-                Stage::Published { .. } | Stage::Active => Stage::Active,
+                Stage::Published { .. } => Stage::Active,
+                stage @ (Stage::Active | Stage::Recalled) => stage,
                 Stage::Retiring { .. } => Stage::Withdrawn { until_ms: after(caches.dnskeys_s) },
                 Stage::Withdrawn { .. } => return false,
             };
@@ -262,14 +265,16 @@ impl ZoneKeys {
 }
 
 impl Stage {
-    /// The CDS has named it, and names the other key again. The parent may still have its DS, so it
-    /// waits for a second order. Clients of 0.1.0 could not decode a variant of its own.
-    pub const RECALLED: Self = Self::Published { until_ms: u64::MAX };
+    /// Whether it is [`Self::Recalled`], in a state of any level.
+    pub fn is_recalled(self) -> bool {
+        self == Self::Recalled || legacy::keys::is_recalled(self)
+    }
 
     /// When it ends, if time alone ends it.
     pub fn until_ms(self) -> Option<u64> {
         match self {
-            Self::Signing { .. } | Self::Active | Self::RECALLED => None,
+            _ if legacy::keys::is_recalled(self) => None,
+            Self::Signing { .. } | Self::Active | Self::Recalled => None,
             Self::Published { until_ms }
             | Self::Retiring { until_ms }
             | Self::Withdrawn { until_ms } => Some(until_ms),

@@ -13,17 +13,59 @@
 //! }
 //! ```
 //!
-//! So the live rules are what remains without the lines that name `legacy`.
+//! So the live rules are what remains without the lines that name `legacy`. The [raise] takes a cluster
+//! from an old level to the live one.
 
+pub(crate) mod bar;
 pub(crate) mod blocks;
+pub(crate) mod keys;
+mod mend;
+pub(crate) mod names;
+pub(crate) mod raise;
+pub(crate) mod updates;
 
 use crate::Level;
+use borsh::{
+    BorshDeserialize, BorshSerialize,
+    io::{self, Read, Write},
+};
 
 impl Level {
-    /// That of commit 9c93cd50, and the lowest.
+    /// The lowest whose data this release opens.
+    pub const OLDEST: Self = Self::V6;
+    /// That of commit 9c93cd50.
     pub const V6: Self = Self(6);
     /// That of release 0.1.0.
     pub const V7: Self = Self(7);
     /// That of release 0.2.0.
     pub const V8: Self = Self(8);
+
+    /// Whether a cluster at this level has yet to be raised.
+    pub fn is_old(self) -> bool {
+        self < Self::NEWEST
+    }
+
+    /// Writes the end of a [`Progress`](crate::Progress), which has no level at level 6.
+    ///
+    /// Commit 9c93cd50 stops at the extra bytes. It would overlook an entry with a key of its own.
+    pub(crate) fn write_last(&self, writer: &mut impl Write) -> io::Result<()> {
+        if *self == Self::V6 { Ok(()) } else { BorshSerialize::serialize(self, writer) }
+    }
+
+    /// Reads what [`Self::write_last`] wrote. Whatever a later level has put behind it is skipped,
+    /// so that every release can read the level of any state.
+    pub(crate) fn read_last(reader: &mut impl Read) -> io::Result<Self> {
+        let mut rest = Vec::new();
+        match reader.read_to_end(&mut rest)? {
+            0 => Ok(Self::V6),
+            _ => BorshDeserialize::deserialize(&mut &rest[..]),
+        }
+    }
+}
+
+/// What a state or a report without a level means.
+impl Default for Level {
+    fn default() -> Self {
+        Self::V6
+    }
 }

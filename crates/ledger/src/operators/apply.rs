@@ -133,11 +133,15 @@ impl Office<'_> {
             Action::RollKey { algorithm } => self.change_keys(|keys| keys.roll(*algorithm))?,
             Action::RetireKey { tag, ds_ttl_s } => {
                 let (now_ms, level) = (self.progress.clock.steady_ms, self.progress.level);
-                self.change_keys(|keys| keys.retire(*tag, *ds_ttl_s, now_ms, level))?;
+                self.change_keys(|keys| {
+                    crate::legacy::keys::retire(level, keys, *tag, *ds_ttl_s, now_ms)
+                })?;
             }
             Action::SetForeignKeys { keys: foreign, other_algorithm } => {
                 let level = self.progress.level;
-                self.change_keys(|keys| keys.set_foreign(foreign, *other_algorithm, level))?;
+                self.change_keys(|keys| {
+                    crate::legacy::keys::set_foreign(level, keys, foreign, *other_algorithm)
+                })?;
             }
             Action::Freeze => self.books.put(books::FROZEN, Some(Bytes::from_static(&[1]))),
             Action::Thaw => self.books.put(books::FROZEN, None),

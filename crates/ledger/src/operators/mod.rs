@@ -207,6 +207,8 @@ pub enum Void {
     UnprovenKey,
     #[error("an approval does not verify: the file was changed after it")]
     BadApproval,
+    #[error("only the names that keep the cluster at an old level can change: see `septet status`")]
+    Barred,
     #[error("it has expired: if it has not got into a block by now, it never will")]
     Expired,
     #[error("it must expire within a week")]

@@ -82,7 +82,10 @@ impl Office<'_> {
             return Err(NameObjection::CoversNameServer);
         }
         let (level, entry) = (self.progress.level, Entry::read(self.books, name.as_slice()));
-        if level >= Level::V8 && !holds.any() && !entry.is_delegable(self.zone, level) {
+        if level >= Level::V8
+            && !holds.any()
+            && !crate::legacy::names::is_delegable(level, &entry, self.zone)
+        {
             return Err(NameObjection::NotDelegable);
         }
         let (origin, is_first) = (self.zone.origin().as_slice(), *leaves == 0);
@@ -141,8 +144,9 @@ impl Office<'_> {
             self.replace(name, &old, new);
             return Ok(Change::MovedTo(owner));
         }
-        let is_delegable = entry.is_delegable(self.zone, self.progress.level)
-            && old.records.iter().all(is_address);
+        let is_delegable =
+            crate::legacy::names::is_delegable(self.progress.level, &entry, self.zone)
+                && old.records.iter().all(is_address);
         if !is_delegable && owner != Owner::REGISTRY {
             return Err(NameObjection::NotDelegable);
         }
@@ -177,7 +181,8 @@ impl Office<'_> {
         let records = entry.records(self.zone);
         // Nobody can register a name such as `co`. This opens it for new names below it.
         let is_above_others = records.iter().all(|record| record.name != *name)
-            && !(entry.lists_all(self.zone, self.progress.level) && records.iter().all(is_address));
+            && !(crate::legacy::names::lists_all(self.progress.level, &entry, self.zone)
+                && records.iter().all(is_address));
         let is_empty = (records.is_empty() || is_above_others) && !entry.marks.holds.any();
         let owner = entry.owner.filter(|_| is_empty).ok_or(NameObjection::NotUndelegated)?;
         self.count(name, owner, &[], -1);

@@ -162,7 +162,7 @@ impl Action {
                 });
             }
             Self::SetForeignKeys { keys, .. } => {
-                let check = |key: &String| ZoneKeys::foreign_rdata(key, Level::V8).map(drop);
+                let check = |key: &String| ZoneKeys::foreign_rdata(key).map(drop);
                 return keys.iter().try_for_each(check).map_err(Objection::Keys);
             }
             Self::SetRecords { name, rtype, ttl, data } => {

@@ -110,8 +110,9 @@ impl Office<'_> {
         if let Some((cut, Registration { owner, records, .. })) = self.held_or_locked(&name) {
             let (entry, level) = (Entry::read(self.books, cut.as_slice()), self.progress.level);
             Objection::NotTheRegistrys.unless(entry.marks.is_locked || owner == Owner::REGISTRY)?;
-            Objection::NotDelegable
-                .unless(level < Level::V8 || entry.is_delegable(self.zone, level))?;
+            Objection::NotDelegable.unless(
+                level < Level::V8 || crate::legacy::names::is_delegable(level, &entry, self.zone),
+            )?;
             return Ok((cut, true, records));
         }
         let mut owners =
@@ -125,7 +126,11 @@ impl Office<'_> {
             }
             _ if is_ns && entry.below > 0 => return Err(Objection::NotDelegable),
             _ if is_ns && entry.owner.is_some() => {
-                Objection::NotDelegable.unless(entry.lists_all(self.zone, self.progress.level))?;
+                Objection::NotDelegable.unless(crate::legacy::names::lists_all(
+                    self.progress.level,
+                    &entry,
+                    self.zone,
+                ))?;
                 (name, true, entry.records(self.zone))
             }
             Place::Registry(records) => (name, false, records),

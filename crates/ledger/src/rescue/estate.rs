@@ -63,7 +63,7 @@ impl Estate {
             let (chain, is_short) =
                 best_chain(&start, blocks, tips(&start, &ledger.affairs().roster));
             for finalized in chain {
-                cluster.knows(ledger.progress().level)?;
+                cluster.knows_raise_in(finalized.block())?;
                 if let Some(executed) = ledger.execute(&finalized, |_| None) {
                     let blanks = vec![BLANK; executed.zone.messages().len()];
                     state = state.assemble(&executed, &blanks).state;

@@ -3,7 +3,7 @@
 //! Any RFC 2136 client can send those, and they overlap other updates of the name as any record does.
 
 use super::{Refusal, records::Record};
-use crate::{Level, books, registry::Role};
+use crate::{Level, books, legacy, registry::Role};
 use domain::base::iana::Rtype;
 use septet_zone::{Owner, marks::Holder, trie::Overlay, undelegated::KEYWORD};
 use std::{cell::OnceCell, collections::HashMap, fmt};
@@ -18,9 +18,9 @@ pub enum Directive {
     Hold(Option<Holder>),
     /// `owner=REGISTRAR`.
     Owner(String),
-    /// `undelegated`, from level 8 on: the name has an owner and no NS records.
+    /// `undelegated`: the name has an owner and no NS records.
     Undelegated,
-    /// `no-hold=HOLDER`, from level 8 on, and only as a prerequisite.
+    /// `no-hold=HOLDER`, only as a prerequisite.
     NoHold(Holder),
     /// `free`, likewise: nobody owns the name.
     Free,
@@ -30,14 +30,13 @@ pub enum Directive {
 }
 
 impl Directive {
-    fn parse(rdata: &[u8], level: Level) -> Option<Self> {
+    fn parse(rdata: &[u8]) -> Option<Self> {
         let (_, text) = rdata.split_first().filter(|it| usize::from(*it.0) == it.1.len())?;
         let text = str::from_utf8(text).ok()?.to_ascii_lowercase();
         match text.split_once('=') {
             None if text == "hold" => Some(Self::Hold(None)),
             Some(("hold", holder)) => Some(Self::Hold(Some(holder.parse().ok()?))),
             Some(("owner", name)) => Some(Self::Owner(name.trim_end_matches('.').into())),
-            _ if level < Level::V8 => None,
             Some(("no-hold", holder)) => Some(Self::NoHold(holder.parse().ok()?)),
             Some(("untouched-since", rest)) => {
                 let (count, registrar) = rest.split_once(',')?;
@@ -99,7 +98,7 @@ impl Authority<'_> {
 
     /// What `record` asks for, if it is a directive.
     pub(super) fn directive(&self, record: &Record) -> Option<Directive> {
-        (record.rtype == Rtype::TXT && self.level >= Level::V7)
-            .then(|| Directive::parse(record.rdata, self.level))?
+        let directive = (record.rtype == Rtype::TXT).then(|| Directive::parse(record.rdata))?;
+        directive.filter(|it| !legacy::updates::lacks(self.level, it))
     }
 }

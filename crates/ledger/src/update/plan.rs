@@ -14,6 +14,7 @@ use super::{
 use crate::{
     Level,
     history::Change,
+    legacy,
     registry::registration::{Registration, Write},
 };
 use septet_zone::{Draft, Name, Owner, trie::Overlay};
@@ -52,7 +53,7 @@ impl Plan {
             edit.after.iter().for_each(|record| _ = mentions.free.remove(record.name));
             plan.add(edit, zone.origin(), sender.level);
         }
-        if sender.level >= Level::V8 {
+        if !legacy::updates::notes_only_changes(sender.level) {
             plan.confirmed = mentions.for_pages.into_iter().map(to_name).collect();
             plan.idle_deletions = mentions.free.into_iter().map(to_name).collect();
         }
@@ -76,10 +77,8 @@ impl Plan {
     fn add(&mut self, edit: &Edit, origin: &[u8], level: Level) {
         let &Edit { cut, owner_before, owner, marks, holds, .. } = edit;
         // A name that has only an owner takes room too.
-        let [was_owned, is_owned] = match level >= Level::V8 {
-            true => [edit.is_undelegated, !edit.deletes()],
-            false => [false, edit.undelegates],
-        };
+        let [was_owned, is_owned] = legacy::updates::owners_that_count(level, edit.undelegates)
+            .unwrap_or([edit.is_undelegated, !edit.deletes()]);
         self.grow(
             owner_before,
             -held_bytes(cut, origin, edit.before.bytes().max(was_owned.into())),

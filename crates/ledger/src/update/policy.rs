@@ -11,14 +11,14 @@ use super::{
     records::{Record, Records},
     view::{View, below, is_within},
 };
-use crate::Level;
+use crate::{Level, legacy};
 use domain::base::iana::Rtype;
 use septet_zone::{
     Owner,
     key::ds_digest_bytes,
     loadable,
     marks::Holder,
-    names, proof,
+    names,
     rules::{self, Part},
 };
 use std::collections::BTreeSet;
@@ -34,8 +34,9 @@ pub(super) fn check(edits: &[Edit], sender: Authority, zone: &View) -> Result<()
         Refusal::CoversNameServer.unless(!rules::covers_name_server(zone.draft, edit.cut))?;
 
         check_shape(edit)?;
-        let moves_without_ns =
-            sender.level >= Level::V8 && edit.owner != edit.owner_before && !edit.has_ns()[1];
+        let moves_without_ns = edit.owner != edit.owner_before
+            && !edit.has_ns()[1]
+            && !legacy::updates::moves_registry_names(sender.level);
         if edit.undelegates || moves_without_ns {
             // No update could change such a name of the registry's again.
             Refusal::RegistryName
@@ -48,8 +49,11 @@ pub(super) fn check(edits: &[Edit], sender: Authority, zone: &View) -> Result<()
         check_counts(edit, sender.level)?;
         check_size(edit, sender.level)?;
         let had_owner = edit.is_undelegated || edit.marks.holds.any();
-        if sender.level >= Level::V8 && had_owner && (edit.has_ns()[1] || edit.undelegates) {
-            Refusal::AboveOtherNames.unless(zone.is_delegable(edit.cut, sender.level))?;
+        if had_owner
+            && (edit.has_ns()[1] || edit.undelegates)
+            && !legacy::updates::hides_names(sender.level)
+        {
+            Refusal::AboveOtherNames.unless(zone.is_delegable(edit.cut))?;
         }
         for record in edit.after.iter() {
             check_record(record, &edit.before, origin)?;
@@ -104,25 +108,22 @@ fn check_counts(edit: &Edit, level: Level) -> Result<(), Refusal> {
     };
     let addresses = [Rtype::A, Rtype::AAAA];
     // An imported hoster with more glue than that can still renumber its hosts.
-    let had = edit.before.iter().filter(|it| level >= Level::V8 && addresses.contains(&it.rtype));
+    let had = edit.before.iter().filter(|it| addresses.contains(&it.rtype));
+    let max_glue = legacy::updates::max_glue(level).unwrap_or(MAX_GLUE.max(had.count()));
     Refusal::TooManyNs.unless(fits(&[Rtype::NS], MAX_NS))?;
     Refusal::TooManyDs.unless(fits(&[Rtype::DS], MAX_DS))?;
-    Refusal::TooMuchGlue.unless(fits(&addresses, MAX_GLUE.max(had.count())))
+    Refusal::TooMuchGlue.unless(fits(&addresses, max_glue))
 }
 
 /// Only a delegation with imported records beyond the counts can fail this.
 fn check_size(edit: &Edit, level: Level) -> Result<(), Refusal> {
-    if level >= Level::V8 {
-        let grows = |it: &[Record]| it.len() > edit.before.rrset(it[0].name, it[0].rtype).len();
-        let is_loadable = |it: &[Record]| it.len() <= loadable::MAX_RRSET_RECORDS || !grows(it);
-        Refusal::TooMuchGlue.unless(edit.after.rrsets().all(is_loadable))?;
-        return rules::check_change(true, parts(&edit.before), parts(&edit.after))
-            .or(Err(Refusal::Unprovable));
+    if let Some(old) = legacy::updates::check_size(level, parts(&edit.before), parts(&edit.after)) {
+        return old;
     }
-    let fits_whole = |records| proof::check_size(true, parts(records)).is_ok();
-    let stays_large =
-        || !fits_whole(&edit.before) && proof::check_large_delegation(parts(&edit.after)).is_ok();
-    Refusal::Unprovable.unless(fits_whole(&edit.after) || stays_large())
+    let grows = |it: &[Record]| it.len() > edit.before.rrset(it[0].name, it[0].rtype).len();
+    let is_loadable = |it: &[Record]| it.len() <= loadable::MAX_RRSET_RECORDS || !grows(it);
+    Refusal::TooMuchGlue.unless(edit.after.rrsets().all(is_loadable))?;
+    rules::check_change(true, parts(&edit.before), parts(&edit.after)).or(Err(Refusal::Unprovable))
 }
 
 fn parts<'a>(records: &Records<'a>) -> impl Iterator<Item = Part<'a>> + Clone {

@@ -11,7 +11,7 @@ use super::{
     records::Records,
 };
 use crate::{
-    Level, census,
+    Level, census, legacy,
     undelegated::{self, Entry},
 };
 use septet_zone::{
@@ -131,8 +131,6 @@ impl<'a> View<'a> {
     }
 
     /// Counts the glue of those `edits` whose names are held, before or after.
-    ///
-    /// Level 7 counts all of it in full, so that no update can touch a held name with many hosts.
     pub fn count_own_held_glue(&mut self, edits: &[Edit], level: Level) {
         let servers =
             LazyCell::new(|| BTreeSet::from_iter(edits.iter().flat_map(Edit::changed_servers)));
@@ -140,7 +138,7 @@ impl<'a> View<'a> {
             let sides = [(&*edit.before, edit.marks.holds), (&edit.after, edit.holds)];
             let held = sides.iter().filter(|(_, holds)| holds.any()).flat_map(|it| it.0.iter());
             let (mut hosts, mut bytes) = (BTreeSet::from_iter(held.map(|it| it.name)), 0);
-            if level >= Level::V8 {
+            if !legacy::updates::rewrites_all_held_glue(level) {
                 hosts.retain(|it| {
                     servers.contains(it) || undelegated::is_served(self.books, self.draft, it)
                 });
@@ -163,8 +161,8 @@ impl<'a> View<'a> {
     }
 
     /// Whether a delegation of `name`, which has an owner and is not in the DNS, would hide nothing.
-    pub fn is_delegable(&self, name: &[u8], level: Level) -> bool {
-        Entry::read(self.books, name).is_delegable(self.draft, level)
+    pub fn is_delegable(&self, name: &[u8]) -> bool {
+        Entry::read(self.books, name).is_delegable(self.draft)
     }
 
     /// Counts the glue of held names that `edits` may bring into the zone, or take out of it.

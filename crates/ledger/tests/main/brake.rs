@@ -28,9 +28,9 @@ fn standing(it: &Registry) -> Standing {
 
 #[test]
 fn it_is_on_in_a_new_cluster_and_off_in_one_that_was_raised() {
-    assert_eq!(standing(&registry(Level::V7)).deletions_left(), Some(10_000));
+    assert_eq!(standing(&registry(Level::NEWEST)).deletions_left(), Some(10_000));
     let mut it = registry(Level::V6);
-    order(&mut it.log, Action::RaiseLevel { level: Level::V7, without: Vec::new() }).unwrap();
+    it.log.raise();
     assert_eq!((standing(&it).deletions_left(), it.log.state().delegations()), (None, Some(9)));
     it.log = it.log.successor();
     assert_eq!(standing(&it).deletions_left(), None);
@@ -38,7 +38,7 @@ fn it_is_on_in_a_new_cluster_and_off_in_one_that_was_raised() {
 
 #[test]
 fn it_counts_what_leaves_the_dns_by_each_updates_result() {
-    let mut it = registry(Level::V7);
+    let mut it = registry(Level::NEWEST);
     limit(&mut it, None, 2);
     it.set_role("r1", Role::Backend);
     assert_eq!(it.send(1, "delete d0~\ndelete d1~\nhold d2~"), BRAKED);
@@ -64,7 +64,7 @@ fn it_counts_what_leaves_the_dns_by_each_updates_result() {
 
 #[test]
 fn a_higher_limit_ends_the_alarm_and_revives_no_refused_update() {
-    let mut it = registry(Level::V7);
+    let mut it = registry(Level::NEWEST);
     limit(&mut it, None, 0);
     let refused = it.sign(1, "delete d0~");
     run(&mut it.log, &[&refused]);
@@ -78,7 +78,7 @@ fn a_higher_limit_ends_the_alarm_and_revives_no_refused_update() {
 
 #[test]
 fn deletions_and_creations_count_for_an_hour() {
-    let mut it = registry(Level::V7);
+    let mut it = registry(Level::NEWEST);
     limit(&mut it, None, 3);
     let left_after = |it: &mut Registry, minutes: u64| {
         it.log.idle(minutes * 60_000);
@@ -96,7 +96,7 @@ fn deletions_and_creations_count_for_an_hour() {
 
 #[test]
 fn an_outage_before_a_deletion_is_no_part_of_its_hour() {
-    let mut it = registry(Level::V8);
+    let mut it = registry(Level::NEWEST);
     limit(&mut it, None, 1);
     it.log.lead(1..=7, 0);
     it.log.time_ms += 7_200_000;

@@ -2,8 +2,8 @@
 
 use crate::operators::order;
 use septet_ledger::{
-    Delays, DelaysProof, Level,
-    operators::{Action, Objection, Preview, Void},
+    Delays, DelaysProof,
+    operators::{Action, Objection, Preview},
     testing::Log,
 };
 
@@ -33,9 +33,8 @@ fn an_ordered_table_is_sealed_with_the_peak_of_all_before_it_and_outlives_a_resc
 }
 
 #[test]
-fn a_table_is_refused_for_other_sites_at_level_six_or_in_place_of_one_that_was_not_shown() {
+fn a_table_is_refused_for_other_sites_or_in_place_of_one_that_was_not_shown() {
     let mut log = Log::serving(1, 1);
-    assert_eq!(set(7, 9).check_level(&log.cluster, Level::V6), Err(Void::NeedsLevel(Level::V7)));
     assert_eq!(order(&mut log, set(4, 9)), Err(Objection::Invalid));
     let prior = Preview::of(&log.cluster, log.state(), set(7, 9)).prior.unwrap();
     let previewed = |ms| Action::IfUnchanged { prior: prior.clone(), order: set(7, ms).into() };

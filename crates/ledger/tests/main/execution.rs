@@ -318,3 +318,13 @@ fn known_bug_31_a_hostile_leader_can_reverse_two_updates_that_are_under_way_toge
     run(&mut log, &[&second, &first]);
     assert!(!exists(&log, "new"), "the deletion has passed the creation");
 }
+
+#[test]
+fn an_update_with_a_later_edns_version_is_refused() {
+    let (mut log, mut message) = (Log::serving(1, 0), message("a", true, 1));
+    message[11] = 1;
+    message.extend(b"\0\0\x29\x04\xd0\0\x01\0\0\0\0");
+    let update = signed(message, validity(&log, -10, 60));
+    run(&mut log, &[&update]);
+    assert_eq!(outcome(&log, &update), Some(Err(septet_ledger::update::Refusal::EdnsVersion)));
+}

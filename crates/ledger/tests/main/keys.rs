@@ -3,7 +3,7 @@
 use domain::base::iana::Rtype;
 use septet_ledger::{
     Level, MAX_CLOCK_SKEW_MS, Statement, Version,
-    keys::{Algorithm, KeyObjection, KeyState, KeyState::*, KeysProof},
+    keys::{Algorithm, KeyObjection, KeyState, KeyState::*, KeysProof, Stage},
     operators::{Action, Objection, Preview},
     testing::{Keys, Log},
 };
@@ -367,48 +367,26 @@ fn foreign_keys_are_checked_and_take_the_place_of_the_cds() {
 }
 
 #[test]
-fn no_key_is_rolled_at_level_6() {
-    let mut log = Log::serving_at(Level::V6, 10, 0);
-    let mandate = log.mandate(Action::RollKey { algorithm: None });
-    log.append(|block| block.mandates.push(mandate));
-    assert!(log.affairs().keys.is_none());
-    order(&mut log, Action::RaiseLevel { level: Level::V7, without: vec![] }).unwrap();
-    assert_eq!(roll(&mut log, Some(Algorithm::P256)).id().algorithm, 13);
-}
-
-#[test]
-fn foreign_keys_that_would_fail_the_zone_are_refused_from_level_8() {
-    for level in [Level::V7, Level::V8] {
-        let mut log = Log::serving_at(level, 9, 0);
-        let PublicKey::Ed25519(mut twin) = key(&log, 0) else { panic!("another algorithm") };
-        twin.rotate_left(2);
-        let rsa = |head, tail| format!("256 3 8 {head}{}{tail}", "f".repeat(336));
-        for (text, objection) in [
-            (P256_KEY.replace("Goj", "Gaj"), KeyObjection::BadKey),
-            (format!("256 3 14 {}", "B".repeat(128)), KeyObjection::BadKey),
-            (rsa("zwEAAfff", "ffff"), KeyObjection::BadKey),
-            (rsa("AwEAAfff", "fffe"), KeyObjection::BadKey),
-            (data(PublicKey::Ed25519(twin)), KeyObjection::OwnKey),
-        ] {
-            let action = foreign(&[text], true);
-            let preview = Preview::of(&log.cluster, log.state(), action.clone());
-            assert_eq!(preview.decision, Err(Objection::Keys(objection)));
-            let (before, mandate) = (log.affairs().zone_keys(), log.mandate(action));
-            log.append(|block| block.mandates.push(mandate));
-            assert_eq!(log.affairs().zone_keys() == before, level == Level::V8);
-        }
-        order(&mut log, foreign(&[P256_KEY.into(), rsa("AwEAAfff", "ffff")], true)).unwrap();
+fn foreign_keys_that_would_fail_the_zone_are_refused() {
+    let mut log = Log::serving(9, 0);
+    let PublicKey::Ed25519(mut twin) = key(&log, 0) else { panic!("another algorithm") };
+    twin.rotate_left(2);
+    let rsa = |head, tail| format!("256 3 8 {head}{}{tail}", "f".repeat(336));
+    for (text, objection) in [
+        (P256_KEY.replace("Goj", "Gaj"), KeyObjection::BadKey),
+        (format!("256 3 14 {}", "B".repeat(128)), KeyObjection::BadKey),
+        (rsa("zwEAAfff", "ffff"), KeyObjection::BadKey),
+        (rsa("AwEAAfff", "fffe"), KeyObjection::BadKey),
+        (data(PublicKey::Ed25519(twin)), KeyObjection::OwnKey),
+    ] {
+        let action = foreign(&[text], true);
+        let preview = Preview::of(&log.cluster, log.state(), action.clone());
+        assert_eq!(preview.decision, Err(Objection::Keys(objection)));
+        let (before, mandate) = (log.affairs().zone_keys(), log.mandate(action));
+        log.append(|block| block.mandates.push(mandate));
+        assert_eq!(log.affairs().zone_keys(), before);
     }
-}
-
-#[test]
-#[should_panic(expected = "the mistyped key is published")]
-fn known_bug_663_a_mistyped_one_is_refused_at_level_7() {
-    let mut log = Log::serving_at(Level::V7, 9, 0);
-    let before = log.affairs().zone_keys();
-    let mandate = log.mandate(foreign(&[P256_KEY.replace("Goj", "Gaj")], true));
-    log.append(|block| block.mandates.push(mandate));
-    assert!(log.affairs().zone_keys() == before, "the mistyped key is published");
+    order(&mut log, foreign(&[P256_KEY.into(), rsa("AwEAAfff", "ffff")], true)).unwrap();
 }
 
 /// How long the sites then lead in turn until the keys' states change. The first `rebooted` have a new boot.
@@ -443,18 +421,6 @@ fn an_outage_before_the_order_is_no_part_of_the_wait_for_the_ds() {
         let waited_ms = time_to_next_step(&mut log, rebooted, 2_000);
         assert!((600_000..640_000).contains(&waited_ms), "{waited_ms} ms, {rebooted} rebooted");
     }
-}
-
-#[test]
-#[should_panic(expected = "the key goes before its DS has left the caches")]
-fn known_bug_660_nor_at_level_7() {
-    let (mut log, [old, _]) = ready_to_retire(Level::V7);
-    log.time_ms += 3_600_000;
-    retire(&mut log, old).unwrap();
-    assert!(
-        time_to_next_step(&mut log, 0, 2_000) >= 600_000,
-        "the key goes before its DS has left the caches"
-    );
 }
 
 #[test]
@@ -497,13 +463,27 @@ fn a_key_that_the_parent_may_have_read_in_the_cds_stays_until_a_second_order() {
 }
 
 #[test]
-#[should_panic(expected = "the key that the CDS named is gone")]
-fn known_bug_662_it_does_so_at_level_7_too() {
-    let (mut log, [_, new]) = ready_to_retire(Level::V7);
-    assert_eq!(at_apex(&log, newest(&log), Rtype::CDNSKEY), [new]);
+fn a_rollover_goes_on_across_the_raise_and_a_key_that_level_8_has_recalled_stays_so() {
+    let (mut log, [old, new]) = ready_to_retire(Level::V8);
     retire(&mut log, new).unwrap();
+    let stage = |log: &Log| log.affairs().zone_keys().unwrap().signing[1].stage;
+    assert_eq!(stage(&log), Stage::Published { until_ms: u64::MAX });
+    assert_eq!((stage(&log).is_recalled(), stage(&log).until_ms()), (true, None));
+    log.raise();
     (0..2).for_each(|_| drop(log.idle(30 * DAY_MS)));
-    assert!(dnskeys(&log, newest(&log)).contains(&new), "the key that the CDS named is gone");
+    assert_eq!(log.state().affairs.zone_keys().unwrap().signing[1].stage, Stage::Recalled);
+    assert_eq!(at_apex(&log, newest(&log), Rtype::CDNSKEY), [old]);
+    assert!(dnskeys(&log, newest(&log)).contains(&new));
+    retire(&mut log, new).unwrap();
+    assert_eq!(states(&log), [Active, Retiring]);
+
+    let mut log = Log::serving_at(Level::V7, 16, 100);
+    let keys = begin(&mut log, None);
+    assert!(log.affairs().zone_keys().unwrap().signed_fraction().is_some());
+    log.raise();
+    walk(&mut log);
+    assert!(keys.iter().all(|key| dnskeys(&log, newest(&log)).contains(key)));
+    assert_every_published_key_always_signed_all(&log);
 }
 
 /// What is left of the wait that is under way.
@@ -534,46 +514,17 @@ fn the_waits_outlast_a_dnskey_set_that_is_cached_as_its_signature_ends() {
     }
 }
 
-/// Whether a rollover at level 7 waits out a DNSKEY set that was cached with the clocks so far ahead.
-fn level_7_outwaits(step_ms: u64) -> bool {
-    let mut log = Log::serving_at(Level::V7, 18, 0);
-    log.lead(1..=7, 0);
-    for leader in (1..=7).cycle().take(21) {
-        log.append(|block| (block.leader, block.time_ms) = (leader, block.time_ms + step_ms));
-    }
-    let apex = Node::decode(log.cluster.apex(&log.state().zone).unwrap());
-    let cached = apex.rrset(Rtype::DNSKEY).unwrap();
-    let until_s = u64::from(cached.signature.unwrap().validity().expiration);
-    log.lead((1..=7).cycle().take(21), 0);
-    begin(&mut log, None);
-    walk(&mut log);
-    log.time_ms / 1000 + wait_s(&log) >= until_s
-}
-
-#[test]
-#[should_panic(expected = "the old set is still valid")]
-fn known_bug_661_at_level_7_they_outlast_a_signature_of_a_date_ahead() {
-    assert!(level_7_outwaits(0));
-    assert!(level_7_outwaits(1_800_000), "the old set is still valid");
-}
-
-#[test]
-#[should_panic(expected = "the old set is still cached")]
-fn known_bug_863_at_level_7_they_outlast_a_ttl_that_is_longer_than_a_signature() {
-    let mut log = Log::serving_at(Level::V7, 18, 0);
-    let apex = Node::decode(log.cluster.apex(&log.state().zone).unwrap());
-    let ttl_s = apex.rrset(Rtype::DNSKEY).unwrap().ttl;
-    begin(&mut log, None);
-    walk(&mut log);
-    assert!(wait_s(&log) >= ttl_s.into(), "the old set is still cached");
-}
-
 #[test]
 fn a_new_key_waits_for_the_longest_ttl_that_the_zone_has_had() {
     const DAY_S: u32 = 86_400;
-    for (level, imported, ordered, expected) in
-        [(8, 1, 1, 7), (8, 10, 1, 10), (8, 1, 12, 12), (8, 99, 1, 14), (7, 1, 1, 14)]
-    {
+    for (level, imported, ordered, expected) in [
+        (9, 1, 1, 7),
+        (9, 10, 1, 10),
+        (9, 1, 12, 12),
+        (9, 99, 1, 14),
+        (8, 10, 1, 10),
+        (7, 1, 1, 14),
+    ] {
         let text = format!("@ 60 SOA a. b. 1 1 1 1 1\n@ {} NS a.\n", imported * DAY_S);
         let zone = import::import(&"quill.".parse().unwrap(), "", text.as_bytes(), |_| Owner(1));
         let mut keys = Keys::new(19);
@@ -587,9 +538,7 @@ fn a_new_key_waits_for_the_longest_ttl_that_the_zone_has_had() {
             let (name, rtype, ttl) = ("quill.".into(), "TXT".into(), ordered * DAY_S);
             order(&mut log, Action::SetRecords { name, rtype, ttl, data }).unwrap();
         }
-        if level == 7 {
-            order(&mut log, Action::RaiseLevel { level: Level::V8, without: vec![] }).unwrap();
-        }
+        log.raise();
         begin(&mut log, None);
         walk(&mut log);
         assert_eq!(wait_s(&log) / u64::from(DAY_S), expected);

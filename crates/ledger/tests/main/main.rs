@@ -12,6 +12,7 @@ mod operators;
 mod pauses;
 mod previews;
 mod quotas;
+mod raise;
 mod recorded_log;
 mod registry;
 mod renewal;

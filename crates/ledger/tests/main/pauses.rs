@@ -2,9 +2,7 @@
 
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
-use septet_ledger::{
-    Level, PausesProof, SealedPauses, Unsound, Version, operators::Action, testing::Log,
-};
+use septet_ledger::{Level, PausesProof, SealedPauses, Unsound, Version, testing::Log};
 
 fn sealed(log: &Log, version: &Version) -> SealedPauses {
     PausesProof::of(version).unwrap().verify(&log.cluster.origin, &version.key()).unwrap()
@@ -24,23 +22,20 @@ fn pause_often(log: &mut Log, seed: u64) {
 
 #[test]
 fn all_seals_of_one_history_agree_however_many_pauses_are_forgotten() {
-    for (level, max_bytes) in [(Level::V7, 524), (Level::NEWEST, 668)] {
-        let mut log = Log::serving_at(level, 1, 0);
-        pause_often(&mut log, 1);
-        let seals = all(&log);
-        assert!(seals.iter().all(|one| seals.iter().all(|other| one.agrees_with(other))));
-        assert!(seals.iter().all(|seal| borsh::to_vec(&seal.pauses).unwrap().len() <= max_bytes));
-    }
+    let mut log = Log::serving(1, 0);
+    pause_often(&mut log, 1);
+    let seals = all(&log);
+    assert!(seals.iter().all(|one| seals.iter().all(|other| one.agrees_with(other))));
+    assert!(seals.iter().all(|seal| borsh::to_vec(&seal.pauses).unwrap().len() <= 668));
 }
 
 #[test]
-fn seals_agree_across_the_raise_to_level_8_also_as_release_0_1_0_reads_them() {
+fn seals_agree_across_the_raise_from_level_7_also_as_release_0_1_0_reads_them() {
     let mut log = Log::serving_at(Level::V7, 1, 0);
     pause_often(&mut log, 1);
-    let raise = log.mandate(Action::RaiseLevel { level: Level::V8, without: Vec::new() });
-    log.append(|block| block.mandates = vec![raise]);
+    log.raise();
     pause_often(&mut log, 2);
-    assert_eq!(log.state().progress.level, Level::V8);
+    assert_eq!(log.state().progress.level, Level::NEWEST);
     let mut seals = all(&log);
     seals.extend(all(&log).into_iter().map(|SealedPauses { seal, pauses }| {
         let (limit_ms, mut list): (u64, Vec<(u64, u64)>) =

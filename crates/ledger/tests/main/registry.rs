@@ -308,8 +308,6 @@ fn the_signatures_that_deep_glue_can_cost_are_bounded() {
     let glue = |top| {
         String::from_iter((0..50).map(|k| format!("{top} NS a.\n{} A 192.0.2.1\n", deep(top, k))))
     };
-    let mut old = Registry::of(Level::V7, &glue("x"));
-    assert_eq!(old.send(1, "hold x~"), Err(Refusal::TooMuchRewriting));
     // Only glue that others use is signed.
     let users_of_y = String::from_iter((0..6).map(|k| format!("u NS {}\n", deep("y", k))));
     let mut it = Registry::of(Level::NEWEST, &(glue("x") + &glue("y") + &users_of_y));
@@ -324,21 +322,6 @@ fn the_signatures_that_deep_glue_can_cost_are_bounded() {
     );
     it.order(Verb::Hold, &["x"]).unwrap();
     assert_eq!(it.send(2, &users.join("\n")), Err(Refusal::TooMuchRewriting));
-}
-
-#[test]
-fn below_level_7_a_directive_is_a_txt_record_like_any_other() {
-    for (level, expected) in [
-        (Level::V6, [Err(Refusal::ForbiddenType), Err(Refusal::RrsetMissing)]),
-        (Level::V7, [Ok(()); 2]),
-    ] {
-        let mut it = Registry::of(level, "d NS a.\n");
-        assert_eq!(["hold d~", "yxrrset d~ TXT owner=r1"].map(|lines| it.send(1, lines)), expected);
-        assert_eq!(
-            ["add d~ 1 TXT other", "delete d~ TXT"].map(|lines| it.send(1, lines)),
-            [Err(Refusal::ForbiddenType); 2]
-        );
-    }
 }
 
 #[test]
@@ -385,4 +368,14 @@ fn a_name_without_records_counts_once_for_its_owner_until_it_is_free() {
         it.order(verb, &["n"]).unwrap();
         assert_eq!(it.growth_bytes(), growth);
     }
+}
+
+#[test]
+fn a_txt_record_that_is_no_directive_is_refused() {
+    let mut it = Registry::of(Level::NEWEST, "d NS a.\n");
+    assert_eq!(["hold d~", "yxrrset d~ TXT owner=r1"].map(|lines| it.send(1, lines)), [Ok(()); 2]);
+    assert_eq!(
+        ["add d~ 1 TXT other", "delete d~ TXT"].map(|lines| it.send(1, lines)),
+        [Err(Refusal::ForbiddenType); 2]
+    );
 }

@@ -2,7 +2,7 @@
 
 use crate::execution::{add, name, run};
 use septet_ledger::{
-    Block, Level, Summary, Version,
+    Block, Level, Notice, Statement, Summary, Version,
     rescue::{Estate, Resigning, Tip},
     testing::Log,
 };
@@ -117,11 +117,11 @@ fn a_second_founding_begins_above_the_serials_of_the_first() {
     assert!(firsts.is_sorted() && firsts.iter().all(|it| (1 << 24..1 << 31).contains(&(it - old))));
 }
 
-/// At level 6 it must agree with the survivors that run commit 9c93cd50.
+/// But one that commit 9c93cd50 has drafted must still match its genesis file.
 #[test]
-fn from_level_7_on_no_founding_begins_with_the_serial_zero() {
+fn no_founding_begins_with_the_serial_zero() {
     let (old, [first]) = serials_of_foundings([1]);
-    let firsts = [Level::V6, Level::V7].map(|level| {
+    let firsts = [Level::V6, Level::NEWEST].map(|level| {
         let mut heir = Log::serving_from(level, old.wrapping_sub(first)).successor();
         heir.sign_zone();
         heir.versions.last().unwrap().0.seal().claim.serial
@@ -201,10 +201,10 @@ fn blocks_of_an_unknown_level_do_not_abort_a_rescue() {
     let mut log = Log::serving(1, 1);
     let base = log.versions.last().unwrap().0.clone();
     let level = Level(Level::NEWEST.0 + 1);
-    let raise = septet_ledger::operators::Action::RaiseLevel { level, without: Vec::new() };
-    crate::operators::order(&mut log, raise).unwrap();
+    log.idle(0);
     let (mut blocks, last) = (blocks_after(&log, &base), log.blocks.last().unwrap().block());
-    let next = Block { height: last.height + 1, parent: last.digest(), ..last.clone() };
+    let notices = vec![Notice { statement: Statement::Raise(level), ..Notice::raise() }];
+    let next = Block { height: last.height + 1, parent: last.digest(), notices, ..last.clone() };
     blocks.push((next, last.height + 1, true));
     assert_eq!(
         try_settle(&log, &base, &blocks, &[]).err(),

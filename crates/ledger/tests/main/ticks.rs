@@ -4,7 +4,7 @@ use crate::execution::{add, delete, run};
 use crate::operators::order;
 use septet_ledger::{
     Genesis, Level, SerialPeriod, Step, Unsound,
-    operators::{Action, Objection, Preview, Prior, Void},
+    operators::{Action, Objection, Preview, Prior},
     testing::Log,
 };
 use septet_zone::Claim;
@@ -88,7 +88,6 @@ fn a_period_is_previewed_and_one_that_does_not_fit_the_cluster_is_refused() {
         assert_eq!(order(&mut log, set(serial_period)), Err(Objection::Invalid));
         assert!(Genesis { serial_period, ..genesis.clone() }.check().is_err());
     }
-    assert_eq!(set(PERIOD).check_level(&log.cluster, Level::V6), Err(Void::NeedsLevel(Level::V7)));
     assert!(Genesis { format: 6, ..genesis.clone() }.check().is_err());
     assert_ne!(genesis.digest(), Genesis { serial_period: SerialPeriod::OFF, ..genesis }.digest());
 }
@@ -117,18 +116,16 @@ fn an_soa_that_is_signed_again_and_again_displaces_no_older_serial() {
 }
 
 #[test]
-fn from_level_7_the_serial_skips_zero_and_that_is_one_step_for_a_follower() {
-    for (level, expected) in [(Level::V6, ["0", "1"]), (Level::V7, ["1", "2"])] {
-        let mut log = Log::serving_from(level, u32::MAX);
-        let before = log.state().clone();
-        assert_eq!(["a", "b"].map(|label| after_adding(&mut log, label)), expected);
-        let [(_, first), (_, second)] = log.versions.last_chunk().unwrap();
-        assert!(before.follow(&log.cluster, first).is_ok());
-        let mut merged = Step { seal: second.seal.clone(), ..first.clone() };
-        merged.zone.extend(second.zone.clone());
-        merged.books.extend(second.books.clone());
-        assert_eq!(before.follow(&log.cluster, &merged).err(), Some(Unsound::Leap));
-    }
+fn the_serial_skips_zero_and_that_is_one_step_for_a_follower() {
+    let mut log = Log::serving_from(Level::NEWEST, u32::MAX);
+    let before = log.state().clone();
+    assert_eq!(["a", "b"].map(|label| after_adding(&mut log, label)), ["1", "2"]);
+    let [(_, first), (_, second)] = log.versions.last_chunk().unwrap();
+    assert!(before.follow(&log.cluster, first).is_ok());
+    let mut merged = Step { seal: second.seal.clone(), ..first.clone() };
+    merged.zone.extend(second.zone.clone());
+    merged.books.extend(second.books.clone());
+    assert_eq!(before.follow(&log.cluster, &merged).err(), Some(Unsound::Leap));
 }
 
 #[test]
@@ -147,7 +144,7 @@ fn an_outage_before_a_tick_is_no_part_of_its_period() {
 
 #[test]
 fn an_order_takes_the_serial_above_another_signers_in_one_step() {
-    for mut log in [Log::ticking(PERIOD, 1, 0), Log::serving_from(Level::V8, u32::MAX - 9)] {
+    for mut log in [Log::ticking(PERIOD, 1, 0), Log::serving_from(Level::NEWEST, u32::MAX - 9)] {
         let first = log.versions.len() - 1;
         ["a", "b"].iter().for_each(|label| drop(after_adding(&mut log, label)));
         for (above, serial) in [(304, 305), (305, 307), (10, 307), (4_000_000, 4_000_001)] {
@@ -177,7 +174,7 @@ fn a_raise_of_the_serial_holds_beside_other_orders_of_its_block() {
         (vec![raise(500), raise(700), raise(600)], 701),
         (vec![raise(u32::MAX)], 1),
     ] {
-        let mut log = Log::serving_from(Level::V8, u32::MAX - 9);
+        let mut log = Log::serving_from(Level::NEWEST, u32::MAX - 9);
         let mandates = Vec::from_iter(actions.into_iter().map(|it| log.mandate(it)));
         let before = log.state().clone();
         log.append(|block| block.mandates = mandates).unwrap();

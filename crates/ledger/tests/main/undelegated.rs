@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use septet_client::script;
 use septet_ledger::{
     Level, Outcome,
-    operators::{Action, Decision, Objection, Preview},
+    operators::{Action, Decision, Objection},
     testing::Log,
     undelegated,
     update::Refusal,
@@ -56,25 +56,20 @@ fn all(log: &Log) -> Vec<Undelegated> {
 }
 
 #[test]
-fn a_name_of_the_registrys_stays_so_without_records_from_level_7_on() {
-    for (level, refusals) in [
-        (Level::V6, [None; 3]),
-        (
-            Level::V7,
-            [Refusal::RegistryName, Refusal::RegistryName, Refusal::AboveOtherNames].map(Some),
-        ),
-    ] {
-        let mut log = Log::serving_at(level, 1, 1);
-        give(&mut log, "d0.quill.", None).unwrap();
-        set(&mut log, "d0.quill.", "NS", &[]).unwrap();
-        for name in ["www.quill.", "a.b.quill."] {
-            set(&mut log, name, "TXT", &["text"]).unwrap();
-            set(&mut log, name, "TXT", &[]).unwrap();
-        }
-        assert_eq!(log.state().zone.len(), 2, "only the apex and the seal are in the chain");
-        let tried = ["d0.quill.", "www.quill.", "b.quill."].map(|it| delegate(&mut log, it).err());
-        assert_eq!(tried, refusals);
+fn a_name_of_the_registrys_stays_so_without_records() {
+    let mut log = Log::serving(1, 1);
+    give(&mut log, "d0.quill.", None).unwrap();
+    set(&mut log, "d0.quill.", "NS", &[]).unwrap();
+    for name in ["www.quill.", "a.b.quill."] {
+        set(&mut log, name, "TXT", &["text"]).unwrap();
+        set(&mut log, name, "TXT", &[]).unwrap();
     }
+    assert_eq!(log.state().zone.len(), 2, "only the apex and the seal are in the chain");
+    let tried = ["d0.quill.", "www.quill.", "b.quill."].map(|it| delegate(&mut log, it).err());
+    assert_eq!(
+        tried,
+        [Refusal::RegistryName, Refusal::RegistryName, Refusal::AboveOtherNames].map(Some)
+    );
 }
 
 #[test]
@@ -99,21 +94,9 @@ fn orphan_glue_at_a_name_itself_does_not_block_it() {
     let mut log = Log::serving_at(Level::V6, 1, 1);
     set(&mut log, "held.quill.", "A", &["192.0.2.1"]).unwrap();
     send(&mut log, &["add d0.quill. 60 NS held.quill."]).unwrap();
-    order(&mut log, Action::RaiseLevel { level: Level::V7, without: Vec::new() }).unwrap();
+    log.raise();
     give(&mut log, "held.quill.", Some("r1")).unwrap();
     delegate(&mut log, "held.quill.").unwrap();
-}
-
-#[test]
-fn at_level_6_a_preview_objects_to_what_other_servers_would_not_load() {
-    let log = Log::serving_at(Level::V6, 1, 0);
-    let (name, rtype, data) = ("quill.".into(), "NS".into(), vec!["b.nic.quill.".into()]);
-    let preview =
-        Preview::of(&log.cluster, log.state(), Action::SetRecords { name, rtype, ttl: 9, data });
-    assert_eq!(
-        (preview.level, preview.decision),
-        (Level::V6, Err(Objection::ServerWithoutAddress))
-    );
 }
 
 #[test]
@@ -151,7 +134,7 @@ fn orphan_glue_of_an_older_cluster_can_be_delegated_once_the_level_is_raised() {
     set(&mut log, "www.co.quill.", "A", &["192.0.2.1"]).unwrap();
     send(&mut log, &["add d0.quill. 60 NS ns1.held.quill."]).unwrap();
     assert_eq!(give(&mut log, "held.quill.", Some("r1")), Err(Objection::NoSuchDelegation));
-    order(&mut log, Action::RaiseLevel { level: Level::V7, without: Vec::new() }).unwrap();
+    log.raise();
     assert_eq!(delegate(&mut log, "held.quill."), Err(Refusal::RegistryName));
     give(&mut log, "held.quill.", Some("r1")).unwrap();
     delegate(&mut log, "held.quill.").unwrap();
@@ -176,9 +159,8 @@ fn no_order_signs_what_other_servers_would_not_load() {
 fn random_orders_and_updates_keep_the_zone_and_the_owners_consistent() {
     const NAMES: [&str; 5] =
         ["a.quill.", "b.a.quill.", "c.a.quill.", "d.b.a.quill.", "e.d.b.a.quill."];
-    for (level, seed) in (0..8).flat_map(|seed| [(Level::V7, seed), (Level::V8, seed)]) {
-        let (mut log, mut rng) =
-            (Log::serving_at(level, seed, 0), Xoshiro256PlusPlus::seed_from_u64(seed));
+    for seed in 0..8 {
+        let (mut log, mut rng) = (Log::serving(seed, 0), Xoshiro256PlusPlus::seed_from_u64(seed));
         // Each name that got its entry by losing its records, with each host that it then had.
         let mut unlisted = Vec::new();
         for _ in 0..250 {
@@ -208,7 +190,7 @@ fn random_orders_and_updates_keep_the_zone_and_the_owners_consistent() {
                 let hosts = NAMES.iter().filter(|it| find(log, it) != Place::Absent);
                 unlisted.extend(hosts.map(|host| (name(at), name(host))));
             }
-            if level >= Level::V8 && step == 12 && !has_entry(&after, &name(at)) {
+            if step == 12 && !has_entry(&after, &name(at)) {
                 // The names above a disowned one do not take over its hosts.
                 for host in before.iter().filter(|it| it.name == name(at)).flat_map(|it| &it.hosts)
                 {
@@ -232,11 +214,9 @@ fn check_leaves(log: &Log, undelegated: &[Undelegated], unlisted: &[(Name, Name)
         assert!(if children == 0 { !leaf.is_empty_non_terminal() } else { !leaf.is_delegation() });
         assert!(leaf.is_delegation() || leaf.rrsets().all(|it| it.signature().is_some()));
         let mut lists = Vec::from_iter(undelegated.iter().filter(|it| name.ends_with(&it.name)));
-        if log.state().progress.level >= Level::V8 {
-            lists.sort_by_key(|it| std::cmp::Reverse(it.name.len()));
-            let others = lists.split_off(lists.len().min(usize::from(!leaf.is_delegation())));
-            assert!(others.iter().all(|it| !it.hosts.contains(name)), "{name}");
-        }
+        lists.sort_by_key(|it| std::cmp::Reverse(it.name.len()));
+        let others = lists.split_off(lists.len().min(usize::from(!leaf.is_delegation())));
+        assert!(others.iter().all(|it| !it.hosts.contains(name)), "{name}");
         for above in lists {
             let is_older = above.owner == Owner::REGISTRY
                 && unlisted.contains(&(above.name.clone(), name.clone()));

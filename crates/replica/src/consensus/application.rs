@@ -301,6 +301,7 @@ impl<E: Runtime> Inner<E> {
             }
             return false;
         }
+        self.mempool.wait_for_level(block).await;
         // Rule: voters bound a block's date from both sides. Clocks differ, so one that disagrees
         // abstains, and does not call the block invalid. It looks again while the view lasts, which
         // can be long after an outage, since its clock may be set right meanwhile.

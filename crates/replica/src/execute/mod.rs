@@ -30,8 +30,8 @@ use septet_follower::{
     sync::{History, deltas::Fetched},
 };
 use septet_ledger::{
-    Executed, Finalized, Ledger, Period, Rehearsal, Roster, State, Step, Unsealed, Version,
-    update::Verified,
+    Executed, Finalized, Ledger, Period, ProblemKind, Rehearsal, Roster, State, Step, Unsealed,
+    Version, update::Verified,
 };
 use septet_protocol::{encode, leases::Fence, outage::Lineup, served};
 use septet_server::Serials;
@@ -176,7 +176,7 @@ impl<E: Runtime> Pipeline<E> {
     /// Runs round 1, which is safe for any input, beside the votes that finalize the block.
     fn rehearse(&mut self, held: Arc<Held>) -> anyhow::Result<()> {
         let Stages { node, mempool, .. } = &self.stages;
-        if node.cluster.unknown_raises(&held.block).next().is_some() {
+        if node.cluster.knows_raise_in(&held.block).is_err() {
             return Ok(());
         }
         let parent = self.speculations.of(&held.block.parent);
@@ -233,11 +233,8 @@ impl<E: Runtime> Pipeline<E> {
             tracing::debug!(height = block.height, "a finalized block is passed over: {why}");
             return Ok(());
         }
-        if attempt(&*node.hooks, block, || self.ledger.is_outgrown_by(finalized))? {
-            tracing::warn!(
-                height = block.height,
-                "a block orders a level that this release does not know"
-            );
+        if let Err(unknown) = node.cluster.knows_raise_in(block) {
+            node.problems.raise(ProblemKind::UnknownLevel, unknown);
             return Ok(());
         }
         let begun_at = node.meter.now();

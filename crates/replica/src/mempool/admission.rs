@@ -240,6 +240,7 @@ impl Mempool {
             return Err(earlier.unwrap_or_else(|| judge_before_key(exposed, &account, &request)));
         }
         let source = if waiter.is_some() { Source::Client } else { Source::Peer };
+        let obstacle = obstacle.or(exposed.bars_update(&request).then_some(Unknown::OldLevel));
         let obstacle = obstacle.or(exposed.barred(&account).map(Unknown::Barred)).or_else(|| {
             let has_room = || self.pool.with(|pool| pool.queue.admits(account.owner.0, source));
             (known.is_none() && !has_room()).then_some(Unknown::OverShare)

@@ -11,7 +11,9 @@ use super::{
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use rand::{Rng, RngExt};
-use septet_ledger::{Block, BlockLimits, Capacity, Decided, Flaw, Site, State, update::Request};
+use septet_ledger::{
+    Block, BlockLimits, Capacity, Decided, Flaw, Level, Site, State, update::Request,
+};
 use std::{
     collections::{BTreeMap, HashSet},
     sync::Arc,
@@ -76,6 +78,7 @@ impl Mempool {
             let limits = self.limits_at(time_ms).beside(own_us + block.batch_cost_us());
             block.updates = self.pool.with(|pool| pool.choose(proposed, signers, limits));
         }
+        self.add_raise(block, proposed);
         arrivals
     }
 
@@ -93,9 +96,9 @@ impl Mempool {
         if !held.block.updates.is_empty() && self.is_out_of_memory() {
             return Err(Flaw::OutOfMemory);
         }
-        for mandate in &held.block.mandates {
-            let level = self.chain.head.with(|head| head.progress.level);
-            mandate.proposal.action.check_level(&self.node.cluster, level).or(Err(Flaw::Level))?;
+        // A later release would execute a raise to its own level, and this one would not.
+        if held.block.raise().is_some_and(|level| level != Level::NEWEST) {
+            return Err(Flaw::Level);
         }
         self.try_check_waiting();
         let ((exposed, known), origin) =

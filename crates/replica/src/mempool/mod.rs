@@ -10,6 +10,7 @@ mod gossiped;
 mod held;
 mod load;
 mod pool;
+mod raise;
 mod repeats;
 mod response;
 mod settling;
@@ -49,6 +50,7 @@ use window::Signers;
 pub use ack_signer::AckSigner;
 pub use content::Proposal;
 pub use held::Held;
+pub use raise::bar_in;
 pub use response::Reply;
 
 const MAX_MANDATES: usize = 64;

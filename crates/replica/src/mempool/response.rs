@@ -21,6 +21,8 @@ pub enum Unknown {
     /// Its registrar has its share of the waiting updates.
     OverShare,
     Barred(Barred),
+    /// Old data bars the raise of the level, and it changes other names than those.
+    OldLevel,
     /// The log has found no room for it in the pool behind the default quotas.
     PoolUsedUp,
     TooLongLived,
@@ -59,6 +61,7 @@ fn judge_undecided(state: &State, request: &Request) -> Option<Answer> {
     let account = state.account_of(request);
     judge_dates(state, account.as_ref(), request)
         .or_else(|| state.barred(&account?).map(|why| Err(Unknown::Barred(why))))
+        .or_else(|| state.bars_update(request).then_some(Err(Unknown::OldLevel)))
 }
 
 /// The part of that which goes by the times in the signature.
@@ -160,6 +163,10 @@ pub fn verdict(answer: Answer) -> Verdict {
         }
         Err(Unknown::NotReady) => unknown(14, "this replica is not ready: ask another"),
         Err(Unknown::OutOfMemory) => unknown(14, "the zone has outgrown this site's memory"),
+        Err(Unknown::OldLevel) => unknown(
+            14,
+            "the registry must mend some names to finish an upgrade, and only those can change",
+        ),
         Err(Unknown::Busy) => unknown(BUSY_ERROR, BUSY),
         Err(Unknown::OverShare) => unknown(
             OVER_SHARE_ERROR,

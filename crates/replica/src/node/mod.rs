@@ -257,8 +257,9 @@ impl Replica {
     pub fn order(&self, mandate: &Mandate) -> Result<(), Void> {
         let roster = self.chain.head.with(|head| head.affairs.roster.clone());
         mandate.check(&self.node.cluster, &roster, self.node.date_ms() / 1000)?;
-        let level = self.chain.head.with(|head| head.progress.level);
-        mandate.proposal.action.check_level(&self.node.cluster, level)?;
+        if self.stored().is_some_and(|it| it.state().bars_order(&mandate.proposal.action)) {
+            return Err(Void::Barred);
+        }
         self.mempool.order(mandate);
         Ok(())
     }

@@ -57,7 +57,9 @@ impl Replica {
                 || !self.outage.is_present()
                 || self.watcher.misses_witness(),
             cannot_vote: self.gate.objection(&self.outage.known_head().affairs.roster),
-            problems: self.node.problems.list().into_iter().chain(self.chain.replaced()).collect(),
+            problems: (self.node.problems.list().into_iter().chain(self.chain.replaced()))
+                .chain(self.stored().and_then(|it| crate::mempool::bar_in(it.state())))
+                .collect(),
             serial: revision.map(|it| it.serial),
             pending_versions: revision.map_or(0, |it| it.pending),
             serial_period_ms: self.stored().map_or(0, |it| it.state().serial_period().0),

@@ -67,7 +67,6 @@ impl Branches {
     /// `head` is the last block that was executed, if it is above `sealed`, and `epoch` follows that.
     /// `proven` is that or a later one.
     pub fn of(
-        cluster: &Cluster,
         blocks: &Blocks,
         borrowed: &Borrowed,
         sealed: &Version,
@@ -79,10 +78,6 @@ impl Branches {
         let mut certified = blocks.certified_above(sealed.height());
         certified.extend(last_voted.iter().chain(&proven).chain(borrowed.keys()));
         let get = |digest: &Hash| blocks.get(digest).or_else(|| borrowed.get(digest).cloned());
-        // This release cannot tell what follows such a block, so it counts as missing.
-        let roster = &sealed.state().affairs.roster;
-        let get =
-            |digest: &Hash| get(digest).filter(|it| !cluster.is_outgrown_by(&it.block, roster));
         Self::among(get, certified, sealed.height(), head, epoch)
     }
 
@@ -134,10 +129,7 @@ impl Branches {
         let (last_uses, mut failed) = (last_uses(&blocks), None);
         for (place, held) in blocks.into_iter().enumerate() {
             let Held { block, digest, .. } = &**held;
-            let follows = |it: &Progress| {
-                (it.digest, it.epoch) == (block.parent, block.epoch)
-                    && cluster.knows(it.level).is_ok()
-            };
+            let follows = |it: &Progress| (it.digest, it.epoch) == (block.parent, block.epoch);
             let parent = rehearsed.get_mut(&block.parent).filter(|it| follows(&it.progress));
             let outcome = match (earlier.remove(digest), parent.map(|it| &mut it.rehearsal)) {
                 (_, None) if !follows(root.progress()) => continue,
@@ -188,13 +180,6 @@ fn may_be_final(held: &&Arc<Held>) -> bool {
     DATES_MS.contains(&held.block.time_ms) && held.block.is_within_limits()
 }
 
-/// A block that has led to a level which this release does not know. [`Branches::of`] overlooks one
-/// whose approvers became operators after the seal. It counts as missing too.
-pub(super) fn unknown_raise(cluster: &Cluster, rehearsed: &Rehearsed) -> Option<Hash> {
-    let mut outcomes = rehearsed.values().map(|it| &it.progress);
-    outcomes.find(|it| cluster.knows(it.level).is_err()).map(|it| it.digest)
-}
-
 /// One branch after the other, and at each fork the largest last. A fork's ledger then waits only
 /// for a branch of at most half its blocks, so few wait at a time.
 fn in_order<'a>(by_height: impl Iterator<Item = &'a Arc<Held>>) -> Vec<&'a Arc<Held>> {
@@ -238,10 +223,9 @@ fn last_uses(blocks: &[&Arc<Held>]) -> BTreeMap<Hash, usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use ed25519_dalek::SigningKey;
     use septet_ledger::{
-        Block, Level,
-        operators::{Action, Operator},
+        Block, Level, Notice, Statement,
+        operators::Action,
         testing::{Log, registrar_key},
         update::sign,
     };
@@ -322,30 +306,22 @@ mod tests {
         assert_eq!([last.time_ms + 60_000, 0, u64::MAX].map(versions_after), [1, 0, 0]);
     }
 
-    /// The sealed roster does not know the key of one of the order's two approvers.
+    /// Only a later release can have stored such a block.
     #[test]
-    fn nothing_is_executed_after_an_unsealed_raise_to_an_unknown_level() {
-        let (mut log, key) = (Log::serving(1, 0), SigningKey::from_bytes(&[9; 32]));
-        let (sealed, first) = (log.versions.last().unwrap().0.clone(), log.blocks.len());
-        let operator = Operator { name: "o1".into(), public_key: key.verifying_key().to_bytes() };
-        let raise = Action::RaiseLevel { level: Level(Level::NEWEST.0 + 1), without: Vec::new() };
-        for action in [Action::ChangeOperator(operator), raise] {
-            let mut mandate = log.mandate(action);
-            mandate.approve(&key);
-            if log.blocks.len() > first {
-                mandate.approvals.remove(0);
-            }
-            log.append(|block| block.mandates.push(mandate));
-        }
-        let (last, digest) = (log.blocks.last().unwrap().block(), log.state().progress.digest);
-        assert!(!log.cluster.is_outgrown_by(last, &sealed.state().affairs.roster));
-        let next = Block { height: last.height + 1, parent: digest, ..last.clone() };
-        let blocks = log.blocks[first..].iter().map(|it| it.block().clone()).chain([next]);
-        let held = blocks.map(|block| Held::new(block.into()));
-        let blocks = held.map(|it| ((it.block.height, it.digest), it)).collect();
-        let (branches, mut rehearsed) = (Branches { blocks, missing: None }, Rehearsed::new());
-        branches.changes(&log.cluster, &sealed, &mut rehearsed);
-        assert_eq!(unknown_raise(&log.cluster, &rehearsed), Some(digest));
+    fn a_raise_to_an_unknown_level_keeps_it_from_pledging() {
+        let log = Log::serving(1, 0);
+        let sealed = &log.versions.last().unwrap().0;
+        let Progress { epoch, height, digest: parent, time_ms, .. } = sealed.state().progress;
+        let statement = Statement::Raise(Level(Level::NEWEST.0 + 1));
+        let (notices, height) = (vec![Notice { statement, ..Notice::raise() }], height + 1);
+        let held =
+            Held::new(Block { epoch, height, parent, time_ms, notices, ..Block::default() }.into());
+        let branches =
+            Branches { blocks: [((height, held.digest), held.clone())].into(), missing: None };
+        let (hooks, mut rehearsed) = (septet_follower::Honest, Rehearsed::new());
+        let (_, failed) =
+            branches.changes_and_failure(&hooks, &log.cluster, sealed, &mut rehearsed);
+        assert_eq!(failed, Some(held.digest));
     }
 
     /// An update that delegates a name of one label.

@@ -1,7 +1,7 @@
 //! A replica's part: while it cannot vouch, it asks for pledges, and has one ready for others.
 
 use super::{
-    doubts::{Branches, Outcome, Rehearsed, unknown_raise},
+    doubts::{Branches, Outcome, Rehearsed},
     state::{Handover, Offer, OutageState},
 };
 use crate::{consensus::Blocks, secrets::Keyring, vote_gate::VoteGate, votes::Finalizations};
@@ -472,7 +472,7 @@ impl Watcher {
         borrowed.retain(|_, held| held.block.height > sealed.height());
         // Rule: a handover that it has not executed makes no block void that it has voted for.
         let (heads, epoch) = ([executed, head].map(unsealed), executed.progress.epoch);
-        let branches = Branches::of(&self.node.cluster, blocks, &borrowed, sealed, heads, epoch);
+        let branches = Branches::of(blocks, &borrowed, sealed, heads, epoch);
         drop(borrowed);
         let digests: Vec<_> = branches.blocks.keys().map(|(_, digest)| *digest).collect();
         let lineup = self.lineup(head);
@@ -504,8 +504,8 @@ impl Watcher {
             let encoded = Encoded::of(&doubts);
             *own = Some(Own { blocks: digests, rehearsed, failed, encoded, doubts });
         }
-        let Own { failed, rehearsed, .. } = own.as_ref().expect("it has just been made");
-        branches.missing.or(*failed).or_else(|| unknown_raise(&self.node.cluster, rehearsed))
+        let Own { failed, .. } = own.as_ref().expect("it has just been made");
+        branches.missing.or(*failed)
     }
 
     /// That of `head`, unless an earlier run has noted a later one.

@@ -2,7 +2,7 @@
 
 use crate::import;
 use anyhow::{Context, Result, ensure};
-use septet_ledger::{Level, keys::ZoneKeys};
+use septet_ledger::keys::ZoneKeys;
 use septet_zone::{Name, import::apex_dnskeys, rdata_text};
 use std::{collections::BTreeSet, fs::File, path::Path};
 
@@ -13,7 +13,7 @@ pub(super) fn read(file: &Path, origin: &Name) -> Result<Vec<String>> {
     let mut keys = BTreeSet::new();
     for (line, record) in apex_dnskeys(origin, &name, import::decoded(input))? {
         let text = rdata_text(&record);
-        ZoneKeys::foreign_rdata(&text, Level::NEWEST).with_context(|| format!("{name}:{line}"))?;
+        ZoneKeys::foreign_rdata(&text).with_context(|| format!("{name}:{line}"))?;
         keys.insert(text);
     }
     ensure!(!keys.is_empty(), "{name} has no DNSKEY record of {}", origin.fmt_with_dot());

@@ -36,7 +36,7 @@ fn highest_level(folder: &Folder, cluster: &Cluster) -> Level {
 mod tests {
     use super::{super::release::Releases, *};
     use crate::{Config, Handout, config::Pin, files, handout::checksum};
-    use septet_ledger::{operators::Action, testing::Log};
+    use septet_ledger::testing::Log;
     use std::fs;
     use tempfile::TempDir;
 
@@ -47,8 +47,9 @@ mod tests {
     fn site(level: Level, is_pinned: [bool; 2]) -> (TempDir, Folder) {
         let (dir, mut log) = (tempfile::tempdir().unwrap(), Log::serving(1, 0));
         let (folder, path) = (Folder::new(dir.path()), dir.path().join("next"));
-        let order = log.mandate(Action::RaiseLevel { level, without: Vec::new() });
-        log.append(|block| block.mandates.push(order));
+        if level == NEXT {
+            log.reach_unknown_level();
+        }
         let seal = borsh::to_vec(&StoredSeal::of(&log.versions.last().unwrap().0).unwrap());
         fs::create_dir_all(folder.data_of(1)).unwrap();
         fs::write(folder.data_of(1).join(SEAL_FILES[0]), seal.unwrap()).unwrap();

@@ -10,7 +10,7 @@
 
 mod content;
 mod keys;
-mod mend;
+mod legacy;
 mod unsigned;
 
 use std::collections::BTreeSet;
@@ -18,13 +18,14 @@ use std::mem;
 
 use bytes::Bytes;
 use domain::base::iana::Rtype;
+use rayon::prelude::*;
 
 pub(crate) use self::content::{
     SERIAL_FROM_END_BYTES, change_serial, is_address, lower_case, node_with, records_in, soa_serial,
 };
 use self::content::{records_of, unsigned_node};
 pub use self::keys::CLUSTER_KEY_PREFIX;
-pub use self::mend::Mended;
+pub use self::legacy::Mended;
 use self::unsigned::Signing;
 pub use self::unsigned::{Unsigned, differences, touched};
 use crate::leaf::{Signer, edit};
@@ -124,6 +125,24 @@ impl Draft {
             self.finished.iter_from(&[0; 20]).filter(|(key, _)| !self.edited.contains_key(*key));
         let edited = self.edited.values().flatten().map(|value| &value[..]);
         kept.map(|(_, value)| value).chain(edited).map(Leaf::new)
+    }
+
+    /// Has `read` go through [the leaves](Self::leaves) in parts, on all cores. Gives each part's result,
+    /// in the order of the leaves.
+    pub fn read_in_parts<'a, T: Send>(
+        &'a self,
+        read: impl Fn(&mut dyn Iterator<Item = Leaf<'a>>) -> T + Sync,
+    ) -> Vec<T> {
+        let part = |first: u8| {
+            let mut from = Key::default();
+            from[0] = first;
+            let all = self.finished.iter_from(&from).take_while(|(key, _)| key[0] == first);
+            let kept = all.filter(|(key, _)| !self.edited.contains_key(*key));
+            read(&mut kept.map(|(_, value)| Leaf::new(value)))
+        };
+        let mut parts: Vec<T> = (0..=u8::MAX).into_par_iter().map(part).collect();
+        parts.push(read(&mut self.edited.values().flatten().map(|value| Leaf::new(value))));
+        parts
     }
 
     /// Takes out the entries that [`undelegated::attach`] has added to an import.

@@ -181,10 +181,9 @@ fn a_hole_in_the_last_write_is_damage_only_if_it_has_cost_a_version_that_was_flu
 
 #[test]
 fn a_version_of_an_unknown_level_stops_the_start_and_is_kept() {
-    use septet_ledger::{Level, UnknownLevel, operators::Action};
-    let (mut log, level) = (log(), Level(Level::NEWEST.0 + 1));
-    let order = log.mandate(Action::RaiseLevel { level, without: Vec::new() });
-    log.append(|block| block.mandates.push(order));
+    use septet_ledger::UnknownLevel;
+    let mut log = log();
+    let level = log.reach_unknown_level();
     Runner::default().start(|ctx| async move {
         store_imported(&ctx, &log.genesis.zone).await.unwrap();
         let versions = log.versions.iter().map(to_store).collect();

@@ -136,7 +136,7 @@ fn check_ds(last: &State, salvaged: &Estate, parent_has_ds: Option<u16>) -> Resu
     let key = active(salvaged.state()).context("no key is active")?;
     let tag = key.id().tag;
     let mut signing = last.affairs.keys.iter().flat_map(|keys| &keys.signing);
-    let is_recalled = signing.any(|it| it.stage == septet_ledger::keys::Stage::RECALLED);
+    let is_recalled = signing.any(|it| it.stage.is_recalled());
     ensure!(
         (active(last) == Some(key) && !is_recalled) || parent_has_ds == Some(tag),
         "the earlier founding has rolled its key, and these survivors have no share of the new one. \

@@ -172,6 +172,9 @@ fn advice_on(kind: ProblemKind) -> &'static str {
         ProblemKind::UnknownLevel => {
             "has stopped at a level that its release does not know: upgrade it"
         }
+        ProblemKind::RaiseBarred => {
+            "cannot raise the level: delete one name of each pair that it lists (docs/upgrading.md)"
+        }
         ProblemKind::Other => "reports a problem: read its site.log",
     }
 }

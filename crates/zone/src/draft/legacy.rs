@@ -1,4 +1,5 @@
-//! Repairs a zone in which a delegation was made over a leaf, as level 7 allows.
+//! Repairs a zone in which a delegation was made over a leaf, as level 7 allows. Only the raise to level 8
+//! calls this, from the ledger's `legacy` folder.
 //!
 //! Such a leaf is hidden while the delegation lasts. Afterwards the names above it lack their leaves,
 //! or miscount their children.
@@ -27,8 +28,11 @@ impl Draft {
             return mended;
         }
         let is_affected = |name: &[u8]| suffixes(name).any(|it| damaged.contains(it));
-        let names = self.leaves().map(|leaf| leaf.name()).filter(|name| is_affected(name));
-        let mut nodes = Vec::from_iter(names.filter_map(|it| self.node(&crate::nsec3::hash(it))));
+        let nodes = self.read_in_parts(|leaves| {
+            let names = leaves.map(|leaf| leaf.name()).filter(|name| is_affected(name));
+            Vec::from_iter(names.filter_map(|it| self.node(&crate::nsec3::hash(it))))
+        });
+        let mut nodes = Vec::from_iter(nodes.into_iter().flatten());
         nodes.sort_by(|a, b| a.name.cmp(&b.name));
         for node in &nodes {
             self.edit(key_of(&node.name), None);
@@ -51,10 +55,17 @@ impl Draft {
 
     /// The names below the apex whose leaf does not say how many leaves lie just below it.
     fn damaged_names(&self) -> BTreeSet<Bytes> {
+        let parts = self.read_in_parts(|leaves| {
+            let (mut children, parents) =
+                (BTreeMap::new(), leaves.filter_map(|it| parent(it.name())));
+            for name in parents.filter(|name| name.len() > self.origin.len()) {
+                *children.entry(name).or_insert(0) += 1;
+            }
+            children
+        });
         let mut children = BTreeMap::new();
-        let parents = self.leaves().filter_map(|leaf| parent(leaf.name()));
-        for name in parents.filter(|name| name.len() > self.origin.len()) {
-            *children.entry(name).or_insert(0) += 1;
+        for (name, count) in parts.into_iter().flatten() {
+            *children.entry(name).or_insert(0) += count;
         }
         children.retain(|name, count| {
             self.leaf(name).is_none_or(|leaf| leaf.is_delegation() || leaf.children() != *count)
