@@ -13,6 +13,7 @@ mod latency;
 mod leftovers;
 mod mirrors;
 mod operators;
+mod raise;
 mod search;
 mod simulation;
 mod ticks;
