@@ -5,6 +5,7 @@
 
 use crate::books::{self, DELEGATIONS, HOST_USERS};
 use domain::base::iana::Rtype;
+use rayon::slice::ParallelSliceMut;
 use septet_zone::{
     Delegation, Draft, Leaf, Name,
     answer::is_within,
@@ -22,7 +23,7 @@ pub(crate) fn is_used(books: &Overlay, host: &[u8]) -> bool {
     books.get(&books::name_key(HOST_USERS, host)).is_some()
 }
 
-/// Reads the whole zone.
+/// Reads the whole zone, into books that have no counts yet.
 pub(crate) fn take(books: &mut Overlay, zone: &Draft) {
     let parts = zone.read_in_parts(|leaves| {
         let (mut count, mut users) = (0_u64, Vec::new());
@@ -36,9 +37,9 @@ pub(crate) fn take(books: &mut Overlay, zone: &Draft) {
     });
     let (counts, users): (Vec<u64>, Vec<_>) = parts.into_iter().unzip();
     let mut users = users.concat();
-    users.sort_unstable();
+    users.par_sort_unstable();
     for of_host in users.chunk_by(PartialEq::eq) {
-        add(books, of_host[0], of_host.len() as i32);
+        books.put(of_host[0], Some(books::encode(&(of_host.len() as u32))));
     }
     books.put(DELEGATIONS, Some(books::encode(&counts.iter().sum::<u64>())));
 }
