@@ -28,7 +28,7 @@ impl Standing {
 }
 
 impl State {
-    /// How many delegations are in the DNS. They are not counted below level 7.
+    /// How many delegations are in the DNS. A cluster at level 6 has no count.
     pub fn delegations(&self) -> Option<u64> {
         census::delegations(|key| self.books.get(key))
     }

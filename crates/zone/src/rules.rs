@@ -3,7 +3,7 @@
 //! The import, the operators' orders and registrars' updates all ask here, so whatever one of them
 //! lets in, the others can read and change. [`names`](crate::names) has the rule for the name itself.
 //!
-//! Execution depends on these verdicts from level 8 on, so a change to one needs a new level.
+//! Execution depends on these verdicts, so a change to one needs a new level.
 
 use domain::base::iana::Rtype;
 

@@ -1,8 +1,8 @@
 //! The blocks of real clusters of earlier releases lead to the very versions that they sealed.
 //!
-//! If this fails, execution at level 6 or 7 has changed. Put the change behind a higher level.
+//! If this fails, execution at an old level has changed. Keep the old rule in `src/legacy/`.
 
-use septet_ledger::{Block, Cluster, Executed, Finalized, Ledger, State, Step};
+use septet_ledger::{Block, Cluster, Executed, Finalized, Ledger, Level, State, Step};
 use septet_zone::trie::{Prefix, Subtree, Trie};
 use std::{collections::BTreeMap, process::Command, sync::Arc};
 
@@ -28,20 +28,31 @@ fn signatures(state: &State, executed: &Executed, step: &Step) -> Vec<[u8; 64]> 
     markers.iter().map(|marker| recorded(marker).unwrap_or(*marker)).collect()
 }
 
-/// Gives the last state. The archive of `commit` has the genesis file in `folder`.
-fn replay(commit: &str, folder: &str) -> State {
+/// The entries of `kind` in all of `logs`, each of which is a commit and a folder in its archive.
+fn recorded<T: borsh::BorshDeserialize>(logs: &[(&str, &str)], kind: &str) -> Vec<T> {
+    let read = |(commit, folder): &(&str, &str)| {
+        borsh::from_slice::<Vec<T>>(&fixture(commit, &format!("{folder}/{kind}"))).unwrap()
+    };
+    logs.iter().flat_map(read).collect()
+}
+
+/// Gives the last state. The archive of `commit` has the genesis file in `folder`. A later release may
+/// have recorded a `sequel`.
+fn replay(commit: &str, folder: &str, sequel: Option<(&str, &str)>) -> State {
+    let logs = Vec::from_iter([(commit, "log")].into_iter().chain(sequel));
     let fixture = |name: &str| fixture(commit, name);
     let genesis = serde_json::from_slice(&fixture(&format!("{folder}/genesis.json"))).unwrap();
     let cluster = Arc::new(Cluster::new(genesis).unwrap());
     let zone = Trie::default().graft(Subtree::decode(Prefix::ALL, &fixture("log/zone")).unwrap());
     let mut state = State::at_genesis(&cluster, zone).unwrap();
-    let mut steps: Vec<Step> = borsh::from_slice(&fixture("log/steps")).unwrap();
+    let mut steps: Vec<Step> = recorded(&logs, "steps");
     steps.sort_by_key(|step| step.after);
+    steps.dedup_by_key(|step| step.after);
     let follow = |state: State, step| state.follow(&cluster, step).unwrap().state().clone();
     let last = steps.iter().fold(state.clone(), follow);
 
     // The journal also holds blocks that never became final.
-    let blocks: Vec<Arc<Block>> = borsh::from_slice(&fixture("log/blocks")).unwrap();
+    let blocks: Vec<Arc<Block>> = recorded(&logs, "blocks");
     let blocks = BTreeMap::from_iter(blocks.into_iter().map(|block| (block.digest(), block)));
     let chain =
         std::iter::successors(blocks.get(&last.progress.digest), |it| blocks.get(&it.parent));
@@ -67,12 +78,24 @@ fn replay(commit: &str, folder: &str) -> State {
 
 #[test]
 fn recorded_blocks_of_level_7_reach_the_recorded_roots() {
-    assert!(replay("b0f4b3d2", "rolling").affairs.keys.is_some());
+    assert!(replay("b0f4b3d2", "rolling", None).affairs.keys.is_some());
 }
 
 #[test]
 fn recorded_blocks_reach_the_recorded_roots() {
-    let state = replay("9c93cd50", "stopped");
+    let state = replay("9c93cd50", "stopped", None);
     assert!(state.height() > 200);
     assert_eq!(state.quota(septet_zone::Owner(1)).outcomes, 2_000_000);
+}
+
+#[test]
+fn recorded_blocks_of_level_8_reach_the_recorded_roots() {
+    let state = replay("304cc859", "stopped", None);
+    assert!(state.progress.level == Level::V8 && state.affairs.keys.is_some());
+}
+
+#[test]
+fn so_do_those_in_which_an_order_raises_level_7_to_8() {
+    let state = replay("b0f4b3d2", "rolling", Some(("304cc859", "raised-log")));
+    assert_eq!(state.progress.level, Level::V8);
 }

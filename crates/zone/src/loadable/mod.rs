@@ -4,7 +4,7 @@
 //! update. The import and the operators' orders therefore pass these checks before anything is
 //! signed. Registrars' updates have stricter rules of their own.
 //!
-//! Execution depends on these verdicts from level 7 on, so a change to one needs a new level.
+//! Execution depends on these verdicts, so a change to one needs a new level.
 
 mod naptr;
 mod rdata;

@@ -1,6 +1,9 @@
 //! What release 0.1.0 has stored. `fixtures/b0f4b3d2/README.md` describes the files.
 
-use super::{PORT, content, raise_level, resume, status, take_ports, unpack_of};
+use super::{
+    PORT, assert_no_folder_was_rejected, content, exported, resume, status, take_ports, unpack_of,
+    without_keys,
+};
 use crate::harness::{Machine, Ports, wait_for_answer};
 use std::collections::BTreeSet;
 
@@ -8,38 +11,19 @@ fn unpack(name: &str) -> Machine {
     unpack_of("b0f4b3d2", name, &format!("{name} {name}.saved exports receipts guard"))
 }
 
-/// The export of the cluster in `dir`, and its owners file, as one set of lines without the zone's keys.
-fn exported(machine: &Machine, dir: &str) -> BTreeSet<String> {
-    let zone = machine.succeed(&format!("export --cluster {dir}/cluster.json --owners owners"));
-    without_keys(&(zone + &machine.read("owners")))
-}
-
 fn kept(machine: &Machine) -> BTreeSet<String> {
     without_keys(&machine.shell("cat exports/rolling.zone exports/rolling.owners"))
-}
-
-fn without_keys(text: &str) -> BTreeSet<String> {
-    let is_of_a_key = |line: &String| line.contains("DNSKEY ") || line.contains(" CDS ");
-    content(text).into_iter().filter(|line| !is_of_a_key(line)).collect()
-}
-
-fn assert_no_folder_was_rejected(machine: &Machine) {
-    let status = status(machine, "");
-    assert_eq!([0, 1, 2, 3].map(|index| &status["replicas"][index]["incarnation"]), [1, 2, 1, 1]);
-    let complaints = "grep -E 'damaged|not to be believed|remembers more' c/*/site.log || true";
-    assert_eq!(machine.shell(complaints), "");
 }
 
 #[test]
 fn sites_that_were_killed_in_a_rollover_keep_every_update_hold_and_key() {
     let (_ports, machine) = (take_ports(), unpack("rolling"));
     let _up = resume(&machine);
-    assert_no_folder_was_rejected(&machine);
+    assert_no_folder_was_rejected(&machine, &[1, 2, 1, 1]);
     let (mut expected, saved) = (kept(&machine), machine.read("rolling.saved"));
     expected.extend(saved.lines().map(|name| format!("{name} 60 IN NS ns.example.net.")));
     assert_eq!(expected.difference(&exported(&machine, "c")).next(), None);
 
-    raise_level(&machine);
     machine.succeed("site recover 3 --dir c --cold");
     assert_eq!(expected.difference(&exported(&machine, "c")).next(), None);
     let keys = |zone: String| {
@@ -60,7 +44,7 @@ fn sites_that_were_killed_in_a_rollover_keep_every_update_hold_and_key() {
 fn a_zone_in_segments_opens_whole() {
     let (_ports, machine) = (take_ports(), unpack("segmented"));
     let _up = resume(&machine);
-    assert_no_folder_was_rejected(&machine);
+    assert_no_folder_was_rejected(&machine, &[1, 2, 1, 1]);
     let lines = exported(&machine, "c");
     let bulk = lines.iter().filter(|line| line.starts_with("big") && line.contains(" NS "));
     assert_eq!(bulk.count(), 8_999 * 40);

@@ -1,6 +1,9 @@
-//! Sites' folders, however they were left.
+//! Sites' folders of commit 9c93cd50, however they were left.
 
-use super::{PORT, approve, content, raise_level, resume, status, take_ports, unpack};
+use super::{
+    PORT, approve, assert_no_folder_was_rejected, content, raise_level, register, resume, status,
+    take_ports, unpack,
+};
 use crate::harness::{Machine, wait_for, wait_for_answer};
 use nix::sys::signal::Signal;
 
@@ -16,34 +19,21 @@ fn assert_whole(machine: &Machine, fixture: &str) {
     }
 }
 
-/// The sites go on at level 6, rise to level 8, and start again at that.
+/// The sites raise the level, take updates, start again and recover.
 fn upgrade(fixture: &str, incarnation_of_site_1: u64) {
     let (_ports, machine) = (take_ports(), unpack(fixture));
-    let register = |name: &str| {
-        let added =
-            machine.update("c", "r2", "", &format!("update add {name} 60 NS ns.example.\nsend\n"));
-        assert_eq!(added.code, Some(0), "{added:?}");
-    };
     let mut up = resume(&machine);
     assert_whole(&machine, fixture);
-    register("before.quill.");
-    let before = wait_for("the recovery to end", || {
-        Some(status(&machine, ""))
-            .filter(|it| it["replicas"][0]["incarnation"] == incarnation_of_site_1)
-    });
-    assert!(before["level"] == 6 && before["health"] == "warning", "{before}");
-    // A site that could not read its folder would have been replaced, or have fetched the zone.
-    assert_eq!([1, 2, 3].map(|index| &before["replicas"][index]["incarnation"]), [2, 1, 1]);
-    assert_eq!(machine.shell("grep -E 'damaged|not to be believed' c/*/site.log || true"), "");
+    register(&machine, "before.quill.");
+    assert_no_folder_was_rejected(&machine, &[incarnation_of_site_1, 2, 1, 1]);
 
-    machine.fail("operator propose --genesis c/genesis.json raise-level 9", "not know level 9");
+    machine.fail("operator propose --genesis c/genesis.json raise-level 10", "level 10");
     raise_level(&machine);
     up.stop(Signal::SIGTERM);
     let _up = resume(&machine);
     machine.succeed("site recover 3 --dir c --cold");
-    register("after.quill.");
+    register(&machine, "after.quill.");
     assert_whole(&machine, fixture);
-    assert_eq!(status(&machine, "")["level"], 8);
 }
 
 #[test]
@@ -67,8 +57,6 @@ fn an_old_cluster_makes_a_key_of_algorithm_13_and_signs_all_with_both() {
     let (_ports, machine) = (take_ports(), unpack("stopped"));
     let _up = resume(&machine);
     let roll = "operator propose --genesis c/genesis.json roll-key --algorithm 13 --out roll.json";
-    machine.fail(roll, "raise-level");
-    raise_level(&machine);
     machine.succeed(roll);
     approve(&machine, "roll.json");
     machine.succeed("operator submit roll.json --genesis c/genesis.json --cluster c/cluster.json");

@@ -1,13 +1,15 @@
-//! What commit 9c93cd50 has stored opens whole, and what its clients send is still answered.
+//! What earlier releases have stored opens whole, and what their clients send is still answered.
 //!
-//! `fixtures/9c93cd50/README.md` describes the files.
+//! The README of each folder in `fixtures/` describes its files.
 
 mod exchanges;
 mod files;
 mod first_release;
 mod folders;
+mod second_release;
 
 use crate::harness::{Machine, Running, repository, wait_for};
+use septet_ledger::Level;
 use serde_json::Value;
 use std::{collections::BTreeSet, fs::File};
 
@@ -36,22 +38,21 @@ fn take_ports() -> File {
     lock
 }
 
-/// Runs the sites at today's date, and waits until they have renewed the zone's signatures.
+/// Runs the sites at today's date, and waits until they have raised the level and renewed the zone's
+/// signatures.
 fn resume(machine: &Machine) -> Running {
     let up = machine.up("--dir c --refresh off --confirm-date");
-    let is_settled = |line: &Value| {
-        line.as_str().unwrap().contains("raise-level") || is_of_rollover(machine, line)
-    };
-    wait_for("no other warning than those of the level and of a rollover", || {
+    wait_for("the live level, and no other warning than that of a rollover", || {
         let status = status(machine, "");
-        status["advice"].as_array().unwrap().iter().all(is_settled).then_some(())
+        let is_settled = status["advice"].as_array()?.iter().all(|it| is_of_rollover(machine, it));
+        (is_settled && status["level"] == Level::NEWEST.0).then_some(())
     });
     up
 }
 
-/// Only the fixtures that have a rollover may get this advice.
+/// Only the fixtures that have a rollover may get this advice. Those of commit 9c93cd50 have none.
 fn is_of_rollover(machine: &Machine, advice: &Value) -> bool {
-    machine.path("rolling.saved").exists() && advice.as_str().unwrap().contains("retire-key")
+    !machine.path("exports/odd.zone").exists() && advice.as_str().unwrap().contains("retire-key")
 }
 
 fn status(machine: &Machine, options: &str) -> Value {
@@ -68,17 +69,43 @@ fn approve(machine: &Machine, file: &str) {
     }
 }
 
+/// What a script for the upgrade to release 0.2.0 runs. It still succeeds.
 fn raise_level(machine: &Machine) {
     machine.succeed("operator propose --genesis c/genesis.json raise-level 8");
     approve(machine, "proposal.json");
     machine
         .succeed("operator submit proposal.json --genesis c/genesis.json --cluster c/cluster.json");
-    wait_for("the warning to end", || {
-        let status = status(machine, "");
-        let awaits_parent =
-            matches!(&status["advice"].as_array()?[..], [only] if is_of_rollover(machine, only));
-        (status["level"] == 8 && (status["health"] == "ok" || awaits_parent)).then_some(())
+}
+
+/// The export of the cluster in `dir`, and its owners file, as one set of lines without the zone's keys.
+fn exported(machine: &Machine, dir: &str) -> BTreeSet<String> {
+    let zone = machine.succeed(&format!("export --cluster {dir}/cluster.json --owners owners"));
+    without_keys(&(zone + &machine.read("owners")))
+}
+
+fn without_keys(text: &str) -> BTreeSet<String> {
+    let is_of_a_key = |line: &String| line.contains("DNSKEY ") || line.contains(" CDS ");
+    content(text).into_iter().filter(|line| !is_of_a_key(line)).collect()
+}
+
+/// A site that could not read its folder would have been replaced, or have fetched the zone.
+fn assert_no_folder_was_rejected(machine: &Machine, incarnations: &[u64]) {
+    let of_sites = || {
+        let rows = status(machine, "")["replicas"].as_array().unwrap().clone();
+        Vec::from_iter(rows.iter().map(|row| row["incarnation"].as_u64().unwrap_or(0)))
+    };
+    let found = wait_for("the recovery of site 1 to end", || {
+        Some(of_sites()).filter(|it| it[0] >= incarnations[0])
     });
+    assert_eq!(found, incarnations);
+    let complaints = "grep -E 'damaged|not to be believed|remembers more' c/*/site.log || true";
+    assert_eq!(machine.shell(complaints), "");
+}
+
+fn register(machine: &Machine, name: &str) {
+    let added =
+        machine.update("c", "r2", "", &format!("update add {name} 60 NS ns.example.\nsend\n"));
+    assert_eq!(added.code, Some(0), "{added:?}");
 }
 
 /// The lines of a zone file or an owners file, without those that signing changes.
