@@ -1,5 +1,5 @@
-//! A registry's daily work: roles, holds, and the brake on deletions. None of it exists below
-//! level 7. `docs/registry.md` states the rules for users.
+//! A registry's daily work: roles, holds, and the brake on deletions.
+//! `docs/registry.md` states the rules for users.
 
 pub(crate) mod brake;
 pub(crate) mod registration;
