@@ -14,7 +14,7 @@ const TURNS: [Duration; 3] =
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// When each name was last changed, in a version that is not older than `floor`. None if no site
-/// proves that, and those of release 0.1.0 do not. Blocks.
+/// proves that. Blocks.
 pub fn last_changes(cluster: &Cluster, floor: &Claim) -> Option<LastChanges> {
     let key = cluster.zone_key().ok()?;
     let ask = |replica: &ReplicaEntry, turn| {

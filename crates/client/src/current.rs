@@ -4,9 +4,8 @@
 //! A height alone does not show it, since a history that a rollback has lost may be the higher one.
 //! So f + 1 sites with a lease, which a forked site lacks, each show a fence and their newest seal.
 //!
-//! Rule: a version is current if, for each of f + 1 such sites, it covers the fence, and lies between
-//! that seal and a later one of the same history, by height and by date. From level 8 on the later seal
-//! must be the version's own, so that its [pauses](SealedPauses) decide, whatever the clocks did.
+//! Rule: a version is current if, for each of f + 1 such sites, it covers the fence, and is no earlier than
+//! that seal, by height and by date. Its own [pauses](SealedPauses) must show the same history, whatever the clocks did.
 
 use crate::{Cluster, ReplicaEntry, http, signed::Signers};
 use septet_ledger::{
@@ -73,14 +72,13 @@ impl Present {
         self.is_said_by_enough(|it| it.newest.agrees_with(sealed))
     }
 
-    /// Whether `version` is current. `later` is its own seal, or one that its source has shown afterwards.
-    pub fn vouches_for(&self, version: &Claim, later: &SealedPauses) -> bool {
-        may_precede(version, &later.seal.claim)
-            && self.is_said_by_enough(|Statement { fence, newest, .. }| {
-                *fence <= version.height
-                    && may_precede(&newest.seal.claim, version)
-                    && newest.agrees_with(later)
-            })
+    /// Whether `version` is current.
+    pub fn vouches_for(&self, version: &SealedPauses) -> bool {
+        self.is_said_by_enough(|Statement { fence, newest, .. }| {
+            *fence <= version.height()
+                && may_precede(&newest.seal.claim, &version.seal.claim)
+                && newest.agrees_with(version)
+        })
     }
 
     fn is_said_by_enough(&self, says: impl Fn(&Statement) -> bool) -> bool {

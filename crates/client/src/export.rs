@@ -5,7 +5,7 @@
 
 use crate::{Cluster, ReplicaEntry, current::Present, http, status};
 use borsh::BorshDeserialize;
-use septet_ledger::{Account, Level, PausesProof, SealedPauses, undelegated};
+use septet_ledger::{Account, PausesProof, SealedPauses, undelegated};
 use septet_zone::{
     Leaf, Name, Owner, Revision, Seal, Snapshot, ZoneKey,
     key::DnskeyError,
@@ -161,7 +161,7 @@ pub fn fetch(
 }
 
 /// As [`fetch`], of a version that is current by `present`, and at `least_height` or above, if one can
-/// be had. It comes with its own seal or a later one of its source, which shows its history.
+/// be had. It comes with the pauses under its seal, which show its history.
 pub(crate) fn fetch_since(
     cluster: &Cluster,
     present: Option<&Present>,
@@ -281,22 +281,6 @@ impl Fetcher<'_> {
         Ok((BufReader::new(reply.into_body().into_reader()), history))
     }
 
-    /// The seal that shows the history of `version`, and the level under that seal. The version's is no higher.
-    ///
-    /// Rule: from level 8 on that is the version's own. A site of release 0.1.0 sends no proof with the
-    /// zone, and is asked for its newest.
-    fn later_seal(
-        &self,
-        replica: &ReplicaEntry,
-        version: &Seal,
-        sent: Option<PausesProof>,
-    ) -> Option<(SealedPauses, Level)> {
-        let proof = sent.or_else(|| http::ask_encoded(replica, "/seal"))?;
-        let level = proof.level().filter(|_| proof.claimed_height() >= version.claim.height)?;
-        let sealed = proof.verify(self.origin, &self.key)?;
-        (level < Level::V8 || sealed.seal.claim == version.claim).then_some((sealed, level))
-    }
-
     fn fetch(
         &mut self,
         replica: &ReplicaEntry,
@@ -313,10 +297,11 @@ impl Fetcher<'_> {
         } else if !seal.claim.whole {
             return Err(Failure::NotWhole);
         }
-        let (later, level) = self.later_seal(replica, &seal, history).unzip();
-        let both = self.present.zip(later.as_ref());
-        let is_fresh = both.is_some_and(|(present, later)| present.vouches_for(&seal.claim, later));
-        if both.is_some_and(|(present, later)| !present.agrees_with(later)) {
+        let history = history.and_then(|it| it.verify(self.origin, &self.key));
+        let history = history.filter(|it| it.seal.claim == seal.claim);
+        let both = self.present.zip(history.as_ref());
+        let is_fresh = both.is_some_and(|(present, history)| present.vouches_for(history));
+        if both.is_some_and(|(present, history)| !present.agrees_with(history)) {
             return Err(Failure::OtherHistory);
         } else if seal.claim.height < least_height || (self.wants_current && !is_fresh) {
             return Err(Failure::Behind(seal.claim.height));
@@ -338,12 +323,9 @@ impl Fetcher<'_> {
                 names.insert(account.owner, account.registrar.name);
             }
             body.set_limit(MAX_UNDELEGATED_BYTES);
-            // Level 6 has no such names, and its sites may send no proof of that.
-            if level != Some(Level::V6) {
-                let proof = Excerpt::deserialize_reader(&mut body)?;
-                undelegated = undelegated::proven_by(&proof, &books).ok_or(Failure::NoOwners)?;
-                marked = undelegated::marked_by(&proof, &books).ok_or(Failure::NoOwners)?;
-            }
+            let proof = Excerpt::deserialize_reader(&mut body)?;
+            undelegated = undelegated::proven_by(&proof, &books).ok_or(Failure::NoOwners)?;
+            marked = undelegated::marked_by(&proof, &books).ok_or(Failure::NoOwners)?;
             let owners = zone.iter().map(|(_, leaf)| Leaf::new(leaf).owner());
             if owners
                 .chain(undelegated.iter().map(|it| it.owner))
@@ -353,6 +335,9 @@ impl Fetcher<'_> {
             }
         }
         let snapshot = Snapshot::new(self.origin.clone(), self.key, zone, seal);
-        Ok((Fetched { snapshot, is_fresh, registrars: names, signers, undelegated, marked }, later))
+        Ok((
+            Fetched { snapshot, is_fresh, registrars: names, signers, undelegated, marked },
+            history,
+        ))
     }
 }

@@ -3,7 +3,7 @@
 use crate::{Cluster, ReplicaEntry, trust::Vouched};
 use borsh::BorshDeserialize;
 use septet_ledger::{
-    Level, PausesProof, SealedPauses, Site, Status,
+    PausesProof, SealedPauses, Site, Status,
     update::acknowledgment::{Finding, SealedRoster, newest_digest},
 };
 use septet_zone::ZoneKey;
@@ -56,11 +56,10 @@ pub fn seals(cluster: &Cluster) -> Vec<(Site, SealedPauses)> {
     at_all(cluster, ask).into_iter().flatten().collect()
 }
 
-/// A site's newest seal, with the roster and the level of its version.
+/// A site's newest seal, with the roster of its version.
 pub(crate) struct NewestSeal {
     pub sealed: SealedPauses,
     pub roster: Vouched,
-    pub level: Option<Level>,
 }
 
 /// One site's part of [`seals`].
@@ -72,16 +71,12 @@ pub(crate) fn newest_seal(
 ) -> Option<NewestSeal> {
     let (proof, signature, voting_keys): (PausesProof, _, _) =
         ask_encoded(replica, &format!("/seal?{nonce}"))?;
-    let (level, sealed) = (proof.level(), proof.verify(&cluster.origin, &key)?);
+    let sealed = proof.verify(&cluster.origin, &key)?;
     let roster = SealedRoster { seal: sealed.seal.clone(), voting_keys };
     let update = newest_digest(nonce, &sealed.seal);
     let finding = Finding { zone_key: key, update, rcode: 0, extended_error: 0 };
     let roster = Vouched::new(roster, &cluster.origin, &key)?;
-    roster.has_signed(replica.id, &finding, &signature).then_some(NewestSeal {
-        sealed,
-        roster,
-        level,
-    })
+    roster.has_signed(replica.id, &finding, &signature).then_some(NewestSeal { sealed, roster })
 }
 
 /// The JSON at `path`, if it comes within three seconds.

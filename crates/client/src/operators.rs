@@ -104,7 +104,6 @@ impl<'a> Hindsight<'a> {
             }
             None
         });
-        // A site of release 0.1.0 denies all decisions for a moment after its start.
         if !are_denials.contains(&Some(false))
             && are_denials.iter().flatten().count() >= cluster.threshold()
         {

@@ -2,9 +2,6 @@
 //!
 //! Rule: a reply counts only if its site has signed it together with the request and a new nonce, under
 //! the roster that f + 1 sites have just shown, or a later one.
-//!
-//! Sites of release 0.1.0 sign nothing. So unsigned replies count while those sites' seals show a level
-//! at which that release can run.
 
 use crate::{
     Cluster, ReplicaEntry,
@@ -12,7 +9,7 @@ use crate::{
     trust::Vouched,
 };
 use septet_ledger::{
-    Level, Status,
+    Status,
     update::acknowledgment::{Acknowledgment, Exchange, Finding},
 };
 use septet_zone::{Claim, ZoneKey};
@@ -32,17 +29,15 @@ pub(crate) struct Signers<'a> {
     key: ZoneKey,
     /// That of a seal with their roster.
     claim: Claim,
-    may_be_old_release: bool,
 }
 
 pub(crate) struct Reply {
     pub status: u16,
     pub body: Vec<u8>,
-    is_signed: bool,
 }
 
-/// As [`crate::status`], with only the reports that nobody on the path can have forged, unless they
-/// are of release 0.1.0. A site that has no key in force has none.
+/// As [`crate::status`], with only the reports that nobody on the path can have forged.
+/// A site that has no key in force has none.
 pub fn signed_status(cluster: &Cluster) -> Vec<Option<Status>> {
     let signers = Signers::ask(cluster);
     http::at_all(cluster, |site| signers.as_ref()?.status(site))
@@ -86,7 +81,7 @@ impl<'a> Reporters<'a> {
     fn read(&self, site: &ReplicaEntry, reply: Unverified) -> Option<Report> {
         let status = reply.reply.json()?;
         let signers = self.signers.as_ref();
-        let is_genuine = signers.is_some_and(|it| it.believes(&it.verify(site, reply), &status));
+        let is_genuine = signers.is_some_and(|it| it.verify(site, reply).is_some());
         Some(Report { status, is_genuine })
     }
 }
@@ -122,7 +117,7 @@ impl Unverified {
         let digest = Exchange { nonce, path, request, status, reply: &body }.digest();
         let header = head.headers.get(Exchange::SIGNATURE);
         let signature = header.and_then(|it| borsh::from_slice(&hex::decode(it).ok()?).ok());
-        Some(Self { reply: Reply { status, body, is_signed: false }, digest, signature })
+        Some(Self { reply: Reply { status, body }, digest, signature })
     }
 }
 
@@ -153,8 +148,7 @@ impl<'a> Signers<'a> {
             let is_shared = |it: &&NewestSeal| sharing(&shown, it) >= it.roster.threshold();
             let newest =
                 shown.iter().flatten().filter(is_shared).max_by_key(|it| claim(it).height)?;
-            let may_be_old_release = newest.level.is_some_and(|it| it < Level::V8);
-            Some(Self { cluster, key, claim: claim(newest), may_be_old_release })
+            Some(Self { cluster, key, claim: claim(newest) })
         })
     }
 
@@ -166,10 +160,10 @@ impl<'a> Signers<'a> {
         body: Option<&[u8]>,
         max_bytes: u64,
     ) -> Option<Reply> {
-        let exchange = || Some(self.verify(site, Unverified::ask(site, path, body, max_bytes)?));
-        across_handover(|| match exchange() {
-            Some(reply) if !reply.is_signed && !self.may_be_old_release => None,
-            reply => Some(reply),
+        // A site that does not reply is not asked again.
+        across_handover(|| match Unverified::ask(site, path, body, max_bytes) {
+            Some(reply) => self.verify(site, reply).map(Some),
+            None => Some(None),
         })?
     }
 
@@ -183,40 +177,17 @@ impl<'a> Signers<'a> {
     }
 
     pub fn status(&self, site: &ReplicaEntry) -> Option<Status> {
-        across_handover(|| {
-            let Some(reply) = self.request(site, "/status", None, http::MAX_STATUS_BYTES) else {
-                return Some(None);
-            };
-            match reply.json::<Status>() {
-                Some(status) if !self.believes(&reply, &status) => None,
-                status => Some(status),
-            }
-        })?
+        self.request(site, "/status", None, http::MAX_STATUS_BYTES)?.json()
     }
 
-    /// A release that knows level 8 signs at every level, so no forgery gets the level raised early.
-    fn believes(&self, reply: &Reply, status: &Status) -> bool {
-        reply.is_signed || (self.may_be_old_release && status.max_level < Level::V8)
-    }
-
-    fn verify(
-        &self,
-        site: &ReplicaEntry,
-        Unverified { reply, digest, signature }: Unverified,
-    ) -> Reply {
-        Reply {
-            is_signed: signature.and_then(|it| self.check(site, digest, it)).is_some(),
-            ..reply
-        }
-    }
-
-    fn check(&self, site: &ReplicaEntry, update: [u8; 32], signed: Acknowledgment) -> Option<()> {
-        let Acknowledgment { signature, roster } = signed;
+    fn verify(&self, site: &ReplicaEntry, unverified: Unverified) -> Option<Reply> {
+        let Unverified { reply, digest: update, signature } = unverified;
+        let Acknowledgment { signature, roster } = signature?;
         let claim = roster.seal.claim;
         (claim.roster == self.claim.roster || claim.height > self.claim.height).then_some(())?;
         let finding = Finding { zone_key: self.key, update, rcode: 0, extended_error: 0 };
         let roster = Vouched::new(roster, &self.cluster.origin, &self.key)?;
-        roster.has_signed(site.id, &finding, &signature).then_some(())
+        roster.has_signed(site.id, &finding, &signature).then_some(reply)
     }
 }
 

@@ -17,7 +17,6 @@ use septet_ledger::{PausesProof, Phase, Site, Status, Version};
 use septet_protocol::{
     outage::{
         Conclusion, Holding, Inquiry, PledgeClient, Policy, Position, Presence, Seals, Withdrawn,
-        as_successor, pledge_key,
     },
     served, status_of_view,
     timing::as_ms,
@@ -150,7 +149,7 @@ impl Standby {
         let settings = &cluster.genesis.settings;
         (status.id, status.state) = (*site, Phase::CutOff);
         status.release = Some(env!("CARGO_PKG_VERSION").into());
-        (status.protocols, status.max_level) = (cluster.protocols, cluster.max_level);
+        (status.protocol, status.max_level) = (cluster.protocol, cluster.max_level);
         status.signature_lifetime_s = settings.signature_lifetime_s;
         status.is_disk_unconfirmed |= !self.is_present();
         if let Some(version) = self.version(&self.state.lock()) {
@@ -228,13 +227,12 @@ impl Standby {
         loop {
             let version = chain.sealed.after(0).await;
             let (epoch, affairs) = (version.state().progress.epoch, &version.state().affairs);
-            let level = version.state().progress.level;
             let Some(to) = affairs.roster.card(site).map(|card| card.member) else {
                 return;
             };
             let (mut nonce, asked_at) = ([0; 16], node.meter.now());
             rand_core::Rng::fill_bytes(&mut dice, &mut nonce);
-            let question = witness.question(pledge_key(&to, level), epoch, nonce);
+            let question = witness.question(to.voting_key, epoch, nonce);
             self.with_inquiry(epoch, |it| it.tally.note_question(site, asked_at));
             let on_step =
                 || self.with_inquiry(epoch, |it| it.tally.note_step(site, node.meter.now()));
@@ -244,7 +242,7 @@ impl Standby {
                 if let Ok(Reply::Pledge(answer)) = reply.await { Some(answer) } else { None };
             let successors =
                 affairs.incarnations().filter(|it| it.0 == site && it.1.identity != to.identity);
-            let successors = Vec::from_iter(successors.flat_map(|it| as_successor(it.1, level)));
+            let successors = Vec::from_iter(successors.map(|(_, it)| (it.identity, it.voting_key)));
             let word = witness.hear(&question, &successors, answer, asked_at).lasting(
                 &node.cluster,
                 &version,

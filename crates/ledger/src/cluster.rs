@@ -1,6 +1,6 @@
 //! The facts about a cluster that never change.
 
-use crate::{Genesis, InvalidGenesis, Level, Period, Protocols};
+use crate::{Genesis, InvalidGenesis, Level, Period, Protocol};
 use septet_threshold::Group;
 use septet_zone::{Name, ZoneKey, trie::Hash};
 use std::sync::{Arc, OnceLock};
@@ -18,8 +18,8 @@ pub struct Cluster {
     pub group: Group,
     /// The highest level that this process knows. Only tests make it other than [`Level::NEWEST`].
     pub max_level: Level,
-    /// What this process speaks. Only tests make it other than [`Protocols::SPOKEN`].
-    pub protocols: Protocols,
+    /// What this process speaks. Only tests make it other than [`Protocol::SPOKEN`].
+    pub protocol: Protocol,
     /// The key period with which a re-founded cluster starts.
     pub(crate) first_period: Option<Arc<Period>>,
     /// The zone key, once it is known.
@@ -35,8 +35,8 @@ impl Cluster {
         let group = Group::new(genesis.sites.len() as u8).expect("checked above");
         let first_period = genesis.first_period()?.map(Arc::new);
         let pinned = genesis.heritage.as_ref().map_or_else(OnceLock::new, |it| it.key().into());
-        let (id, max_level, protocols) = (genesis.digest(), Level::NEWEST, Protocols::SPOKEN);
-        Ok(Self { id, origin, group, max_level, protocols, first_period, pinned, genesis })
+        let (id, max_level, protocol) = (genesis.digest(), Level::NEWEST, Protocol::SPOKEN);
+        Ok(Self { id, origin, group, max_level, protocol, first_period, pinned, genesis })
     }
 
     /// Rule: from the first call on, no charter for another key is believed. That is a

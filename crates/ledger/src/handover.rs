@@ -128,6 +128,8 @@ pub enum Order {
     PledgeForGood,
     /// Show this to the site's mirrors.
     Warrant(crate::Warrant),
+    /// The answer to a [`Report::Challenged`].
+    Attestation(crate::Attestation),
     /// Whether it is about to be restarted or suspended. Meanwhile it shows scouts no vote.
     Notice(bool),
     /// Stop answering, give the leases back and end.
@@ -177,6 +179,9 @@ pub enum Report {
     /// It answers for the site, but the log does not name the key that it proves to mirrors, so it wants
     /// a [`crate::Warrant`]. With it comes the encoding of its newest [`RosterProof`].
     Unnamed(#[serde(with = "hex")] [u8; 32], #[serde(with = "hex")] Vec<u8>),
+    /// Its mirrors have sent challenges, so it wants a [`crate::Attestation`] of this subject. With it
+    /// comes the encoding of its newest [`RosterProof`].
+    Challenged(#[serde(with = "hex")] [u8; 32], #[serde(with = "hex")] Vec<u8>),
     /// It has stored a version that is as new as every block proposed before [`Order::Alone`].
     Established,
     /// It has read its vote journal, and has added to it.

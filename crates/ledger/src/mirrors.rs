@@ -64,19 +64,50 @@ impl Warrant {
 
     /// Whether it counts for `site` under `roster`.
     pub fn holds(&self, cluster: &Cluster, site: Site, roster: &Roster) -> bool {
-        roster.card(site).is_some_and(|it| it.member.incarnation <= self.last_incarnation)
-            && self.is_signed(cluster, site, roster)
-    }
-
-    /// Whether the key that `site` has in `roster` has signed it.
-    pub fn is_signed(&self, cluster: &Cluster, site: Site, roster: &Roster) -> bool {
         let message = self.signed_bytes(&cluster.id, site);
-        roster.card(site).is_some_and(|it| crate::verifies(&it.site_key, &message, &self.signature))
+        roster.card(site).is_some_and(|it| {
+            it.member.incarnation <= self.last_incarnation
+                && crate::verifies(&it.site_key, &message, &self.signature)
+        })
     }
 
     fn signed_bytes(&self, cluster: &[u8; 32], site: Site) -> [u8; 32] {
         let parts = [&cluster[..], &[site], &self.key, &self.last_incarnation.to_le_bytes()];
         blake3::derive_key("septet 1 warrant", &parts.concat())
+    }
+}
+
+/// A site key's word that a process answered for the site after it had got its mirrors' challenges.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+pub struct Attestation {
+    /// The digest of those challenges, and of the process's identity.
+    #[serde(with = "hex")]
+    pub subject: [u8; 32],
+    /// By the site key.
+    #[serde(with = "hex")]
+    pub signature: [u8; 64],
+}
+
+impl Attestation {
+    /// One for `site` of the cluster with this id, whose site key can `sign` a digest.
+    pub fn new<E>(
+        (cluster, site): (&[u8; 32], Site),
+        subject: [u8; 32],
+        sign: impl FnOnce(&[u8; 32]) -> Result<[u8; 64], E>,
+    ) -> Result<Self, E> {
+        Ok(Self { subject, signature: sign(&Self::signed_bytes(cluster, site, &subject))? })
+    }
+
+    /// Whether the key that `site` has in `roster` has signed it.
+    pub fn is_signed(&self, cluster: &Cluster, site: Site, roster: &Roster) -> bool {
+        let message = Self::signed_bytes(&cluster.id, site, &self.subject);
+        roster.card(site).is_some_and(|it| crate::verifies(&it.site_key, &message, &self.signature))
+    }
+
+    fn signed_bytes(cluster: &[u8; 32], site: Site, subject: &[u8; 32]) -> [u8; 32] {
+        blake3::derive_key("septet 1 attestation", &[&cluster[..], &[site], subject].concat())
     }
 }
 

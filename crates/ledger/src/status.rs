@@ -1,9 +1,9 @@
 //! What a replica says of itself on its HTTP port. Nothing here is authenticated.
 
-use crate::{CannotVote, Level, Problem, Protocols, Settings, Site};
+use crate::{CannotVote, Level, Problem, Protocol, Settings, Site};
 use serde::{Deserialize, Serialize};
 
-/// One replica's report.
+/// One replica's report. Missing fields get defaults, so that `septet status` can name a site of another release.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Status {
@@ -11,12 +11,13 @@ pub struct Status {
     pub id: Site,
     /// Its incarnation.
     pub incarnation: u64,
-    /// The version of its program. Commit 9c93cd50 reports none.
+    /// The version of its program.
     pub release: Option<String>,
     /// The highest level that its release knows.
     pub max_level: Level,
     /// What its release speaks to other sites.
-    pub protocols: Protocols,
+    #[serde(rename = "protocols")]
+    pub protocol: Protocol,
     /// The cluster's level, as far as it has executed the log.
     pub level: Level,
     /// What it is doing.
@@ -24,15 +25,12 @@ pub struct Status {
     /// The serial of the version that it serves.
     pub serial: Option<u32>,
     /// How many versions up to that one have changed the zone since the serial rose.
-    #[serde(default)]
     pub pending_versions: u32,
     /// The serial period in force, or 0 if it is off.
-    #[serde(default)]
     pub serial_period_ms: u32,
     /// Whether it can answer unmarked without asking its peers.
     pub has_lease: bool,
     /// Whether it gives marked answers: it knows of an outage, or has been told to serve anyway.
-    #[serde(default)]
     pub is_in_outage: bool,
     /// Whether it also refuses queries for the SOA, since a higher serial may have been shown.
     pub is_serial_in_doubt: bool,
@@ -105,10 +103,8 @@ pub struct Status {
     /// The size of its newest stored version, both zone and books.
     pub state_bytes: u64,
     /// The names in that version's zone.
-    #[serde(default)]
     pub names: u64,
     /// How much of `memory_mb` its state needs.
-    #[serde(default)]
     pub memory_percent: u64,
     /// All that it has received from its peers' transfer ports since it started.
     pub transferred_bytes: u64,
@@ -138,7 +134,6 @@ pub struct Traffic {
     /// Updates in the blocks that it has executed.
     pub updates: u64,
     /// Bytes in the messages that it has received from peers, without the links' framing.
-    #[serde(default)]
     pub peer_bytes: u64,
     /// Updates that clients handed to it, and that it has timed.
     pub timed: u64,

@@ -1,6 +1,6 @@
 //! A connection between a mirror and one incarnation of its replica.
 //!
-//! Both ends name their cluster and protocols. The replica adds its identity and a sealed roster, since
+//! Both ends name their cluster and protocol. The replica adds its identity and a sealed roster, since
 //! a mirror cannot know them beforehand. Then comes the handshake of the links between sites, in which
 //! each proves its key, and all that follows is encrypted.
 
@@ -18,7 +18,7 @@ use septet_follower::{
     runtime::{Runtime, within},
     sync,
 };
-use septet_ledger::{Cluster, Greeting, Protocols, RosterProof};
+use septet_ledger::{Cluster, Greeting, RosterProof};
 use septet_protocol::Identity;
 use std::{net::SocketAddr, time::Duration};
 
@@ -26,8 +26,6 @@ use std::{net::SocketAddr, time::Duration};
 const MAX_MESSAGE_BYTES: u32 = 64 << 20;
 const MAX_INTRODUCTION_BYTES: usize = 64 << 10;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
-/// From this protocol on, a replica takes challenges.
-pub const WITH_CHALLENGES: u16 = 8;
 
 pub type Sender<O> = cups::Sender<ChaCha20Poly1305, O>;
 pub type Receiver<I> = cups::Receiver<ChaCha20Poly1305, I>;
@@ -51,21 +49,20 @@ impl Handshake {
     }
 
     /// The mirror's part. The other end has proved its identity, but the roster is unchecked.
-    /// The number is their protocol.
     pub async fn call<O: Sink, I: Stream>(
         &self,
         ctx: &impl Runtime,
         cluster: &Cluster,
         (mut sink, mut stream): (O, I),
-    ) -> Result<(Identity, RosterProof, u16, Sender<O>, Receiver<I>)> {
+    ) -> Result<(Identity, RosterProof, Sender<O>, Receiver<I>)> {
         let exchange = async {
-            let (name, protocol) = greet(cluster, &mut sink, &mut stream).await?;
+            let name = greet(cluster, &mut sink, &mut stream).await?;
             let (identity, roster): (Identity, _) =
                 sync::receive(&mut stream, MAX_INTRODUCTION_BYTES).await?;
             let (ctx, peer) = (ctx.child("handshake"), PublicKey::decode(Copying(&identity[..]))?);
             let link = self.0.clone().dial(ctx, &name, MAX_MESSAGE_BYTES, peer, stream, sink).await;
             let (sender, receiver) = link.context("it may not admit this mirror's key")?;
-            Ok((identity, roster, protocol, sender, receiver))
+            Ok((identity, roster, sender, receiver))
         };
         within(ctx, HANDSHAKE_LIMIT, exchange).await
     }
@@ -80,7 +77,7 @@ impl Handshake {
         (mut sink, mut stream): (O, I),
     ) -> Result<(PublicKey, Sender<O>, Receiver<I>)> {
         let exchange = async {
-            let (name, _) = greet(cluster, &mut sink, &mut stream).await?;
+            let name = greet(cluster, &mut sink, &mut stream).await?;
             let identity = Identity::try_from(self.0.public_key().as_ref())?;
             sync::send(&mut sink, &(identity, roster)).await?;
             let (ctx, admits) =
@@ -91,21 +88,16 @@ impl Handshake {
     }
 }
 
-/// Gives the name to which the handshake is bound, and the protocol.
+/// Gives the name to which the handshake is bound.
 async fn greet(
     cluster: &Cluster,
     sink: &mut impl Sink,
     stream: &mut impl Stream,
-) -> Result<(Vec<u8>, u16)> {
-    let newest = cluster.protocols.newest.max(WITH_CHALLENGES);
-    let protocols = Protocols { newest, ..cluster.protocols };
-    sync::send(sink, &cluster.greeting_in(protocols)).await?;
+) -> Result<Vec<u8>> {
+    sync::send(sink, &cluster.greeting()).await?;
     let theirs = sync::receive::<Greeting>(stream, size_of::<Greeting>()).await;
-    let protocol = cluster.welcome_in(
-        protocols,
-        &theirs.context("it is not ready, or does not admit this address")?,
-    )?;
-    Ok(([&b"septet 1 mirror"[..], &cluster.id].concat(), protocol))
+    cluster.welcome(&theirs.context("it is not ready, or does not admit this address")?)?;
+    Ok([&b"septet 1 mirror"[..], &cluster.id].concat())
 }
 
 pub async fn receive<T: BorshDeserialize>(receiver: &mut Receiver<impl Stream>) -> Result<T> {

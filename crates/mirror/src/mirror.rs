@@ -2,7 +2,7 @@
 
 use crate::{
     fetch::fetch,
-    link::{self, Handshake, Receiver, Sender, WITH_CHALLENGES, feed_address},
+    link::{self, Handshake, Receiver, Sender, feed_address},
 };
 use anyhow::{Context as _, Result, bail, ensure};
 use commonware_macros::select;
@@ -80,7 +80,6 @@ struct Linked {
     /// By that roster.
     is_in_force: bool,
     unheeded_since: Option<Duration>,
-    takes_challenges: bool,
     /// An open one, and when it was made.
     challenge: Option<(Challenge, Duration)>,
     /// What counts unless the roster names it: that of the last roster that did, or of its own response.
@@ -121,29 +120,9 @@ impl State {
         draw: impl FnOnce() -> Challenge,
     ) -> Option<ToReplica> {
         let linked = self.sessions[port].as_ref()?;
-        let is_due = linked.takes_challenges
-            && linked.challenge.is_none()
-            && self.recency_of(linked)?.is_due(now);
+        let is_due = linked.challenge.is_none() && self.recency_of(linked)?.is_due(now);
         let open = &mut self.sessions[port].as_mut()?.challenge;
         is_due.then(|| ToReplica::Challenge(open.insert((draw(), now)).0))
-    }
-
-    /// Fails if `identity` lacks only evidence, and cannot be asked for any.
-    ///
-    /// Rule: a mirror has no link to such a replica. That is of 0.1.0, and reports a mirror that asks as sound.
-    fn check_evidence(
-        &self,
-        identity: Identity,
-        takes_challenges: bool,
-        now: Duration,
-    ) -> Result<()> {
-        let needs_some = self.voices.names(identity) && !self.voices.is_last(identity);
-        ensure!(
-            takes_challenges || !needs_some || self.recency.holds(now),
-            "it runs release 0.1.0, and has no seal that is recent by this machine's date: \
-             check that date, and upgrade the site"
-        );
-        Ok(())
     }
 
     /// Those from which a new link starts.
@@ -234,7 +213,7 @@ impl Mirror {
             height: version.map_or(0, |it| it.height()),
             release: Some(env!("CARGO_PKG_VERSION").into()),
             secondaries: secondaries(self.node.meter.now()),
-            protocols: cluster.protocols,
+            protocol: cluster.protocol,
             signature_lifetime_s: cluster.genesis.settings.signature_lifetime_s,
             ..Status::default()
         };
@@ -326,17 +305,14 @@ impl Mirror {
         connection: (O, I),
     ) -> Result<(Linked, Sender<O>, Receiver<I>)> {
         let cluster = &self.node.cluster;
-        let (identity, roster, protocol, mut sender, mut receiver) =
+        let (identity, roster, mut sender, mut receiver) =
             self.handshake.call(ctx, cluster, connection).await?;
         let key = roster.summary.charter.verify(cluster).filter(|_| self.see(roster.clone()));
         let key = key.context("it shows a roster that this cluster has not sealed")?;
-        let takes_challenges = protocol >= WITH_CHALLENGES;
         self.state.with(|state| {
             self.note_seal(state, &roster.summary.seal.claim);
-            let checked = state.check_evidence(identity, takes_challenges, self.node.meter.now());
-            state.is_fetching[port] = checked.is_ok();
-            checked.context("refusing queries")
-        })?;
+            state.is_fetching[port] = true;
+        });
         let ToMirror::Offer(offer) = link::receive(&mut receiver).await? else {
             bail!("it offers no version")
         };
@@ -359,7 +335,6 @@ impl Mirror {
                 identity,
                 is_in_force: self.puts_in_force(&roster, identity),
                 unheeded_since: None,
-                takes_challenges,
                 challenge: None,
                 recency: Recency::default(),
                 roster: roster.into(),
@@ -403,11 +378,6 @@ impl Mirror {
                 heartbeat.set(ctx.sleep(HEARTBEAT));
             }
             asked_at = self.node.meter.now();
-            self.state.with(|state| {
-                let check =
-                    |it: &Linked| state.check_evidence(it.identity, it.takes_challenges, asked_at);
-                state.sessions[port].iter().try_for_each(check)
-            })?;
             let ask = self.state.with(|state| Some(state.session(port)?.ask(asked_at)));
             let report = (is_heartbeat && self.serves()).then(|| secondaries(asked_at));
             let draw = || ctx.child("challenge").random();
@@ -517,7 +487,7 @@ impl Mirror {
         if !std::mem::replace(&mut state.lacks_evidence, lacks_evidence) && lacks_evidence {
             tracing::warn!(
                 "refusing queries, since neither a recent seal nor the site key vouches for the \
-                 replica: check this machine's date, and the site's token and release"
+                 replica: check this machine's date, and the site's token"
             );
         }
         let view = best_view(state.heeded(now).map(|it| &it.session), now);

@@ -2,7 +2,7 @@
 //! the slack. docs/latency.md has the argument that leads from them to [`Timing::bound`].
 
 use septet_ledger::{
-    Cluster, Delays, Level, OrderedDelays, Settings, Site, Version,
+    Cluster, Delays, OrderedDelays, Settings, Site, Version,
     handover::{SERVING_LIMIT, retirement_limit},
 };
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -190,16 +190,11 @@ impl Timing {
         2 * self.delay + self.renewal + self.slack
     }
 
-    /// How long a giver keeps to a pledge, if its sealed version has this table and `level`.
+    /// How long a giver keeps to a pledge, if its sealed version has this table.
     ///
     /// Rule: that is less than it takes to count as stalled, or each pledge would cause the next.
-    /// Below level 8 a holder may be of release 0.1.0, which counts on the longest table ever.
-    pub fn pledge_kept(&self, level: Level) -> Duration {
-        if level >= Level::V8 {
-            self.longest_lease().max(self.shortest_pledge())
-        } else {
-            self.peak_lease
-        }
+    pub fn pledge_kept(&self) -> Duration {
+        self.longest_lease().max(self.shortest_pledge())
     }
 
     /// How long a holder counts on a pledge whose giver has sealed the version at `height`. Its own
@@ -208,7 +203,7 @@ impl Timing {
     /// Rule: no holder counts on more than the giver keeps to, whichever table that one has.
     pub fn pledge_counted(&self, height: u64, own_height: u64) -> Duration {
         match (self.table_height..=own_height).contains(&height) {
-            true => self.pledge_kept(Level::NEWEST),
+            true => self.pledge_kept(),
             false => self.shortest_pledge(),
         }
     }

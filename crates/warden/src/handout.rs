@@ -3,9 +3,9 @@
 
 use crate::{Config, Folder, SiteKey, files};
 use anyhow::{Context, Result, ensure};
-use septet_ledger::{Cluster, Genesis, Level, SiteCard, rescue::Predecessors};
+use septet_ledger::{Cluster, Genesis, Level, Protocol, SiteCard, rescue::Predecessors};
 use septet_zone::ZoneKey;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 use sha2::{Digest, Sha256};
 use std::io::BufRead;
 
@@ -30,13 +30,13 @@ pub struct Handout {
 
 /// A handout on its way to a replica.
 ///
-/// Commit 9c93cd50 sends it bare. So its warden cannot start a later replica, nor a later warden
-/// its replica: the process ends before it has touched a file or a peer.
+/// Rule: a warden and its replica speak the same protocol. Otherwise the replica ends before it has
+/// touched a file or a peer. One of release 0.2.0 or earlier does too, since it cannot read this.
 #[derive(Serialize, Deserialize)]
 struct Envelope<H> {
-    /// The highest level that the warden knows, by which a later replica can tell its age.
-    warden_max_level: Level,
-    handout: H,
+    #[serde(default)]
+    protocol: Protocol,
+    handout: Option<H>,
 }
 
 impl Handout {
@@ -59,18 +59,23 @@ impl Handout {
     pub fn receive(mut input: impl BufRead) -> Result<Self> {
         let mut line = String::new();
         input.read_line(&mut line).context("cannot hear the warden")?;
+        let unreadable = "a replica must be started by a warden of its release";
+        let Envelope::<IgnoredAny> { protocol, .. } =
+            serde_json::from_str(&line).context(unreadable)?;
         ensure!(
-            !line.starts_with(r#"{"config":"#),
-            "this release cannot run under a warden of commit 9c93cd50: remove the pin, and upgrade \
-             the wardens as docs/upgrading.md says"
+            protocol == Protocol::SPOKEN,
+            "this release cannot run under a warden of another protocol: remove the `binary` line from \
+             site.toml, install the new program, and restart the sites as docs/upgrading.md says"
         );
-        let envelope = serde_json::from_str::<Envelope<Self>>(&line);
-        Ok(envelope.context("a replica must be started by a warden of its release")?.handout)
+        serde_json::from_str::<Envelope<Self>>(&line)
+            .context(unreadable)?
+            .handout
+            .context(unreadable)
     }
 
     /// Its encoding for a replica.
     pub fn line(&self) -> String {
-        json_line(&Envelope { warden_max_level: Level::NEWEST, handout: self })
+        json_line(&Envelope { protocol: Protocol::SPOKEN, handout: Some(self) })
     }
 
     /// The cluster, with the zone key pinned if the site knows it.
@@ -138,4 +143,20 @@ fn json_line(value: &impl Serialize) -> String {
 /// The SHA-256 of `text`, in hexadecimal.
 pub(crate) fn checksum(text: &str) -> String {
     hex::encode(Sha256::digest(text))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_refuses_a_warden_of_another_protocol_and_gives_the_step() {
+        let of_9c93cd50 = r#"{"config":{},"genesis":{}}"#;
+        let of_0_2_0 = r#"{"warden_max_level":8,"handout":{"config":{}}}"#;
+        let later = r#"{"protocol":{"oldest":10,"newest":10},"handout":[]}"#;
+        for line in [of_9c93cd50, of_0_2_0, later] {
+            let refusal = Handout::receive(line.as_bytes()).unwrap_err().to_string();
+            assert!(refusal.contains("restart the sites as docs/upgrading.md says"), "{refusal}");
+        }
+    }
 }

@@ -148,10 +148,12 @@ impl Fleet {
         })
     }
 
-    /// A mirror is a machine of its own, so it stays on whatever happens to its site.
-    pub fn switch_mirrors_on(&mut self) -> Result<()> {
-        let mirrors = Cluster::read(&self.dir.join("cluster.json"))?.mirrors;
+    /// Starts those of `sites`. A mirror is a machine of its own, so it stays on whatever happens to its site.
+    pub fn restart_mirrors(&mut self, sites: &[u8]) -> Result<()> {
+        self.switch_off(&Vec::from_iter(sites.iter().map(|site| MIRROR + site)));
+        let mut mirrors = Cluster::read(&self.dir.join("cluster.json"))?.mirrors;
         ensure!(mirrors.len() <= super::SITES.len(), "a scene takes one mirror for each site");
+        mirrors.retain(|it| sites.contains(&it.id));
         let line =
             format!("exec \"$SEPTET\" mirror run --dir mirror-$N-1 --refresh {}", self.refresh);
         mirrors.iter().try_for_each(|it| self.start(MIRROR + it.id, self.command(it.id, &line)))

@@ -50,7 +50,7 @@ pub enum Scene {
     Restore,
     /// Three survivors' replicas are restarted, and then their machines
     Reboot,
-    /// Four sites are upgraded from --old-binaries, then three, and the level is raised
+    /// Four sites are upgraded from --old-binaries, and then three
     Upgrade,
     /// The key is rolled to one of the algorithm in --roll-key, and the old one is retired
     Rollover,
@@ -97,7 +97,6 @@ pub enum Step {
     StopFour,
     StartFour,
     StartAll,
-    RaiseLevel,
     RollKey,
     Published,
     Active,
@@ -183,7 +182,7 @@ impl Scene {
             Self::RescueInPlace | Self::SecondFounding => Step::Renew..=Step::EndSurvivors,
             Self::Restore => Step::Restore..=Step::Outage,
             Self::Reboot => Step::Start..=Step::Outage,
-            Self::Upgrade => Step::StopFour..=Step::RaiseLevel,
+            Self::Upgrade => Step::StopFour..=Step::StartAll,
             Self::Rollover | Self::CancelledRollover => Step::RollKey..=Step::KeyGone,
             Self::Orders => Step::LongDelays..=Step::NoForeignKey,
             Self::Registry => Step::Hold..=Step::Release,
@@ -257,7 +256,7 @@ impl Stage {
             stage.set_witnesses(&SITES)?;
         }
         stage.fleet.switch_on(&SITES)?;
-        stage.fleet.switch_mirrors_on()?;
+        stage.fleet.restart_mirrors(&SITES)?;
         stage.wait_until_whole()?;
         Ok(stage)
     }

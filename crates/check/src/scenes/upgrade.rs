@@ -1,4 +1,4 @@
-//! The upgrade in `docs/upgrading.md`: four sites, then three, and then the order that raises the level.
+//! The upgrade in `docs/upgrading.md`: four sites and then three, each with its mirror. The level then rises by itself.
 //! One of the last three is absent at first, and returns with the earlier release.
 
 use std::mem;
@@ -28,7 +28,15 @@ pub fn play(stage: &mut Stage) -> Result<()> {
     stop(stage, four)?;
     reach(stage, Step::StopFour)?;
     stage.begin("the releases do not talk to each other", Effect::CutOff, four);
-    stage.switch_on(four)?;
+    start(stage, four)?;
+    sleep(WATCH / 7);
+    // Each warden may still be starting.
+    let confirm = "site confirm-disk $N --dir $DIR";
+    for &site in four {
+        let mut tries =
+            (0..10).map(|_| stage.fleet.run(site, confirm).inspect_err(|_| sleep(WATCH / 7)));
+        ensure!(tries.any(|it| it.is_ok()), "the disk of site {site} cannot be confirmed");
+    }
     sleep(WATCH / 2);
     reach(stage, Step::StartFour)?;
     sleep(WATCH);
@@ -37,21 +45,15 @@ pub fn play(stage: &mut Stage) -> Result<()> {
     let rest = if is_late { &three[..2] } else { three };
     stop(stage, rest)?;
     stage.end(Effect::CutOff, four);
-    stage.switch_on(rest)?;
+    start(stage, rest)?;
     ensure!(stage.fleet.saves(1, 15), "the upgraded sites save nothing");
     sleep(WATCH / 2);
     reach(stage, Step::StartAll)?;
     sleep(WATCH);
 
-    let without = if is_late { format!("--without {}", absent[0]) } else { String::new() };
-    stage.fleet.run(0, &format!("operator propose --out level.json raise-level 8 {without}"))?;
-    stage.approve("level.json", 0)?;
-    stage.fleet.run(0, "operator submit level.json")?;
-    reach(stage, Step::RaiseLevel)?;
-    sleep(WATCH);
     if is_late {
         stop(stage, absent)?;
-        stage.switch_on(absent)?;
+        start(stage, absent)?;
     }
     stage.wait_until_whole()?;
 
@@ -66,4 +68,9 @@ pub fn play(stage: &mut Stage) -> Result<()> {
 fn stop(stage: &mut Stage, sites: &[u8]) -> Result<()> {
     stage.switch_off(sites);
     stage.set_witnesses(sites)
+}
+
+fn start(stage: &mut Stage, sites: &[u8]) -> Result<()> {
+    stage.switch_on(sites)?;
+    stage.fleet.restart_mirrors(sites)
 }

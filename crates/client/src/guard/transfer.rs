@@ -53,11 +53,11 @@ impl Transfers {
 }
 
 impl Needs {
-    fn are_met_by(&self, (zone, later): &Traced) -> bool {
+    fn are_met_by(&self, (zone, history): &Traced) -> bool {
         let claim = &zone.snapshot.seal().claim;
         claim.is_exact()
             && claim.height >= self.floor
-            && later.as_ref().is_some_and(|later| self.present.vouches_for(claim, later))
+            && history.as_ref().is_some_and(|it| self.present.vouches_for(it))
     }
 }
 

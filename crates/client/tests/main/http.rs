@@ -3,7 +3,7 @@
 use super::*;
 use septet_client::{ExportError, Wanted, export, fetch, operators, status};
 use septet_ledger::{
-    Account, Level, Pauses, Progress, Registrar, Role, Standing, Status,
+    Account, Level, Pauses, PausesProof, Progress, Registrar, Role, Standing, Status,
     history::{Event, History},
     undelegated,
     update::acknowledgment::{
@@ -61,7 +61,7 @@ impl Sealed {
             time_ms: 9_000 + height,
             pause_ms: 9_000,
             incarnation: 1,
-            level: Level::V7,
+            level: Level::NEWEST,
             pending: None,
         }
     }
@@ -111,8 +111,17 @@ impl Sealed {
         [image, borsh::to_vec(&undelegated::prove(&books)).unwrap()]
     }
 
-    pub fn image(self) -> Vec<u8> {
+    fn body(self) -> Vec<u8> {
         self.image_parts(u8::MAX).concat()
+    }
+
+    /// The line that shows its history. The mock takes it from the front of an image into the reply's head.
+    fn header(self) -> Vec<u8> {
+        format!("{}: {}\r\n", PausesProof::HEADER, self.shown_by(0, None).trim_matches('"')).into()
+    }
+
+    pub fn image(self) -> Vec<u8> {
+        [self.header(), self.body()].concat()
     }
 
     /// The reply of `site` to `/seal`.
@@ -155,7 +164,15 @@ fn fenced_replica(
     (before, image, after): (Sealed, Vec<u8>, Sealed),
 ) -> u16 {
     let seal = move |nonce: Option<u64>| nonce.map_or(after, |_| before).shown_by(id, nonce);
-    serve_all(Status { height, ..Status::default() }, fence, seal, move |_| image.clone())
+    let status = Status { height, ..Status::default() };
+    serve_signing(status, fence, seal, move |_| image.clone(), move |it| Some(signed(it, id, 1)))
+}
+
+fn signed(exchange: Exchange, site: u8, incarnation: u8) -> Acknowledgment {
+    let roster = Sealed { incarnation, ..Sealed::at(4) }.roster();
+    let (zone_key, update) = (signing::zone_key(), exchange.digest());
+    let finding = Finding { zone_key, update, rcode: 0, extended_error: 0 };
+    Acknowledgment { signature: finding.sign(site, &signing::identity(site, incarnation)), roster }
 }
 
 /// One that vouches for nothing, and whose `image` depends on what the client has.
@@ -193,7 +210,7 @@ fn serve_signing(
             reader.read_exact(&mut request).unwrap();
             let path = head[0].split(' ').nth(1).unwrap();
             let (path, query) = path.split_once('?').unwrap_or((path, ""));
-            let body = match path.strip_prefix("/fence/") {
+            let mut body = match path.strip_prefix("/fence/") {
                 Some(nonce) => fence(nonce.parse().unwrap()).into_bytes(),
                 None if path == "/seal" => seal(query.parse().ok()).into_bytes(),
                 None if path == "/zone"
@@ -204,13 +221,19 @@ fn serve_signing(
                 }
                 None => status.clone(),
             };
+            let has_history = body.starts_with(PausesProof::HEADER.as_bytes());
+            let end = body.iter().position(|it| has_history && *it == b'\n').map_or(0, |at| at + 1);
+            let history = String::from_utf8(body.drain(..end).collect()).unwrap();
             let nonce = head.iter().find_map(|it| it.strip_prefix("septet-nonce: ")?.parse().ok());
             let exchange =
                 |nonce| Exchange { nonce, path, request: &[], status: 200, reply: &body };
             let signed = nonce.map(exchange).and_then(&sign).map_or(String::new(), |it| {
                 format!("septet-signature: {}\r\n", hex::encode(borsh::to_vec(&it).unwrap()))
             });
-            let head = format!("HTTP/1.1 200 OK\r\n{signed}Content-Length: {}\r\n\r\n", body.len());
+            let head = format!(
+                "HTTP/1.1 200 OK\r\n{signed}{history}Content-Length: {}\r\n\r\n",
+                body.len()
+            );
             let _ = (&stream).write_all(&[head.as_bytes(), &body].concat());
         }
     });
@@ -328,27 +351,17 @@ fn a_history_that_a_rollback_has_lost_is_not_taken_for_the_present_one() {
 /// The clocks were set back with the rollback, so a lost version lies between two present seals.
 #[test]
 fn nor_is_a_lost_version_whose_height_and_date_fit_the_present_history() {
-    let at = |height| Sealed { level: Level::V8, ..Sealed::at(height) };
-    let lost = Sealed { pause_ms: 1, ..at(6) };
-    let first = fenced_replica((1, 50), |_| "null".into(), (at(7), lost.image(), at(7)));
-    let [second, third] = [2, 3].map(|id| serving(id, at(5), at(5).image()));
-    let exported = export(&cluster([first, second, third, DEAD]), Vec::new()).unwrap();
-    assert_eq!((exported.seal.claim.height, exported.is_fresh), (5, true));
-}
-
-#[test]
-#[should_panic(expected = "the lost version is exported as fresh")]
-fn known_bug_632_nor_at_level_7() {
-    let at = |height| Sealed { level: Level::V7, ..Sealed::at(height) };
-    let lost = Sealed { pause_ms: 1, ..at(6) };
-    let first = fenced_replica((1, 50), |_| "null".into(), (at(7), lost.image(), at(7)));
-    let [second, third] = [2, 3].map(|id| serving(id, at(5), at(5).image()));
-    let exported = export(&cluster([first, second, third, DEAD]), Vec::new()).unwrap();
-    assert_ne!(
-        (exported.seal.claim.height, exported.is_fresh),
-        (6, true),
-        "the lost version is exported as fresh"
-    );
+    for level in [Level::V7, Level::NEWEST] {
+        let at = |height| Sealed { level, ..Sealed::at(height) };
+        let lost = Sealed { pause_ms: 1, ..at(6) };
+        for history in [lost, at(7)] {
+            let image = [history.header(), lost.body()].concat();
+            let first = fenced_replica((1, 50), |_| "null".into(), (at(7), image, at(7)));
+            let [second, third] = [2, 3].map(|id| serving(id, at(5), at(5).image()));
+            let exported = export(&cluster([first, second, third, DEAD]), Vec::new()).unwrap();
+            assert_eq!((exported.seal.claim.height, exported.is_fresh), (5, true));
+        }
+    }
 }
 
 /// Bug 892. A request to a silent site fails after 3 s.
@@ -362,20 +375,23 @@ fn an_export_does_not_wait_for_a_silent_site() {
     assert!(began.elapsed().as_secs() < 3, "it has waited for {:?}", began.elapsed());
 }
 
-/// Bugs 630 and 635. No status names a level, which means level 6.
+/// Bugs 630 and 635.
 #[test]
 fn neither_the_proof_of_held_names_nor_an_account_can_be_left_out() {
     let is_taken = |level, shown, proof_bytes: usize| {
         let version = Sealed { level, ..Sealed::at(5) };
-        let [mut image, proof] = version.image_parts(shown);
-        image.extend(proof.iter().take(proof_bytes));
+        let [image, mut proof] = version.image_parts(shown);
+        proof.truncate(proof_bytes);
+        let image = [version.header(), image, proof].concat();
         let sites = [1, 2, 3, 4].map(|id| serving(id, version, image.clone()));
         fetch(&cluster(sites), Wanted { owners: true, at_once: false }, |_| {}).is_ok()
     };
-    assert!(is_taken(Level::V7, 0b1110, usize::MAX) && is_taken(Level::V6, 0b1110, 0));
-    assert!(!is_taken(Level::V7, 0b1110, 0) && !is_taken(Level::V7, 0b1110, 9));
+    for level in [Level::V6, Level::NEWEST] {
+        assert!(is_taken(level, 0b1110, usize::MAX));
+        assert!(!is_taken(level, 0b1110, 0) && !is_taken(level, 0b1110, 9));
+    }
     for shown in [0b0010, 0b0110, 0b1010] {
-        assert!(!is_taken(Level::V7, shown, usize::MAX), "{shown:b}");
+        assert!(!is_taken(Level::NEWEST, shown, usize::MAX), "{shown:b}");
     }
 }
 
@@ -525,7 +541,8 @@ fn a_limit_that_was_just_set_is_not_outvoted_by_sites_that_lack_it() {
                 .unwrap()
         };
         let status = Status { height: 4 + u64::from(has_lease), ..Status::default() };
-        serve_all(status, fence, move |nonce| Sealed::at(4).shown_by(id, nonce), standing)
+        let seal = move |nonce| Sealed::at(4).shown_by(id, nonce);
+        serve_signing(status, fence, seal, standing, move |it| Some(signed(it, id, 1)))
     };
     // Site 3 has the order once it has shown its fence. Site 4 is cut off.
     let cluster = cluster([1, 2, 3, 4].map(|id| site(id, id < 4)));
@@ -543,11 +560,7 @@ fn a_history_counts_only_if_its_sites_have_signed_it_for_this_request() {
                 let is_status = exchange.path == "/status";
                 let (site, incarnation) =
                     if is_status { (id, 2) } else { forge(&mut exchange, id)? };
-                let roster = Sealed { incarnation, ..Sealed::at(4) }.roster();
-                let (zone_key, update) = (signing::zone_key(), exchange.digest());
-                let finding = Finding { zone_key, update, rcode: 0, extended_error: 0 };
-                let signature = finding.sign(site, &signing::identity(site, incarnation));
-                Some(Acknowledgment { signature, roster })
+                Some(signed(exchange, site, incarnation))
             };
             serve_signing(
                 Status { height: 5, ..Status::default() },
@@ -560,7 +573,7 @@ fn a_history_counts_only_if_its_sites_have_signed_it_for_this_request() {
         operators::history(&cluster(ports), &name("ink.quill")).map(|(_, is_whole)| is_whole)
     };
     assert_eq!(is_believed(Level::V8, |_, id| Some((id, 2))), Some(true));
-    assert_eq!(is_believed(Level::V7, |_, _| None), Some(true), "release 0.1.0 signs nothing");
+    assert_eq!(is_believed(Level::V7, |_, _| None), None, "an old level needs no signature");
     let forgeries: [(&str, Forgery); 6] = [
         ("no signature", |_, _| None),
         ("one site's key", |_, _| Some((1, 2))),
@@ -583,29 +596,15 @@ fn a_history_counts_only_if_its_sites_have_signed_it_for_this_request() {
     }
 }
 
+/// Bug 778.
 #[test]
-fn nobody_on_the_path_can_say_that_a_site_knows_level_8() {
-    let ports = [(1, Level::V7), (2, Level::V7), (3, Level::V8)].map(|(id, max_level)| {
-        let seal = move |nonce| Sealed::at(5).shown_by(id, nonce);
-        serve_all(
-            Status { max_level, ..Status::default() },
-            |_| "null".into(),
-            seal,
-            |_| Vec::new(),
-        )
-    });
-    let reports = septet_client::signed_status(&cluster(ports.into_iter().chain([DEAD])));
-    assert_eq!(Vec::from_iter(reports.iter().map(Option::is_some)), [true, true, false, false]);
-}
-
-#[test]
-#[should_panic(expected = "a forgery is believed")]
-fn known_bug_778_nor_is_a_status_believed_unsigned_at_level_7() {
+fn no_status_is_believed_unsigned_even_at_an_old_level() {
     let ports = [1, 2, 3, 4].map(|id| {
         let seal = move |nonce| Sealed { level: Level::V7, ..Sealed::at(5) }.shown_by(id, nonce);
         let status = Status { max_level: Level::V7, ..Status::default() };
         serve_all(status, |_| "null".into(), seal, |_| Vec::new())
     });
     let reports = septet_client::Reporters::ask(&cluster(ports)).1;
-    assert!(!reports.iter().flatten().any(|it| it.is_genuine), "a forgery is believed");
+    assert_eq!(reports.iter().flatten().filter(|it| !it.is_genuine).count(), 4);
+    assert!(septet_client::signed_status(&cluster(ports)).iter().all(Option::is_none));
 }

@@ -39,7 +39,7 @@ enum Record {
     End(Option<Seal>),
     /// Before the end, if there are any. A release that does not know it passes over it.
     Soas(RecentSoas),
-    /// The first record, if there is one. Only images of level 7 or later have it.
+    /// The first record, if there is one.
     Segments(Listing),
     /// What differs from the segment with this prefix.
     Changes(Prefix, Changes),

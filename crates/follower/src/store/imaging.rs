@@ -15,7 +15,7 @@ use crate::{
     runtime::{Reader, Runtime},
 };
 use commonware_runtime::Handle;
-use septet_ledger::{Level, ProblemKind, State, Version};
+use septet_ledger::{ProblemKind, State, Version};
 use septet_zone::trie::{Prefix, Trie};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -43,13 +43,9 @@ impl<E: Runtime> Store<E> {
         zone.size_bytes().saturating_sub(held) + books.size_bytes()
     }
 
-    /// Rule: below level 7 a site may go back to a release that cannot read segments.
     fn segments_for(&self, version: &Version) -> Option<&Arc<Segments>> {
-        let State { zone, progress, .. } = version.state();
-        let is_large = zone.size_bytes() >= self.limits.min_segmented_bytes;
-        self.segments
-            .as_ref()
-            .filter(|it| is_large && progress.level >= Level::V7 && it.files.can_write())
+        let is_large = version.state().zone.size_bytes() >= self.limits.min_segmented_bytes;
+        self.segments.as_ref().filter(|it| is_large && it.files.can_write())
     }
 
     /// Ends when the segments of `version` are to be looked at again. In an outage no new version

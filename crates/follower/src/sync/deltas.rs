@@ -19,7 +19,7 @@ use crate::{
 use anyhow::{Context as _, ensure};
 use bytes::Bytes;
 use futures::future::{join, join_all, join3};
-use septet_ledger::{ProblemKind, Site, State, Step, Unsound, Version};
+use septet_ledger::{Site, State, Step, Version};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{Mutex, mpsc, oneshot};
 
@@ -261,10 +261,6 @@ impl Poller {
             step.zone.retain(|key, value| state.zone.get(key) != value.as_deref());
             step.books.retain(|key, value| state.books.get(key) != value.as_deref());
             let version = state.follow(&self.transfers.node.cluster, &step);
-            if let Err(Unsound::Level(unknown)) = version {
-                self.transfers.node.problems.raise(ProblemKind::UnknownLevel, unknown);
-                break;
-            }
             checked.push((step, version.context("a step that is not the sealed one")?.into()));
         }
         Ok(())

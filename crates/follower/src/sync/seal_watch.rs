@@ -315,7 +315,7 @@ async fn ask_transfer_port(
     }
 }
 
-/// After a rollover the seal is only in class CH, which commit 9c93cd50 does not serve.
+/// After a rollover the seal is only in class CH.
 async fn ask_dns_port(ctx: &impl Runtime, origin: &Name, address: SocketAddr) -> Option<Seal> {
     match ask_in_class(ctx, origin, address, Class::IN).await? {
         None => ask_in_class(ctx, origin, address, Class::CH).await?,

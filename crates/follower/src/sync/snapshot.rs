@@ -26,7 +26,7 @@ use crate::{
 use anyhow::bail;
 use commonware_macros::select;
 use futures::{StreamExt, stream::FuturesUnordered};
-use septet_ledger::{ProblemKind, SealedPauses, Site, Summary, Unsound, Version};
+use septet_ledger::{SealedPauses, Site, Summary, Version};
 use septet_zone::{
     Claim,
     trie::{Subtree, Trie},
@@ -297,9 +297,6 @@ impl Fetcher {
         transfers.progress.fetched.set(None);
 
         let version = Version::verify(&transfers.node.cluster, tries.clone(), summary.seal);
-        if let Err(Unsound::Level(unknown)) = version {
-            transfers.node.problems.raise(ProblemKind::UnknownLevel, unknown);
-        }
         // A hostile source may have offered it with the proof of another version.
         let version =
             version.ok().filter(|version| transfers.chain.agrees_with(&SealedPauses::of(version)));

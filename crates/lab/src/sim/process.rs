@@ -79,6 +79,13 @@ pub struct Setup {
     pub bug: Option<Bug>,
 }
 
+impl Setup {
+    /// The cluster as the release at `site` knows it.
+    pub fn cluster_at(&self, site: septet_ledger::Site) -> &Arc<Cluster> {
+        if self.upgraded.borrow().contains(&site) { &self.cluster } else { &self.released }
+    }
+}
+
 pub struct Process {
     pub replica: Arc<Replica>,
     pub tap: Arc<Tap>,
@@ -122,9 +129,8 @@ impl Process {
         let tap = Arc::new(Tap::new(site, setup.bug));
         tap.folder.get_or_init(|| (machine.clone(), data.clone()));
         let record = witness.lock().record.clone();
-        let is_upgraded = setup.upgraded.borrow().contains(&site);
         let replica = Arc::new(Replica::new(Config {
-            cluster: Arc::clone(if is_upgraded { &setup.cluster } else { &setup.released }),
+            cluster: setup.cluster_at(site).clone(),
             site,
             incarnation: incarnation.number,
             is_new,

@@ -1,99 +1,121 @@
-//! An upgrade under load, one site at a time, to a release that exists only here.
+//! An upgrade under load, in groups of sites, to a release that exists only here.
 //!
-//! That release knows one more level and speaks one more protocol. It executes as this one does.
+//! That release speaks the next protocol, and is otherwise this one. All sites have the default settings,
+//! a witness and a mirror.
 
 use super::{
-    Outcome, Plot, Promise, Trial, Violation, clients, measure,
-    retimed::{approved, status},
-    rough,
-    world::World,
+    Outcome, Plot, Promise, Trial, Violation, clients, faults,
+    machine::Crash,
+    measure,
+    retimed::status,
+    workload::Question,
+    world::{TICK, World},
 };
-use crate::hostile::Plan;
-use septet_ledger::{Cluster, Level, ProblemKind, Site, operators::Action};
-use std::time::Duration;
+use crate::{clock::Clock, dns::Reply, hostile::Plan, zone::dice};
+use commonware_macros::select;
+use domain::base::iana::Rcode;
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::RngExt;
+use septet_ledger::{Cluster, Protocol, Site};
+use std::{cell::Cell, ops::Range, time::Duration};
 
-const NEXT: Level = Level(Level::NEWEST.0 + 1);
-const LAST: Site = 7;
+/// The longest time in which no site may answer, if the steps in `docs/upgrading.md` are followed.
+const DARKNESS_LIMIT: Duration = Duration::from_secs(4);
+/// From a warden's end to the start of the next.
+const RESTART: Range<Duration> = Duration::from_millis(10)..Duration::from_millis(500);
+/// A group runs so long before the next is restarted, so that its sites find the others absent.
+const STEP: Duration = Duration::from_secs(4);
 
-/// When the order to raise the level comes.
+/// How the administrators go about it.
 #[derive(Clone, Copy, Debug)]
-pub enum Raise {
-    /// All sites know the level.
-    InTime,
-    /// The last site does not. It stops, and is then upgraded too.
-    WithoutOne,
-    /// Too few sites know it for a quorum, so nothing must come of it.
-    TooEarly,
+pub struct Steps {
+    /// How many sites each step restarts.
+    pub groups: &'static [Site],
+    /// Whether some site must answer throughout, but for a short pause.
+    pub keeps_answering: bool,
 }
 
-/// The load of `trial` must outlast the upgrade.
-pub fn site_by_site(seed: u64, raise: Raise, trial: Trial) -> Outcome {
-    super::play(seed, Plot::Upgrade(trial, raise), None, None)
+impl Steps {
+    /// Those of `docs/upgrading.md`.
+    pub const DOCUMENTED: Self = Self { groups: &[4, 3], keeps_answering: true };
+}
+
+/// Takes the `steps` under a load of 40 updates a second.
+pub fn in_groups(seed: u64, steps: Steps) -> Outcome {
+    let seconds = 3 + steps.groups.len() as u32 * STEP.as_secs() as u32;
+    let trial = Trial { updates: 40, seconds, denials: true, ..Trial::default() };
+    let plot = Plot::Mirrored(Plot::Upgrade(trial, steps).into(), None);
+    super::play(seed, Plot::Clocked(plot.into(), Clock::Peers), None, None)
 }
 
 /// `cluster` as the next release knows it.
 pub(super) fn next_release(cluster: &Cluster) -> Cluster {
     let mut next = Cluster::new(cluster.genesis.clone()).expect("it has been checked");
-    next.max_level = NEXT;
-    next.protocols.newest += 1;
+    next.protocol = Protocol(cluster.protocol.0 + 1);
     next
 }
 
-pub(super) async fn tell(world: &World, trial: &Trial, raise: Raise) -> Result<(), Violation> {
+pub(super) async fn tell(world: &World, trial: &Trial, steps: Steps) -> Result<(), Violation> {
     measure::prepare(world).await?;
-    let (end, plan) =
-        (world.time.now() + Duration::from_secs(trial.seconds.into()), Plan::default());
-    let upgrading = async {
-        upgrade(world, raise, end).await?;
-        expect(world.time.now() < end, "the upgrade has outlasted the load")
-    };
-    futures::try_join!(measure::time_load(world, trial, &plan), upgrading)?;
+    let (plan, darkest) = (Plan::default(), Cell::default());
+    let upgrading = futures::future::try_join(
+        measure::time_load(world, trial, &plan),
+        upgrade(world, steps.groups),
+    );
+    select! {
+        ended = upgrading => drop(ended?),
+        ended = time_darkness(world, &darkest) => ended?,
+    }
+    let darkest = darkest.get();
+    tracing::info!(?darkest, "the longest time without an answer");
+    let problem = format!("no site has answered for {darkest:?}");
+    expect(!steps.keeps_answering || darkest <= DARKNESS_LIMIT, &problem)?;
     clients::wait_until_all_is_well(world).await?;
-    let level = if let Raise::TooEarly = raise { Level::NEWEST } else { NEXT };
-    expect(world.sites().all(|it| status(world, it).level == level), "a site has the wrong level")?;
     expect_no_blame(world)?;
     world.checkers.borrow_mut().live.deferred_lateness()
 }
 
-async fn upgrade(world: &World, raise: Raise, deadline: Duration) -> Result<(), Violation> {
-    let upgraded = match raise {
-        Raise::InTime => LAST,
-        Raise::WithoutOne => LAST - 1,
-        Raise::TooEarly => 2,
-    };
-    for site in 1..=upgraded {
-        upgrade_site(world, site).await?;
-    }
-    let order = approved(world, Action::RaiseLevel { level: NEXT, without: Vec::new() });
-    if let Raise::TooEarly = raise {
-        let takes = |site: &Site| {
-            world.warden(*site).answering().is_some_and(|it| it.replica.order(&order).is_ok())
-        };
-        return expect(
-            world.sites().filter(takes).eq(1..=upgraded),
-            "the wrong sites take the order",
-        );
-    }
-    rough::order(world, &order, deadline).await?;
-    if let Raise::WithoutOne = raise {
-        world.checkers.borrow_mut().live.disturb(&[LAST]);
-        let has_stopped =
-            || status(world, LAST).problems.iter().any(|it| it.kind == ProblemKind::UnknownLevel);
-        world.wait_for("the stop at an unknown level", has_stopped).await?;
-        world.time.sleep(Duration::from_secs(3)).await;
-        expect(status(world, LAST).level == Level::NEWEST, "it has gone on to an unknown level")?;
-        upgrade_site(world, LAST).await?;
+async fn upgrade(world: &World, groups: &[Site]) -> Result<(), Violation> {
+    let dice = &mut dice(world.seed, b'u', 0);
+    let mut old = Vec::from_iter(world.sites());
+    rand::seq::SliceRandom::shuffle(&mut old[..], dice);
+    world.time.sleep(dice.random_range(Duration::from_secs(1)..Duration::from_secs(2))).await;
+    for &count in groups {
+        for site in old.split_off(old.len() - usize::from(count)) {
+            faults::crash(world, site, Crash::Kill, world.time.now() + dice.random_range(RESTART));
+            world.setup.upgraded.borrow_mut().insert(site);
+            super::mirrors::restart(world, site);
+        }
+        world.time.sleep(STEP).await;
+        expect_no_blame(world)?;
+        let new = Vec::from_iter(world.sites().filter(|site| !old.contains(site)));
+        for group in [&old, &new] {
+            let has_quorum = group.len() >= world.setup.cluster.quorum();
+            let has_leases = group.iter().any(|site| status(world, *site).has_lease);
+            expect(has_leases == has_quorum, &format!("leases at {group:?}: {has_leases}"))?;
+        }
     }
     Ok(())
 }
 
-/// A new pin and a recovery.
-async fn upgrade_site(world: &World, site: Site) -> Result<(), Violation> {
-    expect_no_blame(world)?;
-    world.setup.upgraded.borrow_mut().insert(site);
-    world.warden(site).recover(false);
-    let is_done = || status(world, site).max_level == NEXT && world.warden(site).is_settled();
-    world.wait_for("the next release", is_done).await
+/// Keeps asking all sites for a name that no update changes. Ends only when a promise is broken.
+async fn time_darkness(world: &World, darkest: &Cell<Duration>) -> Result<(), Violation> {
+    let answered_at = &Cell::new(world.time.now());
+    let ask = |site| async move {
+        let reply = clients::reply_of(world, site, Question::Untouched).await?;
+        darkest.set(darkest.get().max(world.time.now() - answered_at.get()));
+        let reply = reply.and_then(|it| Reply::parse(&it).ok());
+        if reply.is_some_and(|it| it.rcode == Rcode::NOERROR) {
+            answered_at.set(world.time.now());
+        }
+        Ok(())
+    };
+    let rounds = stream::repeat(()).then(|()| world.time.sleep(5 * TICK));
+    rounds
+        .flat_map(|()| stream::iter(world.sites()))
+        .map(Ok)
+        .try_for_each_concurrent(None, ask)
+        .await
 }
 
 fn expect_no_blame(world: &World) -> Result<(), Violation> {

@@ -1,8 +1,8 @@
 //! A level is stored so that releases which do not know it stop at it.
 
 use septet_ledger::{
-    Block, Cluster, Ledger, Level, Notice, OtherRelease, Progress, Protocols, Statement,
-    UnknownLevel, Unsound, Unwelcome, Version, handover::StoredSeal, testing::Log,
+    Block, Ledger, Level, Notice, OtherRelease, Progress, Protocol, Statement, UnknownLevel,
+    Unsound, Unwelcome, Version, handover::StoredSeal, testing::Log,
 };
 
 #[test]
@@ -60,17 +60,16 @@ fn the_level_follows_the_progress_and_is_left_out_at_six() {
 #[test]
 fn a_transfer_port_tells_another_release_from_another_cluster() {
     let (own, other) = (Log::new(1, 0).cluster, Log::new(2, 0).cluster);
-    let ours = Protocols::SPOKEN;
-    let refusal = |theirs| Err(OtherRelease { ours, theirs }.into());
+    let refusal =
+        |theirs| Err(OtherRelease { ours: own.protocol, theirs: Protocol(theirs) }.into());
+    assert_eq!(own.welcome(&own.greeting()), Ok(()));
     assert_eq!(own.welcome(&other.greeting()), Err(Unwelcome::OtherCluster));
-    // Commit 9c93cd50 sends the id, and takes nothing else.
-    assert_eq!(own.welcome(&own.id), refusal(Protocols::UNNAMED));
-    assert_ne!(own.greeting(), own.id);
-
-    let mut later = Cluster::new(own.genesis.clone()).unwrap();
-    later.protocols.newest += 1;
-    assert_eq!(own.welcome(&later.greeting()), Ok(ours.newest));
-    assert_eq!(later.welcome(&own.greeting()), Ok(ours.newest));
-    later.protocols.oldest = later.protocols.newest;
-    assert_eq!(own.welcome(&later.greeting()), refusal(later.protocols));
+    // What commit 9c93cd50 sends, and what a site and a mirror of 0.2.0 do.
+    assert_eq!(own.welcome(&own.id), refusal(0));
+    for named in [[7, 0, 7, 0], [7, 0, 8, 0]] {
+        let greeting = [&own.greeting()[..28], &named].concat();
+        assert_eq!(own.welcome(&greeting.try_into().unwrap()), refusal(7));
+    }
+    // Those read a range, which must lie above theirs.
+    assert_eq!(own.greeting()[28..], [9, 0, 9, 0]);
 }

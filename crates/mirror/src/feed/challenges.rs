@@ -1,6 +1,6 @@
 //! Gathers the mirrors' challenges, so that one use of the site key answers all that wait.
 
-use septet_ledger::Warrant;
+use septet_ledger::Attestation;
 use septet_protocol::{
     Identity,
     mirror::{Challenge, Response},
@@ -46,10 +46,11 @@ impl Challenges {
         Some(subject)
     }
 
-    pub fn take_signed(&mut self, identity: &Identity, warrant: Warrant) {
-        let signed = self.batch.take_if(|it| Response::subject(identity, &it.0) == warrant.key);
+    pub fn take_signed(&mut self, identity: &Identity, attestation: Attestation) {
+        let signed =
+            self.batch.take_if(|it| Response::subject(identity, &it.0) == attestation.subject);
         if let Some((challenges, _)) = signed {
-            self.response = Some(Response { challenges, warrant });
+            self.response = Some(Response { challenges, attestation });
         }
     }
 

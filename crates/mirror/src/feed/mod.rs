@@ -32,7 +32,9 @@ use septet_follower::{
     runtime::{Runtime, Watched, within},
     sync::Places,
 };
-use septet_ledger::{MirrorCard, MirrorStatus, RosterProof, SecondaryStatus, Status, Warrant};
+use septet_ledger::{
+    Attestation, MirrorCard, MirrorStatus, RosterProof, SecondaryStatus, Status, Warrant,
+};
 use septet_protocol::{
     Identity, encode,
     mirror::{Header, Stamp, ToMirror, ToReplica},
@@ -192,7 +194,7 @@ impl Feed {
         (!is_named).then(|| (self.identity, in_force.incarnation, RosterProof::of(&version)))
     }
 
-    /// If mirrors have sent challenges: what the site key is to sign now as a warrant's key, and its
+    /// If mirrors have sent challenges: what the site key is to attest now, and its
     /// newest roster. A warrant for the process itself comes first.
     pub fn challenged(&self) -> Option<([u8; 32], RosterProof)> {
         let (version, warrant) = (self.sealed.get()?, *self.warrant.lock());
@@ -204,10 +206,12 @@ impl Feed {
 
     /// Shows `warrant` to each mirror with the reply to its next ask.
     pub fn show(&self, warrant: Warrant) {
-        match warrant.key == self.identity {
-            true => *self.warrant.lock() = Some(warrant),
-            false => self.challenges.lock().take_signed(&self.identity, warrant),
-        }
+        *self.warrant.lock() = Some(warrant);
+    }
+
+    /// Sends `attestation` to the mirrors whose challenges it covers.
+    pub fn respond(&self, attestation: Attestation) {
+        self.challenges.lock().take_signed(&self.identity, attestation);
     }
 
     /// Adds what it knows of its mirrors and their secondaries to `status`.

@@ -7,9 +7,8 @@ use commonware_runtime::{
     deterministic::{self, Context},
 };
 use ed25519_dalek::Signer as _;
-use septet_follower::sync;
 use septet_ledger::{
-    Greeting,
+    Attestation,
     testing::{Keys, Log, site_key},
 };
 use septet_protocol::served;
@@ -103,7 +102,8 @@ impl Site {
         for _ in 0..5 * seconds {
             if let Some((signer, (subject, _))) = signer.zip(self.feed.challenged()) {
                 let sign = |it: &[u8; 32]| Ok::<_, ()>(site_key(signer).sign(it).to_bytes());
-                self.feed.show(Warrant::new((&self.log.cluster.id, 1), subject, 1, sign).unwrap());
+                self.feed
+                    .respond(Attestation::new((&self.log.cluster.id, 1), subject, sign).unwrap());
                 uses += 1;
             }
             self.ctx.sleep(SECOND / 5).await;
@@ -305,58 +305,6 @@ fn a_mirror_that_links_before_the_first_seal_after_a_rollback_is_reported_and_th
         site.ctx.sleep(3 * SECOND).await;
         let has_lease = mirror.status().has_lease;
         assert_eq!((was_reported, has_lease, is_reported_as_serving(&site)), (false, true, true));
-    });
-}
-
-/// Passes links on, with the greeting of a replica of 0.1.0. Gives its address.
-async fn pose_as_first_release(site: &Site) -> SocketAddr {
-    let (relay, greeting) = (SocketAddr::from(([127, 0, 0, 1], 5340)), site.log.cluster.greeting());
-    let mut listener = site.ctx.bind(relay).await.unwrap();
-    site.ctx.child("relay").spawn(move |ctx| async move {
-        while let Ok((_, mut sink, stream)) = listener.accept().await {
-            let mut onward = ctx.dial(feed_address(address(), 1)).await.unwrap();
-            sync::receive::<Greeting>(&mut onward.1, greeting.len()).await.unwrap();
-            sync::send(&mut sink, &greeting).await.unwrap();
-            for (from, to) in [(stream, onward.0), (onward.1, sink)] {
-                ctx.child("way").spawn(move |ctx| carry(ctx, from, to, SECOND / 200));
-            }
-        }
-    });
-    relay
-}
-
-/// Whether any mirror asks within ten seconds. The feed prepares a view only then, and keeps it.
-async fn is_asked(site: &Site) -> bool {
-    site.feed.exposed.publish(site.view.clone());
-    let view = site.feed.exposed.view();
-    let holders = Arc::strong_count(&view);
-    site.pass(10, None).await;
-    Arc::strong_count(&view) > holders
-}
-
-/// Bug 1360. That release reports a mirror as silent only if it does not ask.
-#[test]
-fn a_mirror_keeps_no_link_to_a_replica_of_the_first_release_that_it_does_not_believe() {
-    with_site(1, async |mut site| {
-        let relay = pose_as_first_release(&site).await;
-        let new = || Mirror::new(node(&site.ctx, &site.feed.node.cluster), &key(1), relay);
-        let mirror = site.run(new()).await;
-        site.pass(285, None).await;
-        assert!(mirror.serves() && is_asked(&site).await);
-        site.pass(10, None).await;
-        assert!(!mirror.serves());
-        assert!(!is_asked(&site).await, "a dark mirror goes on asking");
-        let restarted = site.run(new()).await;
-        assert!(!is_asked(&site).await, "a dark mirror begins to ask");
-        for _ in 0..1_000 {
-            site.ctx.sleep(SECOND / 1_000).await;
-            assert!(!restarted.is_fetching(), "as a successor it would never take over");
-        }
-
-        site.log.idle(310_000);
-        site.follower.adopt(&Arc::new(site.log.versions.last().unwrap().0.clone()));
-        site.pass(2, None).await;
-        assert!(mirror.serves() && restarted.serves());
     });
 }
 

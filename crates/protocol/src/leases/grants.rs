@@ -167,25 +167,3 @@ impl Received {
         self.latest.map(|latest| latest.round_trip)
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Release 0.1.0 times its promises by a clock that chrony slews by up to a twelfth.
-    #[test]
-    #[should_panic(expected = "the lease outlasts the promise")]
-    fn known_bug_673_a_grantor_of_0_1_0_keeps_its_promise_while_its_clock_is_slewed() {
-        let (length, start) = (Duration::from_millis(160), Duration::ZERO);
-        let ask = Ask { run: Run::default(), at_us: 0, came_at: start, fenced: Heights::default() };
-        let mut given = Given { ask: Some(ask), promises: Vec::new() };
-        let mut received = Received::default();
-        received.add(given.grant(Heights::default(), length, start).unwrap(), length, start);
-        received.reach(Heights::default());
-        let end = received.term().until;
-        given.expire(end);
-        assert!(given.limit().is_some(), "it takes no slew");
-        given.expire(end + end / 12);
-        assert!(given.limit().is_some(), "the lease outlasts the promise");
-    }
-}

@@ -39,7 +39,7 @@ pub enum ToReplica {
     Ask(Stamp),
     /// For the site's status. A mirror sends it only while it answers queries.
     Secondaries(Vec<SecondaryStatus>),
-    /// Have the site key sign this. From protocol 8 on.
+    /// Have the site key sign this.
     Challenge(Challenge),
 }
 

@@ -8,7 +8,7 @@
 
 use crate::Identity;
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_ledger::Warrant;
+use septet_ledger::Attestation;
 use std::time::Duration;
 
 const TRUST: Duration = Duration::from_secs(300);
@@ -23,8 +23,8 @@ pub type Challenge = [u8; 16];
 pub struct Response {
     /// Those of all mirrors that were waiting.
     pub challenges: Vec<Challenge>,
-    /// It has the [subject](Self::subject) in place of a key, so a warden of 0.1.0 signs it too.
-    pub warrant: Warrant,
+    /// Of their [subject](Self::subject).
+    pub attestation: Attestation,
 }
 
 impl Response {

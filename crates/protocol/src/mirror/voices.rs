@@ -57,12 +57,11 @@ impl Voices {
         self.warrants[port] = self.newest.as_ref().is_some_and(holds).then_some(warrant);
     }
 
-    /// Whether the site key has signed `response` for `identity`. Incarnations go back in a rollback, so
-    /// its number is not compared.
+    /// Whether the site key has signed `response` for `identity`.
     pub fn is_genuine(&self, response: &Response, identity: &Identity) -> bool {
-        let Response { challenges, warrant } = response;
-        let is_signed = |it: &Named| warrant.is_signed(&self.cluster, self.site, &it.roster);
-        warrant.key == Response::subject(identity, challenges)
+        let Response { challenges, attestation } = response;
+        let is_signed = |it: &Named| attestation.is_signed(&self.cluster, self.site, &it.roster);
+        attestation.subject == Response::subject(identity, challenges)
             && self.newest.as_ref().is_some_and(is_signed)
     }
 

@@ -1,6 +1,6 @@
 //! The question for a pledge, and its answer.
 //!
-//! **Rule:** from level 8 on, a pledge counts only under a voting key. An identity outlives key periods,
+//! **Rule:** a pledge counts only under a voting key. An identity outlives key periods,
 //! so an attacker who moves could collect several of the roster that a site knew when it was cut off.
 
 use super::{Doubts, Word};
@@ -8,33 +8,19 @@ use crate::{Identity, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer as _, SigningKey, VerifyingKey};
-use septet_ledger::{Level, Member};
 use septet_zone::trie::Hash;
 use std::{sync::Arc, time::Duration};
 
 /// That is 400,000 facts, more than seven leaders may have unsealed at any distance.
 const MAX_DOUBTS_BYTES: usize = 8 << 20;
-/// Begins the nonce of an asker that counts a pledge for good only while its giver cannot have dealt.
-/// Release 0.1.0 counts it for ever, and nothing else in a question tells the two apart.
-const KNOWS_OF_FOUNDINGS: [u8; 4] = *b"sep8";
 
-/// The key under which a site at `level` takes the pledges of `member`.
-pub fn pledge_key(member: &Member, level: Level) -> [u8; 32] {
-    if level >= Level::V8 { member.voting_key } else { member.identity }
-}
-
-/// An incarnation that a handover may have put in force, and a key under which its pledges count.
+/// An incarnation that a handover may have put in force, and its voting key.
 pub type Successor = (Identity, [u8; 32]);
-
-/// Those of `member`, for a site at `level`. The successor may be at a higher one already.
-pub fn as_successor(member: &Member, level: Level) -> [Successor; 2] {
-    [pledge_key(member, level), member.voting_key].map(|key| (member.identity, key))
-}
 
 /// Asks one incarnation for a pledge.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Question {
-    /// Its [`pledge_key`].
+    /// Its voting key.
     pub to: [u8; 32],
     /// The asker's. An incarnation that is in force in a later epoch answers in that one's place.
     pub epoch: u64,
@@ -89,11 +75,8 @@ impl Encoded {
         Answer::Pledges(self.sign(FOR_A_LEASE, question, key), self.unless_known(question))
     }
 
-    /// The same for a site that has withdrawn. An asker of release 0.1.0 gets a plain pledge.
+    /// The same for a site that has withdrawn.
     pub fn pledge_for_good(&self, question: &Question, key: &SigningKey) -> Answer {
-        if !question.nonce.starts_with(&KNOWS_OF_FOUNDINGS) {
-            return self.pledge(question, key);
-        }
         Answer::PledgesForGood(self.sign(FOR_GOOD, question, key), self.unless_known(question))
     }
 
@@ -123,8 +106,7 @@ pub struct PledgeClient {
 
 impl PledgeClient {
     /// `nonce` is drawn afresh.
-    pub fn question(&self, to: [u8; 32], epoch: u64, mut nonce: [u8; 16]) -> Question {
-        nonce[..KNOWS_OF_FOUNDINGS.len()].copy_from_slice(&KNOWS_OF_FOUNDINGS);
+    pub fn question(&self, to: [u8; 32], epoch: u64, nonce: [u8; 16]) -> Question {
         let known = self.known.as_ref().map(|known| known.0);
         Question { to, epoch, wants_proof: false, nonce, known }
     }
@@ -276,15 +258,6 @@ mod tests {
         let Answer::Pledges(signature, bytes) = plain.clone() else { unreachable!() };
         assert!(!outlasts(&[plain]) && !outlasts(&[Answer::PledgesForGood(signature, bytes)]));
         assert!(!outlasts(&[for_good.clone(), Answer::Vouches]) && outlasts(&[for_good]));
-    }
-
-    /// Bug 1121.
-    #[test]
-    fn a_site_of_release_0_1_0_gets_no_pledge_for_good() {
-        let (key, doubts) = (SigningKey::from_bytes(&[1; 32]), Encoded([0; 32], Bytes::new()));
-        let old =
-            Question { to: [0; 32], epoch: 0, wants_proof: false, nonce: [1; 16], known: None };
-        assert!(matches!(doubts.pledge_for_good(&old, &key), Answer::Pledges(..)));
     }
 
     /// Key 1 is asked, and has been replaced by key 2.

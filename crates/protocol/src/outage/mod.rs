@@ -45,7 +45,7 @@ pub use doubts::{Change, Doubts, MAX_BLOCKS, Position};
 pub use fellows::{Fellow, Fellows};
 pub use inquiry::{Finding, Inquiry, Pledged, Tally, Word};
 pub use lineup::Lineup;
-pub use message::{Answer, Encoded, PledgeClient, Question, Successor, as_successor, pledge_key};
+pub use message::{Answer, Encoded, PledgeClient, Question, Successor};
 pub use pledges::Pledges;
 pub use presence::{LONG_ABSENCE, Presence};
 pub use stale::{KnownSeals, Proven, Seals, Shown, Superseded};

@@ -41,6 +41,8 @@ pub enum Request {
     /// Say from which address this site has seen your calls come.
     Address { told_by: Site },
     /// Show the newest seals that you know of. The asker, whose own this is, may be of another cluster.
+    ///
+    /// Rule: that cluster may run another release, so this request and its reply never change.
     Seals(Box<septet_zone::Seal>),
 }
 
@@ -97,5 +99,5 @@ impl Reply {
     }
 }
 
-/// A request travels behind the caller's cluster and protocols.
+/// A request travels behind the caller's cluster and protocol.
 pub type Envelope = (septet_ledger::Greeting, Request);

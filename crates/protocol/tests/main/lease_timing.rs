@@ -1,6 +1,5 @@
 //! What leases cost in time: what a hostile holder adds to an update, and when queries wait.
 
-use septet_ledger::Level;
 use septet_ledger::{Delays, OrderedDelays, Settings, Site, handover::retirement_limit};
 use septet_protocol::{
     Peer, Timing,
@@ -301,13 +300,9 @@ fn no_holder_counts_a_pledge_for_longer_than_its_giver_whichever_tables_they_kno
     let founded = Timing::new(&Default::default());
     let at = |height| founded.under(orders.iter().rfind(|it| it.height <= height));
     for (giver, holder) in (0..8).flat_map(|giver| (0..8).map(move |holder| (giver, holder))) {
-        for level in [Level::V7, Level::V8] {
-            assert!(
-                at(holder).pledge_counted(giver, holder) <= at(giver).pledge_kept(level),
-                "{giver} {holder}"
-            );
-        }
-        assert!(at(giver).pledge_kept(Level::V8) < at(giver).query_wait);
+        let kept = at(giver).pledge_kept();
+        assert!(at(holder).pledge_counted(giver, holder) <= kept, "{giver} {holder}");
+        assert!(kept < at(giver).query_wait);
     }
     assert_eq!(at(5).pledge_counted(4, 5), at(4).longest_lease());
 }

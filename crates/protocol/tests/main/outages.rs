@@ -913,8 +913,8 @@ fn no_pledge_is_given_below_what_may_have_been_released_and_none_is_passed() {
 
 /// Site 1 has been cut off for an hour. Whoever answers for sites 2 and 3 has their identities, and
 /// for some the voting keys of the period that site 1 knows.
-fn serves_beside_holder_of(voting_keys: &[u8], level: septet_ledger::Level) -> bool {
-    use septet_protocol::outage::{Encoded, PledgeClient, pledge_key};
+fn serves_beside_holder_of(voting_keys: &[u8]) -> bool {
+    use septet_protocol::outage::{Encoded, PledgeClient};
     let log = septet_ledger::testing::Log::serving(1, 0);
     let mut tally = Tally::new(Timing::new(&Default::default()), roster(), Duration::ZERO);
     until_ms(3_600_000).for_each(|now| (2..=7).for_each(|site| tally.note_question(site, now)));
@@ -923,7 +923,7 @@ fn serves_beside_holder_of(voting_keys: &[u8], level: septet_ledger::Level) -> b
     for site in [2, 3] {
         let (mut client, member) =
             (PledgeClient::default(), log.affairs().roster.card(site).unwrap().member);
-        let question = client.question(pledge_key(&member, level), 0, [site; 16]);
+        let question = client.question(member.voting_key, 0, [site; 16]);
         let key = if voting_keys.contains(&site) { question.to } else { member.identity };
         let answer = Some(feigned.pledge(&question, &log.keys.identities[&key]));
         tally.hear(site, client.hear(&question, &[], answer, now), now);
@@ -934,16 +934,10 @@ fn serves_beside_holder_of(voting_keys: &[u8], level: septet_ledger::Level) -> b
 /// Site 3 was robbed after site 2 had been replaced, and had erased that voting key by then.
 #[test]
 fn thefts_in_different_key_periods_feign_no_outage() {
-    assert!(serves_beside_holder_of(&[2, 3], septet_ledger::Level::V8), "true survivors make one");
-    let serves = serves_beside_holder_of(&[2], septet_ledger::Level::V8);
-    assert!(!serves, "it serves the zone of an hour ago");
-}
-
-#[test]
-#[should_panic(expected = "it serves the zone of an hour ago")]
-fn known_bug_758_stolen_identities_feign_no_outage_at_level_7() {
-    let serves = serves_beside_holder_of(&[], septet_ledger::Level::V7);
-    assert!(!serves, "it serves the zone of an hour ago");
+    assert!(serves_beside_holder_of(&[2, 3]), "true survivors make one");
+    for voting_keys in [&[2][..], &[]] {
+        assert!(!serves_beside_holder_of(voting_keys), "it serves the zone of an hour ago");
+    }
 }
 
 /// Sites 2 to 4 withdraw, and site 1 then hears nothing more of them, or only of their sites.

@@ -21,7 +21,7 @@ use commonware_utils::sync::RwLock;
 use rand_core::CryptoRng;
 use std::{collections::BTreeMap, sync::Arc};
 
-/// Commit 9c93cd50 uses 0 and 1, and would take a newer message for a lie, so no link is made with it.
+/// Never 0 or 1: a program that names no protocol takes those, and would count a newer message as a lie.
 const CONTROL: u8 = 2;
 const BULK: u8 = 3;
 

@@ -12,8 +12,8 @@ use crate::net::{
     layer::Layered,
     link_pair::{Aliases, LinkBlocker, Paired},
     metered::Metered,
-    negotiation::Negotiating,
     same_history::SameHistory,
+    same_protocol::SameProtocol,
     watchdog::Watchdog,
 };
 use anyhow::Context as _;
@@ -71,7 +71,7 @@ pub fn start<E: Runtime>(
     let handshake = Layered(handshake, SameHistory(net.clone()));
     let directory = Directory::default();
     let handshake = Watchdog::new(handshake, ctx.child("watchdog"), net.clone(), directory.clone());
-    let handshake = Layered(handshake, Negotiating(net.node.cluster.protocols));
+    let handshake = Layered(handshake, SameProtocol(net.node.cluster.protocol));
     let metered = Metered::new(ctx.child("metered"), net.clone(), directory.clone());
     let handshake = Layered(handshake, metered);
     let aliases = Aliases::new(&mut ctx);
@@ -241,21 +241,21 @@ mod tests {
     use commonware_p2p::Blocker as _;
     use commonware_runtime::{Clock, Metrics, Runner, Spawner, Supervisor, deterministic};
     use septet_follower::{Follower, Honest, Node, runtime::Writer};
-    use septet_ledger::{Cluster, Protocols, Site, testing::Log};
+    use septet_ledger::{Cluster, Protocol, Site, testing::Log};
     use septet_protocol::wire::Gossip;
 
     type Context = deterministic::Context;
 
-    /// The links of a site that speaks these protocols.
-    fn links_of(ctx: &Context, site: Site, protocols: [u16; 2]) -> (Links<Context>, Arc<Net>) {
-        links_with_key(ctx, site, protocols, None).0
+    /// The links of a site that speaks this protocol.
+    fn links_of(ctx: &Context, site: Site, protocol: u16) -> (Links<Context>, Arc<Net>) {
+        links_with_key(ctx, site, protocol, None).0
     }
 
     /// The same for an incarnation that may have another key than the founder.
     fn links_with_key(
         ctx: &Context,
         site: Site,
-        [oldest, newest]: [u16; 2],
+        protocol: u16,
         key: Option<PrivateKey>,
     ) -> ((Links<Context>, Arc<Net>), Follower) {
         let log = Log::new(1, 0);
@@ -263,7 +263,7 @@ mod tests {
         let (clock, began) = (ctx.child("meter"), ctx.current());
         let uptime = Arc::new(move || clock.current().duration_since(began).unwrap());
         let mut cluster = Cluster::new(log.cluster.genesis.clone()).unwrap();
-        cluster.protocols = Protocols { oldest, newest };
+        cluster.protocol = Protocol(protocol);
         let date = Arc::new(std::time::SystemTime::now);
         let mut own = Node::new(cluster.into(), site, uptime, date).unwrap();
         let seed = Bytes::copy_from_slice(log.keys.identities[&card.member.identity].as_bytes());
@@ -282,7 +282,7 @@ mod tests {
     #[should_panic(expected = "counters of a replaced replica are kept")]
     fn known_bug_59_nothing_is_kept_of_a_replaced_peer() {
         deterministic::Runner::default().start(|ctx| async move {
-            let ends = [1, 2].map(|site| links_with_key(&ctx, site, [7, 7], None));
+            let ends = [1, 2].map(|site| links_with_key(&ctx, site, 9, None));
             let name = public_key(&ends[1].1.node.identity).to_string();
             let counters = || {
                 let is_its = |it: &&str| it.contains(r#"site="1""#) && it.contains(&name);
@@ -301,11 +301,10 @@ mod tests {
     }
 
     #[test]
-    fn releases_hear_each_other_only_with_a_common_protocol_and_blame_nobody() {
-        for (theirs, is_heard) in [([7, 8], true), ([8, 9], true), ([9, 9], false), ([1, 6], false)]
-        {
+    fn releases_hear_each_other_only_in_the_same_protocol_and_blame_nobody() {
+        for (theirs, is_heard) in [(9, true), (7, false), (10, false)] {
             deterministic::Runner::default().start(|ctx| async move {
-                let mut ends = [links_of(&ctx, 1, [7, 8]), links_of(&ctx, 2, theirs)];
+                let mut ends = [links_of(&ctx, 1, 9), links_of(&ctx, 2, theirs)];
                 for _ in 0..1000 {
                     ends.iter().for_each(|end| end.0.gossip.0.broadcast(&Gossip::Hello([0; 16])));
                     ctx.sleep(Duration::from_millis(2)).await;
@@ -326,7 +325,7 @@ mod tests {
     fn nothing_passes_either_way_until_a_restarted_replica_has_compared_histories() {
         for (restarted, other) in [(0, 2), (1, 1)] {
             deterministic::Runner::default().start(|ctx| async move {
-                let mut ends = [1, 2].map(|site| links_of(&ctx, site, [7, 7]));
+                let mut ends = [1, 2].map(|site| links_of(&ctx, site, 9));
                 let peers = ends[restarted].1.peers.clone();
                 peers.doubt_histories([other].into_iter());
                 for is_compared in [false, true] {
@@ -349,7 +348,7 @@ mod tests {
     fn a_candidate_without_a_ticket_makes_few_calls() {
         deterministic::Runner::default().start(|ctx| async move {
             let lowest = (0..1_000).map(PrivateKey::from_seed).min_by_key(|it| it.public_key()[0]);
-            let _ends = (links_of(&ctx, 1, [7, 7]), links_with_key(&ctx, 2, [7, 7], lowest));
+            let _ends = (links_of(&ctx, 1, 9), links_with_key(&ctx, 2, 9, lowest));
             ctx.sleep(Duration::from_secs(5)).await;
             let metrics = ctx.encode();
             let is_count = |it: &&str| it.contains("tasks_spawned") && it.contains("handshaker");
@@ -362,7 +361,7 @@ mod tests {
     #[test]
     fn a_peer_that_simplex_cuts_off_is_not_heard_on_its_bulk_connection_either() {
         deterministic::Runner::default().start(|ctx| async move {
-            let [(mut victim, _), (flooder, peer)] = [1, 2].map(|it| links_of(&ctx, it, [7, 7]));
+            let [(mut victim, _), (flooder, peer)] = [1, 2].map(|it| links_of(&ctx, it, 9));
             ctx.child("flood").spawn(move |ctx| async move {
                 loop {
                     flooder.gossip.0.broadcast(&Gossip::Hello([0; 16]));

@@ -15,8 +15,8 @@ mod layer;
 pub mod link_pair;
 pub mod links;
 mod metered;
-mod negotiation;
 mod same_history;
+mod same_protocol;
 mod watchdog;
 
 use crate::hooks::VoterHooks;

@@ -73,7 +73,7 @@ impl Replica {
             silent: self.findings.silent().get(),
             roster: affairs.roster.sites.iter().map(|card| card.member.incarnation).collect(),
             release: Some(env!("CARGO_PKG_VERSION").into()),
-            protocols: self.node.cluster.protocols,
+            protocol: self.node.cluster.protocol,
             max_level: self.node.cluster.max_level,
             level: progress.level,
             signature_lifetime_s: settings.signature_lifetime_s,

@@ -9,9 +9,7 @@ use septet_follower::{
     runtime::{Reader, Watched},
 };
 use septet_ledger::{Progress, Site};
-use septet_protocol::outage::{
-    Answer, Conclusion, Encoded, Lineup, Pledges, Presence, Question, pledge_key,
-};
+use septet_protocol::outage::{Answer, Conclusion, Encoded, Lineup, Pledges, Presence, Question};
 use septet_zone::trie::Hash;
 use std::{
     collections::BTreeSet,
@@ -219,7 +217,7 @@ impl OutageState {
 
     /// Nothing, if the question is not for this incarnation, or if that [is faulty](Self::is_faulty).
     pub async fn answer(&self, question: &Question, keyring: &Keyring) -> Option<Answer> {
-        let Head { progress: Progress { epoch, level, .. }, affairs, .. } = self.known_head();
+        let Head { progress: Progress { epoch, .. }, affairs, .. } = self.known_head();
         let is_in_force = self.node.is_in(&affairs.roster);
         if question.wants_proof
             && (self.chain.stored_epoch()..epoch).contains(&question.epoch)
@@ -239,7 +237,7 @@ impl OutageState {
                     true => doubts.pledge_for_good(question, key),
                     false => doubts.pledge(question, key),
                 };
-                let own = pledge_key(&affairs.roster.card(self.node.site)?.member, level);
+                let own = affairs.roster.card(self.node.site)?.member.voting_key;
                 let signed = [question.to, own].iter().find_map(|key| keyring.sign_as(key, sign));
                 signed.or(Some(Answer::Abstains))
             }

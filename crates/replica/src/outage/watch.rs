@@ -21,7 +21,7 @@ use septet_protocol::{
     Timing,
     outage::{
         Answer, Doubts, Encoded, Inquiry, Lineup, MAX_BLOCKS, PledgeClient, Policy, Position,
-        Successor, Tally, Word, as_successor, pledge_key,
+        Successor, Tally, Word,
     },
     wire::{Reply, Request},
 };
@@ -49,7 +49,7 @@ fn successors_after(head: &Head, own: Option<&Own>) -> BTreeSet<(Site, Successor
     let later = later.filter(|it| it.progress.height > head.progress.height);
     let known = later.map(|it| &it.affairs).chain([&head.affairs]).flat_map(|it| it.incarnations());
     let new = known.filter(|it| head.affairs.roster.site_of(&it.1.identity).is_none());
-    new.flat_map(|(site, it)| as_successor(it, head.progress.level).map(|it| (site, it))).collect()
+    new.map(|(site, it)| (site, (it.identity, it.voting_key))).collect()
 }
 
 /// What the tasks of one epoch have in common.
@@ -197,8 +197,8 @@ impl Watcher {
         loop {
             let mut nonce = [0; 16];
             rand_core::Rng::fill_bytes(&mut dice, &mut nonce);
-            let key = pledge_key(&card.member, self.chain.head.with(|it| it.progress.level));
-            let mut question = witness.question(key, hearing.head.progress.epoch, nonce);
+            let mut question =
+                witness.question(card.member.voting_key, hearing.head.progress.epoch, nonce);
             question.wants_proof = wants_proof;
             let asked_at = self.node.meter.now();
             hearing.inquiry.lock().tally.note_question(site, asked_at);
@@ -393,8 +393,7 @@ impl Watcher {
                 && head.progress.epoch > executed.progress.epoch
                 && own.is_none_or(|own| own.rehearsed.values().any(is_other));
             let may_pledge = !may_lack_next_epoch && self.may_pledge(&head, lists);
-            let length =
-                Timing::at(&self.node.cluster, &sealed).pledge_kept(sealed.state().progress.level);
+            let length = Timing::at(&self.node.cluster, &sealed).pledge_kept();
             let offer = own.filter(|_| missing.is_none() && may_pledge).map(|own| Offer {
                 height: executed.progress.height,
                 length,

@@ -65,7 +65,7 @@ pub(super) async fn ask_for_warrants(feed: Option<Arc<Feed>>) {
         {
             warden::report(Report::Unnamed(key, encode(&roster).into()));
         } else if let Some((subject, roster)) = feed.challenged() {
-            warden::report(Report::Unnamed(subject, encode(&roster).into()));
+            warden::report(Report::Challenged(subject, encode(&roster).into()));
         }
         tokio::time::sleep(LOOK_AGAIN).await;
     }

@@ -224,6 +224,7 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                     warden::report(Report::Serving);
                 }
                 Order::Warrant(warrant) => feed.iter().for_each(|it| it.show(warrant)),
+                Order::Attestation(signed) => feed.iter().for_each(|it| it.respond(signed)),
                 Order::Problems(problems) => status.lock().problems = problems,
                 Order::Recovery(progress) => status.lock().recovery = progress,
                 Order::Retire => {

@@ -19,7 +19,7 @@ use crate::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use septet_client::ReplicaEntry;
-use septet_ledger::{ProblemKind, Site, Status};
+use septet_ledger::{Site, Status};
 use septet_warden::{Config, Folder, Log, control::Request, files};
 use std::{
     path::{Path, PathBuf},
@@ -153,7 +153,6 @@ pub fn run(command: Command) -> Result<()> {
             if cold {
                 forks::ensure_covered(&target.find()?)?;
             }
-            restart_if_outdated(&target)?;
             ask(&target, Request::Recover { cold })
         }
     }
@@ -213,19 +212,6 @@ fn run_warden(options: RunOptions) -> Result<()> {
 fn own_status(config: &Config) -> Option<Status> {
     let http = config.http_listen;
     septet_client::status_of(&ReplicaEntry::remote(config.id, http.ip(), 0, http.port()))
-}
-
-/// A replica that lacks the cluster's level neither answers nor votes. For a recovery, a warden of
-/// 0.1.0 keeps it and its candidate on their executable. At a start, any warden takes the new pin.
-fn restart_if_outdated(target: &Target) -> Result<()> {
-    let status = own_status(&Config::load_or_last_good(&target.find()?)?);
-    let problems =
-        status.filter(|it| it.max_level < septet_ledger::Level::NEWEST).map(|it| it.problems);
-    if problems.iter().flatten().any(|it| it.kind == ProblemKind::UnknownLevel) {
-        ask(target, Request::Stop)?;
-        ask(target, Request::Start)?;
-    }
-    Ok(())
 }
 
 fn ask(target: &Target, request: Request) -> Result<()> {

@@ -2,22 +2,21 @@
 
 use super::summary::Health;
 use crate::text::{list, printable};
-use septet_ledger::{Level, Protocols, Site, Status};
+use septet_ledger::{Level, Protocol, Site, Status};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
 /// A bound on what one site can put on the screen.
 const MAX_VERSION_CHARS: usize = 32;
-/// The only release that reports no version.
-const UNNAMED: &str = "9c93cd50";
 
 /// What one site says that it runs.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct Release {
+    /// What it speaks to other sites.
+    #[serde(rename = "protocols")]
+    pub protocol: Protocol,
     /// The highest level that it knows.
     pub max_level: Level,
-    /// What it speaks to other sites.
-    pub protocols: Protocols,
     /// Its version.
     #[serde(rename = "release")]
     pub version: String,
@@ -25,9 +24,9 @@ pub struct Release {
 
 impl Release {
     pub(super) fn of(report: &Status) -> Self {
-        let version = printable(report.release.as_deref().unwrap_or(UNNAMED));
+        let version = printable(report.release.as_deref().unwrap_or("unknown"));
         let version = version.chars().take(MAX_VERSION_CHARS).collect();
-        Self { max_level: report.max_level, protocols: report.protocols, version }
+        Self { max_level: report.max_level, protocol: report.protocol, version }
     }
 }
 
@@ -44,41 +43,28 @@ impl Releases {
         releases
     }
 
-    fn sites(&self, holds: impl Fn(&Release) -> bool) -> Vec<Site> {
-        let groups = self.0.iter().filter(|(release, _)| holds(release));
+    /// The sites that speak another protocol than `release`.
+    pub(super) fn apart_from(&self, release: &Release) -> Vec<Site> {
+        let groups = self.0.iter().filter(|(other, _)| other.protocol != release.protocol);
         let mut sites = Vec::from_iter(groups.flat_map(|(_, sites)| sites).copied());
         sites.sort_unstable();
         sites
     }
 
-    /// The sites that have no protocol in common with `release`.
-    pub(super) fn apart_from(&self, release: &Release) -> Vec<Site> {
-        self.sites(|other| other != release && other.protocols.agree(release.protocols).is_err())
-    }
-
-    /// The next step of an upgrade, for a cluster at `level`.
+    /// What an upgrade waits for, in a cluster at `level`.
     pub(super) fn finding(&self, level: Option<Level>) -> Option<(Health, String)> {
-        let newest = self.0.keys().next_back()?;
-        let (apart, goal) = (self.apart_from(newest), newest.max_level);
-        let older = self.sites(|release| release.max_level < goal);
-        let advice = if !apart.is_empty() {
-            format!(
+        let (newest, upgraded) = self.0.last_key_value()?;
+        let advice = match &self.apart_from(newest)[..] {
+            [] => format!(
+                "The cluster is still at level {}, and takes no updates until it has raised itself to level {}",
+                level.filter(|level| *level < newest.max_level)?,
+                newest.max_level
+            ),
+            apart => format!(
                 "Sites {} run another release than sites {}, and cannot talk to them: finish the upgrade",
-                list(&apart),
-                list(&self.0[newest])
-            )
-        } else if !older.is_empty() {
-            format!(
-                "Sites {} know level {goal}, and sites {} do not: finish the upgrade",
-                list(&self.sites(|it| it.max_level == goal)),
-                list(&older)
-            )
-        } else {
-            format!(
-                "The cluster is at level {}, and its sites know level {goal}: once all are upgraded, \
-                 order `septet operator propose raise-level {goal}`",
-                level.filter(|level| *level < goal)?
-            )
+                list(apart),
+                list(upgraded)
+            ),
         };
         Some((Health::Warning, format!("{advice}. See docs/upgrading.md.")))
     }

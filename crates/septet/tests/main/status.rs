@@ -2,7 +2,7 @@
 
 use septet::status::summary::{Health, Summary};
 use septet_client::{Cluster, ReplicaEntry};
-use septet_ledger::{CannotVote, Level, Phase, Problem, ProblemKind, Protocols, Status};
+use septet_ledger::{CannotVote, Level, Phase, Problem, ProblemKind, Protocol, Status};
 
 const DAY_S: u64 = 86_400;
 
@@ -54,26 +54,35 @@ fn each_site_that_is_down_uses_up_a_fault() {
 }
 
 #[test]
-fn an_upgrade_is_a_warning_until_the_level_is_raised() {
-    let upgrade = |report: &mut Status| {
-        report.release = Some("0.1.0".into());
-        (report.max_level, report.protocols) = (Level::V7, Protocols::SPOKEN);
+fn an_upgrade_is_a_warning_until_the_level_has_risen() {
+    let of_0_2_0 =
+        r#"{"release":"0.2.0","max_level":8,"level":8,"protocols":{"oldest":7,"newest":7}}"#;
+    let old: Status = serde_json::from_str(of_0_2_0).unwrap();
+    let upgraded = |sites: usize, raised: usize| {
+        summary(|reports| {
+            for (at, it) in reports.iter_mut().flatten().rev().enumerate() {
+                (it.release, it.max_level, it.protocol) = match at < sites {
+                    true => (Some("next".into()), Level(9), Protocol::SPOKEN),
+                    false => (old.release.clone(), old.max_level, old.protocol),
+                };
+                it.level = if at < raised { Level(9) } else { old.level };
+            }
+        })
     };
-    let half_way = with(4, upgrade);
+    assert_eq!(upgraded(0, 0).health, Health::Ok);
+    let half_way = upgraded(4, 0);
     let screen = half_way.to_string();
     assert!(screen.contains("Sites 1, 2, 3 run another release than sites 4, 5, 6, 7"), "{screen}");
-    assert!(screen.contains("level 6, release 0.1.0 at sites 4, 5, 6, 7; 9c93cd50 at"), "{screen}");
+    assert!(screen.contains("level 8, release next at sites 4, 5, 6, 7; 0.2.0 at"), "{screen}");
     let json = serde_json::to_value(&half_way).unwrap();
-    assert!(json["level"] == 6 && json["replicas"][6]["release"] == "0.1.0", "{json}");
+    assert!(json["level"] == 8 && json["replicas"][0]["release"] == "0.2.0", "{json}");
+    assert_eq!(json["replicas"][6]["protocols"], serde_json::json!({"oldest": 9, "newest": 9}));
 
     // Two liars cannot end the warning.
     for (raised, health) in [(0, Health::Warning), (2, Health::Warning), (7, Health::Ok)] {
-        let summary = summary(|reports| {
-            reports.iter_mut().flatten().for_each(upgrade);
-            reports[..raised].iter_mut().flatten().for_each(|report| report.level = Level::V7);
-        });
+        let summary = upgraded(7, raised);
         assert_eq!(summary.health, health, "{summary}");
-        assert_eq!(summary.to_string().contains("raise-level 7"), health != Health::Ok);
+        assert_eq!(summary.to_string().contains("is still at level 8"), health != Health::Ok);
     }
 }
 

@@ -8,7 +8,8 @@ use super::{Message, Warden};
 use crate::machine::{self, Event};
 use anyhow::Result;
 use septet_ledger::{
-    Candidacy, Notice, Problem, ProblemKind, RosterProof, Statement, Warrant, handover::Order,
+    Attestation, Candidacy, Notice, Problem, ProblemKind, RosterProof, Statement, Warrant,
+    handover::Order,
 };
 use std::{
     thread,
@@ -43,7 +44,14 @@ pub(super) type Signed = Result<Use>;
 pub(super) enum Use {
     Test,
     Ticket(Candidacy, [u8; 64]),
-    Warrant(Warrant),
+    ForMirrors(ForMirrors, Order),
+}
+
+/// What a process that answers for the site wants signed, so that the site's mirrors heed it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ForMirrors {
+    Warrant { key: [u8; 32], last_incarnation: u64 },
+    Attestation { subject: [u8; 32] },
 }
 
 impl Signer {
@@ -97,24 +105,32 @@ impl Warden {
     }
 
     /// Incarnation `number` asks for a warrant, so that the site's mirrors heed `key`.
-    ///
-    /// Rule: no process gets one that outlasts its replacement. Without its folders the warden does not
-    /// know its number, and replaces nobody. The warrant then ends with an incarnation that a seal shows.
     pub(super) fn on_unnamed(&mut self, number: u64, key: [u8; 32], proof: &[u8]) {
+        self.ask(number, proof, |last_incarnation| ForMirrors::Warrant { key, last_incarnation });
+    }
+
+    /// Incarnation `number` asks for an attestation of its mirrors' challenges.
+    pub(super) fn on_challenged(&mut self, number: u64, subject: [u8; 32], proof: &[u8]) {
+        self.ask(number, proof, |_| ForMirrors::Attestation { subject });
+    }
+
+    /// Rule: no process gets a warrant that outlasts its replacement. Without its folders the warden does not
+    /// know its number, and replaces nobody. The warrant then ends with an incarnation that a seal shows.
+    fn ask(&mut self, number: u64, proof: &[u8], wanted: impl FnOnce(u64) -> ForMirrors) {
         let (cluster, site) = (self.releases.cluster(), self.releases.site());
         let in_force = |it: RosterProof| Some(it.verify(cluster)?.card(site)?.member.incarnation);
         let Some(in_force) = borsh::from_slice(proof).ok().and_then(in_force) else { return };
         let last = if self.mounts.has_stand_in { in_force } else { number };
         let child = self.children.get_mut(&number).filter(|it| it.serves && last >= in_force);
         let Some(child) = child else { return };
-        child.wanted_warrant = Some((key, last));
+        child.for_mirrors = Some(wanted(last));
         if self.signer.problem.is_none() {
             let soon = self.signer.began_at + WARRANT_GAP;
             self.signer.due_at = self.signer.due_at.map(|due| due.min(soon));
         }
     }
 
-    /// Begins to sign the ticket for which a candidate waits, or else a warrant, or else to test the key.
+    /// Begins to sign the ticket for which a candidate waits, or else for mirrors, or else to test the key.
     pub(super) fn use_site_key_if_due(&mut self) {
         if self.signer.due_at.is_none_or(|due| due > Instant::now()) {
             return;
@@ -123,14 +139,23 @@ impl Warden {
         let Some(key) = self.releases.site_key(&self.folder) else { return };
         let keys = self.children.values().rev().find_map(|child| child.keys.clone());
         let (cluster, site) = (self.releases.cluster().id, self.releases.site());
-        let warrant = self.children.values().rev().find_map(|child| child.wanted_warrant);
-        let work = move || match (keys, warrant) {
+        let for_mirrors = self.children.values().rev().find_map(|child| child.for_mirrors);
+        let work = move || match (keys, for_mirrors) {
             (Some(keys), _) => {
                 let digest = Statement::Ticket(keys.clone()).signed_bytes(&cluster, site);
                 Ok(Use::Ticket(keys, key.sign(&digest)?))
             }
-            (None, Some((holder, last))) => {
-                Warrant::new((&cluster, site), holder, last, |it| key.sign(it)).map(Use::Warrant)
+            (None, Some(wanted)) => {
+                let (site, sign) = ((&cluster, site), |it: &[u8; 32]| key.sign(it));
+                let order = match wanted {
+                    ForMirrors::Warrant { key, last_incarnation } => {
+                        Order::Warrant(Warrant::new(site, key, last_incarnation, sign)?)
+                    }
+                    ForMirrors::Attestation { subject } => {
+                        Order::Attestation(Attestation::new(site, subject, sign)?)
+                    }
+                };
+                Ok(Use::ForMirrors(wanted, order))
             }
             (None, None) => key.test().map(|_| Use::Test),
         };
@@ -148,7 +173,7 @@ impl Warden {
         }));
         match signed {
             Ok(Use::Ticket(keys, signature)) => self.on_ticket_signed(keys, signature),
-            Ok(Use::Warrant(warrant)) => self.on_warrant_signed(warrant),
+            Ok(Use::ForMirrors(wanted, order)) => self.on_signed_for_mirrors(wanted, &order),
             Ok(Use::Test) | Err(_) => {}
         }
         let is_awaited = self.children.values().any(|child| child.keys.is_some());
@@ -159,17 +184,16 @@ impl Warden {
             }
             Some(_) => RETRY_PAUSE,
             None if is_awaited => Duration::ZERO,
-            None if self.children.values().any(|it| it.wanted_warrant.is_some()) => WARRANT_GAP,
+            None if self.children.values().any(|it| it.for_mirrors.is_some()) => WARRANT_GAP,
             None => TEST_INTERVAL,
         };
         self.signer.due_at = Some(Instant::now() + pause);
     }
 
-    fn on_warrant_signed(&mut self, warrant: Warrant) {
-        let terms = (warrant.key, warrant.last_incarnation);
+    fn on_signed_for_mirrors(&mut self, wanted: ForMirrors, order: &Order) {
         for child in self.children.values_mut() {
-            if child.wanted_warrant.take_if(|wanted| *wanted == terms).is_some() {
-                child.order(&Order::Warrant(warrant));
+            if child.for_mirrors.take_if(|it| *it == wanted).is_some() {
+                child.order(order);
             }
         }
     }

@@ -5,7 +5,6 @@ use crate::{
     runtime::runner,
     store::segments::{Listing, Round},
 };
-use septet_ledger::Level;
 use std::{collections::BTreeMap, io, path::Path};
 
 const LIMITS: StoreLimits = StoreLimits {
@@ -101,8 +100,8 @@ fn start(
     })
 }
 
-fn large_log(level: Level) -> Log {
-    let mut log = Log::serving_at(level, 1, 300);
+fn large_log() -> Log {
+    let mut log = Log::serving(1, 300);
     // A few signatures are renewed.
     let first = log.state().zone.root();
     while log.state().zone.root() == first {
@@ -131,7 +130,7 @@ fn the_first_signing_writes_each_part_once_as_soon_as_it_is_signed() {
 
 #[test]
 fn a_successor_writes_no_segment_and_keeps_only_those_that_it_lists() {
-    let (log, dir) = (large_log(Level::NEWEST), tempfile::tempdir().unwrap());
+    let (log, dir) = (large_log(), tempfile::tempdir().unwrap());
     let [old, new] = ["1", "2"].map(|name| dir.path().join(name));
     let files = predecessor(&old, &log);
     let listed = files.list().unwrap();
@@ -145,7 +144,7 @@ fn a_successor_writes_no_segment_and_keeps_only_those_that_it_lists() {
 
 #[test]
 fn a_damaged_truncated_or_missing_segment_costs_only_its_own_entries() {
-    let (log, dir) = (large_log(Level::NEWEST), tempfile::tempdir().unwrap());
+    let (log, dir) = (large_log(), tempfile::tempdir().unwrap());
     let files = predecessor(dir.path(), &log);
     let sound = files.0.lock().files.clone();
     let [.., other, name] = files.list().unwrap()[..] else { panic!("there are too few") };
@@ -171,7 +170,7 @@ fn a_damaged_truncated_or_missing_segment_costs_only_its_own_entries() {
 
 #[test]
 fn no_byte_of_a_segment_is_free_and_false_listings_cost_little() {
-    let (log, dir) = (large_log(Level::NEWEST), tempfile::tempdir().unwrap());
+    let (log, dir) = (large_log(), tempfile::tempdir().unwrap());
     let (files, version) = (predecessor(dir.path(), &log), &log.versions.last().unwrap().0);
     let segments = version.state().zone.segments();
     let mut names = Vec::from_iter(segments.iter().map(|it| (it.prefix(), it.name())));
@@ -194,12 +193,4 @@ fn no_byte_of_a_segment_is_free_and_false_listings_cost_little() {
     }
     names.iter().for_each(|(_, name)| flip(*name, 100));
     assert_eq!(load(&names), (0, 32));
-}
-
-#[test]
-fn below_level_7_an_image_holds_the_whole_zone() {
-    let (log, dir) = (large_log(Level::V6), tempfile::tempdir().unwrap());
-    assert!(predecessor(dir.path(), &log).list().unwrap().is_empty());
-    let (found, _) = start(dir.path(), &[], &log, &Files::default()).unwrap();
-    assert_eq!(found.height(), log.state().height());
 }

@@ -222,7 +222,7 @@ impl Server {
     fn open(&self, (greeting, request): Envelope) -> Result<Request, Unwelcome> {
         match self.transfers.node.cluster.welcome(&greeting) {
             Err(Unwelcome::OtherCluster) if matches!(request, Request::Seals(_)) => Ok(request),
-            welcome => welcome.map(|_| request),
+            welcome => welcome.map(|()| request),
         }
     }
 

@@ -40,7 +40,7 @@ impl Rising {
     /// Notes the faults of `site` and of its links, as the simulator has caused them.
     pub fn look_at(&mut self, site: Site, world: &World) {
         let now = world.time.now();
-        let is_well = |from, to| world.network.link(from, to, |link| link.is_well(now));
+        let is_well = |from, to| world.reaches(from, to);
         let is_poisoned = world.warden(site).incarnation().is_poisoned.get();
         let is_mute = is_poisoned || may_be_mute(site, world);
         // A candidate that answers asks its own site's replica, as it asks any other.

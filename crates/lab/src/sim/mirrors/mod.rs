@@ -41,6 +41,11 @@ pub fn play(seed: u64, scene: Scene, slip: Option<Slip>, shown: Option<Targets>)
     super::play(seed, Plot::Mirrored(plot.into(), slip), None, shown)
 }
 
+/// Starts the mirror of `site` anew, on the release of its site.
+pub(super) fn restart(world: &World, site: septet_ledger::Site) {
+    world.rack.of(site).into_iter().for_each(|slot| slot.restart(world, site));
+}
+
 /// Plays `plot`, with mirrors.
 pub(super) async fn run(world: &World, plot: &Plot, slip: Option<Slip>) -> Result<(), Violation> {
     world.rack.install(world, slip);

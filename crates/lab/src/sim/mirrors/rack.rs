@@ -13,7 +13,7 @@ use commonware_macros::select;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use ed25519_dalek::{Signer, SigningKey};
 use septet_follower::{Hooks, Node, runtime::Clocked};
-use septet_ledger::{MirrorCard, Site, Warrant};
+use septet_ledger::{Attestation, MirrorCard, Site};
 use septet_mirror::{Mirror, feed_address};
 use septet_server::View;
 use std::{
@@ -129,8 +129,8 @@ impl Rack {
             let responding = async {
                 loop {
                     if let Some((subject, _)) = feed.challenged() {
-                        let Ok(signed) = Warrant::new((&cluster, site), subject, incarnation, sign);
-                        feed.show(signed);
+                        let Ok(signed) = Attestation::new((&cluster, site), subject, sign);
+                        feed.respond(signed);
                     }
                     clock.sleep(WARDENS_DELAY).await;
                 }
@@ -156,7 +156,7 @@ impl Slot {
             life.has_ended.store(true, Relaxed);
             task.abort();
         }
-        let (clock, cluster) = (self.machine.clone(), world.setup.released.clone());
+        let (clock, cluster) = (self.machine.clone(), world.setup.cluster_at(self.site).clone());
         let no_date = Arc::new(|| SystemTime::UNIX_EPOCH);
         let node = Node::new(cluster, self.site, Arc::new(move || clock.uptime()), no_date);
         let mut node = node.expect("its site exists");
