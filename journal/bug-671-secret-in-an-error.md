@@ -8,6 +8,9 @@
 
 **The fix.** All files of settings go through `files::read_toml`, whose errors give the line, the column and the cause. Strings are left out, and so is any name that is long enough to be a secret.
 
-**What remains.** A secret that is typed as a key's *name* is repeated in the error about that key.
+**The second fix.** A secret that was typed as a key's *name* was still repeated. A search for the kind found more: the `key` of an `allow` or `notify` entry, a guard's key file, a PIN typed as a number, a token's label or PIN file, `format`, and a secret typed in place of its file's name.
+Errors about settings now give the place and no value. Errors that need a name or a path to be of use pass through `discretion.rs`, which hides words that look like a secret. Hiding all long hex words would have hidden digests too, so those go only if the user typed them.
 
-**Test.** `no_mistake_shows_a_secret`, with five kinds of mistake.
+**What remains.** That filter goes by looks. It misses about two in a hundred secrets of 24 bytes (calculated), which have no padding, and a PIN in a place that has nothing to do with tokens, such as an update script.
+
+**Tests.** `no_mistake_shows_a_secret`, `nor_does_a_secret_in_the_place_of_a_name`, and `no_command_repeats_a_secret_that_is_in_the_wrong_place`, which gives each kind of secret to each kind of option.

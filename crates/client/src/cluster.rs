@@ -96,6 +96,10 @@ impl Cluster {
         let text =
             septet_server::text_file::read(path).map_err(|error| FileError::new(path, error))?;
         let json: serde_json::Value = serde_json::from_slice(&text).unwrap_or_default();
+        // The parser would repeat it, and it may be a PIN whose file was named by mistake.
+        if json.is_number() || json.is_string() {
+            return Err(FileError::new(path, "not a cluster file: it holds a single value"));
+        }
         if let Some(format) = json.get("format").filter(|format| **format != 1) {
             let problem = format!("it is in format {format}: use the release that wrote it");
             return Err(FileError::new(path, problem));

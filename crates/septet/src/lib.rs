@@ -5,6 +5,7 @@
 //! that executable must route those subcommands to [`site::run`], [`mirror::run`] and [`replica::run`].
 
 pub mod cluster_file;
+pub mod discretion;
 pub mod export;
 mod founding_bundle;
 pub mod genesis;

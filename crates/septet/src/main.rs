@@ -77,9 +77,13 @@ fn main() -> ExitCode {
     process::main(|| match matches.and_then(|matches| Command::from_arg_matches(&matches)) {
         Ok(command) => run(command),
         // Left to itself, clap exits with 2, which here means "outcome unknown".
-        Err(usage) => {
-            let _ = usage.print();
-            Ok(if usage.use_stderr() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+        Err(usage) if usage.use_stderr() => {
+            let _ = io::stderr().write_all(septet::discretion::usage_error(usage).as_bytes());
+            Ok(ExitCode::FAILURE)
+        }
+        Err(help) => {
+            let _ = help.print();
+            Ok(ExitCode::SUCCESS)
         }
     })
 }

@@ -48,7 +48,7 @@ pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ExitCode {
     // With a handler, a write past `ulimit -f` fails with an error and does not kill silently.
     let _ = signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default());
     let code = tether::fasten().and_then(|_| command()).unwrap_or_else(|error| {
-        note(format_args!("error: {error:#}"));
+        note(crate::discretion::without_secrets(&format!("error: {error:#}")));
         ExitCode::FAILURE
     });
     let Some(error) = LOST_OUTPUT.get() else { return code };

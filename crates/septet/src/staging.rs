@@ -1,15 +1,12 @@
 //! Replacing a file or a folder of the user's in one step, so that a failure or a kill leaves the old one.
 
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
-use septet_warden::files::sync_entry;
+use septet_warden::{access, files::sync_entry};
 use std::{
     ffi::OsString,
-    fs::{self, File},
+    fs::{self, File, Permissions},
     io::{self, ErrorKind},
-    os::unix::{
-        ffi::OsStrExt,
-        fs::{MetadataExt, fchown},
-    },
+    os::unix::{ffi::OsStrExt, fs::PermissionsExt},
     path::{Path, PathBuf},
 };
 use tempfile::TempDir;
@@ -17,6 +14,8 @@ use tempfile::TempDir;
 /// A hidden folder beside `target`, in which its successor is made. Dropping it deletes that folder.
 pub(crate) struct Staging {
     target: PathBuf,
+    /// The successor gets the access that this has.
+    model: PathBuf,
     folder: TempDir,
     /// Tells the folder from one that a killed process has left.
     _lock: File,
@@ -36,16 +35,24 @@ impl Staging {
                 let _another_users = fs::remove_dir_all(entry.path());
             }
         }
-        let folder = tempfile::Builder::new().prefix(&prefix).tempdir_in(parent)?;
+        let folder = tempfile::Builder::new()
+            .prefix(&prefix)
+            .permissions(Permissions::from_mode(0o700))
+            .tempdir_in(parent)?;
         let lock = File::open(&folder)?;
         let _unsupported = lock.try_lock();
-        Ok(Self { target, folder, _lock: lock })
+        Ok(Self { model: target.clone(), target, folder, _lock: lock })
+    }
+
+    /// Gives the successor the access of `model`, if that exists, and not that of the target.
+    pub fn like(self, model: &Path) -> Self {
+        if model.exists() { Self { model: model.into(), ..self } } else { self }
     }
 
     /// Makes the target a file with what `fill` writes.
     pub fn replace_file(self, fill: Fill) -> io::Result<()> {
         let new = self.folder.path().join("new");
-        write(&new, &self.target, fill)?;
+        write(&new, &self.model, fill)?;
         fs::rename(new, &self.target)?;
         sync_entry(&self.target)
     }
@@ -72,9 +79,9 @@ impl Staging {
         let (new, target) = (self.folder.path().join("new"), &self.target);
         fs::create_dir(&new)?;
         let folder = File::open(&new)?;
-        inherit_access(&folder, target);
+        access::inherit(&folder, &self.model)?;
         for (name, fill) in files {
-            write(&new.join(name), &target.join(name), fill)?;
+            write(&new.join(name), &self.model.join(name), fill)?;
         }
         folder.sync_all()?;
         self.check_holds_only(&files.map(|(name, _)| name))?;
@@ -109,15 +116,40 @@ fn resolve(path: &Path) -> io::Result<PathBuf> {
 
 fn write(new: &Path, old: &Path, fill: Fill) -> io::Result<()> {
     let file = File::create_new(new)?;
-    inherit_access(&file, old);
+    access::inherit(&file, old)?;
     fill(&file)?;
     file.sync_all()
 }
 
-fn inherit_access(new: &File, old: &Path) {
-    if let Ok(old) = old.metadata() {
-        let _only_root = fchown(new, Some(old.uid()), None);
-        let _only_members = fchown(new, None, Some(old.gid()));
-        let _unsupported = new.set_permissions(old.permissions());
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use access::testing::{access_to, admit};
+
+    #[test]
+    fn a_backup_keeps_its_acls_and_gains_none_from_the_folders_above() {
+        let parent = tempfile::tempdir().unwrap();
+        let fill: Fill = &|_| Ok(());
+        let save = |name: &str, model: &str| {
+            let staging = Staging::beside(&parent.path().join(name)).unwrap();
+            let staging = staging.like(&parent.path().join(model));
+            staging.replace_folder([("zone", fill), ("owners", fill)]).unwrap();
+        };
+        let paths = |name: &str| ["", "zone", "owners"].map(|it| parent.path().join(name).join(it));
+        let access = |name| paths(name).map(|it| access_to(&it));
+        ["plain", "shared"].iter().for_each(|it| save(it, it));
+        let [folder, zone, _] = paths("shared");
+        admit(&folder, 2001, false);
+        admit(&folder, 2002, true);
+        admit(&zone, 2003, false);
+        let _only_root = std::os::unix::fs::chown(&zone, Some(2004), Some(3000));
+        admit(parent.path(), 2005, true);
+        for name in ["plain", "shared"] {
+            let before = access(name);
+            save(name, name);
+            save("unproven", name);
+            Staging::beside(&paths(name)[1]).unwrap().replace_file(fill).unwrap();
+            assert_eq!([access(name), access("unproven")], [before.clone(), before]);
+        }
     }
 }

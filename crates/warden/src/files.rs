@@ -19,13 +19,15 @@ use std::{
 
 /// Of site.toml and of every JSON file. One that names no format is of the first.
 pub(crate) const FORMAT: u32 = 1;
+const SECRET_MODE: u32 = 0o600;
 
 /// Unlike [`Path::exists`], this does not take an error of the disk for the absence of the file.
 pub fn exists(path: &Path) -> Result<bool> {
     path.try_exists().with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Replaces `path` durably. A reader finds the old content or the new, never a mixture.
+/// Replaces `path` durably. A reader finds the old content or the new, never a mixture. A user's file
+/// keeps its [access](crate::access).
 pub fn write(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
     write_with(path, |file| file.write_all(content.as_ref()))
 }
@@ -37,15 +39,23 @@ pub fn write_with(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -
 
 /// As [`write()`], for the owner's eyes only.
 pub fn write_secret(path: &Path, content: &[u8]) -> Result<()> {
-    replace(path, 0o600, |file| file.write_all(content))
+    replace(path, SECRET_MODE, |file| file.write_all(content))
 }
 
 fn replace(path: &Path, mode: u32, fill: impl FnOnce(&mut File) -> io::Result<()>) -> Result<()> {
     let draft = path.with_added_extension("new");
+    // Of the files in a site's folder, only its settings are the user's to set up.
+    let is_users =
+        site_holding(path).is_none_or(|it| it.config_file().file_name() == path.file_name());
+    let keeps_access = mode != SECRET_MODE && is_users && path.is_file();
     let attempt = || -> io::Result<()> {
         // A draft that was left behind may have another owner, or another mode.
         let _ = fs::remove_file(&draft);
+        let mode = if keeps_access { SECRET_MODE } else { mode };
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        if keeps_access {
+            crate::access::inherit(&file, path)?;
+        }
         fill(&mut file)?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
@@ -78,12 +88,14 @@ impl AsOwner {
     }
 
     fn of_site_holding(path: &Path) -> Result<Self> {
-        // No path that a site writes is deeper than `rescue/signatures/1`.
-        let mut folders =
-            path.ancestors().skip(1).take(3).map(|folder| Path::new(".").join(folder));
-        let site = folders.find(|folder| crate::Folder::new(folder).config_file().exists());
-        site.map_or(Ok(Self(None)), |site| Self::of(&site))
+        site_holding(path).map_or(Ok(Self(None)), |site| Self::of(site.path()))
     }
+}
+
+fn site_holding(path: &Path) -> Option<crate::Folder> {
+    // No path that a site writes is deeper than `rescue/signatures/1`.
+    let folders = path.ancestors().skip(1).take(3).map(|folder| Path::new(".").join(folder));
+    folders.map(crate::Folder::new).find(|folder| folder.config_file().exists())
 }
 
 impl Drop for AsOwner {
@@ -117,6 +129,8 @@ pub fn read(path: &Path) -> Result<String> {
 /// To be called before the rest is parsed, as a later format would merely look malformed.
 pub(crate) fn check_format(path: &Path, found: Option<impl ToString>, known: u32) -> Result<()> {
     let found = found.map_or(FORMAT.to_string(), |found| found.to_string());
+    // Any other text may be a secret in the wrong place.
+    ensure!(found.parse::<u8>().is_ok(), "{}: its format is no small number", malformed(path));
     ensure!(
         found == known.to_string(),
         "{} is in format {found}, and this release reads {known}: use the release that wrote it",
@@ -138,7 +152,7 @@ pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let mut json = parse_json(path)?;
     check_format(path, json.as_object_mut().and_then(|fields| fields.remove("format")), FORMAT)?;
-    serde_json::from_value(json).with_context(|| malformed(path))
+    from_json(json, path)
 }
 
 /// Reads a genesis file of this release or an earlier one.
@@ -146,7 +160,17 @@ pub fn read_genesis(path: &Path) -> Result<Genesis> {
     let json = parse_json(path)?;
     let known = Genesis::FORMATS.into_iter().find(|format| json["format"] == *format);
     check_format(path, json.get("format"), known.unwrap_or(Genesis::FORMAT))?;
-    serde_json::from_value(json).with_context(|| malformed(path))
+    from_json(json, path)
+}
+
+/// A file that is no JSON object or list may be one with a PIN or a secret, which was named by mistake.
+fn from_json<T: DeserializeOwned>(json: Value, path: &Path) -> Result<T> {
+    let is_bare = json.is_number() || json.is_string();
+    let parsed = serde_json::from_value(json).map_err(|error| match is_bare {
+        true => anyhow::Error::msg(crate::toml_error::without_values(&error.to_string())),
+        false => error.into(),
+    });
+    parsed.with_context(|| malformed(path))
 }
 
 fn parse_json(path: &Path) -> Result<Value> {

@@ -132,8 +132,10 @@ impl Write for &Log {
         let mut file = file.lock().expect("a panic ends the process");
         if file.metadata()?.len() >= MAX_BYTES {
             // This fails if an operator has moved the file away, which is as good.
-            let _ = fs::rename(&self.path, self.path.with_added_extension("old"));
+            let old = self.path.with_added_extension("old");
+            let is_moved = fs::rename(&self.path, &old).is_ok();
             *file = append_to(&self.path)?;
+            let _must_not_stop_the_log = is_moved.then(|| crate::access::inherit(&file, &old));
         }
         file.write_all(bytes).map(|()| bytes.len())
     }

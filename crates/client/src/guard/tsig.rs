@@ -22,7 +22,7 @@ impl TsigKey {
 
     fn parse(text: &str) -> Result<Self, String> {
         let words = words(text).filter(|words| !words.is_empty()).ok_or(NOT_A_KEY)?;
-        let keys = words.chunks(6).map(|statement| {
+        let keys = (1..).zip(words.chunks(6)).map(|(place, statement)| {
             let value = |keyword: &str| {
                 let mut pairs = statement.as_chunks().0.iter();
                 let found = pairs.find(|[word, _]| word.eq_ignore_ascii_case(keyword));
@@ -31,7 +31,8 @@ impl TsigKey {
             let (name, secret) = (value("key")?, value("secret")?.split_whitespace());
             let secret = Zeroizing::new(String::from_iter(secret));
             let key = Key::new(name, value("algorithm")?, &secret, 1);
-            key.map(Arc::new).map_err(|problem| format!("the key {name} {problem}"))
+            // The name may be a secret in the wrong field.
+            key.map(Arc::new).map_err(|problem| format!("key number {place} {problem}"))
         });
         keys.collect::<Result<_, _>>().map(Self)
     }

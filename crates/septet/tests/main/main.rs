@@ -19,6 +19,7 @@ mod old_release;
 mod panic;
 mod restore;
 mod rollback;
+mod secrets;
 mod starvation;
 mod status;
 mod up;

@@ -77,17 +77,19 @@ pub struct Primary {
 
 impl Primary {
     pub fn new(settings: &Secondaries, serials: Arc<Serials>) -> io::Result<Primary> {
-        let keys = settings.keys.iter().map(load_key).collect::<io::Result<Vec<_>>>()?;
-        let named = |name: &Option<String>| {
+        let keys = (1..).zip(&settings.keys).map(load_key).collect::<io::Result<Vec<_>>>()?;
+        let named = |name: &Option<String>, list: &str, place: u32| {
             let Some(name) = name else { return Ok(None) };
+            let problem =
+                || format!("entry {place} of `{list}` names a key that is not among `keys`");
             let at = settings.keys.iter().position(|key| key.name == *name);
-            let at = at.ok_or_else(|| invalid(format!("the key {name} is not among `keys`")))?;
-            io::Result::Ok(Some(keys[at].clone()))
+            io::Result::Ok(Some(keys[at.ok_or_else(|| invalid(problem()))?].clone()))
         };
-        let allow = settings.allow.iter().map(|allow| Ok((allow.from, named(&allow.key)?)));
-        let targets = settings.notify.iter();
-        let targets =
-            targets.map(|it| Ok(Target { to: it.to, from: it.from, key: named(&it.key)? }));
+        let allow = (1..).zip(&settings.allow);
+        let allow = allow.map(|(place, it)| Ok((it.from, named(&it.key, "allow", place)?)));
+        let targets = (1..).zip(&settings.notify).map(|(place, it)| {
+            Ok(Target { to: it.to, from: it.from, key: named(&it.key, "notify", place)? })
+        });
         Ok(Primary {
             allow: allow.collect::<io::Result<_>>()?,
             targets: targets.collect::<io::Result<_>>()?,
@@ -221,7 +223,8 @@ fn serial_of(request: &[u8]) -> Option<Serial> {
     Some(request.authority().ok()?.limit_to::<Soa<_>>().next()?.ok()?.data().serial())
 }
 
-fn load_key(TsigKey { name, algorithm, secret }: &TsigKey) -> io::Result<Arc<Key>> {
+/// An error gives the key's place and not its name, which may be a secret in the wrong field.
+fn load_key((place, TsigKey { name, algorithm, secret }): (u32, &TsigKey)) -> io::Result<Arc<Key>> {
     let key = Key::new(name, algorithm, &secret.0, 16);
-    key.map(Arc::new).map_err(|problem| invalid(format!("the key {name} {problem}")))
+    key.map(Arc::new).map_err(|problem| invalid(format!("entry {place} of `keys` {problem}")))
 }

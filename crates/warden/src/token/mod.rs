@@ -132,8 +132,7 @@ impl TokenKey {
             VerifyingKey::from_bytes(&self.public_key)?.verify_strict(message, &signature)?;
             Ok(signature.to_bytes())
         });
-        let label = &self.token.label;
-        verified.map_err(|_| anyhow!("token \"{label}\": its signature is not the site key's"))
+        verified.map_err(|_| anyhow!("the token: its signature is not the site key's"))
     }
 
     fn perform(&self, folder: &Folder, operation: Operation) -> Result<Outcome> {
@@ -151,7 +150,8 @@ impl TokenKey {
                 let _ = files::write_secret(&record, version.as_bytes());
                 *refused = Some(version);
             }
-            anyhow!("token \"{}\": {text}", self.token.label)
+            // Not by its label, which may be the PIN in the wrong field.
+            anyhow!("the token: {text}")
         })
     }
 }

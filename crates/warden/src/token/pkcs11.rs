@@ -44,7 +44,9 @@ impl fmt::Display for WrongPin {
 
 pub(super) fn perform(request: &Request) -> Result<Outcome> {
     let module = &request.token.module;
-    for path in [module, &request.token.pin_file] {
+    for (path, what) in [(module, "library"), (&request.token.pin_file, "PIN file")] {
+        // What is no file may be the PIN itself, so it is not repeated.
+        path.metadata().with_context(|| format!("cannot read its {what}"))?;
         ensure_out_of_reach(&Folder::new(&request.site_dir), path)?;
     }
     let library =
@@ -70,7 +72,7 @@ fn log_in(library: &Pkcs11, request: &Request) -> Result<Session> {
     let tokens = slots.into_iter().filter_map(|it| Some((it, library.get_token_info(it).ok()?)));
     let named: Vec<_> = tokens.filter(|(_, about)| about.label() == request.token.label).collect();
     let (slot, about) = match &named[..] {
-        [] => bail!("it is not present"),
+        [] => bail!("it is not present: no token has its label"),
         [only] => only,
         _ => bail!("several tokens have that label"),
     };

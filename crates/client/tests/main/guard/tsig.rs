@@ -57,8 +57,8 @@ fn a_key_file_is_read_as_bind_and_editors_write_it() {
     load(text.as_bytes()).unwrap();
     load(&Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
     for (old, new, problem) in [
-        ("sha512", "md5", "the key b needs an algorithm"),
-        ("AA==", "A", "the key b needs a secret"),
+        ("sha512", "md5", "key number 2 needs an algorithm"),
+        ("AA==", "A", "key number 2 needs a secret"),
         ("*/", "", "not a TSIG key"),
     ] {
         assert!(load(text.replace(old, new).as_bytes()).unwrap_err().contains(problem));
