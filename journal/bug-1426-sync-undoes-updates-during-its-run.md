@@ -11,7 +11,6 @@ It likewise created a name whose deletion had found nothing to delete.
 
 **Cost.** One run changes about 250,000 names at most, since its own changes then push the history's pages out. It lists the rest, and exits with 3. `--undo-later-changes` has no such limit.
 
-**What remains.** Below level 8, all of it. At level 8 only the contents are compared in three narrow cases:
-between the parts of a change that needs several updates, for an order that names one of the name's hosts, and for a deletion of a free name by another registrar than the one that `sync` gives it to.
+**What remained.** Only the contents were compared between the parts of a large change, and for an order that names a host. [Going by counts](sync-by-counts.md) ended both.
 
-**Tests.** `an_update_during_the_run_stays_even_if_it_leaves_the_name_as_it_was` fails without the prerequisite. `the_updates_of_one_run_do_not_count_as_later_changes` guards against false refusals. `known_bug_1426` shows level 7.
+**Tests.** `an_update_during_the_run_stays_even_if_it_leaves_the_name_as_it_was` fails without the prerequisite. `the_updates_of_one_run_do_not_count_as_later_changes` guards against false refusals.

@@ -133,6 +133,11 @@ impl Totals {
     fn read(entry: Option<&[u8]>) -> Self {
         entry.map(books::decode).unwrap_or_default()
     }
+
+    /// Whether each name that has changed after the first `count` changes still has its page.
+    fn has_all_pages_after(&self, count: u64) -> bool {
+        self.first_place < Some(place_key(count))
+    }
 }
 
 pub(crate) fn note(books: &mut Overlay, time_ms: u64, by: Author, name: &Name, change: Change) {
@@ -197,7 +202,7 @@ pub(crate) fn is_untouched_since(books: &Overlay, name: &[u8], count: u64, delet
     let key = page_key_of(&nsec3::hash(name));
     let has_no_change = match books.get(&key).map(books::decode::<Page>) {
         Some(page) => page.place < count,
-        None => Totals::read(books.get(&books::HISTORY)).first_place < Some(place_key(count)),
+        None => Totals::read(books.get(&books::HISTORY)).has_all_pages_after(count),
     };
     let list = books.get(&books::owner_key(books::IDLE_DELETIONS, deleter));
     let IdleDeletions { names, dropped } = list.map(books::decode).unwrap_or_default();
@@ -380,17 +385,13 @@ impl LastChanges {
         Stamp { cluster: self.cluster, changes: self.totals.changes, time_ms: self.claim.time_ms }
     }
 
-    /// Whether `name` has changed after the first `changes`, or after the second of `time_ms`.
-    /// Without a count, that second is after it too. None if the history does not reach back so far.
-    pub fn has_changed(&self, name: &Name, changes: Option<u64>, time_ms: u64) -> Option<bool> {
-        let time_s = time_ms / 1000;
+    /// Whether `name` has changed `since` then. None if the history does not reach back so far.
+    pub fn has_changed(&self, name: &Name, since: Since) -> Option<bool> {
         let Some(page) = self.pages.get(&page_key(name)).map(books::decode::<Page>) else {
-            // So few changes cannot have pushed a later page out.
-            let are_few = |count| self.totals.changes.saturating_sub(count) <= NAMES.into();
-            let end_s = time_s + u64::from(changes.is_some_and(are_few));
-            return (u64::from(self.totals.since_s) <= end_s).then_some(false);
+            let has_dates = u64::from(self.totals.since_s) <= since.time_s;
+            return (self.totals.has_all_pages_after(since.changes) && has_dates).then_some(false);
         };
-        Some(is_after((page.place, page.entries.last()?.0), changes, time_ms))
+        Some(since.covers((page.place, page.entries.last()?.0)))
     }
 
     /// The same for a deletion that has found `name` free. Of the deletions that are forgotten, only
@@ -399,24 +400,33 @@ impl LastChanges {
         &self,
         name: &Name,
         may_own: impl Fn(Owner) -> bool,
-        changes: Option<u64>,
-        time_ms: u64,
+        since: Since,
     ) -> Option<bool> {
-        let is_later = |at: &Moment| is_after(*at, changes, time_ms);
         let is_known = self
             .idle_deletions
             .get(&short_key(page_key(name)))
-            .is_some_and(|it| it.iter().any(is_later));
+            .is_some_and(|it| it.iter().any(|at| since.covers(*at)));
         let is_in_doubt =
-            self.dropped_deletions.iter().any(|(by, at)| is_later(at) && may_own(*by));
+            self.dropped_deletions.iter().any(|(by, at)| since.covers(*at) && may_own(*by));
         (is_known || !is_in_doubt).then_some(is_known)
     }
 }
 
-/// See [`LastChanges::has_changed`].
-fn is_after((place, at_s): Moment, changes: Option<u64>, time_ms: u64) -> bool {
-    let (at_s, time_s) = (u64::from(at_s), time_ms / 1000);
-    changes.map_or(at_s >= time_s, |count| place >= count || at_s > time_s)
+/// The later part of a history.
+///
+/// Rule: the count decides, since the log's dates need not rise. A date only adds changes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Since {
+    /// It has all changes after so many.
+    pub changes: u64,
+    /// It also has those that are dated at or after this Unix time.
+    pub time_s: u64,
+}
+
+impl Since {
+    fn covers(self, (place, at_s): Moment) -> bool {
+        place >= self.changes || u64::from(at_s) >= self.time_s
+    }
 }
 
 #[cfg(test)]
@@ -442,5 +452,23 @@ mod tests {
         assert!(page(10).is_none() && page(11).is_some());
         assert_eq!(books::decode::<Totals>(kept.get(&books::HISTORY).unwrap()).since_s, 11);
         assert_eq!(page(0).unwrap().entries.len(), CHANGES);
+
+        // No date shows that a name without a page is unchanged, if the count leaves that open.
+        let mut log = crate::testing::Log::new(1, 1);
+        log.make_key();
+        log.sign_zone();
+        let changes = LastChanges {
+            claim: log.versions[0].0.seal().claim,
+            has_earlier_life: false,
+            cluster: [0; 8],
+            totals: Totals::read(kept.get(&books::HISTORY)),
+            pages: kept.clone(),
+            idle_deletions: BTreeMap::new(),
+            dropped_deletions: Vec::new(),
+        };
+        let verdicts = [(19, u64::MAX), (20, 10), (20, 11)].map(|(count, time_s)| {
+            changes.has_changed(&name(10), Since { changes: count, time_s })
+        });
+        assert_eq!(verdicts, [None, None, Some(false)]);
     }
 }

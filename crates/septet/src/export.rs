@@ -56,20 +56,27 @@ pub fn run(options: Options) -> Result<ExitCode> {
     let (is_backup, path, mut progress) = (backup.is_some(), backup.or(owners), Progress::new());
     let show = move |done| progress.show("fetching the zone", Some(done));
     let wanted = Wanted { owners: path.is_some(), at_once: false };
-    let zone = septet_client::fetch(&cluster, wanted, show)?;
+    let before = septet_client::recent_changes(&cluster).map(|it| (it.stamp(), it.claim.height));
+    let mut zone = septet_client::fetch(&cluster, wanted, show)?;
+    // A version that nobody vouches for may be older than the stamp, or of another history.
+    let height = zone.snapshot.seal().claim.height;
+    zone.snapshot.stamp = before.filter(|it| zone.is_fresh && it.1 <= height).map(|it| it.0);
 
+    let named = path.clone();
     let path = if zone.is_fresh { path } else { path.as_deref().map(unproven).transpose()? };
     if !is_backup {
         print_zone(&zone, zonemd).context("cannot write the zone")?;
     }
-    if let Some(path) = &path {
+    if let (Some(path), Some(named)) = (&path, &named) {
+        // An unproven export is for the same readers.
+        let staging = || Staging::beside(path).map(|it| it.like(named));
         let owners = |file: &File| zone.write_owners(BufWriter::new(file));
         let written = if is_backup {
-            write_backup(&zone, zonemd, path)
+            staging().and_then(|it| write_backup(&zone, zonemd, it))
         } else if is_stream(path) {
             File::create(path).and_then(|it| owners(&it))
         } else {
-            Staging::beside(path).and_then(|it| it.replace_file(&owners))
+            staging().and_then(|it| it.replace_file(&owners))
         };
         written.with_context(|| cannot_write(path))?;
     }
@@ -80,6 +87,12 @@ pub fn run(options: Options) -> Result<ExitCode> {
         );
     }
     if zone.is_fresh {
+        if zone.snapshot.stamp.is_none() {
+            note(
+                "warning: no site has given a stamp, so `septet sync` changes nothing with this \
+                 export unless it gets --undo-later-changes",
+            );
+        }
         return Ok(ExitCode::SUCCESS);
     }
     let place = path.map_or(String::new(), |it| format!(". See {}", it.display()));
@@ -90,11 +103,11 @@ pub fn run(options: Options) -> Result<ExitCode> {
     Ok(UNPROVEN_STATUS.into())
 }
 
-/// Puts a folder with both files in the place of `path`.
-pub(crate) fn write_backup(zone: &Fetched, zonemd: bool, path: &Path) -> io::Result<()> {
+/// Puts a folder with both files in the place of the last backup.
+pub(crate) fn write_backup(zone: &Fetched, zonemd: bool, staging: Staging) -> io::Result<()> {
     let owners = |file: &File| zone.write_owners(BufWriter::new(file));
     let records = |file: &File| write_zone(zone, zonemd, file);
-    Staging::beside(path)?.replace_folder([(ZONE, &records), (OWNERS, &owners)])
+    staging.replace_folder([(ZONE, &records), (OWNERS, &owners)])
 }
 
 pub(crate) fn cannot_write(path: &Path) -> String {

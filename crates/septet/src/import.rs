@@ -7,6 +7,7 @@ use septet_ledger::Level;
 use septet_server::text_file;
 use septet_zone::{
     Imported, Name,
+    frame::HIDDEN_AS_GLUE,
     import::{Note, import_to_compare, import_with_flaw},
     marks::{Marked, Marks},
     undelegated::Undelegated,
@@ -127,6 +128,23 @@ fn read(
     Ok((Parts { zone, undelegated, marked, misfits }, flaw))
 }
 
+/// In a zone file an address that a delegation hid looks like its glue, and would be served as that.
+fn check_no_hidden_address(zone: &Imported, name: &str) -> Result<()> {
+    let hidden = Vec::from_iter(zone.notes.iter().filter_map(|it| match it {
+        Note::HiddenAddress { cut, host } => Some(format!("{host} below {cut}")),
+        _ => None,
+    }));
+    ensure!(
+        hidden.is_empty() || zone.frame.takes_hidden_as_glue(),
+        "{name} has signed addresses that a delegation hid, and they would become its glue: {}. In \
+         a copy, delete each such address that is not the delegation's own, and add the line \
+         `; septet: edited` at the end. Or add the line `{HIDDEN_AS_GLUE}`, and delete them by \
+         updates before the cluster serves the public",
+        hidden.join(", ")
+    );
+    Ok(())
+}
+
 /// Imports `text`, which messages call `name`.
 pub(crate) fn from_text(
     text: impl BufRead,
@@ -145,7 +163,8 @@ pub(crate) fn from_text(
     match (flaw.or_else(|| owners.check_whole(&zone).err()), flaws) {
         (Some(flaw), Flaws::Refuse) => return Err(flaw),
         (Some(flaw), Flaws::Warn) => note(format_args!("warning: {flaw:#}")),
-        (None, _) => {}
+        (None, Flaws::Refuse) => check_no_hidden_address(&zone, name)?,
+        (None, Flaws::Warn) => {}
     }
     note(format_args!(
         "imported {} delegations from {name} in {:.1} s",

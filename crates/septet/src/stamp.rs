@@ -9,8 +9,8 @@ use std::{
 };
 
 /// Why neither a stamp nor what has changed since one can be had.
-pub(crate) const NO_PROOF: &str = "no site proves which names have changed. That takes sites of \
-    release 0.2.0 or later, and an address in their export_to: see `septet status`";
+pub(crate) const NO_PROOF: &str = "no site proves which names have changed. That takes an address \
+    in the sites' export_to: see `septet status`";
 
 /// Which cluster to ask.
 #[derive(Debug, clap::Args)]

@@ -50,7 +50,9 @@ pub(crate) fn records_of(snapshot: &Snapshot) -> io::Result<Records<'_>> {
 }
 
 fn opening_lines(snapshot: &Snapshot) -> String {
-    format!("{OPENING}\n{VERSION} {}\n", Version::new(&snapshot.seal().claim, snapshot.key()))
+    let version = Version::new(&snapshot.seal().claim, snapshot.key());
+    let stamp = snapshot.stamp.map(|it| it.line_in_export(&version.root) + "\n");
+    format!("{OPENING}\n{VERSION} {version}\n{}", stamp.unwrap_or_default())
 }
 
 /// Writes the `apex`, which begins with the SOA, and the `records` of each of the `others`. Tells

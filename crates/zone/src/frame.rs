@@ -3,6 +3,7 @@
 //! ```text
 //! ; septet export: this file is whole only if it has the closing line
 //! ; septet version: cluster=5f0c1e2a9b3d4c77 height=812 serial=2027010144 time_ms=1798773754000 root=<hex>
+//! ; septet stamp: cluster=5f0c1e2a9b3d4c77 changes=81234 time_ms=1798773753000 export=<hex>.
 //! ...
 //! ; septet export ends: 1204 records, checksum 0000025a9c3e11f7
 //! ```
@@ -15,7 +16,7 @@
 //! dig and Knot count what they write, and a script can end its file with
 //! `; septet: end of 1206 lines`. Any other file may have lost its end.
 
-use std::{fmt, ops::AddAssign, str::FromStr};
+use std::{collections::BTreeSet, fmt, ops::AddAssign, str::FromStr};
 
 use crate::dump::Dump;
 use crate::stamp::{STAMP, Stamp};
@@ -28,6 +29,9 @@ const CLOSING: &str = "; septet export ends:";
 pub(crate) const VERSION: &str = "; septet version:";
 /// With this last line a person has a file read as if it had no frame and no signatures.
 const EDITED: &str = "; septet: edited";
+/// With this line a person takes the addresses that delegations hid for their glue. It leaves an export's
+/// checksum as it is, and so the file a backup.
+pub const HIDDEN_AS_GLUE: &str = "; septet: hidden addresses become glue";
 /// Goes on with the number of all other lines.
 const END: &str = "; septet: end of ";
 
@@ -169,11 +173,13 @@ pub struct Frame {
     is_end_joined: bool,
     dump: Dump,
     is_edited: bool,
+    takes_hidden_as_glue: bool,
     ends_in_mid_line: bool,
     version: Option<Version>,
     /// A version line is garbled, or differs from an earlier one.
     has_bad_version: bool,
-    stamp: Option<Stamp>,
+    /// What follows [`STAMP`] in each such line.
+    stamps: BTreeSet<String>,
 }
 
 impl Frame {
@@ -208,10 +214,11 @@ impl Frame {
             self.version = self.version.or(version);
             self.has_bad_version |= version.is_none() || version != self.version;
         } else if let Some(text) = line.strip_prefix(STAMP) {
-            let stamps = self.stamp.into_iter().chain(Stamp::parse(text));
-            self.stamp = stamps.min_by_key(|it| (it.time_ms, it.changes));
+            self.stamps.insert(text.into());
         } else if let Some(count) = count() {
             (self.end, self.has_records_after_end) = (Some((count, count == self.lines)), false);
+        } else if line == HIDDEN_AS_GLUE {
+            self.takes_hidden_as_glue = true;
         } else if line.starts_with(EDITED) {
             self.is_edited = true;
         } else {
@@ -270,9 +277,10 @@ impl Frame {
         self.version
     }
 
-    /// The oldest stamp that it has.
-    pub fn stamp(&self) -> Option<Stamp> {
-        self.stamp
+    /// Each of its stamps, and whether that is the one with which it was exported.
+    pub fn stamps(&self) -> impl Iterator<Item = (Stamp, bool)> {
+        let is_own = |text| self.version.is_some_and(|it| Stamp::is_of_export(text, &it.root));
+        self.stamps.iter().filter_map(move |text| Some((Stamp::parse(text)?, is_own(text))))
     }
 
     /// Whether the file has said that it is an export.
@@ -283,6 +291,11 @@ impl Frame {
     /// Whether a person vouches for the lines so far. Nothing that they lack is then a fault.
     pub fn is_edited(&self) -> bool {
         self.is_edited
+    }
+
+    /// Whether it has the line [`HIDDEN_AS_GLUE`].
+    pub fn takes_hidden_as_glue(&self) -> bool {
+        self.takes_hidden_as_glue
     }
 
     /// Whether the last line so far has no line end, is no comment, and may be cut.

@@ -3,7 +3,11 @@
 //! ```text
 //! ; septet stamp: cluster=5f0c1e2a9b3d4c77 changes=81234 time_ms=1798773754000.
 //! ```
+//!
+//! An export's own stamp also names that export, by `export=` and the start of its root. So it can be
+//! told from a stamp that a script has added, in whatever order the lines stand.
 
+use crate::trie::Hash;
 use std::fmt;
 
 pub(crate) const STAMP: &str = "; septet stamp:";
@@ -25,6 +29,16 @@ impl Stamp {
         *key.0.first_chunk().expect("32 bytes")
     }
 
+    /// The whole line, for the export of the version with this `root`.
+    pub(crate) fn line_in_export(&self, root: &Hash) -> String {
+        format!("{} {}.", self.to_string().trim_end_matches('.'), export_word(root))
+    }
+
+    /// Whether the `text` of a stamp was written for the export of the version with this `root`.
+    pub(crate) fn is_of_export(text: &str, root: &Hash) -> bool {
+        text.strip_suffix('.').is_some_and(|it| it.ends_with(&export_word(root)))
+    }
+
     /// Reads what follows [`STAMP`].
     pub(crate) fn parse(text: &str) -> Option<Self> {
         let mut words = text.strip_suffix('.')?.split_whitespace();
@@ -35,6 +49,10 @@ impl Stamp {
             time_ms: value("time_ms=")?.parse().ok()?,
         })
     }
+}
+
+fn export_word(root: &Hash) -> String {
+    format!("export={}", hex::encode(&root[..8]))
 }
 
 /// The whole line.

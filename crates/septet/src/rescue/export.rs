@@ -4,7 +4,7 @@ use super::{
     survivor::{ESTATE, Survivor},
     testimony,
 };
-use crate::{export, paths, process::say};
+use crate::{export, paths, process::say, staging::Staging};
 use anyhow::{Context, Result};
 use septet_client::Fetched;
 use septet_warden::files;
@@ -31,7 +31,8 @@ pub fn run(survivor: &Survivor, out: &Path) -> Result<()> {
     let unsigned = Seal { claim, signature: [0; 64] };
     let snapshot = Snapshot::new(origin.clone(), estate.key(), state.zone.clone(), unsigned);
     let zone = Fetched::of_state(snapshot, state).context("its books are damaged")?;
-    export::write_backup(&zone, false, out).with_context(|| export::cannot_write(out))?;
+    let written = Staging::beside(out).and_then(|it| export::write_backup(&zone, false, it));
+    written.with_context(|| export::cannot_write(out))?;
     say(format_args!(
         "{} has serial {revision}. Other survivors may hold later updates. Import it, and do not \
          serve it: some of its signatures are void",

@@ -1,68 +1,96 @@
 //! Which names may have changed since the files' data was read.
 //!
-//! Rule: a name is changed only if a seal proves that the files are newer than its last change. A
-//! file that does not say how old it is may be older than all changes, those before a restore too.
+//! Rule: a name is changed only if a seal proves, by the count of changes, that nothing has touched it
+//! after the files' stamps. Dates only add reasons to leave a name alone. A file without a stamp may be
+//! older than all changes, those before a restore too.
 
 use super::plan::Obstacle;
 use anyhow::{Result, ensure};
-use septet_ledger::history::LastChanges;
-use septet_zone::{
-    Claim, Name, Owner,
-    frame::{Frame, Version},
-    stamp::Stamp,
-};
+use septet_ledger::history::{LastChanges, Since};
+use septet_zone::{Name, Owner, frame::Frame, stamp::Stamp};
+use std::time::Duration;
 
-/// What one file says of its age.
+/// A dump lacks open transactions, and whatever has not yet reached the copy that it reads.
+const DEFAULT_LAG: Duration = Duration::from_secs(5 * 60);
+
+/// One thing that a file says of its age.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Age {
     Unknown,
-    /// An export of a release that named no version. It may be of an earlier cluster.
+    /// An export without a stamp of its own. It may be of an earlier cluster.
     OldExport,
+    /// The stamp that a script has taken before a dump.
     Stamped(Stamp),
-    Exported(Version),
+    /// An export's own stamp. The export has every change before it, so it does not lag.
+    Exported(Stamp),
 }
 
 impl Age {
-    pub fn of(frame: &Frame) -> Self {
-        match (frame.stamp(), frame.version()) {
-            (Some(stamp), version) if version.is_none_or(|it| stamp.time_ms <= it.time_ms) => {
-                Self::Stamped(stamp)
-            }
-            (_, None) if frame.is_export() => Self::OldExport,
-            (_, version) => version.map_or(Self::Unknown, Self::Exported),
+    /// The oldest of these counts, so a further stamp never makes a file newer.
+    pub fn all_of(frame: &Frame) -> Vec<Self> {
+        let age = |(it, is_own)| if is_own { Self::Exported(it) } else { Self::Stamped(it) };
+        let mut ages = Vec::from_iter(frame.stamps().map(age));
+        if (frame.is_export() || frame.version().is_some()) && !frame.stamps().any(|it| it.1) {
+            ages.push(Self::OldExport);
+        } else if ages.is_empty() {
+            ages.push(Self::Unknown);
         }
-    }
-
-    fn cluster(&self) -> Option<[u8; 8]> {
-        match self {
-            Self::Unknown | Self::OldExport => None,
-            Self::Stamped(Stamp { cluster, .. }) | Self::Exported(Version { cluster, .. }) => {
-                Some(*cluster)
-            }
-        }
-    }
-
-    /// Whether the file is an export of just this version.
-    pub fn is_of(&self, claim: &Claim) -> bool {
-        matches!(self, Self::Exported(it) if (it.height, it.root) == (claim.height, claim.root))
+        ages
     }
 }
 
-/// The cluster's changes, and the ages of all files.
+/// The cluster's changes, and which of them the files may lack.
 pub(super) struct Later {
     changes: LastChanges,
-    ages: Vec<Age>,
+    /// None if they may lack changes that the history never had.
+    since: Option<Since>,
+    /// Why any of them counts, if that is for lack of a stamp.
+    no_stamp: Option<Obstacle>,
+    /// Those after the stamps, without the margin for a lag.
+    after_stamps: Since,
 }
 
 impl Later {
-    pub fn new(changes: LastChanges, ages: &[Age]) -> Result<Self> {
-        let own = changes.stamp().cluster;
-        ensure!(
-            ages.iter().filter_map(Age::cluster).all(|it| it == own),
-            "a file has the stamp of another cluster, or is its export, so nothing shows what was \
-             saved since. Write it again after a new `septet stamp`, or add --undo-later-changes"
-        );
-        Ok(Self { changes, ages: ages.into() })
+    /// The files may also lack what has changed for so long as `lag` before their stamps.
+    pub fn new(changes: LastChanges, ages: &[Age], lag: Option<Duration>) -> Result<Self> {
+        let (now, mut after_stamps) =
+            (changes.stamp(), Since { changes: u64::MAX, time_s: u64::MAX });
+        let mut time_s = u64::MAX;
+        for age in ages {
+            let (stamp, lag) = match *age {
+                Age::Unknown | Age::OldExport => (Stamp { changes: 0, time_ms: 0, ..now }, None),
+                Age::Stamped(stamp) => (stamp, lag.or(Some(DEFAULT_LAG))),
+                Age::Exported(stamp) => (stamp, lag),
+            };
+            ensure!(
+                stamp.cluster == now.cluster,
+                "a file has the stamp of another cluster, or is its export, so nothing shows what \
+                 was saved since. Write it again after a new `septet stamp`, or add \
+                 --undo-later-changes"
+            );
+            // A count that the cluster has not reached is of a history that a rollback has ended.
+            let count = if stamp.changes <= now.changes { stamp.changes } else { 0 };
+            after_stamps.changes = after_stamps.changes.min(count);
+            // The history has whole seconds. Within the stamp's own, the count tells what is later.
+            after_stamps.time_s = after_stamps.time_s.min(stamp.time_ms / 1000 + 1);
+            if let Some(lag) = lag.filter(|it| !it.is_zero()) {
+                time_s =
+                    time_s.min(Duration::from_millis(stamp.time_ms).saturating_sub(lag).as_secs());
+            }
+        }
+        let no_stamp = match () {
+            () if ages.contains(&Age::OldExport) => Some(Obstacle::OldExport),
+            () => ages.contains(&Age::Unknown).then_some(Obstacle::NoStamp),
+        };
+        let is_older_than_history =
+            no_stamp == Some(Obstacle::OldExport) || no_stamp.is_some() && changes.has_earlier_life;
+        let since = Since { time_s: time_s.min(after_stamps.time_s), ..after_stamps };
+        Ok(Self {
+            changes,
+            since: (!is_older_than_history).then_some(since),
+            no_stamp,
+            after_stamps,
+        })
     }
 
     /// How many changes it knows of.
@@ -72,7 +100,7 @@ impl Later {
 
     /// Why `name` must be left alone, if it must.
     pub fn obstacle(&self, name: &Name) -> Option<Obstacle> {
-        self.judge(|count, time_ms| self.changes.has_changed(name, count, time_ms))
+        self.judge(|since| self.changes.has_changed(name, since))
     }
 
     /// The same for a name that is to be created, and that the registrars `may_own`.
@@ -81,26 +109,16 @@ impl Later {
         name: &Name,
         may_own: impl Fn(Owner) -> bool,
     ) -> Option<Obstacle> {
-        self.judge(|count, time_ms| {
-            self.changes.was_deleted_while_free(name, &may_own, count, time_ms)
-        })
+        self.judge(|since| self.changes.was_deleted_while_free(name, &may_own, since))
     }
 
-    fn judge(&self, has_changed: impl Fn(Option<u64>, u64) -> Option<bool>) -> Option<Obstacle> {
-        self.ages.iter().find_map(|age| {
-            let (count, time_ms) = match age {
-                Age::OldExport => return Some(Obstacle::NoStamp),
-                Age::Unknown if self.changes.has_earlier_life => return Some(Obstacle::NoStamp),
-                Age::Unknown => (None, 0),
-                Age::Stamped(stamp) => (Some(stamp.changes), stamp.time_ms),
-                Age::Exported(version) => (None, version.time_ms),
-            };
-            match has_changed(count, time_ms) {
-                Some(false) => None,
-                _ if *age == Age::Unknown => Some(Obstacle::NoStamp),
-                Some(true) => Some(Obstacle::ChangedLater),
-                None => Some(Obstacle::Forgotten),
-            }
-        })
+    fn judge(&self, has_changed: impl Fn(Since) -> Option<bool>) -> Option<Obstacle> {
+        match self.since.and_then(&has_changed) {
+            Some(false) => None,
+            _ if self.no_stamp.is_some() => self.no_stamp,
+            Some(true) if has_changed(self.after_stamps) == Some(false) => Some(Obstacle::InMargin),
+            Some(true) => Some(Obstacle::ChangedLater),
+            None => Some(Obstacle::Forgotten),
+        }
     }
 }

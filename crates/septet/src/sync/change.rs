@@ -6,7 +6,7 @@
 use super::zone::{Domain, is_glue, sorted};
 use domain::base::iana::Rtype;
 use septet_client::Update;
-use septet_ledger::{Level, update::limits::MAX_GLUE};
+use septet_ledger::update::limits::MAX_GLUE;
 use septet_zone::{Name, Owner, Record, marks::Holder, rdata_text};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -14,7 +14,7 @@ use std::{
 };
 
 /// So many records fit into one update, however long their names are.
-const FEW_RECORDS: usize = 16;
+const FEW_RECORDS: usize = 10;
 
 pub(super) struct Change {
     pub name: Name,
@@ -72,26 +72,29 @@ impl Change {
         lacking(&self.old, &self.new).filter(move |it| !added.contains(&key(it)))
     }
 
-    /// The one update that makes the change, if that `fits` into a message. Otherwise several, of
-    /// which each is to be sent when the one before is saved.
-    pub fn updates(
-        &self,
-        origin: &Name,
-        level: Level,
-        fits: &impl Fn(&Update) -> bool,
-    ) -> Vec<Update> {
-        if let Some(owner) = self.via.clone() {
-            let steps = self.split_at(Domain { owner, ..self.old.clone() });
-            return steps.iter().flat_map(|it| it.updates(origin, level, fits)).collect();
+    /// The one update that makes the change, if there is one that `fits` into a message.
+    pub fn in_one_update(&self, origin: &Name, fits: &impl Fn(&Update) -> bool) -> Option<Update> {
+        let is_small = self.old.records.len() + self.new.records.len() <= FEW_RECORDS;
+        let mut updates = [true, false].into_iter().map(|it| self.update(origin, it));
+        updates.find(|it| is_small || fits(it)).filter(|_| self.via.is_none())
+    }
+
+    /// That update, or else several, of which each is to be sent when the one before is saved.
+    ///
+    /// Rule: only a change that may undo later ones is split. No count tells the updates of others
+    /// from its own first part.
+    pub fn updates(&self, origin: &Name, fits: &impl Fn(&Update) -> bool) -> Vec<Update> {
+        if let Some(update) = self.in_one_update(origin, fits) {
+            return vec![update];
         }
-        let whole = self.update(origin, level, true);
-        if self.old.records.len() + self.new.records.len() <= FEW_RECORDS || fits(&whole) {
-            return vec![whole];
-        }
-        let brief = self.update(origin, level, false);
-        match self.halves().filter(|_| !fits(&brief)) {
-            Some(halves) => halves.iter().flat_map(|it| it.updates(origin, level, fits)).collect(),
-            None => vec![brief],
+        let parts = match self.via.clone() {
+            _ if self.untouched_since.is_some() => None,
+            Some(owner) => Some(self.split_at(Domain { owner, ..self.old.clone() })),
+            None => self.halves(),
+        };
+        match parts {
+            Some(parts) => parts.iter().flat_map(|it| it.updates(origin, fits)).collect(),
+            None => vec![self.update(origin, false)],
         }
     }
 
@@ -111,8 +114,7 @@ impl Change {
         parts.sort_by_key(|(_, growth)| if old.has_ns() { *growth } else { 0 });
         let is_large = new.records.iter().filter(|it| is_glue(it)).count() > MAX_GLUE
             && lacking(new, old).any(is_glue);
-        let added = BTreeSet::from_iter(lacking(new, old).filter(|it| is_glue(it)).map(part));
-        let middle = if is_large { balance(&mut parts, &added)? } else { parts.len() / 2 };
+        let middle = if is_large { balance(&mut parts)? } else { parts.len() / 2 };
         let first = BTreeSet::from_iter(parts.drain(..middle).map(|it| it.0));
         let changed = new.records.iter().filter(|it| first.contains(&part(it)));
         let kept = old.records.iter().filter(|it| !first.contains(&part(it)));
@@ -123,33 +125,32 @@ impl Change {
     }
 
     fn split_at(&self, between: Domain) -> [Self; 2] {
-        let first = (self.old.clone(), between.clone(), self.untouched_since);
-        [first, (between, self.new.clone(), None)].map(|(old, new, untouched_since)| Self {
+        [(self.old.clone(), between.clone()), (between, self.new.clone())].map(|(old, new)| Self {
             name: self.name.clone(),
             old,
             new,
             via: None,
-            untouched_since,
             ..*self
         })
     }
 
-    /// Owners and holds can be required only from `level` 7 on.
-    fn update(&self, origin: &Name, level: Level, requires_all_glue: bool) -> Update {
+    fn update(&self, origin: &Name, requires_all_glue: bool) -> Update {
         let (Self { name, old, new, .. }, mut update) = (self, Update::new(origin));
         self.require_old_records(&mut update, requires_all_glue);
-        if let Some((count, deleter)) = self.untouched_since.filter(|_| level >= Level::V8) {
-            update.require_untouched(name, count, deleter);
+        if let Some((count, deleter)) = self.untouched_since {
+            // The history has an order for a host under the host's name.
+            let kept = old.records.iter().filter(|_| requires_all_glue);
+            let records = kept.chain(lacking(old, new)).chain(lacking(new, old));
+            for name in BTreeSet::from_iter(records.map(|it| &it.name).chain([name])) {
+                update.require_untouched(name, count, deleter);
+            }
         }
-        if level >= Level::V8 && old.owner.is_empty() {
+        if old.owner.is_empty() {
             update.require_free(name);
-        }
-        if level >= Level::V7 && !old.owner.is_empty() {
+        } else {
             update.require_owner(name, &old.owner).require_held(name, old.holds.any());
-            for holder in Holder::ALL {
-                if old.holds.has(holder) || old.holds.any() && level >= Level::V8 {
-                    update.require_hold(name, holder, old.holds.has(holder));
-                }
+            for holder in Holder::ALL.into_iter().filter(|_| old.holds.any()) {
+                update.require_hold(name, holder, old.holds.has(holder));
             }
         }
 
@@ -170,7 +171,7 @@ impl Change {
         } else if old.records.is_empty() && new.owner.is_empty() {
             update.set_undelegated(name, false);
         }
-        if level >= Level::V7 && self.kind() != Kind::Delete {
+        if self.kind() != Kind::Delete {
             if new.owner != old.owner {
                 update.set_owner(name, &new.owner);
             }
@@ -210,20 +211,14 @@ impl Change {
 
 /// Mixes `parts`, which are sorted by their growth. Gives a place near the middle on neither side of
 /// which the glue grows, since the sites refuse that beyond [`MAX_GLUE`].
-///
-/// Rule: one that has an `added` address stays before that place. Level 7 then refuses the first update.
-fn balance<T: Ord>(parts: &mut Vec<(T, i32)>, added: &BTreeSet<T>) -> Option<usize> {
-    if let Some(at) = parts.iter().position(|it| it.1 <= 0 && added.contains(&it.0)) {
-        parts[..=at].rotate_right(1);
-    }
+fn balance<T>(parts: &mut Vec<(T, i32)>) -> Option<usize> {
     let (mut left, mut sums) = (VecDeque::from(std::mem::take(parts)), vec![0]);
     while let Some(part) = if sums[parts.len()] < 0 { left.pop_back() } else { left.pop_front() } {
         sums.push(sums[parts.len()] + part.1);
         parts.push(part);
     }
     let fits = |at: &usize| (sums[parts.len()]..=0).contains(&sums[*at]);
-    let first = parts.iter().position(|it| added.contains(&it.0))?;
-    (first + 1..parts.len()).filter(fits).min_by_key(|at| at.abs_diff(parts.len() / 2))
+    (1..parts.len()).filter(fits).min_by_key(|at| at.abs_diff(parts.len() / 2))
 }
 
 /// The records of `domain` that `other` lacks.

@@ -39,7 +39,7 @@ pub(super) struct Files {
     pub open_ends: Vec<(PathBuf, Name)>,
     /// A file that does not prove that it is whole.
     pub unproven: Option<PathBuf>,
-    /// That of each file.
+    /// All that the files say of their ages.
     pub ages: Vec<Age>,
     pub notes: Vec<Note>,
     /// Nothing is changed at or above these names.
@@ -65,7 +65,7 @@ impl Files {
         }
         let frames = || [&zone.frame].into_iter().chain(owners.frame());
         let unproven = paths().zip(frames()).find(|it| !it.1.is_proven_whole()).map(|it| it.0);
-        let ages = frames().map(Age::of).collect();
+        let ages = frames().flat_map(Age::all_of).collect();
         let ends = paths().zip([zone.open_end, owners.open_end.clone()]);
         let open_ends = ends.filter_map(|(path, name)| Some((path, name?))).collect();
         // Only an export is sure to state all holds.
@@ -141,7 +141,7 @@ impl Files {
             return Domain::default();
         }
         let mut glue = self.zone.orphan_glue(self.orphan_hosts.get(name));
-        // At level 7 a name without a delegation also has the hosts of lower ones.
+        // In an export of level 7, a name without a delegation also has the hosts of lower ones.
         glue.retain(|record| {
             let mut lower = record.name.iter_suffixes().take_while(|it| it != name);
             !lower.any(|it| self.zone.undelegated.contains_key(&it))

@@ -22,13 +22,13 @@ use crate::{
     update::{REFUSED, SAVED, UNKNOWN},
 };
 use age::Later;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use files::Files;
 use plan::{Obstacle, Plan, Sender};
 use send::Outcomes;
 use septet_client::{Cluster, Fetched, RegistrarKey, Wanted, operators};
-use septet_ledger::{Level, Role, Standing, Status};
-use septet_zone::{Claim, Name};
+use septet_ledger::{Standing, Status};
+use septet_zone::Name;
 use std::{
     collections::{BTreeMap, HashSet},
     path::PathBuf,
@@ -78,6 +78,10 @@ pub struct Options {
     /// need this
     #[arg(long, value_name = "COUNT")]
     removals: Option<usize>,
+    /// Leave alone the names that changed so long before the stamp, since a database's dump can lag.
+    /// The default is 5m, and 0s for an export's own stamp
+    #[arg(long, value_name = "TIME")]
+    lag: Option<humantime::Duration>,
     /// Also change the names that have changed since the files' data was read, and so undo saved updates
     #[arg(long)]
     undo_later_changes: bool,
@@ -125,7 +129,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
     }
 
     let Outcomes { saved, overtaken, refused, unknown } =
-        send::send(&cluster, (key, sender.level), plan.rounds, timeout)?;
+        send::send(&cluster, key, plan.rounds, timeout)?;
     let different = still_different(&overtaken, &cluster, &files, &sender);
     for name in &different {
         say(format_args!("skipped {}: {}", name.fmt_with_dot(), Obstacle::ChangedLater));
@@ -186,15 +190,13 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
     progress.show("comparing", None);
     let (sender, zone) = fetching.join().expect("a panic has ended the process")?;
     let claim = zone.snapshot.seal().claim;
-    let are_of = |claim: &Claim| files.ages.iter().all(|it| it.is_of(claim));
-    let later = match options.undo_later_changes || are_of(&claim) && sender.level < Level::V8 {
+    let later = match options.undo_later_changes {
         true => None,
         false => {
             let changes = septet_client::last_changes(cluster, &claim).with_context(|| {
                 format!("{NO_PROOF}. If no update has been sent since the files' data was read, add --undo-later-changes")
             })?;
-            let ages = if are_of(&changes.claim) { &[] } else { &files.ages[..] };
-            Some(Later::new(changes, ages)?)
+            Some(Later::new(changes, &files.ages, options.lag.map(Into::into))?)
         }
     };
     Ok((Plan::new(zone, &files, &sender, later.as_ref()), files, sender))
@@ -222,23 +224,15 @@ fn sender(
     signer: &Name,
     dry_run: bool,
 ) -> Result<Sender> {
-    let Some(owner) = zone.signers.get(signer) else {
-        bail!("no registrar has a key with the name {}", signer.fmt_with_dot());
-    };
-    let is_so = |says: fn(&Status) -> bool| {
-        reports.iter().filter(|it| says(it)).count() >= cluster.threshold()
-    };
-    ensure!(dry_run || !is_so(|it| it.frozen), "the registry's operators have frozen updates");
-    if is_so(|it| it.level >= Level::V7) {
-        let standing =
-            standing.context("too few sites tell this key's role: see `septet status`")?;
-        let level = if is_so(|it| it.level >= Level::V8) { Level::V8 } else { Level::V7 };
-        return Ok(Sender { standing, level });
-    }
-    ensure!(is_so(|it| it.level < Level::V7), "too few sites answer: see `septet status`");
-    let (registrar, role) = (zone.registrars[owner].clone(), Role::Registrar);
-    let standing = Standing { registrar, role, deletions_per_hour: None, net_deletions: 0 };
-    Ok(Sender { standing, level: Level::V6 })
+    ensure!(
+        zone.signers.contains_key(signer),
+        "no registrar has a key with the name {}",
+        signer.fmt_with_dot()
+    );
+    let is_frozen = reports.iter().filter(|it| it.frozen).count() >= cluster.threshold();
+    ensure!(dry_run || !is_frozen, "the registry's operators have frozen updates");
+    let standing = standing.context("too few sites tell this key's role: see `septet status`")?;
+    Ok(Sender { standing, signer: signer.clone() })
 }
 
 fn report_what_stays(plan: &Plan) {

@@ -4,12 +4,13 @@ use super::{
     age::Later,
     change::{Change, Kind},
     files::Files,
+    send::fits,
     zone::{Domain, Zone, is_glue, sorted},
 };
 use domain::base::iana::Rtype;
 use rayon::prelude::*;
 use septet_client::{Fetched, REGISTRY_AS_OWNER};
-use septet_ledger::{Level, Role, Standing};
+use septet_ledger::{Role, Standing};
 use septet_zone::{
     Name, Owner, Place,
     marks::{Holder, Marks},
@@ -19,8 +20,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 /// The key that sends the updates.
 pub(super) struct Sender {
     pub standing: Standing,
-    /// The cluster's. Level 6 has neither roles nor holds.
-    pub level: Level,
+    /// The name that it signs under.
+    pub signer: Name,
 }
 
 /// Why a name cannot be made to match.
@@ -40,8 +41,11 @@ pub(super) enum Obstacle {
     HoldOutranks,
     #[error("it has a hold that the files lack: add --release to lift that")]
     Held,
-    #[error("it would have to go on hold, and the cluster is below level 7")]
-    NoHolds,
+    #[error(
+        "its change needs several updates, so it could undo one that is saved between them. Send \
+         those yourself, or add --undo-later-changes"
+    )]
+    SeveralUpdates,
     #[error("its registrar in the owners file has no key")]
     NoKey,
     #[error("line {0} of the zone file cannot be used")]
@@ -56,7 +60,7 @@ pub(super) enum Obstacle {
     )]
     Line(u32),
     #[error(
-        "it has no NS records. Such a name cannot be held, and only a back end restores one, from an export at level 8"
+        "it has no NS records. Such a name cannot be held, and only a back end restores one, from an export"
     )]
     NoServers,
     #[error(
@@ -78,6 +82,12 @@ pub(super) enum Obstacle {
     OtherMarks,
     #[error("it has changed since the files' data was read")]
     ChangedLater,
+    #[error("it changed just before the stamp, so the files may lack that change: see --lag")]
+    InMargin,
+    #[error(
+        "it may have changed since the export, which has no stamp of its own: take a new one, or add --undo-later-changes"
+    )]
+    OldExport,
     #[error(
         "it may have changed since the files' data was read: begin each with the line of `septet stamp`"
     )]
@@ -91,7 +101,8 @@ pub(super) enum Obstacle {
 impl Obstacle {
     /// Whether newer files would remove it.
     pub fn is_of_age(self) -> bool {
-        matches!(self, Self::ChangedLater | Self::NoStamp | Self::Forgotten)
+        use Obstacle::*;
+        matches!(self, ChangedLater | InMargin | OldExport | NoStamp | Forgotten)
     }
 }
 
@@ -267,7 +278,12 @@ impl Plan {
                 let if_new = later.filter(|_| old.owner.is_empty());
                 later?.obstacle(it).or_else(|| if_new?.obstacle_to_creation(it, may_own))
             });
-            let obstacle = of_age.or(obstacle.filter(|_| old != new));
+            let obstacle = of_age.or(obstacle.filter(|_| old != new)).or_else(|| {
+                let (origin, is_checked) = (zone.draft.origin(), later.is_some() && old != new);
+                let fits = |it: &_| fits(it, origin, &sender.signer);
+                (is_checked && change.in_one_update(origin, &fits).is_none())
+                    .then_some(Obstacle::SeveralUpdates)
+            });
             plan.skipped.extend(obstacle.or(rest).map(|it| (name.clone(), it)));
             if obstacle.is_none() && old != new {
                 changes.push(change);
@@ -346,7 +362,7 @@ fn in_rounds(changes: Vec<Change>) -> [Vec<Change>; 3] {
 impl Sender {
     /// Whether it can register a name without NS records.
     pub fn can_undelegate(&self) -> bool {
-        self.standing.role == Role::Backend && self.level >= Level::V8
+        self.standing.role == Role::Backend
     }
 
     pub fn holder(&self) -> Holder {
@@ -400,7 +416,6 @@ impl Sender {
             (marks.is_reserved && change.kind() == Kind::Create, Obstacle::Reserved),
             (old.holds.iter().chain(new.holds.iter()).any(outranks), Obstacle::HoldOutranks),
             (lifts_a_hold && change.kind() != Kind::Delete && !files.releases, Obstacle::Held),
-            (new.holds.any() && self.level < Level::V7, Obstacle::NoHolds),
         ];
         first_of(obstacles)
     }

@@ -5,15 +5,9 @@ use crate::{process::say, progress::Progress};
 use anyhow::Result;
 use domain::base::iana::Rcode;
 use septet_client::{Cluster, DEFAULT_LIFETIME, Finished, Outcome, Pipeline, RegistrarKey, Update};
-use septet_ledger::{
-    Level,
-    update::{Refusal, Request},
-};
+use septet_ledger::update::{Refusal, Request};
 use septet_zone::Name;
-use std::{
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::time::{Duration, SystemTime};
 use tokio::sync::mpsc;
 
 /// The codes of a prerequisite that has failed (RFC 2136 section 3.2).
@@ -31,15 +25,14 @@ pub(super) struct Outcomes {
 
 pub(super) fn send(
     cluster: &Cluster,
-    (key, level): (RegistrarKey, Level),
+    key: RegistrarKey,
     rounds: [Vec<Change>; 3],
     timeout: Duration,
 ) -> Result<Outcomes> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let _inside = runtime.enter();
-    // Its signatures are as long as those of the real key.
-    let dummy = Arc::new(RegistrarKey::generate(key.name().clone()));
+    let signer = key.name().clone();
     let pipeline = Pipeline::parallel(cluster, key, timeout);
     crate::update::stop_on_signal(pipeline.clone())?;
     let (mut outcomes, mut progress) = (Outcomes::default(), Progress::new());
@@ -47,10 +40,10 @@ pub(super) fn send(
     for round in rounds {
         // The pipeline's window bounds it.
         let (sender, mut tasks) = mpsc::unbounded_channel();
-        let (feeding, origin, key) = (pipeline.clone(), cluster.origin.clone(), dummy.clone());
+        let (feeding, origin, signer) = (pipeline.clone(), cluster.origin.clone(), signer.clone());
         tokio::spawn(async move {
             for change in round {
-                let mut updates = change.updates(&origin, level, &|it| fits(it, &origin, &key));
+                let mut updates = change.updates(&origin, &|it| fits(it, &origin, &signer));
                 let first = updates.remove(0);
                 tokio::select! {
                     biased;
@@ -77,9 +70,11 @@ pub(super) fn send(
     Ok(outcomes)
 }
 
-/// Whether `update` is within the limits of one message.
-pub(super) fn fits(update: &Update, origin: &Name, key: &RegistrarKey) -> bool {
-    let signed = update.sign(key, SystemTime::now(), DEFAULT_LIFETIME);
+/// Whether `update` is within the limits of one message from `signer`.
+pub(super) fn fits(update: &Update, origin: &Name, signer: &Name) -> bool {
+    // Its signatures are as long as those of the real key.
+    let key = RegistrarKey::generate(signer.clone());
+    let signed = update.sign(&key, SystemTime::now(), DEFAULT_LIFETIME);
     Request::parse(signed.bytes().clone(), origin).is_ok()
 }
 

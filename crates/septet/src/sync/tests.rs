@@ -5,13 +5,15 @@ mod cuts;
 mod later;
 mod mending;
 mod properties;
+mod races;
 
-use super::{change::Change, files::Files, limits, plan::*, send};
+use super::{age::Later, change::Change, files::Files, limits, plan::*, send};
 use domain::base::iana::Rcode;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use septet_client::{DEFAULT_LIFETIME, Fetched, RegistrarKey, Update, script};
 use septet_ledger::{
     Level, Outcome, Registrar, Role, Standing,
+    history::{LastChanges, LastChangesProof},
     operators::{Action, Verb},
     testing::{Keys, Log},
     undelegated,
@@ -88,9 +90,15 @@ impl Registry {
         }
     }
 
+    fn last_changes(&self) -> LastChanges {
+        let version = &self.log.versions.last().unwrap().0;
+        LastChangesProof::of(version).verify(&origin(), &version.key()).unwrap()
+    }
+
     /// The zone file and the owners file.
     fn export(&self) -> [String; 2] {
-        let (fetched, mut zone, mut owners) = (self.fetch(), Vec::new(), Vec::new());
+        let (mut fetched, mut zone, mut owners) = (self.fetch(), Vec::new(), Vec::new());
+        fetched.snapshot.stamp = Some(self.last_changes().stamp());
         septet_zone::export(&fetched.snapshot, &mut zone).unwrap();
         fetched.write_owners(&mut owners).unwrap();
         [zone, owners].map(|it| String::from_utf8(it).unwrap())
@@ -105,7 +113,7 @@ impl Registry {
 
     fn sender(&self, key: usize) -> Sender {
         let standing = self.log.state().standing(self.keys[key].name()).unwrap();
-        Sender { standing, level: self.log.state().progress.level }
+        Sender { standing, signer: self.keys[key].name().clone() }
     }
 
     fn plan(&self, key: usize, names: &str, owners: Option<&str>) -> Plan {
@@ -114,6 +122,12 @@ impl Registry {
 
     fn plan_for(&self, key: usize, files: &Files) -> Plan {
         Plan::new(self.fetch(), files, &self.sender(key), None)
+    }
+
+    /// The plan of a back end that is to undo no later change.
+    fn careful_plan(&self, files: &Files, lag: Option<Duration>) -> anyhow::Result<Plan> {
+        let later = Later::new(self.last_changes(), &files.ages, lag)?;
+        Ok(Plan::new(self.fetch(), files, &self.sender(BACKEND), Some(&later)))
     }
 
     fn send(&mut self, key: usize, updates: &[Update]) -> Vec<Outcome> {
@@ -138,9 +152,8 @@ impl Registry {
     }
 
     fn carry_out_round(&mut self, key: usize, round: &[Change]) -> Vec<Outcome> {
-        let level = self.sender(key).level;
-        let fits = |it: &Update| send::fits(it, &origin(), &self.keys[key]);
-        let all = Vec::from_iter(round.iter().map(|it| it.updates(&origin(), level, &fits)));
+        let fits = |it: &Update| send::fits(it, &origin(), self.keys[key].name());
+        let all = Vec::from_iter(round.iter().map(|it| it.updates(&origin(), &fits)));
         let mut outcomes = self.send(key, &Vec::from_iter(all.iter().map(|it| it[0].clone())));
         for (outcome, updates) in outcomes.iter_mut().zip(all) {
             for update in updates.chunks(1).skip(1) {
@@ -314,11 +327,11 @@ fn it_foresees_what_the_sites_would_refuse() {
 }
 
 #[test]
-fn a_scanner_changes_only_ds_records_and_a_cluster_at_level_6_takes_a_registrars_updates() {
+fn a_scanner_changes_only_ds_records_and_a_registrar_all_of_its_own() {
     let wanted = format!("{APEX}user NS b.\nuser {DS}\nnew NS a.\n");
     let mut it = Registry::new(Level::NEWEST, HOSTED);
     assert_eq!(it.sync(SCANNER, &wanted, None), ["change user"]);
-    let mut it = Registry::new(Level::V6, HOSTED);
+    let mut it = Registry::new(Level::NEWEST, HOSTED);
     assert_eq!(it.sync(REGISTRAR, &wanted, None), ["create new", "change user", "delete host"]);
 }
 

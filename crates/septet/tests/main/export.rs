@@ -22,6 +22,7 @@ fn only_a_whole_and_current_export_replaces_the_last_backup() {
     forms.iter().for_each(|it| drop(machine.succeed(it)));
     let last = files(&machine);
     assert!(last.iter().all(|it| it.contains("\nd7.quill.") && it.contains("export ends")));
+    assert!(last.iter().all(|it| it.contains("\n; septet stamp: ")));
     let saved = machine.update("c", "r1", "", "update add ink.quill. 60 NS a.\nsend\n");
     assert_eq!(saved.code, Some(0));
 
@@ -45,7 +46,9 @@ fn only_a_whole_and_current_export_replaces_the_last_backup() {
         assert_eq!(machine.run(form, "").code, Some(2), "{form}");
     }
     assert_eq!(files(&machine), last);
+    assert_eq!(machine.shell("stat -c %a out/owners.unproven").trim(), "600");
     for name in ["last.unproven/zone", "last.unproven/owners", "owners.unproven"] {
-        assert!(machine.read(&format!("out/{name}")).contains("export ends"));
+        let text = machine.read(&format!("out/{name}"));
+        assert!(text.contains("export ends") && !text.contains("stamp"));
     }
 }

@@ -16,6 +16,8 @@ pub struct Snapshot {
     /// Copies of the two leaves that nearly every denial needs.
     apex: Option<(Key, Vec<u8>)>,
     wildcard_cover: Option<(Key, Vec<u8>)>,
+    /// Its exports have this stamp, which must not be later than the version.
+    pub stamp: Option<crate::stamp::Stamp>,
 }
 
 impl Snapshot {
@@ -25,7 +27,7 @@ impl Snapshot {
         let copy = |hash| trie.at_or_covering(hash).map(|(key, value)| (*key, value.to_vec()));
         let apex = copy(&answerer.apex.hash);
         let wildcard_cover = copy(&answerer.apex.wildcard_hash);
-        Snapshot { key, trie, seal, answerer, apex, wildcard_cover }
+        Snapshot { key, trie, seal, answerer, apex, wildcard_cover, stamp: None }
     }
 
     /// The zone's name.

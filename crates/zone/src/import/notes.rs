@@ -34,7 +34,8 @@ pub enum Note {
         line: u64,
         why: String,
     },
-    /// The same for an address, which is kept as glue: a genesis may have fixed the zone with it.
+    /// The same for an address, which is kept as glue. A new import refuses it, but a genesis may have
+    /// fixed the zone with it.
     HiddenAddress {
         cut: Name,
         host: Name,

@@ -18,7 +18,7 @@ fn yesterdays_export_undoes_a_sync_with_the_wrong_file() {
         let is_data = |line: &&str| ["\tNS\t", "\tDS\t", "\tA"].iter().any(|it| line.contains(it));
         let zone = read("yesterday/zone");
         let owners = read("yesterday/owners");
-        let owners = owners.split_inclusive('\n').filter(|it| !it.starts_with("; septet version:"));
+        let owners = owners.split_inclusive('\n').filter(|it| !it.contains("cluster="));
         (String::from_iter(zone.split_inclusive('\n').filter(is_data)), String::from_iter(owners))
     };
     order(&shell, "set-role r3 backend");
@@ -52,14 +52,14 @@ fn the_nightly_run_mends_drift_and_keeps_later_updates_and_what_a_failed_dump_la
     let cluster = Cluster::builder().sites(4).zone(&zone).args(["--refresh", "off"]).start();
     let shell = Shell::of(&cluster).with("BACKEND", cluster.key_file("r1").display());
     shell.succeed("export --cluster cluster.json --backup database");
-    let night = |after_dump: &str| {
+    let night = |after_dump: &str, options: &str| {
         let script = MANUAL.split("\n\n").find(|it| it.contains("septet stamp --cluster")).unwrap();
         let script = format!(
             r#"septet() {{ "$0" "$@"; }}
             add() {{ printf "update add $1.quill. 60 NS a.\nsend\n" | septet update --cluster cluster.json --key $BACKEND >&2; }}
             dump-zone() {{ grep -P '^[^\t]*\t\d+\tIN\t(SOA|NS|DS|A|AAAA)\t' database/zone; {after_dump}; }}
             dump-owners() {{ printf '\357\273\277%s' "$(grep -v '^;' database/owners)"; }}
-            {script}"#
+            {script} {options}"#
         );
         let mut command = Command::new("bash");
         command.arg("-c").arg(script).arg(executable("septet").unwrap());
@@ -67,12 +67,14 @@ fn the_nightly_run_mends_drift_and_keeps_later_updates_and_what_a_failed_dump_la
         output.map(|it| (it.status.code(), format!("{it:?}"))).unwrap()
     };
     let has = |name: &str| cluster.query(1, name, Rtype::NS).rcode == Rcode::NOERROR;
-    for (after_dump, status, names) in [
-        ("add drift; false", 1, [true, false]),
-        ("add late", 3, [false, true]),
-        ("true", 0, [false, false]),
+    for (after_dump, options, status, names) in [
+        ("add drift; false", "", 1, [true, false]),
+        // By default the dump may be too old to have that name.
+        ("true", "", 3, [true, false]),
+        ("add late", "--lag 0s", 3, [false, true]),
+        ("true", "--lag 0s", 0, [false, false]),
     ] {
-        let (code, printed) = night(after_dump);
+        let (code, printed) = night(after_dump, options);
         assert_eq!(
             (code, ["drift.quill.", "late.quill."].map(has)),
             (Some(status), names),

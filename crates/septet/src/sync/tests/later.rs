@@ -1,31 +1,20 @@
 //! Bug 620: what was saved after the files' data was read stays.
 
 use super::*;
-use crate::sync::age::Later;
-use septet_ledger::{
-    history::{LastChanges, LastChangesProof},
-    update::Refusal,
-};
+use septet_ledger::update::Refusal;
 use septet_zone::stamp::Stamp;
 
 const NAMES: &str = "a NS a.\nb NS a.\nc NS a.\nd NS a.\ne NS a.\n";
 
-fn last_changes(it: &Registry) -> LastChanges {
-    let version = &it.log.versions.last().unwrap().0;
-    LastChangesProof::of(version).verify(&origin(), &version.key()).unwrap()
-}
-
 fn plan(it: &Registry, zone: &str, owners: Option<&str>) -> anyhow::Result<Plan> {
-    let files = files(zone, owners)?;
-    let later = Later::new(last_changes(it), &files.ages)?;
-    Ok(Plan::new(it.fetch(), &files, &it.sender(BACKEND), Some(&later)))
+    it.careful_plan(&files(zone, owners)?, Some(Duration::ZERO))
 }
 
 #[test]
 fn it_mends_what_changed_before_the_stamp_and_lists_what_changed_after() {
     let mut it = Registry::new(Level::NEWEST, NAMES);
     it.script("add a~ 60 NS drift.");
-    let stamp = last_changes(&it).stamp();
+    let stamp = it.last_changes().stamp();
     // The file has `brief`, which is free both at the stamp and now.
     it.script(&format!("add brief~ 60 NS a.\nadd new~ 60 NS a.\nadd b~ 60 {DS}"));
     it.script("delete brief~\ndelete c~\ntransfer d~ r3\nhold e~");
@@ -50,19 +39,9 @@ fn it_mends_what_changed_before_the_stamp_and_lists_what_changed_after() {
 /// Bug 1426.
 #[test]
 fn an_update_during_the_run_stays_even_if_it_leaves_the_name_as_it_was() {
-    update_during_a_run(Level::NEWEST);
-}
-
-#[test]
-#[should_panic(expected = "later updates were undone")]
-fn known_bug_1426_below_level_8_such_an_update_is_undone() {
-    update_during_a_run(Level::V7);
-}
-
-fn update_during_a_run(level: Level) {
-    let mut it = Registry::new(level, NAMES);
+    let mut it = Registry::new(Level::NEWEST, NAMES);
     it.script("add e~ 60 NS drift.\ndelete free~");
-    let stamp = last_changes(&it).stamp();
+    let stamp = it.last_changes().stamp();
     let names = "b NS b.\nc NS b.\nd NS a.\ne NS a.\nfree NS a.\ngone NS a.\nown NS a.\n";
     let found =
         plan(&it, &format!("{stamp}\n{APEX}{names}"), Some(&format!("{stamp}\nown r1"))).unwrap();
@@ -86,7 +65,7 @@ fn update_during_a_run(level: Level) {
 #[test]
 fn many_deletions_of_free_names_during_the_run_hold_up_no_name_that_exists() {
     let mut it = Registry::new(Level::NEWEST, "a NS a.\n");
-    let stamp = last_changes(&it).stamp();
+    let stamp = it.last_changes().stamp();
     let found = plan(&it, &format!("{stamp}\n{APEX}a NS b.\n"), None).unwrap();
     let lines = String::from_iter((0..70).map(|k| format!("delete x{k}.quill.\nsend\n")));
     assert_eq!(it.send(REGISTRAR, &script::parse(&lines, &origin()).unwrap()), [Ok(()); 70]);
@@ -98,15 +77,14 @@ fn the_updates_of_one_run_do_not_count_as_later_changes() {
     for seed in 0..40 {
         let (mut rng, mut it) = (StdRng::seed_from_u64(seed), Registry::new(Level::NEWEST, ""));
         for _ in 0..3 {
-            let stamp = last_changes(&it).stamp();
+            let stamp = it.last_changes().stamp();
             let [zone, owners] = random_files(&mut rng).map(|text| format!("{stamp}\n{text}"));
             let files = Files {
                 releases: true,
                 deletes_held: true,
                 ..files(&zone, Some(&owners)).unwrap()
             };
-            let later = Later::new(last_changes(&it), &files.ages).unwrap();
-            let found = Plan::new(it.fetch(), &files, &it.sender(BACKEND), Some(&later));
+            let found = it.careful_plan(&files, Some(Duration::ZERO)).unwrap();
             assert!(found.changes().count() > 0);
             for (outcome, change) in it.carry_out(BACKEND, &found).into_iter().zip(found.changes())
             {
@@ -120,7 +98,7 @@ fn the_updates_of_one_run_do_not_count_as_later_changes() {
 fn so_does_an_export_and_a_stamp_from_before_a_rollback() {
     let mut it = Registry::new(Level::NEWEST, NAMES);
     let ([zone, owners], stamp) =
-        (it.export(), Stamp { changes: 100, ..last_changes(&it).stamp() });
+        (it.export(), Stamp { changes: 100, ..it.last_changes().stamp() });
     it.log.time_ms += 1_000;
     it.script("delete c~");
     for (zone, owners) in [(zone, Some(&owners[..])), (format!("{stamp}\n{APEX}{NAMES}"), None)] {
@@ -136,7 +114,7 @@ fn so_does_an_export_and_a_stamp_from_before_a_rollback() {
 #[test]
 fn an_export_of_another_cluster_says_nothing_of_its_age() {
     let it = Registry::new(Level::NEWEST, NAMES);
-    let (own, [zone, _]) = (hex::encode(last_changes(&it).stamp().cluster), it.export());
+    let (own, [zone, _]) = (hex::encode(it.last_changes().stamp().cluster), it.export());
     let refusal = plan(&it, &zone.replace(&own, "0000000000000000"), None).err();
     assert!(refusal.is_some_and(|it| it.to_string().contains("another cluster")));
 }
@@ -145,7 +123,7 @@ fn an_export_of_another_cluster_says_nothing_of_its_age() {
 #[test]
 fn a_later_update_stays_even_if_it_found_nothing_to_change() {
     let mut it = Registry::new(Level::NEWEST, NAMES);
-    let stamp = last_changes(&it).stamp();
+    let stamp = it.last_changes().stamp();
     it.script("delete missed~\ndelete a~ DS");
     let found = plan(&it, &format!("{stamp}\n{APEX}{NAMES}missed NS a.\na {DS}\n"), None).unwrap();
     let later = ["a", "missed"].map(|it| (it.into(), Obstacle::ChangedLater));
@@ -156,7 +134,7 @@ fn a_later_update_stays_even_if_it_found_nothing_to_change() {
 #[test]
 fn so_does_a_later_order() {
     let mut it = Registry::new(Level::NEWEST, NAMES);
-    let stamp = last_changes(&it).stamp();
+    let stamp = it.last_changes().stamp();
     it.order(Action::ForNames { verb: Verb::Release, names: vec!["a.quill.".into()] });
     let owners = format!("{stamp}\na r1 held=backend\n");
     let found = plan(&it, &format!("{stamp}\n{APEX}{NAMES}"), Some(&owners)).unwrap();
@@ -187,38 +165,6 @@ fn so_may_a_file_without_a_stamp() {
     assert_eq!(changes_in_a_restored_cluster(|_| format!("{APEX}{NAMES}")), [""; 0]);
 }
 
-#[test]
-#[should_panic(expected = "delete new")]
-fn known_bug_1002_level_7_does_not_know_of_a_restore() {
-    let [backup, _] = Registry::new(Level::V7, &format!("{NAMES}new NS a.\n")).export();
-    let zone = septet_zone::import(&origin(), "", backup.as_bytes(), |_| Owner(1)).unwrap();
-    let it = Registry::of_zone(Level::V7, zone.trie);
-    assert_eq!(changes(&plan(&it, &format!("{APEX}{NAMES}"), None).unwrap()), [""; 0]);
-}
-
-#[test]
-#[should_panic(expected = "the deletion is undone")]
-fn known_bug_883_a_later_deletion_of_a_missing_name_stays_at_level_7() {
-    let mut it = Registry::new(Level::V7, NAMES);
-    let stamp = last_changes(&it).stamp();
-    it.script("delete missed~");
-    let found = plan(&it, &format!("{stamp}\n{APEX}{NAMES}missed NS a.\n"), None).unwrap();
-    assert_ne!(changes(&found), ["create missed"], "the deletion is undone");
-}
-
-#[test]
-#[should_panic(expected = "the name is taken")]
-fn known_bug_1161_a_name_that_an_order_gives_away_during_the_run_keeps_its_owner_at_level_7() {
-    let mut it = Registry::new(Level::V7, NAMES);
-    let files = files(&format!("{APEX}{NAMES}new NS b.\n"), Some("new r1\n")).unwrap();
-    let plan = it.plan_for(BACKEND, &files);
-    assert_eq!(changes(&plan), ["create new"]);
-    it.order(Action::ForNames { verb: Verb::Reserve, names: vec!["new.quill.".into()] });
-    it.order(Action::Move { delegation: "new.quill.".into(), to: Some("r3".into()) });
-    it.order(Action::ForNames { verb: Verb::Unreserve, names: vec!["new.quill.".into()] });
-    assert!(it.carry_out(BACKEND, &plan)[0].is_err(), "the name is taken");
-}
-
 /// Bug 883. A registrar that deletes more such names than are kept holds up only its own.
 #[test]
 fn a_registrars_later_deletion_of_a_missing_name_stays() {
@@ -228,7 +174,7 @@ fn a_registrars_later_deletion_of_a_missing_name_stays() {
         assert_eq!(it.send(REGISTRAR, &deletion), [Ok(())]);
     };
     delete(&mut it, "delete early.quill.\n");
-    let stamp = last_changes(&it).stamp();
+    let stamp = it.last_changes().stamp();
     let zone = format!("{stamp}\n{APEX}{NAMES}missed NS a.\nearly NS a.\nother NS a.\n");
     let owners = format!("{stamp}\nmissed r1\nearly r1\nother r3\n");
     let created = |it: &Registry, owners| changes(&plan(it, &zone, owners).unwrap());
@@ -240,8 +186,10 @@ fn a_registrars_later_deletion_of_a_missing_name_stays() {
     assert_eq!(created(&it, Some(&owners)), ["create other"]);
 }
 
-fn add_a_second_hold_during_a_run(level: Level) {
-    let mut it = Registry::new(level, "a NS a.\n");
+/// Bug 1040.
+#[test]
+fn a_held_name_that_gets_a_further_hold_during_the_run_stays() {
+    let mut it = Registry::new(Level::NEWEST, "a NS a.\n");
     it.script("add a~ 0 TXT hold=registrar");
     let plan = it.plan_for(BACKEND, &Files { deletes_held: true, ..files(APEX, None).unwrap() });
     assert_eq!(changes(&plan), ["delete a"]);
@@ -250,25 +198,66 @@ fn add_a_second_hold_during_a_run(level: Level) {
     assert_eq!(rcode, Err(Rcode::NXRRSET), "the name is deleted");
 }
 
-/// Bug 1040.
-#[test]
-fn a_held_name_that_gets_a_further_hold_during_the_run_stays() {
-    add_a_second_hold_during_a_run(Level::V8);
-}
-
-#[test]
-#[should_panic(expected = "the name is deleted")]
-fn known_bug_1040_it_does_at_level_7_too() {
-    add_a_second_hold_during_a_run(Level::V7);
-}
-
 /// Bug 1161.
 #[test]
 fn a_name_that_is_registered_without_a_delegation_during_the_run_keeps_its_owner() {
-    let mut it = Registry::new(Level::V8, "a NS a.\n");
+    let mut it = Registry::new(Level::NEWEST, "a NS a.\n");
     let plan =
         it.plan_for(BACKEND, &files(&format!("{APEX}a NS a.\nb NS b.\n"), Some("b r1\n")).unwrap());
     assert_eq!(changes(&plan), ["create b"]);
     it.script("add b~ 0 TXT undelegated");
     assert_eq!(it.carry_out(BACKEND, &plan)[0].map_err(|it| it.rcode()), Err(Rcode::NXRRSET));
+}
+
+#[test]
+fn a_change_just_before_the_stamp_stays_since_a_dump_can_lag() {
+    let mut it = Registry::new(Level::NEWEST, NAMES);
+    for (lines, wait_ms) in [("add a~ 60 NS b.", 2_000), ("add new~ 60 NS a.\ndelete b~", 299_000)]
+    {
+        it.script(lines);
+        it.log.time_ms += wait_ms;
+    }
+    it.script("add c~ 60 NS b.");
+    let dump = files(&format!("{}\n{APEX}{NAMES}", it.last_changes().stamp()), None).unwrap();
+    for (lag_s, left) in [(None, &["b", "c", "new"][..]), (Some(0), &[]), (Some(9), &["c"])] {
+        let found = it.careful_plan(&dump, lag_s.map(Duration::from_secs)).unwrap();
+        let expected = Vec::from_iter(left.iter().map(|it| (it.to_string(), Obstacle::InMargin)));
+        assert_eq!((skipped(&found), changes(&found).len()), (expected, 4 - left.len()));
+    }
+
+    // An export has all that came before its stamp.
+    let [zone, _] = it.export();
+    let edited = files(&format!("{zone}c.quill. 60 NS c.\n; septet: edited"), None).unwrap();
+    assert_eq!(changes(&it.careful_plan(&edited, None).unwrap()), ["change c"]);
+    assert_eq!(changes(&it.careful_plan(&edited, Some(Duration::from_secs(9))).unwrap()), [""; 0]);
+}
+
+#[test]
+fn an_export_without_a_stamp_of_its_own_changes_nothing_whatever_is_appended() {
+    let mut it = Registry::new(Level::NEWEST, NAMES);
+    let [zone, _] = it.export();
+    let old = String::from_iter(zone.split_inclusive('\n').filter(|it| !it.contains("stamp")));
+    it.script("add new~ 60 NS a.");
+    let [newer, _] = it.export();
+    let of_newer = newer.lines().find(|it| it.contains("stamp")).unwrap();
+    for end in ["", &it.last_changes().stamp().to_string(), of_newer] {
+        let found = plan(&it, &format!("{old}{end}"), None).unwrap();
+        assert_eq!(skipped(&found), [("new".into(), Obstacle::OldExport)]);
+        assert_eq!(changes(&found), [""; 0]);
+    }
+    assert_eq!(it.sync(BACKEND, &old, None), ["delete new"]);
+}
+
+/// Bug 1426.
+#[test]
+fn a_change_that_needs_several_updates_is_skipped() {
+    let hosts = String::from_iter((0..1200).map(|k| format!("h{k}.hoster A 192.0.2.1\n")));
+    let it = Registry::new(Level::NEWEST, &format!("{NAMES}hoster NS a.\n{hosts}"));
+    let found = plan(&it, &format!("{}\n{APEX}{NAMES}", it.last_changes().stamp()), None).unwrap();
+    let expected = vec![("hoster".into(), Obstacle::SeveralUpdates)];
+    assert_eq!((changes(&found), skipped(&found)), (vec![], expected));
+
+    let one_moved = hosts.replacen("192.0.2.1", "192.0.2.2", 1);
+    let zone = format!("{}\n{APEX}{NAMES}hoster NS a.\n{one_moved}", it.last_changes().stamp());
+    assert_eq!(changes(&plan(&it, &zone, None).unwrap()), ["change hoster"]);
 }

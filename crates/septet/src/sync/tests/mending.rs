@@ -1,7 +1,7 @@
 //! Whatever differs from the files is either mended or reported.
 
 use super::{
-    backups::{flaws_of_backup, restored, restored_at},
+    backups::{flaws_of_backup, restored},
     *,
 };
 
@@ -148,13 +148,27 @@ fn a_hidden_address_does_not_become_glue() {
 }
 
 #[test]
-#[should_panic(expected = "the hidden address is glue")]
-fn known_bug_1422_nor_does_it_in_an_import() {
+fn nor_does_it_in_a_new_import() {
     let [zone, owners] = with_hidden_address().export();
-    let zone = restored(&zone, &owners).unwrap().log.state().zone.clone();
-    let zone = septet_zone::Draft::new(origin(), zone);
-    let mut glue = zone.leaf(b"\x03lab\x05quill\0").unwrap().glue();
-    assert!(glue.all(|it| it.rdata != [192, 0, 2, 66]), "the hidden address is glue");
+    let refusal = restored(&zone, &owners).err().expect("the hidden address is glue").to_string();
+    assert!(refusal.contains("ns.lab.quill below lab.quill"), "{refusal}");
+
+    let lines = zone.split_inclusive('\n').filter(|it| !it.contains("192.0.2.66"));
+    let mended = restored(&(String::from_iter(lines) + "; septet: edited\n"), &owners).unwrap();
+    assert!(mended.content().iter().any(|it| it.ends_with("192.0.2.2")));
+
+    // A genesis that exists has the digest of the zone with that address.
+    let owners = crate::owners::Owners::load(
+        None,
+        &origin(),
+        vec!["r1".into()],
+        crate::owners::Strangers::Admit,
+    );
+    let flaws = crate::import::Flaws::Warn;
+    let joined = crate::import::from_text(zone.as_bytes(), "", &origin(), &owners.unwrap(), flaws);
+    let joined = septet_zone::Draft::new(origin(), joined.unwrap().trie);
+    let mut glue = joined.leaf(b"\x03lab\x05quill\0").unwrap().glue();
+    assert!(glue.any(|it| it.rdata == [192, 0, 2, 66]));
 }
 
 /// Bug 1250.
@@ -201,27 +215,10 @@ fn a_name_of_which_a_registrars_file_has_only_glue_is_held() {
     assert_eq!(it.sync(REGISTRAR, &format!("{APEX}ns.host A 192.0.2.1\n"), None), ["hold host"]);
 }
 
-/// Bug 627.
-#[test]
-fn at_level_7_an_undo_takes_a_thiefs_glue_out_and_reports_what_no_update_can_restore() {
-    for (theft, expected) in [
-        ("add ink~ 60 NS ns2.ink~\nadd ns2.ink~ 60 A 203.0.113.66", Obstacle::KeepsServers),
-        ("delete ns1.ink~", Obstacle::NoServers),
-    ] {
-        let mut it = with_undelegated_names(Level::V7);
-        let [zone, owners] = it.export();
-        it.script(theft);
-        it.sync(BACKEND, &zone, Some(&owners));
-        assert!(!it.export().concat().contains("203.0.113.66"));
-        let plan = it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap());
-        assert!(skipped(&plan).contains(&("ink".into(), expected)), "{:?}", plan.skipped);
-    }
-}
-
-fn with_undelegated_names(level: Level) -> Registry {
+fn with_undelegated_names() -> Registry {
     let hosts = "ns1.ink A 192.0.2.1\ntwo A 192.0.2.2\na.b.two A 192.0.2.3\n";
     let zone = format!("{APEX}bank NS ns1.ink\nbank NS ns2.ink\n{hosts}");
-    restored_at(level, &zone, "ink r1\ntwo r1 undelegated\nbare r1 undelegated\n").unwrap()
+    restored(&zone, "ink r1\ntwo r1 undelegated\nbare r1 undelegated\n").unwrap()
 }
 
 /// Bug 627.
@@ -242,7 +239,9 @@ fn a_change_that_fits_no_update_is_made_in_several() {
     assert_eq!(it.content(), before);
 }
 
-fn undo_thefts_of_undelegated_names(level: Level) {
+/// Bug 627.
+#[test]
+fn an_undo_restores_a_name_that_had_an_owner_and_no_delegation() {
     for theft in [
         &["delete ns1.ink~"][..],
         &["add ink~ 60 NS ns2.ink~\nadd ns2.ink~ 60 A 203.0.113.66"],
@@ -257,7 +256,7 @@ fn undo_thefts_of_undelegated_names(level: Level) {
         &["add new~ 0 TXT undelegated"],
         &["delete bank~\nadd bank~ 0 TXT undelegated"],
     ] {
-        let mut it = with_undelegated_names(level);
+        let mut it = with_undelegated_names();
         let ([zone, owners], before) = (it.export(), it.content());
         theft.iter().for_each(|lines| it.script(lines));
         assert_eq!(flaws_of_backup(&it), [""; 0], "{theft:?}");
@@ -266,12 +265,6 @@ fn undo_thefts_of_undelegated_names(level: Level) {
         let plan = it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap());
         assert_eq!(skipped(&plan), [], "{theft:?}");
     }
-}
-
-/// Bug 627.
-#[test]
-fn an_undo_restores_a_name_that_had_an_owner_and_no_delegation() {
-    undo_thefts_of_undelegated_names(Level::V8);
 }
 
 /// Bug 1200.
@@ -288,7 +281,7 @@ fn no_transfer_to_the_registry_puts_a_name_beyond_an_undo() {
         &["add ink~ 60 NS thief.", "transfer ink~ @"],
         &["delete bank~", "add x.bank~ 60 NS thief.\ntransfer x.bank~ @"],
     ] {
-        let mut it = with_undelegated_names(Level::V8);
+        let mut it = with_undelegated_names();
         let ([zone, owners], before) = (it.export(), it.content());
         for lines in theft {
             let lines = lines.replace('~', ".quill.") + "\nsend\n";
@@ -310,7 +303,7 @@ fn an_undo_frees_no_name_that_was_the_registrys_in_the_export_too() {
     let places = [("own", "own"), ("own", "sub.own")];
     let cases = places.into_iter().flat_map(|it| [(it, "TXT"), (it, "A")]);
     for ((host, cut), rtype) in cases.chain([(("a.b.two", "b.two"), "A")]) {
-        let mut it = with_undelegated_names(Level::V8);
+        let mut it = with_undelegated_names();
         it.order(Action::Move { delegation: "two.quill.".into(), to: None });
         it.order(set(host, rtype, &["192.0.2.7"]));
         let [zone, owners] = it.export();
@@ -333,7 +326,7 @@ fn nor_one_that_has_since_gone_to_a_registrar() {
     };
     let (host, hold) = ("own.quill.", "hold own.quill.\n");
     for (rtype, more) in [("TXT", ""), ("A", ""), ("TXT", hold), ("A", hold)] {
-        let mut it = with_undelegated_names(Level::V8);
+        let mut it = with_undelegated_names();
         it.order(set(host, rtype, &["192.0.2.7"]));
         let [zone, owners] = it.export();
         it.order(set(host, rtype, &[]));
@@ -349,30 +342,23 @@ fn nor_one_that_has_since_gone_to_a_registrar() {
 }
 
 #[test]
-#[should_panic(expected = "the undo falls short")]
-fn known_bug_627_it_does_at_level_7_too() {
-    undo_thefts_of_undelegated_names(Level::V7);
-}
-
-#[test]
 fn only_a_back_end_registers_a_name_without_ns_records_and_only_where_it_could_delegate() {
     use septet_ledger::update::Refusal::*;
-    for (level, key, name, more, refusal) in [
-        (Level::V7, BACKEND, "new", "", ForbiddenType),
-        (Level::V8, REGISTRAR, "new", "", ForbiddenType),
-        (Level::V8, BACKEND, "bank", "", ForbiddenType),
-        (Level::V8, BACKEND, "x.bank", "", AboveOtherNames),
-        (Level::V8, BACKEND, "b.two", "", AboveOtherNames),
-        (Level::V8, BACKEND, "_x", "", NotHostName),
-        (Level::V8, BACKEND, "_seal", "", RegistryName),
-        (Level::V8, BACKEND, "new", "transfer new.quill. @\n", RegistryName),
-        (Level::V8, BACKEND, "new", "hold new.quill.\n", NoSuchDelegation),
-        (Level::V8, BACKEND, "new", "add x.new.quill. 60 NS a.\n", Nested),
-        (Level::V8, BACKEND, "x.new", "add new.quill. 60 NS a.\n", NoSuchDelegation),
+    for (key, name, more, refusal) in [
+        (REGISTRAR, "new", "", ForbiddenType),
+        (BACKEND, "bank", "", ForbiddenType),
+        (BACKEND, "x.bank", "", AboveOtherNames),
+        (BACKEND, "b.two", "", AboveOtherNames),
+        (BACKEND, "_x", "", NotHostName),
+        (BACKEND, "_seal", "", RegistryName),
+        (BACKEND, "new", "transfer new.quill. @\n", RegistryName),
+        (BACKEND, "new", "hold new.quill.\n", NoSuchDelegation),
+        (BACKEND, "new", "add x.new.quill. 60 NS a.\n", Nested),
+        (BACKEND, "x.new", "add new.quill. 60 NS a.\n", NoSuchDelegation),
     ] {
         let lines = format!("add {name}.quill. 0 TXT undelegated\n{more}send\n");
         let updates = script::parse(&lines, &origin()).unwrap();
-        assert_eq!(with_undelegated_names(level).send(key, &updates), [Err(refusal)], "{lines}");
+        assert_eq!(with_undelegated_names().send(key, &updates), [Err(refusal)], "{lines}");
     }
 }
 
@@ -459,19 +445,6 @@ fn an_entry_that_may_have_swallowed_others_stops_the_run() {
     {
         assert!(files(&format!("{APEX}a NS a.\n{lines}\n"), None).is_err(), "{lines}");
     }
-}
-
-/// Bug 1004.
-#[test]
-fn level_7_refuses_the_very_first_part_of_a_large_hosters_new_address() {
-    let hoster = |count: usize, first: u8| {
-        let hosts = (1..count).map(|k| format!("h{k}.d A 192.0.2.1\n"));
-        format!("d NS a.\nh0.d A 192.0.2.{first}\n{}", String::from_iter(hosts))
-    };
-    let mut it = Registry::new(Level::V7, &hoster(1_600, 1));
-    let (before, plan) = (it.content(), it.plan(BACKEND, &hoster(100, 2), None));
-    assert!(it.carry_out(BACKEND, &plan)[0].is_err());
-    assert!(it.content() == before, "the name is half changed");
 }
 
 /// Bug 1010.

@@ -140,6 +140,11 @@ fn no_imports_updates_and_orders_set_the_zone_the_books_and_the_backup_apart() {
     }
 }
 
+/// With the line that an import asks for if the export has a hidden address (bug 1422).
+fn restored_as_advised(zone: &str, owners: &str) -> anyhow::Result<Registry> {
+    restored(&format!("{zone}{}\n", septet_zone::frame::HIDDEN_AS_GLUE), owners)
+}
+
 /// Bugs 624 and 1251. That release had no preview at level 8, and its exports name no version.
 #[test]
 fn whatever_release_0_1_0_has_let_in_its_export_imports() {
@@ -153,7 +158,8 @@ fn whatever_release_0_1_0_has_let_in_its_export_imports() {
         for _ in 0..4 {
             (0..20).for_each(|_| random_step_with(&mut it, &mut rng, Registry::order));
             let [zone, owners] = it.export().map(|it| it.replace("; septet version", ";"));
-            restored(&zone, &owners).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+            restored_as_advised(&zone, &owners)
+                .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
         }
     }
 }
@@ -297,7 +303,7 @@ fn a_backup_is_restored_with_a_name_that_level_7_has_left_below_another() {
             order.into_iter().for_each(|order| it.order(order));
             last.iter().for_each(|lines| it.script(lines));
             let [zone, owners] = it.export();
-            let [_, new_owners] = restored(&zone, &owners).unwrap().export();
+            let [_, new_owners] = restored_as_advised(&zone, &owners).unwrap().export();
             let upper = owners.lines().find(|it| it.starts_with("lab.")).unwrap();
             assert!(owners.contains("shop.") && !new_owners.contains("shop."), "{new_owners}");
             assert!(new_owners.contains(upper), "{new_owners}");
