@@ -19,3 +19,5 @@ Its proposer has not asked the sites, so it writes the same file whether the fir
 Only the proposer's clock or word could tell the two apart. A clock would not do, since an order that is prepared ahead is meant to undo a newer one. Naming that one takes a new option, and orders without it would be as they are. Neither was built.
 
 **Tests.** `an_order_that_was_checked_before_the_raise_undoes_no_later_one` was the expected failure. `a_thaw_that_is_kept_ready_ends_only_the_next_freeze` failed without its fix. `known_bug_777_an_unchecked_order_undoes_only_the_one_that_it_was_meant_for` shows the rest.
+
+**Later.** Level 9 has [no unchecked orders](orders-bound-to-counts.md), which ends the rest.

@@ -19,6 +19,8 @@ use std::{
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 /// The HTTP status for an order that has neither a decision nor enough approvals.
 const NO_DECISION: u16 = 400;
+/// That for one which has no decision, and whose expiry the log's date has passed.
+const VOID: u16 = 410;
 const PREVIEW_TRIES: u32 = 3;
 const MAX_DECISION_BYTES: u64 = 16 << 10;
 const MAX_ROSTER_BYTES: u64 = 256 << 10;
@@ -60,7 +62,7 @@ pub fn submit(
     }
 }
 
-/// Learns what became of orders that are void by now, and hands none of them in.
+/// Learns what became of orders, and hands none of them in.
 pub struct Hindsight<'a> {
     cluster: &'a Cluster,
     key: ZoneKey,
@@ -74,6 +76,8 @@ pub enum Fate {
     Decided(Decision, Vec<Site>),
     /// f + 1 sites that have all that is saved know of no decision.
     Undecided,
+    /// They also sign that the log's date is past its expiry, so it will get none.
+    Void,
 }
 
 impl<'a> Hindsight<'a> {
@@ -89,24 +93,26 @@ impl<'a> Hindsight<'a> {
         let Self { cluster, key, signers, up_to_date } = self;
         let bare = Mandate { proposal: proposal.clone(), approvals: Vec::new() };
         let (body, deadline) = (borsh::to_vec(&bare).ok()?, Instant::now() + http::REQUEST_TIMEOUT);
-        let are_denials = http::at_all(cluster, |site| {
+        let statuses = http::at_all(cluster, |site| {
             while up_to_date.contains(&site.id) && Instant::now() < deadline {
                 let reply =
                     signers.as_ref()?.request(site, "/mandate", Some(&body), MAX_DECISION_BYTES)?;
                 match reply.status {
-                    NO_DECISION => return Some(true),
+                    NO_DECISION | VOID => return Some(reply.status),
                     401.. => thread::sleep(ASK_AGAIN),
                     _ => {
                         let shown: SealedDecision = borsh::from_slice(&reply.body).ok()?;
-                        return shown.verify(proposal, &cluster.origin, key).map(|_| false);
+                        return shown.verify(proposal, &cluster.origin, key).map(|_| reply.status);
                     }
                 }
             }
             None
         });
-        if !are_denials.contains(&Some(false))
-            && are_denials.iter().flatten().count() >= cluster.threshold()
-        {
+        let count = |status| statuses.iter().filter(|it| **it == Some(status)).count();
+        let denials = count(VOID) + count(NO_DECISION);
+        if count(VOID) >= cluster.threshold() {
+            return Some(Fate::Void);
+        } else if denials >= cluster.threshold() && denials == statuses.iter().flatten().count() {
             return Some(Fate::Undecided);
         }
         let (decision, sites) =

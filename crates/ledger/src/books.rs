@@ -48,7 +48,9 @@ pub(crate) const FORGETTING: Key = key(0x6e);
 /// How many delegations are in the DNS.
 pub(crate) const DELEGATIONS: Key = key(0x6f);
 pub(crate) const DECISIONS: Key = key(0x70);
-/// From level 8 on, how often each order such as `freeze` or `lock` has been carried out.
+/// How many orders have been carried out on each subject.
+pub(crate) const ORDER_COUNTS: Key = key(0x71);
+/// At level 8, how often each order such as `freeze` or `lock` has been carried out.
 pub(crate) const SWITCHES: Key = key(0x72);
 /// If the cluster has been raised from level 6 or 7: the latest expiry of the orders from before.
 pub(crate) const LEFT_OVERS_UNTIL: Key = key(0x73);

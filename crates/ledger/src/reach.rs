@@ -10,7 +10,7 @@
 //! - in a rollover, the apex and the seal's name.
 
 use crate::{
-    Block, Cluster, Level, State, books, census, legacy,
+    Block, Cluster, State, books, census, legacy,
     operators::{Action, Rrset},
     undelegated::{self, Entry},
     update::Request,
@@ -52,7 +52,7 @@ impl State {
             (roster.pending.is_none() || block.notices.is_empty()).then_some(())?;
             for order in &block.mandates {
                 if order.check_approvals(cluster, roster).is_ok() {
-                    reach.add_order(&order.proposal.action, self.progress.level)?;
+                    reach.add_order(&order.proposal.action)?;
                 }
             }
             for update in block.updates.iter().flat_map(|it| Request::parse(it.clone(), origin)) {
@@ -76,14 +76,14 @@ struct Reach<'a> {
 }
 
 impl Reach<'_> {
-    fn add_order(&mut self, action: &Action, level: Level) -> Option<()> {
+    fn add_order(&mut self, action: &Action) -> Option<()> {
         match action {
-            Action::IfUnchanged { order, .. } => self.add_order(order, level)?,
+            Action::IfUnchanged { order, .. } => self.add_order(order)?,
             Action::Move { delegation: name, .. } | Action::Disown { name } => self.add_text(name),
             Action::ForNames { names, .. } => names.iter().for_each(|name| self.add_text(name)),
             Action::SetRecords { name, rtype, ttl, data } => {
                 self.add_text(name);
-                let new = Rrset::read(self.origin, name, rtype, *ttl, data, level);
+                let new = Rrset::read(self.origin, name, rtype, *ttl, data);
                 for record in new.iter().flat_map(|new| &new.records) {
                     self.add_record(record.name.as_slice(), record.rtype, &record.rdata);
                 }

@@ -405,11 +405,24 @@ impl Log {
     }
 
     /// Approved by `o1` and `o2`, and if need be by the administrators of sites 1 to 3, for a minute.
+    /// A plain order gets the condition that it would be proposed with now, except in an old log
+    /// whose raise is not barred.
     pub fn mandate(&self, action: Action) -> Mandate {
+        let is_old =
+            self.ledger.progress().level.is_old() && self.state().nested_names().is_empty();
+        match is_old || action.plain() != &action {
+            true => self.mandate_as_it_is(action),
+            false => self.mandate_as_it_is(action.bound(&self.cluster, self.state())),
+        }
+    }
+
+    /// The same, without adding a condition.
+    pub fn mandate_as_it_is(&self, action: Action) -> Mandate {
         let (cluster, expires_s) = (self.cluster.id, (self.time_ms / 1000 + 60) as u32);
         let mut nonce = (self.blocks.len() as u128).to_be_bytes();
+        // So level 8 takes an order that lacks its condition.
         if self.ledger.progress().level >= Level::V8 {
-            nonce[..4].copy_from_slice(&Proposal::UNCONDITIONAL);
+            nonce[..4].copy_from_slice(b"ANY.");
         }
         let proposal = Proposal { action, cluster, expires_s, nonce };
         let mut mandate = Mandate { proposal, approvals: Vec::new() };

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use domain::base::iana::SecurityAlgorithm;
 use domain::rdata::Dnskey;
 use ed25519_dalek::{Signature, VerifyingKey};
-use sha2::{Digest, Sha256};
+use sha2::{Digest, Sha256, Sha384};
 
 use crate::Name;
 
@@ -70,9 +70,20 @@ impl PublicKey {
 
     /// The data of its DS and CDS, with SHA-256 (RFC 4509).
     pub fn ds_rdata(&self, origin: &Name) -> Vec<u8> {
-        let (owner, KeyId { algorithm, tag }) = (origin.as_slice().to_ascii_lowercase(), self.id());
-        let digest = Sha256::new().chain_update(owner).chain_update(self.dnskey_rdata());
-        [&tag.to_be_bytes(), &[algorithm, 2], &digest.finalize()[..]].concat()
+        let KeyId { algorithm, tag } = self.id();
+        let digest = self.ds_digest(origin, 2).expect("that is SHA-256");
+        [&tag.to_be_bytes(), &[algorithm, 2], &digest[..]].concat()
+    }
+
+    /// The digest in its DS of this type, if that is SHA-1, SHA-256 or SHA-384 (RFC 4034 §5.1.4).
+    pub fn ds_digest(&self, origin: &Name, digest_type: u8) -> Option<Vec<u8>> {
+        let input = [origin.as_slice().to_ascii_lowercase(), self.dnskey_rdata()].concat();
+        match digest_type {
+            1 => Some(sha1::Sha1::digest(input).to_vec()),
+            2 => Some(Sha256::digest(input).to_vec()),
+            4 => Some(Sha384::digest(input).to_vec()),
+            _ => None,
+        }
     }
 
     /// Its DS for the parent zone, as a line of a zone file.

@@ -44,7 +44,8 @@ fn retire(stage: &mut Stage, founding: u8, cancels: bool) -> Result<()> {
     let tag = keys[usize::from(cancels)]["tag"].to_string();
     let ds = keys[usize::from(!cancels)]["ds"].as_str().context("the status lacks a key")?;
     let ds = ds.replacen(" 3600 IN ", &format!(" {DS_TTL_S} IN "), 1);
-    std::fs::write(stage.fleet.dir.join("parent.ds"), ds)?;
+    let header = ";; ->>HEADER<<- status: NOERROR\n;; flags: qr aa; ANSWER: 1\n;; ANSWER SECTION:";
+    std::fs::write(stage.fleet.dir.join("parent.ds"), format!("{header}\n{ds}"))?;
     if !cancels {
         let mut retired =
             Fault::begin("the old DS has left all caches", Effect::KeyRetired, &SITES);

@@ -23,12 +23,12 @@ use ed25519_dalek::SigningKey;
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::RngExt;
 use septet_ledger::{
-    Quota, Registrar, State,
+    Quota, Registrar, State, Version,
     operators::{Action, Mandate, Proposal},
     update,
 };
 use septet_zone::Validity;
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 /// The seeds that play it.
 pub const SEEDS: Range<u64> = 26_000_000_000..27_000_000_000;
@@ -158,9 +158,33 @@ fn signed(world: &World, key: &SigningKey, id: u16, lifetime_s: u32) -> Bytes {
     update::sign(message, &signer.expect("it is a name"), key, validity).into()
 }
 
+/// The newest version that an honest site has stored, which is what an order is proposed on.
+fn newest_honest(world: &World) -> Option<Arc<Version>> {
+    let answering = world.sites().filter_map(|site| world.warden(site).answering());
+    let stored = answering.filter(|it| it.is_honest()).filter_map(|it| it.replica.stored());
+    stored.max_by_key(|it| it.height())
+}
+
+/// Returns as soon as there is such a version.
+pub(super) async fn until_orders_can_be_proposed(world: &World) {
+    while newest_honest(world).is_none() {
+        world.time.sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// `action` under the condition that `septet operator propose` would give it now.
+pub(super) fn bound(world: &World, action: Action) -> Action {
+    if !action.needs_condition() {
+        return action;
+    }
+    let version = newest_honest(world).expect("an order is proposed while a site answers");
+    action.bound(&world.setup.cluster, version.state())
+}
+
 pub(super) fn mandate(world: &World, action: Action, lifetime_s: u64) -> Mandate {
     let expires_s = (world.time.date().as_secs() + lifetime_s) as u32;
-    let proposal = Proposal { action, cluster: world.setup.cluster.id, expires_s, nonce: [0; 16] };
+    let (action, cluster) = (bound(world, action), world.setup.cluster.id);
+    let proposal = Proposal { action, cluster, expires_s, nonce: [0; 16] };
     let mut mandate = Mandate { proposal, approvals: Vec::new() };
     (1..=2).for_each(|operator| mandate.approve(&workload::operator_key(operator)));
     mandate

@@ -5,14 +5,14 @@ use super::{
     faults::{self, Blow},
     machine::Crash,
     measure::{self, Trial},
-    rough, workload,
+    rough,
     world::World,
 };
 use crate::{hostile::Plan, zone::dice};
 use rand::RngExt;
 use septet_ledger::{
     Delays, Site, Status,
-    operators::{Action, Mandate, Proposal},
+    operators::{Action, Mandate},
 };
 use septet_server::{Denials, Outage};
 use std::time::Duration;
@@ -182,11 +182,7 @@ async fn wait_for_table(world: &World, one_way_ms: u64) -> Result<(), Violation>
 }
 
 pub(super) fn approved(world: &World, action: Action) -> Mandate {
-    let (cluster, expires_s) = (world.setup.cluster.id, world.time.date().as_secs() as u32 + 3_600);
-    let proposal = Proposal { action, cluster, expires_s, nonce: [0; 16] };
-    let mut mandate = Mandate { proposal, approvals: Vec::new() };
-    (1..=2).for_each(|operator| mandate.approve(&workload::operator_key(operator)));
-    mandate
+    super::doubt::mandate(world, action, 3_600)
 }
 
 pub(super) fn status(world: &World, site: Site) -> Status {

@@ -18,8 +18,9 @@ pub fn under_faults(seed: u64) -> Outcome {
 
 pub(super) async fn tell(world: &World) -> Result<(), Violation> {
     let algorithm = (!world.seed.is_multiple_of(3)).then_some(Algorithm::P256);
-    let mandate = doubt::mandate(world, Action::RollKey { algorithm }, 86_400);
     let keep_ordering = async {
+        doubt::until_orders_can_be_proposed(world).await;
+        let mandate = doubt::mandate(world, Action::RollKey { algorithm }, 86_400);
         loop {
             doubt::submit(world, &mandate);
             world.time.sleep(RESEND).await;

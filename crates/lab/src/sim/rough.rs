@@ -183,14 +183,20 @@ async fn give_orders(mut blow: Blow<'_>) -> Result<(), Violation> {
         let after = blow.dice.random_range(Duration::ZERO..length);
         async move {
             world.time.sleep(after).await;
-            order(world, &mandate, deadline).await
+            super::doubt::until_orders_can_be_proposed(world).await;
+            order(world, &mandate(), deadline).await
         }
     });
     try_join_all(Vec::from_iter(orders)).await.map(drop)
 }
 
 /// None of them touches the writers, or the number of names. Some cannot be carried out.
-fn draw_mandate(dice: &mut Dice, number: u8, world: &World) -> Mandate {
+/// The result proposes the order, on the state of that moment.
+fn draw_mandate<'a>(
+    dice: &mut Dice,
+    number: u8,
+    world: &'a World,
+) -> impl FnOnce() -> Mandate + use<'a> {
     let new_key = SigningKey::from_bytes(&dice.random());
     let public_key = new_key.verifying_key().to_bytes();
     let (intruder, site) = (format!("r{INTRUDER}"), dice.random_range(world.sites()));
@@ -215,10 +221,13 @@ fn draw_mandate(dice: &mut Dice, number: u8, world: &World) -> Mandate {
         approvers.extend(world.sites().map(workload::administrator_key).chain([new_key]));
     }
     let (cluster, expires_s) = (world.setup.cluster.id, world.time.date().as_secs() as u32 + 3_600);
-    let proposal = Proposal { action, cluster, expires_s, nonce: [number; 16] };
-    let mut mandate = Mandate { proposal, approvals: Vec::new() };
-    approvers.iter().for_each(|key| mandate.approve(key));
-    mandate
+    move || {
+        let action = super::doubt::bound(world, action);
+        let proposal = Proposal { action, cluster, expires_s, nonce: [number; 16] };
+        let mut mandate = Mandate { proposal, approvals: Vec::new() };
+        approvers.iter().for_each(|key| mandate.approve(key));
+        mandate
+    }
 }
 
 /// Submits an order until f + 1 honest sites have stored its decision.

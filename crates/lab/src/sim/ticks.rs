@@ -11,10 +11,7 @@ use super::{
 use crate::dns::Reply;
 use anyhow::{Context, Result, anyhow, ensure};
 use domain::base::iana::{Class, Rcode, Rtype};
-use septet_ledger::{
-    SerialPeriod, Site,
-    operators::{Action, Mandate, Proposal},
-};
+use septet_ledger::{SerialPeriod, Site, operators::Action};
 use septet_protocol::wire::BatchId;
 use septet_server::View;
 use septet_zone::Claim;
@@ -138,11 +135,7 @@ async fn watch(world: &World, period: Duration) -> Result<()> {
 }
 
 async fn order(world: &World, period_ms: SerialPeriod) -> Result<()> {
-    let (cluster, expires_s) = (world.setup.cluster.id, world.time.date().as_secs() as u32 + 3_600);
-    let action = Action::SetSerialPeriod { period_ms };
-    let proposal = Proposal { action, cluster, expires_s, nonce: [0; 16] };
-    let mut mandate = Mandate { proposal, approvals: Vec::new() };
-    [1, 2].map(workload::operator_key).iter().for_each(|key| mandate.approve(key));
+    let mandate = super::doubt::mandate(world, Action::SetSerialPeriod { period_ms }, 3_600);
     rough::order(world, &mandate, world.time.now() + 10 * JITTER)
         .await
         .map_err(|it| anyhow!("{it}"))

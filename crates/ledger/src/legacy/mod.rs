@@ -21,6 +21,7 @@ pub(crate) mod blocks;
 pub(crate) mod keys;
 mod mend;
 pub(crate) mod names;
+pub(crate) mod orders;
 pub(crate) mod raise;
 pub(crate) mod updates;
 

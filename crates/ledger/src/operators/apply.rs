@@ -1,11 +1,11 @@
 //! Carries out the mandates of a finalized block.
 
-use super::{Action, Decision, Mandate, Objection, Proposal, membership};
+use super::{Action, Decision, Mandate, Objection, membership};
 use crate::{
-    Account, Affairs, Cluster, DeletionLimit, Level, Progress, Registrar, books,
+    Account, Affairs, Cluster, DeletionLimit, Level, Progress, Quota, Registrar, books,
     history::{self, Author, Change},
     keys::{Caches, KeyObjection, ZoneKeys},
-    outcomes,
+    legacy, outcomes,
     registry::brake,
     ticker::Ticker,
 };
@@ -21,7 +21,7 @@ pub(crate) struct Office<'a> {
     pub affairs: &'a mut Affairs,
     pub time_ms: u64,
     pub progress: &'a mut Progress,
-    /// The level of the next block.
+    /// The level of the next block, which only an order of an old level changes.
     pub next_level: &'a mut Level,
 }
 
@@ -35,37 +35,34 @@ impl Office<'_> {
             _ => mandate.check_time(self.progress.latest_date_s()).is_ok(),
         };
         let is_due = is_in_time
-            && mandate.proposal.action.min_level() <= self.progress.level
+            && !legacy::orders::ignores(self.progress.level, &mandate.proposal.action)
             && self.books.get(&key).is_none()
             && mandate.check_approvals(self.cluster, &self.affairs.roster).is_ok();
         if is_due {
-            let decision = Objection::Changed
-                .unless(!self.may_be_left_over(&mandate.proposal))
-                .and_then(|()| self.act(mandate));
+            let decision = legacy::orders::decide(self, mandate).unwrap_or_else(|| {
+                mandate.proposal.action.check_is_bound().and_then(|()| self.act(mandate))
+            });
             self.books.put(key, Some(books::encode(&decision)));
         }
         is_due
     }
 
-    /// Whether `proposal` may lack its condition only because a lower level had none for its kind.
-    ///
-    /// Rule: whoever can freeze can thaw. Release 0.1.0 gives a thaw no condition at any level.
-    fn may_be_left_over(&self, proposal: &Proposal) -> bool {
-        let until_s: Option<u64> = self.books.get(&books::LEFT_OVERS_UNTIL).map(books::decode);
-        until_s.is_some_and(|it| u64::from(proposal.expires_s) <= it)
-            && !proposal.nonce.starts_with(&Proposal::UNCONDITIONAL)
-            && proposal.action != Action::Thaw
-            && self.prior(&proposal.action).is_some()
+    /// A preview tries an order that has no condition yet.
+    pub(super) fn act(&mut self, mandate: &Mandate) -> Decision {
+        let action = &mandate.proposal.action;
+        action.check_form(self.zone.origin())?;
+        if let Action::IfUnchanged { prior, order } = action {
+            Objection::Changed.unless(self.prior(order).as_ref() == Some(prior))?;
+        }
+        self.carry_out(mandate)?;
+        self.count_order(action.plain());
+        Ok(())
     }
 
-    pub(super) fn act(&mut self, mandate: &Mandate) -> Decision {
-        if self.progress.level >= Level::V8 {
-            mandate.proposal.action.check_form(self.zone.origin())?;
-        }
-        if let Action::IfUnchanged { prior, order } = &mandate.proposal.action
-            && !self.is_idle_thaw(order)
-        {
-            Objection::Changed.unless(self.prior(order).as_ref() == Some(prior))?;
+    /// Does what `mandate` says, whatever its condition.
+    pub fn carry_out(&mut self, mandate: &Mandate) -> Decision {
+        if let Some(decision) = legacy::orders::carry_out(self, mandate) {
+            return decision;
         }
         match mandate.proposal.action.plain() {
             Action::IfUnchanged { .. } => Err(Objection::Invalid)?,
@@ -99,18 +96,10 @@ impl Office<'_> {
                 role.write(self.books, owner);
             }
             Action::SetBrake { registrar, deletions, quota } => {
-                let account = registrar.as_ref().map(|name| self.account(name)).transpose()?;
-                let owner = account.map(|account| account.owner);
-                self.books.put(DeletionLimit::key(owner), Some(books::encode(deletions)));
-                quota.iter().for_each(|quota| quota.write(self.books, owner));
-                if self.progress.level >= Level::V8 {
-                    for account in Vec::from_iter(self.accounts()) {
-                        brake::forget_refusal_unless_on(
-                            self.books,
-                            account.owner,
-                            self.progress.clock.steady_ms,
-                        );
-                    }
+                self.set_brake(registrar.as_deref(), deletions, quota)?;
+                let now_ms = self.progress.clock.steady_ms;
+                for account in Vec::from_iter(self.accounts()) {
+                    brake::forget_refusal_unless_on(self.books, account.owner, now_ms);
                 }
             }
             Action::SetQuota { registrar, quota } => {
@@ -132,16 +121,11 @@ impl Office<'_> {
             }
             Action::RollKey { algorithm } => self.change_keys(|keys| keys.roll(*algorithm))?,
             Action::RetireKey { tag, ds_ttl_s } => {
-                let (now_ms, level) = (self.progress.clock.steady_ms, self.progress.level);
-                self.change_keys(|keys| {
-                    crate::legacy::keys::retire(level, keys, *tag, *ds_ttl_s, now_ms)
-                })?;
+                let now_ms = self.progress.clock.steady_ms;
+                self.change_keys(|keys| keys.retire(*tag, *ds_ttl_s, now_ms))?;
             }
             Action::SetForeignKeys { keys: foreign, other_algorithm } => {
-                let level = self.progress.level;
-                self.change_keys(|keys| {
-                    crate::legacy::keys::set_foreign(level, keys, foreign, *other_algorithm)
-                })?;
+                self.change_keys(|keys| keys.set_foreign(foreign, *other_algorithm))?;
             }
             Action::Freeze => self.books.put(books::FROZEN, Some(Bytes::from_static(&[1]))),
             Action::Thaw => self.books.put(books::FROZEN, None),
@@ -159,20 +143,28 @@ impl Office<'_> {
                 membership::change_administrator(self.affairs, *site, public_key)?;
             }
             Action::RaiseLevel { level, .. } => {
-                Objection::LevelReached.unless(level > self.next_level)?;
-                *self.next_level = *level;
+                Objection::LevelNotReached.unless(*level <= self.progress.level)?;
             }
             Action::Renew { .. } | Action::Refound { .. } | Action::RefoundAbove { .. } => {
                 Err(Objection::NotForTheLog)?
             }
         }
-        if self.progress.level >= Level::V8 {
-            self.count_switch(mandate.proposal.action.plain());
-        }
         Ok(())
     }
 
-    fn change_keys(
+    pub fn set_brake(
+        &mut self,
+        registrar: Option<&str>,
+        deletions: &DeletionLimit,
+        quota: &Option<Quota>,
+    ) -> Decision {
+        let owner = registrar.map(|name| self.account(name)).transpose()?.map(|it| it.owner);
+        self.books.put(DeletionLimit::key(owner), Some(books::encode(deletions)));
+        quota.iter().for_each(|quota| quota.write(self.books, owner));
+        Ok(())
+    }
+
+    pub fn change_keys(
         &mut self,
         change: impl FnOnce(&mut ZoneKeys) -> Result<(), KeyObjection>,
     ) -> Decision {
@@ -262,7 +254,7 @@ impl Office<'_> {
         Author::Operators(*mandate.proposal.id().first_chunk().expect("32 bytes"))
     }
 
-    pub(super) fn note(&mut self, author: Author, name: &Name, change: Change) {
+    pub(crate) fn note(&mut self, author: Author, name: &Name, change: Change) {
         history::note(self.books, self.time_ms, author, name, change);
     }
 }

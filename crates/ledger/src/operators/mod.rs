@@ -7,16 +7,16 @@
 //! more, and each site checks them for itself.
 
 mod apply;
+mod counts;
 mod membership;
 mod names;
 mod preview;
 mod records;
-mod switches;
 mod verb;
 
 pub(crate) use apply::{Office, is_key};
 pub use preview::{Preview, Prior};
-pub(crate) use records::Rrset;
+pub(crate) use records::{Rrset, is_address};
 pub use verb::{NameObjection, Verb};
 
 use crate::{
@@ -104,8 +104,8 @@ pub enum Action {
     TakeDateBack { not_before_s: u32, odometer_s: u64 },
     /// Sets the quota of a registrar, or with none that of all which have no quota of their own.
     SetQuota { registrar: Option<String>, quota: Quota },
-    /// Raises the cluster's level from the next block on. The sites in `without` need not know it,
-    /// which concerns only `septet operator`.
+    /// Changes nothing, and succeeds if the cluster has reached `level`. Older releases raised the level
+    /// by it, even if that stopped the sites in `without`.
     RaiseLevel { level: Level, without: Vec<Site> },
     /// As `Refound`, after an earlier founding has served. The first serial is above `serial`.
     RefoundAbove {
@@ -155,7 +155,7 @@ pub struct Proposal {
     /// The digest of the cluster's genesis file, which also fixes this file's format.
     #[serde(with = "hex")]
     pub cluster: Hash,
-    /// After this Unix time it is void.
+    /// It is void once the log's reckoned date is past this Unix time.
     pub expires_s: u32,
     /// Tells it from an earlier proposal of the same action.
     #[serde(with = "hex")]
@@ -207,16 +207,12 @@ pub enum Void {
     UnprovenKey,
     #[error("an approval does not verify: the file was changed after it")]
     BadApproval,
-    #[error("only the names that keep the cluster at an old level can change: see `septet status`")]
-    Barred,
-    #[error("it has expired: if it has not got into a block by now, it never will")]
+    #[error("its time is over by this machine's clock")]
     Expired,
-    #[error("it must expire within a week")]
+    #[error("it must expire within a week, by this machine's clock")]
     TooLongLived,
-    #[error("it needs level {0}: order raise-level {0} first")]
-    NeedsLevel(Level),
-    #[error("this release does not know level {0}")]
-    UnknownLevel(Level),
+    #[error("{}", Objection::Barred)]
+    Barred,
 }
 
 /// What the log made of a mandate, or why it refused. Rule: it is remembered for good, so that no
@@ -270,7 +266,9 @@ pub enum Objection {
          servers would not load the zone: give it an address first"
     )]
     ServerWithoutAddress,
-    #[error("the level or what it replaces has changed since it was proposed: propose it again")]
+    #[error(
+        "what it replaces has changed since it was proposed, or another order has set it: propose it again"
+    )]
     Changed,
     #[error(transparent)]
     Keys(KeyObjection),
@@ -283,6 +281,15 @@ pub enum Objection {
          transfer the whole zone anew instead"
     )]
     SerialTooFar,
+    #[error(
+        "it is not bound to the orders before it, since an older release has proposed it: propose \
+         it again with this release"
+    )]
+    Unbound,
+    #[error("the cluster has not reached that level, and no order raises it")]
+    LevelNotReached,
+    #[error("only the names that keep the cluster at an old level can change: see `septet status`")]
+    Barred,
 }
 
 impl Action {
@@ -291,50 +298,28 @@ impl Action {
         if let Self::IfUnchanged { order, .. } = self { order } else { self }
     }
 
-    /// The lowest level that permits it. Below that it is void.
-    pub fn min_level(&self) -> Level {
-        match self {
-            Self::AddRegistrar(_)
-            | Self::ChangeKey(_)
-            | Self::Suspend { .. }
-            | Self::Reinstate { .. }
-            | Self::Move { .. }
-            | Self::SetRecords { .. }
-            | Self::Freeze
-            | Self::Thaw
-            | Self::ReplaceSite(_)
-            | Self::CancelReplacement { .. }
-            | Self::ChangeOperator(_)
-            | Self::ChangeAdministrator { .. }
-            | Self::Renew { .. }
-            | Self::Refound { .. }
-            | Self::RefoundAbove { .. }
-            | Self::TakeDateBack { .. }
-            | Self::SetQuota { .. }
-            | Self::RaiseLevel { .. } => Level::V6,
-            Self::Disown { .. }
-            | Self::IfUnchanged { .. }
-            | Self::RollKey { .. }
-            | Self::RetireKey { .. }
-            | Self::SetForeignKeys { .. }
-            | Self::ForNames { .. }
-            | Self::SetRole { .. }
-            | Self::SetBrake { .. }
-            | Self::SetDelays(_)
-            | Self::SetSerialPeriod { .. } => Level::V7,
-            Self::RaiseSerial { .. } => Level::V8,
-        }
+    /// Whether its kind is carried out only under a condition. All are, but for these:
+    ///
+    /// - A freeze may be kept ready for an emergency, and undoes no data.
+    /// - An order to take the date back is proposed while the log stands still. The log's odometer binds it.
+    /// - An order to raise the level changes nothing.
+    /// - Those of a rescue are not for the log. Their estate and step bind them.
+    pub fn needs_condition(&self) -> bool {
+        !matches!(
+            self.plain(),
+            Self::Freeze
+                | Self::TakeDateBack { .. }
+                | Self::RaiseLevel { .. }
+                | Self::Renew { .. }
+                | Self::Refound { .. }
+                | Self::RefoundAbove { .. }
+        )
     }
 
-    /// Whether a site of a cluster at `level` may propose it, or vote for it.
-    ///
-    /// Rule: no site votes for a level that it does not know. Otherwise a mistyped order would
-    /// stop every site for good.
-    pub fn check_level(&self, cluster: &Cluster, level: Level) -> Result<(), Void> {
-        if let Self::RaiseLevel { level: new, .. } = *self {
-            Void::UnknownLevel(new).unless(cluster.knows(new).is_ok())?;
-        }
-        Void::NeedsLevel(self.min_level()).unless(self.min_level() <= level)
+    /// Refuses an order that needs a condition, and has none or one without counts.
+    pub fn check_is_bound(&self) -> Decision {
+        let is_bound = matches!(self, Self::IfUnchanged { prior: Prior::Counted { .. }, .. });
+        Objection::Unbound.unless(is_bound || !self.needs_condition())
     }
 
     /// Rule: whatever changes who holds the zone key, or whose approvals count, also needs f + 1
@@ -374,13 +359,22 @@ fn approvers(operators: &[Operator], sites: &[SiteCard]) -> impl Iterator<Item =
 }
 
 impl Proposal {
-    /// A nonce begins so if the order lacks its condition on purpose. The raise to level 8 voids all
-    /// others that lack theirs. Release 0.1.0 could not decode a field for this.
-    pub const UNCONDITIONAL: [u8; 4] = *b"ANY.";
-
     /// What operators sign, and compare.
     pub fn id(&self) -> Hash {
         crate::digest("septet 1 proposal", self)
+    }
+
+    /// Whether no block after `progress` can take it, whatever any wall clock says. Only an order to
+    /// take the date back can change that.
+    pub fn is_void_after(&self, progress: &crate::Progress) -> bool {
+        let date_s = match self.action {
+            // Such an order says that the reckoned date is wrong. It sets no earlier date than this.
+            Action::TakeDateBack { not_before_s, odometer_s } => {
+                u64::from(not_before_s) + progress.clock.odometer_s().saturating_sub(odometer_s)
+            }
+            _ => progress.clock.reckoning.date_ms / 1000,
+        };
+        date_s > u64::from(self.expires_s)
     }
 }
 
@@ -524,7 +518,7 @@ impl From<NameObjection> for Objection {
 }
 
 impl Objection {
-    fn unless(self, holds: bool) -> Decision {
+    pub(crate) fn unless(self, holds: bool) -> Decision {
         if holds { Ok(()) } else { Err(self) }
     }
 }

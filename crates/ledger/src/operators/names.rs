@@ -2,8 +2,9 @@
 
 use super::{Decision, Mandate, NameObjection, Objection, Office, Verb, records::is_address};
 use crate::{
-    Level, Usage, books,
+    Usage, books,
     history::Change,
+    legacy,
     registry::registration::{Registration, Write},
     undelegated::{self, Entry},
     update::{glue_leaves, held_bytes, records_bytes},
@@ -29,6 +30,7 @@ impl Office<'_> {
             _ => Owner::REGISTRY,
         };
         let author = Self::author(order);
+        let confirms = !legacy::orders::confirms_nothing(self.progress.level);
         self.all_or_nothing(|office| {
             let mut leaves = 0;
             for (text, index) in names.iter().zip(0..) {
@@ -43,15 +45,10 @@ impl Office<'_> {
                         office.reserve(&name, *verb == Verb::Reserve)
                     }
                     Verb::Move { .. } => office.move_name(&name, to).map(Some),
-                    Verb::Disown
-                        if office.progress.level >= Level::V8 && office.is_nobodys(&name) =>
-                    {
-                        Ok(None)
-                    }
+                    Verb::Disown if confirms && office.is_nobodys(&name) => Ok(None),
                     Verb::Disown => office.disown(&name).map(Some),
                 };
-                let confirmed = (office.progress.level >= Level::V8).then_some(Change::Confirmed);
-                let change = change.map_err(object)?.or(confirmed);
+                let change = change.map_err(object)?.or(confirms.then_some(Change::Confirmed));
                 change.into_iter().for_each(|it| office.note(author, &name, it));
             }
             Ok(())
@@ -81,11 +78,7 @@ impl Office<'_> {
         if holds.any() && rules::covers_name_server(self.zone, name.as_slice()) {
             return Err(NameObjection::CoversNameServer);
         }
-        let (level, entry) = (self.progress.level, Entry::read(self.books, name.as_slice()));
-        if level >= Level::V8
-            && !holds.any()
-            && !crate::legacy::names::is_delegable(level, &entry, self.zone)
-        {
+        if !holds.any() && !self.may_be_served(name) {
             return Err(NameObjection::NotDelegable);
         }
         let (origin, is_first) = (self.zone.origin().as_slice(), *leaves == 0);
@@ -99,6 +92,12 @@ impl Office<'_> {
         }
         self.replace(name, &old, Registration { holds, ..old.clone() });
         Ok(Some(Change::Holds(holds)))
+    }
+
+    /// Whether the held or locked `name` would hide no other as a delegation.
+    pub(super) fn may_be_served(&self, name: &Name) -> bool {
+        legacy::orders::may_hide_names(self.progress.level)
+            || Entry::read(self.books, name.as_slice()).is_delegable(self.zone)
     }
 
     fn lock(&mut self, name: &Name, is_locked: bool) -> Result<Option<Change>, NameObjection> {
@@ -144,9 +143,8 @@ impl Office<'_> {
             self.replace(name, &old, new);
             return Ok(Change::MovedTo(owner));
         }
-        let is_delegable =
-            crate::legacy::names::is_delegable(self.progress.level, &entry, self.zone)
-                && old.records.iter().all(is_address);
+        let is_delegable = legacy::names::is_delegable(self.progress.level, &entry, self.zone)
+            && old.records.iter().all(is_address);
         if !is_delegable && owner != Owner::REGISTRY {
             return Err(NameObjection::NotDelegable);
         }
@@ -181,7 +179,7 @@ impl Office<'_> {
         let records = entry.records(self.zone);
         // Nobody can register a name such as `co`. This opens it for new names below it.
         let is_above_others = records.iter().all(|record| record.name != *name)
-            && !(crate::legacy::names::lists_all(self.progress.level, &entry, self.zone)
+            && !(legacy::names::lists_all(self.progress.level, &entry, self.zone)
                 && records.iter().all(is_address));
         let is_empty = (records.is_empty() || is_above_others) && !entry.marks.holds.any();
         let owner = entry.owner.filter(|_| is_empty).ok_or(NameObjection::NotUndelegated)?;
@@ -204,9 +202,9 @@ impl Office<'_> {
         self.count(name, new.owner, &new.records, 1);
     }
 
-    /// Adds a name to the usage of `owner`, or takes it off. From level 8 on it counts even without records.
+    /// Adds a name to the usage of `owner`, or takes it off. It counts even without records.
     fn count(&mut self, name: &Name, owner: Owner, records: &[Record], sign: i64) {
-        let least = usize::from(self.progress.level >= Level::V8);
+        let least = usize::from(!legacy::orders::has_free_empty_names(self.progress.level));
         let bytes = held_bytes(
             name.as_slice(),
             self.zone.origin().as_slice(),
@@ -216,7 +214,7 @@ impl Office<'_> {
     }
 
     /// Whose the name in an order is, or the delegation that it lies in.
-    pub(super) fn owner_of(&self, name: &str) -> Option<Owner> {
+    pub(crate) fn owner_of(&self, name: &str) -> Option<Owner> {
         let name = books::parse_name(name)?;
         match self.zone.find(&name) {
             Place::Delegation { delegation, .. } => Some(delegation.owner),

@@ -10,12 +10,14 @@ use super::{
 };
 use crate::{
     Cluster, Delays, DeletionLimit, Level, Progress, Quota, Role, SerialPeriod, SiteCard, State,
-    keys::ZoneKeys, ticker::Ticker,
+    history, keys::ZoneKeys, legacy, ticker::Ticker, undelegated::Entry,
 };
 use borsh::{BorshDeserialize, BorshSerialize, de::EnumExt, io};
 use domain::base::iana::Rtype;
 use septet_zone::{
-    Draft, Name, Owner, Record, names,
+    Draft, Name, Owner, Record,
+    marks::Holds,
+    names,
     seal::SEAL_LABEL,
     trie::{Hash, Overlay},
 };
@@ -24,21 +26,23 @@ use std::{cmp::Reverse, collections::BTreeMap, net::IpAddr};
 
 /// The first byte of an encoded [`Action::IfUnchanged`].
 const IF_UNCHANGED_TAG: u8 = 19;
+/// That of a [`Prior::Counted`].
+const COUNTED_TAG: u8 = 11;
 /// The serial is the first of the five numbers that end an SOA's data.
 const SERIAL_FROM_END_BYTES: usize = 20;
 
 /// So many owners are named in a [`Prior::Owners`].
 const NAMED_OWNERS: usize = 8;
 
-/// What an order replaces.
+/// What an order replaces. Only [`Prior::Counted`] makes a condition, and holds one of the others.
+/// Older releases gave those by themselves.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "kebab-case", deny_unknown_fields)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Prior {
     /// An RRset, which has no TTL if it does not exist. Its data may be too large for an order.
     ///
-    /// For an order that sets no records, only the digest counts, and covers the orders that it would
-    /// undo. Clients of 0.1.0 could not decode a variant of its own.
+    /// Stored orders of level 8 also have it for other things than records.
     Records {
         ttl: Option<u32>,
         count: u32,
@@ -73,6 +77,22 @@ pub enum Prior {
     Role(Role),
     /// The brake's limit in force, and the quota if that is replaced too.
     Brake { deletions: DeletionLimit, quota: Option<Quota> },
+    /// The holds on each name in a list, and when they last changed. Updates set holds too.
+    Holds(#[serde(with = "hex")] Hash),
+    /// How many orders there have been on the same subjects, as a digest, and the value that is replaced.
+    Counted {
+        #[serde(with = "hex")]
+        orders: Hash,
+        #[borsh(deserialize_with = "read_value")]
+        value: Option<Box<Prior>>,
+    },
+}
+
+impl Prior {
+    /// It without the counts.
+    pub fn value(&self) -> Option<&Self> {
+        if let Self::Counted { value, .. } = self { value.as_deref() } else { Some(self) }
+    }
 }
 
 /// What one site says that an order would do.
@@ -80,27 +100,16 @@ pub enum Prior {
 pub struct Preview {
     /// That of the state on which it was tried.
     pub height: u64,
-    /// The cluster's level.
-    pub level: Level,
     /// What the log would decide.
     pub decision: Decision,
-    /// What it would replace, if it is of a kind that replaces anything.
+    /// Its condition, if its kind [needs one](Action::needs_condition).
     pub prior: Option<Prior>,
 }
 
 impl Preview {
     /// Tries `action` on a copy of `state`, as if it had all its approvals.
     pub fn of(cluster: &Cluster, state: &State, action: Action) -> Self {
-        let mut preview = Self::at(state.progress.level, cluster, state, action.clone());
-        // Rule: what the newest level refuses is not proposed at a lower one, which would do harm.
-        if preview.level < Level::NEWEST && !matches!(action.plain(), Action::RaiseLevel { .. }) {
-            let newest = |()| Self::at(Level::NEWEST, cluster, state, action).decision;
-            preview.decision = preview.decision.and_then(newest);
-        }
-        preview
-    }
-
-    fn at(level: Level, cluster: &Cluster, state: &State, action: Action) -> Self {
+        let level = legacy::orders::barred_level(state).unwrap_or(Level::NEWEST);
         let mut office = Office {
             cluster,
             zone: &mut Draft::new(cluster.origin.clone(), state.zone.clone()),
@@ -112,16 +121,31 @@ impl Preview {
         };
         let prior = office.prior(action.plain());
         let proposal = Proposal { action, cluster: cluster.id, expires_s: 0, nonce: [0; 16] };
-        let decision = match proposal.action {
+        let mandate = Mandate { proposal, approvals: Vec::new() };
+        let decision = match mandate.proposal.action {
             // It is never refused, and does what it does by its block's date.
             Action::TakeDateBack { .. } => Ok(()),
-            _ => office.act(&Mandate { proposal, approvals: Vec::new() }),
+            ref action if state.bars_order(action) => Err(Objection::Barred),
+            _ => office.act(&mandate),
         };
-        Self { height: state.height(), level, decision, prior }
+        Self { height: state.height(), decision, prior }
+    }
+
+    /// `action`, of which this is the preview, under its condition.
+    pub fn bind(self, action: Action) -> Action {
+        match self.prior {
+            Some(prior) => Action::IfUnchanged { prior, order: action.into() },
+            None => action,
+        }
     }
 }
 
 impl Action {
+    /// It under the condition that it would be proposed with on `state`.
+    pub fn bound(self, cluster: &Cluster, state: &State) -> Self {
+        Preview::of(cluster, state, self.clone()).bind(self)
+    }
+
     /// Whether its preview tells nothing that the zone and the roster do not show to anyone.
     pub fn has_public_preview(&self) -> bool {
         self.needs_administrators()
@@ -168,7 +192,7 @@ impl Action {
             Self::SetRecords { name, rtype, ttl, data } => {
                 let seal = [SEAL_LABEL, origin.as_slice()].concat();
                 is_name(name)
-                    && Rrset::read(origin, name, rtype, *ttl, data, Level::NEWEST)
+                    && Rrset::read(origin, name, rtype, *ttl, data)
                         .is_ok_and(|it| !it.name.as_slice().eq_ignore_ascii_case(&seal))
             }
             _ => true,
@@ -177,7 +201,16 @@ impl Action {
 }
 
 impl Office<'_> {
-    pub(super) fn prior(&self, action: &Action) -> Option<Prior> {
+    /// The condition that the plain `action` would get now.
+    pub(crate) fn prior(&self, action: &Action) -> Option<Prior> {
+        let value = || self.value(action).map(Box::new);
+        action
+            .needs_condition()
+            .then(|| Prior::Counted { orders: self.counts(action), value: value() })
+    }
+
+    /// What `action` replaces. Approvers are shown it, and updates can change some of it.
+    pub(crate) fn value(&self, action: &Action) -> Option<Prior> {
         let (roster, books) = (&self.affairs.roster, |key: &_| self.books.get(key));
         let machine = |&SiteCard { host, site_key, administrator, .. }: &SiteCard| Prior::Machine {
             host,
@@ -186,9 +219,7 @@ impl Office<'_> {
         };
         Some(match action {
             Action::SetRecords { name, rtype, .. } => {
-                let rrset =
-                    Rrset::read(self.zone.origin(), name, rtype, 0, &[], self.progress.level)
-                        .ok()?;
+                let rrset = Rrset::read(self.zone.origin(), name, rtype, 0, &[]).ok()?;
                 let (.., mut records) = self.place_of(&rrset).ok()?;
                 records.retain(|record| rrset.replaces(record));
                 let data = Vec::from_iter(records.iter().map(without_serial));
@@ -197,10 +228,8 @@ impl Office<'_> {
             }
             Action::Move { delegation: name, .. } | Action::Disown { name } => {
                 match self.owner_of(name) {
-                    None if self.progress.level >= Level::V8 => {
-                        self.prior_owners(std::slice::from_ref(name))
-                    }
-                    owner => Prior::Owner(self.name_of(owner?)),
+                    None => self.prior_owners(std::slice::from_ref(name)),
+                    Some(owner) => Prior::Owner(self.name_of(owner)),
                 }
             }
             Action::ForNames { verb: Verb::Move { .. } | Verb::Disown, names } => {
@@ -234,19 +263,21 @@ impl Office<'_> {
             }
             Action::ReplaceSite(new) => machine(roster.card(new.id)?),
             Action::CancelReplacement { .. } => machine(&roster.pending.as_ref()?.card),
+            Action::ForNames { verb: Verb::Release, names } => {
+                let names = names.iter().take(Verb::MAX_NAMES);
+                let names = names.flat_map(|it| Verb::name(it, self.zone.origin()));
+                let holds = Vec::from_iter(names.map(|it| self.holds_of(it.as_slice())));
+                Prior::Holds(crate::digest("septet 1 holds", &holds))
+            }
+            // Only orders change what these replace, so their counts say all.
             Action::Thaw
             | Action::Suspend { .. }
             | Action::Reinstate { .. }
             | Action::ForNames { .. }
             | Action::RollKey { .. }
             | Action::RetireKey { .. }
-            | Action::SetForeignKeys { .. } => {
-                self.prior_switches(action).filter(|_| self.progress.level >= Level::V8)?
-            }
-            // Rule: no wildcard here, so that a new kind is bound or has its reason not to be.
-            // A freeze may be kept ready for an emergency. `TakeDateBack` voids its own kind. The
-            // others replace nothing, or are not for the log.
-            Action::Freeze
+            | Action::SetForeignKeys { .. }
+            | Action::Freeze
             | Action::TakeDateBack { .. }
             | Action::AddRegistrar(_)
             | Action::RaiseLevel { .. }
@@ -256,6 +287,11 @@ impl Office<'_> {
             | Action::Refound { .. }
             | Action::RefoundAbove { .. } => return None,
         })
+    }
+
+    /// With the number and the time of their last change.
+    pub(crate) fn holds_of(&self, name: &[u8]) -> (Holds, (u64, u32)) {
+        (Entry::read(self.books, name).marks.holds, history::last_change_of_holds(self.books, name))
     }
 
     fn prior_owners(&self, names: &[String]) -> Prior {
@@ -285,8 +321,16 @@ fn without_serial(record: &Record) -> Vec<u8> {
 
 /// Rule: conditions do not nest. A stranger's bytes could otherwise overflow the decoder's stack.
 pub(super) fn read_plain_action(reader: &mut impl io::Read) -> io::Result<Box<Action>> {
+    read_unless(IF_UNCHANGED_TAG, reader)
+}
+
+fn read_value(reader: &mut impl io::Read) -> io::Result<Option<Box<Prior>>> {
+    bool::deserialize_reader(reader)?.then(|| read_unless(COUNTED_TAG, reader)).transpose()
+}
+
+fn read_unless<T: EnumExt>(barred_tag: u8, reader: &mut impl io::Read) -> io::Result<Box<T>> {
     match u8::deserialize_reader(reader)? {
-        IF_UNCHANGED_TAG => Err(io::ErrorKind::InvalidData.into()),
-        tag => Action::deserialize_variant(reader, tag).map(Box::new),
+        tag if tag == barred_tag => Err(io::ErrorKind::InvalidData.into()),
+        tag => T::deserialize_variant(reader, tag).map(Box::new),
     }
 }

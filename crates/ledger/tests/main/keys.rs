@@ -74,7 +74,7 @@ fn retire(log: &mut Log, key: PublicKey) -> Result<(), KeyObjection> {
 }
 
 /// Up to the block that has made the new key.
-fn begin(log: &mut Log, algorithm: Option<Algorithm>) -> [PublicKey; 2] {
+pub fn begin(log: &mut Log, algorithm: Option<Algorithm>) -> [PublicKey; 2] {
     order(log, Action::RollKey { algorithm }).unwrap();
     reshare(log);
     [key(log, 0), key(log, 1)]

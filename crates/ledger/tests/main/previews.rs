@@ -116,24 +116,10 @@ fn an_order_that_was_left_over_undoes_no_later_one() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the newer lock is gone")]
-fn known_bug_664_nor_at_level_7() {
-    let names = |verb| Action::ForNames { verb, names: vec!["d0.quill.".into()] };
-    let mut log = Log::serving_at(septet_ledger::Level::V7, 1, 1);
-    order(&mut log, names(Verb::Lock)).unwrap();
-    let left_over = names(Verb::Unlock);
-    assert!(Preview::of(&log.cluster, log.state(), left_over.clone()).prior.is_none());
-    for verb in [Verb::Unlock, Verb::Lock] {
-        order(&mut log, names(verb)).unwrap();
-    }
-    assert!(order(&mut log, left_over).is_err(), "the newer lock is gone");
-}
-
 /// Bug 1012.
 #[test]
 fn a_release_lifts_no_newer_hold_that_has_left_the_names_history() {
-    let mut it = crate::registry::Registry::of(septet_ledger::Level::V8, "d0 NS a.\n");
+    let mut it = crate::registry::Registry::of(septet_ledger::Level::NEWEST, "d0 NS a.\n");
     let hold_and_bury = |it: &mut crate::registry::Registry| {
         it.send(1, "hold d0~").unwrap();
         (0..16).for_each(|k| it.send(1, &format!("delete d0~ NS\nadd d0~ 60 NS n{k}.")).unwrap());
@@ -149,7 +135,7 @@ fn a_release_lifts_no_newer_hold_that_has_left_the_names_history() {
 /// Bug 981.
 #[test]
 fn a_release_lifts_no_hold_that_a_registrar_has_lifted_and_made_anew() {
-    let mut it = crate::registry::Registry::of(septet_ledger::Level::V8, "d0 NS a.\n");
+    let mut it = crate::registry::Registry::of(septet_ledger::Level::NEWEST, "d0 NS a.\n");
     it.send(1, "hold d0~").unwrap();
     let names = vec!["d0.quill.".into()];
     let release = bound(&it.log, Action::ForNames { verb: Verb::Release, names });
@@ -157,35 +143,9 @@ fn a_release_lifts_no_hold_that_a_registrar_has_lifted_and_made_anew() {
     assert_eq!(order(&mut it.log, release), Err(Objection::Changed));
 }
 
-/// Bug 777.
-#[test]
-fn an_order_that_was_checked_before_the_raise_undoes_no_later_one() {
-    let names = |verb| Action::ForNames { verb, names: vec!["d0.quill.".into()] };
-    let mut log = Log::serving_at(septet_ledger::Level::V7, 1, 1);
-    order(&mut log, names(Verb::Lock)).unwrap();
-    let left_over = names(Verb::Unlock);
-    assert!(Preview::of(&log.cluster, log.state(), left_over.clone()).prior.is_none());
-    let with_condition = bound(&log, orders(&log, 1).remove(1));
-    let earlier =
-        [left_over, with_condition, Action::Freeze, Action::Thaw].map(|it| log.mandate(it));
-    let raise = Action::RaiseLevel { level: septet_ledger::Level::V8, without: Vec::new() };
-    for action in [raise, names(Verb::Unlock), names(Verb::Lock)] {
-        order(&mut log, action).unwrap();
-    }
-    let decisions = earlier.each_ref().map(|it| crate::operators::post(&mut log, it).unwrap());
-    assert_eq!(decisions, [Err(Objection::Changed), Ok(()), Ok(()), Ok(())]);
-
-    // A week later, an unchecked order of release 0.1.0 cannot be left over.
-    (0..15).for_each(|_| drop(log.idle(43_200_000)));
-    let mut unchecked = log.mandate(names(Verb::Unlock));
-    unchecked.proposal.nonce = [7; 16];
-    septet_ledger::testing::approve(&mut unchecked);
-    assert_eq!(crate::operators::post(&mut log, &unchecked), Some(Ok(())));
-}
-
 #[test]
 fn a_release_lifts_no_hold_that_a_registrar_has_made_since() {
-    let mut it = crate::registry::Registry::of(septet_ledger::Level::V8, "d0 NS a.\n");
+    let mut it = crate::registry::Registry::of(septet_ledger::Level::NEWEST, "d0 NS a.\n");
     it.order(Verb::Hold, &["d0"]).unwrap();
     let names = vec!["d0.quill.".into()];
     let release = bound(&it.log, Action::ForNames { verb: Verb::Release, names });
@@ -198,26 +158,23 @@ fn a_release_lifts_no_hold_that_a_registrar_has_made_since() {
 fn a_thaw_that_is_kept_ready_ends_only_the_next_freeze() {
     let mut log = Log::serving(1, 1);
     for _ in 0..2 {
-        let kept_ready = match Preview::of(&log.cluster, log.state(), Action::Thaw).prior {
-            Some(prior) => Action::IfUnchanged { prior, order: Action::Thaw.into() },
-            None => Action::Thaw,
-        };
+        let kept_ready = bound(&log, Action::Thaw);
         order(&mut log, Action::Freeze).unwrap();
         assert_eq!(order(&mut log, kept_ready.clone()), Ok(()));
         order(&mut log, Action::Freeze).unwrap();
         assert_eq!(order(&mut log, kept_ready), Err(Objection::Changed));
         let in_time = bound(&log, Action::Thaw);
         assert_eq!(order(&mut log, in_time.clone()), Ok(()));
-        assert_eq!(order(&mut log, in_time), Ok(()), "with no freeze it undoes nothing");
+        assert_eq!(order(&mut log, in_time), Err(Objection::Changed), "its freeze has ended");
     }
 }
 
+/// Bug 777.
 #[test]
-#[should_panic(expected = "the newer lock is gone")]
-fn known_bug_777_an_unchecked_order_undoes_only_the_one_that_it_was_meant_for() {
+fn an_unchecked_order_undoes_no_newer_one() {
     let names = |verb| Action::ForNames { verb, names: vec!["d0.quill.".into()] };
     let mut log = Log::serving(1, 1);
-    let left_over = log.mandate(names(Verb::Unlock));
+    let left_over = log.mandate_as_it_is(names(Verb::Unlock));
     for verb in [Verb::Lock, Verb::Unlock, Verb::Lock] {
         order(&mut log, names(verb)).unwrap();
     }

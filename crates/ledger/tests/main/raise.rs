@@ -164,7 +164,7 @@ fn the_history_tells_of_a_hidden_record_that_it_removes() {
 const UPPER: &str = "lab.quill.";
 const LOWER: &str = "shop.ns.lab.quill.";
 
-fn barred(is_held: bool) -> Registry {
+pub fn barred(is_held: bool) -> Registry {
     let mut it = with_hidden_delegation();
     if is_held {
         it.send(2, "hold lab~").unwrap();

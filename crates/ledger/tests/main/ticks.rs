@@ -82,7 +82,7 @@ fn a_period_is_previewed_and_one_that_does_not_fit_the_cluster_is_refused() {
     let mut log = Log::ticking(PERIOD, 1, 0);
     let Preview { decision, prior, .. } =
         Preview::of(&log.cluster, log.state(), set(SerialPeriod::OFF));
-    assert_eq!((decision, prior), (Ok(()), Some(Prior::SerialPeriodMs(PERIOD))));
+    assert_eq!((decision, prior.unwrap().value()), (Ok(()), Some(&Prior::SerialPeriodMs(PERIOD))));
     let genesis = log.cluster.genesis.clone();
     for serial_period in [99, Log::LIFETIME_S * 1000 / 8 + 1, u32::MAX].map(SerialPeriod) {
         assert_eq!(order(&mut log, set(serial_period)), Err(Objection::Invalid));
@@ -174,8 +174,13 @@ fn a_raise_of_the_serial_holds_beside_other_orders_of_its_block() {
         (vec![raise(500), raise(700), raise(600)], 701),
         (vec![raise(u32::MAX)], 1),
     ] {
-        let mut log = Log::serving_from(Level::NEWEST, u32::MAX - 9);
-        let mandates = Vec::from_iter(actions.into_iter().map(|it| log.mandate(it)));
+        let [mut log, mut twin] = [(); 2].map(|()| Log::serving_from(Level::NEWEST, u32::MAX - 9));
+        // Each gets the counts that those before it will leave.
+        let mandates = Vec::from_iter(actions.into_iter().map(|action| {
+            let action = action.bound(&twin.cluster, twin.state());
+            crate::operators::order(&mut twin, action.clone()).unwrap();
+            log.mandate(action)
+        }));
         let before = log.state().clone();
         log.append(|block| block.mandates = mandates).unwrap();
         assert_eq!(claim(&log).serial, serial);

@@ -38,6 +38,8 @@ struct Desk {
 type Failure = (StatusCode, &'static str);
 const BUSY: Failure = (StatusCode::TOO_MANY_REQUESTS, "busy with strangers: see export_to\n");
 const FAILED: Failure = (StatusCode::INTERNAL_SERVER_ERROR, "the preview failed: see site.log\n");
+const NOT_IN_FORCE: Failure = (StatusCode::BAD_REQUEST, "no mandate that is in force here\n");
+const VOID: Failure = (StatusCode::GONE, "undecided, and the log's date is past its expiry\n");
 const NOT_READY: Failure = (StatusCode::SERVICE_UNAVAILABLE, "not serving: see /status\n");
 
 pub fn routes(replica: Arc<Replica>, export_to: Vec<IpAddr>) -> Router {
@@ -63,17 +65,21 @@ async fn mandate(
     if !is_trusted(replica, export_to, from) && !desk.has_time_for_stranger() {
         return Err(BUSY);
     }
-    let void = (StatusCode::BAD_REQUEST, "no mandate that is in force here\n");
-    let mandate: Mandate = borsh::from_slice(&body).map_err(|_| void)?;
+    let mandate: Mandate = borsh::from_slice(&body).map_err(|_| NOT_IN_FORCE)?;
     // A log whose date is ahead stands still, and exposes nothing, until an order takes it back.
-    let is_visible = replica.mempool.exposed().map(|it| it.has_decided(&mandate.proposal));
+    let exposed = replica.mempool.exposed();
+    let is_visible = exposed.as_ref().map(|it| it.has_decided(&mandate.proposal));
     let stored = replica.stored().filter(|it| it.state().has_decided(&mandate.proposal));
     let is_undecided = is_visible == Some(false) && stored.is_none();
     let sealed = stored.filter(|_| is_visible == Some(true));
     if let Some(decision) = sealed.and_then(|it| SealedDecision::of(&it, &mandate.proposal)) {
         return Ok((StatusCode::OK, encode(&decision)));
     }
-    replica.order(&mandate).map_err(|_| if is_undecided { void } else { NOT_READY })?;
+    // Rule: one state shows both, so no decision can lie between them.
+    if is_undecided && exposed.is_some_and(|it| mandate.proposal.is_void_after(&it.progress)) {
+        return Err(VOID);
+    }
+    replica.order(&mandate).map_err(|_| if is_undecided { NOT_IN_FORCE } else { NOT_READY })?;
     Ok((StatusCode::ACCEPTED, Bytes::new()))
 }
 

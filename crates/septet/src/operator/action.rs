@@ -130,7 +130,7 @@ pub enum Wish {
         /// The TTL that the DS records had at the parent, such as 1d or 86400
         #[arg(long, value_name = "TIME", value_parser = parse_ttl)]
         ds_ttl: u32,
-        /// The zone's DS records at each of the parent's servers, as `dig` prints them
+        /// The whole replies of each of the parent's servers to a query for the DS, as `dig`, `kdig` or `drill` prints them
         #[arg(long, value_name = "FILE")]
         parent_ds: Option<PathBuf>,
     },
@@ -181,19 +181,18 @@ pub enum Wish {
         /// The new .administrator file
         key: PathBuf,
     },
-    /// Switch to the rules of a newer release, once every site runs it. This cannot be undone
+    /// Succeed if the cluster has reached this level. It raises its level by itself, so only scripts need this
     RaiseLevel {
-        /// The new level
+        /// The level
         level: u32,
-        /// Go ahead although this site is down or not upgraded. It stops until it is upgraded
+        /// It has no effect
         #[arg(long, value_name = "SITE")]
         without: Vec<Site>,
     },
 }
 
 impl Wish {
-    /// What it does to which names, if it is for a list. A move of one name is an order of its own, which
-    /// every level has.
+    /// What it does to which names, if it is for a list. A move of one name is an order of its own.
     pub(super) fn list(&self) -> Result<Option<(Verb, Names)>> {
         Ok(Some(match self.clone() {
             Self::Hold(names) => (Verb::Hold, names),
@@ -217,29 +216,23 @@ impl Wish {
         }))
     }
 
-    /// The option that was left out, and whose present value the order is to keep.
-    pub(super) fn kept_option(&self) -> Option<&'static str> {
-        match self {
-            Self::SetRecords { ttl: None, data, .. } if !data.is_empty() => Some("--ttl"),
-            Self::SetQuota { growth_mib: None, outcomes: Some(_), .. } => Some("--growth-mib"),
-            Self::SetQuota { growth_mib: Some(_), outcomes: None, .. } => Some("--outcomes"),
-            _ => None,
-        }
-    }
-
-    /// Takes [that option](Self::kept_option) from what the order replaces.
-    pub(super) fn keep(&mut self, prior: Option<&Prior>) {
+    /// Takes each option that was left out from the value that the order replaces. True if there was one.
+    pub(super) fn keep(&mut self, prior: Option<&Prior>) -> bool {
         match (self, prior) {
-            (Self::SetRecords { ttl, .. }, Some(Prior::Records { ttl: old, .. })) => *ttl = *old,
+            (
+                Self::SetRecords { ttl: ttl @ None, data, .. },
+                Some(Prior::Records { ttl: old, .. }),
+            ) if !data.is_empty() => *ttl = *old,
             (
                 Self::SetQuota { growth_mib, outcomes, .. },
                 Some(Prior::Quota(old) | Prior::Brake { quota: Some(old), .. }),
-            ) => {
+            ) if growth_mib.is_some() != outcomes.is_some() => {
                 growth_mib.get_or_insert(old.growth_mib);
                 outcomes.get_or_insert(old.outcomes);
             }
-            _ => {}
+            _ => return false,
         }
+        true
     }
 
     /// Reads the files and the data that it names.

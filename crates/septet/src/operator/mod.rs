@@ -9,6 +9,7 @@ mod order;
 mod parent;
 mod propose;
 mod raise_level;
+mod replies;
 mod rollover;
 mod submit;
 mod window;
@@ -23,7 +24,7 @@ use crate::{
     registrar,
     text::{printable, quoted},
 };
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use order::Order;
 use septet_ledger::{
     Cluster, Roster,
@@ -106,7 +107,7 @@ pub enum Command {
 /// What every proposal needs besides its action.
 #[derive(Debug, clap::Args)]
 pub struct Terms {
-    /// After this time it is void. A week at most
+    /// It expires after this time, by the log's date. A week at most
     #[arg(long, value_name = "TIME", default_value = "1d", global = true)]
     valid_for: humantime::Duration,
     /// Where to write it
@@ -129,7 +130,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Propose { genesis, inquiry, terms, wish } => {
             let cluster = genesis::load_cluster(&genesis)?;
             let actions = inquiry.actions(&cluster, &genesis, wish)?;
-            terms.propose_all(&cluster, actions, || inquiry.nonce())?;
+            terms.propose_all(&cluster, actions)?;
         }
         Command::Approve { file, key, genesis, yes } => {
             approve(&genesis::load_cluster(&genesis)?, &file, &key, yes)?;
@@ -144,23 +145,18 @@ pub fn run(command: Command) -> Result<ExitCode> {
 impl Terms {
     /// Writes a proposal of `action`.
     pub(crate) fn propose(&self, cluster: &Cluster, action: Action) -> Result<()> {
-        self.propose_all(cluster, vec![action], rand::random)
+        self.propose_all(cluster, vec![action])
     }
 
     /// The same for the parts of a list.
-    fn propose_all(
-        &self,
-        cluster: &Cluster,
-        actions: Vec<Action>,
-        nonce: impl Fn() -> [u8; 16],
-    ) -> Result<()> {
+    fn propose_all(&self, cluster: &Cluster, actions: Vec<Action>) -> Result<()> {
         let (out, lifetime_s) = (quoted(&self.out), self.valid_for.as_secs());
         paths::ensure_free(&self.out)?;
         ensure!(lifetime_s <= Mandate::MAX_LIFETIME_S, "--valid-for can be a week at most");
         ensure!(lifetime_s > 0, "--valid-for must be a second at least");
         let expires_s = (now_s() + lifetime_s).try_into()?;
         let part = |action| Mandate {
-            proposal: Proposal { action, cluster: cluster.id, expires_s, nonce: nonce() },
+            proposal: Proposal { action, cluster: cluster.id, expires_s, nonce: rand::random() },
             approvals: Vec::new(),
         };
         let order = Order { parts: actions.into_iter().map(part).collect() };
@@ -184,7 +180,9 @@ impl Terms {
 fn approve(cluster: &Cluster, file: &Path, key_file: &Path, yes: bool) -> Result<()> {
     let (mut order, key) = (Order::read(file)?, key::load(key_file)?);
     propose::check_file(cluster, &order)?;
-    order.first().check_time(now_s())?;
+    let mut actions = order.parts.iter().map(|part| &part.proposal.action);
+    actions.try_for_each(Action::check_is_bound).context("the sites would refuse this order")?;
+    order.first().check_time(now_s()).context("it is not approved")?;
     let founders = Roster::at_genesis(&cluster.genesis);
     let signer = signer(&founders, &order.first().proposal.action, key.verifying_key().as_bytes());
     order.show_parts(cluster);

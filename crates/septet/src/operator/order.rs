@@ -82,7 +82,7 @@ impl Order {
         };
         say(format_args!("proposal {} for {}", hex::encode(&id[..8]), cluster.origin));
         say(format_args!("  to {words}"));
-        say(format_args!("  void after {}", date(proposal.expires_s.into())));
+        say(format_args!("  valid until {}", date(proposal.expires_s.into())));
     }
 }
 

@@ -11,11 +11,11 @@ use crate::{
     text::{list, printable},
     update::{REFUSED, SAVED, UNKNOWN},
 };
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use septet_client::operators::{Fate, Hindsight, submit};
 use septet_ledger::{
     Cluster,
-    operators::{Action, Mandate, Objection},
+    operators::{Action, Mandate, Objection, Void},
 };
 use std::{
     path::Path,
@@ -23,10 +23,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// A copy of a void order may have been handed in just before. This is the time for its decision.
+/// A copy of an order that is held back may have been handed in just before. This is the time for its decision.
 const UNDER_WAY: Duration = Duration::from_secs(2);
-const HAS_HIDDEN_NAME: &str = "refused: a delegation lies below another registered name, which level 8 \
-                               does not allow: have one of the two deleted, and propose it again";
+const ASK_AGAIN: Duration = Duration::from_millis(500);
+const MAY_BE_IN_TIME: &str = "unknown: the sites do not show that the log's date is past its expiry, so it \
+                              may have taken effect, or still can: check the clocks, and ask again";
 const IS_UNKNOWN: &str = "unknown: too few sites show a decision; submitting it again is safe";
 
 pub(super) fn run(
@@ -41,9 +42,13 @@ pub(super) fn run(
     order.show(cluster);
     let deadline = || Instant::now().checked_add(timeout);
     deadline().context("--timeout is too long")?;
-    // Rule: an order that is void now may have been decided before, so only the sites can refuse it.
+    if let Action::RaiseLevel { level, without } = &order.first().proposal.action {
+        raise_level::check(cluster, &sites, *level, without)?;
+    }
+    // Rule: an order that is not in force may have been decided before, so only the sites can refuse it.
     // No part of it is handed in then, since another may have been tampered with.
-    let in_force = check(cluster, &sites, &order, file);
+    let in_force = check(cluster, &sites, &order);
+    let seems_expired = in_force == Err(Void::Expired);
     let hindsight = in_force.is_err().then(|| {
         std::thread::sleep(UNDER_WAY);
         Hindsight::new(&sites, key)
@@ -51,59 +56,59 @@ pub(super) fn run(
     let window = Window::new(cluster.genesis.settings.delays.longest());
     let outcomes =
         ask_each("submitting the parts", &order.parts, MAX_PARTS, |part| match &hindsight {
-            Some(hindsight) => window.pass(|| hindsight.fate(&part.proposal)),
-            None => {
-                let (decision, by) = window.pass(|| submit(&sites, key, part, deadline()?))?;
-                Some(Fate::Decided(decision, by))
+            Some(hindsight) if seems_expired => {
+                window.pass(|| final_fate(hindsight, part, deadline()?))
             }
+            Some(hindsight) => window.pass(|| hindsight.fate(&part.proposal)),
+            None => window.pass(|| match submit(&sites, key, part, deadline()?) {
+                Some((decision, by)) => Some(Fate::Decided(decision, by)),
+                // This machine's clock may be behind.
+                None => final_fate(&Hindsight::new(&sites, key), part, Instant::now()),
+            }),
         })?;
-    if let Err(void) = in_force {
+    if outcomes.iter().all(|it| matches!(it, Some(Fate::Void))) {
+        bail!(
+            "{} is void: the log's date is past its expiry, and it was never decided",
+            file.display()
+        );
+    }
+    if let Err(why) = in_force {
         if outcomes.iter().all(|it| matches!(it, Some(Fate::Undecided))) {
-            return Err(void);
+            bail!("{} is not handed in: {why}", file.display());
         }
-        note(format_args!("{void:#}. It was not handed in again"));
+        note(format_args!("{} was not handed in this time: {why}", file.display()));
     }
     let (status, words) = match &outcomes[..] {
         [Some(Fate::Decided(Ok(()), by))] => {
             (SAVED, format!("done: sealed, and saved at sites {}", list(by)))
         }
         [Some(Fate::Decided(Err(objection), _))] => (REFUSED, refusal(order.first(), *objection)),
+        [None] if seems_expired => (UNKNOWN, MAY_BE_IN_TIME.into()),
         [None] => (UNKNOWN, IS_UNKNOWN.into()),
         _ => sum_up(&order, &outcomes),
     };
     say(words);
-    if let [Some(Fate::Decided(Err(objection), _))] = &outcomes[..]
-        && is_for_hidden_name(order.first(), *objection)
-        && let Err(error) = raise_level::list_hidden(&sites)
-    {
-        note(format_args!("cannot list those names: {error:#}"));
-    }
     Ok(status.into())
 }
 
 /// Fails if the order must not be handed in now.
-fn check(
-    cluster: &Cluster,
-    sites: &septet_client::Cluster,
-    order: &Order,
-    file: &Path,
-) -> Result<()> {
-    let is_void = || format!("{} is void", file.display());
-    order.first().check_time(now_s()).with_context(is_void)?;
-    raise_level::check_order(cluster, sites, &order.first().proposal.action)?;
+fn check(cluster: &Cluster, sites: &septet_client::Cluster, order: &Order) -> Result<(), Void> {
+    order.first().check_time(now_s())?;
     let Some((roster, _)) = roster::fetch(cluster, sites) else { return Ok(()) };
-    order
-        .parts
-        .iter()
-        .try_for_each(|part| part.check_approvals(cluster, &roster))
-        .with_context(is_void)
+    order.parts.iter().try_for_each(|part| part.check_approvals(cluster, &roster))
 }
 
-fn is_for_hidden_name(part: &Mandate, objection: Objection) -> bool {
-    matches!(
-        (&part.proposal.action, objection),
-        (Action::RaiseLevel { .. }, Objection::NotDelegable)
-    )
+/// Waits until `part` is decided or void.
+///
+/// Rule: only the log's date makes an order void. This machine's clock may be ahead of it.
+fn final_fate(hindsight: &Hindsight, part: &Mandate, deadline: Instant) -> Option<Fate> {
+    loop {
+        match hindsight.fate(&part.proposal)? {
+            Fate::Undecided if Instant::now() < deadline => std::thread::sleep(ASK_AGAIN),
+            Fate::Undecided => return None,
+            fate => return Some(fate),
+        }
+    }
 }
 
 fn refusal(part: &Mandate, objection: Objection) -> String {
@@ -113,7 +118,6 @@ fn refusal(part: &Mandate, objection: Objection) -> String {
         {
             format!("refused: {}: {why}", printable(name))
         }
-        _ if is_for_hidden_name(part, objection) => HAS_HIDDEN_NAME.into(),
         _ => format!("refused: {objection}"),
     }
 }
@@ -125,8 +129,9 @@ fn sum_up(order: &Order, outcomes: &[Option<Fate>]) -> (u8, String) {
         let names = names_in(part).len();
         match outcome {
             Some(Fate::Decided(Ok(()), _)) => done += names,
-            Some(Fate::Undecided) => {
-                say(format_args!("part {number} is void"));
+            Some(fate @ (Fate::Undecided | Fate::Void)) => {
+                let is = if matches!(fate, Fate::Void) { "void" } else { "not handed in" };
+                say(format_args!("part {number} is {is}"));
                 refused += names;
             }
             Some(Fate::Decided(Err(objection), _)) => {

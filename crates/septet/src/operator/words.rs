@@ -2,7 +2,6 @@
 //!
 //! Rule: an order changes nothing that these words leave out.
 
-use super::raise_level;
 use crate::{
     import,
     text::{date, printable},
@@ -14,6 +13,8 @@ use septet_ledger::{
     operators::{Action, Operator, Prior, Verb},
 };
 use septet_zone::{Name, import::typed_record, loadable, rdata_text};
+
+const NO_NEWER_ORDER: &str = "no other order has set this since it was proposed";
 
 /// The records of an order, one a line. Its file may have been written by hand, so its text is
 /// never shown in their place. Fails if other servers would not load them.
@@ -42,14 +43,12 @@ pub(super) fn records(
     }
     if rtype == Rtype::NS && name != *origin {
         words += match data {
-            [] => {
-                "\n    from level 7 on it stays the registry's, and its glue stays in the zone, signed"
-            }
+            [] => "\n    it stays the registry's, and its glue stays in the zone, signed",
             _ => "\n    the addresses at and below it are then its glue",
         };
     }
     if rtype != Rtype::NS && name != *origin && data.is_empty() {
-        words += "\n    from level 7 on it stays the registry's, even with no records";
+        words += "\n    it stays the registry's, even with no records";
     }
     Ok(words)
 }
@@ -62,8 +61,12 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
     let words = match action {
         Action::IfUnchanged { prior, order } => {
             let condition = match (prior, &**order) {
+                (Prior::Counted { value: None, .. }, Action::Thaw) => {
+                    "it ends the freeze that was in force when it was proposed, or else the next one".into()
+                }
                 (Prior::Records { .. }, Action::SetRecords { .. }) => condition(prior),
-                (Prior::Records { .. }, _) => "it undoes nothing newer than this proposal".into(),
+                // Only in files of level 8.
+                (Prior::Records { .. }, _) => NO_NEWER_ORDER.into(),
                 _ => condition(prior),
             };
             return format!(
@@ -119,7 +122,9 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
                 Err(error) => format!("set records that the log will refuse: {error:#}"),
             }
         }
-        Action::RaiseLevel { level, without } => raise_level::describe(*level, without),
+        Action::RaiseLevel { level, .. } => {
+            format!("confirm that the cluster has reached level {level}, which changes nothing")
+        }
         Action::SetDelays(table) => {
             return format!(
                 "expect {}\n    and whatever is ordered later, allow for a round trip of {} ms \
@@ -136,7 +141,7 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
         Action::RetireKey { tag, ds_ttl_s } => format!(
             "retire zone key {tag}. You vouch that every server of the parent has the other key's DS, \
              and that the TTL of the DS records was at most {ds_ttl_s} s. Otherwise the whole zone becomes bogus. \
-             From level 8 on, a key that the CDS names only leaves the CDS, and takes a second order"
+             A key that the CDS names only leaves the CDS, and takes a second order"
         ),
         Action::SetForeignKeys { keys, .. } if keys.is_empty() => {
             "stop publishing other signers' keys: what they have signed then no longer validates"
@@ -269,6 +274,11 @@ fn as_read(text: &str) -> String {
 
 fn condition(prior: &Prior) -> String {
     match prior {
+        Prior::Counted { value: None, .. } => NO_NEWER_ORDER.into(),
+        Prior::Counted { value: Some(value), .. } => {
+            format!("{}, and {NO_NEWER_ORDER}", condition(value))
+        }
+        Prior::Holds(_) => "no hold has come or gone".into(),
         Prior::Records { ttl: None, .. } => "it still has no such records".into(),
         Prior::Records { ttl: Some(ttl), count, .. } => {
             format!("it still has the same records of that type: {count}, with TTL {ttl}")

@@ -105,6 +105,7 @@ async fn send(world: &World, update: Bytes) -> Decided {
 }
 
 async fn order(world: &World, action: Action, number: u32) -> Decided {
+    doubt::until_orders_can_be_proposed(world).await;
     // The lifetime makes each order differ from all before it.
     let mandate = doubt::mandate(world, action, 86_400 + u64::from(number));
     let decided = |(site, version): (Site, Arc<Version>)| {

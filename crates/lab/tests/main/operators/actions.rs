@@ -116,8 +116,7 @@ fn a_suspension_and_a_quota_stop_one_registrar_and_only_what_is_remembered_is_fi
     order(&shell, "set-quota r1");
     assert!(send(&cluster, &refused).contains("quota"));
     cluster.save("r1", &add("d"));
-    let (code, printed) = try_order(&shell, "--unchecked suspend nobody");
-    assert!(code == Some(1) && printed.contains("no registrar of that name"), "{printed}");
+    shell.fail("operator propose --out no.json suspend nobody", "no registrar of that name");
 }
 
 #[test]

@@ -85,7 +85,11 @@ fn a_rollover_to_algorithm_13_is_secure_at_every_step_and_through_recoveries() {
     assert!(cds.contains(" 13 2 ") && status.contains(cds.trim()), "{cds}{status}");
 
     let new_key = p256_key(&cluster);
-    let at_parent = |ds: &str| fs::write(shell.folder.join("parent.ds"), ds).unwrap();
+    let at_parent = |ds: &str| {
+        let header =
+            ";; ->>HEADER<<- status: NOERROR\n;; flags: qr aa; ANSWER: 1\n;; ANSWER SECTION:";
+        fs::write(shell.folder.join("parent.ds"), format!("{header}\n{ds}")).unwrap()
+    };
     at_parent(&keys(&shell)[0]["ds"].as_str().unwrap().replace(" 3600 IN ", " 2 IN "));
     old.fail(&format!("{retire} --out early.json"), "the parent still has the DS");
     old.fail("operator propose retire-key $TAG --ds-ttl $TTL --out early.json", "--parent-ds");

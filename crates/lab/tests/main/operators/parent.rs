@@ -138,7 +138,7 @@ fn a_rollover_is_secure_while_the_parent_follows_the_cds_and_a_rescue_keeps_the_
     public.tell_parent(&format!("delete quill. DS\nadd quill. DS {}", cds.trim()));
     fs::write(
         shell.folder.join("parent.ds"),
-        dig(SocketAddr::new(outside::Internet::HOST.parse().unwrap(), 53), "quill. DS"),
+        dig(SocketAddr::new(outside::Internet::HOST.parse().unwrap(), 53), "+all quill. DS"),
     )
     .unwrap();
     let old = shell.with("TAG", &keys(&shell)[0]["tag"]).with("TTL", format!("{}s", TTL_S + 1));

@@ -1,6 +1,8 @@
 //! What `operator propose` learns from the sites, and names that have an owner and no delegation.
 
 use super::{actions::order, *};
+use septet_ledger::operators::Mandate;
+use septet_warden::files;
 
 const ZONE: &str = "$ORIGIN quill.\n$TTL 86400\n@ SOA ns.example. ops 1 1800 900 604800 900
 @ 172800 NS ns.example.\nbank NS ns1.bank\nns1.bank A 192.0.2.7\nplain NS ns.example.
@@ -56,7 +58,6 @@ fn a_proposal_keeps_what_it_leaves_out_and_is_refused_if_it_could_not_take_effec
     };
     order(&shell, "set-quota r1 --growth-mib 7");
     assert!(shown("set-quota r1 --outcomes 9").contains("7 MiB of growth and 9 remembered"));
-    assert!(shown("--unchecked suspend later").contains("have not checked"));
     assert!(shown("set-records quill. NS a.example.").contains("quill. 172800 IN NS a.example."));
     ["o1", "o2"].iter().for_each(|it| shell.approve("operator approve early.json --key $KEY", it));
     order(&shell, "set-records quill. NS ns.example. --ttl 60");
@@ -70,7 +71,9 @@ fn a_proposal_keeps_what_it_leaves_out_and_is_refused_if_it_could_not_take_effec
     refuses("cancel-replacement 2", "no replacement");
     cluster.kill_all();
     refuses("cancel-replacement 5", "sites 1 to 4");
-    refuses("set-records quill. NS a.example.", "give --ttl");
+    refuses("set-records quill. NS a.example.", "too few sites have checked");
+    refuses("thaw", "too few sites have checked");
+    assert!(shown("freeze").contains("freeze all updates"));
     for step in ["withdraw --out testimony --lost 3,4 --for-good", "propose-founding"] {
         shell.fail(
             &format!("rescue {step} --dir site-1 --cards site-2/card.json"),
@@ -78,6 +81,107 @@ fn a_proposal_keeps_what_it_leaves_out_and_is_refused_if_it_could_not_take_effec
         );
     }
     assert!(!cluster.site_dir(1).join("warden/withdrawn").exists());
+}
+
+fn prepare(shell: &Shell, file: &str, wish: &str) {
+    shell.succeed(&format!("operator propose --out {file} {wish}"));
+    let approve = format!("operator approve {file} --key $KEY");
+    ["o1", "o2"].iter().for_each(|it| shell.approve(&approve, it));
+}
+
+/// Bugs 664 and 777.
+#[test]
+fn an_order_that_was_put_aside_undoes_no_newer_one_although_the_old_value_has_come_back() {
+    let cluster = start(ZONE, "shop r2\n");
+    let shell = Shell::of(&cluster);
+    for (file, new, old) in [
+        ("role.json", "set-role r2 backend", "set-role r2 registrar"),
+        ("move.json", "move bank.quill. r2", "move bank.quill. r1"),
+        ("www.json", "set-records www.quill. A 192.0.2.2", "set-records www.quill. A 192.0.2.1"),
+    ] {
+        prepare(&shell, file, new);
+        [new, old].iter().for_each(|it| order(&shell, it));
+        shell.fail(&format!("operator submit {file}"), "has changed since it was proposed");
+    }
+    prepare(&shell, "thaw.json", "thaw");
+    ["freeze", "thaw", "freeze"].iter().for_each(|it| order(&shell, it));
+    shell.fail("operator submit thaw.json", "has changed since it was proposed");
+}
+
+#[test]
+fn of_the_orders_that_an_older_release_has_left_only_a_freeze_and_a_raise_are_carried_out() {
+    let cluster = start(ZONE, "shop r2\n");
+    let shell = Shell::of(&cluster);
+    prepare(&shell, "model.json", "freeze");
+    let model: Mandate = files::read_json(&shell.folder.join("model.json")).unwrap();
+    let key = |name| {
+        let text =
+            fs::read_to_string(cluster.dir().join(format!("operators/{name}.secret"))).unwrap();
+        let secret =
+            text.split(|c: char| !c.is_ascii_hexdigit()).find(|it| it.len() == 64).unwrap();
+        ed25519_dalek::SigningKey::from_bytes(&hex::decode(secret).unwrap().try_into().unwrap())
+    };
+    let unlock = r#"{"for-names": {"verb": "unlock", "names": ["shop.quill."]}}"#;
+    let digest = "0".repeat(64);
+    let switch = format!(r#"{{"records": {{"ttl": null, "count": 0, "digest": "{digest}"}}}}"#);
+    let to_registry = r#"{"move": {"delegation": "shop.quill.", "to": null}}"#;
+    for (action, is_done) in [
+        (unlock.to_owned(), false),
+        (format!(r#"{{"if-unchanged": {{"prior": {switch}, "order": {unlock}}}}}"#), false),
+        (
+            format!(
+                r#"{{"if-unchanged": {{"prior": {{"owner": "r2"}}, "order": {to_registry}}}}}"#
+            ),
+            false,
+        ),
+        (r#"{"raise-level": {"level": 8, "without": [2]}}"#.into(), true),
+        (r#""freeze""#.into(), true),
+        (r#""thaw""#.into(), false),
+    ] {
+        let mut old = model.clone();
+        old.proposal.action = serde_json::from_str(&action).unwrap();
+        old.proposal.nonce[..4].copy_from_slice(b"ANY.");
+        ["o1", "o2"].iter().for_each(|it| old.approve(&key(it)));
+        files::write_json(&shell.folder.join("old.json"), &old).unwrap();
+        if is_done {
+            shell.succeed("operator submit old.json");
+        } else {
+            let approve = "operator approve old.json --yes --key operators/o3.secret";
+            [approve, "operator submit old.json"]
+                .iter()
+                .for_each(|it| shell.fail(it, "propose it again"));
+        }
+    }
+}
+
+#[test]
+fn a_script_can_still_order_a_level_that_the_cluster_has_reached() {
+    let cluster = start(ZONE, "shop r2\n");
+    let shell = Shell::of(&cluster);
+    ["7", "8 --without 4", "9"].iter().for_each(|it| order(&shell, &format!("raise-level {it}")));
+    shell.fail("operator propose --out no.json raise-level 99", "by itself");
+    shell.fail("operator propose --out no.json raise-level 9 --without 5", "from 1 to 4");
+}
+
+/// Bug 27. The operator's clock is ahead of the sites', as when theirs came back behind from a power cut.
+#[test]
+fn an_order_that_has_expired_only_by_the_operators_clock_is_not_called_void() {
+    let cluster = start(ZONE, "shop r2\n");
+    let shell = Shell::of(&cluster);
+    prepare(&shell, "hold.json", "--valid-for 1h hold shop");
+    let submit_later = || {
+        let mut command = shell.command("operator submit hold.json --timeout 2s");
+        let output = command.envs(dates::faketime()).env("FAKETIME", "+7200").output().unwrap();
+        (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    };
+    let (code, printed) = submit_later();
+    assert!(
+        code == Some(2) && printed.contains("unknown") && !printed.contains("void"),
+        "{printed}"
+    );
+    assert_eq!(cluster.query(1, "shop.quill.", Rtype::DS).rcode, Rcode::NOERROR);
+    shell.succeed("operator submit hold.json");
+    assert_eq!(submit_later().0, Some(0));
 }
 
 /// Bug 669.

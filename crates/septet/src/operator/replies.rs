@@ -1,0 +1,116 @@
+//! Reads DNS replies as `dig`, `kdig` and `drill` print them.
+//!
+//! Rule: each line is a comment, or a record of a reply whose header counts it. So no error message,
+//! no cut and no reply without a header goes unnoticed.
+
+use anyhow::{Context, Result, bail, ensure};
+use septet_zone::Name;
+
+const HEADER: &str = "->>header<<-";
+/// Comments by which the tools say that a query has got no reply.
+const FAILURES: [&str; 4] =
+    ["no servers could be reached", "error:", "can't resolve", "couldn't get address"];
+const AS_PRINTED: &str = "save the whole output of dig, without +short, +noall or +nottlid";
+
+#[derive(Default)]
+pub(super) struct Reply {
+    /// Where its header is.
+    pub line: usize,
+    /// Its flags, and the other words of its header such as `noerror`, in lower case.
+    header: Vec<String>,
+    /// As the tool names it, if it does.
+    pub server: Option<String>,
+    pub answer: Vec<Record>,
+    /// Those of the other sections.
+    pub rest: Vec<Record>,
+    is_in_answer: bool,
+}
+
+pub(super) struct Record {
+    pub line: usize,
+    pub owner: Name,
+    pub ttl_s: u64,
+    /// In capitals.
+    pub rtype: String,
+    pub data: Vec<String>,
+}
+
+/// The replies in `text`.
+pub(super) fn read(text: &str) -> Result<Vec<Reply>> {
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    let (mut replies, mut lines) = (Vec::<Reply>::new(), (1..).zip(text.lines().map(str::trim)));
+    while let Some((number, line)) = lines.next() {
+        let lower = line.to_ascii_lowercase();
+        ensure!(
+            !FAILURES.iter().any(|it| lower.contains(it)),
+            "line {number}: a server has not replied, so ask all of them again"
+        );
+        if line.starts_with(';') {
+            if lower.contains(HEADER) {
+                replies.push(Reply { line: number, ..Reply::default() });
+            }
+            replies.last_mut().into_iter().for_each(|it| it.take_comment(&lower));
+        } else if !line.is_empty() {
+            let mut words = Vec::from_iter(words_of(line));
+            // With +multiline.
+            while words.contains(&"(") && !words.contains(&")") {
+                let (_, more) =
+                    lines.next().with_context(|| format!("line {number} is cut off"))?;
+                words.extend(words_of(more));
+            }
+            let (Some(reply), Some(record)) = (replies.last_mut(), Record::read(number, &words))
+            else {
+                bail!("line {number} is no record with a TTL below a reply's header: {AS_PRINTED}");
+            };
+            if reply.is_in_answer { &mut reply.answer } else { &mut reply.rest }.push(record);
+        }
+    }
+    for Reply { line, header, answer, .. } in &replies {
+        let count = header.iter().skip_while(|it| *it != "answer").nth(1);
+        ensure!(
+            count == Some(&answer.len().to_string()),
+            "the reply at line {line} does not have the answers that its header counts: {AS_PRINTED}"
+        );
+    }
+    // With +qr the queries are printed too.
+    replies.retain(|it| it.has("qr") || !it.answer.is_empty() || !it.rest.is_empty());
+    Ok(replies)
+}
+
+fn words_of(line: &str) -> impl Iterator<Item = &str> {
+    line.split(';').next().unwrap_or_default().split_whitespace()
+}
+
+impl Reply {
+    /// Whether its header has this flag or status.
+    pub fn has(&self, word: &str) -> bool {
+        self.header.iter().any(|it| it == word)
+    }
+
+    fn take_comment(&mut self, comment: &str) {
+        let text = comment.trim_start_matches([';', ' ']);
+        let words = text.split([' ', ';', ',', ':']).filter(|it| !it.is_empty());
+        // A second line of flags would be that of a reply whose first line is missing.
+        if text.starts_with(HEADER) || (text.starts_with("flags:") && !self.has("flags")) {
+            self.header.extend(words.map(String::from));
+        } else if text.ends_with("section:") {
+            self.is_in_answer = text == "answer section:";
+        } else if let Some(rest) = text.strip_prefix("server: ").or(text.strip_prefix("from ")) {
+            let server = rest.split_whitespace().next().unwrap_or_default();
+            self.server = Some(server.replace("(udp)", "").replace("(tcp)", ""));
+        }
+    }
+}
+
+impl Record {
+    fn read(line: usize, words: &[&str]) -> Option<Self> {
+        let mut words = words.iter().copied().filter(|it| !["(", ")"].contains(it)).peekable();
+        let (owner, ttl) = (words.next().filter(|it| it.ends_with('.'))?, words.next()?);
+        // With +ttlunits it is such as `1d`.
+        let ttl_s = ttl.parse().or_else(|_| humantime::parse_duration(ttl).map(|it| it.as_secs()));
+        words.next_if(|it| it.eq_ignore_ascii_case("IN"));
+        let rtype = words.next()?.to_ascii_uppercase();
+        let data = words.map(String::from).collect();
+        Some(Self { line, owner: owner.parse().ok()?, ttl_s: ttl_s.ok()?, rtype, data })
+    }
+}
