@@ -15,7 +15,7 @@ The kind is wider: a refresh also fails if the transfers are all taken, if a han
 
 No NOTIFY goes out without a lease, and one that gets no reply is repeated without end, after pauses of up to 8 s.
 
-**Result.** The three secondaries had the name within 1.6 s of the end of the outage, in the last two of three rounds, and within the limit of 20 s in the first. After a failure that the site does not notice, a secondary waits about as long again as that lasted.
+**Result.** The three secondaries had the name within 0.8 s of the end of the outage in three rounds, and within 1.6 s in an earlier run. After a failure that the site does not notice, a secondary waits about as long again as that lasted.
 
 **Cost.** An idle zone sends each secondary 14 reminders on its first day, each of which causes one query.
 

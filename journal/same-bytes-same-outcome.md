@@ -64,7 +64,9 @@ The last scene took 1.97 s before a block counted as an arrival. Clients with on
 ## What stays
 
 - Another key or program can undo a change between two identical runs of `nsupdate` in one second. That is Rule 3.3.
-- A replica that is replaced while it holds a reply cuts that short, with the true "unknown" of bug 272 over TCP, and with silence over UDP.
+- A replica that is replaced while it holds a reply cuts that short, with the true "unknown" of bug 272 over TCP, and with silence over UDP. **That is new, and a cost of this design.**
+  Two loops of stock `nsupdate -v` each changed one name at one site for 40 s, through 10 handovers of that site. Of their 148 updates 2 failed, where 0.2.0 failed none of 905. Two loops that changed new names failed none of 837, and none waited.
+  To tell the outcome early would open bug 860 at each handover. To stay until the reply is due would keep an old replica, and so a thief, beyond the promised 0.9 s. Through a guard nothing fails, since it asks again.
 - A client that signs several updates before it has the first reply must vary its message IDs, as RFC 7766 asks anyway.
 - A plain update, which a guard signs only with `--plain-updates`, has no time in it. Its copy still gets "outcome unknown".
 
