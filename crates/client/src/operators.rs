@@ -88,6 +88,11 @@ impl<'a> Hindsight<'a> {
         Self { cluster, key, signers, up_to_date }
     }
 
+    /// Whether enough sites are up to date to show that an order has no decision.
+    pub fn has_enough_sites(&self) -> bool {
+        self.up_to_date.len() >= self.cluster.threshold()
+    }
+
     /// None if too few sites tell.
     pub fn fate(&self, proposal: &Proposal) -> Option<Fate> {
         let Self { cluster, key, signers, up_to_date } = self;

@@ -63,7 +63,9 @@ pub(super) fn run(
             None => window.pass(|| match submit(&sites, key, part, deadline()?) {
                 Some((decision, by)) => Some(Fate::Decided(decision, by)),
                 // This machine's clock may be behind.
-                None => final_fate(&Hindsight::new(&sites, key), part, Instant::now()),
+                None => Some(Hindsight::new(&sites, key))
+                    .filter(Hindsight::has_enough_sites)
+                    .and_then(|it| final_fate(&it, part, Instant::now())),
             }),
         })?;
     if outcomes.iter().all(|it| matches!(it, Some(Fate::Void))) {

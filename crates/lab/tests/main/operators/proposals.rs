@@ -198,6 +198,9 @@ fn an_expired_order_is_called_void_only_if_the_sites_show_that_it_was_never_deci
     std::thread::sleep(std::time::Duration::from_secs(16));
     assert!(shell.succeed("operator submit shop.json").contains("done"));
     shell.fail("operator submit plain.json", "is void");
+    let mut behind = shell.command("operator submit plain.json --timeout 1s");
+    let output = behind.envs(dates::faketime()).env("FAKETIME", "-3600").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("is void"), "{output:?}");
     cluster.kill_all();
     assert_eq!(shell.run("operator submit shop.json").0, Some(2));
 }
