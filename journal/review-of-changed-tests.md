@@ -634,3 +634,28 @@ Models that wrote none of these changes read them.
 | The expected failure of bug 784 | Stricter, but it no longer covers `never_paused` |
 | `a_survivor_sends_no_expired_signature` | As strict, with a `site confirm-disk` for the site whose clock has leapt |
 | Two rescues after deleted data folders, in `harmed_survivors.rs` | As strict on the data, and **reversed** on serving unaided. They failed after the fix of [bug 1533](bug-1533-late-withdrawal-ends-an-absence.md), and now require a refusal until `site confirm-disk` |
+
+## The tests that were loosened before 0.2.0, checked by running
+
+A model that wrote none of these changes put the old test or the old rule back, and ran it. In each case the old test can pass only with a rule that gives wrong answers, or it blamed a site for what the promise allows. So the changes stand.
+
+| Change | What was run | Verdict |
+|---|---|---|
+| The simulator's check of P3, in `02970c40` | Seed 35000000008 with the shared clock and the old check fails at 41.7 s, where site 4's candidate shows serial 68 after 70. Of four sites, site 3 had been hostile and silent since 20.4 s, and site 4's replica dead since 21.1 s. The candidate had logged `gone=[3, 4]` | **The old check was wrong.** Two sites were absent where one may be, which is D54's exception. The clause holds only while the site is absent for all others too, so it excuses no run with at most f faults. The planted bugs `EagerSoa` and `SharedSoa` are still caught |
+| Two rescues in `harmed_survivors.rs`, in `6f6526a5` | With a withdrawal counting as presence again, as before bug 1533, both fail with "it serves without a word". `nor_does_one_that_withdraws_after_a_long_absence` then fails with "it denies a saved name". All three pass as they are | **As strict.** They check the same data, and now also the refusal. A survivor whose data folder is gone has no record of when it last ran, like one that missed a founding. A second copy of that record could spare the command, but only when most sites have lost their data |
+| The scenes in `relay.rs`, in `a20e1914` | With any four pledges making an outage again, as before bug 511, `old_disks_make_no_wrong_answer_whichever_sites_are_down` fails for two old disks. With `--witnesses`, as real sites have, the scene `orders --absence lost --count 3` needs no command, and all four sites answer. So they do without witnesses, after the command. | **The old scene demanded that rule:** service from two confirmed disks and two that had rebooted without witnesses. The new one also demands service from three sites, which the old one excused. It does not check the refusal before `confirm-disk`, which `three_confirmed_disks_serve_and_no_number_of_others_does` does |
+
+These had been narrowed.
+
+| Narrowed | Verdict |
+|---|---|
+| The check of P5 no longer demands that any four survivors serve | Right, by the same run as for `relay.rs`. It still demands it of any three with confirmed disks, and the simulator's sites have witnesses |
+| D58 | Both steps end a wrong answer: that of bug 511, and with the minute that of bug 647. They are listed as limits 1129 and 1201 |
+| D59 | Stricter on old disks, since it had allowed a second. The refusal beside a failed witness is known issue 1511 |
+| Bug 778 has no expected failure at level 8 | By reading: `a_forged_report_shows_only_as_a_fault_of_its_site` asserts what remains |
+| Bug 784's test no longer covers `never_paused` | By reading: a restore with memory is a pause, so that case is limit 25. No test has it with a failed witness |
+| The thief's test dropped the case of bug 1331 | By reading: `known_bug_1331_nor_beside_a_silent_one` has that case |
+
+## Tests that changed with the default of real sites
+
+[Three scenes](real-sites-defaults-in-tests.md#what-failed) allow for an answer's round trip, in runs that may be paused. The model that changed them wrote this line, and no other has checked them yet.
