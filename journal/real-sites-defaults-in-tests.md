@@ -25,4 +25,7 @@ Ten of the simulator's tests did, for three causes. None was a wrong answer. Eac
 **The lookups are a real cost.** A site with the shared clock answers for what is left of its lease when three sites fall silent. One that may be paused cannot, and a lookup that begins then has tried all four survivors before the others count as absent.
 With the setting in all nine seeds, 29 of 450 lookups in the first second failed, and with the shared clock none. It belongs to [bug 120](bug-120-refusals-when-an-outage-begins.md). Longer waits would end it, and would delay every refusal, so that is left to the design of the leases.
 
-`septet-check` needed no allowance. With `never_paused = false`, its ordinary faults broke no promise in 53,540 answers, not even one of time, and a rescue none in 39,865.
+`septet-check` was given no allowance. With `never_paused = false`, its ordinary faults broke no promise in 53,540 answers, not even one of time, and a rescue none in 39,865.
+
+**One of its scenes misses a limit of time, and that is open.** In `--scene orders --absence lost --count 3`, three sites fall silent under a table of 125 ms one way. No site answered for 3.12 s in two runs, where 3 s are promised. With the shared clock it was 2.82 s, in one run.
+A site is absent after 2.8 s under that table, and the difference is about the rest of a lease, which lasts 360 ms there. So it seems that answers resume as late with either clock, and that the promised 3 s hold only for shorter delays. That is more than a round trip, so the limit stays as it is.
