@@ -12,12 +12,6 @@ use std::{ops::RangeInclusive, time::Duration};
 /// An incarnation whose data folder has a folder of this name is known to have lost votes.
 pub const LOST_VOTES: &str = "lost-votes";
 
-/// A warden that answers [`Report::Vote`] sets this variable for its replica, to the incarnation's
-/// last [`crate::Watermark`] in hex, or to nothing. A replica of release 0.1.0 would refuse an option.
-pub const WATERMARK_VARIABLE: &str = "SEPTET_WATERMARK";
-/// A warden sets this one to an uptime in ms, after which a scout has seen a quorum of other sites seal.
-pub const QUORUM_SEEN_VARIABLE: &str = "SEPTET_QUORUM_SEEN";
-
 /// In a data folder. One of them begins with the [`StoredSeal`] of the newest version there.
 pub const SEAL_FILES: [&str; 2] = ["seal-0", "seal-1"];
 
@@ -190,9 +184,8 @@ pub enum Report {
     Forked(#[serde(with = "hex")] Vec<u8>),
     /// Shows the history of its stored version: the encoding of a [`StoredSeal`].
     History(#[serde(with = "hex")] Vec<u8>),
-    /// How far its disk has come, between a replica and a warden of which one is of release 0.1.0:
-    /// the [short encoding](crate::Watermark::encode_short) of a watermark.
-    Watermark(#[serde(with = "hex")] Vec<u8>),
+    /// It has held a lease while its witness was waived, or had no record of it.
+    Leased,
     /// How many votes of this process have begun to wait for [`Order::SendVote`], and how far its
     /// disk has come: the encoding of a [`crate::Watermark`], or nothing before its first version.
     Vote(u64, #[serde(with = "hex")] Vec<u8>),

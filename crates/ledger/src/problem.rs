@@ -67,6 +67,8 @@ pub enum ProblemKind {
     Rejoined,
     /// The cluster stays at an old level, because a delegation lies below another registered name.
     RaiseBarred,
+    /// The site's witness lies on a volume where it cannot vouch for the disk, such as one in memory.
+    WitnessUnfit,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -94,6 +96,7 @@ impl ProblemKind {
         Self::NoWitness,
         Self::Rejoined,
         Self::RaiseBarred,
+        Self::WitnessUnfit,
         Self::Other,
     ];
 }
@@ -122,6 +125,8 @@ pub enum CannotVote {
     DateBehindLog,
     /// A vote waits for the site's witness, which fails or hangs, or for a warden that is paused.
     WitnessLate,
+    /// Its disk has votes of which its witness has no record, so the disk may be an old copy.
+    WitnessEmpty,
     /// The execution of a final block has failed, which is a bug.
     ExecutionFailed,
     /// A reason that this release does not know.
@@ -169,6 +174,11 @@ impl CannotVote {
             Self::WitnessLate => {
                 "its votes wait for its witness, so mount or repair that volume, and see that its \
                  warden runs: see docs/witness.md"
+            }
+            Self::WitnessEmpty => {
+                "its witness has no record, so its disk may be an old copy. A recovery ends that by \
+                 itself while enough other sites vote. Otherwise, and only if the site was not \
+                 restored, run `septet site confirm-disk`: see docs/witness.md#an-empty-witness"
             }
             Self::ExecutionFailed => {
                 "it cannot execute a block, which is a bug in Septet: report the panic in its \

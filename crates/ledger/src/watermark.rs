@@ -48,7 +48,7 @@ pub struct Watermark {
     pub stored: SealedPauses,
     /// Only a confirmed watermark confirms a disk, or two restarts would confirm any.
     pub disk: DiskState,
-    /// Where the last vote is. The encoding of release 0.1.0 ends before this.
+    /// Where the last vote is.
     pub last_vote: JournalPlace,
 }
 
@@ -56,17 +56,6 @@ impl Watermark {
     /// Reads one, unless it is malformed or too long.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         borsh::from_slice(bytes).ok().filter(|_| bytes.len() <= MAX_BYTES)
-    }
-
-    /// Reads what a replica or a warden of release 0.1.0 has sent.
-    pub fn decode_short(bytes: &[u8]) -> Option<Self> {
-        Self::decode(&[bytes, &[0; size_of::<JournalPlace>()]].concat())
-    }
-
-    /// For a replica or a warden that may be of release 0.1.0.
-    pub fn encode_short(&self) -> Vec<u8> {
-        let Self { identity, round, stored, disk, last_vote: _ } = self;
-        borsh::to_vec(&(identity, round, stored, disk)).expect("a vector takes any input")
     }
 
     /// Whether the incarnation has ever voted.

@@ -57,4 +57,5 @@ pub use inside::{Conduct, Inside};
 pub use node::{Config, Replica};
 pub use recovery::remains;
 pub use unfit::Unfit;
+pub use vote_gate::fitness::witness::Recalled;
 pub use votes::Scheme;

@@ -2,13 +2,10 @@
 
 use crate::process;
 use anyhow::{Context, Result};
-use septet_ledger::{
-    Level, Watermark,
-    handover::{QUORUM_SEEN_VARIABLE, Report, WATERMARK_VARIABLE},
-};
+use septet_ledger::{Level, Watermark, handover::Report};
 use septet_protocol::outage::Policy;
 use septet_replica::{
-    Conduct,
+    Conduct, Recalled,
     process::{FeedPort, PeerPorts, Setup},
 };
 use septet_server::Sockets;
@@ -51,9 +48,18 @@ pub struct Options {
     /// The uptime since which the warden has run without a pause
     #[arg(long, value_name = "MS")]
     pub awake_since: Option<u64>,
-    /// What the site's witness remembers of this incarnation, as a warden of release 0.1.0 says it
-    #[arg(long, value_name = "HEX", value_parser = parse_watermark)]
-    pub watermark: Option<Box<Watermark>>,
+    /// An uptime after which the warden's scout has seen a quorum of other sites seal
+    #[arg(long, value_name = "MS")]
+    pub quorum_seen: Option<u64>,
+    /// What the site's witness remembers of this incarnation
+    #[arg(long, value_name = "HEX")]
+    pub watermark: Option<String>,
+    /// The site names a witness, which has shown no record of this incarnation
+    #[arg(long)]
+    pub unwitnessed: bool,
+    /// The site's administrator has confirmed its disk since this incarnation's last lease
+    #[arg(long)]
+    pub witness_waived: bool,
     /// The height of a version that the site's witness has seen it store
     #[arg(long, default_value_t = 0)]
     pub witnessed_height: u64,
@@ -62,8 +68,8 @@ pub struct Options {
     pub unconfined: bool,
 }
 
-fn parse_watermark(text: &str) -> Result<Box<Watermark>> {
-    Watermark::decode_short(&hex::decode(text)?).map(Box::new).context("that is no watermark")
+fn parse_watermark(text: &str) -> Result<Watermark> {
+    Watermark::decode(&hex::decode(text)?).context("that is no watermark")
 }
 
 /// Runs a replica until its warden is gone, or until it fails.
@@ -105,9 +111,6 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     let segments = septet_server::shared_file::inherit_channel()
         .filter(|_| septet_warden::obstacle_to_segments(&gaps, memory_bytes).is_none());
     let may_be_paused = config.may_be_paused(&cluster.genesis.sites);
-    let witnessed = std::env::var(WATERMARK_VARIABLE).ok().map(hex::decode).transpose()?;
-    let watermark = witnessed.as_deref().and_then(Watermark::decode);
-    let quorum_seen_ms = std::env::var(QUORUM_SEEN_VARIABLE).ok().and_then(|it| it.parse().ok());
     septet_replica::process::run(Setup {
         replaced,
         predecessors,
@@ -137,9 +140,12 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         confirmation: options.confirmed,
         synchronized,
         awake_since: options.awake_since.map(std::time::Duration::from_millis),
-        quorum_seen: quorum_seen_ms.map(std::time::Duration::from_millis),
-        watermark: watermark.or(options.watermark.map(|it| *it)),
-        has_witness: witnessed.is_some(),
+        quorum_seen: options.quorum_seen.map(std::time::Duration::from_millis),
+        witness: Recalled {
+            watermark: options.watermark.as_deref().map(parse_watermark).transpose()?,
+            is_unknown: options.unwitnessed,
+            is_waived: options.witness_waived,
+        },
         conduct,
     })
 }

@@ -101,6 +101,7 @@ fn check_witness(file: Option<WitnessFile>) -> Result<Option<String>> {
                 restored: see docs/witness.md";
     let Some(file) = file else { return Ok(Some(none.into())) };
     file.check()?;
+    file.check_fitness()?;
     Ok(file.check_volume().err().map(|error| error.to_string()))
 }
 

@@ -91,10 +91,15 @@ pub(crate) fn note(folder: &Folder) {
     }
 }
 
+/// Whether the site's administrator has called it a trial, whose files may lie in memory.
+pub(crate) fn allows_memory() -> bool {
+    env::var_os(ALLOW_MEMORY_VARIABLE).is_some()
+}
+
 /// Fails if a folder lies in memory. A trial may want that: a site that its `peers` reach on
 /// loopback is one, and any other must say so.
 pub fn check_durable(folder: &Folder, peers: IpAddr) -> Result<()> {
-    if peers.is_loopback() || env::var_os(ALLOW_MEMORY_VARIABLE).is_some() {
+    if peers.is_loopback() || allows_memory() {
         return Ok(());
     }
     match in_memory(folder).first() {

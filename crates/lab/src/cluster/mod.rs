@@ -32,6 +32,7 @@ use anyhow::{Context, Result};
 use domain::base::iana::Rtype;
 use nix::sys::signal::Signal;
 use septet_ledger::{Genesis, Site, Status};
+use septet_warden::{Folder, witness::WitnessFile};
 use std::{
     ffi::OsString,
     fs::{self, File},
@@ -248,8 +249,19 @@ impl Cluster {
         self.run_site_command("recover", site);
     }
 
-    /// Ends the warden of a site that is stopped, deletes its witness, and waits for the next warden.
+    /// Leaves a site that is stopped as if it had run without a witness until now, and so goes on from
+    /// any disk. `septet up` gives a witness to such a site in the same way.
     pub fn lose_witness(&self, site: Site) {
+        self.replace_witness(site, |(file, folder)| file.adopt(&folder).expect("it takes writes"));
+    }
+
+    /// Gives a site that is stopped a new, empty volume for its witness.
+    pub fn empty_witness(&self, site: Site) {
+        self.replace_witness(site, drop);
+    }
+
+    /// Ends the site's warden, deletes its witness, lets `fill` make another, and waits for the next warden.
+    fn replace_witness(&self, site: Site, fill: impl FnOnce((WitnessFile, Folder))) {
         let is_warden = |process: &Process| {
             let words = fs::read_to_string(format!("/proc/{}/cmdline", process.pid()));
             words.is_ok_and(|it| it.contains("\0run\0") && it.contains(&format!("/site-{site}\0")))
@@ -264,6 +276,7 @@ impl Cluster {
                 let _ = [file.path(), file.path().with_extension("")].map(fs::remove_file);
             }
         }
+        fill(self.witness(site).expect("the site has a witness"));
         warden.signal(Signal::SIGKILL).expect("the warden runs");
         wait_until("another warden runs", || {
             let output = self.site_command("stop", site).output().expect("septet runs");
@@ -271,16 +284,19 @@ impl Cluster {
         });
     }
 
+    fn witness(&self, site: Site) -> Option<(WitnessFile, Folder)> {
+        let folder = Folder::open(self.site_dir(site)).ok()?;
+        let config = septet_warden::Config::load_or_last_good(&folder).ok()?;
+        let file = WitnessFile::of(&folder, &config, &folder.cluster().ok()?)?;
+        Some((file.in_this_process(), folder))
+    }
+
     /// Waits until the witness of each of `sites` says that its disk is confirmed, which it does a
     /// moment after the site's first lease.
     pub fn wait_until_witnesses_vouch(&self, sites: impl IntoIterator<Item = Site>) {
-        use septet_warden::{Config, Folder, witness::WitnessFile};
         let disk = |site| {
-            let folder = Folder::open(self.site_dir(site)).ok()?;
-            let (config, cluster) =
-                (Config::load_or_last_good(&folder).ok()?, folder.cluster().ok()?);
-            let record = WitnessFile::of(&folder, &config, &cluster)?.in_this_process().recall();
-            Some(record.watermark(folder.incarnation().ok()?)?.disk)
+            let (file, folder) = self.witness(site)?;
+            Some(file.recall().watermark(folder.incarnation().ok()?)?.disk)
         };
         for site in sites {
             wait_until("its witness vouches for its disk", || {

@@ -154,8 +154,11 @@ impl Process {
         let confirmation = machine.condition.lock().confirmation;
         confirmation.into_iter().for_each(|confirmation| replica.confirm_date(confirmation));
         let watermark = record.watermark(incarnation.number);
-        watermark.inspect(|it| replica.note_watermark((*it).clone()));
-        replica.expect_witness();
+        replica.expect_witness(septet_replica::Recalled {
+            watermark: watermark.cloned(),
+            is_unknown: witness.lacks(incarnation.number),
+            is_waived: witness.lock().is_waived,
+        });
         life.sync_all(&data)?;
         let (has_served, waiting_queries, has_surrendered, heard, tasks) = Default::default();
         let process = Self {
@@ -183,10 +186,8 @@ impl Process {
             let (life, waiting) = (host.life.clone(), Watched::new(None));
             let hear = |report| match report {
                 Report::Vote(vote, bytes) => {
-                    if !bytes.is_empty() {
-                        let watermark = Watermark::decode(&bytes).expect("it is well formed");
-                        witness.lock().record.note(life.incarnation, watermark);
-                    }
+                    let decode = || Watermark::decode(&bytes).expect("it is well formed");
+                    witness.lock().record.hear(life.incarnation, (!bytes.is_empty()).then(decode));
                     waiting.set(Some(vote));
                 }
                 report => heard.lock().push(Ok(report)),

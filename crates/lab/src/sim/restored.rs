@@ -7,7 +7,7 @@ use super::{
     machine::Crash,
     world::{TICK, World},
 };
-use septet_ledger::Site;
+use septet_ledger::{CannotVote, Site};
 use std::time::Duration;
 
 /// They miss the last updates.
@@ -17,7 +17,7 @@ const REBOOT: Duration = Duration::from_millis(200);
 /// Several times what three sites need to begin serving in an outage.
 const WATCHED: Duration = Duration::from_secs(8);
 
-/// A seed is a sum of these constants and any multiple of 32. With this one no site has a witness on disk.
+/// A seed is a sum of these constants and any multiple of 64. With this one no site has a witness on disk.
 pub const NO_WITNESSES: u64 = 1;
 /// Site 1 is recovered after its snapshot, while its old replica is down.
 pub const RECOVERED: u64 = 2;
@@ -27,6 +27,8 @@ pub const CONTROL: u64 = 4;
 pub const HUNG_WITNESSES: u64 = 8;
 /// The snapshots hold the witnesses too (bug 753).
 pub const RESTORED_WITNESSES: u64 = 16;
+/// The restored sites get new, empty volumes for their witnesses. Then all that run reboot once more.
+pub const EMPTIED_WITNESSES: u64 = 32;
 
 /// Site 1 is restored, and only sites 1 to 3 return.
 pub fn one(seed: u64) -> Outcome {
@@ -46,6 +48,47 @@ pub fn five(seed: u64) -> Outcome {
 /// All sites reboot with their own disks, and five witnesses stay away (bug 1129).
 pub fn without_five_witnesses(seed: u64) -> Outcome {
     super::play(seed, Plot::Story(|world| Box::pin(tell_without_witnesses(world))), None, None)
+}
+
+/// Sites lose their witnesses and keep their disks. Two are recovered unasked, and all seven go on once
+/// their administrators say so.
+pub fn with_new_witnesses(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(tell_new_witnesses(world))), None, None)
+}
+
+async fn tell_new_witnesses(world: &World) -> Result<(), Violation> {
+    let reboot_beside_new_volume = |site| {
+        crash(world, site, Crash::PowerLoss, world.time.now() + REBOOT);
+        empty_witness(world, site);
+    };
+    clients::wait_until_all_is_well(world).await?;
+    DOWN.into_iter().for_each(reboot_beside_new_volume);
+    let is_replaced = |site: &Site| world.warden(*site).incarnation().number > 1;
+    world.wait_for("two recoveries", || DOWN.iter().all(is_replaced)).await?;
+    world.wait_for("peace", || world.sites().all(|it| world.warden(it).is_settled())).await?;
+
+    world.sites().for_each(reboot_beside_new_volume);
+    world.time.sleep(WATCHED).await;
+    let objection = |site| world.warden(site).replica()?.replica.status().cannot_vote;
+    if !world.sites().all(|site| objection(site) == Some(CannotVote::WitnessEmpty)) {
+        let problem = "a site votes beside an empty witness".into();
+        return Err(Violation { promise: Promise::Saved, problem });
+    }
+    world.sites().for_each(|site| confirm_disk(world, site));
+    let sent = world.progress.sent[0].get();
+    world.wait_for("a saved update", || world.progress.saved[0].get() > sent).await
+}
+
+fn empty_witness(world: &World, site: Site) {
+    let witness = &world.warden(site).witness;
+    witness.lock().file = Some(Default::default());
+    witness.forget();
+}
+
+fn confirm_disk(world: &World, site: Site) {
+    let warden = world.warden(site);
+    warden.witness.lock().is_waived = true;
+    warden.processes().for_each(|it| it.replica.confirm_disk());
 }
 
 async fn tell_without_witnesses(world: &World) -> Result<(), Violation> {
@@ -84,7 +127,7 @@ async fn tell_one(world: &World) -> Result<(), Violation> {
     if !is_control {
         return Ok(());
     }
-    survivors.into_iter().filter_map(replica).for_each(|it| it.confirm_disk());
+    survivors.into_iter().for_each(|site| confirm_disk(world, site));
     world.time.sleep(Duration::from_secs(1)).await;
     expect(true, "once they are confirmed")?;
     for site in survivors {
@@ -149,6 +192,12 @@ async fn strike(world: &World, restored: &[Site], last_to_return: Site) -> Resul
             warden.witness.forget();
         }
         folders.into_iter().for_each(|(path, backup)| warden.machine.disk.restore(path, backup));
+    }
+    if has(EMPTIED_WITNESSES) {
+        restored.iter().for_each(|site| empty_witness(world, *site));
+        world.time.sleep(WATCHED).await;
+        (1..=last_to_return)
+            .for_each(|it| crash(world, it, Crash::Kill, world.time.now() + REBOOT));
     }
     world.time.sleep(WATCHED).await;
     Ok(())

@@ -382,7 +382,7 @@ impl Warden {
             }
             Action::MarkActive(number) => {
                 Chore::MarkActive(number).carry_out(&run.life);
-                self.witness.lock().record.note_in_force(number);
+                self.witness.lock().record.note_handover(number);
             }
             Action::EraseSecrets(number) => {
                 self.know(number).is_erased.set(true);
@@ -428,6 +428,11 @@ impl Warden {
                 Ok(report) => {
                     if let handover::Report::Ready(keys) = &report {
                         child.candidacy = Some(keys.clone());
+                    }
+                    if report == handover::Report::Leased {
+                        self.witness.lock().is_waived = false;
+                        let is_due = self.witness.lacks(number) && run.state.stage().is_none();
+                        run.events.extend(is_due.then_some(Event::Turn));
                     }
                     let is_heard = |it: &Report| {
                         !self.keeps_its_replica || matches!(it, Report::Loaded | Report::Ready)

@@ -18,12 +18,21 @@ pub struct State {
     pub file: Option<Record>,
     /// That volume takes no write before then.
     pub hangs_until: Duration,
+    /// From `site confirm-disk` until the next lease, or the warden's end.
+    pub is_waived: bool,
 }
 
 impl Witness {
     pub fn new() -> Self {
-        let (record, hangs_until) = Default::default();
-        Self(Arc::new(Mutex::new(State { record, file: Some(Record::default()), hangs_until })))
+        let (record, hangs_until, is_waived) = Default::default();
+        let file = Some(Record::default());
+        Self(Arc::new(Mutex::new(State { record, file, hangs_until, is_waived })))
+    }
+
+    /// Whether the site has a file, and no record of incarnation `number`.
+    pub fn lacks(&self, number: u64) -> bool {
+        let State { record, file, .. } = &*self.lock();
+        file.is_some() && !record.knows(number)
     }
 
     pub fn lock(&self) -> impl DerefMut<Target = State> {
@@ -32,14 +41,14 @@ impl Witness {
 
     /// Copies the record to the file. False if that hangs.
     pub fn write(&self, now: Duration) -> bool {
-        let State { record, file, hangs_until } = &mut *self.lock();
+        let State { record, file, hangs_until, .. } = &mut *self.lock();
         file.iter_mut().filter(|_| now >= *hangs_until).for_each(|file| file.clone_from(record));
         now >= *hangs_until
     }
 
     /// The warden has ended, and the next one knows only the file.
     pub fn forget(&self) {
-        let State { record, file, .. } = &mut *self.lock();
-        *record = file.clone().unwrap_or_default();
+        let State { record, file, is_waived, .. } = &mut *self.lock();
+        (*record, *is_waived) = (file.clone().unwrap_or_default(), false);
     }
 }

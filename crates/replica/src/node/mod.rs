@@ -32,7 +32,7 @@ use septet_follower::{
     sync::server::Server,
 };
 use septet_ledger::{
-    CannotVote, Cluster, MirrorCard, Notice, Site, SiteCard, Version, Watermark,
+    CannotVote, Cluster, MirrorCard, Notice, Site, SiteCard, Version,
     handover::Report,
     operators::{Mandate, Void},
 };
@@ -220,14 +220,10 @@ impl Replica {
         self.dates.confirmation.get_or_init(|| confirmation);
     }
 
-    /// Tells it, before it runs, what the site's witness remembers under its number.
-    pub fn note_watermark(&self, watermark: Watermark) {
-        self.gate.note_watermark(watermark);
-    }
-
-    /// Tells it, before it runs, that each vote is to wait for [`Self::send_vote`].
-    pub fn expect_witness(&self) {
-        self.gate.expect_witness();
+    /// Tells it, before it runs, what its warden has recalled, and that each vote is to wait for
+    /// [`Self::send_vote`].
+    pub fn expect_witness(&self, recalled: crate::Recalled) {
+        self.gate.expect_witness(recalled);
     }
 
     /// See [`septet_ledger::handover::Order::SendVote`].

@@ -117,7 +117,7 @@ fn a_machine_that_is_restored_with_its_memory_gives_no_pledge() {
     let own = newest(&Log::serving(1, 0));
     Runner::default().start(|ctx| async move {
         let replica = start(&ctx, &own).await;
-        replica.expect_witness();
+        replica.expect_witness(Default::default());
         replica.confirm_disk();
         let (pledge, _) = select! {
             _ = replica.gate.wait_for_witness(Default::default()) => unreachable!("no warden answers"),
@@ -147,7 +147,7 @@ impl Pausable<'_> {
                 config.uptime = Arc::new(move || clock.current().duration_since(began).unwrap());
             });
             let (ctx, replica) = (&ctx, &start_as(replica, &ctx, &own).await);
-            replica.expect_witness();
+            replica.expect_witness(Default::default());
             replica.gate.witnessed.note_lease();
             let warden = |report| match report {
                 Report::Vote(number, _) if is_answered.get() => replica.send_vote(number),
@@ -237,10 +237,34 @@ fn that_word_outlasts_a_late_answer_of_the_witness_but_not_a_lease() {
 }
 
 #[test]
-#[should_panic(expected = "its pledge counts")]
-fn known_bug_784_nor_does_one_whose_witness_has_failed_since_it_started() {
+fn nor_does_one_whose_witness_has_failed_since_it_started() {
     Pausable::play(false, async |site| {
         assert_ne!(site.counts().await, Some(true), "its pledge counts");
+    });
+}
+
+/// Bug 784.
+#[test]
+fn an_earlier_runs_waiver_stands_in_for_a_witness_that_has_failed_since_it_started() {
+    Pausable::play(false, async |site| {
+        site.replica.expect_witness(crate::Recalled { is_waived: true, ..Default::default() });
+        site.ctx.sleep(20 * MOMENT).await;
+        assert_eq!(site.counts().await, Some(true));
+    });
+}
+
+/// Bug 402. Its reads may come from the restored kernel's cache.
+#[test]
+fn a_witness_on_an_unfit_volume_confirms_no_pledge() {
+    Pausable::play(true, async |site| {
+        let kind = septet_ledger::ProblemKind::WitnessUnfit;
+        let problem = septet_ledger::Problem { kind, text: String::new() };
+        site.replica.gate.witnessed.note_problems(&[problem]);
+        for counts in [false, true] {
+            site.ctx.sleep(20 * MOMENT).await;
+            assert_eq!(site.counts().await, Some(counts));
+            site.replica.confirm_disk();
+        }
     });
 }
 

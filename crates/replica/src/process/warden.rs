@@ -1,10 +1,7 @@
 //! The pipes to the warden: orders come on standard input, and reports go to standard output.
 
 use septet_ledger::handover::{Order, Report};
-use std::{
-    io::{self, BufRead, Write},
-    sync::Once,
-};
+use std::io::{self, BufRead, Write};
 use tokio::sync::mpsc;
 
 /// More wait in the pipe.
@@ -21,13 +18,8 @@ pub fn orders() -> mpsc::Receiver<Order> {
 pub fn orders_for_voter(send_vote: impl Fn(u64) + Send + 'static) -> mpsc::Receiver<Order> {
     let (sender, orders) = mpsc::channel(MAX_ORDERS);
     std::thread::spawn(move || {
-        let warn = |error| {
-            tracing::warn!(
-                %error,
-                "the warden is of another release: finish the upgrade, as in docs/upgrading.md"
-            )
-        };
-        for order in known_orders(io::stdin().lock(), warn) {
+        let lines = io::stdin().lock().lines().map_while(Result::ok);
+        for order in lines.filter_map(|line| parse(&line)) {
             match order {
                 Order::SendVote(number) => send_vote(number),
                 order => drop(sender.blocking_send(order)),
@@ -37,42 +29,19 @@ pub fn orders_for_voter(send_vote: impl Fn(u64) + Send + 'static) -> mpsc::Recei
     orders
 }
 
-/// Skips the others, and warns only of the first. A warden of 0.1.0 sends one at each write of its witness.
-fn known_orders(
-    pipe: impl BufRead,
-    warn: impl Fn(serde_json::Error),
-) -> impl Iterator<Item = Order> {
-    let first = Once::new();
-    pipe.lines().map_while(Result::ok).filter_map(move |line| {
-        serde_json::from_str(&line).map_err(|error| first.call_once(|| warn(error))).ok()
-    })
+fn parse(line: &str) -> Option<Order> {
+    let warn = |error: &_| tracing::warn!(%error, "the warden has sent an unknown order");
+    serde_json::from_str(line).inspect_err(warn).ok()
 }
 
 pub fn report(report: Report) {
     // These keep coming while the warden is paused, and a full pipe would stop the thread that votes.
     let is_behind =
         || rustix::io::ioctl_fionread(io::stdout()).is_ok_and(|it| it > MAX_UNREAD_BYTES);
-    if matches!(report, Report::History(_) | Report::Watermark(_) | Report::Vote(..)) && is_behind()
-    {
+    if matches!(report, Report::History(_) | Report::Vote(..)) && is_behind() {
         return;
     }
     let line = serde_json::to_string(&report).expect("a report has no map");
     // If the warden is gone, so is this process in a moment.
     let _ = writeln!(io::stdout(), "{line}");
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use std::cell::Cell;
-
-    /// Bug 1332. These are lines of a warden of 0.1.0.
-    #[test]
-    fn orders_of_another_release_cause_one_warning() {
-        let lines = [r#"{"witnessed":[0,9]}"#, r#""serve""#, r#"{"witnessed":null}"#, r#""alone""#];
-        let (pipe, warnings) = (lines.join("\n"), Cell::new(0));
-        let orders =
-            Vec::from_iter(known_orders(pipe.as_bytes(), |_| warnings.update(|it| it + 1)));
-        assert_eq!((orders, warnings.get()), (vec![Order::Serve, Order::Alone], 1));
-    }
 }

@@ -105,8 +105,7 @@ impl VoteGate {
             Some(fault) => Some(fault),
             _ if self.chain.is_catching_up() => Some(CannotVote::CatchingUp),
             _ if !self.node.is_in(roster) => Some(CannotVote::NotInRoster),
-            _ if self.is_witness_late() => Some(CannotVote::WitnessLate),
-            _ => self.dates.date_objection().or(unchecked),
+            _ => self.witness_objection().or_else(|| self.dates.date_objection()).or(unchecked),
         }
     }
 
@@ -114,6 +113,7 @@ impl VoteGate {
     pub async fn opened(&self) {
         self.chain.caught_up.until(|caught_up| *caught_up).await;
         self.may_vote.until(|may_vote| *may_vote).await;
+        self.known_to_witness().await;
     }
 
     /// See [`Rejoining::view_in`].
@@ -220,7 +220,7 @@ impl Role for VoteGate {
             && self.chain.caught_up.get()
             && self.may_vote.get()
             && self.disk_fault.get().is_none()
-            && !self.is_witness_late()
+            && self.witness_objection().is_none()
     }
 
     fn disk_is_sound(&self) -> Reader<bool> {

@@ -335,7 +335,7 @@ impl Survivor {
     pub fn approved(&self, file: &Path, estate: &Estate) -> Result<Proposal> {
         let mandate: Mandate = files::read_json(file)?;
         let checked = mandate.check(&self.cluster, &estate.state().affairs.roster, now_s());
-        checked.with_context(|| format!("{} is void", file.display()))?;
+        checked.with_context(|| format!("{} is not in force here", file.display()))?;
         let is_named = match mandate.proposal.action {
             Action::Renew { estate: id, .. }
             | Action::Refound { estate: id, .. }

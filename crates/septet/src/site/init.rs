@@ -6,7 +6,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{Site, SiteCard};
-use septet_warden::{Config, Folder, SiteKey, files};
+use septet_warden::{Config, Folder, SiteKey, files, witness::WitnessFile};
 use std::{
     fs,
     net::{IpAddr, SocketAddr},
@@ -83,6 +83,7 @@ pub(super) fn run(options: Options) -> Result<()> {
     septet_warden::check_durable(&folder, listen)?;
     if let Some(witness) = &witness {
         hand_over(witness, &folder)?;
+        WitnessFile::check_new(witness, &folder, listen, !never_paused)?;
     }
     let _owner = files::AsOwner::of(folder.path())?;
     files::create_private_dir(&folder.warden_dir())?;

@@ -4,7 +4,7 @@ use super::init::FIRST_INCARNATION;
 use crate::{founding_bundle::FoundingFiles, genesis, import, process::say};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{Genesis, SiteCard};
-use septet_warden::{Config, Folder, files};
+use septet_warden::{Config, Folder, files, witness::WitnessFile};
 use septet_zone::Trie;
 use std::{
     fs,
@@ -122,10 +122,17 @@ pub(crate) fn ensure_never_ran(folder: &Folder) -> Result<()> {
     Ok(())
 }
 
+/// Fails if the witness of a site that is about to join could not vouch for it.
+pub(super) fn check_witness(folder: &Folder, config: &Config, genesis: &Genesis) -> Result<()> {
+    let Some(dir) = config.witness.as_ref().map(|it| folder.path().join(it)) else { return Ok(()) };
+    WitnessFile::check_new(&dir, folder, config.peer_listen, config.may_be_paused(&genesis.sites))
+}
+
 /// Stores the zone and the books, and then the genesis, whose presence says that the site has joined.
 pub(crate) fn install(folder: &Folder, genesis: &Genesis, tries: [&Trie; 2]) -> Result<()> {
     let config = Config::load(folder)?;
     septet_warden::check_durable(folder, config.peer_listen)?;
+    check_witness(folder, &config, genesis)?;
     septet_warden::check_routes(config.id, &Vec::from_iter(&genesis.sites))?;
     let _owner = files::AsOwner::of(folder.path())?;
     septet_replica::process::prepare(&folder.data_dir(), folder.incarnation()?, tries)?;

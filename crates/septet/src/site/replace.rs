@@ -56,6 +56,13 @@ pub(super) fn run(Options { dir, genesis, cluster: cluster_file }: Options) -> R
          it has been submitted and done, or site {} has since been given to another machine",
         card.id
     );
+    if is_new {
+        super::join::check_witness(
+            &folder,
+            &septet_warden::Config::load(&folder)?,
+            &cluster.genesis,
+        )?;
+    }
     if is_new && tenure == Tenure::Pending {
         discard_first_incarnation(&folder, &card)?;
     }

@@ -191,7 +191,8 @@ fn configure(
     for card in &genesis.sites {
         let (folder, ports) = (dir.site(card.id), Ports::of(card.id, port));
         let before = Config::load(&folder)?;
-        if before.witness.is_none() {
+        let lacks_witness = before.witness.is_none();
+        if lacks_witness {
             files::create_private_dir(&dir.path().join(dir::WITNESSES))?;
         }
         let mut config = Config {
@@ -205,6 +206,12 @@ fn configure(
             ..before
         };
         mirrors::admit(mirrors, genesis, ports, config.workers, &mut config)?;
+        if lacks_witness {
+            // All sites get theirs at once, so none could be recovered.
+            let cluster = septet_ledger::Cluster::new(genesis.clone())?;
+            let witness = septet_warden::witness::WitnessFile::of(&folder, &config, &cluster);
+            witness.map_or(Ok(()), |it| it.adopt(&folder))?;
+        }
         config.save(&folder)?;
     }
     Ok(())

@@ -25,3 +25,4 @@ mod status;
 mod up;
 mod volumes;
 mod warden;
+mod witnesses;

@@ -319,24 +319,14 @@ fn a_recovery_that_is_under_way_changes_to_the_executable_that_an_operator_asks_
     wait_for("a candidate on the new executable", || candidate().filter(|is_pinned| !is_pinned));
 }
 
-/// The warden's record says that the pin knows only level 7, and it finds no seal at its start.
+/// The file stands for release 0.2.0, whose pin was left in site.toml at the upgrade.
 #[test]
-fn a_replica_that_lacks_the_level_is_restarted_on_the_new_executable_for_its_successors_ticket() {
+fn a_pin_of_an_older_release_is_refused_and_the_wardens_own_program_runs() {
     let (ports, machine) = (Ports::claim(), Machine::new());
-    let options = last_worked_with(&machine, &ports, env!("CARGO_BIN_EXE_septet"));
-    let folder = septet_warden::Folder::new(machine.path("c/site-1"));
-    let mut good: serde_json::Value = machine.json("c/site-1/line");
-    good["pinned_max_level"] = 7.into();
-    fs::write(folder.path().join("line"), format!("{good}\n")).unwrap();
-    machine.shell(
-        "cd c/site-1; rm data/1/seal-*
-        { sha256sum < line | cut -d' ' -f1; cat line; } > warden/last-good-settings",
-    );
+    machine.write("old", "Which incarnation to run");
+    let options = last_worked_with(&machine, &ports, machine.path("old").to_str().unwrap());
+    machine.fail("site check --dir c/site-1", "is of an older release");
     let _up = machine.up(&options);
-    let old = machine.pid_in("c/site-1/replica.pid").unwrap();
-    assert_eq!(is_pinned(old), Some(true));
-    machine.shell("sed -i /^binary/d c/site-1/site.toml");
-    machine.succeed("site recover 1 --dir c");
-    let log = machine.read("c/site-1/site.log");
-    assert_eq!(log.matches("incarnation 1 is restarted").count(), 1, "{log}");
+    assert_eq!(is_pinned(machine.pid_in("c/site-1/replica.pid").unwrap()), Some(false));
+    machine.fail("site recover 1 --dir c", "remove the `binary` line");
 }

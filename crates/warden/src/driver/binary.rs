@@ -22,6 +22,10 @@ use std::{
 };
 
 const MAX_BYTES: u64 = 1 << 30;
+/// Every `septet` has this, in the help for `septet replica`.
+const SEPTET_MARK: &[u8] = b"Which incarnation to run";
+/// Only the programs that have this constant can run under this warden.
+const OWN_MARK: &[u8] = b"septet: a replica for the wardens of protocol 9";
 
 pub(crate) enum Binary {
     /// The very file that the warden runs from. Linux lets nobody write to it, and the warden
@@ -47,6 +51,11 @@ impl Binary {
             found.eq_ignore_ascii_case(&pin.sha256),
             "{name} has the SHA-256 {found}, not the one pinned in site.toml: \
              install the right file, or correct the pin"
+        );
+        ensure!(
+            !is_older_release(&bytes),
+            "{name} is of an older release, and a warden runs only replicas of its own: remove the \
+             `binary` line from site.toml, as docs/upgrading.md says"
         );
         let copy = sealed_copy(&bytes).with_context(|| format!("cannot keep a copy of {name}"))?;
         Ok(Self::Checked { pin: pin.clone(), copy, max_level: OnceLock::new() })
@@ -108,6 +117,15 @@ impl Binary {
     }
 }
 
+/// An older program cannot be asked what it is, and would only fail to start. So its bytes are searched.
+fn is_older_release(program: &[u8]) -> bool {
+    let has = |text: &[u8]| {
+        let text = std::hint::black_box(text);
+        program.windows(text.len()).any(|it| it[0] == text[0] && it == text)
+    };
+    !has(OWN_MARK) && has(SEPTET_MARK)
+}
+
 fn sealed_copy(bytes: &[u8]) -> Result<File> {
     let flags = MFdFlags::MFD_CLOEXEC | MFdFlags::MFD_ALLOW_SEALING;
     // Under `vm.memfd_noexec`, only a file with this flag can be run. Linux knows it since 6.3.
@@ -129,6 +147,19 @@ mod tests {
     use seccompiler::{
         SeccompCmpArgLen::Dword, SeccompCmpOp::MaskedEq, SeccompCondition, SeccompRule,
     };
+
+    #[test]
+    fn a_pin_of_an_older_release_is_refused_by_name_and_one_of_this_release_is_not() {
+        let dir = tempfile::tempdir().unwrap();
+        let load = |program: &[u8]| {
+            let (path, sum) =
+                (dir.path().join("pin"), <sha2::Sha256 as sha2::Digest>::digest(program));
+            std::fs::write(&path, program).unwrap();
+            super::Binary::load(Some(&super::Pin { path, sha256: hex::encode(sum) })).err()
+        };
+        assert!(load(super::SEPTET_MARK).unwrap().to_string().contains("of an older release"));
+        assert!(load(&std::fs::read("/proc/self/exe").unwrap()).is_none());
+    }
 
     #[test]
     fn a_pin_is_kept_where_the_kernel_needs_the_flag_to_run_it_and_where_it_lacks_that() {

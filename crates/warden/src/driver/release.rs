@@ -128,14 +128,6 @@ impl Releases {
         data_level::check(binary, &self.folder, &self.cluster)
     }
 
-    /// Whether `release` cannot read the site's data, and the newest can.
-    pub fn is_outdated(&self, release: &Release) -> bool {
-        let newest = &self.newest().binary;
-        !Arc::ptr_eq(&release.binary, newest)
-            && self.check_level(&release.binary).is_err()
-            && self.check_level(newest).is_ok()
-    }
-
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
     }

@@ -1,13 +1,11 @@
 //! What the warden does as its replicas' [witness](crate::witness).
 
 use super::Warden;
-use crate::witness::Record;
+use crate::{machine::Event, witness::Record};
 use anyhow::{Result, ensure};
-use septet_ledger::{
-    DiskState, Problem, ProblemKind,
-    handover::{Order, WATERMARK_VARIABLE},
-};
+use septet_ledger::{DiskState, Problem, ProblemKind, handover::Order};
 use std::process::Command;
+use tracing::warn;
 
 impl Warden {
     /// Fails if incarnation `number` must not run, whatever is in its folders.
@@ -33,12 +31,27 @@ impl Warden {
         record: &Record,
     ) -> Result<()> {
         let height = Some(record.proven_height(self.releases.cluster())).filter(|it| *it > 0);
-        let watermark = record.watermark(number);
+        let watermark = record.watermark(number).map(borsh::to_vec).transpose()?;
         command.args(height.map(|height| format!("--witnessed-height={height}")));
-        command.args(watermark.map(|it| format!("--watermark={}", hex::encode(it.encode_short()))));
-        let whole = watermark.map(borsh::to_vec).transpose()?.unwrap_or_default();
-        command.env(WATERMARK_VARIABLE, hex::encode(whole));
+        command.args(watermark.map(|it| format!("--watermark={}", hex::encode(it))));
+        command
+            .args((self.witness.is_on_disk() && !record.knows(number)).then_some("--unwitnessed"));
+        command.args((self.waived == Some(number)).then_some("--witness-waived"));
         Ok(())
+    }
+
+    /// Incarnation `number` holds a lease, so a quorum is there. That ends a waiver. It can also admit a
+    /// successor to an incarnation that the witness does not know, and that therefore does not vote.
+    pub(super) fn on_leased(&mut self, number: u64) {
+        self.waived.take_if(|waived| *waived == number);
+        let is_empty = self.witness.is_on_disk()
+            && self.witness.problem().is_none_or(|it| it.kind != ProblemKind::WitnessUnavailable)
+            && !self.witness.with(|record| record.knows(number));
+        let may_begin = self.machine.stage().is_none() && !self.machine.keeps_to_its_slot();
+        if is_empty && may_begin && number == self.machine.active() {
+            warn!("its witness has no record of incarnation {number}, which is therefore replaced");
+            self.step(Event::Turn);
+        }
     }
 
     pub(super) fn lack_of_witness(&self) -> Option<Problem> {
@@ -51,7 +64,9 @@ impl Warden {
     }
 
     pub(super) fn follow_witness(&mut self) {
-        if self.witness.take_news() && !self.machine.is_down() {
+        let has_news = self.witness.take_news();
+        self.waived.take_if(|_| has_news);
+        if has_news && !self.machine.is_down() {
             self.start_over("its witness has shown later votes", true);
         }
     }
@@ -61,6 +76,7 @@ impl Warden {
     pub(super) fn confirm_disk(&mut self) -> Result<String> {
         self.check_replica_runs_on_its_disk()?;
         self.children.values().for_each(|child| child.order(&Order::ConfirmDisk));
+        self.waived = Some(self.machine.active());
         Ok("its disk is confirmed".into())
     }
 

@@ -91,8 +91,6 @@ pub enum Event {
     Crowded(bool),
     /// A scout has seen no new seal for some seconds of a suspension.
     LogStands,
-    /// The active replica's executable does not know the cluster's level, and its next one does.
-    Outdated,
     /// A candidate needs this long to read or fetch the zone. No replica has a say in that.
     LoadingTime(Duration),
     /// A running replica has reported.
@@ -288,7 +286,6 @@ impl Machine {
             Event::Vote(vote) => self.on_vote(vote),
             Event::Crowded(is_crowded) => self.is_crowded = is_crowded,
             Event::LogStands => self.on_log_stands(),
-            Event::Outdated => self.restart_active(),
             Event::LoadingTime(time) => self.set_loading_time(time),
             Event::Recover { cold } => self.recover_for_operator(cold),
             Event::CannotStart(fails) => self.cannot_start = fails,

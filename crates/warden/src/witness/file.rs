@@ -9,13 +9,14 @@ use crate::{Config, Folder, files};
 use anyhow::Result;
 use septet_ledger::{Cluster, SiteCard};
 use sha2::{Digest, Sha256};
-use std::path::Path;
+use std::{net::IpAddr, path::Path};
 use tracing::warn;
 
 /// One site's record on disk. No method waits for its volume for more than a few seconds.
 #[derive(Clone)]
 pub struct WitnessFile {
     place: Place,
+    may_be_paused: bool,
     is_in_this_process: bool,
 }
 
@@ -29,7 +30,32 @@ impl WitnessFile {
         let path = dir.join(format!("site-{}-{}", config.id, hex::encode(&owner[..8])));
         let place =
             Place { path, site: folder.clone(), is_trial: config.peer_listen.is_loopback() };
-        Some(Self { place, is_in_this_process: false })
+        let may_be_paused = config.may_be_paused(&cluster.genesis.sites);
+        Some(Self { place, may_be_paused, is_in_this_process: false })
+    }
+
+    /// Fails if a witness in `dir` could not vouch for a site in `folder` that is yet to run, and
+    /// that its `peers` reach at this address. A trial on loopback may keep it anywhere.
+    pub fn check_new(
+        dir: &Path,
+        folder: &Folder,
+        peers: IpAddr,
+        may_be_paused: bool,
+    ) -> Result<()> {
+        let (path, site) = (dir.join("site"), folder.clone());
+        let place = Place { path, site, is_trial: peers.is_loopback() };
+        Self { place, may_be_paused, is_in_this_process: false }.check_fitness()
+    }
+
+    /// For a site that has run without a witness until now. Its active incarnation goes on voting,
+    /// unless the witness has a record already.
+    pub fn adopt(&self, folder: &Folder) -> Result<()> {
+        let active = folder.incarnation()?;
+        self.helper().change(|record| {
+            if *record == Record::default() {
+                record.note_in_force(active);
+            }
+        })
     }
 
     /// For programs other than `septet`, which cannot start its helper.
@@ -42,10 +68,15 @@ impl WitnessFile {
         &self.place.path
     }
 
-    /// The record. It is empty if the file is missing, damaged or too slow to read.
+    /// The record. It is empty if the file is missing, damaged or too slow to read, and confirms no
+    /// disk if its volume is unfit.
     pub fn recall(&self) -> Record {
         let read = self.helper().ask(&Request::READ).inspect_err(|error| warn!("{error:#}"));
-        read.ok().flatten().unwrap_or_default()
+        let Ok(Some(record)) = read else { return Record::default() };
+        match self.check_fitness().inspect_err(|error| warn!("{error:#}")) {
+            Ok(()) => record,
+            Err(_) => record.without_confirmations(),
+        }
     }
 
     /// Fails if it could not confirm a disk: it may have been restored with the site, or have
@@ -54,9 +85,18 @@ impl WitnessFile {
         self.helper().ask(&Request::Check).map(drop)
     }
 
-    /// Fails if it shares a file system with the site.
+    /// Fails if its volume is unfit, also in a trial.
     pub(crate) fn check_volume(&self) -> Result<()> {
-        self.helper().ask(&Request::CheckVolume).map(drop)
+        self.helper().ask(&Request::CheckVolume { may_be_paused: self.may_be_paused }).map(drop)
+    }
+
+    /// Fails if its volume is unfit, unless the site is a trial.
+    pub(crate) fn check_fitness(&self) -> Result<()> {
+        self.fitness_request().map_or(Ok(()), |request| self.helper().ask(&request).map(drop))
+    }
+
+    pub(super) fn fitness_request(&self) -> Option<Request> {
+        (!self.place.is_trial).then_some(Request::CheckVolume { may_be_paused: self.may_be_paused })
     }
 
     pub(super) fn helper(&self) -> Helper {

@@ -6,13 +6,14 @@
 use super::{
     Record,
     place::{Place, Request},
+    volume::Mount,
 };
 use crate::{Folder, files, tether};
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use nix::poll::{PollFd, PollFlags, poll};
 use std::{
-    env, fs,
+    env,
     io::{self, BufReader, PipeReader, PipeWriter, Read, Write},
     os::{fd::AsFd, unix::process::CommandExt},
     path::{self, Component, Path, PathBuf},
@@ -39,7 +40,7 @@ struct Running {
     replies: PipeReader,
     process: Option<Child>,
     /// Those on the way to the witness, when it started.
-    mounts: Vec<String>,
+    mounts: Vec<(u64, String)>,
 }
 
 impl Helper {
@@ -150,7 +151,7 @@ impl Running {
 }
 
 /// The numbers of the mounts at `dir` and above it. It follows no link, since that might hang.
-fn mounts_above(dir: &Path) -> Vec<String> {
+fn mounts_above(dir: &Path) -> Vec<(u64, String)> {
     let mut plain = PathBuf::new();
     for part in path::absolute(dir).unwrap_or_default().components() {
         match part {
@@ -158,14 +159,8 @@ fn mounts_above(dir: &Path) -> Vec<String> {
             part => plain.push(part),
         }
     }
-    let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
-    let identity = |line: &str| match Vec::from_iter(line.split(' '))[..] {
-        [id, _, device, _, place, ..] if plain.starts_with(place.replace(r"\040", " ")) => {
-            Some(format!("{id} {device}"))
-        }
-        _ => None,
-    };
-    String::from_utf8_lossy(&table).lines().filter_map(identity).collect()
+    let above = Mount::all().into_iter().filter(|it| plain.starts_with(&it.place));
+    above.map(|it| (it.id, it.device)).collect()
 }
 
 /// `septet site witness-helper`: serves requests for the file at `path`, which belongs to `site`.

@@ -8,16 +8,19 @@
 //! did not know, and has been flushed with that vote. A file that fails or hangs stops the site's
 //! votes until it works again, and nothing else, since a thread of its own waits for it.
 //!
-//! Rule: a file that may be out of date confirms no disk, but can still show that one is old.
+//! Rule: a file that may be out of date confirms no disk, but can still show that one is old. So it
+//! is with one on a [`volume`] that is unfit.
 
 mod file;
 mod helper;
+mod old_files;
 mod place;
 mod record;
 mod rescue;
 mod slots;
 #[cfg(test)]
 mod tests;
+mod volume;
 
 pub use file::WitnessFile;
 pub use helper::run_helper;
@@ -52,6 +55,8 @@ struct State {
     /// The file has shown more than the replicas were checked against.
     has_news: bool,
     failure: Option<String>,
+    /// Why its volume is unfit, if it is.
+    flaw: Option<String>,
     /// When the last attempt to bring the file up to date began.
     tried_at: Option<Instant>,
     writer: Option<thread::JoinHandle<()>>,
@@ -86,7 +91,7 @@ impl Witness {
 
     fn with_file(file: WitnessFile, poll_interval: Duration) -> Self {
         let mut helper = file.helper();
-        let read = helper.ask(&Request::FirstRead).inspect_err(|error| warn!("{error:#}"));
+        let read = helper.ask(&Request::READ).inspect_err(|error| warn!("{error:#}"));
         let mut record = read.ok().flatten().unwrap_or_default();
         // If it has read nothing, its first update only reads.
         let mut known = Some(record.clone());
@@ -94,17 +99,26 @@ impl Witness {
             helper.ask(&Request::Update { expects: None, new: None })?;
             helper.change(|it| it.clone_from(&record))
         };
-        if record != Record::default() && rewrite().is_err() {
+        let (is_empty, fitness) = (record == Record::default(), file.fitness_request());
+        let is_stale = !is_empty && rewrite().is_err();
+        let flaw = fitness.as_ref().filter(|_| !is_empty).and_then(|it| helper.ask(it).err());
+        if is_stale || flaw.is_some() {
             record = record.without_confirmations();
         }
-        let witness = Self(Arc::new(Mutex::new(State { record, ..State::default() })));
+        let flaw = flaw.map(|error| format!("{error:#}"));
+        let witness = Self(Arc::new(Mutex::new(State { record, flaw, ..State::default() })));
         let shared = Arc::downgrade(&witness.0);
         let writer = thread::spawn(move || {
-            let mut is_flushed = false;
+            let (mut is_flushed, mut is_judged) = (false, false);
             while let Some(witness) = shared.upgrade().map(Self).filter(|it| !it.state().is_ending)
             {
                 witness.state().tried_at = Some(Instant::now());
                 witness.note_outcome(witness.update(&mut helper, &mut known, &mut is_flushed));
+                // Another volume fails the next update, or holds another record.
+                let was_judged = std::mem::replace(&mut is_judged, is_flushed);
+                if let Some(request) = fitness.as_ref().filter(|_| is_flushed && !was_judged) {
+                    witness.note_fitness(helper.ask_patiently(request).map(drop));
+                }
                 drop(witness);
                 thread::park_timeout(poll_interval);
             }
@@ -134,16 +148,13 @@ impl Witness {
         let writes = known.as_ref() != Some(&record) || !(votes.is_empty() || was_flushed);
         let update =
             Request::Update { expects: known.clone(), new: writes.then(|| record.clone()) };
-        let (mut found, outcome) = match helper.ask_patiently(&update) {
+        let (found, outcome) = match helper.ask_patiently(&update) {
             Ok(found) => (found, Ok(())),
             Err(error) => match helper.ask_patiently(&Request::READ) {
                 Ok(found) => (found, Err(error)),
                 Err(_) => return Err(error),
             },
         };
-        if found.is_some() && known.as_ref().is_none_or(|it| *it == Record::default()) {
-            found = helper.ask_patiently(&Request::FirstRead)?.or(found);
-        }
         let mut state = self.state();
         if found != *known {
             *known = found.clone();
@@ -166,6 +177,11 @@ impl Witness {
         if let Some(failure) = failure.filter(|it| before.as_ref() != Some(it)) {
             warn!("the site cannot vote for now, since {failure}");
         }
+    }
+
+    fn note_fitness(&self, outcome: Result<()>) {
+        self.state().flaw =
+            outcome.inspect_err(|it| warn!("{it:#}")).err().map(|it| format!("{it:#}"));
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -210,10 +226,10 @@ impl Witness {
             let voter = voters.get_mut(&number).filter(|voter| voter.run == run);
             let Some(voter) = voter else { return };
             let mut is_urgent = std::mem::replace(&mut voter.last_vote, vote) != vote;
-            if let Some(new) = watermark {
+            if let Some(new) = &watermark {
                 is_urgent |= record.watermark(number).is_none_or(|old| old.disk != new.disk);
-                record.note(number, new);
             }
+            record.hear(number, watermark);
             voter.waiting = Some(vote).filter(|vote| *vote > 0);
             match writer {
                 Some(writer) if is_urgent => writer.thread().unpark(),
@@ -240,9 +256,9 @@ impl Witness {
         let state = self.state();
         let hangs = state.tried_at.is_some_and(|at| at.elapsed() > HUNG_AFTER);
         let text = hangs.then(|| "the witness's volume does not respond".into());
-        Some(Problem {
-            kind: ProblemKind::WitnessUnavailable,
-            text: text.or(state.failure.clone())?,
-        })
+        match text.or(state.failure.clone()) {
+            Some(text) => Some(Problem { kind: ProblemKind::WitnessUnavailable, text }),
+            None => Some(Problem { kind: ProblemKind::WitnessUnfit, text: state.flaw.clone()? }),
+        }
     }
 }

@@ -1,8 +1,8 @@
 //! All that is ever done on a witness's volume. Any of it may hang, so only [a helper](super::helper) does it.
 
-use super::{Record, slots};
+use super::{Record, slots, volume};
 use crate::{Folder, files};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
     fs,
@@ -13,7 +13,6 @@ use std::{
 /// Where one site's record is kept. Several sites, of any clusters, may share the folder.
 #[derive(Clone)]
 pub(super) struct Place {
-    /// The main file.
     pub path: PathBuf,
     pub site: Folder,
     /// A site on loopback has no other volume to use, and is restored by copying its folder.
@@ -24,10 +23,8 @@ pub(super) struct Place {
 pub(super) enum Request {
     /// Fails if the witness may be restored with the site, or takes no writes.
     Check,
-    /// Fails if it shares a file system with the site.
-    CheckVolume,
-    /// A read by a warden that knows of no record there. See [`slots::remove_if_left_over`].
-    FirstRead,
+    /// Fails if its volume is unfit for a machine that may be paused, or for one that never is.
+    CheckVolume { may_be_paused: bool },
     /// As [`slots::exchange`].
     Exchange { expects: Option<Record>, new: Option<Record> },
     /// The same, but fails if the witness may be restored with the site.
@@ -39,7 +36,7 @@ impl Request {
 }
 
 impl Place {
-    /// Returns what the files held, if the request reads them.
+    /// Returns what the file held, if the request reads it.
     pub fn carry_out(&self, request: Request) -> Result<Option<Record>> {
         if let Request::Check | Request::Update { .. } = request {
             self.check_place()?;
@@ -51,12 +48,7 @@ impl Place {
                 files::write(&probe, [0])?;
                 fs::remove_file(probe)?;
             }
-            Request::CheckVolume => self.check_volume()?,
-            Request::FirstRead if self.path.try_exists().is_ok_and(|it| !it) => {}
-            Request::FirstRead => {
-                let _they_count_then = slots::remove_if_left_over(&self.path);
-                return slots::exchange(&self.path, None, None);
-            }
+            Request::CheckVolume { may_be_paused } => self.check_volume(may_be_paused)?,
             Request::Exchange { expects, new } | Request::Update { expects, new } => {
                 return slots::exchange(&self.path, expects.as_ref(), new.as_ref());
             }
@@ -78,18 +70,29 @@ impl Place {
             "the witness {name} lies in the site's own folder, and would be restored with it: \
              name a folder on another volume"
         );
-        if self.is_trial { Ok(()) } else { self.check_volume() }
+        if self.is_trial { Ok(()) } else { self.check_device(&dir) }
     }
 
-    fn check_volume(&self) -> Result<()> {
+    /// A volume that is not mounted looks like this, so it is checked before each write.
+    fn check_device(&self, dir: &Path) -> Result<()> {
         let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
         ensure!(
-            self.own_folders().iter().all(|own| device(own) != device(self.dir())),
+            self.own_folders().iter().all(|own| device(own) != device(dir)),
             "the witness {} is on one of the site's own file systems, so a snapshot would restore \
              both: mount another volume there",
             self.dir().display()
         );
         Ok(())
+    }
+
+    /// A folder that has not been made yet will lie where the one above it does.
+    fn check_volume(&self, may_be_paused: bool) -> Result<()> {
+        let dir = volume::nearest(self.dir());
+        self.check_device(&dir)?;
+        match volume::flaw(&dir, &self.own_folders(), may_be_paused) {
+            Some(flaw) => bail!("the witness {} {flaw}. See docs/witness.md", self.dir().display()),
+            None => Ok(()),
+        }
     }
 
     fn own_folders(&self) -> [PathBuf; 4] {

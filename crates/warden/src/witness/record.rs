@@ -9,12 +9,14 @@ use std::collections::BTreeMap;
 
 /// The incarnation in force, and the candidates that a warden may have parked or be running.
 const MAX_WATERMARKS: usize = 6;
+/// The incarnation that the genesis names.
+const FOUNDER: u64 = 1;
 
 /// How far each incarnation of one site has come.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Record {
     /// The last incarnation that a seal has shown in force.
-    in_force: u64,
+    pub(super) in_force: u64,
     /// Of that one and of later ones.
     pub(super) watermarks: BTreeMap<u64, Watermark>,
     /// How many steps of a rescue the site has taken. The first is its withdrawal.
@@ -22,33 +24,27 @@ pub struct Record {
 }
 
 impl Record {
-    /// Reads what release 0.1.0 has stored.
-    pub(super) fn decode_short(bytes: &[u8]) -> Option<Self> {
-        let (in_force, short, rescue_steps): (_, Vec<_>, _) = borsh::from_slice(bytes).ok()?;
-        let whole = |(number, identity, round, stored, disk)| {
-            (number, Watermark { identity, round, stored, disk, last_vote: Default::default() })
-        };
-        Some(Self { in_force, watermarks: short.into_iter().map(whole).collect(), rescue_steps })
-    }
-
-    /// What release 0.1.0 can read.
-    pub(super) fn encode_short(&self) -> Vec<u8> {
-        let short =
-            self.watermarks.iter().map(|(n, it)| (n, it.identity, it.round, &it.stored, it.disk));
-        borsh::to_vec(&(self.in_force, Vec::from_iter(short), self.rescue_steps))
-            .expect("a vector takes any input")
-    }
-
-    /// Adds what the short encoding has left out, from a `whole` record that may be older or newer.
-    pub(super) fn completed_by(mut self, whole: Self) -> Self {
-        for (number, own) in &mut self.watermarks {
-            let is_same = |it: &&Watermark| (it.identity, it.round) == (own.identity, own.round);
-            if let Some(same) = whole.watermark(*number).filter(is_same) {
-                own.last_vote = own.last_vote.max(same.last_vote);
-            }
+    /// Takes a [report](septet_ledger::handover::Report::Vote) from the process that runs incarnation
+    /// `number`. A founder has no watermark until the first version, and the genesis shows it in force.
+    pub fn hear(&mut self, number: u64, watermark: Option<Watermark>) {
+        match watermark {
+            Some(watermark) => self.note(number, watermark),
+            None if (number, self.in_force) == (FOUNDER, 0) => self.in_force = FOUNDER,
+            None => {}
         }
-        self.catch_up_with(whole);
-        self
+    }
+
+    /// Whether incarnation `number` has ever run with this witness. If not, its votes may be on any disk.
+    pub fn knows(&self, number: u64) -> bool {
+        self.in_force == number || self.watermarks.contains_key(&number)
+    }
+
+    /// As [`Self::note_in_force`], for a warden that has seen that seal. Rule: a witness that knows
+    /// neither this incarnation nor an earlier one does not come to know it so, since its disk may be old.
+    pub fn note_handover(&mut self, number: u64) {
+        if self.in_force > 0 || self.watermarks.range(..=number).next().is_some() {
+            self.note_in_force(number);
+        }
     }
 
     /// Takes the word of the process that runs incarnation `number`.

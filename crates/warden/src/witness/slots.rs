@@ -1,15 +1,12 @@
-//! How a witness's record is stored: in two files, which are both flushed before a vote leaves.
-//!
-//! The *main file* has the format of release 0.1.0, since a restored snapshot may bring that program
-//! back. It lacks the place of the last vote. The *slots file* has the whole record, in two slots
-//! that are overwritten in turn. It is written second, and release 0.1.0 leaves it behind.
+//! How a witness's record is stored: in one file, with two slots that are overwritten in turn. So a
+//! vote costs one flush, and a torn write leaves the record before it.
 //!
 //! Rule: the slots stay in their blocks, and are read past the page cache. A machine that is restored
 //! with its memory would otherwise find just what it last wrote.
 //!
 //! Rule: if any part is damaged, the rest confirms no disk, since that part may have been the newest.
 
-use super::Record;
+use super::{Record, old_files};
 use crate::files;
 use anyhow::{Context, Result};
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
@@ -18,10 +15,9 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind, Read},
     os::unix::fs::FileExt,
-    path::{Path, PathBuf},
+    path::Path,
 };
 
-const MAIN_FORMAT: u8 = 1;
 const SLOT_FORMAT: u8 = 2;
 /// Direct I/O takes whole blocks, at addresses that are multiples of their size.
 const BLOCK_BYTES: usize = 4 << 10;
@@ -31,90 +27,55 @@ pub(super) const SLOT_BYTES: usize = 16 << 10;
 #[repr(align(4096))]
 struct Buffer([u8; 2 * SLOT_BYTES]);
 
-/// One of the two files, as it was read.
+/// A file, as it was read.
 struct Stored {
     file: File,
-    bytes: Vec<u8>,
-    /// Its newest whole record, and how many writes of slots have led to that.
-    newest: Option<(u64, Record)>,
+    /// Its newest whole record.
+    record: Option<Record>,
+    /// How many writes of slots have led to that, if it is in a slot.
+    count: Option<u64>,
     is_whole: bool,
 }
 
-/// The slots file that belongs to the main file at `path`.
-pub(super) fn beside(path: &Path) -> PathBuf {
-    path.with_added_extension("slots")
-}
-
-/// Returns the record of the witness whose main file is at `path`, if it has any. If that is what the
-/// caller `expects`, a `new` one is flushed in its place.
+/// Returns the record of the witness at `path`, if it has any. If that is what the caller `expects`, a
+/// `new` one is flushed in its place.
 pub(super) fn exchange(
     path: &Path,
     expects: Option<&Record>,
     new: Option<&Record>,
 ) -> Result<Option<Record>> {
-    let (main, slots_path) = (open(path, new.is_some())?, beside(path));
+    let (own, second_path) = (open(path, new.is_some())?, old_files::second_file(path));
     // A write of a warden that was killed may still be under way. Not every network share has locks.
-    let _ = new.and(main.as_ref()).map(File::lock);
-    let main = main.map(|file| read(file, path)).transpose()?;
-    // Operators delete the main file to go on from a restored disk.
-    let slots = if main.is_some() { open(&slots_path, new.is_some())? } else { None };
-    let slots = slots.map(|file| read(file, &slots_path)).transpose()?;
+    let _ = new.and(own.as_ref()).map(File::lock);
+    let own = own.map(|file| read(file, path)).transpose()?;
+    let second = open(&second_path, false)?.map(|file| read(file, &second_path)).transpose()?;
 
-    let both = || main.iter().chain(&slots);
-    let merged = both().filter_map(|it| Some(it.newest.clone()?.1)).reduce(Record::completed_by);
-    let is_whole = both().all(|it| it.is_whole);
+    let both = || own.iter().chain(&second);
+    let merged = both().filter_map(|it| it.record.clone()).reduce(old_files::merge);
+    let is_whole = own.is_some() && both().all(|it| it.is_whole);
     let found = if is_whole { merged } else { merged.map(Record::without_confirmations) };
     if let Some(new) = new.filter(|_| found.as_ref() == expects) {
-        if main.is_none() {
-            let _replaced_below = fs::remove_file(&slots_path);
+        write(path, own.as_ref(), new)?;
+        if second.is_some() {
+            let failed = || format!("cannot remove {}", second_path.display());
+            fs::remove_file(&second_path).with_context(failed)?;
         }
-        write_main(path, main.as_ref(), new)?;
-        write_slot(&slots_path, slots.as_ref(), new)?;
     }
     Ok(found)
 }
 
-/// For a warden that finds the files. The main file is written first, so slots that are ahead of a
-/// whole one have outlived its deletion, after which release 0.1.0 has run.
-pub(super) fn remove_if_left_over(path: &Path) -> Result<()> {
-    let record_in = |path: &Path| -> Result<_> {
-        let stored = open(path, false)?.map(|file| read(file, path)).transpose()?;
-        Ok(stored.and_then(|it| Record::decode_short(&it.newest?.1.encode_short())))
-    };
-    if let Some((mut main, slots)) = record_in(path)?.zip(record_in(&beside(path))?)
-        && main.catch_up_with(slots)
-    {
-        fs::remove_file(beside(path))?;
-    }
-    Ok(())
-}
-
-fn write_main(path: &Path, old: Option<&Stored>, record: &Record) -> Result<()> {
-    let bytes = with_checksum([vec![MAIN_FORMAT], record.encode_short()].concat());
-    match old.filter(|old| old.bytes.len() == bytes.len()) {
-        Some(old) if old.bytes == bytes => Ok(()),
-        Some(old) => {
-            // It is no whole block, as direct I/O would need.
-            fcntl_setfl(&old.file, OFlags::empty())?;
-            overwrite(&old.file, path, &bytes, 0)
-        }
-        None => files::write(path, bytes),
-    }
-}
-
-fn write_slot(path: &Path, old: Option<&Stored>, record: &Record) -> Result<()> {
-    let old = old.and_then(|old| Some((&old.file, old.newest.as_ref()?.0)));
+/// A file without a whole slot is replaced in one step, so no crash leaves it without a record.
+fn write(path: &Path, old: Option<&Stored>, record: &Record) -> Result<()> {
+    let old = old.and_then(|old| Some((&old.file, old.count?)));
     let (count, mut buffer) = (old.map_or(0, |it| it.1) + 1, Buffer([0; _]));
     let slot = with_checksum(borsh::to_vec(&(SLOT_FORMAT, count, borsh::to_vec(record)?))?);
     buffer.0.chunks_mut(SLOT_BYTES).for_each(|it| it[..slot.len()].copy_from_slice(&slot));
     let Some((file, _)) = old else { return files::write(path, buffer.0) };
     let blocks = &buffer.0[..slot.len().next_multiple_of(BLOCK_BYTES)];
-    overwrite(file, path, blocks, count % 2 * SLOT_BYTES as u64)
-}
-
-fn overwrite(file: &File, path: &Path, bytes: &[u8], start: u64) -> Result<()> {
-    let written = file.write_all_at(bytes, start).and_then(|()| file.sync_data());
-    written.with_context(|| format!("cannot write {}", path.display()))
+    let written = file.write_all_at(blocks, count % 2 * SLOT_BYTES as u64);
+    written
+        .and_then(|()| file.sync_data())
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn open(path: &Path, is_for_writing: bool) -> Result<Option<File>> {
@@ -122,6 +83,7 @@ fn open(path: &Path, is_for_writing: bool) -> Result<Option<File>> {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         file => file.with_context(|| format!("cannot open {}", path.display()))?,
     };
+    // Where this fails and it matters, the volume counts as unfit.
     if fcntl_setfl(&file, OFlags::DIRECT).is_err() {
         let _ = fadvise(&file, 0, None, Advice::DontNeed);
     }
@@ -132,10 +94,9 @@ fn read(mut file: File, path: &Path) -> Result<Stored> {
     let mut buffer = Buffer([0; _]);
     let length =
         file.read(&mut buffer.0).with_context(|| format!("cannot read {}", path.display()))?;
-    let bytes = buffer.0[..length].to_vec();
-    if let Some([MAIN_FORMAT, record @ ..]) = without_checksum(&bytes) {
-        let newest = Record::decode_short(record).map(|record| (0, record));
-        return Ok(Stored { file, bytes, is_whole: newest.is_some(), newest });
+    let bytes = &buffer.0[..length];
+    if let Some(record) = without_checksum(bytes).and_then(old_files::decode_short) {
+        return Ok(Stored { file, record: Some(record), count: None, is_whole: true });
     }
     let slots = Vec::from_iter(bytes.chunks(SLOT_BYTES).filter_map(|slot| decode(slot).ok()));
     let mut newest = None;
@@ -143,7 +104,8 @@ fn read(mut file: File, path: &Path) -> Result<Stored> {
         files::check_format(path, Some(format), SLOT_FORMAT.into())?;
         newest = borsh::from_slice(record).ok().map(|record| (*count, record));
     }
-    Ok(Stored { file, bytes, is_whole: newest.is_some() && slots.len() == 2, newest })
+    let (count, record) = newest.unzip();
+    Ok(Stored { file, record, count, is_whole: count.is_some() && slots.len() == 2 })
 }
 
 /// The format, the count of writes and the encoded record.

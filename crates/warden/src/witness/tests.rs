@@ -56,19 +56,20 @@ fn report_of(record: &Record, round: (u64, u64)) -> Option<Watermark> {
     Some(Watermark { round, ..record.watermark(1)?.clone() })
 }
 
-/// What release 0.1.0 writes, and all that it can read.
-fn in_first_format(record: &Record) -> Vec<u8> {
-    let watermark = record.watermark(1).unwrap().encode_short();
-    let mut bytes = borsh::to_vec(&(1_u8, 0_u64, 1_u32, 1_u64)).unwrap();
-    bytes.extend(watermark.into_iter().chain([0; 8]));
+/// What releases 0.1.0 and 0.2.0 have in the first file.
+fn in_short_format(record: &Record) -> Vec<u8> {
+    let Watermark { identity, round, stored, disk, .. } = record.watermark(1).unwrap();
+    let watermarks = vec![(1_u64, identity, round, stored, disk)];
+    let mut bytes = borsh::to_vec(&(1_u8, 0_u64, watermarks, 0_u64)).unwrap();
     bytes.extend(Sha256::digest(&bytes));
     bytes
 }
 
-/// Leaves the witness as if only release 0.1.0 had run. The next write has to make the slots file.
-fn write_in_first_format(file: &WitnessFile, record: &Record) {
-    fs::write(file.path(), in_first_format(record)).unwrap();
-    fs::remove_file(slots::beside(file.path())).unwrap();
+/// Leaves the witness as release 0.2.0 did. Its second file has the format of today's only one.
+fn write_two_files(file: &WitnessFile, first: &Record, second: &Record) {
+    file.write(second).unwrap();
+    fs::rename(file.path(), old_files::second_file(file.path())).unwrap();
+    fs::write(file.path(), in_short_format(first)).unwrap();
 }
 
 /// `record` after a vote in `view`, which leaves so many `records` in the journal.
@@ -163,105 +164,93 @@ fn a_witness_that_a_snapshot_would_restore_confirms_no_disk() {
 #[test]
 fn a_witness_that_takes_no_writes_confirms_no_disk() {
     let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
-    write_in_first_format(&file, &record);
+    fs::write(file.path(), in_short_format(&record)).unwrap();
     // Unlike a mode, this stops root too.
-    fs::create_dir(slots::beside(file.path()).with_added_extension("new")).unwrap();
+    fs::create_dir(file.path().with_added_extension("new")).unwrap();
     let witness = Witness::start(Some(file));
     assert_eq!(record_of(&witness), record.without_confirmations());
     wait_until(|| witness.problem().is_some());
 }
 
+/// Bug 1020. A torn write must not leave a site without its vote, so it must not empty the witness.
 #[test]
-fn a_damaged_witness_counts_as_none() {
-    let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
+fn a_witness_with_a_damaged_slot_keeps_the_other_and_confirms_no_disk() {
+    let (_dir, file, older) = site_with_witness("../witness", "127.0.0.1");
+    let newer = with_vote(&older, 10, 1);
+    [&older, &newer].iter().for_each(|it| file.write(it).unwrap());
     let whole = fs::read(file.path()).unwrap();
-    // With whole slots, and then with none.
-    for left in [record.without_confirmations(), Record::default()] {
-        for at in 0..whole.len() {
+    for (start, left) in [(0, &newer), (slots::SLOT_BYTES, &older)] {
+        let length = whole[start..][..slots::SLOT_BYTES].iter().rposition(|it| *it != 0).unwrap();
+        for at in start..=start + length {
             let mut flipped = whole.clone();
             flipped[at] ^= 0x80;
-            for bytes in [&flipped[..], &whole[..at]] {
+            let cut = Some(&whole[..at]).filter(|_| start > 0);
+            for bytes in cut.into_iter().chain([&flipped[..]]) {
                 fs::write(file.path(), bytes).unwrap();
-                assert_eq!(file.recall(), left);
+                assert_eq!(file.recall(), left.clone().without_confirmations());
             }
         }
-        fs::write(slots::beside(file.path()), [0xff; 2 * slots::SLOT_BYTES]).unwrap();
+    }
+    for unreadable in [&[0xff; 2 * slots::SLOT_BYTES][..], &[]] {
+        fs::write(file.path(), unreadable).unwrap();
+        assert_eq!(file.recall(), Record::default());
     }
 }
 
-/// Bug 990.
 #[test]
-fn a_machine_that_is_restored_with_release_0_1_0_can_read_its_witness() {
-    let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
-    for view in 9..12 {
-        let record = with_vote(&record, view, view);
-        file.write(&record).unwrap();
-        assert_eq!(fs::read(file.path()).unwrap(), in_first_format(&record));
-        assert_eq!(file.recall(), record);
-    }
-}
-
-/// A crash between the writes of the two files leaves the same.
-#[test]
-fn what_release_0_1_0_has_written_since_counts_after_the_next_upgrade() {
-    let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
+fn two_files_of_release_0_2_0_become_one_that_has_all_of_both() {
+    let (dir, file, record) = site_with_witness("../witness", "127.0.0.1");
     let (earlier, later) = (with_vote(&record, 10, 5), with_vote(&record, 11, 0));
-    file.write(&earlier).unwrap();
-    fs::write(file.path(), in_first_format(&later)).unwrap();
-    assert_eq!(file.recall(), later);
-    // A restored kernel can find a main file that was replaced long ago.
-    fs::write(file.path(), in_first_format(&record)).unwrap();
-    assert_eq!(file.recall(), earlier.without_confirmations());
-}
-
-#[test]
-fn a_witness_whose_main_file_is_deleted_knows_nothing() {
-    let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
-    fs::remove_file(file.path()).unwrap();
-    assert_eq!(file.recall(), Record::default());
-    let restored = with_vote(&record, 3, 1);
-    file.write(&restored).unwrap();
-    assert_eq!(file.recall(), restored);
-}
-
-/// Bug 1162. Operators have deleted only the main file, and release 0.1.0 has gone on from a snapshot.
-#[test]
-fn slots_from_before_a_deliberate_rollback_do_not_count_at_the_next_upgrade() {
-    for is_late in [false, true] {
-        let (dir, file, restored) = site_with_witness("../witness", "127.0.0.1");
-        let mut lost = restored.clone();
-        lost.note_in_force(2);
-        file.write(&lost).unwrap();
-        fs::write(file.path(), in_first_format(&restored)).unwrap();
-        let volume = dir.path().join("witness");
-        let at_first = if is_late { dir.path().join("aside") } else { volume.clone() };
-        fs::rename(&volume, &at_first).unwrap();
-        let witness = Witness::start(Some(file.clone()));
-        fs::rename(at_first, volume).unwrap();
-        (0..2).for_each(|_| wait_for_attempt(&witness));
-        let expected = if is_late { restored.without_confirmations() } else { restored };
-        assert_eq!((record_of(&witness), file.recall()), (expected.clone(), expected));
-    }
-}
-
-/// Bug 1020. Only the slots tell two votes of one view apart.
-#[test]
-fn a_witness_whose_newer_slot_is_damaged_confirms_no_disk_and_keeps_its_view() {
-    for view in [9, 10] {
-        let (_dir, file, older) = site_with_witness("../witness", "127.0.0.1");
-        file.write(&older).unwrap();
-        file.write(&with_vote(&older, view, 1)).unwrap();
-        let path = slots::beside(file.path());
-        let whole = fs::read(&path).unwrap();
-        for at in slots::SLOT_BYTES..=whole.iter().rposition(|byte| *byte != 0).unwrap() {
-            let mut flipped = whole.clone();
-            flipped[at] ^= 0x80;
-            for bytes in [&flipped[..], &whole[..at]] {
-                fs::write(&path, bytes).unwrap();
-                assert_eq!(file.recall(), with_vote(&older, view, 0).without_confirmations());
-            }
+    let second = old_files::second_file(file.path());
+    let cases = [
+        (&earlier, &earlier, earlier.clone()),
+        // It was killed between its two writes.
+        (&later, &earlier, later.clone()),
+        (&record, &earlier, earlier.clone().without_confirmations()),
+    ];
+    for (first, slots, expected) in cases {
+        write_two_files(&file, first, slots);
+        let left_over = fs::read(&second).unwrap();
+        for _ in 0..2 {
+            assert_eq!(file.recall(), expected);
+            let witness = Witness::start(Some(file.clone()));
+            assert_eq!((record_of(&witness), file.recall()), (expected.clone(), expected.clone()));
+            witness.end();
+            assert_eq!(fs::read_dir(dir.path().join("witness")).unwrap().count(), 1);
+            // As if the conversion had been killed before it removed the second file.
+            fs::write(&second, &left_over).unwrap();
         }
     }
+}
+
+#[test]
+fn one_of_those_two_files_is_a_record_if_the_other_is_missing_or_torn() {
+    let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
+    let second = old_files::second_file(file.path());
+    let (whole, doubtful) = (record.clone(), record.clone().without_confirmations());
+    for (path, if_missing) in [(file.path(), &doubtful), (&second, &whole)] {
+        write_two_files(&file, &record, &record);
+        fs::write(path, "torn").unwrap();
+        assert_eq!(file.recall(), doubtful);
+        fs::remove_file(path).unwrap();
+        assert_eq!(file.recall(), *if_missing);
+    }
+}
+
+#[test]
+fn nothing_but_its_own_report_makes_an_incarnation_known_to_an_empty_witness() {
+    let ((_, watermark), mut record) = (founded(), Record::default());
+    record.hear(4, Some(watermark));
+    record.note_handover(3);
+    assert!(record.knows(4) && !record.knows(3));
+    record.note_handover(4);
+    assert!(record.has_replaced(3));
+
+    let mut record = Record::default();
+    record.hear(2, None);
+    assert_eq!(record, Record::default());
+    record.hear(1, None);
+    assert!(record.knows(1));
 }
 
 #[test]
@@ -315,7 +304,7 @@ fn a_folder_from_before_a_step_of_a_rescue_is_refused() {
 #[test]
 fn each_vote_is_written_at_once_and_sent_only_then_also_to_a_file_of_the_first_release() {
     let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
-    write_in_first_format(&file, &record);
+    fs::write(file.path(), in_short_format(&record)).unwrap();
     let witness = Witness::with_file(file.clone(), Duration::from_secs(3_600));
     assert_eq!(record_of(&witness), record);
     let (vote, orders) = voter(&witness, &file);
@@ -360,7 +349,7 @@ fn a_machine_that_is_restored_with_its_memory_sends_no_vote() {
 #[test]
 fn the_slots_are_overwritten_in_place_and_a_torn_write_leaves_the_vote_before() {
     let (_dir, file, mut record) = site_with_witness("../witness", "127.0.0.1");
-    let path = slots::beside(file.path());
+    let path = file.path().to_owned();
     let first = fs::File::open(&path).unwrap();
     for records in 1..=3 {
         let (before, old_bytes) = (record.clone(), fs::read(&path).unwrap());

@@ -4,7 +4,7 @@ use super::{
     forks::{SAVED, add, has, shell, swap},
     *,
 };
-use septet_ledger::ProblemKind;
+use septet_ledger::{CannotVote, ProblemKind};
 use std::{
     fs::{self, File},
     path::PathBuf,
@@ -71,6 +71,69 @@ fn sites_that_are_all_restored_neither_vote_nor_answer_nor_testify() {
     assert!(String::from_utf8_lossy(&again.stderr).contains("a step of its rescue"), "{again:?}");
 }
 
+fn wait_until_all_find_their_witnesses_empty(cluster: &Cluster) {
+    wait_until("none votes or answers, and the log stands still", || {
+        cluster.sites().all(|site| {
+            let rcode = cluster.first_reply(site, SAVED, Rtype::NS).rcode;
+            assert_eq!(rcode, septet_lab::Rcode::SERVFAIL);
+            let status = status(cluster, site);
+            status.cannot_vote == Some(CannotVote::WitnessEmpty)
+                && status.problems.iter().any(|it| it.kind == ProblemKind::Stalled)
+        })
+    });
+}
+
+/// A machine that is rebuilt from a snapshot gets a new volume, since the snapshot leaves that out.
+#[test]
+fn sites_that_are_restored_beside_empty_witnesses_go_on_only_on_their_administrators_word() {
+    let mut cluster = small_cluster().sites(4).start();
+    let run = |cluster: &Cluster, script| shell(cluster, 1, &format!("cd ..; {script}"));
+    add(&cluster, "earlier.quill.");
+    cluster.kill_all();
+    run(&cluster, "mkdir old; cp -a site-? old");
+    cluster.up_again();
+    add(&cluster, SAVED);
+    cluster.kill_all();
+    run(&cluster, "mkdir own; mv site-? own; mv old/* .; rm witnesses/*");
+    let start = |cluster: &Cluster| {
+        Vec::from_iter(cluster.sites().map(|site| {
+            let mut run = cluster.septet();
+            run.args(["site", "run", "--quiet", "--dir"]).arg(cluster.site_dir(site));
+            crate::operators::Running(septet_warden::tether::tie(&mut run).spawn().unwrap())
+        }))
+    };
+    for _ in 0..2 {
+        let _wardens = start(&cluster);
+        wait_until_all_find_their_witnesses_empty(&cluster);
+    }
+
+    // Their own disks look no different.
+    run(&cluster, "mv site-? old; mv own/* .");
+    let _wardens = start(&cluster);
+    wait_until_all_find_their_witnesses_empty(&cluster);
+    for site in cluster.sites() {
+        assert!(cluster.site_command("confirm-disk", site).output().unwrap().status.success());
+    }
+    add(&cluster, "later.quill.");
+    wait_until("all have the name", || cluster.sites().all(|site| has(&cluster, site, SAVED)));
+}
+
+#[test]
+fn one_site_that_gets_a_new_witness_is_recovered_unasked_and_then_votes() {
+    let cluster = small_cluster().sites(4).start();
+    add(&cluster, "earlier.quill.");
+    cluster.stop(1);
+    cluster.empty_witness(1);
+    cluster.start(1);
+    wait_until("a successor votes", || {
+        let status = status(&cluster, 1);
+        status.incarnation > 1 && status.cannot_vote.is_none()
+    });
+    assert!(cluster.log(1).contains("its witness has no record of incarnation 1"));
+    cluster.stop(4);
+    add(&cluster, SAVED);
+}
+
 #[test]
 fn survivors_without_a_witness_serve_after_the_command_that_status_names() {
     let cluster = small_cluster().sites(4).start();
@@ -115,7 +178,7 @@ fn a_witness_that_takes_no_writes_stops_only_its_sites_votes_and_they_resume_una
     add(&cluster, "later.quill.");
 }
 
-/// The main file of the witness of `site`.
+/// The file of the witness of `site`.
 fn witness_of(cluster: &Cluster, site: Site) -> PathBuf {
     let files = fs::read_dir(cluster.dir().join("witnesses")).unwrap().flatten();
     let mut paths = files.map(|it| it.path().with_extension(""));
@@ -167,7 +230,9 @@ fn neither_a_starting_warden_nor_a_withdrawal_reads_its_witness_itself() {
         let mut child = command.spawn().unwrap();
         let trace = || fs::read_to_string(cluster.dir().join(name)).unwrap_or_default();
         if name == "run" {
-            wait_until("it polls its witness", || trace().matches(".slots").count() > 10);
+            wait_until("it polls its witness", || {
+                trace().matches("/witnesses/site-1-").count() > 20
+            });
             child.kill().unwrap();
         }
         assert_eq!(child.wait().unwrap().success(), name != "run");

@@ -13,6 +13,7 @@ mod registry;
 mod replace;
 mod rescue;
 mod second_founding;
+mod snapshots;
 mod sync;
 mod token;
 

@@ -229,6 +229,10 @@ fn the_roster_of_a_lost_history_is_not_taken_for_being_higher() {
     let run =
         |site| Shell::of(&cluster).spawn(&format!("site run --dir site-{site} --refresh off"));
     let _restored = [1, 2, 3].map(run);
+    for site in 1..=3 {
+        let confirm = format!("site confirm-disk {site} --dir site-{site}");
+        wait_until("its disk is confirmed", || Shell::of(&cluster).run(&confirm).0 == Some(0));
+    }
     cluster.save("r1", &add("after"));
     let stored = || cluster.status()[..3].iter().map(|it| it.as_ref().map(|it| it.height)).min();
     let before = stored();

@@ -11,7 +11,7 @@ use std::{
 
 const RENEW: &str = include_str!("../../../../../docs/runbooks/renew-signatures.md");
 const REFOUND: &str = include_str!("../../../../../docs/runbooks/refound.md");
-const SURVIVORS: [Site; 3] = [2, 5, 7];
+pub(super) const SURVIVORS: [Site; 3] = [2, 5, 7];
 const LIFETIME_S: u64 = 14 * 86_400;
 
 fn now_s() -> u64 {
@@ -174,6 +174,15 @@ fn renew(shell: &Shell) {
 
 /// Steps 1 to 6. Gives the new wardens.
 pub(super) fn refound(shell: &Shell, ports: &Ports) -> Vec<Running> {
+    refound_with(shell, ports, || shell.at(2).fail(&step(RENEW, "rescue renew"), "signs no more"))
+}
+
+/// The same, with something else to try once the survivors have dealt.
+pub(super) fn refound_with(
+    shell: &Shell,
+    ports: &Ports,
+    once_dealt: impl FnOnce(),
+) -> Vec<Running> {
     let new = |site| {
         let administrator = format!("administrators/site-{site}.administrator");
         shell
@@ -199,7 +208,7 @@ pub(super) fn refound(shell: &Shell, ports: &Ports) -> Vec<Running> {
     for site in SURVIVORS {
         shell.at(site).succeed(&step(REFOUND, "rescue deal"));
     }
-    shell.at(2).fail(&step(RENEW, "rescue renew"), "signs no more");
+    once_dealt();
     shell.succeed(&step(REFOUND, "rescue found"));
     shell.copy("site-7/rescue/estate", "estate");
     shell.at(5).fail(&erase, "nothing was erased");

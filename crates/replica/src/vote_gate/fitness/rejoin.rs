@@ -232,6 +232,7 @@ pub(super) async fn wait(
     };
     tracing::warn!(epoch, view, "no quorum is left without lost votes, so it votes again");
     *gate.rejoining.lock() = Rejoining { rejoined: Some(round), ..Default::default() };
+    gate.witnessed.excuse();
     gate.has_rejoined.set(true);
     let text = "it votes again though its disk has gone back, and may lack its next keys";
     gate.node.problems.raise(ProblemKind::Rejoined, text);

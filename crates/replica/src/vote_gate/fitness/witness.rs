@@ -10,13 +10,21 @@
 //! Rule: no vote leaves the site before its witness has it, however long that takes. Otherwise the
 //! witness would confirm a snapshot that lacks the vote (journal/bug-402-witness-that-lags.md).
 //!
+//! Rule: a disk with votes of which the witness has no record casts no more, since a snapshot beside a
+//! new volume looks just so. Nor is any watermark reported, which would be a record at the next start.
+//! Only the administrator's word or a rejoin ends that (journal/no-going-on-from-old-disks.md).
+//!
 //! Rule: a machine that may be restored with its memory counts for an outage only by a read of its
-//! witness that began after it was asked (journal/bug-784-pledges-of-a-restored-memory.md).
+//! witness that began after it was asked, or on its administrator's word
+//! (journal/bug-784-pledges-of-a-restored-memory.md).
 
 use crate::{vote_gate::VoteGate, votes::StoredVotes};
 use commonware_utils::sync::Mutex;
 use septet_follower::runtime::{Runtime, Watched};
-use septet_ledger::{DiskState, JournalPlace, SealedPauses, Watermark, handover::Report};
+use septet_ledger::{
+    CannotVote, DiskState, JournalPlace, Problem, ProblemKind, SealedPauses, Watermark,
+    handover::Report,
+};
 use septet_protocol::{
     encode,
     wire::{Mark, Round},
@@ -31,6 +39,28 @@ const LATE_AFTER: Duration = Duration::from_secs(1);
 /// Between two reads for pledges, so that no peer's questions can use up the warden's allowance of votes.
 const REREAD_PAUSE: Duration = Duration::from_millis(5);
 
+/// What a warden tells a replica of the witness at its start.
+#[derive(Default)]
+pub struct Recalled {
+    /// The last one under this incarnation's number.
+    pub watermark: Option<Watermark>,
+    /// The site names a witness on disk, which has shown no record of this incarnation.
+    pub is_unknown: bool,
+    /// An earlier run was told to [confirm its disk](VoteGate::confirm_disk), and has had no lease since.
+    pub is_waived: bool,
+}
+
+/// Whether the witness has a record of this incarnation.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Known {
+    #[default]
+    Yes,
+    /// It has none, and gets one before the first vote.
+    NotYet,
+    /// It has none, though the disk has votes.
+    Never,
+}
+
 /// What the site's witness remembers of this incarnation, and what follows for its disk.
 #[derive(Default)]
 pub struct Witnessed {
@@ -41,6 +71,11 @@ pub struct Witnessed {
     /// How far earlier runs have voted, by the mark in its secrets. A new witness must learn that too.
     kept_round: Mutex<Round>,
     shows_lost_votes: Mutex<bool>,
+    known: Watched<Known>,
+    /// What the warden finds wrong with the witness.
+    problem: Mutex<Option<ProblemKind>>,
+    /// The warden is to get a [`Report::Leased`].
+    owes_lease_report: Mutex<bool>,
     votes: Watched<Votes>,
     /// How many pledges have begun to wait for a read, and how many of those have had it.
     rereads: Watched<(u64, u64)>,
@@ -49,7 +84,7 @@ pub struct Witnessed {
 /// The votes of this run, on their way to the witness.
 #[derive(Clone, Copy, Default)]
 struct Votes {
-    /// False under a warden of release 0.1.0, which would never answer.
+    /// False only in tests that play no warden.
     must_wait: bool,
     last: JournalPlace,
     /// How many have begun to wait, and how many of those the witness has.
@@ -59,8 +94,6 @@ struct Votes {
     waiting_since: Duration,
     /// The number of the last recheck, which is counted among them, and the uptime at which it is given up.
     recheck: (u64, Duration),
-    /// The witness has answered in this run, and since any waiver. Pledges wait for no other.
-    has_answered: bool,
     /// The administrator's word stands in for the witness, until the next lease.
     is_waived: bool,
 }
@@ -98,10 +131,28 @@ impl Witnessed {
 
     /// A lease takes every version that a quorum has fenced, and so every saved update.
     pub fn note_lease(&self) {
-        self.votes.with(|votes| votes.is_waived = false);
+        if self.votes.with(|votes| std::mem::take(&mut votes.is_waived)) || self.is_empty() {
+            *self.owes_lease_report.lock() = true;
+        }
         if self.disk() != DiskState::Confirmed {
             self.disk.set(DiskState::Confirmed);
         }
+    }
+
+    /// Takes the warden's list of all that is wrong at the site.
+    pub fn note_problems(&self, problems: &[Problem]) {
+        let kinds = [ProblemKind::WitnessUnavailable, ProblemKind::WitnessUnfit];
+        *self.problem.lock() = problems.iter().map(|it| it.kind).find(|it| kinds.contains(it));
+    }
+
+    /// Whether the disk has votes of which the witness has no record.
+    pub fn is_empty(&self) -> bool {
+        self.known.get() == Known::Never
+    }
+
+    /// The witness may be told of the disk's votes after all.
+    pub(super) fn excuse(&self) {
+        self.known.set(Known::Yes);
     }
 
     /// The disk has lost no vote, and has every version again. So it is what the witness took it for.
@@ -122,8 +173,15 @@ impl Witnessed {
 }
 
 impl VoteGate {
-    /// Tells it, before it runs, what the site's witness remembers under its number.
-    pub fn note_watermark(&self, watermark: Watermark) {
+    /// Tells it, before it runs, what its warden has `recalled`, and that that answers each [`Report::Vote`].
+    pub fn expect_witness(&self, recalled: Recalled) {
+        let Recalled { watermark, is_unknown, is_waived } = recalled;
+        watermark.into_iter().for_each(|it| self.note_watermark(it));
+        self.witnessed.known.set(if is_unknown { Known::NotYet } else { Known::Yes });
+        self.witnessed.votes.update(|votes| (votes.must_wait, votes.is_waived) = (true, is_waived));
+    }
+
+    pub(super) fn note_watermark(&self, watermark: Watermark) {
         let is_own = watermark.identity == self.node.identity;
         let witnessed = &self.witnessed;
         if is_own && witnessed.disk() == DiskState::Unconfirmed {
@@ -131,9 +189,22 @@ impl VoteGate {
         }
     }
 
-    /// Tells it, before it runs, that its warden answers each [`Report::Vote`].
-    pub fn expect_witness(&self) {
-        self.witnessed.votes.with(|votes| votes.must_wait = true);
+    /// Returns when the witness has a record of this incarnation, or may be given one. Rule: it has
+    /// one before the first vote is flushed, so that no crash leaves votes beside an empty witness.
+    pub(in crate::vote_gate) async fn known_to_witness(&self) {
+        self.witnessed.known.until(|known| *known != Known::Never).await;
+        if self.witnessed.known.get() == Known::NotYet {
+            self.wait_for_witness(JournalPlace::default()).await;
+        }
+    }
+
+    /// Why the witness keeps this replica from voting, if it does. One that is away may yet show a record.
+    pub(in crate::vote_gate) fn witness_objection(&self) -> Option<CannotVote> {
+        let is_away = *self.witnessed.problem.lock() == Some(ProblemKind::WitnessUnavailable);
+        match self.witnessed.is_empty() {
+            true if !is_away => Some(CannotVote::WitnessEmpty),
+            is_empty => (is_empty || self.is_witness_late()).then_some(CannotVote::WitnessLate),
+        }
     }
 
     /// Returns when the vote that has been flushed at `place` may be sent.
@@ -185,15 +256,16 @@ impl VoteGate {
         loop {
             let begun = rereads.wait(|(begun, done)| (begun > done).then_some(*begun)).await;
             let number = self.ask_witness(JournalPlace::default());
-            votes.until(|votes| votes.witnessed >= number || !votes.has_answered).await;
+            votes.until(|votes| votes.witnessed >= number || votes.is_waived).await;
             rereads.update(|(_, done)| *done = begun);
             ctx.sleep(REREAD_PAUSE).await;
         }
     }
 
-    /// Whether a [reread](Self::reread_witness) would wait in vain.
+    /// Whether a [reread](Self::reread_witness) would wait in vain, or show nothing.
     pub(crate) fn has_witness_stopped(&self) -> bool {
-        self.witnessed.votes.get().has_answered && self.is_witness_late()
+        let is_unfit = *self.witnessed.problem.lock() == Some(ProblemKind::WitnessUnfit);
+        !self.witnessed.votes.get().is_waived && (is_unfit || self.is_witness_late())
     }
 
     /// See [`septet_ledger::handover::Order::SendVote`].
@@ -201,12 +273,11 @@ impl VoteGate {
         self.witnessed.votes.update(|votes| {
             if number > votes.witnessed {
                 (votes.witnessed, votes.waiting_since) = (number, (self.node.uptime)());
-                votes.has_answered = !votes.is_waived;
             }
         });
     }
 
-    pub(crate) fn is_witness_late(&self) -> bool {
+    fn is_witness_late(&self) -> bool {
         let votes = self.witnessed.votes.get();
         votes.is_waiting() && (self.node.uptime)() > votes.waiting_since + LATE_AFTER
     }
@@ -214,7 +285,8 @@ impl VoteGate {
     /// Passes on an administrator's word that the disk was not restored. A witness outweighs that.
     pub fn confirm_disk(&self) {
         self.witnessed.confirm();
-        self.witnessed.votes.update(|votes| (votes.has_answered, votes.is_waived) = (false, true));
+        self.witnessed.excuse();
+        self.witnessed.votes.update(|votes| votes.is_waived = true);
     }
 
     /// To be called once it has loaded its version, and before it pledges or votes. It writes nothing.
@@ -225,6 +297,15 @@ impl VoteGate {
     ) -> anyhow::Result<()> {
         let witnessed = &self.witnessed;
         *witnessed.kept_round.lock() = (kept.epoch, kept.view);
+        if witnessed.known.get() == Known::NotYet && self.has_votes(ctx, kept).await {
+            tracing::warn!("its disk has votes of which its witness shows no record");
+            // The administrator's word may have come meanwhile.
+            witnessed.known.update(|known| {
+                if *known == Known::NotYet {
+                    *known = Known::Never;
+                }
+            });
+        }
         // After a rollback, operators may put back the folders of the other history.
         witnessed.watermark.lock().take_if(|it| !self.chain.agrees_with(&it.stored));
         let Some(watermark) = witnessed.watermark.lock().clone() else { return Ok(()) };
@@ -254,6 +335,16 @@ impl VoteGate {
         Ok(())
     }
 
+    /// The `kept` mark may trail the vote journals, and outlasts them. One that cannot be read may have votes.
+    async fn has_votes(&self, ctx: &impl Runtime, kept: Mark) -> bool {
+        let (epoch, mut has_votes) = (self.chain.stored_epoch(), (kept.epoch, kept.view) != (0, 0));
+        for epoch in [epoch, epoch + 1] {
+            has_votes = has_votes
+                || !StoredVotes::read(ctx, epoch).await.is_ok_and(|it| it.last_view().is_none());
+        }
+        has_votes
+    }
+
     /// Reports nothing until the disk `is_compared` with the witness. Never ends.
     pub(crate) async fn report_watermarks(
         &self,
@@ -272,19 +363,22 @@ impl VoteGate {
             }
             // The count comes first, so that the watermark has all those votes.
             seen = votes.get();
-            let Some(watermark) = is_compared().then(|| self.watermark()).flatten() else {
+            let is_repeat = interval % REPEAT_INTERVALS == 0;
+            if is_repeat && std::mem::take(&mut *self.witnessed.owes_lease_report.lock()) {
+                report(Report::Leased);
+            }
+            if !is_compared() || self.witnessed.is_empty() {
+                continue;
+            }
+            let Some(watermark) = self.watermark() else {
                 // It has stored no version yet, but so it would seem after a restore to that time.
-                if is_compared() && seen.is_waiting() {
+                if seen.is_waiting() {
                     report(Report::Vote(seen.begun, Vec::new()));
                 }
                 continue;
             };
-            let is_due = seen.is_waiting() || interval % REPEAT_INTERVALS == 0;
-            if is_due || told.as_ref() != Some(&watermark) {
-                report(match seen.must_wait {
-                    true => Report::Vote(seen.begun, encode(&watermark).into()),
-                    false => Report::Watermark(watermark.encode_short()),
-                });
+            if seen.is_waiting() || is_repeat || told.as_ref() != Some(&watermark) {
+                report(Report::Vote(seen.begun, encode(&watermark).into()));
                 told = Some(watermark);
             }
         }
@@ -318,7 +412,7 @@ mod tests {
     ) {
         let crate::Replica { gate, follower, .. } = crate::Replica::for_test(0);
         follower.stored.set(Some(Log::serving(1, 0).versions.pop().unwrap().0.into()));
-        gate.expect_witness();
+        gate.expect_witness(Recalled::default());
         deterministic::Runner::default().start(|ctx| async move {
             gate.compare_with_witness(&ctx, kept).await.unwrap();
             let last = Mutex::new(None);
@@ -355,35 +449,11 @@ mod tests {
         });
     }
 
-    #[test]
-    #[should_panic(expected = "the witness vouches for a disk that lacks the vote")]
-    fn known_bug_402_no_vote_passes_the_witness_under_a_warden_of_0_1_0() {
-        let version = Log::serving(1, 0).versions.pop().unwrap().0;
-        let [first, restored] = [(); 2].map(|()| {
-            let crate::Replica { gate, follower, .. } = crate::Replica::for_test(0);
-            follower.stored.set(Some(version.clone().into()));
-            gate
-        });
-        deterministic::Runner::default().start(|ctx| async move {
-            first.confirm_disk();
-            let reported = first.watermark().unwrap();
-            let place = JournalPlace { epoch: 0, file: 0, records: 1 };
-            let is_sent = first.wait_for_witness(place).now_or_never().is_some();
-            restored.witnessed.disk.set(DiskState::Unconfirmed);
-            restored.note_watermark(Watermark { identity: restored.node.identity, ..reported });
-            restored.compare_with_witness(&ctx, Mark::default()).await.unwrap();
-            assert!(
-                !(is_sent && restored.is_disk_confirmed()),
-                "the witness vouches for a disk that lacks the vote"
-            );
-        });
-    }
-
     /// Bug 1120.
     #[test]
     fn a_vote_before_the_first_version_waits_until_the_witness_has_been_read() {
         let crate::Replica { gate, .. } = crate::Replica::for_test(0);
-        gate.expect_witness();
+        gate.expect_witness(Recalled::default());
         deterministic::Runner::default().start(|ctx| async move {
             let mut vote = Box::pin(gate.wait_for_witness(JournalPlace::default()));
             assert!((&mut vote).now_or_never().is_none(), "it is sent at once");

@@ -157,7 +157,9 @@ fn advice_on(kind: ProblemKind) -> &'static str {
         ProblemKind::WitnessUnavailable => {
             "cannot vote until its witness works again: see docs/witness.md"
         }
-        ProblemKind::NoWitness => "may not notice a restore of its disk: see docs/witness.md",
+        ProblemKind::NoWitness | ProblemKind::WitnessUnfit => {
+            "may not notice a restore of its disk: see docs/witness.md"
+        }
         ProblemKind::Rejoined => {
             "has rejoined from an old disk, and can drop out again until its warden has replaced it: \
              meanwhile restart nothing, and order no recovery at other sites"

@@ -1,0 +1,149 @@
+//! Where a witness may lie, and what becomes of those that earlier releases have stored.
+
+use crate::harness::{Machine, Ports, repository, wait_for};
+use septet_ledger::Watermark;
+use septet_warden::{Config, Folder, witness::WitnessFile};
+use std::fs;
+
+/// Runs the shell's `mounts` in a mount namespace, and gives what `site init` then says of a site in
+/// `disk/site` whose witness is `w`.
+fn init_after(unshare: &str, mounts: &str, options: &str) -> String {
+    let machine = Machine::new();
+    machine.succeed("operator keygen dee --administrator");
+    let image = "image() { truncate -s 128M $2; mkfs.$1 -q $2 >&2; mount -o loop$4 $2 $3; }";
+    machine.write(
+        "mount.sh",
+        &format!("PATH=$PATH:/usr/sbin; {image}; mkdir disk w; {mounts}; exec \"$@\""),
+    );
+    let init = "site init 1 --dir disk/site --host 192.0.2.1 --administrator dee.administrator";
+    let mut init = machine.spawn_under(
+        &format!("{unshare} sh -e mount.sh"),
+        &format!("{init} --witness w {options}"),
+    );
+    if init.wait().success() { "accepted".into() } else { init.stderr() }
+}
+
+/// The kind of file system that holds the tests' folders.
+fn scratch_kind() -> String {
+    Machine::new().shell("findmnt -no FSTYPE -T . | tail -1").trim().into()
+}
+
+#[test]
+fn a_site_is_not_made_with_a_witness_in_memory_on_an_overlay_or_beside_its_folder() {
+    // A site's own folder in memory is refused first.
+    let is_in_memory = scratch_kind() == "tmpfs";
+    let overlay = "mkdir m; mount -t tmpfs none m; mkdir m/l m/u m/x
+        mount -t overlay -o lowerdir=m/l,upperdir=m/u,workdir=m/x none w";
+    for (mounts, why) in [
+        ("mount -t tmpfs none w", "w lies in memory"),
+        ("mount -t ramfs none w", "w lies in memory"),
+        ("mkdir m; mount -t tmpfs none m; mkdir m/n; mount --bind m/n w", "w lies in memory"),
+        ("rmdir w; ln -s /dev/shm w", "w lies in memory"),
+        (overlay, "w lies on an overlay"),
+        ("mkdir disk/n; mount --bind disk/n w", "own file systems"),
+        ("rmdir w", "own file systems"),
+    ] {
+        let said = init_after("unshare --map-root-user --mount", mounts, "--never-paused");
+        assert!(
+            said.contains(if is_in_memory { "lies in memory" } else { why }),
+            "{mounts}: {said}"
+        );
+    }
+}
+
+/// Loop devices stand for disks.
+#[test]
+fn nor_with_one_that_its_disk_or_memory_holds_or_that_a_restored_kernel_would_misread() {
+    let has_tools = "PATH=$PATH:/usr/sbin; command -v mkfs.btrfs && test -w /dev/loop-control";
+    let may_mount = Machine::new().shell(&format!("({has_tools}) >/dev/null && echo yes || true"));
+    if may_mount.is_empty() || !["ext4", "xfs"].contains(&scratch_kind().as_str()) {
+        return eprintln!("this needs root, btrfs-progs, and a TMPDIR on ext4 or XFS");
+    }
+    let subvolume = "image btrfs a disk; btrfs -q subvolume create disk/sub";
+    let on_ext4 = |mounts: &str| format!("image ext4 a disk; {mounts}");
+    for (mounts, options, why) in [
+        (on_ext4("image ext4 b w"), "", "accepted"),
+        (on_ext4("image btrfs b w"), "--never-paused", "accepted"),
+        (on_ext4("image btrfs b w"), "", "lies on btrfs"),
+        (on_ext4("mkdir m; mount -t tmpfs none m; image ext4 m/b w"), "", "w lies in memory"),
+        (on_ext4("image ext4 b w ,data=journal"), "", "without direct I/O"),
+        (format!("{subvolume}; rmdir w; ln -s disk/sub w"), "--never-paused", "own disk"),
+        (format!("{subvolume}; mount --bind disk/sub w"), "--never-paused", "own disk"),
+    ] {
+        let said = init_after("unshare --mount", &mounts, options);
+        assert!(said.contains(why), "{mounts} {options}: {said}");
+    }
+}
+
+/// Sites 1 to 3 are just a quorum. Site 1 listens beyond loopback, and so is no trial.
+#[test]
+fn a_site_that_has_its_witness_in_memory_fails_its_check_and_reports_that_and_votes() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let mut up = machine.up(&format!("--dir c --sites 4 --port {} --refresh off", ports.base));
+    up.stop(nix::sys::signal::SIGTERM);
+    machine.shell(&format!(
+        "mv c/witnesses/* {0}; rmdir c/witnesses; ln -s {0} c/witnesses
+         sed -i 's/^peer_listen.*/peer_listen = \"0.0.0.0\"/' c/site-1/site.toml",
+        memory.path().display()
+    ));
+    machine.succeed("site check --dir c/site-2");
+    machine.fail("site check --dir c/site-1", "lies in memory");
+    // Such a site only stands in if its own folder is in memory.
+    if scratch_kind() == "tmpfs" {
+        return;
+    }
+    let _wardens = [1, 2, 3].map(|it| machine.spawn(&format!("site run --dir c/site-{it}")));
+    wait_for("the problem", || {
+        let status = machine.run("status --cluster c/cluster.json --json", "").stdout;
+        (status.contains("witness-unfit") && status.contains("lies in memory")).then_some(())
+    });
+    let script = "update add new.quill. 60 NS ns.example.\nsend\n";
+    assert_eq!(machine.update("c", "r1", "--timeout 60s", script).code, Some(0));
+}
+
+fn unpack(commit: &str, members: &str) -> Machine {
+    let (machine, archive) = (Machine::new(), format!("fixtures/{commit}/stored.tar.xz"));
+    machine.shell(&format!("tar -xf '{}' {members}", repository().join(archive).display()));
+    machine
+}
+
+/// Has a warden convert the witness of the site in `dir`, which must lose nothing by that. Gives the
+/// watermark of the active incarnation. A warden that starts no replica adds nothing to the record.
+fn convert(machine: &Machine, dir: &str) -> Watermark {
+    let folder = Folder::open(machine.path(dir)).unwrap();
+    let (config, cluster) = (Config::load(&folder).unwrap(), folder.cluster().unwrap());
+    let file = WitnessFile::of(&folder, &config, &cluster).unwrap().in_this_process();
+    let stored = file.recall();
+    let _warden = machine.spawn(&format!("site run --stopped --dir {dir}"));
+    let second = file.path().with_added_extension("slots");
+    let has_slots = || fs::metadata(file.path()).unwrap().len() == 32 << 10;
+    wait_for("one file", || (has_slots() && !second.exists()).then_some(()));
+    assert_eq!(file.recall(), stored, "{dir}");
+    let watermark = stored.watermark(folder.incarnation().unwrap()).unwrap();
+    assert!(watermark.has_votes() && stored.proven_height(&cluster) > 0, "{dir}");
+    watermark.clone()
+}
+
+#[test]
+fn the_witnesses_of_earlier_releases_open_whole_and_become_one_file_each() {
+    for (commit, names) in [("b0f4b3d2", "rolling"), ("304cc859", "killed recovering raised")] {
+        let machine = unpack(commit, names);
+        for (name, site) in names.split(' ').flat_map(|name| (1..=4).map(move |it| (name, it))) {
+            convert(&machine, &format!("{name}/site-{site}"));
+        }
+    }
+}
+
+/// Release 0.2.0 wrote its `.slots` file second. `stopped` is the same cluster, some votes earlier.
+#[test]
+fn so_do_those_of_a_site_that_was_killed_between_the_writes_of_its_two_files() {
+    let machine = unpack("304cc859", "stopped killed");
+    machine.shell("cp -a killed between; cp stopped/witnesses/*.slots between/witnesses");
+    for site in 1..=4 {
+        let [earlier, whole, between] = ["stopped", "killed", "between"]
+            .map(|it| convert(&machine, &format!("{it}/site-{site}")));
+        assert!(earlier.round < whole.round && earlier.last_vote.records > 0);
+        assert_eq!((between.round, between.stored), (whole.round, whole.stored));
+    }
+}
