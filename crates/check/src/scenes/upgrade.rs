@@ -29,14 +29,7 @@ pub fn play(stage: &mut Stage) -> Result<()> {
     reach(stage, Step::StopFour)?;
     stage.begin("the releases do not talk to each other", Effect::CutOff, four);
     start(stage, four)?;
-    sleep(WATCH / 7);
-    // Each warden may still be starting.
-    let confirm = "site confirm-disk $N --dir $DIR";
-    for &site in four {
-        let mut tries =
-            (0..10).map(|_| stage.fleet.run(site, confirm).inspect_err(|_| sleep(WATCH / 7)));
-        ensure!(tries.any(|it| it.is_ok()), "the disk of site {site} cannot be confirmed");
-    }
+    confirm_disks(stage, four)?;
     sleep(WATCH / 2);
     reach(stage, Step::StartFour)?;
     sleep(WATCH);
@@ -46,6 +39,10 @@ pub fn play(stage: &mut Stage) -> Result<()> {
     stop(stage, rest)?;
     stage.end(Effect::CutOff, four);
     start(stage, rest)?;
+    // These get their first witnesses together, and four sites are no quorum that could recover them.
+    if stage.witnesses {
+        confirm_disks(stage, rest)?;
+    }
     ensure!(stage.fleet.saves(1, 15), "the upgraded sites save nothing");
     sleep(WATCH / 2);
     reach(stage, Step::StartAll)?;
@@ -63,6 +60,18 @@ pub fn play(stage: &mut Stage) -> Result<()> {
     stage.switch_on(&SITES)?;
     stage.end(Effect::Dark, &SITES);
     stage.wait_until_whole()
+}
+
+fn confirm_disks(stage: &Stage, sites: &[u8]) -> Result<()> {
+    sleep(WATCH / 7);
+    // Each warden may still be starting.
+    let confirm = "site confirm-disk $N --dir $DIR";
+    for &site in sites {
+        let mut tries =
+            (0..10).map(|_| stage.fleet.run(site, confirm).inspect_err(|_| sleep(WATCH / 7)));
+        ensure!(tries.any(|it| it.is_ok()), "the disk of site {site} cannot be confirmed");
+    }
+    Ok(())
 }
 
 fn stop(stage: &mut Stage, sites: &[u8]) -> Result<()> {
