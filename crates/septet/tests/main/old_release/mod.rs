@@ -11,7 +11,11 @@ mod second_release;
 use crate::harness::{Machine, Running, repository, wait_for};
 use septet_ledger::Level;
 use serde_json::Value;
-use std::{collections::BTreeSet, fs::File};
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    os::unix::fs::MetadataExt,
+};
 
 /// Site i serves DNS on this port + i.
 const PORT: u16 = 5700;
@@ -29,10 +33,11 @@ fn unpack_of(commit: &str, name: &str, members: &str) -> Machine {
     machine
 }
 
-/// The genesis file fixes the ports, so the tests that run its sites take turns.
+/// The genesis file fixes the ports, so the tests that run its sites in one network take turns.
 fn take_ports() -> File {
-    // Ports belong to the machine, so this does not follow TMPDIR.
-    let path = format!("/tmp/septet-ports-{PORT}.lock");
+    // Ports belong to the network namespace, so this does not follow TMPDIR.
+    let network = fs::metadata("/proc/self/ns/net").unwrap().ino();
+    let path = format!("/tmp/septet-ports-{PORT}-{network}.lock");
     let lock = File::open(&path).or_else(|_| File::create(&path)).unwrap();
     lock.lock().unwrap();
     lock
