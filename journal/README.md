@@ -3,6 +3,25 @@
 One file for each decision: the problem and how we knew, the options with their numbers, the choice, and what we
 got wrong. Each was written when the decision was made, and its figures are of the code as it was then. All reviews and attempts to break a fix were made by language models.
 
+**Since release 0.2.0**
+
+- [one-live-level](one-live-level.md): old rules in one folder, and a cluster that raises its own level.
+- [one-protocol](one-protocol.md): no mixed releases, and an upgrade in two groups.
+- [sync-by-counts](sync-by-counts.md): why `sync` goes by counts, an export's own stamp, and the margin for dumps that lag.
+- [orders-bound-to-counts](orders-bound-to-counts.md): no older order undoes a newer one.
+- [same-bytes-same-outcome](same-bytes-same-outcome.md): a delay for `nsupdate` replaces the guess behind bugs 860 and 1541.
+- [no-going-on-from-old-disks](no-going-on-from-old-disks.md): why a site beside an empty witness does not vote, and which volumes are unfit for one.
+- [one-witness-file](one-witness-file.md): one flush of the witness for each vote, and how the old files are converted.
+- [real-sites-defaults-in-tests](real-sites-defaults-in-tests.md): half of the tests run with `never_paused = false`, and what failed with it.
+- [bug-1776-absent-and-pledging](bug-1776-absent-and-pledging.md): a hostile site counted as absent while its pledge counted too.
+- [void-by-the-logs-date](void-by-the-logs-date.md): when `submit` may call an order void.
+- [proof-of-the-parents-ds](proof-of-the-parents-ds.md): which replies `retire-key` believes.
+- [backup-keeps-its-acls](backup-keeps-its-acls.md): what a replaced file keeps.
+- [notify-again](notify-again.md): secondaries get reminders, at intervals that double.
+- [guard-ixfr](guard-ixfr.md): a guard tells an IXFR client that it is up to date.
+- [room-in-the-path](room-in-the-path.md): why the room at the brake stays in an acknowledgment's Merkle path.
+- [pruned-source](pruned-source.md): a recovery's false warning that a stored state was not to be believed.
+
 **Ordering**
 
 - [clocks](clocks.md): why no timer runs on the wall clock.

@@ -4,8 +4,8 @@ These are the bugs and limits that were open in 0.1.0, and all that were found s
 
 | Verdict | Bugs | Meaning |
 |---|--:|---|
-| [Fixed](#fixed) | 221 | Nothing is known to be left in a cluster that is wholly upgraded, beyond what its row or file notes |
-| [Fixed in part](#fixed-in-part) | 43 | A case is left. Its row says whether a fix for that failed, does not exist, or was not reached |
+| [Fixed](#fixed) | 219 | Nothing is known to be left in a cluster that is wholly upgraded, beyond what its row or file notes |
+| [Fixed in part](#fixed-in-part) | 45 | A case is left. Its row says whether a fix for that failed, does not exist, or was not reached |
 | [Tried and failed](#tried-and-failed) | 5 | Open. A fix was built or modelled, and not kept |
 | [Shown to have no fix](#shown-to-have-no-fix) | 16 | Its file has the argument, and it is among [the limits](../docs/limits.md) |
 | [Not reached](#not-reached) | 38 | Open, and no fix was built since 0.1.0. That includes those whose options were only weighed |
@@ -14,6 +14,7 @@ These are the bugs and limits that were open in 0.1.0, and all that were found s
 
 *Level 8* means that the fix needs `raise-level 8`, and *new wardens* that a pin is not enough. A fix in a command, a guard or a mirror needs that program's upgrade.
 Many of the bugs from 880 on came with earlier fixes, and are in no release. A bug without a file of its own links to the one that it shares.
+The verdicts are those at release 0.2.0. [The last section](#since-release-020) has what has changed since.
 
 Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 621, 760 and 764 are 668, 765 is 665, 768 is 631 and 633, and 1175 is a case of 1121.
 
@@ -220,7 +221,6 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 | [1351](bug-1351-undo-hides-an-address.md) | An undo hid an address of the registry's | |
 | [1360](bug-1360-dark-mirror-of-an-old-replica.md) | A replica of 0.1.0 did not report a mirror that no longer heeded it | Only the report. The refusals stay, as the cost of 758 |
 | [1370](bug-1370-sync-right-after-a-quota.md) | `sync` missed a limit that was set a moment before | |
-| [1400](bug-1400-orphan-glue-beside-a-held-name.md) | Orphan glue beside a held name got no owner | Clusters that begin at level 8 |
 | [1401](bug-1401-pool-of-outcomes-blames-the-registrar.md) | A used-up pool of outcomes was reported as a full quota | |
 | [1403](bug-1403-json-line-without-a-level.md) | A replica's fatal error had no level in a JSON log | New wardens |
 | [1404](bug-1404-mirror-run-by-root.md) | Root's run of a mirror left files that its service could not open | |
@@ -241,7 +241,6 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 | [1533](bug-1533-late-withdrawal-ends-an-absence.md) | A late survivor denied saved names once it had withdrawn | |
 | [1534](bug-1534-slow-witness-undoes-a-confirmation.md) | A slow witness undid `site confirm-disk` | |
 | [1540](bug-1540-history-of-a-suffix.md) | `history` told a suffix's changes as those of a name below it | |
-| [1541](bug-1541-guard-doubts-its-own-repeat.md) | A guard failed saved updates at handovers | |
 
 ## Fixed in part
 
@@ -287,9 +286,11 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 | [860](bug-860-repeated-nsupdate-is-dropped.md) | `nsupdate` got NOERROR for an update that was not applied | Not reached for a site that is behind or was restarted |
 | [1121](bug-1121-lone-site-after-a-founding.md) | One old site that heard nobody denied saved names after a founding | No fix among sites of 0.1.0, nor for the refusals beside a slow survivor |
 | [1331](bug-1331-two-restarts-beside-a-dead-site.md) | Two overdue restarts can meet beside one dead site | Narrowed beside a site that refuses connections, where short refusals remain. Not reached beside a silent one |
+| [1400](bug-1400-orphan-glue-beside-a-held-name.md) | Orphan glue beside a held name got no owner | Fixed only for clusters that begin at level 8. An older genesis fixes its import, so there the order `move` must give the name an owner |
 | [1422](bug-1422-hidden-address-becomes-glue.md) | An address that a delegation hid became its glue | Fixed for `sync`. The import only warns, and a fix for it was not reached |
 | [1426](bug-1426-sync-undoes-updates-during-its-run.md) | `sync` undid updates that were saved during its run | Fixed at level 8. Not reached in three narrow cases |
 | [1443](bug-1443-survivor-of-an-earlier-key-period.md) | Guards refused beside a survivor that had missed a key period | Not reached for a new guard, if the survivor has missed updates too (1512) |
+| [1541](bug-1541-guard-doubts-its-own-repeat.md) | A guard failed saved updates | Open in 0.2.0, with no fault, whenever a request reached a site before f + 1 had signed. This page once called it fixed, since its test could not show that |
 
 ## Tried and failed
 
@@ -399,3 +400,19 @@ These entries of [the limits](../docs/limits.md#scope) are not counted above. Th
 - Registrars that collude add their shares and quotas up.
 - Forged updates can crowd out a registrar that sends over UDP.
 - Over real TCP between continents, large blocks add to an update's time.
+
+## Since release 0.2.0
+
+| Bugs | What became of them |
+|---|---|
+| 1426, and `sync` with an export or a dump that lags | Fixed: [`sync` goes by counts](sync-by-counts.md) |
+| 664, 777, and an older order whose value has come back | Fixed: [every order is bound to a count](orders-bound-to-counts.md) |
+| 860, 1541 | Fixed: [the same bytes always get the same outcome](same-bytes-same-outcome.md) |
+| 402, 784, and a restore beside empty witnesses | Fixed: [no cluster goes on from old disks](no-going-on-from-old-disks.md) |
+| 96, 111, 236, 420, 767, 769 | Limits. Their code is unchanged, but no runbook leads to a rollback in place any more |
+| [671](bug-671-secret-in-an-error.md), [1422](bug-1422-hidden-address-becomes-glue.md) | Fixed |
+| [1776](bug-1776-absent-and-pledging.md) | New, and fixed: two hostile sites feigned an outage by being absent while their pledges counted |
+| [776](bug-776-older-soa-with-two-sites-down.md) | Explained: wardens had restarted overdue replicas on starved cores, which then were absent. That is limit 176 |
+| 9, 27, 60, 100, 176, 410, 641, 761, 779 | Limits. In 27, 100 and 410, `submit` [no longer calls the order void](void-by-the-logs-date.md) |
+| 215, 234, 396, 601, 606 to 608, 611, 627, 628, 632, 660 to 663, 697, 758, 861, 863, 883, 1002, 1040, 1161 | Gone, since [no update or order runs at an old level](one-live-level.md). 604, 609 and 881 leave traces in old data, which are among the limits |
+| 173, 673, 870, 871, 1015, 1207 | Gone, since [no site runs beside an older release](one-protocol.md) |
