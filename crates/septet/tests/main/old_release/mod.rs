@@ -27,7 +27,11 @@ fn unpack(name: &str) -> Machine {
 
 /// The same for another commit. If `members` are named, it has only those.
 fn unpack_of(commit: &str, name: &str, members: &str) -> Machine {
-    let archive = repository().join(format!("fixtures/{commit}/stored.tar.xz"));
+    unpack_archive(&format!("{commit}/stored.tar.xz"), name, members)
+}
+
+fn unpack_archive(archive: &str, name: &str, members: &str) -> Machine {
+    let archive = repository().join("fixtures").join(archive);
     let machine = Machine::new();
     machine.shell(&format!("tar -xf '{}' {members}; mv {name} c", archive.display()));
     machine

@@ -1,8 +1,8 @@
 //! What release 0.2.0 has stored. `fixtures/304cc859/README.md` describes the files.
 
 use super::{
-    PORT, assert_no_folder_was_rejected, exported, register, resume, take_ports, unpack_of,
-    without_keys,
+    PORT, assert_no_folder_was_rejected, exported, register, resume, take_ports, unpack_archive,
+    unpack_of, without_keys,
 };
 use crate::harness::{Machine, Ports, wait_for_answer};
 use nix::sys::signal::Signal;
@@ -44,7 +44,7 @@ fn upgrade(
 ) -> BTreeSet<String> {
     let saved = machine.read(&format!("{fixture}.saved"));
     expected.extend(saved.lines().map(|name| format!("{name} 60 IN NS ns.example.net.")));
-    if fixture != "stopped" {
+    if !["stopped", "resharing"].contains(&fixture) {
         assert_is_beyond_its_seals(machine, fixture);
     }
     let (_ports, mut up) = (take_ports(), resume(machine));
@@ -83,6 +83,12 @@ fn a_recovery_that_was_under_way_is_finished() {
 }
 
 #[test]
+fn so_is_one_whose_candidate_had_its_ticket() {
+    let machine = unpack("resharing");
+    upgrade(&machine, "resharing", &[2, 2, 1, 1], kept(&machine));
+}
+
+#[test]
 fn seven_sites_that_were_killed_in_a_rollover_go_on() {
     upgrade(&unpack("seven"), "seven", &[1, 2, 1, 1, 1, 1, 1], BTreeSet::new());
 }
@@ -94,7 +100,8 @@ fn a_cluster_that_an_order_has_raised_to_level_8_goes_on() {
 
 #[test]
 fn a_zone_in_segments_opens_whole() {
-    let lines = upgrade(&unpack("segmented"), "segmented", &[1, 2, 1, 1], BTreeSet::new());
+    let machine = unpack_archive("304cc859/segmented.tar.xz", "segmented", "");
+    let lines = upgrade(&machine, "segmented", &[1, 2, 1, 1], BTreeSet::new());
     let bulk = lines.iter().filter(|line| line.starts_with("big") && line.contains(" NS "));
     assert_eq!(bulk.count(), 8_999 * 40);
 }
