@@ -61,7 +61,8 @@ fn resume(machine: &Machine) -> Running {
 
 /// Only the fixtures that have a rollover may get this advice. Those of commit 9c93cd50 have none.
 fn is_of_rollover(machine: &Machine, advice: &Value) -> bool {
-    !machine.path("exports/odd.zone").exists() && advice.as_str().unwrap().contains("retire-key")
+    let says = |words| advice.as_str().unwrap().contains(words);
+    !machine.path("exports/odd.zone").exists() && (says("retire-key") || says("be given the DS"))
 }
 
 fn status(machine: &Machine, options: &str) -> Value {

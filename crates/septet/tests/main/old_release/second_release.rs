@@ -47,7 +47,7 @@ fn upgrade(
     if !["stopped", "resharing"].contains(&fixture) {
         assert_is_beyond_its_seals(machine, fixture);
     }
-    let (_ports, mut up) = (take_ports(), resume(machine));
+    let mut up = resume(machine);
     assert_eq!(expected.difference(&exported(machine, "c")).next(), None);
     if let Some(last) = saved.lines().last() {
         wait_for_answer("127.0.0.1", PORT + 1, &format!("{last} NS"), "ns.example.net.");
@@ -66,40 +66,43 @@ fn upgrade(
 
 #[test]
 fn sites_that_were_stopped_go_on() {
-    let machine = unpack("stopped");
+    let (_ports, machine) = (take_ports(), unpack("stopped"));
     upgrade(&machine, "stopped", &[1, 2, 1, 1], kept(&machine));
 }
 
 #[test]
 fn sites_that_were_killed_have_the_updates_beyond_their_last_seal() {
-    let machine = unpack("killed");
+    let (_ports, machine) = (take_ports(), unpack("killed"));
     upgrade(&machine, "killed", &[1, 2, 1, 1], kept(&machine));
 }
 
 #[test]
 fn a_recovery_that_was_under_way_is_finished() {
-    let machine = unpack("recovering");
+    let (_ports, machine) = (take_ports(), unpack("recovering"));
     upgrade(&machine, "recovering", &[2, 2, 1, 1], kept(&machine));
 }
 
 #[test]
 fn so_is_one_whose_candidate_had_its_ticket() {
-    let machine = unpack("resharing");
+    let (_ports, machine) = (take_ports(), unpack("resharing"));
     upgrade(&machine, "resharing", &[2, 2, 1, 1], kept(&machine));
 }
 
 #[test]
 fn seven_sites_that_were_killed_in_a_rollover_go_on() {
-    upgrade(&unpack("seven"), "seven", &[1, 2, 1, 1, 1, 1, 1], BTreeSet::new());
+    let (_ports, machine) = (take_ports(), unpack("seven"));
+    upgrade(&machine, "seven", &[1, 2, 1, 1, 1, 1, 1], BTreeSet::new());
 }
 
 #[test]
 fn a_cluster_that_an_order_has_raised_to_level_8_goes_on() {
-    upgrade(&unpack("raised"), "raised", &[1, 2, 1, 1], BTreeSet::new());
+    let (_ports, machine) = (take_ports(), unpack("raised"));
+    upgrade(&machine, "raised", &[1, 2, 1, 1], BTreeSet::new());
 }
 
 #[test]
 fn a_zone_in_segments_opens_whole() {
+    let _ports = take_ports();
     let machine = unpack_archive("304cc859/segmented.tar.xz", "segmented", "");
     let lines = upgrade(&machine, "segmented", &[1, 2, 1, 1], BTreeSet::new());
     let bulk = lines.iter().filter(|line| line.starts_with("big") && line.contains(" NS "));
