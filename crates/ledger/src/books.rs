@@ -52,7 +52,7 @@ pub(crate) const DECISIONS: Key = key(0x70);
 pub(crate) const ORDER_COUNTS: Key = key(0x71);
 /// At level 8, how often each order such as `freeze` or `lock` has been carried out.
 pub(crate) const SWITCHES: Key = key(0x72);
-/// If the cluster has been raised from level 6 or 7: the latest expiry of the orders from before.
+/// At level 8, if the cluster began below it: the latest expiry of the orders from before.
 pub(crate) const LEFT_OVERS_UNTIL: Key = key(0x73);
 /// The longest TTL that the zone has ever had, unless it was imported below level 8.
 pub(crate) const LONGEST_TTL: Key = key(0x74);

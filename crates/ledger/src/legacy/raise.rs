@@ -132,7 +132,7 @@ fn to_level_8(ledger: &mut Ledger, key: &ZoneKey, author: Option<Author>) -> Res
 
 /// It does not read the zone.
 fn to_level_9(Ledger { books, progress, affairs, .. }: &mut Ledger) {
-    books.put(books::BAR, None);
+    [books::BAR, books::LEFT_OVERS_UNTIL].into_iter().for_each(|key| books.put(key, None));
     affairs.keys.iter_mut().for_each(keys::convert);
     progress.level = Level::V9;
 }

@@ -35,14 +35,7 @@ fn no_block_is_executed_that_raises_the_cluster_to_an_unknown_level() {
 #[test]
 fn only_the_legacy_folder_names_an_old_level() {
     let found = std::process::Command::new("grep")
-        .args([
-            "-rlE",
-            "Level::V[678]",
-            "src",
-            "--exclude-dir=legacy",
-            "--exclude-dir=operators",
-            "--exclude=testing.rs",
-        ])
+        .args(["-rlE", "Level::V[678]", "src", "--exclude-dir=legacy", "--exclude=testing.rs"])
         .current_dir(env!("CARGO_MANIFEST_DIR"))
         .output()
         .unwrap();

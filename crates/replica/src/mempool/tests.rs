@@ -1,4 +1,5 @@
 mod backlog;
+mod raise;
 mod repeats;
 
 use super::{
