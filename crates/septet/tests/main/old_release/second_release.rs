@@ -76,10 +76,11 @@ fn sites_that_were_killed_have_the_updates_beyond_their_last_seal() {
     upgrade(&machine, "killed", &[1, 2, 1, 1], kept(&machine));
 }
 
+/// Its candidate had no secrets yet, so another takes its place.
 #[test]
 fn a_recovery_that_was_under_way_is_finished() {
     let (_ports, machine) = (take_ports(), unpack("recovering"));
-    upgrade(&machine, "recovering", &[2, 2, 1, 1], kept(&machine));
+    upgrade(&machine, "recovering", &[4, 2, 1, 1], kept(&machine));
 }
 
 #[test]
@@ -112,7 +113,8 @@ fn a_zone_in_segments_opens_whole() {
 #[test]
 fn a_rescue_that_was_begun_goes_on() {
     let machine = unpack("withdrawn");
-    let settled = machine.succeed("rescue settle --dir c/site-2 c/testimony-1 c/testimony-2");
+    let settled =
+        machine.succeed("rescue settle --dir c/site-2 --honest 1,2 c/testimony-1 c/testimony-2");
     assert!(settled.contains(machine.read("c/settled.txt").lines().last().unwrap()), "{settled}");
 }
 
