@@ -17,3 +17,5 @@ An exception below level 8 was not built. It would bring that thief's unmarked s
 **Cost.** A mirror that starts in such a time fetches its zone only once there is a recent seal.
 
 **Reproducer.** Beside four real sites of 0.1.0, the status said "1 of 1 mirrors linked" in both cases before the fix. After it, it said "0 of 1" and warned. The mirror answered again 0.7 s after the sites were started.
+
+**Closed.** What remained needed a site of release 0.1.0, and a release now [speaks one protocol](one-protocol.md). The code and the tests for that case are gone.

@@ -24,3 +24,5 @@ So new sites send the version's own pauses in a header of the export, which old 
 **Tests.** `a_history_that_a_rollback_has_lost_is_not_taken_for_the_present_one` and `nor_is_a_lost_version_whose_height_and_date_fit_the_present_history`.
 
 `known_bug_632_nor_at_level_7` shows what remains below level 8.
+
+**Closed.** What remained needed a site of release 0.1.0, and a release now [speaks one protocol](one-protocol.md). The code and the tests for that case are gone.

@@ -12,3 +12,5 @@ The other way was an allowance of 23%, for one clock that is 10% slow and one th
 
 **Test.** `the_clock_of_leases_keeps_its_rate_under_a_slew_and_counts_every_sleep`, with simulated clocks. No real time daemon was run.
 `known_bug_673_a_grantor_of_0_1_0_keeps_its_promise_while_its_clock_is_slewed` shows what remains, with this release's grants on a slewed clock.
+
+**Closed.** What remained needed a site of release 0.1.0, and a release now [speaks one protocol](one-protocol.md). The code and the tests for that case are gone.

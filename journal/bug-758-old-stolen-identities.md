@@ -34,3 +34,5 @@ The links to mirrors call this protocol 8. A mirror makes no exception for a rep
 
 **Cost** (D78). After five minutes without a seal, a mirror refuses if the site key is out of reach or the replica runs 0.1.0. Otherwise it causes one use of that key in 30 s, and a hostile mirror four a second.
 The thief keeps its voice for five minutes, and for longer if it can hold the mirror's clock back. A site that has withdrawn is never recovered, so its warrant needs no such evidence.
+
+**Closed.** What remained needed a site of release 0.1.0, and a release now [speaks one protocol](one-protocol.md). The code and the tests for that case are gone.

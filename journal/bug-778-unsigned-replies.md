@@ -30,3 +30,5 @@ The cluster's serial, dates and accusations come only from signed reports, if th
 
 **What remains.** A forger chooses which fault a site seems to have, and what the status says of a cluster in a rescue. Only a key that the site key vouches for could sign those reports, and that was not built.
 Below level 8 it can pose as sites of 0.1.0 (`known_bug_778_nor_is_a_status_believed_unsigned_at_level_7`).
+
+**Since [one protocol](one-protocol.md),** no unsigned reply is believed at any level. `no_status_is_believed_unsigned_even_at_an_old_level` tests that.

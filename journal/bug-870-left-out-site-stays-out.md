@@ -16,3 +16,5 @@ The guide now runs the new program's `site recover`. With that of 0.1.0, nothing
 `a_site_that_was_left_out_of_a_raise_is_started_anew_for_its_recovery` tests the command against a mock warden.
 
 Each of the three tests fails when its fix is taken out. No test shows what remains under wardens of 0.1.0. The fault is in that program, of which the tests have only stored files, and a mock of it would test only the mock.
+
+**Closed.** What remained needed a site of release 0.1.0, and a release now [speaks one protocol](one-protocol.md). The code and the tests for that case are gone.

@@ -17,7 +17,7 @@ parser.add_argument("--groups", type=int, nargs="+", default=[4, 3], help="how m
 parser.add_argument("--names", type=int, default=1000, help="the delegations in the zone")
 parser.add_argument("--refresh", default="10m", help="the sites' refresh period")
 parser.add_argument("--no-confirm", action="store_true", help="rely on the witnesses, and run no confirm-disk")
-parser.add_argument("--pins", action="store_true", help="also pin the wrong program at site 1, before and after")
+parser.add_argument("--pins", action="store_true", help="also pin the wrong program at site 1, before and after, and forget a pin of 0.2.0 at site 2")
 options = parser.parse_args()
 OLD, NEW = (os.path.abspath(it) + "/septet" for it in (options.old, options.new))
 SITES, WATCH_S = range(1, 8), 6
@@ -112,10 +112,15 @@ def report(what: str, since: float) -> None:
     assert not any(row["caught_lying_by"] or row["suspected_by"] for row in status()["replicas"])
 
 
+def pin(site: int, program: str) -> str:
+    """Gives the earlier settings."""
+    settings, digest = open(f"c/site-{site}/site.toml").read(), hashlib.sha256(open(program, "rb").read()).hexdigest()
+    open(f"c/site-{site}/site.toml", "w").write(f"binary = {{ path = '{program}', sha256 = '{digest}' }}\n{settings}")
+    return settings
+
+
 def try_a_pin(pinned: str, warden: str, message: str) -> None:
-    began, settings = time.time(), open("c/site-1/site.toml").read()
-    digest = hashlib.sha256(open(pinned, "rb").read()).hexdigest()
-    open("c/site-1/site.toml", "w").write(f"binary = {{ path = '{pinned}', sha256 = '{digest}' }}\n{settings}")
+    began, settings = time.time(), pin(1, pinned)
     done = run(warden, "site", "recover", 1, "--dir", "c")
     assert done.returncode != 0 and message in done.stderr, done
     print(done.stderr)
@@ -180,6 +185,8 @@ def main() -> bool:
     assert backup.returncode == 0 and "warning" not in backup.stderr and f"\n{saved[0][1]}" in backup.stdout, backup.stderr
     if options.pins:
         try_a_pin(NEW, OLD, "docs/upgrading.md")
+        pin(2, OLD)
+        must(OLD, "site", "recover", 2, "--dir", "c")
 
     upgrade()
     wait_for_level(9)

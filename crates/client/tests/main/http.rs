@@ -572,7 +572,7 @@ fn a_history_counts_only_if_its_sites_have_signed_it_for_this_request() {
         });
         operators::history(&cluster(ports), &name("ink.quill")).map(|(_, is_whole)| is_whole)
     };
-    assert_eq!(is_believed(Level::V8, |_, id| Some((id, 2))), Some(true));
+    assert_eq!(is_believed(Level::NEWEST, |_, id| Some((id, 2))), Some(true));
     assert_eq!(is_believed(Level::V7, |_, _| None), None, "an old level needs no signature");
     let forgeries: [(&str, Forgery); 6] = [
         ("no signature", |_, _| None),
@@ -592,7 +592,7 @@ fn a_history_counts_only_if_its_sites_have_signed_it_for_this_request() {
         }),
     ];
     for (what, forge) in forgeries {
-        assert_eq!(is_believed(Level::V8, forge), None, "a forgery is believed: {what}");
+        assert_eq!(is_believed(Level::NEWEST, forge), None, "a forgery is believed: {what}");
     }
 }
 

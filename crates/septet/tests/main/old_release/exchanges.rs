@@ -4,7 +4,7 @@
 //! an old site gave and the one that a new site gives to the same request. An old site's signatures
 //! must also verify today, so what is signed has not changed either.
 
-use super::{raise_level, resume, take_ports, unpack};
+use super::{resume, take_ports, unpack, unpack_of};
 use crate::harness::{Machine, wait_for};
 use borsh::{BorshDeserialize, from_slice};
 use ed25519_dalek::Signer;
@@ -143,8 +143,17 @@ fn sign_again(machine: &Machine, request: &mut [u8]) {
 }
 
 #[test]
-fn old_clients_can_read_what_new_sites_reply_at_either_level() {
-    let (_ports, machine) = (take_ports(), unpack("stopped"));
+fn clients_of_9c93cd50_can_read_what_new_sites_reply() {
+    replay_all(unpack("stopped"));
+}
+
+#[test]
+fn so_can_those_of_0_2_0() {
+    replay_all(unpack_of("304cc859", "stopped", "stopped exchanges"));
+}
+
+fn replay_all(machine: Machine) {
+    let _ports = take_ports();
     let _up = resume(&machine);
     let site = Cluster::load(machine.path("c/cluster.json")).unwrap().replicas.remove(0);
     let replay = |exchange: &str| {
@@ -163,8 +172,6 @@ fn old_clients_can_read_what_new_sites_reply_at_either_level() {
         let old = read(exchange, &mut &recorded(&machine, exchange, "reply")[..]);
         assert_eq!(Some(reply), old, "{exchange}");
     };
-    OVER_HTTP.into_iter().chain(OVER_DNS).for_each(replay);
-    raise_level(&machine);
     OVER_HTTP.into_iter().chain(OVER_DNS).for_each(replay);
 }
 
