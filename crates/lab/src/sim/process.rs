@@ -69,10 +69,9 @@ impl Incarnation {
 
 /// What all replicas of a run are given.
 pub struct Setup {
-    /// As the checkers know it, and the sites that have been [upgraded](super::upgrade).
     pub cluster: Arc<Cluster>,
-    /// As this release knows it.
-    pub released: Arc<Cluster>,
+    /// As the sites that have been [upgraded](super::upgrade) know it.
+    pub next_release: Arc<Cluster>,
     pub upgraded: RefCell<std::collections::BTreeSet<septet_ledger::Site>>,
     pub policy: Policy,
     pub store_limits: StoreLimits,
@@ -82,7 +81,7 @@ pub struct Setup {
 impl Setup {
     /// The cluster as the release at `site` knows it.
     pub fn cluster_at(&self, site: septet_ledger::Site) -> &Arc<Cluster> {
-        if self.upgraded.borrow().contains(&site) { &self.cluster } else { &self.released }
+        if self.upgraded.borrow().contains(&site) { &self.next_release } else { &self.cluster }
     }
 }
 

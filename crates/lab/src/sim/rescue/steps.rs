@@ -193,7 +193,7 @@ pub async fn found(
     }
     genesis.heritage = Some(heritage.clone());
     let (cluster, upgraded) = (Arc::new(Cluster::new(genesis)?), Default::default());
-    let setup = Setup { released: cluster.clone(), cluster, upgraded, ..world.setup };
+    let setup = Setup { next_release: cluster.clone(), cluster, upgraded, ..world.setup };
     let tries = heritage.tries(&setup.cluster, [&estate.state().zone, &estate.state().books]);
     let (tries, mut processes) = (tries.context("it names this estate")?, Vec::new());
     for machine in machines {
