@@ -61,15 +61,44 @@ The last scene took 1.97 s before a block counted as an arrival. Clients with on
 
 **The cost** is in the third row: an `nsupdate` script, or any tool that uses TSIG through a guard, changes one name twice a second at most. Other programs lose the 15 s of SERVFAIL, and must vary their message IDs.
 
+## A handover cut delayed replies short
+
+A reply may wait for 1.05 s, and a replica that retires stays for 8 D + 300 ms, which is 0.5 s by default. So `nsupdate -v` got SERVFAIL for a saved update.
+Two loops that each changed one name at one site failed 2 of 148 updates in 10 handovers, where 0.2.0 failed none of 905. This was first listed as a cost of the design, and then fixed by a tester who had not written it.
+
+| Option | Result |
+|---|---|
+| Tell the outcome when the replica ends | Opens bug 860 at each handover. Not built |
+| Stay until the reply is due | Keeps an old replica, and so a thief, beyond the promised 0.9 s. Not built |
+| Pass the connection and its reply to the warden or the successor | Gives a thief a way to speak to a clean process, and does not work under TLS. Not built |
+| Let the warden accept no connection for 0.6 s before the handover | Delays every query over TCP. Not built |
+| **Spend a part of the wait on the first reply, where it can be given up** | Kept |
+
+From its successor's ticket on, a replica delays each reply to `nsupdate` that need not wait by 1.15 s less its grace, which is 0.65 s by default. The sender's next update then comes so late that its own wait fits into the grace.
+When the replica is told to retire it sends those replies at once, since the next update goes to the successor. Guards ask again, so their replies are not delayed. Between continents the grace is long enough, and nothing is.
+
+The first plan had the warden announce the handover, and the candidate wait 0.6 s with its ticket, for the pairs that began just before. The logs showed that this is not needed: no dealing is acknowledged for 12 D + 200 ms after a ticket,
+so the old replica ends over 1.0 s after it, plus the blocks of the resharing. From the ticket's block to the handover took 0.66 to 0.73 s in four recoveries.
+
+| Four sites on a busy machine, one run each | Before | After |
+|---|---|---|
+| Six loops of `nsupdate -v` that each change one name at one site | 4 of 125 failed, in 4 handovers | 0 of 614, in 20 |
+| With `never_paused = false`, 18 handovers of that site and 6 of another: `nsupdate` over UDP and TCP, with SIG(0) and TSIG, at the site and through guards, and fixed message IDs at that site or with TSIG | Not run | 0 of 1,318 |
+| In the same run: fixed message IDs, each update to a random site or guard | Not run | 1 of 236 |
+
+No change was lost, and the slowest reply took 1.05 s. **The cost** is that an `nsupdate` script is slower for about 0.7 s of each recovery of its site.
+
+The last row is [bug 272](bug-272-update-open-at-a-handover.md)'s true "unknown". Its likely cause, which was not traced, is that another site told the first outcome at once. To end that, every site would have to delay its replies at every other's handover.
+By reading, it also remains with a `--site-delay` below 25 ms, where the resharing and the grace may together be shorter than 1.05 s, and if a handover comes over 10 s after its ticket.
+
 ## What stays
 
 - Another key or program can undo a change between two identical runs of `nsupdate` in one second. That is Rule 3.3.
-- A replica that is replaced while it holds a reply cuts that short, with the true "unknown" of bug 272 over TCP, and with silence over UDP. **That is new, and a cost of this design.**
-  Two loops of stock `nsupdate -v` each changed one name at one site for 40 s, through 10 handovers of that site. Of their 148 updates 2 failed, where 0.2.0 failed none of 905. Two loops that changed new names failed none of 837, and none waited.
-  To tell the outcome early would open bug 860 at each handover. To stay until the reply is due would keep an old replica, and so a thief, beyond the promised 0.9 s. Through a guard nothing fails, since it asks again.
+- A handover can still cut a delayed reply short if the first of the two updates went to another site or through a guard. [The section above](#a-handover-cut-delayed-replies-short) has the numbers.
 - A client that signs several updates before it has the first reply must vary its message IDs, as RFC 7766 asks anyway.
 - A plain update, which a guard signs only with `--plain-updates`, has no time in it. Its copy still gets "outcome unknown".
 
 ## Tests
 
 `replica/src/mempool/tests/repeats.rs` has the rule. The two tests in `lab/tests/main/interop/repeats.rs` play the scenes, and both fail on the programs of 0.2.0.
+`a_reply_that_is_delayed_for_nsupdate_is_not_cut_short_by_a_handover` plays ten handovers beside six `nsupdate`s, and fails without the wait in advance.

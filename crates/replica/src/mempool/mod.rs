@@ -152,13 +152,12 @@ impl Mempool {
 
     /// Tells each sender its answer, as soon as that is [due](StockUpdates::due_at).
     fn reply(&self, answers: Vec<(Waiter, Fingerprint, Answer)>) {
-        let now = self.node.meter.now();
         let withhold = |told: (Waiter, Fingerprint, Answer)| {
             let (waiter, _, answer) = &told;
             let stock =
                 waiter.stock.as_ref().filter(|_| answer.is_ok() && !is_for_stranger(*answer));
-            match stock.and_then(|it| self.stock.lock().due_at(it, waiter.asked_at, now)) {
-                Some(due_at) => self.pool.update(|pool| pool.withhold(told, due_at)),
+            match stock.and_then(|it| self.wait_of(it, waiter)) {
+                Some(wait) => self.pool.update(|pool| pool.withhold(told, wait)),
                 None => Some(told),
             }
         };

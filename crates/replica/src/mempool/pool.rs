@@ -5,6 +5,7 @@ use super::{
     fairness::FairQueue,
     gossiped::Gossiped,
     load::Load,
+    repeats::Wait,
     response::{Answer, Reply, Unknown, has_lost_key, judge_verified},
     window::Window,
 };
@@ -54,7 +55,7 @@ pub struct Pool {
     /// When the first sender of each update gives up, with the update's number of arrival.
     pub(super) deadlines: BTreeSet<(u64, u64)>,
     /// Outcomes that [may not yet be told](super::repeats), by the uptime at which they may.
-    withheld: BTreeMap<(Duration, u64), (Waiter, Fingerprint, Answer)>,
+    withheld: BTreeMap<(Duration, Wait, u64), (Waiter, Fingerprint, Answer)>,
     /// All earlier arrivals have their `seen_ms`.
     first_unseen: u64,
     /// By site, topic, and whether the sender is the site's pending machine.
@@ -256,13 +257,19 @@ impl Pool {
     pub fn withhold(
         &mut self,
         told: (Waiter, Fingerprint, Answer),
-        due_at: Duration,
+        (due_at, wait): (Duration, Wait),
     ) -> Option<(Waiter, Fingerprint, Answer)> {
         if self.withheld.len() >= MAX_PENDING {
             return Some((told.0, told.1, Err(Unknown::Busy)));
         }
         self.arrivals += 1;
-        self.withheld.insert((due_at, self.arrivals), told)
+        self.withheld.insert((due_at, wait, self.arrivals), told)
+    }
+
+    /// Takes out the outcomes that could be told already.
+    pub fn end_waits_in_advance(&mut self) -> Vec<(Waiter, Fingerprint, Answer)> {
+        let ended = self.withheld.extract_if(.., |(_, wait, _), _| *wait == Wait::InAdvance);
+        ended.map(|(_, told)| told).collect()
     }
 
     /// Whether a [tick](Self::tick) may have something to do.
@@ -278,7 +285,7 @@ impl Pool {
         self.queue.forget_idle(now);
         let unseen = std::mem::replace(&mut self.first_unseen, self.arrivals);
         self.pending.range_mut(unseen..).for_each(|(_, it)| it.seen_ms = Some(now_ms));
-        let not_due = self.withheld.split_off(&(now, u64::MAX));
+        let not_due = self.withheld.split_off(&(now, Wait::InAdvance, u64::MAX));
         let mut late = Vec::from_iter(std::mem::replace(&mut self.withheld, not_due).into_values());
         while let Some(&(_, arrival)) = self.deadlines.first().filter(|(ms, _)| *ms <= now_ms) {
             self.deadlines.pop_first();

@@ -2,7 +2,10 @@
 //!
 //! Rule 3.6: a replica that cannot rule a repeat out delays the reply, and never changes it.
 
-use super::{Held, Mempool};
+use super::{
+    Held, Mempool,
+    pool::{Pool, Waiter},
+};
 use bytes::Bytes;
 use septet_ledger::{
     Decided,
@@ -19,6 +22,10 @@ use std::{
 /// A guard asks again for 8 s.
 const ARRIVALS_KEPT: Duration = Duration::from_secs(8);
 const MAX_ARRIVALS: usize = 200_000;
+/// A handover that has not come so long after its ticket is not waited for.
+const HANDOVER_WITHIN: Duration = Duration::from_secs(10);
+/// The time for a reply that is due to get out.
+const SENDING_TIME: Duration = Duration::from_millis(100);
 
 /// What a replica knows of the updates that `nsupdate` has signed in the last second.
 #[derive(Default)]
@@ -33,6 +40,18 @@ pub struct StockUpdates {
     covered_until: Duration,
     /// An update that comes in this time may follow one of a block that was not executed here.
     unsure: Range<Duration>,
+    /// Since when it has known of a successor.
+    parting_since: Option<Duration>,
+    is_retiring: bool,
+}
+
+/// Why an outcome is not told at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Wait {
+    /// Its sender could sign the bytes of an earlier update again.
+    Needed,
+    /// It takes over a part of the wait that its sender's next update may need.
+    InAdvance,
 }
 
 impl StockUpdates {
@@ -79,6 +98,21 @@ impl StockUpdates {
         (until > now).then_some(until)
     }
 
+    /// When to tell an outcome that may be told now, if a handover is near.
+    ///
+    /// Rule: a replica that retires stays only for its `grace`, which is shorter than [`REPEAT_WAIT`]. So
+    /// from its successor's ticket on it spends the difference in advance, where it can give it up.
+    pub fn due_in_advance(
+        &mut self,
+        has_successor: bool,
+        grace: Duration,
+        now: Duration,
+    ) -> Option<Duration> {
+        self.parting_since = has_successor.then(|| self.parting_since.unwrap_or(now));
+        let is_near = now < self.parting_since? + HANDOVER_WITHIN && !self.is_retiring;
+        (REPEAT_WAIT + SENDING_TIME).checked_sub(grace).filter(|_| is_near).map(|wait| now + wait)
+    }
+
     fn first_arrival(&mut self, id: UpdateId, asked_at: Duration, now: Duration) -> Duration {
         if now >= self.swept_at + ARRIVALS_KEPT || self.arrivals.len() >= MAX_ARRIVALS {
             // To forget one only makes its next copy wait anew.
@@ -98,6 +132,24 @@ fn repeatable(update: &Request) -> Repeatable<'_, impl Hash> {
 }
 
 impl Mempool {
+    /// Until when the outcome of `update` is kept from this `waiter`, and why.
+    pub(super) fn wait_of(&self, update: &Request, waiter: &Waiter) -> Option<(Duration, Wait)> {
+        let (now, grace) = (self.node.meter.now(), self.node.timing.query_wait);
+        let (has_successor, mut stock) = (self.chain.has_successor(), self.stock.lock());
+        match stock.due_at(update, waiter.asked_at, now) {
+            Some(due_at) => Some((due_at, Wait::Needed)),
+            // A guard asks the successor.
+            None if waiter.wants_signature => None,
+            None => Some((stock.due_in_advance(has_successor, grace, now)?, Wait::InAdvance)),
+        }
+    }
+
+    /// Its successor gets all further updates, so no outcome waits in advance any more.
+    pub fn retire(&self) {
+        self.stock.lock().is_retiring = true;
+        self.tell(self.pool.update(Pool::end_waits_in_advance));
+    }
+
     /// Notes a finalized block, whichever sites its updates were sent to. Refused ones count too, since
     /// a stored refusal can be just as stale.
     pub(super) fn note_stock_updates(&self, held: &Held, decided: &[Decided]) {

@@ -128,3 +128,16 @@ fn a_repeat_gets_its_outcome_late_and_unchanged_whoever_asks() {
         assert_eq!(Vec::from_iter(due(6_050).iter().map(|it| it.2)), [Ok(Ok(())); 2]);
     }
 }
+
+#[test]
+fn before_a_handover_no_reply_must_wait_for_longer_than_the_replica_stays() {
+    let (mut stock, grace) = (following(), Duration::from_millis(500));
+    let [first, second] = [1, 2].map(|id| request(&deletion(id, "a", 1_000)));
+    stock.executed(11, std::slice::from_ref(&first), at(0));
+    assert_eq!(stock.due_in_advance(false, grace, at(0)), None);
+    let told_at = stock.due_in_advance(true, grace, at(0)).unwrap();
+    stock.executed(12, std::slice::from_ref(&second), told_at);
+    assert!(stock.due_at(&second, told_at, told_at).unwrap() < told_at + grace);
+    assert_eq!(stock.due_in_advance(true, 3 * grace, at(0)), None, "it stays long enough");
+    assert_eq!(stock.due_in_advance(true, grace, at(10_000)), None, "the handover is stuck");
+}

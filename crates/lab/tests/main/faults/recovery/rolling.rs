@@ -159,12 +159,14 @@ fn sites_that_may_be_paused_answer_only_after_their_peers_have() {
 /// A stock `nsupdate` at site 1, each run of which adds a name of its own.
 struct Nsupdate<'a> {
     cluster: &'a Cluster,
+    /// How often a run sends its update.
+    sends: usize,
     sent: AtomicUsize,
 }
 
 impl<'a> Nsupdate<'a> {
     fn once_it_works(cluster: &'a Cluster) -> Self {
-        let this = Self { cluster, sent: AtomicUsize::new(0) };
+        let this = Self { cluster, sends: 1, sent: AtomicUsize::new(0) };
         wait_until("site 1 takes updates", || this.send(true).1.code == Some(0));
         this
     }
@@ -175,8 +177,8 @@ impl<'a> Nsupdate<'a> {
         command.arg("-k").arg(self.cluster.key_file("r1"));
         let port = self.cluster.dns_address(1).port();
         let name = format!("once-{}.quill.", self.sent.fetch_add(1, Relaxed));
-        let update = format!("update add {name} 60 NS ns.example.");
-        let script = format!("server 127.0.0.1 {port}\nzone quill.\n{update}\nsend\n");
+        let update = format!("update add {name} 60 NS ns.example.\nsend\n");
+        let script = format!("server 127.0.0.1 {port}\nzone quill.\n{}", update.repeat(self.sends));
         (name, outside::run(&mut command, &script))
     }
 
@@ -210,6 +212,21 @@ fn updates_that_are_sent_to_one_site_have_their_outcomes_at_its_handover() {
     let cluster = small_cluster().sites(4).lab().args(far).start();
     let failures = Nsupdate::once_it_works(&cluster)
         .failures([true, false, true, false, true, false], || cluster.recover(1));
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+/// The reply to each second update is delayed by up to 1.05 s (Rule 3.6), and the old replica stays for 0.5 s.
+#[test]
+fn a_reply_that_is_delayed_for_nsupdate_is_not_cut_short_by_a_handover() {
+    let cluster = small_cluster().sites(4).start();
+    let nsupdate = Nsupdate { sends: 2, ..Nsupdate::once_it_works(&cluster) };
+    let failures = nsupdate.failures([true; 6], || {
+        // The runs keep in step with the seconds, so the handovers come at all parts of one.
+        for tenths in 0..10 {
+            thread::sleep(Duration::from_millis(1_100 + 100 * tenths));
+            cluster.recover(1);
+        }
+    });
     assert!(failures.is_empty(), "{failures:?}");
 }
 
