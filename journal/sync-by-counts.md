@@ -33,6 +33,9 @@ No option differs in speed, so none was timed.
 
 The third case of 1426, a registrar's deletion of a free name that is to be another's, is no fault: it has changed nothing, and gives no claim.
 
+**A damaged stamp was ignored.** A tester removed the last character of a file's stamp and appended a newer one, and `sync` undid 11 saved updates. A stamp that cannot be read now makes the file count as one without any.
+The same runs found nothing else: 120 names were touched before and during each of 14 runs, with scripts' stamps, exports' stamps, appended stamps, a site that replayed old replies and a site that was killed.
+
 **What it costs.** Exports of 0.2.0 and very large hosters need `--undo-later-changes`. Above about 800 changed names a second (250,000 in 300 s) the history is shorter than the margin, and all differences are only listed.
 
 **What remains.** A rollback sets the count back. A stamp whose count the cluster has not reached counts as zero. Once the new history has passed that count, only the date protects the changes between, so write new files after a rollback.

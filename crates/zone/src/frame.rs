@@ -283,6 +283,11 @@ impl Frame {
         self.stamps.iter().filter_map(move |text| Some((Stamp::parse(text)?, is_own(text))))
     }
 
+    /// Whether a line that begins as a stamp cannot be read.
+    pub fn has_damaged_stamp(&self) -> bool {
+        self.stamps.iter().any(|text| Stamp::parse(text).is_none())
+    }
+
     /// Whether the file has said that it is an export.
     pub fn is_export(&self) -> bool {
         self.opened_at.is_some() || self.closing_line.is_some()

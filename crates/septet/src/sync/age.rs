@@ -26,13 +26,13 @@ pub(super) enum Age {
 }
 
 impl Age {
-    /// The oldest of these counts, so a further stamp never makes a file newer.
+    /// The oldest of these counts, so a further stamp never makes a file newer. A damaged one may be of any age.
     pub fn all_of(frame: &Frame) -> Vec<Self> {
         let age = |(it, is_own)| if is_own { Self::Exported(it) } else { Self::Stamped(it) };
         let mut ages = Vec::from_iter(frame.stamps().map(age));
         if (frame.is_export() || frame.version().is_some()) && !frame.stamps().any(|it| it.1) {
             ages.push(Self::OldExport);
-        } else if ages.is_empty() {
+        } else if ages.is_empty() || frame.has_damaged_stamp() {
             ages.push(Self::Unknown);
         }
         ages

@@ -261,3 +261,16 @@ fn a_change_that_needs_several_updates_is_skipped() {
     let zone = format!("{}\n{APEX}{NAMES}hoster NS a.\n{one_moved}", it.last_changes().stamp());
     assert_eq!(changes(&plan(&it, &zone, None).unwrap()), ["change hoster"]);
 }
+
+#[test]
+fn a_later_stamp_does_not_stand_in_for_one_that_is_damaged() {
+    let mut it = Registry::new(Level::NEWEST, NAMES);
+    let stamp = it.last_changes().stamp().to_string();
+    it.script("add new~ 60 NS a.");
+    for damaged in [stamp.trim_end_matches('.'), &format!("{stamp} (before the dump)")] {
+        let zone = format!("{damaged}\n{APEX}{NAMES}{}\n", it.last_changes().stamp());
+        let found = plan(&it, &zone, None).unwrap();
+        assert_eq!(skipped(&found), [("new".into(), Obstacle::NoStamp)]);
+        assert_eq!(changes(&found), [""; 0]);
+    }
+}

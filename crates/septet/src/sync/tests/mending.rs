@@ -215,6 +215,23 @@ fn a_name_of_which_a_registrars_file_has_only_glue_is_held() {
     assert_eq!(it.sync(REGISTRAR, &format!("{APEX}ns.host A 192.0.2.1\n"), None), ["hold host"]);
 }
 
+/// Bug 627.
+#[test]
+fn a_registrars_undo_takes_a_thiefs_glue_out_and_reports_what_its_key_cannot_restore() {
+    for (theft, expected) in [
+        ("add ink~ 60 NS ns2.ink~\nadd ns2.ink~ 60 A 203.0.113.66", Obstacle::KeepsServers),
+        ("delete ns1.ink~", Obstacle::NoServers),
+    ] {
+        let mut it = with_undelegated_names();
+        let [zone, owners] = it.export();
+        it.script(theft);
+        it.sync(REGISTRAR, &zone, Some(&owners));
+        assert!(!it.export().concat().contains("203.0.113.66"));
+        let plan = it.plan_for(REGISTRAR, &files(&zone, Some(&owners)).unwrap());
+        assert!(skipped(&plan).contains(&("ink".into(), expected)), "{:?}", plan.skipped);
+    }
+}
+
 fn with_undelegated_names() -> Registry {
     let hosts = "ns1.ink A 192.0.2.1\ntwo A 192.0.2.2\na.b.two A 192.0.2.3\n";
     let zone = format!("{APEX}bank NS ns1.ink\nbank NS ns2.ink\n{hosts}");
