@@ -140,6 +140,10 @@ impl State {
             "key" | "gsstsig" | "oldgsstsig" | "realm" => {
                 return Err("TSIG is not accepted: sign with the registrar's key file".into());
             }
+            // It is no mistyped command, and may be a secret or a PIN from the wrong file.
+            _ if command.len() > 15 || command.contains(|c: char| c.is_ascii_digit()) => {
+                return Err("unknown command".into());
+            }
             _ => return Err(format!("unknown command `{}`", command.escape_default())),
         }
         Ok(())

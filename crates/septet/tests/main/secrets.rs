@@ -4,6 +4,8 @@ use crate::harness::{Machine, Ports};
 
 const BASE64: &str = "c2VjcmV0IHNlY3JldCBzZWNyZXQhISEhISEhISEhISE=";
 const HEX: &str = "5ec2e75ec2e75ec2e75ec2e75ec2e75ec2e75ec2e75ec2e75ec2e75ec2e75ec2";
+/// Nothing in its looks tells it from a name.
+const PLAIN: &str = "k3j9x0q2m8v7c1z5w4r6t8y0u2i4ab7d";
 const PIN: &str = "73914620";
 
 #[test]
@@ -18,7 +20,10 @@ fn no_command_repeats_a_secret_that_is_in_the_wrong_place() {
         let output = machine.run(line, input);
         let text = (output.stdout + &output.stderr).to_lowercase();
         let shows = |it: &&str| text.contains(&it[..8].to_lowercase());
-        assert!(output.code != Some(0) && ![BASE64, HEX, PIN].iter().any(shows), "{line}: {text}");
+        assert!(
+            output.code != Some(0) && ![BASE64, HEX, PLAIN, PIN].iter().any(shows),
+            "{line}: {text}"
+        );
         text
     };
 
@@ -26,6 +31,8 @@ fn no_command_repeats_a_secret_that_is_in_the_wrong_place() {
     for content in [
         format!("key \"{BASE64}\" {{ algorithm hmac-sha256; secret \"k\"; }};\n"),
         format!("hmac-sha256:k:{BASE64}\n"),
+        format!("hmac-sha256:k:{HEX}\n"),
+        format!("# hmac-sha256:k:{PLAIN}\nkey:\n  - id: k\n    secret: {PLAIN}\n"),
         format!("Private-key-format: v1.3\nAlgorithm: 15 (ED25519)\nPrivateKey: {BASE64}\n"),
         format!("septet operator key 1: {HEX}\n"),
         BASE64.into(),
@@ -48,6 +55,17 @@ fn no_command_repeats_a_secret_that_is_in_the_wrong_place() {
         for line in [&guard, &format!("{guard} k"), "operator endorse c/genesis.json --key"] {
             check(&format!("{line} {value}"), "");
         }
+    }
+
+    for line in
+        [&guard, &format!("update {cluster} --key"), "operator endorse c/genesis.json --key"]
+    {
+        check(&format!("{line} {PLAIN}"), "");
+        check(&format!("{line}=k:{PLAIN}"), "");
+        assert!(check(&format!("{line} c/registrars/a-mistyped-name"), "").contains("mistyped"));
+    }
+    for secret in [PLAIN, PIN] {
+        check(&format!("update {key}"), secret);
     }
 
     machine.write("pin", PIN);
