@@ -20,3 +20,6 @@ No NOTIFY goes out without a lease, and one that gets no reply is repeated witho
 **Cost.** An idle zone sends each secondary 14 reminders on its first day, each of which causes one query.
 
 **Tests.** Those in `server/src/secondaries/notify.rs`, `a_secondary_is_notified_when_the_lease_is_back_and_reminded_after_its_reply`, and `secondaries_catch_up_after_an_outage_that_follows_the_last_update`, which fails on 0.2.0.
+
+**Tried against it** with a site and its mirror as primaries. Two of four sites were paused for 6 s, then three for 1.5 s, and then the mirror's own replica for 5 s, each just after an update.
+Within 1 s of each outage's end both had sent a NOTIFY, and the transfer that followed had the update.
