@@ -68,6 +68,7 @@ Two ideas were not built.
 ## Wrong guesses
 
 - The simulator's first run with groups of 2, 1, 1, 1 and 2 reported a serial that fell from 99 to 95. It was the older SOA that a denial gets while three sites are absent, which is allowed. The checker judged absence by the network's links, and did not know that a protocol can cut one. Both checkers that need this now ask `World::reaches`.
+- The simulator had kept its own copy of the cluster as the next release would know it. That was harmless while releases shared a protocol. Afterwards the survivors of simulated rescues, which start from that copy, could talk to nobody.
 - The first real run had 2,000 violations of the same kind, because the script had told the judge of a time of darkness and not of a partition.
 - Two early runs had one or two updates that were saved 7 s late. In the run that we traced, two sites acknowledged each such update, while five answered each copy of it with SERVFAIL for 10 s. We suspected the upgrade. It has not recurred in the eight runs since the mempool began to give the same bytes the same outcome, but we have not proved that to be the cause.
 

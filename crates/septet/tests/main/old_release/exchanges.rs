@@ -21,7 +21,7 @@ use std::{
 
 type Hash = [u8; 32];
 /// Height, serial, date, roster, root, whether it is whole, validity and signature.
-type Seal = (u64, u32, u64, Hash, Hash, bool, [u32; 2], [u8; 64]);
+type FirstSeal = (u64, u32, u64, Hash, Hash, bool, [u32; 2], [u8; 64]);
 /// Key, value and path.
 type Proven = ([u8; 20], Vec<u8>, Vec<Hash>);
 /// A signature, and the path to what it covers.
@@ -29,6 +29,21 @@ type Signed = ([u8; 64], Vec<Hash>);
 type Spans = [Option<(u32, u32)>; 8];
 type Account = (u32, (String, String, Hash), Spans, Vec<Hash>, bool);
 type Pauses = (u64, Vec<(u64, u64)>);
+
+/// From release 0.1.0 on, a seal has flags in place of that boolean, and may count pending versions.
+struct LaterSeal;
+
+impl BorshDeserialize for LaterSeal {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
+        type Claim = (u64, u32, u64, Hash, Hash, u8, [u32; 2]);
+        match Claim::deserialize_reader(reader)?.5 {
+            0 | 1 | 4 | 5 => {}
+            2 | 6 => _ = <(u32, u64)>::deserialize_reader(reader)?,
+            _ => return Err(std::io::ErrorKind::InvalidData.into()),
+        }
+        <[u8; 64]>::deserialize_reader(reader).map(|_signature| Self)
+    }
+}
 
 const PROOF_OPTION: u16 = 65_207;
 const ACKNOWLEDGMENT_OPTION: u16 = 65_302;
@@ -74,7 +89,7 @@ fn next<T: BorshDeserialize>(rest: &mut &[u8]) -> T {
 }
 
 /// Reads a reply as an old client does, and gives what must be the same in every release.
-fn read(exchange: &str, reply: &mut impl BufRead) -> Option<String> {
+fn read<Seal: BorshDeserialize>(exchange: &str, reply: &mut impl BufRead) -> Option<String> {
     let body = match exchange {
         // A ServerHello, in a record of any length.
         "tls-hello" => take(reply, 6),
@@ -91,24 +106,27 @@ fn read(exchange: &str, reply: &mut impl BufRead) -> Option<String> {
         "fence" => format!("{:?}", (json()[0].is_u64(), sites_in(&unhex(&json()[1])))),
         "digest" => from_slice::<(u8, u64, Hash)>(&body).unwrap().0.to_string(),
         "proof" => {
-            type Proof = (u8, (Seal, Hash), Vec<Hash>, Vec<Proven>, Proven);
-            let (kind, _, roster, leaves, pauses): Proof = from_slice(&body).unwrap();
+            type Proof<S> = (u8, (S, Hash), Vec<Hash>, Vec<Proven>, Proven);
+            let (kind, _, roster, leaves, pauses): Proof<Seal> = from_slice(&body).unwrap();
             from_slice::<Pauses>(&pauses.1).unwrap();
             let leaves = Vec::from_iter(leaves.iter().map(|(key, leaf, _)| (key, leaf.len())));
             format!("{:?}", (kind, roster.len(), leaves, pauses.0))
         }
         "seal" => {
-            type Shown = ((Seal, [Hash; 2]), [Proven; 2], Signed, Vec<Hash>);
-            format!("{:?}", from_slice::<Shown>(&unhex(&json())).unwrap().1.map(|entry| entry.0))
+            type Shown<S> = ((S, [Hash; 2]), [Proven; 2], Signed, Vec<Hash>);
+            format!(
+                "{:?}",
+                from_slice::<Shown<Seal>>(&unhex(&json())).unwrap().1.map(|entry| entry.0)
+            )
         }
         "keys" => format!("{:?}", from_slice::<Vec<([u8; 20], Hash, Spans)>>(&body).unwrap()),
-        "zone" => read_zone(&mut &body[..]),
+        "zone" => read_zone::<Seal>(&mut &body[..]),
         _ => read_status(&json()),
     })
 }
 
 /// The format and length of the image, which follows from the layout of every leaf, and the accounts.
-fn read_zone(body: &mut &[u8]) -> String {
+fn read_zone<Seal: BorshDeserialize>(body: &mut &[u8]) -> String {
     let (_, format): ((Seal, Hash), [u8; 12]) = next(body);
     let (chunks, _checksum): (Vec<([u8; 21], Hash, u64)>, Hash) = next(body);
     let image = take(body, chunks.iter().map(|chunk| chunk.2 as usize).sum());
@@ -144,15 +162,15 @@ fn sign_again(machine: &Machine, request: &mut [u8]) {
 
 #[test]
 fn clients_of_9c93cd50_can_read_what_new_sites_reply() {
-    replay_all(unpack("stopped"));
+    replay_all::<FirstSeal>(unpack("stopped"));
 }
 
 #[test]
 fn so_can_those_of_0_2_0() {
-    replay_all(unpack_of("304cc859", "stopped", "stopped exchanges"));
+    replay_all::<LaterSeal>(unpack_of("304cc859", "stopped", "stopped exchanges"));
 }
 
-fn replay_all(machine: Machine) {
+fn replay_all<Seal: BorshDeserialize>(machine: Machine) {
     let _ports = take_ports();
     let _up = resume(&machine);
     let site = Cluster::load(machine.path("c/cluster.json")).unwrap().replicas.remove(0);
@@ -167,9 +185,9 @@ fn replay_all(machine: Machine) {
             let mut stream = TcpStream::connect(port).unwrap();
             stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
             stream.write_all(&request).unwrap();
-            read(exchange, &mut BufReader::new(stream))
+            read::<Seal>(exchange, &mut BufReader::new(stream))
         });
-        let old = read(exchange, &mut &recorded(&machine, exchange, "reply")[..]);
+        let old = read::<Seal>(exchange, &mut &recorded(&machine, exchange, "reply")[..]);
         assert_eq!(Some(reply), old, "{exchange}");
     };
     OVER_HTTP.into_iter().chain(OVER_DNS).for_each(replay);
