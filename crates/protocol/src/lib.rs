@@ -6,6 +6,7 @@
 //! | [`timing`] | every timeout, derived from the delays between the sites |
 //! | [`leases`] | the read leases, which let a site answer queries without asking its peers |
 //! | [`outage`] | the pledges, which decide what a site may serve when no site has a lease |
+//! | [`publication`] | the view that queries see, and the updates that may be acknowledged, by those two |
 //! | [`mirror`] | what a mirror asks its replica, and what it may then serve |
 //!
 //! A state machine here takes events and the time as arguments, so tests step it in memory.
@@ -15,6 +16,7 @@ mod ids;
 pub mod leases;
 pub mod mirror;
 pub mod outage;
+pub mod publication;
 mod round_trips;
 mod served;
 pub mod timing;

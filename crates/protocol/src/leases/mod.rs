@@ -211,6 +211,11 @@ impl Leases {
         }
     }
 
+    /// Its own.
+    pub fn site(&self) -> Site {
+        self.me.site
+    }
+
     /// That of its newest fence.
     pub fn timing(&self) -> &Timing {
         &self.timing

@@ -4,7 +4,7 @@
 //! would then wait its full time for a marked answer. A cluster that is only slow is not stalled,
 //! since most of its queries still get their version in time.
 
-use septet_protocol::{Timing, outage::Conclusion};
+use crate::{Timing, outage::Conclusion};
 use septet_server::{Denials, Outage, View};
 use std::time::Duration;
 
@@ -104,7 +104,7 @@ mod tests {
     #[test]
     fn denials_are_refused_only_until_it_has_first_vouched() {
         let log = septet_ledger::testing::Log::serving(1, 0);
-        let exposed = septet_protocol::served(&log.cluster, &log.versions.last().unwrap().0);
+        let exposed = crate::served(&log.cluster, &log.versions.last().unwrap().0);
         let denials = Denials::Wait { then_refuse: true };
         let outage = exposed.clone().map(|it| Outage { denials, ..Outage::lasting(it) });
         let leased = View { exposed, lease_until: Duration::MAX, ..View::default() };

@@ -7,8 +7,8 @@
 //! **Rule:** only a version of the published version's epoch goes ahead of its seal. So whoever
 //! acknowledges it is of its key period, and nobody erases a share that its seal still needs.
 
+use crate::served_unsealed;
 use septet_ledger::{Cluster, Signed};
-use septet_protocol::served_unsealed;
 use septet_server::Served;
 use std::{collections::VecDeque, sync::Arc};
 

@@ -5,7 +5,7 @@
 //! names are spread evenly by the hash, and empty no bucket. Names that are ground to change one
 //! NSEC3 record all lie in the few ranges that it spans, whichever of them owns it at the moment.
 
-use septet_protocol::Timing;
+use crate::Timing;
 use septet_zone::Fact;
 use std::time::Duration;
 

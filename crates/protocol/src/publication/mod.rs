@@ -1,0 +1,346 @@
+//! Decides what queries may see, and so what may be acknowledged.
+//!
+//! Rule: a version is served unmarked when its records are signed and a quorum has released it. It is
+//! acknowledged when a quorum has released its NSEC3 records too, which is at the same moment unless
+//! it is contended. Its seal may follow.
+//!
+//! [`Publication`] takes [`Event`]s, runs the [leases](crate::leases) within what the replica's
+//! [pledges](crate::outage::Pledges) allow, and gives its conclusions as a [`Step`].
+
+mod contention;
+mod fence_queue;
+mod fenced;
+mod stall;
+mod unsealed;
+
+pub use fenced::Touched;
+
+use crate::{
+    Identity, Peer,
+    leases::{Fence, Leases, Message},
+    outage::Conclusion,
+    served,
+};
+use contention::Contention;
+use fence_queue::{FenceQueue, head_start};
+use fenced::FencedVersions;
+use septet_ledger::{Cluster, Signed, State, Version};
+use septet_server::{Fences, Served, Unsealed, View};
+use stall::Stall;
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+use unsealed::UnsealedVersions;
+
+/// Versions that may be stored and not yet exposed. More are passed over.
+const MAX_UNEXPOSED: usize = 512;
+/// More that wait to be acknowledged are passed over: a later version covers them.
+const MAX_UNACKNOWLEDGED: usize = 64;
+
+/// What has happened at this replica.
+pub enum Event {
+    /// A peer's message has come, and its grant is genuine.
+    Received(Peer, Box<Message>),
+    /// Rule: every version is fenced, in order, whether it was executed here or fetched.
+    Executed(Fence, Touched),
+    /// This version may be published before it is sealed.
+    Offered(Box<Signed>),
+    /// This version is sealed and on disk.
+    Stored(Arc<Version>),
+    /// How far the replica has come. It follows each batch of the events above.
+    Progressed(Progress),
+    /// It is time to renew the leases with the `linked` peers.
+    Renewal {
+        /// The peers in reach.
+        linked: Vec<Identity>,
+        /// Whether the signers have more work than they can do.
+        is_saturated: bool,
+    },
+    /// See [`Leases::stretch_by`].
+    Stretched(Duration),
+}
+
+/// None of these goes back within one run.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    /// The records of all versions up to this height are signed.
+    pub signed: u64,
+    /// No earlier run or incarnation of this site is running any more.
+    pub is_alone: bool,
+    /// It has executed a block that was proposed after this run's start.
+    pub is_start_confirmed: bool,
+    /// It learns of new versions as soon as its peers do, so its leases would hold up no release.
+    pub keeps_up: bool,
+    /// It gives its leases back.
+    pub is_surrendering: bool,
+}
+
+/// What else bears on the view at this moment.
+#[derive(Default)]
+pub struct Circumstances {
+    /// No version may be published, so queries wait and no update is acknowledged.
+    pub withholds_versions: bool,
+    /// See [`crate::leases::MAX_ROSTER_AGE`].
+    pub is_roster_old: bool,
+    /// The roster names this incarnation.
+    pub is_in_force: bool,
+    /// It is fetching a version.
+    pub is_fetching: bool,
+    /// It has caught up with its peers since its start.
+    pub has_caught_up: bool,
+    /// What the pledges of its peers allow.
+    pub outage: Conclusion,
+    /// Signatures that have expired by this date are not sent.
+    pub expiry_time_s: Option<u32>,
+}
+
+/// Rule: the replica acts on these in their order. Peers may hear of a fence, and registrars of an
+/// outcome, only once queries see the view.
+pub struct Step {
+    /// Whether [`Publication::view`] has changed, apart from the conclusion about an outage.
+    pub is_view_new: bool,
+    /// The outcomes of the updates up to this version may be told.
+    pub acknowledged: Option<State>,
+    /// Each goes to one peer, or to all.
+    pub messages: Vec<(Option<Identity>, Message)>,
+}
+
+/// One replica's leases, and its versions from the exposed one to the newest.
+pub struct Publication {
+    cluster: Arc<Cluster>,
+    /// See [`crate::outage::Policy::may_be_paused`].
+    may_be_paused: bool,
+    leases: Leases,
+    view: View,
+    queue: FenceQueue<Fence>,
+    fenced: FencedVersions,
+    contention: Contention,
+    /// The view has the fences of NSEC3 records up to this height.
+    nsec3_fenced: u64,
+    unsealed: UnsealedVersions,
+    /// Published versions, whose outcomes may not be told yet.
+    unacknowledged: VecDeque<State>,
+    stored: VecDeque<(Arc<Version>, Option<Arc<Served>>)>,
+    exposed_height: u64,
+    stall: Stall,
+}
+
+impl Publication {
+    /// For a run that starts with these `leases`.
+    pub fn new(cluster: Arc<Cluster>, leases: Leases, may_be_paused: bool) -> Self {
+        let timing = *leases.timing();
+        Self {
+            cluster,
+            may_be_paused,
+            view: View { fenced: leases.fenced().records, ..View::default() },
+            leases,
+            queue: FenceQueue::new(timing.backlog),
+            fenced: FencedVersions::default(),
+            contention: Contention::new(timing),
+            nsec3_fenced: 0,
+            unsealed: UnsealedVersions::default(),
+            unacknowledged: VecDeque::new(),
+            stored: VecDeque::new(),
+            exposed_height: 0,
+            stall: Stall::new(timing),
+        }
+    }
+
+    /// For what they tell of the peers.
+    pub fn leases(&self) -> &Leases {
+        &self.leases
+    }
+
+    /// What queries are to see, as of the last step.
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    /// Takes one event. Nothing follows from it before the next [`Self::step`].
+    pub fn handle(&mut self, event: Event, now: Duration) {
+        match event {
+            Event::Received(from, message) => self.leases.receive(from, *message, now),
+            Event::Executed(mut fence, touched) => {
+                fence.is_contended =
+                    touched.as_ref().is_some_and(|it| self.contention.note(&it.0, now));
+                self.queue.push(fence.height, fence, touched, now);
+            }
+            Event::Offered(version) => self.unsealed.offer(*version),
+            Event::Stored(version) => self.on_stored(version),
+            Event::Progressed(progress) => self.on_progress(progress, now),
+            Event::Renewal { linked, is_saturated } => {
+                self.queue.patience =
+                    if is_saturated { Duration::ZERO } else { self.leases.timing().backlog };
+                self.leases.renew(linked, now);
+            }
+            Event::Stretched(stretch) => self.leases.stretch_by(stretch),
+        }
+    }
+
+    fn on_stored(&mut self, version: Arc<Version>) {
+        let sites = self.cluster.genesis.sites.iter().map(|site| site.id);
+        let me = self.leases.site();
+        self.queue.tick_delay = match version.state().serial_period().is_off() {
+            true => Duration::ZERO,
+            false => head_start(&self.leases.timing().delays, me, sites.filter(|it| *it != me)),
+        };
+        self.contention.fit(version.state().zone.len());
+        let served = served(&self.cluster, &version);
+        self.stored.truncate(MAX_UNEXPOSED - 1);
+        self.stored.push_back((version, served));
+    }
+
+    fn on_progress(&mut self, progress: Progress, now: Duration) {
+        let leases = &mut self.leases;
+        // Rule: the block that confirms the start is fenced before any grant is given.
+        let needed = match progress.is_start_confirmed && !leases.is_granting() {
+            true => u64::MAX,
+            false => progress.signed.max(leases.needed_fence(now)),
+        };
+        for (fence, touched) in self.queue.take_due(needed, self.exposed_height, now) {
+            self.fenced.push(fence.height, touched);
+            leases.fence(fence, now);
+        }
+        if progress.is_alone {
+            leases.on_alone(now);
+        }
+        if progress.is_start_confirmed {
+            leases.on_start_confirmed();
+        }
+        if progress.keeps_up {
+            leases.begin_asking();
+        }
+        if progress.is_surrendering {
+            leases.relinquish();
+        }
+    }
+
+    /// Draws all conclusions from the events since the last step. `admit` is
+    /// [`Pledges::admit`](crate::outage::Pledges::admit), of pledges that other threads give.
+    pub fn step(
+        &mut self,
+        circumstances: Circumstances,
+        admit: impl FnOnce(u64) -> u64,
+        now: Duration,
+    ) -> Step {
+        self.leases.limit_releases(admit(self.leases.fenced().records));
+        self.leases.settle(now);
+        let agreed =
+            if circumstances.withholds_versions { 0 } else { self.leases.agreed().records };
+        let has_published = self.publish_up_to(agreed, now);
+        let has_moved = self.set_fences(has_published);
+        let before = gist(&self.view);
+        self.set_terms(circumstances, now);
+
+        let released = self.released();
+        let due = || self.unacknowledged.pop_front_if(|it| it.height() <= released);
+        Step {
+            acknowledged: std::iter::from_fn(due).last(),
+            is_view_new: has_moved || gist(&self.view) != before,
+            messages: self.leases.take_messages(),
+        }
+    }
+
+    /// The height up to which a quorum has released all records.
+    pub fn released(&self) -> u64 {
+        self.leases.agreed().records.min(self.leases.agreed().nsec3)
+    }
+
+    /// When a step is due although no event has come.
+    pub fn next_step_at(&self, now: Duration) -> Option<Duration> {
+        let own = [Some(self.view.granted_until), self.queue.tick_due_at];
+        own.into_iter().flatten().filter(|at| *at > now).chain(self.leases.next_expiry(now)).min()
+    }
+
+    /// Returns whether there was a version to publish.
+    fn publish_up_to(&mut self, agreed: u64, now: Duration) -> bool {
+        let view = &mut self.view;
+        let due = || self.stored.pop_front_if(|(version, _)| version.height() <= agreed);
+        let newly_exposed = std::iter::from_fn(due).last();
+        if let Some((version, exposed)) = &newly_exposed {
+            self.fenced.forget_up_to(version.height());
+            view.exposed = exposed.clone();
+            let last_exact = version.last_exact().filter(|it| it.height() < version.height());
+            view.last_exact = last_exact.and_then(|it| served(&self.cluster, it));
+            view.unsealed.take_if(|unsealed| unsealed.served.height() <= version.height());
+            self.exposed_height = version.height();
+            self.unsealed.supersede(version.height(), version.state().progress.epoch);
+        }
+        let ahead = self.unsealed.take(&self.cluster, agreed);
+        if let Some((_, served)) = &ahead {
+            view.unsealed = Some(Unsealed { served: served.clone(), fences: Fences::default() });
+        }
+        let has_published = newly_exposed.is_some() || ahead.is_some();
+        let sealed = newly_exposed.filter(|it| it.1.is_some() && view.unsealed.is_none());
+        if let Some(state) = ahead.map(|it| it.0.state).or(sealed.map(|it| it.0.state().clone())) {
+            let fenced = self.leases.fenced();
+            self.leases.on_published(state.height());
+            if self.leases.fenced() != fenced {
+                self.leases.settle(now);
+            }
+            self.unacknowledged.truncate(MAX_UNACKNOWLEDGED - 1);
+            self.unacknowledged.push_back(state);
+        }
+        has_published
+    }
+
+    /// Returns whether the view's versions or fences have changed.
+    fn set_fences(&mut self, has_published: bool) -> bool {
+        let (view, fenced) = (&mut self.view, self.leases.fenced());
+        if !has_published && (view.fenced, self.nsec3_fenced) == (fenced.records, fenced.nsec3) {
+            return false;
+        }
+        (view.fenced, self.nsec3_fenced) = (fenced.records, fenced.nsec3);
+        view.fences = self.fenced.above(view.exposed.as_deref(), fenced.nsec3);
+        if let Some(unsealed) = &mut view.unsealed {
+            unsealed.fences = self.fenced.above(Some(&unsealed.served), fenced.nsec3);
+        }
+        true
+    }
+
+    /// Decides which queries are covered, and how long the others wait.
+    fn set_terms(&mut self, circumstances: Circumstances, now: Duration) {
+        let Circumstances { withholds_versions, is_roster_old, is_in_force, .. } = circumstances;
+        let Self { view, leases, stall, .. } = self;
+        let (timing, query_wait) = (leases.timing(), leases.query_wait());
+        let newest = self.stored.back().map_or(&view.exposed, |(_, served)| served).clone();
+        view.connecting = timing.connecting;
+        view.granted_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
+        view.lease_until = match self.may_be_paused {
+            true => leases.confirmed_until().min(view.granted_until),
+            false => view.granted_until,
+        };
+        stall.allow(query_wait);
+        let is_stalled =
+            !withholds_versions && stall.observe(view.fenced, self.exposed_height, now);
+        view.awaits_grants = !(leases.is_cut_off() || is_roster_old || newest.is_none());
+        view.cut_off = is_stalled || !view.awaits_grants;
+        // A candidate has no lease until it follows the blocks, and that is no outage.
+        let is_unsteady = stall.is_unsteady(view.cut_off && view.exposed.is_some() && is_in_force);
+        let is_hurried = !stall.awaits_outage(view) && is_unsteady;
+        view.wait_limit = match is_hurried && query_wait == timing.query_wait {
+            true => timing.unsteady_query_wait,
+            false => query_wait,
+        };
+        view.is_catching_up =
+            circumstances.is_fetching || !(circumstances.has_caught_up || view.cut_off);
+        if !withholds_versions {
+            circumstances.outage.complete(view, newest, circumstances.expiry_time_s);
+        }
+        stall.keep_giving_denials(view);
+    }
+}
+
+/// What can change in a view while no version is fenced or exposed.
+fn gist(view: &View) -> impl PartialEq + use<> {
+    let fallback = view.fallback.as_ref().map(|served| served.height());
+    (
+        view.lease_until,
+        view.granted_until,
+        view.wait_limit,
+        view.cut_off,
+        view.is_catching_up,
+        view.awaits_grants,
+        view.awaits_pledges,
+        view.newest_seal_s,
+        fallback,
+    )
+}
