@@ -7,3 +7,4 @@ mod lease_timing;
 mod mirrors;
 mod moved_site;
 mod outages;
+mod pacemaker;

@@ -1,12 +1,7 @@
 //! What Simplex asks of the application: propose a block, judge one, and vouch for having it.
 
 use super::{
-    Blocks, Consensus, Leaders, Notarized, PeerHealth,
-    backoff::Backoff,
-    monitor::{LeaderMonitor, Turn},
-    outline, throttle,
-    timer::ViewTimer,
-    votes::Votes,
+    Blocks, Consensus, Leaders, Notarized, PeerHealth, outline, timer::ViewTimer, votes::Votes,
 };
 use crate::{
     dates::Dates,
@@ -32,7 +27,7 @@ use septet_follower::{
     runtime::{Runtime, now_ms},
 };
 use septet_ledger::{Block, Flaw};
-use septet_protocol::timing::MAX_OVERRUN_IF_DATES_DIFFER;
+use septet_protocol::pacemaker::{Event, Obstacle, throttle};
 use septet_zone::trie::Hash;
 use std::{
     collections::{BTreeSet, HashSet},
@@ -43,7 +38,7 @@ use std::{
 use tokio::sync::oneshot;
 
 /// A replica stops voting when ordering has run this far ahead of its seals, which bounds the
-/// finalized blocks that it holds. The [throttle](super::throttle) bounds the others.
+/// finalized blocks that it holds. The [`throttle`] bounds the others.
 const MAX_UNSEALED_BLOCKS: u64 = 256;
 /// Batches of the first signing in the pipeline at once.
 const MAX_FIRST_BATCHES: usize = 6;
@@ -69,8 +64,6 @@ struct Inner<E> {
     leaders: Leaders,
     health: Arc<PeerHealth>,
     timer: Arc<ViewTimer>,
-    backoff: Arc<Mutex<Backoff>>,
-    monitor: Arc<Mutex<LeaderMonitor>>,
     votes: Mutex<Votes>,
     /// The last block that this replica has accepted, until [`Inner::follow_up`].
     unreviewed: Mutex<Option<Arc<Held>>>,
@@ -88,8 +81,6 @@ impl<E: Runtime> Voter<E> {
         consensus: &Consensus<E>,
         leaders: &Leaders,
         timer: &Arc<ViewTimer>,
-        backoff: &Arc<Mutex<Backoff>>,
-        monitor: &Arc<Mutex<LeaderMonitor>>,
     ) -> Self {
         Self(Arc::new(Inner {
             ctx,
@@ -105,8 +96,6 @@ impl<E: Runtime> Voter<E> {
             leaders: leaders.clone(),
             health: consensus.health.clone(),
             timer: timer.clone(),
-            backoff: backoff.clone(),
-            monitor: monitor.clone(),
             votes: Mutex::default(),
             unreviewed: Mutex::default(),
         }))
@@ -136,7 +125,7 @@ impl<E: Runtime> Inner<E> {
         let mut block = loop {
             match self.draft(&view).await {
                 Some(block) => break block,
-                None => self.wait_for_date().await,
+                None => self.wait_for_date(view.round).await,
             }
         };
         self.hooks.propose(&mut block);
@@ -145,8 +134,8 @@ impl<E: Runtime> Inner<E> {
         Digest(held.digest)
     }
 
-    async fn wait_for_date(&self) {
-        self.backoff.lock().limit(MAX_OVERRUN_IF_DATES_DIFFER);
+    async fn wait_for_date(&self, round: Round) {
+        self.timer.step(round.view().get(), Event::Blocked(Obstacle::DatesDiffer));
         self.ctx.sleep(self.node.timing.exchange).await;
     }
 
@@ -170,7 +159,7 @@ impl<E: Runtime> Inner<E> {
             height: parent_height + 1,
             parent,
             leader: self.node.site,
-            accusations: self.monitor.lock().accusations(),
+            accusations: self.health.pacemaker(|it| it.accusations()),
             ..Block::default()
         };
         loop {
@@ -202,17 +191,7 @@ impl<E: Runtime> Inner<E> {
             }
         }
         let finalized_view = self.blocks.finalized_view(block.epoch);
-        throttle::fit(&mut block, finalized_view);
-        throttle::fit_late_views(&mut block, self.backoff.lock().extra(), &self.node.timing);
-        // Sites that are short of memory vote for no updates, and may have lost their own turns.
-        // Their cure is a recovery, which needs the log. But if updates only lack time, a quick empty
-        // block would shorten the timeouts again before they are long enough.
-        let parent_view = view.parent.0.get();
-        if block.view.saturating_sub(parent_view) > self.leaders.members().len() as u64
-            && self.timer.are_updates_refused_since(parent_view)
-        {
-            block.updates.clear();
-        }
+        self.health.pacemaker(|it| it.fit(&mut block, view.parent.0.get(), finalized_view));
         let is_timely = self.dates.stamp(&mut block, parent_time_ms);
         (is_timely || !self.hooks.heeds_dates()).then_some(block)
     }
@@ -246,8 +225,7 @@ impl<E: Runtime> Inner<E> {
         let retry_ms = self.node.timing.retry.as_millis() as u64;
         self.mempool.note_proposal(&held, now_ms(&self.ctx) + retry_ms);
         if held.block.leader != self.node.site {
-            let review = self.review(&held);
-            self.monitor.lock().proposed((held.block.epoch, held.block.view), review);
+            self.timer.step(held.block.view, self.review(&held));
         }
     }
 
@@ -294,10 +272,8 @@ impl<E: Runtime> Inner<E> {
         self.blocks.finalization_of(block.epoch, needed_view).await;
         if let Err(flaw) = self.mempool.check(&held, self.ctx.child("sample")) {
             tracing::debug!(leader = block.leader, "no vote for {flaw}");
-            let has_stalled = block.view.saturating_sub(view.parent.0.get())
-                > self.node.cluster.faults() as u64 + 1;
-            if has_stalled && matches!(flaw, Flaw::OutOfMemory) {
-                self.timer.refuse_updates(block.view);
+            if matches!(flaw, Flaw::OutOfMemory) {
+                self.timer.step(block.view, Event::OutOfMemory { parent: view.parent.0.get() });
             }
             return false;
         }
@@ -306,7 +282,7 @@ impl<E: Runtime> Inner<E> {
         // abstains, and does not call the block invalid. It looks again while the view lasts, which
         // can be long after an outage, since its clock may be set right meanwhile.
         while !self.gate.accepts_date(block, parent_time_ms) {
-            self.wait_for_date().await;
+            self.wait_for_date(view.round).await;
         }
         self.wait_to_vote(view.round, view.parent.0.get()).await;
         // An honest leader may have seen a seal a little sooner.
@@ -337,23 +313,23 @@ impl<E: Runtime> Inner<E> {
         }
     }
 
-    fn review(&self, held: &Held) -> crate::mempool::Proposal {
+    fn review(&self, held: &Held) -> Event {
         let (proposed, grace) = (self.proposed(held.block.parent), self.node.timing.retry);
         let review = self.mempool.review(held, &proposed, (now_ms(&self.ctx), grace));
+        let age = |since_ms| Duration::from_millis(now_ms(&self.ctx).saturating_sub(since_ms));
         // A leader with much unsealed may have run out of room.
         let unsealed = self.ancestors(held.digest, self.chain.sealed.height());
         let own_us = self.mempool.cost_us_of(held.block.leader, unsealed);
         let had_room = own_us + Block::MAX_SIGNER_COST_US <= self.mempool.capacity().cost_us;
-        crate::mempool::Proposal { censors: review.censors && had_room, ..review }
+        let had_work_for = review.had_work_since_ms.map(age);
+        Event::Reviewed { had_work_for, censors: review.censors && had_room }
     }
 
     fn view_ended(&self, round: Round, has_block: bool) {
         let leader = self.leaders.of(round.view().get()).site;
         tracing::debug!(%round, leader, has_block, "a turn has ended");
         self.follow_up();
-        let mut monitor = self.monitor.lock();
-        monitor.timing = *self.node.timing;
-        monitor.turn_ended(turn(round), leader, has_block, now_ms(&self.ctx));
+        self.timer.step(round.view().get(), Event::Decided { leader, has_block });
     }
 
     async fn certify(self: Arc<Self>, round: Round, digest: Hash) -> bool {
@@ -427,7 +403,7 @@ impl<E: Runtime> Inner<E> {
     }
 }
 
-fn turn(round: Round) -> Turn {
+fn turn(round: Round) -> (u64, u64) {
     (round.epoch().get(), round.view().get())
 }
 
@@ -485,7 +461,7 @@ impl<E: Runtime> Reporter for Voter<E> {
             Activity::Finalization(finalization) => {
                 let (round, digest) = (finalization.proposal.round, finalization.proposal.payload);
                 blocks.finalize(round.epoch().get(), round.view().get(), digest.0);
-                timer.view_finalized(round.view().get());
+                timer.step(round.view().get(), Event::Finalized);
                 self.0.finalizations.note(finalization);
             }
             Activity::Notarization(votes) => {
@@ -498,7 +474,7 @@ impl<E: Runtime> Reporter for Voter<E> {
                 timer.view_ended(votes.view().get(), false);
                 // A view that fails while the voters wait for the signers needs no longer timeout.
                 if self.0.awaited_seal(votes.round()).is_some() {
-                    self.0.backoff.lock().limit(Duration::ZERO);
+                    timer.step(votes.view().get(), Event::Blocked(Obstacle::SignersBehind));
                 }
             }
             _ => {}

@@ -1,52 +1,102 @@
-//! What the leases show of the peers, as far as it bears on the timeouts of views.
+//! Shares the replica's one [`Pacemaker`], and tells it how well the sites are.
 
-use super::{late_votes::LateVotes, returns::Returns, slowness::Slowness};
+use commonware_macros::select;
 use commonware_utils::sync::Mutex;
+use septet_follower::{
+    Node,
+    runtime::{Runtime, steady},
+    store,
+};
 use septet_ledger::Site;
-use std::time::Duration;
+use septet_protocol::pacemaker::{Pacemaker, Report};
+use std::{
+    pin::pin,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
-/// The publisher reports to it, and the view timers consult it. It outlasts their epochs.
-#[derive(Default)]
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The publisher reports heartbeats to it, and each epoch's [timer](super::timer) the views.
 pub struct PeerHealth {
-    pub(super) returns: Mutex<Returns>,
-    pub(super) slowness: Mutex<Slowness>,
-    pub(super) late_votes: Mutex<LateVotes>,
+    node: Arc<Node>,
+    pacemaker: Mutex<Pacemaker>,
 }
 
 impl PeerHealth {
-    /// Notes which sites are not heard, and which are heard and far behind.
-    pub fn note_absent(&self, silent: &[Site], behind: Vec<Site>, now: Duration) {
-        self.returns.lock().note(silent, behind, now);
+    pub fn new(node: Arc<Node>) -> Self {
+        let pacemaker = Pacemaker::new(node.site, node.cluster.genesis.sites.len(), *node.timing);
+        Self { node, pacemaker: Mutex::new(pacemaker) }
     }
 
-    /// Notes, of each peer that the site `me` hears, whether it is slow.
+    /// The pacemaker's time, which is that of the timers' clock.
+    pub(super) fn now(&self) -> Duration {
+        steady(&self.node.uptime).duration_since(UNIX_EPOCH).unwrap_or_default()
+    }
+
+    /// Runs `f` on the pacemaker. Rule: `f` takes no other lock, so a caller may hold any.
+    pub(super) fn pacemaker<R>(&self, f: impl FnOnce(&mut Pacemaker) -> R) -> R {
+        let mut pacemaker = self.pacemaker.lock();
+        pacemaker.follow(&self.node.timing);
+        f(&mut pacemaker)
+    }
+
+    /// Notes which sites are not heard, and which are heard and far behind.
+    pub fn note_absent(&self, silent: &[Site], behind: Vec<Site>, _now: Duration) {
+        self.report(Report::Absent { silent: silent.into(), behind });
+    }
+
+    /// Notes, of each peer that is heard, whether it is slow.
     pub fn note_paces(
         &self,
-        me: Site,
+        _me: Site,
         peers: impl Iterator<Item = (Site, bool)>,
-        quorum: usize,
-        now: Duration,
+        _quorum: usize,
+        _now: Duration,
     ) {
-        let mut slowness = self.slowness.lock();
-        let heard = Vec::from_iter(peers.chain([(me, slowness.own_disk_is_slow)]));
-        slowness.note(&heard, quorum, now);
+        self.report(Report::Paces(peers.collect()));
     }
 
     /// Notes which peers say that their votes are late, or say nothing.
     pub fn note_late_voters(&self, peers: Vec<Site>) {
-        self.late_votes.lock().peers = peers;
+        self.report(Report::LateVoters(peers));
     }
 
     /// Whether `site` is not heard, or is far behind.
     pub fn is_away(&self, site: Site) -> bool {
-        self.returns.lock().is_away(site)
+        self.pacemaker(|it| it.detector().is_absent(site))
     }
 
-    pub fn votes_late(&self, faults: usize) -> bool {
-        self.late_votes.lock().is_own_late(faults)
+    pub fn votes_late(&self, _faults: usize) -> bool {
+        self.pacemaker(|it| it.detector().own_votes_are_late())
     }
 
     pub fn own_disk_is_slow(&self) -> bool {
-        self.slowness.lock().own_disk_is_slow
+        self.pacemaker(|it| it.detector().own_disk_is_slow())
+    }
+
+    /// Times small writes to this replica's disk, for as long as its timeouts are lengthened.
+    pub(super) async fn probe_disk(&self, ctx: impl Runtime) {
+        let report = |is_slow| self.report(Report::OwnDiskIsSlow(is_slow));
+        loop {
+            ctx.sleep(PROBE_INTERVAL).await;
+            if self.pacemaker(|it| it.backoff().is_zero()) {
+                report(false);
+                continue;
+            }
+            let mut probe = pin!(store::probe_small(&ctx));
+            select! {
+                written = &mut probe => report(written.is_err()),
+                _ = ctx.sleep(2 * self.node.timing.slack) => {
+                    report(true);
+                    let _late = probe.await;
+                },
+            }
+        }
+    }
+
+    fn report(&self, report: Report) {
+        let now = self.now();
+        self.pacemaker(|it| it.report(report, now));
     }
 }

@@ -7,18 +7,13 @@
 //! Rule: an engine leaps only to a view that f + 1 voters say they have reached. That delays no sound
 //! cluster: of any quorum, f + 1 have signed the certificate, and each repeats its newest while it waits.
 
-use super::laggards::Laggards;
+use super::timer::ViewTimer;
 use crate::votes::Scheme;
 use bytes::Bytes;
 use commonware_codec::Decode;
 use commonware_consensus::{Viewable, simplex::types::Certificate};
-use commonware_cryptography::{
-    certificate::{Scheme as _, Verifier as _},
-    ed25519::PublicKey,
-    sha256::Digest,
-};
+use commonware_cryptography::{certificate::Verifier as _, ed25519::PublicKey, sha256::Digest};
 use commonware_p2p::{Message, Receiver};
-use commonware_utils::sync::Mutex;
 use std::{fmt, num::NonZeroUsize, sync::Arc};
 
 /// So many views are no leap. A site that hears only one peer still follows it.
@@ -29,15 +24,16 @@ const RESPONSE_TAG: u8 = 1;
 /// The latest view whose certificates one epoch's engine takes.
 pub struct Horizon {
     pub scheme: Scheme,
-    pub faults: usize,
-    pub laggards: Arc<Mutex<Laggards>>,
-    pub own_view: Box<dyn Fn() -> u64 + Send + Sync>,
+    pub timer: Arc<ViewTimer>,
+    /// The engine counts as having reached this view.
+    pub rejoined_view: u64,
 }
 
 impl Horizon {
-    /// The engine's channel for certificates, without those beyond the horizon.
+    /// The engine's channel for certificates, without those beyond the horizon. Each one first
+    /// tells the pacemaker how far its sender has got.
     pub fn certificates<R>(self: &Arc<Self>, inner: R) -> Within<R> {
-        Within { inner, horizon: self.clone(), certificate_in: Some }
+        Within { inner, horizon: self.clone(), certificate_in: Some, is_own_word: true }
     }
 
     /// The same for its channel for repairs, where a later certificate may answer for an earlier view.
@@ -47,20 +43,19 @@ impl Horizon {
                 <(u64, u8, Bytes)>::decode_cfg(message, &((), (), (..).into())).ok()?;
             (tag == RESPONSE_TAG).then_some(value)
         };
-        Within { inner, horizon: self.clone(), certificate_in }
+        Within { inner, horizon: self.clone(), certificate_in, is_own_word: false }
     }
 
-    /// A malformed one is left to the engine, which accuses its sender.
-    fn hides(&self, certificate: Bytes) -> bool {
+    /// A malformed one has none, and is left to the engine, which accuses its sender.
+    fn view_of(&self, certificate: Bytes) -> Option<u64> {
         let limits = self.scheme.certificate_codec_config();
-        Certificate::<Scheme, Digest>::decode_cfg(certificate, &limits).is_ok_and(|it| {
-            let near = it.view().get().saturating_sub(NEAR_VIEWS);
-            let has_reached = |voter: &&PublicKey| {
-                voter[..].try_into().is_ok_and(|it| self.laggards.lock().certified(it) >= near)
-            };
-            (self.own_view)() < near
-                && self.scheme.participants().iter().filter(has_reached).count() <= self.faults
-        })
+        Some(Certificate::<Scheme, Digest>::decode_cfg(certificate, &limits).ok()?.view().get())
+    }
+
+    fn hides(&self, view: u64) -> bool {
+        let near = view.saturating_sub(NEAR_VIEWS);
+        self.timer.view().max(self.rejoined_view) < near
+            && !self.timer.has_honest_site_reached(near)
     }
 }
 
@@ -69,6 +64,8 @@ pub struct Within<R> {
     inner: R,
     horizon: Arc<Horizon>,
     certificate_in: fn(Bytes) -> Option<Bytes>,
+    /// Whether a peer sends only the certificates of views that it has reached itself.
+    is_own_word: bool,
 }
 
 impl<R: Receiver<PublicKey = PublicKey>> Receiver for Within<R> {
@@ -78,8 +75,12 @@ impl<R: Receiver<PublicKey = PublicKey>> Receiver for Within<R> {
     async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
         loop {
             let (peer, bytes) = self.inner.recv().await?;
-            if !(self.certificate_in)(bytes.clone().into()).is_some_and(|it| self.horizon.hides(it))
-            {
+            let certificate = (self.certificate_in)(bytes.clone().into());
+            let view = certificate.and_then(|it| self.horizon.view_of(it));
+            if let Some(view) = view.filter(|_| self.is_own_word) {
+                self.horizon.timer.note_certificate(&peer, view);
+            }
+            if !view.is_some_and(|it| self.horizon.hides(it)) {
                 return Ok((peer, bytes));
             }
         }
@@ -98,18 +99,18 @@ impl<R: fmt::Debug> fmt::Debug for Within<R> {
 
 #[cfg(test)]
 mod tests {
-    use super::{super::laggards::Certificates, *};
-    use crate::net::directory::public_key;
+    use super::{super::Leaders, *};
+    use crate::{Replica, net::directory::public_key};
     use commonware_codec::Encode;
     use commonware_consensus::{
         simplex::types::{Nullification, Nullify},
         types::{Epoch, Round, View},
     };
-    use commonware_cryptography::{Signer as _, ed25519::PrivateKey};
+    use commonware_cryptography::{Signer as _, certificate::Scheme as _, ed25519::PrivateKey};
     use commonware_parallel::Sequential;
     use commonware_utils::iter::NonEmpty;
     use futures::FutureExt as _;
-    use septet_ledger::{Roster, Site, testing::Log};
+    use septet_ledger::{Affairs, Roster, Site};
     use std::io;
 
     #[derive(Debug)]
@@ -146,17 +147,19 @@ mod tests {
     /// The engine is in view 10. Sites 6 and 7 hold a lost history, and the others have got to view 100.
     #[test]
     fn two_sites_cannot_make_an_engine_leap_into_a_lost_history() {
-        let roster = Log::new(1, 0).affairs().roster.clone();
-        let (scheme, laggards) = (Scheme::verifier(&[0; 32], &roster), Arc::default());
-        let horizon = Arc::new(Horizon { scheme, faults: 2, laggards, own_view: Box::new(|| 10) });
+        let Replica { node, chain, dates, net, health, .. } = Replica::for_test(0);
+        let affairs = Affairs::at_genesis(&node.cluster);
+        let (roster, budgets) = (affairs.roster.clone(), net.budgets.clone());
+        let scheme = Scheme::verifier(&[0; 32], &roster);
+        let leaders = Leaders::new(&chain.head, 0, &affairs, scheme.participants());
+        let timer = Arc::new(ViewTimer::new(node, chain, dates, budgets, health, leaders, 0));
+        timer.view_ended(9, true);
+        let horizon = Arc::new(Horizon { scheme, timer, rejoined_view: 0 });
         let from = |site: Site, bytes: Bytes| {
             One(Some((public_key(&roster.card(site).unwrap().member.identity), bytes.into())))
         };
-        let is_taken = |site, view| {
-            let (scheme, laggards) = (horizon.scheme.clone(), horizon.laggards.clone());
-            let inner = from(site, certificate(&roster, view));
-            passes(horizon.certificates(Certificates { inner, scheme, laggards }))
-        };
+        let is_taken =
+            |site, view| passes(horizon.certificates(from(site, certificate(&roster, view))));
         let repairs = |view| {
             let response = (0_u64, RESPONSE_TAG, certificate(&roster, view)).encode();
             passes(horizon.repairs(from(7, response)))

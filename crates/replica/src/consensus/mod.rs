@@ -1,33 +1,24 @@
 //! Agrees on one order of blocks, with commonware's Simplex.
 //!
 //! Simplex orders digests. [`blocks`] moves and keeps the blocks behind them, [`application`] makes
-//! and judges proposals, and the [`timer`] gives views up. One engine runs for each consensus epoch,
+//! and judges proposals, and the [`timer`] asks the pacemaker when to give views up. One engine runs for each consensus epoch,
 //! and the ledger ends an epoch only when the voters or their keys change. An engine runs on until
 //! the block that ended its epoch is sealed and stored, because peers may still need its help to
 //! learn of that block.
 
 mod application;
-mod attendance;
-mod backoff;
 mod blocks;
 mod health;
 mod horizon;
-mod laggards;
-mod late_votes;
 mod leaders;
-mod monitor;
 mod observer;
 mod outline;
-mod returns;
 mod simplex;
-mod slowness;
-mod throttle;
 mod timer;
 mod votes;
 
 pub use blocks::{Blocks, Notarized, RETAINED_BLOCKS};
 pub use health::PeerHealth;
-pub use throttle::SMALL_BLOCK_BYTES;
 
 use crate::{
     dates::Dates,
@@ -49,7 +40,6 @@ use crate::{
 };
 use anyhow::{Context as _, bail};
 use application::Voter;
-use backoff::Backoff;
 use commonware_consensus::{
     simplex::{Config, Engine, ForwardPolicy, SkipPolicy},
     types::{Epoch, ViewDelta},
@@ -59,11 +49,10 @@ use commonware_macros::select;
 use commonware_p2p::utils::mux::{MuxHandle, Muxer, SubReceiver, SubSender};
 use commonware_parallel::Sequential;
 use commonware_runtime::{Handle, Spawner as _, Supervisor as _};
-use commonware_utils::{NZUsize, NonZeroDuration, sync::Mutex};
+use commonware_utils::{NZUsize, NonZeroDuration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use horizon::Horizon;
 use leaders::Leaders;
-use monitor::LeaderMonitor;
 use observer::{Observer, Shortcut};
 use septet_follower::{Chain, Head, Node, runtime::Runtime};
 use septet_ledger::{Affairs, Progress};
@@ -114,13 +103,8 @@ impl<E: Runtime> Consensus<E> {
             _ = self.follow_to_rejoin() => {},
         }
 
-        let Node { cluster, timing, site, .. } = &*self.node;
-        let backoff = Arc::new(Mutex::new(Backoff::new(cluster.genesis.sites.len())));
-        let (slack, health, probed) = (timing.slack, self.health.clone(), backoff.clone());
-        self.ctx.child("probe").spawn(move |ctx| async move {
-            slowness::probe_disk(ctx, slack, &health.slowness, &probed).await;
-        });
-        let monitor = Arc::new(Mutex::new(LeaderMonitor::new(**timing, *site, cluster.faults())));
+        let health = self.health.clone();
+        self.ctx.child("probe").spawn(move |ctx| async move { health.probe_disk(ctx).await });
         let mut engines: BTreeMap<u64, (Handle<()>, Alarm)> = BTreeMap::new();
         let mut ahead: Option<(u64, EpochChannels<E>)> = None;
         let mut cleaned_below = self.stored_epoch().saturating_sub(STALE_JOURNALS);
@@ -138,8 +122,7 @@ impl<E: Runtime> Consensus<E> {
                 if let Some(scheme) = self.scheme(&progress, &affairs)? {
                     let alarm = Alarm::default();
                     let sections = self.open_journal(epoch, &alarm).await?;
-                    let state = (&progress, &affairs);
-                    let engine = self.engine(state, scheme, &backoff, &monitor, sections, channels);
+                    let engine = self.engine((&progress, &affairs), scheme, sections, channels);
                     engines.insert(epoch, (engine, alarm));
                 } else {
                     self.observe(&progress, &affairs, channels);
@@ -147,8 +130,9 @@ impl<E: Runtime> Consensus<E> {
             }
             // An engine takes a moment to end, and may yet find its journal gone. So its alarm
             // is dropped with it.
-            for (_, (engine, ..)) in engines.extract_if(..stored_epoch, |_, _| true) {
+            for (ended, (engine, ..)) in engines.extract_if(..stored_epoch, |_, _| true) {
                 engine.abort();
+                self.health.pacemaker(|it| it.end_epoch(ended));
             }
             // The epoch just before is left, since its engine may not have let go of it yet.
             while cleaned_below + 1 < stored_epoch {
@@ -255,8 +239,6 @@ impl<E: Runtime> Consensus<E> {
         &self,
         (progress, affairs): (&Progress, &Affairs),
         scheme: Scheme,
-        backoff: &Arc<Mutex<Backoff>>,
-        monitor: &Arc<Mutex<LeaderMonitor>>,
         sections: Sections<E>,
         [votes, certificates, repairs]: EpochChannels<E>,
     ) -> Handle<()> {
@@ -270,26 +252,18 @@ impl<E: Runtime> Consensus<E> {
             self.budgets.clone(),
             self.health.clone(),
             leaders.clone(),
-            backoff.clone(),
+            epoch,
         ));
         let ctx = self.ctx.child("epoch").with_attribute("number", epoch);
-        let voter = Voter::new(ctx.child("voter"), self, &leaders, &timer, backoff, monitor);
+        let voter = Voter::new(ctx.child("voter"), self, &leaders, &timer);
         // After a rejoin, fewer than f + 1 signers of the last certificate may be left.
-        let (own, rejoined_view) = (timer.clone(), scheme.rejoined_view().unwrap_or(0));
-        let horizon = Arc::new(Horizon {
-            scheme: scheme.clone(),
-            faults: self.node.cluster.faults(),
-            laggards: timer.laggards.clone(),
-            own_view: Box::new(move || own.view().max(rejoined_view)),
-        });
+        let rejoined_view = scheme.rejoined_view().unwrap_or(0);
+        let horizon =
+            Arc::new(Horizon { scheme: scheme.clone(), timer: timer.clone(), rejoined_view });
         let repairs = (repairs.0, horizon.repairs(repairs.1));
         let certificates = (
             Bundled(certificates.0, self.bundle.clone(), Urgency::Soon),
-            horizon.certificates(laggards::Certificates {
-                inner: certificates.1,
-                scheme: scheme.clone(),
-                laggards: timer.laggards.clone(),
-            }),
+            horizon.certificates(certificates.1),
         );
         let floor = self.finalizations.floor(&mut ctx.child("floor"), progress, &scheme);
         let observer = Observer::new(ctx.child("shortcut"), scheme.clone(), epoch);

@@ -48,7 +48,6 @@ use std::{
 use window::Signers;
 
 pub use ack_signer::AckSigner;
-pub use content::Proposal;
 pub use held::Held;
 pub use raise::bar_in;
 pub use response::Reply;

@@ -170,6 +170,7 @@ impl Replica {
             mempool: mempool.clone(),
             keyring: keyring.clone(),
         };
+        let health = Arc::new(PeerHealth::new(node()));
         Ok(Self {
             server: follower.server(Arc::new(requests), limits.chunk_bytes),
             node: node(),
@@ -179,7 +180,7 @@ impl Replica {
             finalizations,
             gate,
             outage,
-            health: Arc::default(),
+            health,
             keyring,
             net,
             mempool,

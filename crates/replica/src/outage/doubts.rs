@@ -3,14 +3,13 @@
 //! Too few sites cannot sign, and after a crash they may not even know which blocks are final. But
 //! each can execute the blocks that it has, on a copy, and see what they would change.
 
-use crate::{
-    attempt::attempt,
-    consensus::{Blocks, SMALL_BLOCK_BYTES},
-    mempool::Held,
-};
+use crate::{attempt::attempt, consensus::Blocks, mempool::Held};
 use septet_follower::Hooks;
 use septet_ledger::{Affairs, Cluster, Ledger, Progress, Rehearsal, Version, contained};
-use septet_protocol::outage::{Change, MAX_BLOCKS};
+use septet_protocol::{
+    outage::{Change, MAX_BLOCKS},
+    pacemaker::throttle::SMALL_BLOCK_BYTES,
+};
 use septet_zone::{Revision, trie::Hash};
 use std::{
     cmp::Reverse,

@@ -15,11 +15,12 @@ mod blocker;
 
 pub use blocker::TolerantBlocker;
 
-use super::timer::{Awaited, ViewTimer};
+use super::timer::ViewTimer;
 use crate::votes::journal::{Section, Sections};
 use commonware_runtime::{BlobVersion, Clock, Error, Storage};
 use futures::future::Either;
 use septet_follower::runtime::Runtime;
+use septet_protocol::pacemaker::Awaited;
 use std::{
     ops::RangeInclusive,
     sync::Arc,

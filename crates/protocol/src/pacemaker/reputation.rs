@@ -1,4 +1,4 @@
-//! Times every leader, and works out whom this replica accuses, as in Prime and Aardvark.
+//! Leader reputation: times every leader, and works out whom this replica accuses, as in Prime and Aardvark.
 //!
 //! A view costs the time for which it kept updates waiting, with a penalty if it produced no block
 //! or left waiting updates out. If it costs much more than the median leader's and its
@@ -7,9 +7,8 @@
 //!
 //! Stalls of a busy machine or network fall on any leader's turn. So what most leaders waste is forgiven all.
 
-use crate::mempool::Proposal;
+use crate::{Timing, wire::Round};
 use septet_ledger::{Gravity, Site};
-use septet_protocol::Timing;
 use std::{collections::BTreeMap, time::Duration};
 
 /// A leader may waste one part in this many of the time.
@@ -26,16 +25,21 @@ const TOLERANCE_MS: f64 = 15.0;
 /// The weight of the latest turn in a leader's averages.
 const WEIGHT: f64 = 0.25;
 
-/// An epoch and a view in it.
-pub type Turn = (u64, u64);
+/// What this replica saw of a proposal.
+#[derive(Clone, Copy, Default)]
+pub struct Review {
+    /// Since when its leader has had an update to propose, as far as this replica can be sure.
+    pub had_work_since_ms: Option<u64>,
+    /// It has room for an update that its leader must have had, and lacks it.
+    pub censors: bool,
+}
 
-pub struct LeaderMonitor {
+pub struct Reputation {
     pub timing: Timing,
     me: Site,
     faults: usize,
     /// The last turn to end, and when.
-    ended: (Turn, u64),
-    proposal: (Turn, Proposal),
+    ended: (Round, u64),
     records: BTreeMap<Site, Record>,
 }
 
@@ -59,20 +63,14 @@ impl Record {
     }
 }
 
-impl LeaderMonitor {
+impl Reputation {
     pub fn new(timing: Timing, me: Site, faults: usize) -> Self {
-        let (ended, proposal, records) = Default::default();
-        Self { timing, me, faults, ended, proposal, records }
+        let (ended, records) = Default::default();
+        Self { timing, me, faults, ended, records }
     }
 
-    /// A large block's review has a thread of its own, and may end after the next block's.
-    pub fn proposed(&mut self, turn: Turn, proposal: Proposal) {
-        if turn >= self.proposal.0 {
-            self.proposal = (turn, proposal);
-        }
-    }
-
-    pub fn turn_ended(&mut self, turn: Turn, leader: Site, has_block: bool, now_ms: u64) {
+    /// `block` is the review of the block that was notarized, if one was.
+    pub fn turn_ended(&mut self, turn: Round, leader: Site, block: Option<Review>, now_ms: u64) {
         if turn <= self.ended.0 {
             return;
         }
@@ -84,12 +82,13 @@ impl LeaderMonitor {
         if before != (turn.0, turn.1 - 1) {
             return;
         }
-        let proposal = Some(self.proposal).filter(|seen| seen.0 == turn).unwrap_or_default().1;
         let beyond_idling_ms = elapsed_ms.saturating_sub(self.timing.idle.as_millis() as u64);
-        let cost_ms = match proposal.had_work_since_ms {
-            _ if !has_block || proposal.censors => elapsed_ms + self.longest_view_ms() as u64,
-            Some(since_ms) => now_ms.saturating_sub(since_ms.max(began_ms)).max(beyond_idling_ms),
-            None => beyond_idling_ms,
+        let cost_ms = match block.filter(|it| !it.censors).map(|it| it.had_work_since_ms) {
+            None => elapsed_ms + self.longest_view_ms() as u64,
+            Some(Some(since_ms)) => {
+                now_ms.saturating_sub(since_ms.max(began_ms)).max(beyond_idling_ms)
+            }
+            Some(None) => beyond_idling_ms,
         };
         self.charge(leader, cost_ms as f64);
     }
@@ -151,16 +150,16 @@ mod tests {
     /// Whom a voter accuses after `turns` in which `turn_of` a leader and a lap gives the length,
     /// whether there was a block, and whether it censored.
     fn accused(turns: u64, turn_of: impl Fn(Site, u64) -> (u64, bool, bool)) -> Vec<Site> {
-        let mut monitor = LeaderMonitor::new(Timing::new(&Default::default()), 1, 2);
+        let mut reputation = Reputation::new(Timing::new(&Default::default()), 1, 2);
         let mut now_ms = 0;
         for view in 1..=turns {
             let leader = (view % 7 + 1) as Site;
             let (length_ms, has_block, censors) = turn_of(leader, view / 7);
-            monitor.proposed((0, view), Proposal { had_work_since_ms: Some(0), censors });
+            let review = Review { had_work_since_ms: Some(0), censors };
             now_ms += length_ms;
-            monitor.turn_ended((0, view), leader, has_block, now_ms);
+            reputation.turn_ended((0, view), leader, has_block.then_some(review), now_ms);
         }
-        monitor.accusations().into_keys().collect()
+        reputation.accusations().into_keys().collect()
     }
 
     #[test]
@@ -188,6 +187,14 @@ mod tests {
             let slow = |site, lap| if site > 5 { (240, true, false) } else { honest(site, lap) };
             assert!((1..=20).any(|laps| accused(7 * laps, slow) == [6, 7]), "seed {seed}");
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "is charged")]
+    fn known_bug_the_time_before_the_first_view_is_charged_to_its_leader() {
+        let mut reputation = Reputation::new(Timing::new(&Default::default()), 1, 2);
+        reputation.turn_ended((0, 1), 1, Some(Review::default()), 86_400_000);
+        assert!(reputation.records.is_empty(), "a leader is charged");
     }
 
     #[test]

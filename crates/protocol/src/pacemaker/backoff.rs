@@ -5,8 +5,9 @@
 //! overrun at least all that it was given, so the addition doubles until views succeed, and grows
 //! faster if they really take longer. It is gone a lap after the cause is.
 
+use super::faults_of;
+use crate::timing::MAX_OVERRUN;
 use septet_ledger::Site;
-use septet_protocol::timing::MAX_OVERRUN;
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -52,8 +53,7 @@ impl Backoff {
         let latest: BTreeMap<Site, Duration> = self.overruns.iter().rev().copied().collect();
         let mut overruns = Vec::from_iter(latest.into_values());
         overruns.sort_unstable();
-        let faults = (self.sites - 1) / 3;
-        2 * overruns.into_iter().nth_back(faults).unwrap_or_default()
+        2 * overruns.into_iter().nth_back(faults_of(self.sites)).unwrap_or_default()
     }
 }
 

@@ -9,15 +9,15 @@
 //! keep their timeouts, so a site that returns need not know of the pauses.
 //!
 //! **Rule:** a pause is short enough for an update to be saved in time after it, until thousands of
-//! views have piled up. Only then does it grow, exponentially. A site's [return](super::returns) ends it.
+//! views have piled up. Only then does it grow, exponentially. A site's return ends it.
 //!
 //! **Rule:** a block that is so many views after the last finalization must be small.
 //!
 //! Leaders also keep their blocks short while views take far too long. The links may be too thin for a
 //! full block to arrive within the longest timeout, and each failed view makes the next block fuller.
 
+use crate::Timing;
 use septet_ledger::Block;
-use septet_protocol::Timing;
 use std::{collections::BTreeSet, time::Duration};
 
 /// So many views without a finalization are not slowed down.
@@ -42,7 +42,7 @@ pub fn finalization_needed(block: &Block, bytes: usize) -> u64 {
 }
 
 /// Makes a leader's own block small, unless `finalized_view` is recent enough.
-pub fn fit(block: &mut Block, finalized_view: u64) {
+pub(super) fn fit(block: &mut Block, finalized_view: u64) {
     let bytes = borsh::object_length(block).unwrap_or(Block::MAX_BYTES);
     if finalized_view < finalization_needed(block, bytes) {
         (block.updates, block.notices) = Default::default();
@@ -53,7 +53,7 @@ pub fn fit(block: &mut Block, finalized_view: u64) {
 }
 
 /// Shortens a leader's own block if the back-off adds more to timeouts than a view on time leaves.
-pub fn fit_late_views(block: &mut Block, added: Duration, timing: &Timing) {
+pub(super) fn fit_late_views(block: &mut Block, added: Duration, timing: &Timing) {
     if added > 2 * timing.overrun_once_on_time() {
         let mut bytes = 0;
         block.updates.retain(|update| {
@@ -64,7 +64,7 @@ pub fn fit_late_views(block: &mut Block, added: Duration, timing: &Timing) {
 }
 
 /// What one epoch's engine has not been able to prune.
-pub struct Throttle {
+pub(super) struct Throttle {
     short_pause: Duration,
     /// Only those that it has been through: one that was away keeps nothing for the others.
     unfinalized_views: BTreeSet<u64>,
@@ -126,8 +126,7 @@ mod tests {
 
     /// At the default delays, after pauses of this `length` in all. Also gives the next paused view.
     fn throttled_for(length: Duration) -> (Throttle, u64) {
-        let mut throttle =
-            Throttle::new(septet_protocol::Timing::new(&Default::default()).short_pause(2));
+        let mut throttle = Throttle::new(Timing::new(&Default::default()).short_pause(2));
         let (mut elapsed, mut view) = (Duration::ZERO, 1);
         while elapsed < length || !u64::is_multiple_of(view, PERIOD) {
             elapsed += throttle.pause(view).unwrap_or_default();
@@ -149,7 +148,7 @@ mod tests {
 
     fn expect_a_short_pause_after(minutes: u64) {
         let (throttle, view) = throttled_for(Duration::from_secs(60 * minutes));
-        let bound = septet_protocol::Timing::new(&Default::default()).bound(2);
+        let bound = Timing::new(&Default::default()).bound(2);
         let wait = throttle.pause(view).unwrap() + bound;
         assert!(wait <= Duration::from_secs(2), "an update waits {wait:?}");
     }
