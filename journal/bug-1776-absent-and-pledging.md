@@ -21,3 +21,7 @@ Its own pledge was one of those three. It also counted twice among the sites tha
 The second took the victim's lease away with a round trip of 600 ms, but leases stretch that far.
 
 **Tests.** Both fail without the fix. `a_site_that_has_pledged_for_good_and_owes_an_answer_counts_once` has the tally alone, and `two_hostile_sites_feign_no_outage_by_being_absent_while_their_pledges_count` plays the attack. It was not played on real processes.
+
+**A second double count, found by a review and fixed.** A serial is sure only once as many sites as the quota have had it for longer than any grant lasts. That count included absent sites, whose absence had lowered the quota.
+So two hostile sites could claim the victim's serial and fall silent. The victim then showed that serial as soon as two honest sites had sealed it, while another site could still show a lower one under their grants.
+`Tally::is_settled` now leaves absent sites out. `an_absent_site_does_not_help_to_settle_a_serial` fails without that. It has the tally alone, and the attack was not played in the simulator.

@@ -342,10 +342,13 @@ impl Tally {
     }
 
     /// Rule: a site may have granted or pledged just before it sealed a serial. Until that has run
-    /// out, another site can still show a lower one.
+    /// out, another site can still show a lower one. An absent site has lowered `needed`, and so does
+    /// not count.
     fn is_settled(&self, serial: u32, needed: usize, now: Duration) -> bool {
         let longest = with_drift(self.timing.longest_grant());
-        let settled = self.serials.values().filter(|it| it.0 == serial && it.1 + longest <= now);
+        let absent = Vec::from_iter(self.absent_within(Duration::ZERO, now));
+        let present = self.serials.iter().filter(|(site, _)| !absent.contains(site));
+        let settled = present.filter(|(_, it)| it.0 == serial && it.1 + longest <= now);
         settled.count() >= needed && !self.proven.has_later_revision()
     }
 
@@ -680,6 +683,28 @@ mod tests {
         }
         assert!(matches!(tally.find(doubts.position, end), Finding::Unconfirmed));
         assert_eq!(tally.gone(end), [6, 7]);
+    }
+
+    /// Sites 6 and 7 claim the serial that site 1 has sealed, and fall silent. Sites 2 and 3 have only
+    /// just sealed it, so another site may still show a lower one under their grants.
+    #[test]
+    fn an_absent_site_does_not_help_to_settle_a_serial() {
+        let (doubts, timing) = (no_doubts(), Timing::new(&Settings::default()));
+        let mut tally = Tally::new(timing, doubts.roster.clone(), Duration::ZERO);
+        let pledge = |now| Word::Pledges(now + timing.longest_lease(), doubts.clone());
+        for site in [6, 7] {
+            tally.hear(site, pledge(Duration::ZERO), Duration::ZERO);
+            tally.note_question(site, Duration::ZERO);
+        }
+        let sealed_at = timing.absence + timing.renewal;
+        let is_sure = |now: &Duration| {
+            let givers = if *now < sealed_at { 1..=1 } else { 1..=3 };
+            givers.for_each(|site| tally.hear(site, pledge(*now), *now));
+            let finding = tally.find(doubts.position, *now);
+            matches!(finding, Finding::Outage(_, it) if it.weigh(doubts.position, None).1)
+        };
+        let sure_at = (0..100).map(|step| step * timing.renewal).find(is_sure).unwrap();
+        assert!(sure_at >= sealed_at + timing.longest_grant(), "{sure_at:?}");
     }
 
     #[test]
