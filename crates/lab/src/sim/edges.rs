@@ -5,6 +5,7 @@ use super::{
 };
 use crate::{
     Rcode, Rtype,
+    clock::Clock,
     dns::{self, Reply},
     zone::dice,
 };
@@ -48,8 +49,9 @@ async fn tell(world: &World) -> Result<(), Violation> {
 }
 
 /// The same outage, for lookups that try each survivor once, as BIND and PowerDNS Recursor do.
-pub fn first_lookups(seed: u64) -> Outcome {
-    super::play(seed, Plot::Story(|world| Box::pin(look_up_at_first(world))), None, None)
+pub fn first_lookups(seed: u64, clock: Clock) -> Outcome {
+    let story = Plot::Story(|world| Box::pin(look_up_at_first(world)));
+    super::play(seed, Plot::Clocked(story.into(), clock), None, None)
 }
 
 async fn look_up_at_first(world: &World) -> Result<(), Violation> {
