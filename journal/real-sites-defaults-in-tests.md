@@ -20,7 +20,7 @@ Ten of the simulator's tests did, for three causes. None was a wrong answer. Eac
 |---|---|---|
 | Seven rescues in `leftovers.rs` | Their probe took a query that waits for a refusal. So nothing was served, and every demand for a refusal held for no reason | The probe asks as a query that came 150 ms ago. With the shared clock it is unchanged |
 | Two of `serials::two_versions` | The scene withholds messages until 64 queries, one after the other, have their answers. With a round trip for each, that outlasted the 10 s in which updates must resume | Each site gets its eight queries at once. Sites and rounds still follow each other, and no limit has changed |
-| `under_two_percent_of_lookups_fail_…` | 15 of 450 lookups in an outage's first second failed, where it allows 8. See below | A lookup is excused if its first query came within 150 ms of the fault. The limit for the others is the same |
+| `under_two_percent_of_lookups_fail_…` | 15 of 450 lookups in an outage's first second failed, where it allows 8. See below | It first excused the lookups of the first 150 ms. Since [a review](review-of-changed-tests.md#tests-that-changed-with-the-default-of-real-sites) it runs with each clock, and expects that failure as an open bug |
 
 **The lookups are a real cost.** A site with the shared clock answers for what is left of its lease when three sites fall silent. One that may be paused cannot, and a lookup that begins then has tried all four survivors before the others count as absent.
 With the setting in all nine seeds, 29 of 450 lookups in the first second failed, and with the shared clock none. It belongs to [bug 120](bug-120-refusals-when-an-outage-begins.md). Longer waits would end it, and would delay every refusal, so that is left to the design of the leases.

@@ -658,4 +658,12 @@ These had been narrowed.
 
 ## Tests that changed with the default of real sites
 
-[Three scenes](real-sites-defaults-in-tests.md#what-failed) allow for an answer's round trip, in runs that may be paused. The model that changed them wrote this line, and no other has checked them yet.
+[Three scenes](real-sites-defaults-in-tests.md#what-failed) allow for an answer's round trip, in runs that may be paused. Another model has checked them. It read the first two, and ran the third.
+
+| Scene | Verdict |
+|---|---|
+| The probe of the seven rescues | **As strict.** With the shared clock its allowance is zero. Otherwise it is the documented round trip and 100 ms, and the demands for a refusal now mean something |
+| `serials::expect_soas` | **As strict.** With the shared clock it asks the same questions in the same order. Otherwise eight go at once, so it would not see one site's serial fall among those eight |
+| `under_two_percent_of_lookups_fail_…` | **It was loosened, and is restored.** The manual allows a longer wait, but the test excused four refusals in a row. The seeds that drew `never_paused = false` had also lost their old run. All nine now run with the shared clock and no excuse. With the other clock 33 of 450 lookups fail, and `known_bug_120_so_few_lookups_fail_…` expects that. It still holds the later lookups to the limit |
+
+In the other stories that loop over seeds, about half of the seeds no longer run with the shared clock unless `SEPTET_SIM_CLOCK=shared` is set. Their checks are the same.
