@@ -52,5 +52,5 @@ Release 0.2.0 then recorded 30,000 random orders at levels 6, 7 and 8, some with
 `an_order_that_was_put_aside_undoes_no_newer_one_...` is the script, on real sites.
 Files that the programs of 0.2.0 had proposed and approved were submitted after an upgrade of four real sites. A `move`, a `hold`, an unchecked `unlock` and a `thaw` were refused. A `freeze` and a `take-date-back` were done, and an earlier decision was still told.
 
-A tester who had not written this put 25 orders aside on real sites, with other spellings of names and types, lists, glue of locked names, keys, quotas, the brake and rollovers. None undid a newer one.
+A tester who had not written this put 31 orders aside on real sites, with other spellings of names and types, lists, glue of locked names, keys, quotas, the brake, rollovers, foreign keys, operators and sites. None undid a newer one.
 Four were carried out after a newer order on a related subject, and left its effect in place: deleting a delegation's NS records after a `lock` or after new glue, and `move --to-nobody` after `set-records` at or below that name.

@@ -13,4 +13,8 @@ A list of bad forms was the alternative, and the old code was one.
 
 No other command reads a DS. `rescue propose-founding --parent-has-ds` takes a key's tag as the operators' word.
 
-**Tests.** `a_key_is_retired_only_if_every_server_of_the_parent_proves_the_other_ds` has 39 files in the form of each of the three tools. Their real outputs, from BIND as the parent and as a resolver, were tried with 14 sets of options.
+**An attack by someone else** mixed a sound reply with those of a stale parent, an empty one, a resolver and a closed port, in 19 forms of output, and cut replies at every line. One file was taken wrongly: `kdig +noheader` from a server with no DS,
+behind a sound reply, since only a record showed that a header was missing. Now each title of a section, and each line of flags or of the server, must come once below a header.
+A resolver's records that a person has pasted under a parent's header cannot be told from the parent's.
+
+**Tests.** `a_key_is_retired_only_if_every_server_of_the_parent_proves_the_other_ds` has 41 files in the form of each of the three tools. Their real outputs, from BIND as the parent and as a resolver, were tried with 14 sets of options.

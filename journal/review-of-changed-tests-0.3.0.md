@@ -18,6 +18,6 @@ A test that fails is not loosened. If it is wrong it is replaced with one as str
 | The test of bug 1541 is replaced | Stricter. The old one passed while the bug showed |
 | `only_an_open_update_that_comes_to_this_site_alone_may_be_held_back` no longer runs at level 7 | As strict. Both of its outcomes for an expired update are still asserted |
 
-Attacks on the real programs found three faults, which are fixed: [a handover cut delayed replies short](same-bytes-same-outcome.md#a-handover-cut-delayed-replies-short),
-[`sync` ignored a damaged stamp](sync-by-counts.md), and [errors repeated secrets of other forms](bug-671-secret-in-an-error.md).
+Attacks on the real programs found four faults, which are fixed: [a handover cut delayed replies short](same-bytes-same-outcome.md#a-handover-cut-delayed-replies-short),
+[`sync` ignored a damaged stamp](sync-by-counts.md), [`retire-key` overlooked an empty reply without a header](proof-of-the-parents-ds.md), and [errors repeated secrets of other forms](bug-671-secret-in-an-error.md).
 The nightly script and the undo runbook worked word for word, also with a backup and a stamp of release 0.2.0. Backups, owners files, cluster files and proposals kept their owners, modes and ACLs, also through links.

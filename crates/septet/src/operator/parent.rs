@@ -203,7 +203,11 @@ mod tests {
             let (reply, other) = (|it: &[&str]| from("::1", it), from("::2", &[&new]));
             let sound = reply(&[&new]);
             let servers = reply(&[". 9 IN NS a.", ". 9 IN NS b."]).replace(" aa ", " ra ");
+            let empty = from("::2", &[]);
+            let headless = &empty[empty.find(";; QUESTION").unwrap()..];
             for (text, expected) in [
+                (sound.clone() + headless, "no header"),
+                (headless.to_owned() + &sound, "no header"),
                 (sound.clone(), "replied: 1. The file lacks"),
                 (servers.clone() + &sound + &other, "replied: 2, of 2"),
                 ((sound.clone() + &other).replace('\n', "\r"), "replied: 2"),

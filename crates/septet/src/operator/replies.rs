@@ -5,6 +5,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use septet_zone::Name;
+use std::collections::BTreeSet;
 
 const HEADER: &str = "->>header<<-";
 /// Comments by which the tools say that a query has got no reply.
@@ -24,6 +25,8 @@ pub(super) struct Reply {
     /// Those of the other sections.
     pub rest: Vec<Record>,
     is_in_answer: bool,
+    /// The titles of its sections, and which of its other lines have come.
+    parts: BTreeSet<String>,
 }
 
 pub(super) struct Record {
@@ -49,7 +52,12 @@ pub(super) fn read(text: &str) -> Result<Vec<Reply>> {
             if lower.contains(HEADER) {
                 replies.push(Reply { line: number, ..Reply::default() });
             }
-            replies.last_mut().into_iter().for_each(|it| it.take_comment(&lower));
+            let mut headless = Reply::default();
+            let is_first = replies.last_mut().unwrap_or(&mut headless).take_comment(&lower);
+            ensure!(
+                is_first && headless.parts.is_empty(),
+                "line {number} is of a reply that has no header: {AS_PRINTED}"
+            );
         } else if !line.is_empty() {
             let mut words = Vec::from_iter(words_of(line));
             // With +multiline.
@@ -87,18 +95,24 @@ impl Reply {
         self.header.iter().any(|it| it == word)
     }
 
-    fn take_comment(&mut self, comment: &str) {
+    /// False if it has such a line already, which is then that of another reply.
+    fn take_comment(&mut self, comment: &str) -> bool {
         let text = comment.trim_start_matches([';', ' ']);
         let words = text.split([' ', ';', ',', ':']).filter(|it| !it.is_empty());
-        // A second line of flags would be that of a reply whose first line is missing.
-        if text.starts_with(HEADER) || (text.starts_with("flags:") && !self.has("flags")) {
+        let part = if let Some(part) = [HEADER, "flags:"].iter().find(|it| text.starts_with(**it)) {
             self.header.extend(words.map(String::from));
+            part
         } else if text.ends_with("section:") {
             self.is_in_answer = text == "answer section:";
+            text
         } else if let Some(rest) = text.strip_prefix("server: ").or(text.strip_prefix("from ")) {
             let server = rest.split_whitespace().next().unwrap_or_default();
             self.server = Some(server.replace("(udp)", "").replace("(tcp)", ""));
-        }
+            "server"
+        } else {
+            return true;
+        };
+        self.parts.insert(part.into())
     }
 }
 
