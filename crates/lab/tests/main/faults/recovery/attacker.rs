@@ -2,12 +2,17 @@
 
 use super::{loot::*, *};
 use septet_lab::{cluster::executable, delay, dns};
-use septet_ledger::{Candidacy, Notice, ProblemKind, Statement};
+use septet_ledger::{Candidacy, Notice, ProblemKind, Statement, handover};
 use septet_protocol::wire::{Reply, Request as Question};
 use septet_replica::secrets::{self, Keyring};
 use septet_server::Sockets;
 use septet_zone::Seal;
-use std::{collections::BTreeMap, io::Write, net::TcpListener, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
+    sync::Arc,
+};
 
 #[test]
 fn an_attacker_who_moves_from_site_to_site_never_gets_the_key() {
@@ -138,7 +143,7 @@ fn tickets_that_a_thief_has_signed_in_advance_do_not_keep_the_site() {
 const ALL_PORTS: Site = 1;
 const LINKS_ONLY: Site = 2;
 
-/// A replica run from a stolen folder.
+/// A replica run from a stolen folder. The thief plays its warden, and lets each vote go at once.
 struct Impostor {
     process: Child,
     address: std::net::SocketAddr,
@@ -153,11 +158,20 @@ impl Impostor {
             .arg(folder);
         let http = TcpListener::bind("127.0.0.1:0").unwrap();
         let _udp_only = sockets.pass_to(&http, &mut command).unwrap();
-        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-        let process = command.spawn().unwrap();
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+        let mut process = command.spawn().unwrap();
         let handout = septet_warden::Handout::load(&septet_warden::Folder::new(folder)).unwrap();
         let orders = handout.line() + "\"serve\"\n\"alone\"\n";
-        process.stdin.as_ref().unwrap().write_all(orders.as_bytes()).unwrap();
+        let (mut input, output) = (process.stdin.take().unwrap(), process.stdout.take().unwrap());
+        input.write_all(orders.as_bytes()).unwrap();
+        std::thread::spawn(move || {
+            for line in BufReader::new(output).lines().map_while(Result::ok) {
+                if let Ok(handover::Report::Vote(number, _)) = serde_json::from_str(&line) {
+                    let order = serde_json::to_string(&handover::Order::SendVote(number)).unwrap();
+                    let _ = writeln!(input, "{order}");
+                }
+            }
+        });
         Self { process, address: sockets.udp[0].local_addr().unwrap() }
     }
 
