@@ -5,7 +5,6 @@ use super::{
     fairness::FairQueue,
     gossiped::Gossiped,
     load::Load,
-    repeats::Wait,
     response::{Answer, Reply, Unknown, has_lost_key, judge_verified},
     window::Window,
 };
@@ -87,6 +86,15 @@ pub struct Pending {
     pub told_ms: Option<u64>,
     /// When a client first handed it in here.
     pub asked_at: Option<Duration>,
+}
+
+/// Why an outcome is not told at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Wait {
+    /// Its sender could sign the bytes of an earlier update again.
+    Needed,
+    /// It takes over a part of the wait that its sender's next update may need.
+    InAdvance,
 }
 
 /// A client that waits for the answer to an update.

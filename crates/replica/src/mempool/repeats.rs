@@ -4,7 +4,7 @@
 
 use super::{
     Held, Mempool,
-    pool::{Pool, Waiter},
+    pool::{Pool, Wait, Waiter},
 };
 use bytes::Bytes;
 use septet_ledger::{
@@ -43,15 +43,6 @@ pub struct StockUpdates {
     /// Since when it has known of a successor.
     parting_since: Option<Duration>,
     is_retiring: bool,
-}
-
-/// Why an outcome is not told at once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Wait {
-    /// Its sender could sign the bytes of an earlier update again.
-    Needed,
-    /// It takes over a part of the wait that its sender's next update may need.
-    InAdvance,
 }
 
 impl StockUpdates {
