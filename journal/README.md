@@ -7,6 +7,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 
 - [one-live-level](one-live-level.md): old rules in one folder, and a cluster that raises its own level.
 - [one-protocol](one-protocol.md): no mixed releases, and an upgrade in two groups.
+- [early-fences](early-fences.md): fencing a block before it is final makes updates faster and queries depend on ordering, so it is not merged. What to build instead.
+- [pacemaker](pacemaker.md): one state machine without I/O for all timeouts, and what a stable leader must still change.
 - [sync-by-counts](sync-by-counts.md): why `sync` goes by counts, an export's own stamp, and the margin for dumps that lag.
 - [orders-bound-to-counts](orders-bound-to-counts.md): no older order undoes a newer one.
 - [same-bytes-same-outcome](same-bytes-same-outcome.md): a delay for `nsupdate` replaces the guess behind bugs 860 and 1541.
@@ -14,6 +16,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [one-witness-file](one-witness-file.md): one flush of the witness for each vote, and how the old files are converted.
 - [real-sites-defaults-in-tests](real-sites-defaults-in-tests.md): half of the tests run with `never_paused = false`, and what failed with it.
 - [bug-1776-absent-and-pledging](bug-1776-absent-and-pledging.md): a hostile site counted as absent while its pledge counted too.
+- [promise-check-level-9](promise-check-level-9.md): the promises, checked on recorded runs at level 9.
+- [review-of-changed-tests-0.3.0](review-of-changed-tests-0.3.0.md): the check of the tests that were changed or removed.
 - [void-by-the-logs-date](void-by-the-logs-date.md): when `submit` may call an order void.
 - [proof-of-the-parents-ds](proof-of-the-parents-ds.md): which replies `retire-key` believes.
 - [backup-keeps-its-acls](backup-keeps-its-acls.md): what a replaced file keeps.

@@ -38,7 +38,7 @@ deferral at a handover, before its first grant after a restart, and when its lea
 - **What is given up:** between a version's publication and its acknowledgment, one site may show a new name while another's NSEC3 record, in an answer
   for a different name, still covers it. No rule without waiting can avoid that.
 
-A version is contended if a name comes, goes or changes its types in a range of hashes whose token bucket is empty (`publish/contention.rs`). There are about
+A version is contended if a name comes, goes or changes its types in a range of hashes whose token bucket is empty (`publication/contention.rs`). There are about
 as many ranges as names, and 2^20 at most. A bucket holds four tokens and gains one in 400 D + 2 s.
 
 We first charged the range of each changed record's *owner*. A record that spans a wide gap is often changed by honest names, and in a model of a
