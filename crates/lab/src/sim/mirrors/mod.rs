@@ -31,6 +31,10 @@ pub enum Scene {
 
 /// Runs one seed, in which all mirrors make the `slip`.
 pub fn play(seed: u64, scene: Scene, slip: Option<Slip>, shown: Option<Targets>) -> Outcome {
+    super::play(seed, plot(scene, slip), None, shown)
+}
+
+fn plot(scene: Scene, slip: Option<Slip>) -> Plot {
     let plot = match scene {
         Scene::Random => Plot::Random,
         Scene::Recoveries => Plot::Story(|world| Box::pin(scenes::recoveries(world))),
@@ -38,7 +42,7 @@ pub fn play(seed: u64, scene: Scene, slip: Option<Slip>, shown: Option<Targets>)
         Scene::Outage => Plot::Story(|world| Box::pin(scenes::outage(world))),
         Scene::Misled => Plot::Story(|world| Box::pin(scenes::misled(world))),
     };
-    super::play(seed, Plot::Mirrored(plot.into(), slip), None, shown)
+    Plot::Mirrored(plot.into(), slip)
 }
 
 /// Starts the mirror of `site` anew, on the release of its site.
@@ -62,20 +66,34 @@ pub(super) async fn run(world: &World, plot: &Plot, slip: Option<Slip>) -> Resul
 
 #[cfg(test)]
 mod tests {
-    use super::{super::Promise, *};
+    use super::*;
+    use crate::{
+        clock::Clock::{self, Peers, Shared},
+        sim::{self, Promise},
+    };
+
+    fn play_with(clock: Clock, seed: u64, scene: Scene, slip: Option<Slip>) -> Outcome {
+        sim::play(seed, Plot::Clocked(plot(scene, slip).into(), clock), None, None)
+    }
 
     fn expect(seed: u64, scene: Scene, reached: &[&str]) {
-        let Outcome { violation, tally, .. } = play(seed, scene, None, None);
-        assert_eq!(violation, None, "seed {seed}");
-        for event in reached {
-            assert!(tally.contains_key(*event), "seed {seed} never reaches `{event}`");
+        for clock in [Shared, Peers] {
+            let Outcome { violation, tally, .. } = play_with(clock, seed, scene, None);
+            assert_eq!(violation, None, "seed {seed}, {clock:?}");
+            for event in reached {
+                assert!(tally.contains_key(*event), "seed {seed}, {clock:?}: no `{event}`");
+            }
         }
     }
 
-    fn expect_caught(scene: Scene, slip: Slip) {
-        let violation = play(1, scene, Some(slip), None).violation.expect("it is not caught");
-        assert!(matches!(violation.promise, Promise::Saved | Promise::Rising), "{violation}");
-        assert!(violation.problem.starts_with("the mirror of"), "{violation}");
+    fn expect_caught(scene: Scene, slip: Slip, clocks: &[Clock]) {
+        for &clock in clocks {
+            let violation = play_with(clock, 1, scene, Some(slip)).violation;
+            let violation =
+                violation.unwrap_or_else(|| panic!("{slip:?} is not caught: {clock:?}"));
+            assert!(matches!(violation.promise, Promise::Saved | Promise::Rising), "{violation}");
+            assert!(violation.problem.starts_with("the mirror of"), "{violation}");
+        }
     }
 
     #[test]
@@ -107,13 +125,16 @@ mod tests {
 
     #[test]
     fn a_mirror_that_uses_an_earlier_ask_or_ignores_fences_is_found_out() {
-        expect_caught(Scene::Recoveries, Slip::EarlierAsk);
-        expect_caught(Scene::Recoveries, Slip::NoFences);
+        expect_caught(Scene::Recoveries, Slip::EarlierAsk, &[Shared, Peers]);
+        expect_caught(Scene::Recoveries, Slip::NoFences, &[Shared]);
+        // With the other clock a query first waits for a round of grants, and in that scene the slip
+        // then gives no stale answer. In an outage the fenced version never comes.
+        expect_caught(Scene::Outage, Slip::NoFences, &[Peers]);
     }
 
     #[test]
     fn a_mirror_that_needs_no_lease_or_ignores_doubts_is_found_out() {
-        expect_caught(Scene::CutOff, Slip::NoLease);
-        expect_caught(Scene::Outage, Slip::NoDoubts);
+        expect_caught(Scene::CutOff, Slip::NoLease, &[Shared, Peers]);
+        expect_caught(Scene::Outage, Slip::NoDoubts, &[Shared, Peers]);
     }
 }
