@@ -44,3 +44,20 @@ third was the aim, and it took 301 s on the clock in place of 141. The tests in 
 machine, 8 of them for the build, so the aim of 12 is missed. Smaller crates would win the clock time back. The quick loop was not timed.
 
 With many short tests side by side, up to 70% of all CPU went to ext4's search for free inodes (`recently_deleted`), as wardens made temporary files.
+
+## Sixteen units for the tests, and a quick check
+
+At release 0.2.0 a clean release build took over 7 minutes on 32 cores, most of it with the replica and the lab on one core each, and `./test` took 21.
+
+| Option | Result |
+|---|---|
+| **A profile `ci` with 16 units, for `./test` only** | After a change to the ledger, the programs and all tests were built in 3 min 17 s, on a machine that was building other things too. The package and the benchmarks keep one unit |
+| The `quick` profile for all tests | Not taken. One run of the simulator's stories in it was stopped unfinished after 160 CPU-minutes, and real-time tests would judge slower programs than users run |
+| **A network namespace for each test of the fixtures** | Their genesis files fix the ports, so they had taken turns. The fixture of 0.2.0 doubled their number. They now run side by side, and take 14 s at most |
+| **The models and lints beside the simulator's tests** | They had followed them, for 260 s in which most cores were idle |
+
+`./test quick` builds in the `quick` profile. Our first filter took every test of the crates without I/O, which we expected to be short. But the search for stale answers in `freshness.rs` ran for over 3.5 minutes on one core,
+so the quick check leaves it out, and the comparisons of `simd` too. `./test` still runs them.
+
+The first whole run with the profile `ci` took 1,479 s on a busy machine, of which the real-time tests took 822 s. They add up to 8,000 s, mostly of waiting, and each cluster is given four cores.
+**The aim of 12 minutes is missed.** What remains is to give the clusters that only wait fewer cores, which needs a measure of each test's CPU time.

@@ -100,3 +100,9 @@ The moves `hide-early` and `fake-early` exist only in the simulator. Four plans 
 
 `sync`, NOTIFY, a guard's IXFR, rescues, steps of the clock, slow flushes, machines that are paused with their clocks, three or more empty witnesses, unfit volumes, an upgrade to the final code,
 four or ten sites, zones of over a few thousand names, and more than about 60 updates a second. Each scene ran once for each commit.
+
+## A registry's full load
+
+`septet-lab larkspur --seconds 240 --scale 1` ran once on 3eeeeb68, built in the profile `ci`: 4 million names, two hostile sites, 20 recoveries and a kill.
+All 72,000 updates were saved, in 55 ms at the median, 244 ms at the p99 and 760 ms at most. None of 139 million answers was wrong or stale.
+Builds and tests shared the 32 cores, and the load itself lagged by 512 ms at the p99. So these times, and the 3.2% of queries that were lost, cannot be compared with those of a quiet machine.
