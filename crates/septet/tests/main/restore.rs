@@ -121,6 +121,12 @@ fn a_warden_erases_nothing_that_is_put_back_while_it_runs() {
     }
     put_back("data");
     assert!((1..=4).all(|site| machine.path(format!("c/site-{site}/secrets/2/identity")).exists()));
+    // The witnesses came with the snapshot, so this is the last step of docs/runbooks/rollback.md.
+    for site in 1..=4 {
+        let log = || machine.read(&format!("c/site-{site}/site.log"));
+        wait_for("an empty witness", || log().contains("witness shows no record").then_some(()));
+        machine.succeed(&format!("site confirm-disk {site} --dir c"));
+    }
     wait_for("an update to be saved", || add("after"));
     wait_for_answer("127.0.0.1", ports.base + 1, "kept.quill. NS", "ns.example.");
 }
