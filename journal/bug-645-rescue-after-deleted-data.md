@@ -9,6 +9,9 @@
 **Fix.** A replica that finds its files gone stores those blocks, its newest certificates and its last round as `secrets/N/log-end`, before it reports the loss. A testimony includes them, and the round counts against the witness.
 Having the candidate fetch them would take a new request, and leave them in memory for longer.
 
+**A race in that fix.** An aborted stage can still finish a flush. In one of about 90 runs on busy cores, the witness had 7 records of the vote journal and `log-end` had 5, so the rescue called the folder an old copy.
+The replica now ends its votes in the step in which it reads where they are. A later vote is neither sent nor told to the witness.
+
 **Cost.** One file of up to 256 blocks beside the secrets. If it does not fit there, the site counts as one that has lost votes, and [the rescue says so](bug-755-rescue-loses-updates-in-silence.md).
 
 **Test.** lab: `sites_with_witnesses_are_rescued_after_all_data_folders_were_deleted`.

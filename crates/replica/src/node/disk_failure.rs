@@ -97,11 +97,12 @@ impl Replica {
     /// If this fails, a rescue finds that the site has lost votes, and says so.
     fn keep_log_end(&self) {
         let Some((blocks, _)) = self.watcher.blocks.get() else { return };
+        let (last_round, last_vote) = self.gate.end_votes();
         let after_height = self.chain.stored.height();
         let end = LogEnd {
             after_height,
-            last_round: self.gate.journaled_view.get(),
-            last_vote: self.gate.witnessed.last_vote(),
+            last_round,
+            last_vote,
             blocks: blocks.kept_above(after_height),
             certificates: self.finalizations.last_certificates(),
         };

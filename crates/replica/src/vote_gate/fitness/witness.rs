@@ -87,6 +87,8 @@ struct Votes {
     /// False only in tests that play no warden.
     must_wait: bool,
     last: JournalPlace,
+    /// The latest round in the vote journal when the votes were [ended](VoteGate::end_votes).
+    ended_in: Option<Round>,
     /// How many have begun to wait, and how many of those the witness has.
     begun: u64,
     witnessed: u64,
@@ -210,7 +212,14 @@ impl VoteGate {
     /// Returns when the vote that has been flushed at `place` may be sent.
     pub async fn wait_for_witness(&self, place: JournalPlace) {
         let number = self.ask_witness(place);
-        self.witnessed.votes.until(|votes| votes.witnessed >= number).await;
+        self.witnessed.votes.until(|it| it.witnessed >= number && it.ended_in.is_none()).await;
+    }
+
+    /// Gives the round and the place of this run's last vote. An aborted stage may still flush another.
+    /// Rule: that is neither sent nor told to the witness, or a rescue would find it missing.
+    pub(crate) fn end_votes(&self) -> (Round, JournalPlace) {
+        let end = |it: &mut Votes| (*it.ended_in.get_or_insert(self.journaled_view.get()), it.last);
+        self.witnessed.votes.update(end)
     }
 
     /// Gives the number under which the warden will answer.
@@ -219,7 +228,9 @@ impl VoteGate {
             if !votes.is_waiting() {
                 votes.waiting_since = (self.node.uptime)();
             }
-            votes.last = votes.last.max(place);
+            if votes.ended_in.is_none() {
+                votes.last = votes.last.max(place);
+            }
             votes.begun += u64::from(votes.must_wait);
             votes.begun
         })
@@ -386,7 +397,10 @@ impl VoteGate {
 
     /// Rule: it is never below that of an earlier run, or an old disk would erase the evidence.
     fn watermark(&self) -> Option<Watermark> {
-        let mut round = self.journaled_view.get().max(*self.witnessed.kept_round.lock());
+        // Read first, so that it is no later than the round in which the votes end meanwhile.
+        let journaled = self.journaled_view.get();
+        let journaled = self.witnessed.votes.get().ended_in.unwrap_or(journaled);
+        let mut round = journaled.max(*self.witnessed.kept_round.lock());
         let mut stored = SealedPauses::of(&*self.chain.stored.get()?);
         let mut last_vote = self.witnessed.last_vote();
         if let Some(earlier) = self.witnessed.watermark.lock().clone() {
@@ -474,6 +488,25 @@ mod tests {
         with_reports(Mark { epoch: 0, view: 9, height: 0 }, async |ctx, _, last_report| {
             ctx.sleep(Duration::from_millis(500)).await;
             assert_eq!(last_report().1.round, (0, 9));
+        });
+    }
+
+    #[test]
+    fn a_vote_that_is_flushed_after_the_end_of_the_log_is_neither_sent_nor_witnessed() {
+        with_reports(Mark::default(), async |ctx, gate, last| {
+            let place = |records| JournalPlace { epoch: 0, file: 1, records };
+            gate.note_journaled((0, 19));
+            assert!(gate.wait_for_witness(place(5)).now_or_never().is_none());
+            assert_eq!(gate.end_votes(), ((0, 19), place(5)));
+
+            gate.note_journaled((0, 20));
+            let mut late = std::pin::pin!(gate.wait_for_witness(place(7)));
+            assert!(late.as_mut().now_or_never().is_none());
+            ctx.sleep(2 * REPORT_INTERVAL).await;
+            let (number, told) = last();
+            assert_eq!((told.round, told.last_vote), ((0, 19), place(5)));
+            gate.send_vote(number);
+            assert!(late.now_or_never().is_none());
         });
     }
 }
