@@ -32,8 +32,8 @@ apart, have more to compute, and run at 0.2 to 0.35 a core-second.
 
 **Selection.** With so few runs the search cannot afford a large population. It keeps the three best plans for each goal and
 each pair of sites, and mostly changes the best. The goals are the slowest update between handovers, the slowest at one,
-the longest wait of a query, the median update, and views that honest leaders lose. The last three are steps toward the
-first two. No other method was built, so this one is not known to be the best.
+the longest wait of a query, refused queries, the median update, and views that honest leaders lose. The last two are steps toward the
+others, and `--goal` spends the whole search on some of them. No other method was built, so this one is not known to be the best.
 
 ## Does it find what is known?
 

@@ -60,7 +60,7 @@ pub struct Trial {
     #[arg(long, requires = "measure")]
     pub receipts: bool,
     /// Also ask all sites for a name that does not exist, to see how many denials wait
-    #[arg(long, requires = "measure")]
+    #[arg(long)]
     pub denials: bool,
     /// Recover one site this often, in turn among those that have no fault
     #[arg(long, value_name = "S", value_parser = seconds)]

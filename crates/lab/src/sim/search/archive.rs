@@ -3,6 +3,7 @@
 
 use super::plan::AttackPlan;
 use crate::{sim::Figures, zone::Dice};
+use clap::ValueEnum;
 use rand::{RngExt, seq::IndexedRandom};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt};
@@ -13,18 +14,23 @@ const PRICE_MS: i64 = 2;
 /// What a broken promise or a marked answer scores beyond any wait.
 const BROKEN_MS: i64 = 100_000;
 
+/// What each refused query scores, beside the longest wait.
+const REFUSAL_MS: u64 = 100;
+
 /// More than this count for no more. They are enough to raise the back-off.
 const MAX_LOST_VIEWS: u64 = 3;
 
 /// What the search climbs toward.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Goal {
     /// The slowest update between handovers, or a broken promise.
     Slowest,
     /// The slowest update at a handover.
     Handover,
-    /// The longest wait of a query, which ends in a marked answer.
+    /// The longest wait of a query.
     Query,
+    /// The number of queries that get SERVFAIL or a marked answer. Long waits lead there.
+    Refused,
     /// The median update, which rewards all that does some harm in every lap.
     Median,
     /// The slowest update in a run in which honest leaders lose views. The bounds assume that none do.
@@ -33,10 +39,11 @@ pub enum Goal {
 
 impl Goal {
     /// Each with its share of the search.
-    pub const ALL: [(Self, u32); 5] = [
+    pub const ALL: [(Self, u32); 6] = [
         (Self::Slowest, 5),
         (Self::Handover, 2),
         (Self::Query, 2),
+        (Self::Refused, 1),
         (Self::Median, 1),
         (Self::LostViews, 2),
     ];
@@ -46,7 +53,10 @@ impl Goal {
         let (ms, is_broken) = match self {
             Self::Slowest => (figures.between_handovers_max_ms, violation.is_some()),
             Self::Handover => (figures.at_handover_max_ms, false),
-            Self::Query => (figures.query_max_ms, figures.marked > 0),
+            Self::Query => (figures.query_max_ms, false),
+            Self::Refused => {
+                (figures.query_max_ms + REFUSAL_MS * figures.marked, figures.marked > 0)
+            }
             Self::Median => (figures.saved_p50_ms, false),
             Self::LostViews => {
                 (figures.lost_views.min(MAX_LOST_VIEWS) * figures.saved_max_ms, false)
@@ -82,16 +92,26 @@ pub struct Elite {
 }
 
 /// For each goal, the best first.
-#[derive(Default)]
-pub struct Archive(BTreeMap<Goal, Vec<Elite>>);
+pub struct Archive {
+    /// Each with its share of the search.
+    goals: Vec<(Goal, u32)>,
+    elites: BTreeMap<Goal, Vec<Elite>>,
+}
 
 impl Archive {
+    /// One that climbs toward the `chosen` goals, or toward all if none is chosen.
+    pub fn new(chosen: &[Goal]) -> Self {
+        let is_chosen = |(goal, _): &(Goal, u32)| chosen.is_empty() || chosen.contains(goal);
+        Self { goals: Goal::ALL.into_iter().filter(is_chosen).collect(), elites: BTreeMap::new() }
+    }
+
     /// Returns the goals for which `plan` is the best so far.
     pub fn add(&mut self, plan: &AttackPlan, finding: &Finding) -> Vec<Goal> {
         let price = PRICE_MS * (plan.moves.len() + plan.also.len() + plan.seconds as usize) as i64;
         let mut records = Vec::new();
         for (goal, _) in Goal::ALL.into_iter().filter(|(goal, _)| goal.value_ms(finding) > 0) {
-            let (elites, score) = (self.0.entry(goal).or_default(), goal.value_ms(finding) - price);
+            let (elites, score) =
+                (self.elites.entry(goal).or_default(), goal.value_ms(finding) - price);
             // A plan takes the place of its equal, so that the search drifts across a plateau and
             // does not fill the archive with plans that differ in nothing that matters.
             let twin = elites.iter().position(|it| it.score == score && it.plan.gang == plan.gang);
@@ -114,13 +134,13 @@ impl Archive {
 
     /// Draws a plan to change. Half of the draws go to the best sixteenth for some goal.
     pub fn parent(&self, dice: &mut Dice) -> Option<&AttackPlan> {
-        let (goal, _) = Goal::ALL.choose_weighted(dice, |(_, share)| *share).ok()?;
-        let elites = self.0.get(goal).or(self.0.get(&Goal::Slowest))?;
+        let (goal, _) = self.goals.choose_weighted(dice, |(_, share)| *share).ok()?;
+        let elites = self.elites.get(goal).or(self.elites.get(&Goal::Slowest))?;
         let rank = dice.random::<f64>().powi(4) * elites.len() as f64;
         elites.get(rank as usize).map(|elite| &elite.plan)
     }
 
     pub fn best(&self, goal: Goal) -> &[Elite] {
-        self.0.get(&goal).map_or(&[], Vec::as_slice)
+        self.elites.get(&goal).map_or(&[], Vec::as_slice)
     }
 }

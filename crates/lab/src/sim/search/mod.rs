@@ -16,13 +16,14 @@ mod plan;
 mod story;
 mod workers;
 
+pub use archive::Goal;
 pub use plan::AttackPlan;
 pub(super) use story::{Story, bench, script};
 
 use super::{Bug, Figures, Outcome, Plot, Trial, on_one_thread, play_at, play_here};
 use crate::hostile::moves::Verb;
 use anyhow::{Context, Result, ensure};
-use archive::{Archive, Finding, Goal};
+use archive::{Archive, Finding};
 use clap::ValueEnum;
 use commonware_utils::sync::Mutex;
 use mutate::Mutator;
@@ -54,6 +55,9 @@ pub struct Options {
     /// Draw no move with these verbs, so that a known break does not hide the next
     #[arg(long, value_name = "VERB", value_delimiter = ',', requires = "search")]
     pub without: Vec<Verb>,
+    /// Climb only toward these goals [default: all]
+    #[arg(long, value_delimiter = ',', requires = "search")]
+    pub goal: Vec<Goal>,
     /// With --seed: replay one plan, and end with a line of JSON. It has its own load
     #[arg(long, group = "timed", conflicts_with = "hostile")]
     pub plan: Option<AttackPlan>,
@@ -172,7 +176,7 @@ fn search(arena: &Arena, options: &Options, length: Duration) -> Result<bool> {
         starting,
         mutator,
         bounds: options.bounds(arena.delays),
-        archive: Archive::default(),
+        archive: Archive::new(&options.goal),
         runs: 0,
         breaks: 0,
         ending: Ok(None),
