@@ -33,7 +33,7 @@ use unsealed::UnsealedVersions;
 /// Versions that may be stored and not yet exposed. More are passed over.
 const MAX_UNEXPOSED: usize = 512;
 /// More that wait to be acknowledged are passed over: a later version covers them.
-const MAX_UNACKNOWLEDGED: usize = 64;
+const MAX_UNACKNOWLEDGED: usize = 128;
 
 /// What has happened at this replica.
 pub enum Event {

@@ -13,7 +13,7 @@ use septet_server::Served;
 use std::{collections::VecDeque, sync::Arc};
 
 /// More that wait for their release are passed over: a later version covers them.
-const MAX_WAITING: usize = 64;
+const MAX_WAITING: usize = 128;
 
 #[derive(Default)]
 pub struct UnsealedVersions {

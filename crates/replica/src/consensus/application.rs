@@ -1,7 +1,7 @@
 //! What Simplex asks of the application: propose a block, judge one, and vouch for having it.
 
 use super::{
-    Blocks, Consensus, Leaders, Notarized, PeerHealth, outline, timer::ViewTimer, votes::Votes,
+    Blocks, Consensus, Leaders, Likely, PeerHealth, outline, timer::ViewTimer, votes::Votes,
 };
 use crate::{
     dates::Dates,
@@ -58,7 +58,7 @@ struct Inner<E> {
     dates: Arc<Dates>,
     hooks: Arc<dyn VoterHooks>,
     finalizations: Arc<Finalizations>,
-    notarized: Arc<Notarized>,
+    likely: Arc<Likely>,
     blocks: Arc<Blocks>,
     mempool: Arc<Mempool>,
     leaders: Leaders,
@@ -90,7 +90,7 @@ impl<E: Runtime> Voter<E> {
             dates: consensus.dates.clone(),
             hooks: consensus.hooks.clone(),
             finalizations: consensus.finalizations.clone(),
-            notarized: consensus.notarized.clone(),
+            likely: consensus.likely.clone(),
             blocks: consensus.blocks.clone(),
             mempool: consensus.mempool.clone(),
             leaders: leaders.clone(),
@@ -204,7 +204,7 @@ impl<E: Runtime> Inner<E> {
         if parent.is_some_and(|parent| parent.block.view + 1 == held.block.view)
             && outline::is_large_and_far(held, &self.node.timing)
         {
-            self.notarized.set(Some(held.clone()));
+            self.likely.add(held);
         }
         self.timer.note_accepted(held.block.view, !held.block.updates.is_empty());
         self.follow_up();
@@ -342,7 +342,7 @@ impl<E: Runtime> Inner<E> {
             if !held.block.updates.is_empty() {
                 self.timer.note_updates(round.view().get());
             }
-            self.notarized.set(Some(held.clone()));
+            self.likely.add(&held);
             let voter = self.clone();
             self.ctx.child("forward").spawn(move |_| async move { voter.forward(&held).await });
             self.blocks.written(&digest).await;

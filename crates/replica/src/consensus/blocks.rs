@@ -42,9 +42,6 @@ const WANTED_BYTES_PER_S: u64 = 8 << 20;
 const MIN_WANTED_BYTES: usize = 2 << 10;
 const SEGMENT_BYTES: u64 = 1 << 20;
 
-/// The block that is likely to be finalized next. Consensus puts it here, and the pipeline takes it out.
-pub type Notarized = Watched<Option<Arc<Held>>>;
-
 pub struct Blocks {
     node: Arc<Node>,
     chain: Arc<Chain>,

@@ -10,6 +10,7 @@ mod application;
 mod blocks;
 mod health;
 mod horizon;
+mod in_flight;
 mod leaders;
 mod observer;
 mod outline;
@@ -17,8 +18,9 @@ mod simplex;
 mod timer;
 mod votes;
 
-pub use blocks::{Blocks, Notarized, RETAINED_BLOCKS};
+pub use blocks::{Blocks, RETAINED_BLOCKS};
 pub use health::PeerHealth;
+pub use in_flight::Likely;
 
 use crate::{
     dates::Dates,
@@ -77,7 +79,7 @@ pub struct Consensus<E: Runtime> {
     pub dates: Arc<Dates>,
     pub hooks: Arc<dyn VoterHooks>,
     pub finalizations: Arc<Finalizations>,
-    pub notarized: Arc<Notarized>,
+    pub likely: Arc<Likely>,
     pub budgets: Arc<Budgets>,
     pub bundle: Arc<Bundle>,
     pub health: Arc<PeerHealth>,

@@ -10,7 +10,7 @@ mod speculations;
 
 use crate::{
     attempt::{ExecutionFailed, attempt},
-    consensus::Notarized,
+    consensus::Likely,
     mempool::{Held, Mempool},
     outage::OutageState,
     publish::Freshness,
@@ -36,12 +36,12 @@ use septet_ledger::{
 use septet_protocol::{encode, leases::Fence, outage::Lineup, served};
 use septet_server::Serials;
 use septet_zone::Fact;
-use speculations::{Speculation, Speculations};
+use speculations::Speculations;
 use std::{collections::VecDeque, sync::Arc};
 use tokio::sync::{mpsc, oneshot};
 
 /// No block is executed while this many versions, or signatures, are on their way.
-const MAX_VERSIONS: usize = 64;
+const MAX_VERSIONS: usize = 128;
 const MAX_SIGNATURES: usize = 32_768;
 
 /// The neighbouring stages.
@@ -49,7 +49,7 @@ pub struct Stages<E> {
     pub node: Arc<Node>,
     pub tip: Arc<Tip>,
     pub serials: Arc<Serials>,
-    pub notarized: Arc<Notarized>,
+    pub likely: Arc<Likely>,
     pub outage: Arc<OutageState>,
     pub mempool: Arc<Mempool>,
     pub freshness: Arc<Freshness>,
@@ -123,9 +123,10 @@ impl<E: Runtime> Pipeline<E> {
         let mut next = None;
         loop {
             let (has_room, is_signing) = (self.has_room(), !self.batches.is_empty());
-            let (notarized, last) = (self.stages.notarized.clone(), *self.ledger.progress());
-            let follows = |held: &mut Arc<Held>| self.speculations.can_add(held, &last);
-            let may_rehearse = has_room && self.rehearser.block().is_none();
+            let (likely, last) = (self.stages.likely.clone(), *self.ledger.progress());
+            let follows = |held: &Held| self.speculations.can_add(held, &last);
+            let may_rehearse =
+                has_room && self.speculations.has_room() && self.rehearser.block().is_none();
             select! {
                 finished = only_if(is_signing, self.batches.next()) => {
                     self.note(finished.flatten())?;
@@ -144,7 +145,7 @@ impl<E: Runtime> Pipeline<E> {
                     Fetched::Steps(steps, verdict) => _ = verdict.send(self.follow(steps).await),
                     Fetched::Whole(version) => self.install(version).await,
                 },
-                held = only_if(may_rehearse, notarized.wait(|held| held.take_if(follows))) => {
+                held = only_if(may_rehearse, likely.take(&last, follows)) => {
                     self.rehearse(held)?;
                 },
             }
@@ -169,7 +170,7 @@ impl<E: Runtime> Pipeline<E> {
         let (mempool, its) = (self.stages.mempool.clone(), held.clone());
         let is_worth_it = held.block.updates.len() >= MIN_ENTRIES
             && held.block.height > self.ledger.progress().height
-            && self.speculations.of(&held.digest).is_none();
+            && self.speculations.of(&held).is_none();
         (block, held, is_worth_it.then(|| self.chores.run(move || mempool.checked(&its))))
     }
 
@@ -179,7 +180,7 @@ impl<E: Runtime> Pipeline<E> {
         if node.cluster.knows_raise_in(&held.block).is_err() {
             return Ok(());
         }
-        let parent = self.speculations.of(&held.block.parent);
+        let parent = self.speculations.parent_of(&held.block);
         let fork = parent.map_or_else(|| self.ledger.fork(), Rehearsal::fork);
         let (mempool, hooks, its) = (mempool.clone(), node.hooks.clone(), held.clone());
         let work = move || {
@@ -210,7 +211,7 @@ impl<E: Runtime> Pipeline<E> {
         {
             signer.prepare((block.height, held.digest), &messages, &signers);
         }
-        self.speculations.add(Speculation { parent: block.parent, result });
+        self.speculations.add(&held, result);
         Ok(())
     }
 
@@ -240,7 +241,11 @@ impl<E: Runtime> Pipeline<E> {
         let begun_at = node.meter.now();
         node.meter.blocks.inc();
         let executed = match self.speculations.finalize(finalized, held.digest) {
-            Some(speculation) => self.ledger.adopt(speculation.result, finalized),
+            Some(mut rehearsal) => {
+                // Or a ledger that always comes from a speculation would never drop an edit.
+                rehearsal.rebase(&self.signed);
+                self.ledger.adopt(rehearsal, finalized)
+            }
             None => {
                 let checked = checked.unwrap_or_else(|| mempool.checked(held));
                 let execute = || self.ledger.execute(finalized, |at| checked[at].clone());
@@ -353,7 +358,6 @@ impl<E: Runtime> Pipeline<E> {
         }
         self.signed = unsealed.state.clone();
         self.ledger.rebase(&self.signed);
-        self.speculations.rebase(&self.signed);
         self.sealing.push_back((unsealed, None));
         let entries = entries_of(&executed);
         self.chores.free(executed, entries);
@@ -398,7 +402,6 @@ impl<E: Runtime> Pipeline<E> {
             self.stages.freshness.signed(height);
             self.signed = sealed.clone();
             self.ledger.rebase(sealed);
-            self.speculations.rebase(sealed);
         }
     }
 

@@ -30,6 +30,11 @@ impl Held {
         Self::with_fingerprints(block, fingerprints)
     }
 
+    /// Its epoch and view.
+    pub fn round(&self) -> septet_protocol::wire::Round {
+        (self.block.epoch, self.block.view)
+    }
+
     /// For a caller that has found the updates by their `fingerprints`.
     pub fn with_fingerprints(block: Arc<Block>, fingerprints: Vec<Fingerprint>) -> Arc<Self> {
         let notices = block.notices.iter().map(notice_fingerprint).collect();

@@ -7,7 +7,7 @@ mod status;
 mod testing;
 
 use crate::{
-    consensus::{Notarized, PeerHealth},
+    consensus::{Likely, PeerHealth},
     control::Requests,
     dates::{Confirmation, Dates},
     inside::Conduct,
@@ -98,7 +98,7 @@ pub struct Replica {
     pub(crate) watcher: Arc<Watcher>,
     pub(crate) highest_block: Arc<Writer<u64>>,
     pub(crate) folders: Folders,
-    notarized: Arc<Notarized>,
+    likely: Arc<Likely>,
     freshness: Arc<Freshness>,
     findings: Arc<Findings>,
     server: Arc<Server>,
@@ -194,7 +194,7 @@ impl Replica {
                 path: OnceLock::new(),
                 sources,
             },
-            notarized: Arc::default(),
+            likely: Arc::default(),
             freshness: Arc::default(),
             findings,
             conduct,

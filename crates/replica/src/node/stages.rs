@@ -97,7 +97,7 @@ impl Replica {
             dates: dates.clone(),
             hooks: self.conduct.clone(),
             finalizations: self.finalizations.clone(),
-            notarized: self.notarized.clone(),
+            likely: self.likely.clone(),
             health: self.health.clone(),
             budgets: self.net.budgets.clone(),
             bundle: self.net.bundle.clone(),
@@ -205,7 +205,7 @@ impl Replica {
     ) -> Stages<E> {
         Stages {
             node: self.node.clone(),
-            notarized: self.notarized.clone(),
+            likely: self.likely.clone(),
             outage: self.outage.clone(),
             mempool: self.mempool.clone(),
             freshness: self.freshness.clone(),

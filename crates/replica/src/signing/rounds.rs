@@ -44,8 +44,9 @@ const MAX_ROW_WORDS: usize = 1024;
 const SMALL_BATCH_MESSAGES: usize = 32;
 /// From this size a batch's thread ends with it. One of the pool would live on, and keep megabytes.
 const LARGE_BATCH_MESSAGES: usize = MIN_PART_MESSAGES + 1;
-/// Packets held from each site for batches that this replica has not yet begun.
-const MAX_EARLY_PACKETS: usize = 256;
+/// Packets held from each site for batches that this replica has not yet begun, and their words.
+const MAX_EARLY_PACKETS: usize = 1024;
+const MAX_EARLY_WORDS: usize = 256 * MAX_ROW_WORDS;
 /// Packets from each site that wait for one batch's task. No site can crowd out another's.
 const MAX_QUEUED_PACKETS: usize = 8;
 const MAX_RETRY: Duration = Duration::from_secs(1);
@@ -306,8 +307,13 @@ impl Routes {
             && message.packet.row().len() <= MAX_ROW_WORDS
         {
             let early = self.early.entry(peer.site).or_default();
-            early.truncate(MAX_EARLY_PACKETS - 1);
             early.push_front((peer, message));
+            let mut words = 0;
+            let fitting = early.iter().take(MAX_EARLY_PACKETS).take_while(|(_, it)| {
+                words += it.packet.row().len();
+                words <= MAX_EARLY_WORDS
+            });
+            early.truncate(fitting.count());
         }
     }
 }
