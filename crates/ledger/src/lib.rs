@@ -51,6 +51,7 @@ mod size_claim;
 mod spans;
 mod standing;
 mod status;
+mod terms;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod ticker;
@@ -93,6 +94,7 @@ pub use size_claim::SizeClaim;
 pub use spans::Spans;
 pub use standing::Standing;
 pub use status::{Phase, Status, Traffic};
+pub use terms::Terms;
 pub use ticker::{InvalidPeriod, SerialPeriod};
 pub use tickets::MAX_INCARNATION_STEP;
 pub use version::{Signed, State, Step, Summary, Unsealed, Unsound, Version};

@@ -1,21 +1,25 @@
 //! Replicas that have lost their votes, and vote again (`replica/src/vote_gate/fitness/rejoin.rs`).
 //!
-//! This is a model of the Rules, and runs none of the product's code. Simplex is safe if no view has
-//! two notarized blocks, and none is both finalized and nullified, so that is what it checks. A run
-//! has two epochs, and follows every vote in two views: the one that it checks, and the one that ends
-//! the first epoch. In the others a site only gives up. A hostile site casts every vote there is,
+//! Of the product's code it runs [`Standstill`]. Simplex is safe if no view has two notarized blocks,
+//! and none is finalized while it or an earlier view of its term is nullified, so that is what it checks.
+//! A run has two epochs, and follows every vote in two terms: the one that it checks, and the one that
+//! ends the first epoch. In the others a site only gives up. A hostile site casts every vote there is,
 //! and says whatever lets a replica rejoin. A loss takes all votes, and no mark is left of them.
 //! A replica rejoins in either epoch: in the second once it can have executed the end of the first.
 
 use crate::Outcome;
+use septet_ledger::Terms;
+use septet_protocol::rejoin::Standstill;
 use stateright::{Model, Property};
 
-/// What a search reaches if the first epoch can have two views.
+/// What a search reaches if the first epoch can have two terms.
 pub const INTO_THE_NEXT_EPOCH: &str = "a replica that has rejoined votes in the next epoch";
 /// The case of bug 352.
 pub const AFTER_A_HANDOVER: &str = "a replica rejoins after a handover, where it has lost a vote";
 /// The case of bug 24's lost keys.
 pub const ON_A_CANDIDATES_WORD: &str = "a replica may rejoin on a candidate's word";
+/// What a search reaches if it has a window.
+pub const BEHIND_VOTES_AHEAD: &str = "a replica rejoins in a view that it has voted ahead of";
 
 /// An epoch, and a view of it.
 type Round = (usize, u8);
@@ -29,8 +33,8 @@ pub enum Mutant {
     TakesLaterViews,
     /// A site that has voted for a block says that it has given that view up.
     StandsWithoutGivingUp,
-    /// A replica votes for a block in the view after the one in which it has rejoined.
-    VotesInNextView,
+    /// A replica votes for a block in the term after the one in which it has rejoined.
+    VotesInNextTerm,
     /// It votes to nullify earlier views.
     NullifiesEarlierViews,
     /// It votes to nullify the first view of the next epoch, whenever that began.
@@ -39,6 +43,16 @@ pub enum Mutant {
     HeedsReplacedIncarnation,
     /// One that has rejoined in the second epoch takes it that it cannot have voted there before.
     VotesAfterHandover,
+    /// It abstains for two views, as if each were a term.
+    AbstainsForTwoViews,
+    /// It abstains only as far as its lost votes can reach into the next term.
+    AbstainsForAWindow,
+    /// It votes to nullify earlier views of the term in which it has rejoined.
+    NullifiesWholeTerm,
+    /// The sites need only have given up a view of the same term.
+    TakesAnyViewOfTerm,
+    /// A site says that it stands in the last view that it has given up, whatever it has done since.
+    StandsAfterGoingOn,
 }
 
 /// One search.
@@ -66,6 +80,15 @@ pub struct Scenario {
     /// The latest view that may end the first epoch. The second has one view.
     #[arg(long, default_value_t = 2)]
     pub views: u8,
+    /// How many views a term has. With one, the leaders rotate.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=4))]
+    pub term_length: u8,
+    /// By how many views the votes to notarize may run ahead.
+    #[arg(long, default_value_t = 0)]
+    pub window: u8,
+    /// Check only that latest view, and leave out the second epoch.
+    #[arg(long)]
+    pub last_view_only: bool,
     /// Put this bug into the Rules.
     #[arg(long)]
     pub mutant: Option<Mutant>,
@@ -85,10 +108,10 @@ pub enum Vote {
 struct Votes {
     /// The latest view of each epoch in which it has voted.
     reached: [u8; 2],
-    /// It has voted to nullify that view of the first epoch.
-    has_given_up: bool,
-    /// For each of the two views that are followed, a bit for each [`Vote`].
-    cast: [u8; 2],
+    /// The latest view of the first epoch that it has voted to nullify, or zero.
+    given_up: u8,
+    /// For each view of the two terms that are followed, a bit for each [`Vote`].
+    cast: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -120,13 +143,13 @@ struct Site {
     has_answered: bool,
 }
 
-/// The sites, and the two views that are followed.
+/// The sites, and the views up to which the two terms are followed.
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct State {
     sites: Vec<Site>,
     checked: Round,
-    /// The two votes that must not both get a certificate there.
-    conflict: [Vote; 2],
+    /// The two votes that must not both get a certificate. The second is for the view that is checked.
+    conflict: [(Round, Vote); 2],
     /// The first epoch ends if this view is finalized.
     last: Round,
 }
@@ -143,31 +166,20 @@ pub enum Step {
 }
 
 impl Votes {
-    fn has(&self, slot: usize, vote: Vote) -> bool {
-        self.cast[slot] & 1 << vote as u8 != 0
+    fn has(&self, slot: Option<u8>, vote: Vote) -> bool {
+        slot.is_some_and(|slot| self.cast & 1 << (4 * slot + vote as u8) != 0)
     }
 
-    fn add(&mut self, (epoch, view): Round, slot: Option<usize>, vote: Vote) {
-        if epoch == 0 && view >= self.reached[0] {
-            self.has_given_up =
-                vote == Vote::Nullify || self.has_given_up && view == self.reached[0];
+    fn add(&mut self, (epoch, view): Round, slot: Option<u8>, vote: Vote) {
+        if (epoch, vote) == (0, Vote::Nullify) {
+            self.given_up = view.max(self.given_up);
         }
         self.reached[epoch] = view.max(self.reached[epoch]);
-        slot.into_iter().for_each(|slot| self.cast[slot] |= 1 << vote as u8);
+        slot.into_iter().for_each(|slot| self.cast |= 1 << (4 * slot + vote as u8));
     }
 }
 
 impl State {
-    fn slot(&self, round: Round) -> Option<usize> {
-        [self.checked, self.last].iter().position(|it| *it == round)
-    }
-
-    /// Later views bear on the two that are followed as the next one does.
-    fn rounds(&self) -> impl Iterator<Item = Round> {
-        let second = Some(self.checked).filter(|round| round.0 == 1);
-        (1..=self.last.1 + 1).map(|view| (0, view)).chain(second)
-    }
-
     fn asked_view(&self) -> Option<Round> {
         self.sites
             .iter()
@@ -201,35 +213,67 @@ impl Scenario {
         self.mutant == Some(mutant)
     }
 
+    fn terms(&self) -> Terms {
+        Terms { length: self.term_length.into(), window: self.window.into() }
+    }
+
+    fn start(&self, view: u8) -> u8 {
+        self.terms().start(view.into()) as u8
+    }
+
+    fn reach(&self, view: u8) -> u8 {
+        self.terms().reach(view.into()) as u8
+    }
+
+    fn standstill(&self, (epoch, view): Round) -> Standstill {
+        Standstill { terms: self.terms(), round: (epoch as u64, view.into()) }
+    }
+
+    /// Where the votes in `round` are kept, if its term is followed.
+    fn slot(&self, state: &State, (epoch, view): Round) -> Option<u8> {
+        let is_in = |it: &Round| (it.0, self.start(it.1)) == (epoch, self.start(view));
+        let term = [state.checked, state.last].iter().position(is_in)?;
+        Some(4 * term as u8 + view - self.start(view))
+    }
+
+    /// A term that is not followed is given up in its first view. Later terms bear on those that are
+    /// followed as the next one does.
+    fn rounds(&self, state: &State) -> impl Iterator<Item = Round> {
+        let first = (1..=self.terms().next_start(state.last.1.into()) as u8).map(|view| (0, view));
+        let matters = move |it: &Round| self.start(it.1) == it.1 || self.slot(state, *it).is_some();
+        first.filter(matters).chain(Some(state.checked).filter(|round| round.0 == 1))
+    }
+
     fn is_quorum(&self, state: &State, has_voted: impl Fn(&Votes) -> bool) -> bool {
         state.sites.iter().filter(|it| has_voted(&it.ever)).count() + self.hostile > 2 * self.faults
     }
 
     fn has_certificate(&self, state: &State, round: Round, vote: Vote) -> bool {
-        match state.slot(round) {
-            Some(slot) => self.is_quorum(state, |it| it.has(slot, vote)),
+        match self.slot(state, round) {
+            slot @ Some(_) => self.is_quorum(state, |it| it.has(slot, vote)),
             None => {
                 vote == Vote::Nullify && self.is_quorum(state, |it| it.reached[round.0] >= round.1)
             }
         }
     }
 
-    /// The last view, unless it is checked, is taken to have a notarized block once it has begun.
-    fn is_notarized(&self, state: &State, round: Round) -> bool {
+    /// A view of the last term, unless that is checked, is taken to be notarized once it has begun.
+    fn is_certified(&self, state: &State, round: Round) -> bool {
         let has = |vote| self.has_certificate(state, round, vote);
-        match state.slot(round) {
-            Some(1) => self.has_begun(state, round),
-            _ => has(Vote::NotarizeOne) || has(Vote::NotarizeOther),
-        }
+        let is_notarized = self.slot(state, round) >= Some(4)
+            || has(Vote::NotarizeOne)
+            || has(Vote::NotarizeOther);
+        is_notarized && self.has_begun(state, round)
     }
 
     fn has_begun(&self, state: &State, round: Round) -> bool {
+        let is_nullified = |view| self.has_certificate(state, (0, view), Vote::Nullify);
         match round {
             (0, 1) => true,
-            (_, 1) => self.has_certificate(state, state.last, Vote::Finalize),
-            (epoch, view) => {
-                self.is_notarized(state, (epoch, view - 1))
-                    || self.has_certificate(state, (epoch, view - 1), Vote::Nullify)
+            (1, _) => self.has_certificate(state, state.last, Vote::Finalize),
+            (_, view) => {
+                self.is_certified(state, (0, view - 1))
+                    || self.start(view) == view && (self.start(view - 1)..view).any(is_nullified)
             }
         }
     }
@@ -242,20 +286,33 @@ impl Scenario {
         round @ (epoch, view): Round,
         vote: Vote,
     ) -> bool {
-        let has = |vote| state.slot(round).is_some_and(|slot| site.journal.has(slot, vote));
-        let is_current = self.has_begun(state, round) && view >= site.journal.reached[epoch];
+        let has = |view, vote| site.journal.has(self.slot(state, (epoch, view)), vote);
+        let (start, end) = (self.start(view), self.start(view) + self.term_length);
+        // A vote to nullify or to finalize shows that the site has left the views before it.
+        let has_left = |view: u8| {
+            self.reach(view) < site.journal.reached[epoch]
+                || (view..end)
+                    .any(|it| has(it, Vote::Finalize) || it > view && has(it, Vote::Nullify))
+        };
+        let may_be_in = |view| self.has_begun(state, (epoch, view)) && !has_left(view);
+        let is_healed =
+            |from| (from..view).any(|it| self.has_certificate(state, (epoch, it), Vote::Finalize));
+        let is_checked = |vote| state.conflict.contains(&(round, vote));
         match vote {
-            Vote::Nullify => is_current && !has(Vote::Finalize),
-            _ if state.slot(round).is_none() => false,
-            _ if has(Vote::Nullify) => false,
-            Vote::NotarizeOther | Vote::Finalize
-                if round == state.checked && !state.conflict.contains(&vote) =>
-            {
-                false
+            Vote::Nullify => may_be_in(view),
+            _ if self.slot(state, round).is_none() || has(view, Vote::Nullify) => false,
+            Vote::Finalize if round == state.checked && !is_checked(vote) => false,
+            Vote::Finalize => {
+                self.is_certified(state, round)
+                    && (start..view).all(|it| !has(it, Vote::Nullify) || is_healed(it))
             }
-            Vote::Finalize => self.is_notarized(state, round),
-            _ if round != state.checked => false,
-            _ => is_current && !has(Vote::NotarizeOne) && !has(Vote::NotarizeOther),
+            Vote::NotarizeOther if !is_checked(vote) => false,
+            _ if self.slot(state, round) >= Some(4) => false,
+            _ => {
+                (start..=view).any(|it| may_be_in(it) && view <= self.reach(it))
+                    && !has(view, Vote::NotarizeOne)
+                    && !has(view, Vote::NotarizeOther)
+            }
         }
     }
 
@@ -263,31 +320,42 @@ impl Scenario {
     fn may_vote_again(
         &self,
         state: &State,
-        (rejoined_epoch, rejoined): Round,
+        at @ (rejoined_epoch, rejoined): Round,
         (epoch, view): Round,
         vote: Vote,
     ) -> bool {
-        match (epoch, vote) {
-            (0, _) if rejoined_epoch == 1 => false,
-            _ if rejoined_epoch == 1 => {
-                vote == Vote::Nullify || self.is(Mutant::VotesAfterHandover)
-            }
-            (0, Vote::Nullify) => view >= rejoined || self.is(Mutant::NullifiesEarlierViews),
-            (0, _) => view > rejoined + u8::from(!self.is(Mutant::VotesInNextView)),
-            _ if self.is(Mutant::TrustsNextEpoch) => vote == Vote::Nullify,
-            _ => state.last.1 >= rejoined,
+        let next_term = self.start(rejoined) + self.term_length;
+        match (epoch, vote, self.mutant) {
+            (0, ..) if rejoined_epoch == 1 => false,
+            (1, _, Some(Mutant::TrustsNextEpoch)) if rejoined_epoch == 0 => vote == Vote::Nullify,
+            (1, ..) if rejoined_epoch == 0 => state.last.1 >= rejoined,
+            (1, _, Some(Mutant::VotesAfterHandover)) => true,
+            (_, Vote::Nullify, Some(Mutant::NullifiesEarlierViews)) => true,
+            (_, Vote::Nullify, Some(Mutant::NullifiesWholeTerm)) => view >= self.start(rejoined),
+            (_, Vote::Nullify, _) => self.standstill(at).may_nullify(view.into()),
+            (.., Some(Mutant::VotesInNextTerm)) => view >= next_term,
+            (.., Some(Mutant::AbstainsForTwoViews)) => view >= rejoined + 2,
+            (.., Some(Mutant::AbstainsForAWindow)) => view > self.reach(next_term),
+            _ => self.standstill(at).may_vote_for_block(view.into()),
         }
     }
 
     /// Whether `site` says that it has given up `view` and got no further.
     fn stands_in(&self, state: &State, site: &Site, round @ (epoch, view): Round) -> bool {
         if epoch == 1 {
-            return state.slot(round).is_some_and(|slot| site.journal.has(slot, Vote::Nullify));
+            return site.journal.has(self.slot(state, round), Vote::Nullify);
         }
-        let Votes { reached: [reached, in_next_epoch], has_given_up, .. } = site.journal;
-        (reached == view || reached > view && self.is(Mutant::TakesLaterViews))
-            && (has_given_up || self.is(Mutant::StandsWithoutGivingUp))
-            && (in_next_epoch == 0 || site.kind == Kind::Replaced)
+        let Votes { reached: [reached, in_next_epoch], given_up, .. } = site.journal;
+        let has_gone_on = in_next_epoch > 0 && site.kind != Kind::Replaced;
+        let journaled = if has_gone_on { (1, 1) } else { (0, reached.into()) };
+        let stands = given_up > 0 && self.standstill((0, given_up)).holds(journaled);
+        match self.mutant {
+            Some(Mutant::TakesLaterViews) => stands && given_up >= view,
+            Some(Mutant::TakesAnyViewOfTerm) => stands && self.start(given_up) == self.start(view),
+            Some(Mutant::StandsWithoutGivingUp) => self.standstill(round).holds(journaled),
+            Some(Mutant::StandsAfterGoingOn) => given_up == view,
+            _ => stands && given_up == view,
+        }
     }
 
     fn allows(&self, state: &State, site: &Site, step: Step) -> bool {
@@ -324,11 +392,11 @@ impl Scenario {
         let mut site = state.sites[index];
         match (step, state.asked_view()) {
             (Step::Vote(round, vote), _) => {
-                site.ever.add(round, state.slot(round), vote);
-                site.journal.add(round, state.slot(round), vote);
+                site.ever.add(round, self.slot(state, round), vote);
+                site.journal.add(round, self.slot(state, round), vote);
                 // Only the views before those that are followed need a certificate to be counted.
-                site.ever.reached = [site.ever.reached[0].min(state.last.1 - 1), 0];
-                site.ever.has_given_up = false;
+                site.ever.reached = [site.ever.reached[0].min(self.start(state.last.1) - 1), 0];
+                site.ever.given_up = 0;
             }
             (Step::Lose, _) => (site.health, site.journal) = (Health::Waiting, Votes::default()),
             (Step::Ask(view), _) => site.health = Health::Asking(view),
@@ -343,7 +411,7 @@ impl Scenario {
     }
 
     fn is_decided_once(&self, state: &State) -> bool {
-        !state.conflict.iter().all(|vote| self.has_certificate(state, state.checked, *vote))
+        !state.conflict.iter().all(|(round, vote)| self.has_certificate(state, *round, *vote))
     }
 }
 
@@ -371,18 +439,24 @@ impl Model for Scenario {
         // What happens in the second epoch cannot decide a view of the first.
         let pairs = (1..=self.views)
             .flat_map(|view| [(0, view), (1, 1)].map(|checked| (checked, (0, view))));
-        let conflicts = [[Vote::NotarizeOne, Vote::NotarizeOther], [Vote::Nullify, Vote::Finalize]];
-        let states = |(checked, last)| {
-            conflicts.map(|conflict| State { sites: sites.clone(), checked, conflict, last })
+        let sites = &sites;
+        let states = |(checked @ (epoch, view), last): (Round, Round)| {
+            let covering = (self.start(view)..=view).map(move |it| ((epoch, it), Vote::Nullify));
+            let conflicts = covering.map(move |it| [it, (checked, Vote::Finalize)]);
+            let conflicts =
+                conflicts.chain([[Vote::NotarizeOne, Vote::NotarizeOther].map(|it| (checked, it))]);
+            conflicts.map(move |conflict| State { sites: sites.clone(), checked, conflict, last })
         };
-        pairs.flat_map(states).collect()
+        let is_wanted =
+            |(checked, _): &(Round, _)| !self.last_view_only || *checked == (0, self.views);
+        pairs.filter(is_wanted).flat_map(states).collect()
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<(usize, Step)>) {
         let votes = [Vote::NotarizeOne, Vote::NotarizeOther, Vote::Nullify, Vote::Finalize];
-        let votes = state.rounds().flat_map(|round| votes.map(|vote| Step::Vote(round, vote)));
-        let others = state
-            .rounds()
+        let votes = self.rounds(state).flat_map(|round| votes.map(|vote| Step::Vote(round, vote)));
+        let others = self
+            .rounds(state)
             .filter(|it| it.0 == 0 || self.has_begun(state, *it))
             .map(Step::Ask)
             .chain([Step::Lose, Step::Answer, Step::Rejoin]);
@@ -413,11 +487,19 @@ impl Model for Scenario {
                     .sites
                     .iter()
                     .filter(has_rejoined)
-                    .any(|site| site.ever.has(0, Vote::NotarizeOne))
+                    .any(|site| site.ever.has(Some(0), Vote::NotarizeOne))
             }),
             Property::<Self>::sometimes(ON_A_CANDIDATES_WORD, |model, state| {
                 state.sites.iter().any(|site| model.allows(state, site, Step::Rejoin))
                     && state.sites.iter().any(|it| it.kind == Kind::Keyless && !it.has_answered)
+            }),
+            Property::<Self>::sometimes(BEHIND_VOTES_AHEAD, |model, state| {
+                state.sites.iter().any(|site| {
+                    let Health::Rejoined((0, view)) = site.health else { return false };
+                    let has_voted =
+                        |it| site.ever.has(model.slot(state, (0, it)), Vote::NotarizeOne);
+                    (view + 1..=model.reach(view)).any(has_voted)
+                })
             }),
         ]
     }

@@ -172,7 +172,8 @@ mod key {
 mod rejoin {
     use clap::ValueEnum;
     use septet_model::rejoin::{
-        AFTER_A_HANDOVER, INTO_THE_NEXT_EPOCH, Mutant, ON_A_CANDIDATES_WORD, Scenario,
+        AFTER_A_HANDOVER, BEHIND_VOTES_AHEAD, INTO_THE_NEXT_EPOCH, Mutant, ON_A_CANDIDATES_WORD,
+        Scenario,
     };
 
     const THREADS: usize = 4;
@@ -184,6 +185,9 @@ mod rejoin {
         again: false,
         newcomers: 1,
         views: 2,
+        term_length: 1,
+        window: 0,
+        last_view_only: false,
         mutant: None,
     };
 
@@ -208,10 +212,35 @@ mod rejoin {
         assert_holds(Scenario { hostile: 0, keyless: 1, ..BESIDE_A_LIAR }, &reached);
     }
 
+    /// Checks that view, with terms of two views.
+    fn in_long_terms(views: u8, window: u8) -> Scenario {
+        Scenario {
+            term_length: 2,
+            window,
+            views,
+            last_view_only: true,
+            newcomers: 0,
+            ..BESIDE_A_LIAR
+        }
+    }
+
+    #[test]
+    fn nor_if_votes_run_ahead_in_long_terms() {
+        assert_holds(in_long_terms(2, 1), &[BEHIND_VOTES_AHEAD]);
+        assert_holds(in_long_terms(3, 1), &[BEHIND_VOTES_AHEAD]);
+    }
+
     #[test]
     fn each_mutant_is_found() {
         for &mutant in Mutant::value_variants() {
-            let scenario = Scenario { mutant: Some(mutant), ..BESIDE_A_LIAR };
+            let scenario = match mutant {
+                Mutant::NullifiesWholeTerm => in_long_terms(1, 1),
+                Mutant::TakesAnyViewOfTerm => in_long_terms(2, 1),
+                Mutant::AbstainsForTwoViews => in_long_terms(3, 0),
+                Mutant::AbstainsForAWindow => in_long_terms(4, 0),
+                _ => BESIDE_A_LIAR,
+            };
+            let scenario = Scenario { mutant: Some(mutant), ..scenario };
             assert!(scenario.search(THREADS).broken.is_some(), "{mutant:?}");
         }
     }

@@ -19,6 +19,7 @@ pub mod mirror;
 pub mod outage;
 pub mod pacemaker;
 pub mod publication;
+pub mod rejoin;
 mod round_trips;
 mod served;
 pub mod timing;

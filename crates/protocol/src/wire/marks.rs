@@ -83,7 +83,7 @@ pub type Nonce = [u8; 16];
 pub enum VoteStatus {
     /// Its disk has gone back.
     HasLostVotes,
-    /// It has voted to nullify this view, and its journal has nothing of a later one.
+    /// It has voted to nullify this view, and its journal has nothing beyond the votes that run ahead of it.
     HasGivenUp(Round),
 }
 

@@ -182,13 +182,15 @@ mod tests {
     use super::*;
     use commonware_consensus::types::{Epoch, Round, View};
     use commonware_cryptography::{Signer as _, ed25519::PrivateKey};
-    use septet_ledger::{Roster, Site, testing::Log};
+    use septet_ledger::{Roster, Site, Terms, testing::Log};
+    use septet_protocol::rejoin::Standstill;
 
     #[test]
     fn a_replica_that_has_rejoined_only_nullifies_where_it_may_have_voted_before() {
         use commonware_consensus::simplex::types::{Notarize, Nullify};
         let (roster, key) = (Log::new(1, 0).affairs().roster.clone(), PrivateKey::from_seed(1));
-        let scheme = Scheme::signer(&[0; 32], &roster, 1, key.into()).unwrap().rejoined_in(Some(9));
+        let scheme = Scheme::signer(&[0; 32], &roster, 1, key.into()).unwrap();
+        let scheme = scheme.rejoined_in(Some(Standstill { terms: Terms::ROTATING, round: (0, 9) }));
         let votes = |view| {
             let round = Round::new(Epoch::new(0), View::new(view));
             let proposal = Proposal::new(round, View::zero(), Digest([1; 32]));

@@ -26,8 +26,8 @@ use septet_follower::{
     runtime::{Reader, Watched, Writer},
     sync::{Role, Transfers},
 };
-use septet_ledger::{Block, CannotVote, PausesProof, Roster};
-use septet_protocol::wire::Round;
+use septet_ledger::{Block, CannotVote, PausesProof, Roster, Terms};
+use septet_protocol::{rejoin::Standstill, wire::Round};
 use std::{ops::Deref, sync::Arc};
 
 /// No machine is restored faster, and a running replica looks at the date ten times as often.
@@ -117,7 +117,11 @@ impl VoteGate {
     }
 
     /// See [`Rejoining::view_in`].
-    pub fn rejoined_in(&self, epoch: u64, anchor: Option<Round>) -> anyhow::Result<Option<u64>> {
+    pub fn rejoined_in(
+        &self,
+        epoch: u64,
+        anchor: Option<Round>,
+    ) -> anyhow::Result<Option<Standstill>> {
         self.rejoining.lock().view_in(epoch, anchor)
     }
 
@@ -151,8 +155,18 @@ impl VoteGate {
 
     /// Its vote to nullify `round` is on disk.
     pub fn note_given_up(&self, round: Round) {
+        let new = self.standstill_in(round);
         let given_up = &mut self.rejoining.lock().given_up;
-        *given_up = Some(round).max(*given_up);
+        *given_up = given_up.filter(|old| old.round > round).or(Some(new));
+    }
+
+    /// The terms of an epoch that has ended are not known. A site stands there only if it has not voted ahead.
+    fn standstill_in(&self, round: Round) -> Standstill {
+        let terms = self
+            .chain
+            .head
+            .with(|head| (head.progress.epoch == round.0).then(|| head.affairs.terms()));
+        Standstill { terms: terms.unwrap_or(Terms::ROTATING), round }
     }
 
     /// From now until its disk has been checked, the replica may lack saved updates.

@@ -31,6 +31,7 @@ use commonware_utils::{
 };
 use rand_core::CryptoRng;
 use septet_ledger::{Roster, Site};
+use septet_protocol::rejoin::Standstill;
 use septet_simd::Signed;
 use septet_threshold::with_clean_stack;
 use septet_zone::trie::Hash;
@@ -46,7 +47,7 @@ pub struct Scheme {
     /// Simplex clones and moves its scheme, which must leave no copy of the key behind.
     signer: Option<(Participant, Arc<PrivateKey>)>,
     /// The view in which it has [rejoined](crate::vote_gate::fitness::rejoin) without its earlier votes.
-    rejoined_view: Option<u64>,
+    rejoined: Option<Standstill>,
     unsent: UnsentVote,
     verified: Arc<Verified>,
 }
@@ -61,7 +62,7 @@ impl Scheme {
         let (identities, voting_keys): (Vec<_>, _) = keys.into_iter().unzip();
         let identities = Generic::verifier(anchor, Set::from_iter_dedup(identities));
         let (unsent, verified) = Default::default();
-        Self { identities, voting_keys, signer: None, rejoined_view: None, unsent, verified }
+        Self { identities, voting_keys, signer: None, rejoined: None, unsent, verified }
     }
 
     /// Also votes for `site` with `key`. Gives nothing if the roster has no such site.
@@ -77,14 +78,14 @@ impl Scheme {
         Some(Self { signer: Some((me, key)), ..scheme })
     }
 
-    /// Casts no vote that could conflict with those that it lost before it rejoined in `view`.
-    pub fn rejoined_in(self, view: Option<u64>) -> Self {
-        Self { rejoined_view: view, ..self }
+    /// Casts no vote that could conflict with those that it lost before it `rejoined`.
+    pub fn rejoined_in(self, rejoined: Option<Standstill>) -> Self {
+        Self { rejoined, ..self }
     }
 
-    /// That view.
+    /// The view in which it did.
     pub fn rejoined_view(&self) -> Option<u64> {
-        self.rejoined_view
+        self.rejoined.map(|it| it.round.1)
     }
 
     /// Notes each signature in `unsent`, which the journal of its engine reads.
@@ -180,8 +181,11 @@ impl certificate::Scheme for Scheme {
     }
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
-        let abstained_views = if matches!(subject, Subject::Nullify { .. }) { 0 } else { 2 };
-        if self.rejoined_view.is_some_and(|view| subject.view().get() < view + abstained_views) {
+        let allows = |rejoined: Standstill| match subject {
+            Subject::Nullify { round } => rejoined.may_nullify(round.view().get()),
+            _ => rejoined.may_vote_for_block(subject.view().get()),
+        };
+        if !self.rejoined.is_none_or(allows) {
             return None;
         }
         let ((signer, key), namespace) = (self.signer.as_ref()?, &self.identities.namespace);

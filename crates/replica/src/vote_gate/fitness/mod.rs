@@ -35,7 +35,10 @@ use commonware_macros::select;
 use ed25519_dalek::SigningKey;
 use septet_follower::runtime::{Runtime, Watched};
 use septet_ledger::{CannotVote, PausesProof, ProblemKind, SealedPauses, Site};
-use septet_protocol::wire::{Mark, Recollection, Reply, Round, SignedMark};
+use septet_protocol::{
+    rejoin::Standstill,
+    wire::{Mark, Recollection, Reply, SignedMark},
+};
 use septet_zone::trie::Hash;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -365,7 +368,7 @@ impl<E: Runtime> Fitness<'_, E> {
         self.marks.update(|marks| marks.own = own);
     }
 
-    async fn keep_marks(&self, rejoined: Option<Round>) -> anyhow::Result<()> {
+    async fn keep_marks(&self, rejoined: Option<Standstill>) -> anyhow::Result<()> {
         let Self { ctx, gate, keyring, marks } = *self;
         let epoch = gate.chain.head.with(|head| head.progress.epoch);
         let last_view = StoredVotes::read(ctx, epoch).await?.last_view().unwrap_or(0);
@@ -380,7 +383,7 @@ impl<E: Runtime> Fitness<'_, E> {
         let is_loss = |heard: Mark| {
             (heard.epoch, heard.view) > at_start.max((vouched.epoch, vouched.view))
                 && heard.epoch >= gate.chain.stored_epoch()
-                && !rejoined.is_some_and(|round| rejoin::fits(heard, round))
+                && !rejoined.is_some_and(|it| it.explains((heard.epoch, heard.view)))
         };
         loop {
             let date_ms = gate.node.date_ms();

@@ -5,8 +5,8 @@
 //!
 //! Rule: it rejoins only if *every* other site has either lost its votes too, or has given up one
 //! and the same view and got no further, and 2f have done that. Every certificate needs one
-//! of those. So that view was never finalized, no later one has a certificate, and the lost votes
-//! of this epoch were cast in the next view at the latest. In those two views it only votes to nullify.
+//! of those, so the lost votes of this epoch were cast in the next term at the latest. From that view
+//! to the end of that term it only votes to nullify: see [`Standstill`].
 //!
 //! Rule: it votes in a later epoch only if this one has ended in that view or after it. Otherwise
 //! the next may have begun long ago, with newcomers whose sites' old replicas know nothing of it.
@@ -23,7 +23,7 @@
 //! never rejoins if one of its own marks says that it has, and ends if it is shown such a mark later.
 //! `septet-model rejoin` checks this argument.
 
-use super::{Mark, Marks, Unfit, exchange::ask_standings};
+use super::{Marks, Unfit, exchange::ask_standings};
 use crate::{secrets::Keyring, vote_gate::VoteGate};
 use commonware_macros::select;
 use commonware_runtime::Error;
@@ -37,6 +37,7 @@ use septet_follower::{
 use septet_ledger::{DiskState, Notice, ProblemKind, Site, Statement, handover::LOST_VOTES};
 use septet_protocol::{
     Identity, encode,
+    rejoin::Standstill,
     wire::{Nonce, Reply, Round, SignedVoteStatus, VoteStatus},
 };
 use septet_zone::trie::Hash;
@@ -61,9 +62,9 @@ pub struct Rejoining {
     /// A peer has shown a mark that it had forgotten, or a version that a quorum may have.
     pub(super) is_contradicted: bool,
     /// The latest view that it has voted to nullify.
-    pub given_up: Option<Round>,
+    pub given_up: Option<Standstill>,
     /// The view in which it has rejoined, until that epoch has ended.
-    rejoined: Option<Round>,
+    rejoined: Option<Standstill>,
 }
 
 impl Rejoining {
@@ -83,11 +84,15 @@ impl Rejoining {
         self.may_lack_saved_updates &= self.is_waiting || self.is_contradicted;
     }
 
-    /// The view of `epoch` in which, and in the one after which, it may have cast votes that are
-    /// lost. `anchor` is where the block was proposed that ended the epoch before, if that is known.
-    pub fn view_in(&mut self, epoch: u64, anchor: Option<Round>) -> anyhow::Result<Option<u64>> {
-        match self.rejoined {
-            Some((rejoined_epoch, view)) if rejoined_epoch == epoch => return Ok(Some(view)),
+    /// Where it has rejoined, if that was in `epoch`. `anchor` is where the block was proposed that ended
+    /// the epoch before, if that is known.
+    pub fn view_in(
+        &mut self,
+        epoch: u64,
+        anchor: Option<Round>,
+    ) -> anyhow::Result<Option<Standstill>> {
+        match self.rejoined.map(|it| it.round) {
+            Some((rejoined_epoch, _)) if rejoined_epoch == epoch => return Ok(self.rejoined),
             Some(round) if anchor.is_none_or(|it| it.0 != round.0 || it < round) => {
                 let finding =
                     format!("its disk has gone back, and epoch {epoch} may have begun before that");
@@ -110,7 +115,7 @@ pub(crate) fn standing(
     nonce: Nonce,
 ) -> Option<SignedVoteStatus> {
     let Rejoining { is_waiting, given_up, .. } = *gate.rejoining.lock();
-    let given_up = given_up.filter(|round| *round == gate.journaled_view.get());
+    let given_up = given_up.filter(|it| it.holds(gate.journaled_view.get())).map(|it| it.round);
     let standing = is_waiting.then_some(VoteStatus::HasLostVotes);
     let standing = standing.or(given_up.map(VoteStatus::HasGivenUp))?;
     let signature = keyring.identity().sign(&message(gate, nonce, standing));
@@ -183,7 +188,7 @@ pub(super) async fn wait(
     ctx: &impl Runtime,
     gate: &Arc<VoteGate>,
     marks: &Watched<Marks>,
-) -> anyhow::Result<Round> {
+) -> anyhow::Result<Standstill> {
     let text = "its disk has gone back, and it waits to hear whether the others need its vote";
     gate.node.problems.raise(ProblemKind::Unfit, text);
     *gate.rejoining.lock() =
@@ -218,26 +223,28 @@ pub(super) async fn wait(
             if heard == gate.node.peers().count() && shown <= gate.chain.sealed.height() {
                 gate.rejoining.lock().may_lack_saved_updates = false;
             }
-            if let Some(round) = stuck_in(gate, &standings)
+            let heard = marks.with(|it| (it.highest_heard.epoch, it.highest_heard.view));
+            if let Some(round) = stuck_in(gate, &standings).filter(|it| it.0 == progress.epoch)
+                && let standstill = (Standstill { terms: affairs.terms(), round })
                 && !gate.rejoining.lock().may_lack_saved_updates
-                && fits(marks.with(|it| it.highest_heard), round)
+                && standstill.explains(heard)
             {
-                return Ok(round);
+                return Ok(standstill);
             }
         }
     };
-    let round @ (epoch, view) = select! {
-        round = stuck => round?,
+    let standstill @ Standstill { round: (epoch, view), .. } = select! {
+        standstill = stuck => standstill?,
         _ = ask_standings(ctx, gate, nonce, hear) => unreachable!("it has peers"),
     };
     tracing::warn!(epoch, view, "no quorum is left without lost votes, so it votes again");
-    *gate.rejoining.lock() = Rejoining { rejoined: Some(round), ..Default::default() };
+    *gate.rejoining.lock() = Rejoining { rejoined: Some(standstill), ..Default::default() };
     gate.witnessed.excuse();
     gate.has_rejoined.set(true);
     let text = "it votes again though its disk has gone back, and may lack its next keys";
     gate.node.problems.raise(ProblemKind::Rejoined, text);
     gate.node.problems.clear(ProblemKind::Unfit);
-    Ok(round)
+    Ok(standstill)
 }
 
 /// The view in which it may rejoin, by the Rule above. A quorum that has given a view up goes on.
@@ -251,12 +258,6 @@ fn stuck_in(gate: &VoteGate, standings: &[VoteStatus]) -> Option<Round> {
         && (2 * gate.node.cluster.faults()..gate.node.cluster.quorum()).contains(&rounds.len())
         && rounds.iter().all(|round| *round == rounds[0] && round.0 == epoch);
     is_known.then(|| rounds[0])
-}
-
-/// Whether `mark` leaves it possible that no quorum has gone on without those that stand still.
-pub(super) fn fits(mark: Mark, (epoch, view): Round) -> bool {
-    (mark.epoch, mark.view) <= (epoch, view.saturating_add(1))
-        || mark.epoch == epoch + 1 && mark.view <= 1
 }
 
 #[cfg(test)]

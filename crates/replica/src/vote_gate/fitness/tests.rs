@@ -774,7 +774,7 @@ async fn stand_still(ctx: &Context, replica: &Arc<Replica>) -> Vec<Arc<Replica>>
                 cards[6].member.identity = replica.node.identity;
             });
         }
-        peer.gate.rejoining.lock().given_up = Some((0, 9));
+        peer.gate.note_given_up((0, 9));
         peer.gate.rejoining.lock().is_waiting = site > 4;
         peer.gate.journaled_view.set((0, 9));
         peers.push(peer.clone());
@@ -907,7 +907,7 @@ fn a_site_that_has_voted_in_the_next_epoch_does_not_say_that_it_stands_in_this_o
             play(&ctx, site, peer_of(&replica)).await;
         }
         assert!(start(&ctx, &replica, &keyring).await.is_none() && replica.gate.may_vote.get());
-        replica.gate.rejoining.lock().given_up = Some((0, 9));
+        replica.gate.note_given_up((0, 9));
         let flushed = replica.gate.journaled_view.get().max((0, 9));
         replica.gate.journaled_view.set(flushed);
         assert!(rejoin::standing(&replica.gate, &keyring, [0; 16]).is_none());
