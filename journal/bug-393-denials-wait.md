@@ -36,4 +36,4 @@ Level 6 gets only the first fix.
 
 With a lifetime of a minute, leaves were gathered for a sixth of a lap, and so expired in five lumps. On a busy machine one lump grew to over a quarter, and the test of an even spread failed. The limit is now a tenth of a lap, which changes nothing for lifetimes of four minutes or more.
 
-`known_bug_393_without_a_period_most_denials_are_answered_at_once` shows what remains.
+Far sites now have [a period by default](ticking-serial.md#a-period-by-default), which `by_default_most_denials_between_far_sites_are_answered_at_once` checks.

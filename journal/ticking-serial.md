@@ -2,7 +2,7 @@
 
 With 300 updates a second, 47% of denials wait at 25 ms between sites, and 89% on `deploy/world.csv`. Two hostile sites can match any honest answer, so every
 honest site must stop showing a serial before another shows the next. That pause cannot be shorter than about one delay. It can only be rarer.
-[docs/serial.md](../docs/serial.md) says what users see. It is off by default, since RFC 2136 §3.6 wants a new serial for each change that is shown.
+[docs/serial.md](../docs/serial.md) says what users see. It was off by default until level 9, since RFC 2136 §3.6 wants a new serial for each change that is shown.
 
 | Denials that wait | Off | 1 s | 3 s |
 |---|--:|--:|--:|
@@ -49,3 +49,13 @@ Fourteen clauses were then taken out, and a test failed for each. The simulator'
 Merged steps, the tick of an empty block, the founding, transfers, exports and the guard's digest are caught by tests outside it. The guard's floor at the tick's height has only been reviewed.
 42 seeds passed with a period of 1 s, and the promise check passed with 3 s, a guard and six kinds of fault.
 Its rescue scene passed too, from the estate `4+21`. That zone had had only four serials, so some survivors' denials lacked an SOA until the renewal: a period lengthens that known limit.
+
+## A period by default
+
+On the map, with a clock that spared the wait for grants, 81 to 98% of denials still waited over 5 ms, and with a period of 30 s 0.4 to 0.7% (release 0.2.0, real processes, 300 updates a second).
+The 3 s that the manual advised leave 5%, which is still in the p99. So a new cluster gets 200 times its longest delay.
+
+Sites within 25 ms get none, although 47% of their denials wait. That is the default delay, which every cluster on loopback has, and there a serial for each change is what people expect. The waits are also short: 3 ms in the median.
+
+A query for the SOA still took 90 to 146 ms with a period, because it waited for the seal of any fenced version. It shows nothing that a denial does not, so it now waits as a denial does.
+ZONEVERSION, the seal, proofs and a secondary's signed query keep the old wait, and so does every query for the SOA in an outage.

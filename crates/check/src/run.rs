@@ -16,7 +16,7 @@ use crate::cluster::Cluster;
 use crate::faults::disasters::{self, Disaster};
 use crate::faults::machines::{self, Machines};
 use crate::history::History;
-use crate::judge::{self, Report, Terms};
+use crate::judge::{self, Report, Settings, Terms};
 use crate::scenes::{self, Stage};
 use crate::{faults, record};
 
@@ -115,6 +115,8 @@ pub fn run(options: &Options) -> Result<Report> {
     up.args(lifetime.map(|it| format!("--signature-lifetime={it}")));
     up.args(options.hostile.iter().flat_map(|site| ["--hostile", site]));
     let mut services = vec![Service::start(&mut up, &dir.join("up.log"))?];
+    let settings =
+        Settings { serial_period_ms: serial_period_in(&cluster_dir)?, ..options.settings };
     let mut machines = None;
     if options.disasters.is_some() {
         // `up` has only founded the cluster.
@@ -182,13 +184,19 @@ pub fn run(options: &Options) -> Result<Report> {
     drop((services, machines, stage));
 
     let (history, faults) = (History::read(&recording.history)?, faults::read(&injecting.faults)?);
-    let terms =
-        Terms { hostile, scene: scene.is_some(), settings: options.settings, ..Terms::default() };
+    let terms = Terms { hostile, scene: scene.is_some(), settings, ..Terms::default() };
     let mut report = judge::judge(&history, &faults, &terms)?;
     if let Err(error) = injected {
         report.violate(judge::Check::Evidence, || format!("the schedule broke off {error:#}"));
     }
     Ok(report)
+}
+
+/// The one that was asked for, or the default for the cluster's delays.
+fn serial_period_in(cluster_dir: &Path) -> Result<Option<u32>> {
+    let genesis = fs::read(cluster_dir.join("genesis.json"))?;
+    let genesis: serde_json::Value = serde_json::from_slice(&genesis)?;
+    Ok(serde_json::from_value(genesis["serial_period_ms"].clone())?)
 }
 
 /// As two operators do.

@@ -1,13 +1,13 @@
 //! Decides when the serial rises: with each change of the zone, or at most once in a period.
 //!
 //! Every denial shows the serial, and so waits whenever that is about to rise. With a period, few do.
-//! It is off by default, because RFC 2136 §3.6 wants a new serial for each change that is shown. Turn it
-//! on if the sites are far apart and updates never pause. `journal/ticking-serial.md` has the figures.
+//! RFC 2136 §3.6 wants a new serial for each change that is shown, so only a cluster whose sites are far
+//! apart has a period by default. `journal/ticking-serial.md` has the figures.
 //!
 //! Rule: the serial *ticks*, by one, when the zone has changed since the last tick and the period has
 //! passed in steady time. An empty block ticks too.
 
-use crate::{Level, Settings, State, books};
+use crate::{Delays, Level, Settings, State, books};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use septet_zone::{Draft, Pending, Revision, trie::Overlay};
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,21 @@ impl SerialPeriod {
             .filter(|ms| Self::RANGE_MS.contains(ms))
             .map(Self)
             .ok_or(InvalidPeriod::OutOfRange)
+    }
+
+    /// The default of a new cluster: none, unless its sites are farther apart than the default delay.
+    ///
+    /// Denials wait for about one delay at each tick, so one in 200 waits with a period of 200 delays.
+    pub fn suited_to(settings: &Settings) -> Self {
+        const STEP_S: u64 = 5;
+        const LONGEST_S: u64 = 60;
+        let delay = settings.delays.longest();
+        if delay <= Delays::default().longest() {
+            return Self::OFF;
+        }
+        let length_s = ((200 * delay).as_secs() / STEP_S * STEP_S).min(LONGEST_S);
+        let length_s = length_s.min(u64::from(settings.signature_lifetime_s) / 8);
+        Self::new(Duration::from_secs(length_s)).unwrap_or(Self::OFF)
     }
 
     /// Zero if it is off.

@@ -71,8 +71,9 @@ pub struct Timing {
     /// What timeouts allow beyond the delays, for flushes, computing and jitter [default: 60ms]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     slack: Option<Duration>,
-    /// Raise the serial at most once in this time, such as 3s, so that denials seldom wait for it.
-    /// With `off` each change of the zone raises it, as RFC 2136 asks [default: off]
+    /// Raise the serial at most once in this time, such as 30s, so that denials seldom wait for it.
+    /// With `off` each change of the zone raises it, as RFC 2136 asks [default: about 200 times the
+    /// longest delay if that is over 25ms, or else off]
     #[arg(long, value_name = "TIME|off", value_parser = parse_serial_period)]
     pub(crate) serial_period: Option<SerialPeriod>,
     /// The zone key's DNSSEC algorithm: 13 for ECDSA on P-256, or 15 for Ed25519. Three sites can
@@ -138,6 +139,12 @@ pub fn run(options: Options) -> Result<()> {
         genesis.registrars.len(),
         genesis.registrars[0].name
     ));
+    if options.timing.serial_period.is_none() && !genesis.serial_period.is_off() {
+        say(format_args!(
+            "the sites are far apart, so the serial rises once in {}: see docs/serial.md",
+            genesis.serial_period
+        ));
+    }
     if let Some(bundle) = &options.bundle {
         FoundingFiles { genesis: options.out, zone: options.zone, owners: options.owners }
             .pack(bundle)?;
@@ -157,6 +164,7 @@ pub(crate) fn assemble(
     timing: &Timing,
 ) -> Result<Genesis> {
     sites.sort_by_key(|card| card.id);
+    let settings = timing.applied_to(Settings::default());
     let genesis = Genesis {
         format: Genesis::FORMAT,
         origin: origin.fmt_with_dot().to_string(),
@@ -166,8 +174,8 @@ pub(crate) fn assemble(
         operators,
         heritage: None,
         algorithm: timing.algorithm.filter(|algorithm| *algorithm != Algorithm::Ed25519),
-        serial_period: timing.serial_period.unwrap_or_default(),
-        settings: timing.applied_to(Settings::default()),
+        serial_period: timing.serial_period.unwrap_or(SerialPeriod::suited_to(&settings)),
+        settings,
     };
     genesis.check().context("cannot found this cluster")?;
     Ok(genesis)

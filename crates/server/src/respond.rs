@@ -6,10 +6,10 @@
 //! 1. It waits for a view whose lease covers its arrival. That view has fenced all such versions.
 //! 2. If the answer reads nothing that they change, it is given at once.
 //! 3. If it does, the query waits until they are exposed, and not for any fenced later. The serial
-//!    is such a fact too, and every denial shows it.
+//!    is such a fact too. Every denial shows it, and so does the answer to a query for the SOA.
 //!
-//! Ordinary answers may come from a version that is not yet sealed. Proofs, the SOA and the seal
-//! itself wait for the seal.
+//! Ordinary answers may come from a version that is not yet sealed. Proofs, ZONEVERSION and the
+//! seal itself wait for the seal.
 //!
 //! A query that cannot be answered so gets SERVFAIL, and its resolver asks another site. The one
 //! exception is an [`Outage`].
@@ -22,7 +22,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use domain::base::Header;
-use domain::base::iana::{ExtendedErrorCode, OptRcode, Rcode};
+use domain::base::iana::{ExtendedErrorCode, OptRcode, Rcode, Rtype};
 use septet_zone::answer::{Kind, Leaves, Query, Reply, Shows, TCP_REPLY_BYTES, Transport};
 use septet_zone::proof::{Attestation, Body, OUTAGE_WITHOUT_SERIAL, Reading, Wants};
 use septet_zone::trie::Key;
@@ -256,9 +256,11 @@ impl View {
         let (served, fences) = self.source(wait).filter(|it| it.0.height() >= least_height)?;
         let fences = (before.need.is_none() && served.height() < self.fenced).then_some(fences);
         let answer = out.answer(served, fences, Mark::None);
+        let is_serial_fenced = fences.is_some_and(Fences::contains_serial);
         let tells_version = match answer.shows {
             Shows::Leaves => false,
-            Shows::Denial => fences.is_some_and(Fences::contains_serial),
+            Shows::Denial => is_serial_fenced,
+            Shows::Version if is_plain_soa(out.query) => is_serial_fenced,
             Shows::Version if !wait.needs_seal => {
                 *wait = Wait { needs_seal: true, ..before };
                 return self.fresh_from_sealed(out, wait);
@@ -307,6 +309,11 @@ impl View {
             }
         }
     }
+}
+
+/// Whether the answer tells no more of its version than a denial does.
+fn is_plain_soa(query: &Query) -> bool {
+    query.qtype() == Rtype::SOA && !query.wants_version() && query.ask().is_none()
 }
 
 /// A query, and the place for its reply.

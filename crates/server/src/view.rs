@@ -37,7 +37,7 @@ impl Served {
 #[derive(Clone)]
 pub struct Unsealed {
     /// Its seal has a blank signature, so it gives no proof, no transfer, and no answer that
-    /// [shows the version](septet_zone::answer::Shows::Version).
+    /// [shows the version](septet_zone::answer::Shows::Version) by more than its SOA.
     pub served: Arc<Served>,
     /// The facts changed by the versions above it, up to [`View::fenced`].
     pub fences: Fences,

@@ -57,7 +57,7 @@ pub struct Settings {
     /// The longest that the cluster lets a query wait
     #[arg(long, default_value_t = DEFAULT_QUERY_WAIT_MS)]
     pub query_wait_ms: u32,
-    /// The cluster's --serial-period. `run` founds it with that [default: off]
+    /// The cluster's --serial-period. `run` founds it with that [default: off, and for `run` the cluster's own default]
     #[arg(long)]
     pub serial_period_ms: Option<u32>,
 }

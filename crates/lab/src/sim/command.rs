@@ -144,7 +144,7 @@ pub fn run(options: Options) -> Result<bool> {
     let play_at = |delays, seed, plot: Plot, bug, log| {
         let plot = clock.into_iter().fold(plot, |plot, clock| Plot::Clocked(plot.into(), clock));
         let play = || play_at(delays, seed, plot, bug, log);
-        super::ticks::with_period(serial_period.unwrap_or_default(), play)
+        super::ticks::with_period(serial_period, play)
     };
     let uniform = delay_ms.map(|ms| Delays::uniform(Duration::from_millis(ms)));
     let is_composed = searching.search.is_some() || searching.plan.is_some();

@@ -28,13 +28,13 @@ const ASKS_FOR_VERSION: [u8; 5] = [4, 0, 19, 0, 0];
 const TELLS_VERSION: [u8; 6] = [0, 19, 0, 6, 1, 0];
 
 thread_local! {
-    /// That of the clusters which this thread founds.
-    pub(super) static PERIOD: Cell<SerialPeriod> = const { Cell::new(SerialPeriod::OFF) };
+    /// That of the clusters which this thread founds, in place of the default.
+    pub(super) static PERIOD: Cell<Option<SerialPeriod>> = const { Cell::new(None) };
 }
 
 /// Has every run that `play` begins on this thread found its cluster with `period`.
-pub fn with_period<T>(period: SerialPeriod, play: impl FnOnce() -> T) -> T {
-    let before = PERIOD.replace(period);
+pub fn with_period<T>(period: impl Into<Option<SerialPeriod>>, play: impl FnOnce() -> T) -> T {
+    let before = PERIOD.replace(period.into());
     let played = play();
     PERIOD.set(before);
     played

@@ -75,7 +75,9 @@ fn a_link_that_stalls_beside_two_hostile_sites_is_remade_before_an_answer_is_mar
     // One of the two ends dials, and the other waits for the call.
     for stall in ["3-1@2", "1-3@2"] {
         let trial = Trial { stall: vec![stall.parse().unwrap()], ..Trial::default() };
-        let figures = measure(map, "4=withhold 5=withhold", trial);
+        // Without a period, queries for the SOA wait for every version, and so for the link.
+        let play = || measure(map, "4=withhold 5=withhold", trial);
+        let figures = sim::ticks::with_period(septet_ledger::SerialPeriod::OFF, play);
         assert!((600..1_100).contains(&figures.query_max_ms), "{figures:?}");
     }
 }

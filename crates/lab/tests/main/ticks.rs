@@ -8,13 +8,14 @@ use septet_ledger::{Delays, SerialPeriod};
 const SHORT: SerialPeriod = SerialPeriod(700);
 const LONG: SerialPeriod = SerialPeriod(3_600_000);
 
-fn holds(period: SerialPeriod, play: impl FnOnce() -> Outcome) -> Outcome {
+fn holds(period: impl Into<Option<SerialPeriod>>, play: impl FnOnce() -> Outcome) -> Outcome {
+    let period = period.into();
     let outcome = ticks::with_period(period, play);
-    assert_eq!(outcome.violation, None, "seed {}, period {period}", outcome.seed);
+    assert_eq!(outcome.violation, None, "seed {}, period {period:?}", outcome.seed);
     outcome
 }
 
-fn waiting_permille(period: SerialPeriod, delays: Delays) -> u64 {
+fn waiting_permille(period: impl Into<Option<SerialPeriod>>, delays: Delays) -> u64 {
     let trial = Trial { updates: 30, seconds: 12, denials: true, ..Trial::default() };
     holds(period, || sim::measure(1, delays, trial, Plan::default()))
         .figures
@@ -34,11 +35,10 @@ fn with_a_period_of_three_seconds_few_denials_wait() {
 }
 
 #[test]
-#[should_panic(expected = "most denials wait")]
-fn known_bug_393_without_a_period_most_denials_are_answered_at_once() {
+fn by_default_most_denials_between_far_sites_are_answered_at_once() {
     let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
-    let waiting = waiting_permille(SerialPeriod::OFF, map);
-    assert!(waiting < 500, "most denials wait: {waiting} in a thousand");
+    let waiting = waiting_permille(None, map);
+    assert!(waiting < 60, "most denials wait: {waiting} in a thousand");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use crate::execution::{add, delete, run};
 use crate::operators::order;
 use septet_ledger::{
-    Genesis, Level, SerialPeriod, Step, Unsound,
+    Delays, Genesis, Level, SerialPeriod, Settings, Step, Unsound,
     operators::{Action, Objection, Preview, Prior},
     testing::Log,
 };
@@ -186,4 +186,17 @@ fn a_raise_of_the_serial_holds_beside_other_orders_of_its_block() {
         assert_eq!(claim(&log).serial, serial);
         before.follow(&log.cluster, &log.versions.last().unwrap().1).unwrap();
     }
+}
+
+#[test]
+fn only_far_sites_have_a_period_by_default() {
+    let period_s = |one_way_ms, signature_lifetime_s| {
+        let delays = Delays::uniform(std::time::Duration::from_millis(one_way_ms));
+        let settings = Settings { delays, signature_lifetime_s, ..Settings::default() };
+        let period = SerialPeriod::suited_to(&settings);
+        assert_eq!(period.check(&settings), Ok(()));
+        period.length().as_secs()
+    };
+    assert_eq!([0, 25, 26, 100, 164, 2_000].map(|ms| period_s(ms, 86_400)), [0, 0, 5, 20, 30, 60]);
+    assert_eq!(period_s(164, 30), 3);
 }

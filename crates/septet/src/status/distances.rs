@@ -4,7 +4,7 @@
 //! its own links look slow, as it could by holding its messages back.
 
 use super::summary::Health;
-use septet_ledger::{Delays, Site, Status};
+use septet_ledger::{Delays, SerialPeriod, Site, Status};
 use serde::Serialize;
 use std::fmt;
 
@@ -20,6 +20,9 @@ pub struct Distances {
     pub bound_ms: u64,
     /// The same for a table that had the measured round trips, where there are any.
     pub measured_bound_ms: u64,
+    /// The period that suits the table, if the cluster has none.
+    #[serde(skip)]
+    lacking_period: Option<SerialPeriod>,
 }
 
 /// One pair of sites, and its round trip.
@@ -54,7 +57,12 @@ impl Distances {
         });
         let bound_ms = |delays| septet_protocol::bound_ms(settings, delays, threshold - 1);
         let pairs = (1..=sites).flat_map(|a| (a..=sites).skip(1).map(move |b| (a, b)));
+        let without_period =
+            reports.iter().filter(|it| it.1.height > 0 && it.1.serial_period_ms == 0);
+        let lacks_period = without_period.count() >= threshold;
         Some(Self {
+            lacking_period: Some(SerialPeriod::suited_to(settings))
+                .filter(|period| lacks_period && !period.is_off()),
             links: pairs.map(|(a, b)| link(a, b)).collect(),
             bound_ms: bound_ms(settings.delays),
             measured_bound_ms: bound_ms(measured),
@@ -73,6 +81,16 @@ impl Distances {
             more.unwrap_or_default()
         );
         (!slow.is_empty()).then_some((Health::Warning, advice))
+    }
+
+    /// No warning, since the operators may want a new serial for each change.
+    pub(super) fn advice_on_period(&self) -> Option<(Health, String)> {
+        let advice = format!(
+            "The sites are far apart and there is no serial period, so most negative answers wait \
+             while updates flow. Read docs/serial.md, and order set-serial-period {}.",
+            self.lacking_period?
+        );
+        Some((Health::Ok, advice))
     }
 }
 

@@ -316,6 +316,23 @@ fn a_link_is_slow_if_both_of_its_ends_measure_more_than_the_genesis_says() {
     assert!(slow.measured_bound_ms > sound.measured_bound_ms + 500);
 }
 
+#[test]
+fn far_sites_without_a_serial_period_are_advised_to_order_one() {
+    let advises = |one_way_ms, sites_without| {
+        let delays = septet_ledger::Delays::uniform(std::time::Duration::from_millis(one_way_ms));
+        let summary = summary(|reports| {
+            for (me, report) in (1..).zip(reports.iter_mut().flatten()) {
+                report.settings = Some(septet_ledger::Settings { delays, ..Default::default() });
+                report.serial_period_ms = if me <= sites_without { 0 } else { 3_000 };
+                report.height = 9;
+            }
+        });
+        assert_eq!(summary.health, Health::Ok, "{summary}");
+        summary.to_string().contains("set-serial-period 30s")
+    };
+    assert_eq!([advises(164, 7), advises(164, 2), advises(25, 7)], [true, false, false]);
+}
+
 /// The first `down` sites are down, and the others answer in an outage, after `change`.
 fn outage(down: u8, change: impl Fn(u8, &mut Status)) -> Summary {
     summary(|reports| {

@@ -47,11 +47,15 @@ fn whole(view: &View, query: &[u8]) -> Option<Vec<u8>> {
     at_once(view, query).and_then(|reply| if reply[2] & 2 == 0 { Some(reply) } else { over_tcp() })
 }
 
+fn with_zoneversion(mut query: Vec<u8>) -> Vec<u8> {
+    *query.last_mut().unwrap() = 4;
+    query.extend([0, 19, 0, 0]);
+    query
+}
+
 #[test]
 fn only_what_a_fenced_version_changes_waits() {
-    let mut versioned = still(1);
-    *versioned.last_mut().unwrap() = 4;
-    versioned.extend([0, 19, 0, 0]);
+    let versioned = with_zoneversion(still(1));
     let (never, always) = (false, true);
     let cases = [
         (still(1), never),
@@ -82,11 +86,29 @@ fn only_what_a_fenced_version_changes_waits() {
 #[test]
 fn while_the_serial_stays_a_denial_waits_only_for_its_own_facts() {
     let view = View { fences: between(1, 2).fences.keeping_serial(true), ..between(1, 2) };
-    let cases = [("still.quill.", Rtype::DS), ("born.quill.", Rtype::A), ("quill.", Rtype::SOA)];
-    for (plain, waits) in cases.map(|it| query(1, it.0, it.1)).into_iter().zip([false, true, true])
-    {
+    let cases = [("still.quill.", Rtype::DS), ("born.quill.", Rtype::A)];
+    for (plain, waits) in cases.map(|it| query(1, it.0, it.1)).into_iter().zip([false, true]) {
         assert_eq!(whole(&view, &asking(Wants::Digest, 0, &plain)).is_none(), waits);
         assert_eq!(whole(&view, &plain).is_none(), waits);
+    }
+}
+
+#[test]
+fn a_plain_query_for_the_soa_waits_only_as_a_denial_does() {
+    let soa = query(1, "quill.", Rtype::SOA);
+    let view = View { fences: between(1, 2).fences.keeping_serial(true), ..between(1, 2) };
+    assert_eq!(at_once(&view, &soa), at_once(&between(1, 1), &soa));
+    assert!(whole(&view, &asking(Wants::Digest, 0, &soa)).is_none());
+    assert!(whole(&view, &with_zoneversion(soa.clone())).is_none());
+
+    // A tick, or an order that changes another field of the SOA.
+    let apex = Fact::Records(nsec3::hash("quill.".parse::<Name>().unwrap().as_slice()));
+    for fences in [Fences::of([]), Fences::of([&apex]).keeping_serial(true)] {
+        let (before, mut wait) = (View { fences, ..between(1, 2) }, Wait::new(ARRIVED));
+        assert!(step(&before, &soa, &mut wait, ARRIVED).is_none());
+        let unsealed = Some(Unsealed { served: version(2), fences: Fences::default() });
+        let reply = step(&View { unsealed, ..before }, &soa, &mut wait, ARRIVED);
+        assert_eq!(reply, at_once(&between(2, 2), &soa));
     }
 }
 
@@ -105,7 +127,8 @@ fn only_ordinary_answers_come_from_a_version_that_is_not_yet_sealed() {
     assert_eq!(moved(&step(&ahead(3, 4), &moving(1), &mut wait, ARRIVED).unwrap()), (1, 3, false));
 
     let proof = asking(Wants::Proof, 0, &moving(1));
-    for query in [query(1, "quill.", Rtype::SOA), query(1, "_seal.quill.", Rtype::TXT), proof] {
+    let versioned = with_zoneversion(query(1, "quill.", Rtype::SOA));
+    for query in [versioned, query(1, "_seal.quill.", Rtype::TXT), proof] {
         for first in [between(1, 2), ahead(2, 2)] {
             let mut wait = Wait::new(ARRIVED);
             let mut next = |view| step_over(Transport::Tcp, view, &query, &mut wait, ARRIVED);

@@ -281,6 +281,7 @@ impl Summary {
             self.distances.as_ref().and_then(Distances::finding),
             self.frozen.then(|| (Health::Warning, frozen.into())),
             super::brake::finding(self.braked_keys),
+            self.distances.as_ref().and_then(Distances::advice_on_period),
         ];
         let of_sites = self.replicas.iter().flat_map(|row| {
             let own = [row.finding(witnesses.threshold, self), row.suspicion(witnesses.threshold)];
