@@ -135,7 +135,7 @@ impl Affairs {
                 let wanted = charter.key == *key && !charter.witnesses.contains_key(&site);
                 wanted.then_some(card.member.voting_key)
             }
-            Statement::Raise(_) => None,
+            Statement::Raise(_) | Statement::Uptime(_) => None,
         }
     }
 
@@ -182,7 +182,7 @@ impl Affairs {
                 let charter = Arc::make_mut(self.charter.as_mut().expect("expected above"));
                 charter.witnesses.insert(site, notice.signature);
             }
-            Statement::Raise(_) => {}
+            Statement::Raise(_) | Statement::Uptime(_) => {}
         }
     }
 

@@ -118,7 +118,9 @@ impl Block {
 
     /// Whether it carries nothing that would have to be signed.
     pub fn is_idle(&self) -> bool {
-        !self.sign_more && self.notices.len() + self.updates.len() + self.mandates.len() == 0
+        !self.sign_more
+            && self.updates.len() + self.mandates.len() == 0
+            && self.notices.iter().all(Notice::is_uptime)
     }
 
     /// What it costs besides its updates.

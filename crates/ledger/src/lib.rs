@@ -66,7 +66,9 @@ pub use block::{Block, BlockLimits, ClockEvidence, Finalized, Flaw, Sighting};
 pub use books::{Account, Outcome, Progress, account_key};
 pub use capacity::Capacity;
 pub use charter::Charter;
-pub use clock::{CONFIRMATION_SLACK_MS, Clock, DateRange, MAX_CLOCK_SKEW_MS, MAX_DATE_STEP_MS};
+pub use clock::{
+    CONFIRMATION_SLACK_MS, Clock, DateRange, MAX_CLOCK_SKEW_MS, MAX_DATE_STEP_MS, UptimeReport,
+};
 pub use cluster::Cluster;
 pub use delays::Delays;
 pub use execute::{Decided, Executed, Fork, Ledger, Messages, Rehearsal};

@@ -1,6 +1,6 @@
 //! What a site puts on the log. Each notice is signed, so a leader can carry it but not forge it.
 
-use crate::{Cluster, Level, Member, PeriodKeys, Site};
+use crate::{Cluster, Level, Member, PeriodKeys, Site, UptimeReport};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
 use septet_threshold::{Dealing, any};
@@ -63,6 +63,8 @@ pub enum Statement {
     },
     /// See [`Notice::raise`].
     Raise(Level),
+    /// A site that does not lead says what its clocks show. Only the log's clock reads it.
+    Uptime(Box<UptimeReport>),
 }
 
 /// A new incarnation's keys, and its own word that they are for this site.
@@ -125,6 +127,7 @@ impl Statement {
             Self::Acknowledgment { dealer, .. } => (3, *dealer),
             Self::Witness(_) => (4, 0),
             Self::Raise(_) => (5, 0),
+            Self::Uptime(_) => (6, 0),
         }
     }
 }
@@ -134,6 +137,11 @@ impl Notice {
     pub fn sign(cluster: &Hash, site: Site, statement: Statement, key: &SigningKey) -> Self {
         let signature = key.sign(&statement.signed_bytes(cluster, site)).to_bytes();
         Self { site, statement, signature }
+    }
+
+    /// Whether it only reports its site's clocks, and so changes nothing that would have to be signed.
+    pub fn is_uptime(&self) -> bool {
+        matches!(self.statement, Statement::Uptime(_))
     }
 
     /// Whether `key` signed it for this cluster.

@@ -49,7 +49,8 @@ impl State {
             cluster.knows_raise_in(block).ok()?;
             (!legacy::raise::may_mend(self.progress.level, block)).then_some(())?;
             // A site that moves changes whose pledges count, and who approves orders.
-            (roster.pending.is_none() || block.notices.is_empty()).then_some(())?;
+            (roster.pending.is_none() || block.notices.iter().all(crate::Notice::is_uptime))
+                .then_some(())?;
             for order in &block.mandates {
                 if order.check_approvals(cluster, roster).is_ok() {
                     reach.add_order(&order.proposal.action)?;

@@ -118,6 +118,11 @@ impl Reckoning {
         self.date_ms.max(self.inquiry.map_or(0, |it| it.peak_ms - it.refuted_ms))
     }
 
+    /// The date of the last block.
+    pub(crate) fn last_ms(&self) -> u64 {
+        self.last_ms
+    }
+
     /// The date by which the last block judged expiry.
     pub(crate) fn latest_ms(&self) -> u64 {
         self.presumed_ms().max(self.last_ms)
@@ -140,7 +145,7 @@ impl Reckoning {
     }
 
     /// Whether a jump that is still in question holds up the updates of a block of `log_ms`.
-    pub(crate) fn awaits_uptimes(&self, log_ms: u64) -> bool {
+    pub fn awaits_uptimes(&self, log_ms: u64) -> bool {
         self.presumed_ms() > self.date_ms.max(log_ms + MAX_JITTER_MS)
     }
 

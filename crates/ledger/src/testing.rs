@@ -297,6 +297,11 @@ impl Log {
         self.ledger.affairs()
     }
 
+    /// Where the log stands after its last block.
+    pub fn progress(&self) -> &crate::Progress {
+        self.ledger.progress()
+    }
+
     /// The key period in force.
     pub fn period(&self) -> Arc<Period> {
         self.affairs().period.clone().expect("the key is made")
@@ -384,6 +389,14 @@ impl Log {
         let Member { identity, voting_key, .. } = self.affairs().roster.card(site).unwrap().member;
         let key = if matches!(statement, Statement::Witness(_)) { voting_key } else { identity };
         Notice::sign(&self.cluster.id, site, statement, &self.keys.identities[&key])
+    }
+
+    /// What `site` reports now, with clocks that are right.
+    pub fn uptime(&self, site: Site) -> Notice {
+        let (time_ms, uptime_ms) = (self.time_ms, self.time_ms);
+        let own = Block { leader: site, time_ms, uptime_ms, ..Block::default() };
+        let report = self.ledger.progress().clock.report(&own).beside(self.state());
+        self.notice(site, Statement::Uptime(report.into()))
     }
 
     /// Signed by the site's warden.

@@ -1,9 +1,15 @@
 //! The log's clocks, which are a function of its blocks.
 //!
-//! A block carries its leader's date and uptime. The *date* is whatever a quorum's wall clocks say,
-//! so it can be wrong and can go back. From the uptimes comes a *steady time*, which no step of a
-//! wall clock moves. It drives every timeout, and it limits how far the date may stray.
-//! `journal/wrong-dates.md` has the reasons.
+//! A block carries its leader's date and uptime, and the other sites' [reports](UptimeReport) of
+//! theirs. The *date* is whatever a quorum's wall clocks say, so it can be wrong and can go back. From
+//! the uptimes comes a *steady time*, which no step of a wall clock moves. It drives every timeout,
+//! and it limits how far the date may stray. `journal/wrong-dates.md` has the reasons.
+//!
+//! A report is read as an empty block. So below, a site has also *led* if its report was read.
+
+mod report;
+
+pub use report::UptimeReport;
 
 use crate::{
     Block, ClockEvidence, Level, Reckoning, Settings, Sighting, Site, Spans, legacy,
@@ -109,6 +115,14 @@ impl Reading {
         self.elapsed_ms(block)
             .map_or(0, |ms| self.reckoned_ms.saturating_add(Reckoning::passed_ms([0, ms])))
     }
+}
+
+/// The steady time and the reckoned date as they were when a site read its uptime, or earlier. A
+/// reading that is behind them starts from there.
+#[derive(Clone, Copy)]
+struct Footing {
+    steady_ms: u64,
+    date_ms: u64,
 }
 
 /// Where a date lies, seen from the expected date.
@@ -370,37 +384,46 @@ impl Clock {
             self.confirmed_ms = date_ms;
             self.set_date(date_ms);
         } else {
-            let (last, latest_ms) = (self.last_word(block), self.reckoning.latest_ms());
-            let carried_ms = self.reading(block.leader).and_then(|last| last.carried_ms(block));
-            self.testify(block.leader, self.testimony_in(block, carried_ms));
-            // A site that was rebooted must not come to refute a stall that it has witnessed since.
-            let sighted = self.sighting(block).filter(|_| carried_ms.is_none());
-            let sighted_ms = sighted.map_or(0, |it| it.date_ms);
-            // Nor the part of it that came before the reboot, which others may show yet.
-            let shows_stall = carried_ms.is_none() && self.has_missed_stall(block);
-            let is_unsure =
-                block.is_idle() && (shows_stall || sighted_ms > date_ms + MAX_JITTER_MS);
-            let own_ms = self.reckoning.borne_out_ms(date_ms, carried_ms);
-            self.read_uptime(last, block, own_ms.max(sighted_ms), is_unsure);
-            // Not from the parent's date, or leaders could add to it by going back and forth.
-            let by_date = self.steady_ms + date_ms.saturating_sub(self.expected_ms);
-            let steady_ms = self.reached(faults, |it| it.steady_ms).unwrap_or(by_date);
-            let elapsed_ms = steady_ms.saturating_sub(self.steady_ms);
-            let evidence = Evidence {
-                leader: block.leader,
-                log_ms: date_ms,
-                carried_ms,
-                reached_ms: self.reached(faults, |it| it.date_ms),
-                own_ms: self
-                    .reached(faults, |it| it.own_ms)
-                    .filter(|_| !legacy::blocks::ignores_own_dates(level)),
-                steady_ms: [self.steady_ms, self.steady_ms + elapsed_ms],
-            };
-            self.reckon(&evidence, faults, level);
-            self.hear_witnesses(block, latest_ms, faults);
-            self.insist(last, block);
-            self.pass(elapsed_ms, date_ms);
+            self.hear(block, self.footing(), faults, level);
         }
+    }
+
+    fn footing(&self) -> Footing {
+        Footing { steady_ms: self.steady_ms, date_ms: self.reckoning.date_ms }
+    }
+
+    /// Takes in what the leader of `block` says of its clocks.
+    fn hear(&mut self, block: &Block, footing: Footing, faults: usize, level: Level) {
+        let date_ms = block.time_ms;
+        let (last, latest_ms) = (self.last_word(block), self.reckoning.latest_ms());
+        let carried_ms = self.reading(block.leader).and_then(|last| last.carried_ms(block));
+        self.testify(block.leader, self.testimony_in(block, carried_ms));
+        // A site that was rebooted must not come to refute a stall that it has witnessed since.
+        let sighted = self.sighting(block).filter(|_| carried_ms.is_none());
+        let sighted_ms = sighted.map_or(0, |it| it.date_ms);
+        // Nor the part of it that came before the reboot, which others may show yet.
+        let shows_stall = carried_ms.is_none() && self.has_missed_stall(block);
+        let is_unsure = block.is_idle() && (shows_stall || sighted_ms > date_ms + MAX_JITTER_MS);
+        let own_ms = self.reckoning.borne_out_ms(date_ms, carried_ms);
+        self.read_uptime((last, footing), block, own_ms.max(sighted_ms), is_unsure);
+        // Not from the parent's date, or leaders could add to it by going back and forth.
+        let by_date = self.steady_ms + date_ms.saturating_sub(self.expected_ms);
+        let steady_ms = self.reached(faults, |it| it.steady_ms).unwrap_or(by_date);
+        let elapsed_ms = steady_ms.saturating_sub(self.steady_ms);
+        let evidence = Evidence {
+            leader: block.leader,
+            log_ms: date_ms,
+            carried_ms,
+            reached_ms: self.reached(faults, |it| it.date_ms),
+            own_ms: self
+                .reached(faults, |it| it.own_ms)
+                .filter(|_| !legacy::blocks::ignores_own_dates(level)),
+            steady_ms: [self.steady_ms, self.steady_ms + elapsed_ms],
+        };
+        self.reckon(&evidence, faults, level);
+        self.hear_witnesses(block, latest_ms, faults);
+        self.insist(last, block);
+        self.pass(elapsed_ms, date_ms);
     }
 
     /// As [`Self::advance`]. Then tells whether it [has missed a stall](Self::has_missed_stall) still.
@@ -476,8 +499,14 @@ impl Clock {
     }
 
     /// Carries the leader's reading on by its uptime.
-    fn read_uptime(&mut self, last: Option<Reading>, block: &Block, own_ms: u64, is_unsure: bool) {
-        let (mut steady_ms, mut date_ms) = (self.steady_ms, self.reckoning.date_ms);
+    fn read_uptime(
+        &mut self,
+        (last, footing): (Option<Reading>, Footing),
+        block: &Block,
+        own_ms: u64,
+        is_unsure: bool,
+    ) {
+        let Footing { mut steady_ms, mut date_ms } = footing;
         let most_ms = self.most_steady_ms(block);
         let reckoned_ms = date_ms;
         let Some(reading) = self.reading_of(block.leader) else { return };

@@ -1,3 +1,5 @@
+mod one_leader;
+
 use super::*;
 use rand_chacha::ChaCha8Rng;
 use rand_core::{Rng, SeedableRng};
@@ -60,6 +62,7 @@ impl Sites {
     fn append(&mut self, block: Block) {
         assert_eq!(self.clock.range_of(block.time_ms), DateRange::Plausible);
         self.clock.advance(&block, 2, Level::NEWEST);
+        self.clock.read_reports(&block, (2, Level::NEWEST), |_| true);
         assert!(self.clock.reckoning.earliest_ms <= self.true_ms, "a signature starts late");
         self.last = block;
     }
@@ -654,6 +657,23 @@ impl Witnessing {
         self.propose(Block { sign_more, ..block }, hostile) && sign_more
     }
 
+    /// What a liar makes of its `own` block, in one of four ways.
+    fn falsify(&mut self, own: Block, lie: u64, draw: &mut impl FnMut(u64) -> u64) -> Block {
+        let (at, sites) = (usize::from(own.leader), &mut self.sites);
+        match if lie == 3 { draw(3) } else { lie } {
+            0 => sites.boot_ids[at] += 1,
+            1 => sites.booted_ms[at] = sites.true_ms,
+            _ => sites.booted_ms[at] -= draw(5 * HOUR_MS as u64),
+        }
+        let mut witness = own.witness.filter(|_| draw(2) == 0);
+        if let Some(ClockEvidence { date_ms, steady_ms, latest, .. }) = &mut witness {
+            for ms in [date_ms, steady_ms, &mut latest.date_ms] {
+                *ms += draw(5 * HOUR_MS as u64);
+            }
+        }
+        Block { witness, ..sites.block_of(own.leader, self.error_ms) }
+    }
+
     /// Its replica starts at once, and sees the log's clock.
     fn reboot(&mut self, site: Site) {
         let at = usize::from(site);
@@ -896,20 +916,8 @@ fn no_mix_of_steps_stalls_restarts_and_power_cuts_revives_anything() {
                 let mut block = all.own_block(leader);
                 block.sign_more = !all.sites.clock.has_missed_stall(&block);
                 if leader >= 6 && lie < 4 {
-                    let (at, sites) = (usize::from(leader), &mut all.sites);
-                    match if lie == 3 { draw(3) } else { lie } {
-                        0 => sites.boot_ids[at] += 1,
-                        1 => sites.booted_ms[at] = sites.true_ms,
-                        _ => sites.booted_ms[at] -= draw(5 * HOUR_MS as u64),
-                    }
-                    let mut witness = block.witness.filter(|_| draw(2) == 0);
-                    if let Some(ClockEvidence { date_ms, steady_ms, latest, .. }) = &mut witness {
-                        for ms in [date_ms, steady_ms, &mut latest.date_ms] {
-                            *ms += draw(5 * HOUR_MS as u64);
-                        }
-                    }
-                    let sign_more = draw(2) == 0;
-                    block = Block { sign_more, witness, ..sites.block_of(leader, all.error_ms) };
+                    block = all.falsify(block, lie, &mut draw);
+                    block.sign_more = draw(2) == 0;
                 }
                 let hostile_votes = if fault == 6 && !may_need_order { 0 } else { 2 };
                 let is_idle = block.is_idle();

@@ -6,8 +6,8 @@
 mod updates;
 
 use crate::{
-    Affairs, Block, Cluster, Finalized, Level, Pauses, Period, Progress, Roster, State, books,
-    history, import,
+    Affairs, Block, Cluster, Finalized, Level, Pauses, Period, Progress, Roster, Site, State,
+    UptimeReport, books, history, import,
     keys::{Caches, KeyNumber, Stopwatch, ZoneKeys},
     legacy,
     operators::{Mandate, Office},
@@ -288,6 +288,7 @@ impl Ledger {
             self.cluster.faults(),
             self.progress.level,
         );
+        let reports = self.read_reports(block);
         let pause_ms = block.time_ms.abs_diff(parent_ms);
         Pauses::note_in(&mut self.books, self.progress.level, block.height, pause_ms);
         let steady_ms = self.progress.clock.steady_ms;
@@ -367,7 +368,7 @@ impl Ledger {
             self.progress.renewal.sign_first(&mut self.zone, self.progress.clock.signing_ms);
             changed = true;
         }
-        let keys = self.advance_keys(block, &key, &before, gap_ms);
+        let keys = self.advance_keys((block, &reports), &key, &before, gap_ms);
         let affairs = self.affairs.changes(Some(&self.written.1));
         if !changed && affairs.is_empty() && !self.is_seal_due() {
             return None;
@@ -392,6 +393,15 @@ impl Ledger {
         })
     }
 
+    /// Lets the clock read the uptimes that the replicas in force have signed. Gives those that counted.
+    fn read_reports<'a>(&mut self, block: &'a Block) -> Vec<(Site, &'a UptimeReport)> {
+        let Self { cluster, affairs, progress, .. } = self;
+        progress.clock.read_reports(block, (cluster.faults(), progress.level), |notice| {
+            let card = affairs.roster.card(notice.site);
+            card.is_some_and(|card| notice.is_signed_by(cluster, &card.member.identity))
+        })
+    }
+
     /// For the first version. A cluster that is founded again has inherited all that this makes.
     fn take_import(&mut self, key: &ZoneKey) {
         if legacy::raise::take_import(self, key) || self.cluster.genesis.heritage.is_some() {
@@ -408,7 +418,7 @@ impl Ledger {
     /// begins only after the block that has made it.
     fn advance_keys(
         &mut self,
-        block: &Block,
+        (block, reports): (&Block, &[(Site, &UptimeReport)]),
         key: &ZoneKey,
         before: &Affairs,
         gap_ms: u64,
@@ -417,7 +427,7 @@ impl Ledger {
         let may_step = whole && self.affairs.keys == before.keys;
         if let Some(keys) = &mut self.affairs.keys {
             let (turn, faults) = ((block, now_ms), self.cluster.faults());
-            Stopwatch::run(&mut self.books, keys, turn, (&before.roster, faults));
+            Stopwatch::run(&mut self.books, keys, turn, reports, (&before.roster, faults));
             if may_step && keys.is_step_due(now_ms) {
                 let settings = &self.cluster.genesis.settings;
                 let caches = Caches::of(&self.zone, &self.books, &self.progress, settings);

@@ -17,7 +17,7 @@ pub use later::{LaterKey, OpenKey, Trailing};
 pub use report::{KeyReport, KeyState, KeysProof, KeysReport};
 pub use rollover::{Algorithm, Key, KeyObjection, Stage, ZoneKeys};
 pub use shares::Shares;
-pub(crate) use stopwatch::Stopwatch;
+pub(crate) use stopwatch::{Stopwatch, WaitSeen};
 
 /// Counts a cluster's zone keys. None is used twice.
 pub type KeyNumber = u32;

@@ -435,6 +435,34 @@ fn two_false_uptimes_end_no_wait() {
     assert_eq!(states(&log), [Retiring, Active]);
 }
 
+/// Its own uptime and that of site 6 run fast. It keeps a report from before an outage for after the
+/// order, and in turn carries one site's reports late.
+#[test]
+fn under_one_hostile_leader_a_wait_ends_and_not_early() {
+    let (mut log, [old, _]) = ready_to_retire(Level::NEWEST);
+    log.time_ms += 100;
+    let early = Vec::from_iter((1..=5).map(|site| log.uptime(site)));
+    log.time_ms += 9_000;
+    retire(&mut log, old).unwrap();
+    let (began_ms, mut kept) = (log.time_ms, early);
+    for turn in 0.. {
+        let (site, next) = (turn % 5 + 1, (turn + 1) % 5 + 1);
+        let liar = log.uptime(6);
+        for notices in [std::mem::take(&mut kept), vec![log.uptime(site), liar]] {
+            log.append(|it| (it.leader, it.uptime_ms, it.notices) = (7, 2 * it.uptime_ms, notices));
+        }
+        if states(&log) != [Retiring, Active] {
+            break;
+        }
+        kept = vec![log.uptime(next)];
+        log.time_ms += 4_000;
+        let notices = vec![log.uptime(site), log.uptime(6)];
+        log.append(|it| (it.leader, it.uptime_ms, it.notices) = (7, 2 * it.uptime_ms, notices));
+    }
+    let waited_ms = log.time_ms - began_ms;
+    assert!((600_000..640_000).contains(&waited_ms), "{waited_ms} ms");
+}
+
 #[test]
 fn an_outage_in_which_a_step_may_lack_its_seal_is_no_part_of_its_wait() {
     let (mut log, [old, _]) = ready_to_retire(Level::NEWEST);

@@ -86,6 +86,8 @@ pub enum Gossip {
     Notice(Box<Notice>),
     Hello(Run),
     Date(DateReport),
+    /// A [`Statement::Uptime`](septet_ledger::Statement::Uptime) of its sender.
+    Uptime(Box<Notice>),
 }
 
 /// The date that a site would propose, and those that it would vote for.

@@ -190,6 +190,7 @@ impl<E: Runtime> Inner<E> {
                 _ = self.chain.head.until(|head| head.progress.height > executed) => {},
             }
         }
+        self.dates.add_uptimes(&mut block);
         let finalized_view = self.blocks.finalized_view(block.epoch);
         self.health.pacemaker(|it| it.fit(&mut block, view.parent.0.get(), finalized_view));
         let is_timely = self.dates.stamp(&mut block, parent_time_ms);
@@ -322,7 +323,8 @@ impl<E: Runtime> Inner<E> {
         let own_us = self.mempool.cost_us_of(held.block.leader, unsealed);
         let had_room = own_us + Block::MAX_SIGNER_COST_US <= self.mempool.capacity().cost_us;
         let had_work_for = review.had_work_since_ms.map(age);
-        Event::Reviewed { had_work_for, censors: review.censors && had_room }
+        let censors = self.dates.censors_uptimes(&held.block) || (review.censors && had_room);
+        Event::Reviewed { had_work_for, censors }
     }
 
     fn view_ended(&self, round: Round, has_block: bool) {

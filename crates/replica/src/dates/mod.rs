@@ -5,13 +5,14 @@
 //! administrator or its own uptime, and going back takes an order of the operators.
 
 pub mod quorum;
+pub mod uptimes;
 
-use crate::dates::quorum::DateQuorum;
+use crate::dates::{quorum::DateQuorum, uptimes::Uptimes};
 use commonware_utils::sync::Mutex;
 use septet_follower::{Chain, Node, runtime::Runtime};
 use septet_ledger::{
     Block, CONFIRMATION_SLACK_MS, CannotVote, Clock, ClockEvidence, DateRange, MAX_CLOCK_SKEW_MS,
-    operators::Mandate,
+    Notice, operators::Mandate,
 };
 use septet_protocol::wire::DateReport;
 use septet_zone::Claim;
@@ -104,6 +105,7 @@ pub struct Dates {
     /// Its warden's, which this run carries on.
     pub vigil: Mutex<Option<septet_server::Vigil>>,
     pub quorum: DateQuorum,
+    pub uptimes: Uptimes,
     /// The date of the last block that was seen to be new, and the uptime then.
     last_new_block: Mutex<Option<(u64, u64)>>,
     /// The log's dates that this run carries on by its uptime, and that uptime.
@@ -126,6 +128,7 @@ impl Dates {
             boot_id,
             vigil,
             quorum,
+            uptimes: Uptimes::default(),
             last_new_block,
             witnessed,
             recalled,
@@ -162,7 +165,8 @@ impl Dates {
         let own = self.own_block(block.time_ms);
         (block.uptime_ms, block.boot_id, block.witness) = (own.uptime_ms, own.boot_id, own.witness);
         if self.knows_of_missed_stall(block.time_ms) {
-            (block.notices, block.updates, block.mandates, block.sign_more) = Default::default();
+            (block.updates, block.mandates, block.sign_more) = Default::default();
+            block.notices.retain(Notice::is_uptime);
         }
         self.accepts_date(block, parent_ms)
     }

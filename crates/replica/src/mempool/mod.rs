@@ -306,6 +306,7 @@ impl Mempool {
             Gossip::Date(report) => {
                 self.dates.quorum.hear(peer.site, report, came_at.as_millis() as u64)
             }
+            Gossip::Uptime(notice) => self.dates.uptimes.hear(peer.site, *notice),
             Gossip::Notice(notice) => drop(self.post(*notice)),
             Gossip::Updates(updates) => {
                 self.admit_gossip(&updates[..updates.len().min(MAX_GOSSIP_UPDATES)]);

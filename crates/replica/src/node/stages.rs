@@ -21,7 +21,7 @@ use septet_follower::{
     store::{self, Journal, ToStore},
     sync::{self, deltas::Poller},
 };
-use septet_ledger::ProblemKind;
+use septet_ledger::{Notice, ProblemKind};
 use septet_protocol::{
     leases::Fence,
     wire::{BlockMessage, SigningMessage},
@@ -155,6 +155,11 @@ impl Replica {
             task!(light("gossip"), [mempool], |ctx| mempool.listen(ctx, links.gossip.1)),
             task!(light("date_quorum"), [dates, mempool, gossip], |ctx| {
                 dates::quorum::run(ctx, &dates, || mempool.mandates(), &gossip)
+            }),
+            task!(light("uptimes"), [node, dates, keyring, gossip], |ctx| {
+                let sign =
+                    |said| Notice::sign(&node.cluster.id, node.site, said, keyring.identity());
+                dates::uptimes::run(ctx, &dates, sign, &gossip)
             }),
             task!(heavy("intake"), [mempool], |ctx| mempool.tend(ctx, &gossip)),
             task!(light("offers"), [blocks], |ctx| blocks.listen(ctx, links.blocks.1)),
