@@ -229,7 +229,7 @@ impl Clock {
 
     /// The same, without a date that the leader would itself refute, and so says only once.
     pub fn insists_on_stall(&self, block: &Block) -> bool {
-        let carried_ms = self.reading(block.leader).and_then(|last| last.carried_ms(block));
+        let carried_ms = self.carried_ms(block);
         self.has_reckoned_without_stall(block)
             || self.testimony_in(block, carried_ms).is_some_and(|it| !it.is_overruled)
     }
@@ -396,7 +396,7 @@ impl Clock {
     fn hear(&mut self, block: &Block, footing: Footing, faults: usize, level: Level) {
         let date_ms = block.time_ms;
         let (last, latest_ms) = (self.last_word(block), self.reckoning.latest_ms());
-        let carried_ms = self.reading(block.leader).and_then(|last| last.carried_ms(block));
+        let carried_ms = self.carried_ms(block);
         self.testify(block.leader, self.testimony_in(block, carried_ms));
         // A site that was rebooted must not come to refute a stall that it has witnessed since.
         let sighted = self.sighting(block).filter(|_| carried_ms.is_none());
@@ -488,6 +488,10 @@ impl Clock {
     /// Whether f + 1 sites have led. Until then the steady time follows the date.
     pub(crate) fn has_uptimes(&self, faults: usize) -> bool {
         self.readings.iter().flatten().count() > faults
+    }
+
+    fn carried_ms(&self, block: &Block) -> Option<[u64; 2]> {
+        self.reading(block.leader)?.carried_ms(block)
     }
 
     fn reading(&self, site: Site) -> Option<Reading> {

@@ -8,7 +8,7 @@
 //! counts on from what that site saw. So one from before a stall cannot refute the stall, and the
 //! time for which it was kept back is not counted twice.
 
-use super::{Clock, Footing, MAX_CLOCK_SKEW_MS, Reading};
+use super::{Clock, Footing, MAX_CLOCK_SKEW_MS};
 use crate::{
     Block, ClockEvidence, Level, Notice, Site, State, Statement,
     keys::{Stopwatch, WaitSeen},
@@ -38,8 +38,8 @@ struct Seen {
     /// The boot and the uptime of that site's last reading.
     reading: Option<(u32, u64)>,
     given_ms: u64,
-    refuted_ms: u64,
-    /// The date of the last block, the presumed date, and the reckoned one.
+    /// The date of the last block, the date by which it judged expiry, and the reckoned date. The
+    /// second includes all that the log has refuted, so a refutation is no jump in it.
     dates_ms: [u64; 3],
     steady_ms: u64,
 }
@@ -48,6 +48,11 @@ impl UptimeReport {
     /// The same, from a site whose newest sealed version has `state`. A rollover's wait goes by that.
     pub fn beside(self, state: &State) -> Self {
         Self { wait: Stopwatch::seen_in(state), ..self }
+    }
+
+    fn as_block(&self, leader: Site, time_ms: u64) -> Block {
+        let Self { uptime_ms, boot_id, witness, .. } = *self;
+        Block { leader, time_ms, uptime_ms, boot_id, witness, ..Block::default() }
     }
 }
 
@@ -63,8 +68,8 @@ impl Clock {
     fn seen_by(&self, site: Site) -> Seen {
         let Self { given_ms, refuted_ms, steady_ms, reckoning, .. } = *self;
         let reading = self.reading(site).map(|it| (it.boot_id, it.uptime_ms));
-        let dates_ms = [reckoning.last_ms(), reckoning.presumed_ms(), reckoning.date_ms];
-        Seen { reading, given_ms, refuted_ms, dates_ms, steady_ms }
+        let dates_ms = [reckoning.last_ms(), reckoning.latest_ms() + refuted_ms, reckoning.date_ms];
+        Seen { reading, given_ms, dates_ms, steady_ms }
     }
 
     /// Whether the log still has use for this `report` of `site`: it has no later word of that site,
@@ -81,7 +86,7 @@ impl Clock {
             (seen, last) => seen == last,
         };
         is_next
-            && (then.given_ms, then.refuted_ms) == (now.given_ms, now.refuted_ms)
+            && then.given_ms == now.given_ms
             && then.dates_ms.iter().zip(now.dates_ms).all(|(a, b)| a.abs_diff(b) <= MAX_JITTER_MS)
     }
 
@@ -93,26 +98,30 @@ impl Clock {
         (faults, level): (usize, Level),
         is_genuine: impl Fn(&Notice) -> bool,
     ) -> Vec<(Site, &'a UptimeReport)> {
-        let (mut heard, mut counted) = (BTreeSet::from([block.leader]), Vec::new());
-        for notice @ &Notice { site, .. } in &block.notices {
-            let Statement::Uptime(report) = &notice.statement else { continue };
+        let (mut sites, mut said) = (BTreeSet::from([block.leader]), Vec::new());
+        for notice in &block.notices {
+            if let Statement::Uptime(report) = &notice.statement
+                && sites.insert(notice.site)
+            {
+                said.push((notice, &**report, report.as_block(notice.site, block.time_ms)));
+            }
+        }
+        // A reboot voids earlier words against a jump. Liars that feign one must not come between them.
+        said.sort_by_key(|(.., own)| self.carried_ms(own).is_some());
+        let mut counted = Vec::new();
+        for (notice, report, own) in said {
             // A site with another date would get no votes for a block of its own.
-            if heard.insert(site)
-                && report.time_ms.abs_diff(block.time_ms) <= MAX_CLOCK_SKEW_MS
-                && self.awaits(site, report)
+            if report.time_ms.abs_diff(block.time_ms) <= MAX_CLOCK_SKEW_MS
+                && self.awaits(notice.site, report)
                 && is_genuine(notice)
             {
-                let UptimeReport { uptime_ms, boot_id, witness, seen, .. } = **report;
-                let (leader, time_ms) = (site, block.time_ms);
-                let own =
-                    Block { leader, time_ms, uptime_ms, boot_id, witness, ..Block::default() };
-                let ([.., seen_ms], now) = (seen.dates_ms, self.footing());
+                let ([.., seen_ms], now) = (report.seen.dates_ms, self.footing());
                 let footing = Footing {
-                    steady_ms: seen.steady_ms.min(now.steady_ms),
+                    steady_ms: report.seen.steady_ms.min(now.steady_ms),
                     date_ms: seen_ms.min(now.date_ms),
                 };
                 self.hear(&own, footing, faults, level);
-                counted.push((site, &**report));
+                counted.push((notice.site, report));
             }
         }
         counted
@@ -120,6 +129,6 @@ impl Clock {
 
     /// How far the uptime in `own` is beyond the last that the log has of this boot of its site.
     pub fn unreported_ms(&self, own: &Block) -> Option<u64> {
-        self.reading(own.leader).and_then(|last: Reading| last.elapsed_ms(own))
+        self.reading(own.leader).and_then(|last| last.elapsed_ms(own))
     }
 }

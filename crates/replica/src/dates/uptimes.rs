@@ -1,7 +1,7 @@
 //! Brings the uptimes of the sites that do not lead onto the log.
 //!
-//! Each site signs a [report](UptimeReport) four times a second, and sends it to all. A leader puts
-//! the newest of each into the next block that it makes anyway.
+//! Each site signs a [report](UptimeReport) four times a second, and sends it to all. As often, a leader puts
+//! the newest of each into a block that it makes anyway.
 //!
 //! Rule: a leader censors if the log goes on under it without this site's reports. It could otherwise
 //! stop every timeout of the ledger, or keep a step of the clocks from being refuted.
@@ -14,9 +14,9 @@ use septet_ledger::{Block, Notice, Progress, Site, Statement, UptimeReport};
 use septet_protocol::wire::Gossip;
 use std::{collections::BTreeMap, time::Duration};
 
-const PERIOD: Duration = Duration::from_millis(250);
+const PERIOD_MS: u64 = 250;
 /// A leader has this long to carry a report, and [`Timing::exchange`](septet_protocol::Timing).
-/// That leaves room for the loss of the first three.
+/// That leaves room for the loss of the first two.
 const PATIENCE_MS: u64 = 1_000;
 /// After a jump of the date each site must be heard again. The answers can cause two more jumps.
 const ROUNDS_OF_AN_INQUIRY: u64 = 3;
@@ -26,6 +26,8 @@ const ROUNDS_OF_AN_INQUIRY: u64 = 3;
 pub struct Uptimes {
     /// Each peer's newest, until this replica has put it into a block.
     waiting: Mutex<BTreeMap<Site, Notice>>,
+    /// The uptime at which it last did that.
+    carried_ms: Mutex<u64>,
     tenure: Mutex<Tenure>,
 }
 
@@ -79,8 +81,15 @@ impl Tenure {
 }
 
 impl Dates {
-    /// Adds the reports that wait here to this replica's own block.
+    /// Adds the reports that wait here to this replica's own block, once in a period.
+    ///
+    /// Rule: they go together. One by one, a liar that feigns reboots could void each before the next.
     pub fn add_uptimes(&self, block: &mut Block) {
+        let (now_ms, mut carried_ms) = (self.node.uptime_ms(), self.uptimes.carried_ms.lock());
+        if now_ms < *carried_ms + PERIOD_MS {
+            return;
+        }
+        *carried_ms = now_ms;
         let clock = self.chain.head.with(|head| head.progress.clock);
         let is_awaited = |notice: &Notice| match &notice.statement {
             Statement::Uptime(report) => clock.awaits(notice.site, report),
@@ -105,8 +114,7 @@ impl Dates {
     fn uptime_report(&self) -> Option<UptimeReport> {
         let (head, sealed) = (self.chain.head.with(|head| head.progress), self.chain.sealed.get());
         let own = self.own_block(self.node.date_ms());
-        let has_led =
-            head.clock.unreported_ms(&own).is_some_and(|ms| ms < PERIOD.as_millis() as u64 / 2);
+        let has_led = head.clock.unreported_ms(&own).is_some_and(|ms| ms < PERIOD_MS / 2);
         let may_lead = self.chain.is_in_force() && self.may_follow(own.time_ms, &[]);
         if has_led || !may_lead || head.level.is_old() {
             return None;
@@ -132,7 +140,7 @@ pub async fn run(
         if let Some(report) = dates.uptime_report() {
             gossip.broadcast(&Gossip::Uptime(sign(Statement::Uptime(report.into())).into()));
         }
-        ctx.sleep(PERIOD).await;
+        ctx.sleep(Duration::from_millis(PERIOD_MS)).await;
     }
 }
 

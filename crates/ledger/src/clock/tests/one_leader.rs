@@ -141,7 +141,7 @@ fn no_mix_of_faults_revives_anything_or_puts_the_time_ahead() {
             };
             let mut turns = [0, draw(5), draw(20)][draw(3) as usize];
             match draw(7) {
-                _ if fault == 6 => (all.error_ms, log.leader, turns) = (0, 1, 12),
+                _ if fault == 6 => (all.error_ms, log.leader, turns) = (0, 1, 22),
                 kind @ 0..=3 => {
                     let rebooted = [5, 1 + draw(5) as usize, 0, 0][kind as usize];
                     all.sites.cut_power(size_ms, rebooted);
@@ -196,7 +196,7 @@ fn no_mix_of_faults_revives_anything_or_puts_the_time_ahead() {
                 let is_late = clock.reckoning.latest_ms() + slack_ms < true_ms;
                 assert!(!(has_executed && is_late), "seed {seed}: what has expired takes effect");
                 assert!(clock.steady_ms <= true_ms - began_ms + 1_000, "seed {seed}: it is fast");
-                if fault == 6 && turn == turns - 1 && !may_need_order {
+                if fault == 6 && turn >= 15 && !may_need_order {
                     let is_ahead = clock.presumed_ms() > true_ms + slack_ms;
                     assert!(has_executed && !is_ahead, "seed {seed}: updates wait");
                 }
