@@ -29,7 +29,9 @@ Hostile sites cannot bring the change about, since it takes a block that is 30 s
 **What remains.** Below level 8 the wait is as it was. At any level, a step back can hide a whole stall, so that no jump is in question. If only two leaders have seen that stall, and a benched site is the third, it does not get its turn.
 Beside two other faults, updates then wait. To give it its turn on the word of two sites would let two hostile ones keep a slow site leading.
 
+**The end,** at level 9. Every site now [reports its uptime](uptime-reports.md) without leading, so that scene needs no turn.
+
 **Tests.** simulator: `a_benched_site_gets_its_turn_to_show_a_stall`, which was seen to fail without the second fix.
-replica: `a_benched_site_does_not_wait_for_its_turn_to_give_up_a_step_of_the_clocks`. ledger: `a_benched_site_soon_leads_when_a_step_forward_ends_in_a_stall`, and two tests `known_bug_502_…` for what remains.
+replica: `a_benched_site_does_not_wait_for_its_turn_to_give_up_a_step_of_the_clocks`. ledger: `a_benched_site_soon_leads_when_a_step_forward_ends_in_a_stall`, and `a_benched_site_needs_no_turn_to_show_a_stall_that_a_step_back_hides`.
 
 **A wrong guess.** Seed 8200000538 later failed again at level 8, while site 6 was benched, and we took that for this bug. It was [bug 1460](bug-1460-void-order-in-the-simulator.md), a fault of the simulator.

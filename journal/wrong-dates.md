@@ -38,7 +38,7 @@ faults, and one more stopped all updates.
 | Each site keeps its own anchor, or its warden does | A replica's files do not pass to its successor. A warden that starts under a wrong date would have a wrong anchor for good. |
 | **Each block carries its leader's uptime, and the ledger takes the third highest** | Chosen. No vote depends on it, so it cannot stall the log, and it is sealed, so no restart moves it. |
 
-Only the last was built. It trails by two blocks, and loses about as much at each recovery, when the replaced replica's
+Only the last was built. Sites that do not lead have since come to [report their uptimes](uptime-reports.md) too. It trails by two blocks, and loses about as much at each recovery, when the replaced replica's
 reading is dropped. Uptimes of two boots [are not compared](bug-51-dates-stop-the-log.md).
 
 ## Stops that no uptime shows
