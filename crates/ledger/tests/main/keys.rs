@@ -435,32 +435,42 @@ fn two_false_uptimes_end_no_wait() {
     assert_eq!(states(&log), [Retiring, Active]);
 }
 
-/// Its own uptime and that of site 6 run fast. It keeps a report from before an outage for after the
-/// order, and in turn carries one site's reports late.
 #[test]
-fn under_one_hostile_leader_a_wait_ends_and_not_early() {
+fn under_one_leader_reports_from_before_an_order_are_no_part_of_its_wait() {
     let (mut log, [old, _]) = ready_to_retire(Level::NEWEST);
     log.time_ms += 100;
-    let early = Vec::from_iter((1..=5).map(|site| log.uptime(site)));
+    let mut reports = Vec::from_iter((2..=7).map(|site| log.uptime(site)));
     log.time_ms += 9_000;
     retire(&mut log, old).unwrap();
-    let (began_ms, mut kept) = (log.time_ms, early);
-    for turn in 0.. {
-        let (site, next) = (turn % 5 + 1, (turn + 1) % 5 + 1);
+    let began_ms = log.time_ms;
+    while states(&log) == [Retiring, Active] && log.time_ms < began_ms + 610_000 {
+        log.post(reports);
+        log.time_ms += 2_000;
+        reports = Vec::from_iter((2..=7).map(|site| log.uptime(site)));
+    }
+    assert!((602_000..610_000).contains(&(log.time_ms - began_ms)), "{}", log.time_ms - began_ms);
+}
+
+/// Its own uptime and that of site 6 run fast, and it carries one site's reports late after another's.
+#[test]
+fn under_one_hostile_leader_no_wait_ends_early() {
+    let (mut log, [old, _]) = ready_to_retire(Level::NEWEST);
+    retire(&mut log, old).unwrap();
+    let mut kept = Vec::new();
+    for turn in (0..5).cycle().take(145) {
+        let (site, next) = (turn + 1, (turn + 1) % 5 + 1);
         let liar = log.uptime(6);
         for notices in [std::mem::take(&mut kept), vec![log.uptime(site), liar]] {
             log.append(|it| (it.leader, it.uptime_ms, it.notices) = (7, 2 * it.uptime_ms, notices));
-        }
-        if states(&log) != [Retiring, Active] {
-            break;
         }
         kept = vec![log.uptime(next)];
         log.time_ms += 4_000;
         let notices = vec![log.uptime(site), log.uptime(6)];
         log.append(|it| (it.leader, it.uptime_ms, it.notices) = (7, 2 * it.uptime_ms, notices));
     }
-    let waited_ms = log.time_ms - began_ms;
-    assert!((600_000..640_000).contains(&waited_ms), "{waited_ms} ms");
+    // After 585 of 600 s a confirmed date puts the steady time ahead, so only the stopwatch counts.
+    log.append(|it| (it.leader, it.time_ms) = (6, it.time_ms + 2 * DAY_MS));
+    assert_eq!(states(&log), [Retiring, Active]);
 }
 
 #[test]
