@@ -14,7 +14,7 @@ use nix::time::{ClockId, clock_gettime};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use septet_client::{DEFAULT_LIFETIME, RegistrarKey, Update, script};
 use septet_ledger::{
-    Block, Executed, Finalized, Ledger, Registrar, Settings, State, Version, history,
+    Block, Executed, Finalized, Ledger, Registrar, Settings, State, Version,
     testing::{Keys, Log},
     update::{Request, Verified},
 };
@@ -301,8 +301,8 @@ fn main() {
         }
         delegations as usize
     });
-    // Until the history of names is full.
-    (0..history::NAMES / 400 + 100).for_each(|_| bench.block(400, 20));
+    // Until the chain's tail and window are full.
+    (0..septet_ledger::chain::WINDOW_NAMES / 400 + 100).for_each(|_| bench.block(400, 20));
     for (title, size, blocks) in
         [("an update in a block of 2,000", 2_000, 5), ("of 400", 400, 25), ("of 30", 30, 200)]
     {

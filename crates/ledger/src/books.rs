@@ -38,13 +38,21 @@ pub(crate) const QUOTAS: Key = key(0x58);
 pub(crate) const BRAKE_LIMITS: Key = key(0x5a);
 pub(crate) const BRAKE_LOGS: Key = key(0x5c);
 pub(crate) const BRAKE_REFUSALS: Key = key(0x5e);
+/// Those from [below level 9](crate::legacy::outcomes).
 pub(crate) const OUTCOMES: Key = key(0x60);
+pub(crate) const OUTCOME_PAGES: Key = key(0x64);
 pub(crate) const REPLAY_FLOORS: Key = key(0x68);
 pub(crate) const USAGE: Key = key(0x6c);
 /// The sum of what the registrars without a quota of their own have used.
 pub(crate) const POOL: Key = key(0x6d);
 /// Present while the search for outcomes to forget is part of the way through them.
 pub(crate) const FORGETTING: Key = key(0x6e);
+/// The same for the pages of outcomes.
+pub(crate) const FORGETTING_PAGES: Key = {
+    let mut key = FORGETTING;
+    key[19] = 1;
+    key
+};
 /// How many delegations are in the DNS.
 pub(crate) const DELEGATIONS: Key = key(0x6f);
 pub(crate) const DECISIONS: Key = key(0x70);
@@ -74,6 +82,7 @@ pub(crate) const HELD: Key = key(0x7d);
 pub(crate) const HOST_USERS: Key = key(0x7e);
 /// For each name that has held names below it, how many.
 pub(crate) const HELD_BELOW: Key = key(0x7f);
+/// The totals of the history [below level 9](crate::legacy::history).
 pub(crate) const HISTORY: Key = key(0x80);
 /// Present if the zone may have had changes in an earlier cluster. One proof covers this and [`HISTORY`].
 pub(crate) const EARLIER_LIFE: Key = {
@@ -89,6 +98,14 @@ pub(crate) const IDLE_DELETIONS: Key = {
 };
 pub(crate) const HISTORY_QUEUE: Key = key(0x88);
 pub(crate) const HISTORY_PAGES: Key = key(0x90);
+/// For each name that is held, the change that has given it its holds.
+pub(crate) const HOLD_CHANGES: Key = key(0x98);
+/// That of the [chain of changes](crate::chain).
+pub(crate) const CHAIN_HEAD: Key = key(0xa0);
+/// One proof covers these and the head.
+pub(crate) const CHAIN_VOLUMES: Key = key(0xa1);
+pub(crate) const CHAIN_DIGESTS: Key = key(0xa2);
+pub(crate) const CHAIN_LINKS: Key = key(0xa3);
 /// A re-founded cluster carries it over, so that its seals agree with its predecessor's.
 pub(crate) const PAUSES: Key = key(0xc0);
 
@@ -225,12 +242,6 @@ pub(crate) fn name_key(kind: Key, name: &[u8]) -> Key {
 pub(crate) fn expiring_from(kind: Key, expiration: u32) -> Key {
     let mut key = kind;
     key[1..5].copy_from_slice(&expiration.to_be_bytes());
-    key
-}
-
-pub(crate) fn outcome_key(request: &Request) -> Key {
-    let mut key = expiring_from(OUTCOMES, request.validity().expiration);
-    key[5..].copy_from_slice(&request.id().0[..15]);
     key
 }
 

@@ -2,14 +2,14 @@
 
 use crate::{
     Account, Affairs, Charter, Clock, Cluster, DeletionLimit, Executed, Pauses, Progress,
-    RecentSoas, UnknownLevel, books, legacy, rescue, ticker::Ticker,
+    RecentSoas, UnknownLevel, books, index::Index, legacy, rescue, ticker::Ticker,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
     Claim, Name, Owner, Seal, ZoneKey,
     proof::ProvenLeaf,
     seal,
-    trie::{Changes, Hash, Key, Prefix, Trie},
+    trie::{Changes, Hash, Key, Overlay, Prefix, Trie},
 };
 use std::sync::Arc;
 
@@ -24,6 +24,8 @@ pub struct State {
     pub progress: Progress,
     /// Read from the books.
     pub affairs: Affairs,
+    /// Made from the books.
+    pub index: Index,
     /// Only this is not replicated. Execution never reads it.
     pub recent_soas: RecentSoas,
 }
@@ -213,6 +215,7 @@ impl State {
             books: self.books.apply(&executed.books),
             progress: executed.progress,
             affairs: executed.affairs.clone(),
+            index: executed.index.clone(),
             recent_soas: self.recent_soas.after(&zone_changes),
         };
         let root = seal::root(&state.zone.root(), &state.books.root());
@@ -241,7 +244,9 @@ impl State {
         check_level(cluster, &books)?;
         let affairs = Affairs::read(&books, Some((&self.affairs, &step.books)));
         let recent_soas = self.recent_soas.after(&step.zone);
-        let state = State { recent_soas, ..State::read(zone, books, affairs) };
+        let both = [&self.books, &books].map(|it| Overlay::new(it.clone()));
+        let (index, progress) = (self.index.after(&step.books, both.each_ref()), books::progress(&books));
+        let state = State { zone, books, progress, affairs, index, recent_soas };
         let serial =
             self.revision(&cluster.origin).serial.wrapping_add(Ticker::skipped([self, &state]));
         let rise = step.seal.claim.serial.wrapping_sub(serial);
@@ -259,6 +264,7 @@ impl State {
     pub(crate) fn read(zone: Trie, books: Trie, affairs: Affairs) -> Self {
         Self {
             progress: books::progress(&books),
+            index: Index::of(&books),
             affairs,
             zone,
             books,

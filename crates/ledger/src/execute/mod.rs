@@ -7,7 +7,10 @@ mod updates;
 
 use crate::{
     Affairs, Block, Cluster, Finalized, Level, Pauses, Period, Progress, Roster, Site, State,
-    UptimeReport, books, history, import,
+    UptimeReport, books,
+    chain::Recorder,
+    import,
+    index::Index,
     keys::{Caches, KeyNumber, Stopwatch, ZoneKeys},
     legacy,
     operators::{Mandate, Office},
@@ -43,6 +46,7 @@ pub struct Ledger {
     pub(crate) books: Overlay,
     pub(crate) progress: Progress,
     pub(crate) affairs: Affairs,
+    index: Index,
     /// As they were at the last version.
     written: (Progress, Affairs),
 }
@@ -66,6 +70,7 @@ pub struct Executed {
     keys: Vec<KeyNumber>,
     block_name: Vec<u8>,
     pub(crate) books: Changes,
+    pub(crate) index: Index,
     pub(crate) progress: Progress,
     pub(crate) affairs: Affairs,
     pub(crate) claim: Claim,
@@ -203,6 +208,7 @@ impl Ledger {
             books: Overlay::new(state.books.clone()),
             progress: state.progress,
             affairs: state.affairs.clone(),
+            index: state.index.clone(),
             written: (state.progress, state.affairs.clone()),
             cluster,
         }
@@ -353,13 +359,16 @@ impl Ledger {
         }
         changed |= whole && legacy::raise::run(self, block, &key);
         let (mut results, mut next_level) = (updates::Results::default(), self.progress.level);
+        let mut recorder = Recorder::new(&self.books, &self.index, &self.progress);
+        let books_before = self.books.clone();
         if whole {
             self.zone.has_pending_changes = Ticker::read(&self.books).pending().is_some();
             let mandates = legacy::bar::let_through(self, &block.mandates);
-            changed |= self.run_mandates(&mandates, &mut next_level);
-            let Self { cluster, zone, books, progress, written, .. } = self;
+            changed |= self.run_mandates(&mandates, &mut recorder, &mut next_level);
+            let Self { cluster, zone, books, progress, index, written, .. } = self;
             let dates = [progress, &written.0];
-            results = updates::run(&cluster.origin, zone, books, dates, &block.updates, checked);
+            let (origin, books) = (&cluster.origin, (books, &*index, &mut recorder));
+ results = updates::run(origin, zone, books, dates, &block.updates, checked);
             // Until a version follows an update, leaders take it for work in flight.
             let updates::Results { decided, deferred, crowded_out, has_overdue } = &results;
             changed |= has_overdue;
@@ -381,7 +390,7 @@ impl Ledger {
             self.progress.renewal.renew(&mut self.zone, settings, turn);
         }
         let updates::Results { decided, deferred, crowded_out, .. } = results;
-        history::drop_oldest_pages(&mut self.books);
+        recorder.finish(&mut self.books);
         outcomes::forget_expired(&mut self.books, &self.progress, decided.len());
         legacy::raise::run_ordered(self, block, &key, next_level);
         Some(Executed {
@@ -389,7 +398,7 @@ impl Ledger {
             deferred,
             crowded_out,
             keys,
-            ..self.finish(key, period, before.roster, affairs, whole)
+            ..self.finish(key, period, before.roster, affairs, (whole, &books_before))
         })
     }
 
@@ -446,7 +455,7 @@ impl Ledger {
     }
 
     /// True if any was decided.
-    fn run_mandates(&mut self, mandates: &[Mandate], next_level: &mut Level) -> bool {
+    fn run_mandates(&mut self, mandates: &[Mandate], recorder: &mut Recorder, next_level: &mut Level) -> bool {
         let Self { cluster, zone, books, affairs, progress, .. } = self;
         let mut office = Office {
             cluster,
@@ -455,6 +464,7 @@ impl Ledger {
             affairs,
             time_ms: progress.time_ms,
             progress,
+            recorder,
             next_level,
         };
         mandates.iter().filter(|mandate| office.take(mandate)).count() > 0
@@ -474,7 +484,7 @@ impl Ledger {
         period: Arc<Period>,
         signers: Arc<Roster>,
         affairs: Changes,
-        was_whole: bool,
+        (was_whole, books_before): (bool, &Overlay),
     ) -> Executed {
         for (key, value) in affairs {
             self.books.put(key, value);
@@ -508,6 +518,7 @@ impl Ledger {
             pending: ticker.pending(),
         };
         let (books, affairs) = (self.books.commit(height), self.affairs.clone());
+        self.index = self.index.after(&books, [books_before, &self.books]);
         let (progress, decided) = (self.progress, Vec::new());
         Executed {
             period,
@@ -520,6 +531,7 @@ impl Ledger {
             block_name: [&b"septet 1 block"[..], &books::encode(&(height, progress.digest))]
                 .concat(),
             books,
+            index: self.index.clone(),
             progress,
             affairs,
             claim,

@@ -3,9 +3,10 @@
 use super::Decided;
 use crate::{
     Account, Outcome, Progress, Role, books,
-    history::{self, Author},
+    chain::{Author, Recorder},
+ index::Index,
     legacy,
-    outcomes::{self, Floors},
+    outcomes::{Floors, Outcomes},
     quota::{Budget, Pool},
     update::{Authority, Directory, Plan, Refusal, Request, Verified, limits::REWRITE_BURST_BYTES},
 };
@@ -27,6 +28,8 @@ struct Sender {
 struct Run<'a> {
     zone: &'a mut Draft,
     books: &'a mut Overlay,
+    outcomes: Outcomes<'a>,
+    recorder: &'a mut Recorder,
     progress: &'a Progress,
     /// That of the last version.
     last: &'a Progress,
@@ -57,7 +60,7 @@ type Senders = HashMap<Key, Option<Sender>>;
 pub(super) fn run(
     origin: &Name,
     zone: &mut Draft,
-    books: &mut Overlay,
+    (books, index, recorder): (&mut Overlay, &Index, &mut Recorder),
     [progress, last]: [&Progress; 2],
     updates: &[Bytes],
     checked: impl Fn(usize) -> Option<Verified>,
@@ -75,7 +78,8 @@ pub(super) fn run(
     let is_frozen = books.get(&books::FROZEN).is_some();
     let pool = Pool::of(|key| books.get(key));
     let (budgets, directory, results) = Default::default();
-    let mut run = Run { zone, books, progress, last, is_frozen, pool, budgets, directory, results };
+    let outcomes = Outcomes::after(index);
+let mut run = Run { zone, books, outcomes, recorder, progress, last, is_frozen, pool, budgets, directory, results };
     let mut senders = Senders::new();
     for (request, _) in &parsed {
         senders.entry(*request.account_key()).or_insert_with(|| run.read_sender(request));
@@ -90,6 +94,7 @@ pub(super) fn run(
     }
     run.budgets.into_values().for_each(|budget| budget.write(run.books));
     run.pool.write(run.books);
+    run.outcomes.write(run.books, progress.height);
     run.results
 }
 
@@ -131,19 +136,14 @@ impl Run<'_> {
         !(request.is_too_long_lived(self.progress.time_ms)
             || self.progress.doubts_validity_of(request)
             || account.postdates(request)
-            || outcomes::is_replay(self.books, floors, request)
+            || self.outcomes.is_replay(self.books, floors, request)
             || self.budgets[&account.owner].barred(&self.pool, account).is_some())
     }
 
-    /// Each update reads three places that are in no cache. Fetching those of several together
-    /// overlaps the waits for memory.
+    /// Each update reads a leaf that is in no cache. Fetching those of several together overlaps the
+    /// waits for memory.
     fn prefetch(&self, group: &[Parsed], origin: &Name) {
-        let requests = || group.iter().map(|(request, _)| request);
-        let leaves: Vec<Key> =
-            requests().filter_map(|request| request.first_leaf(origin)).collect();
-        self.zone.prefetch(&leaves);
-        self.books.prefetch(&leaves.iter().map(history::page_key_of).collect::<Vec<_>>());
-        self.books.prefetch(&requests().map(books::outcome_key).collect::<Vec<_>>());
+        self.zone.prefetch(&Vec::from_iter(group.iter().filter_map(|it| it.0.first_leaf(origin))));
     }
 
     /// Rule: whether an update gets an outcome depends on no other registrar's updates, and on no
@@ -167,14 +167,14 @@ impl Run<'_> {
             return None;
         }
         let outcome = match self.plan(&update, sender) {
-            Ok(plan) => self.carry_out(plan, owner),
+            Ok(plan) => self.carry_out(plan, &sender.account),
             Err(refusal) => Some(Err(refusal)),
         };
         let Some(outcome) = outcome else {
             self.results.crowded_out.push(decided);
             return None;
         };
-        outcomes::remember(self.books, self.progress, (&sender.account, request), outcome);
+        self.outcomes.remember(self.books, self.progress, (&sender.account, request), outcome);
         if outcome.is_ok() && !legacy::updates::leaves_floor(self.progress.level) {
             sender.floors.pass(self.books, owner, request, self.progress.latest_date_s());
         }
@@ -190,7 +190,7 @@ impl Run<'_> {
         )?;
         Refusal::Frozen.unless(!self.is_frozen)?;
         let (owner, role, level) = (sender.account.owner, sender.role, self.progress.level);
-        let authority = Authority { owner, role, level, directory: &self.directory };
+        let authority = Authority { owner, role, level, directory: &self.directory, recorder: self.recorder };
         let mut left_bytes = REWRITE_BURST_BYTES as i64;
         let plan = update.plan(authority, (self.zone, self.books), &mut left_bytes);
         let taken_bytes = REWRITE_BURST_BYTES - left_bytes.max(0) as u64;
@@ -200,8 +200,9 @@ impl Run<'_> {
     }
 
     /// Applies the quotas, which are those of the names' owners, and then the brake, which is that of
-    /// the `sender`. Gives no outcome if the pool has no room.
-    fn carry_out(&mut self, plan: Plan, sender: Owner) -> Option<Outcome> {
+    /// the sender's `account`. Gives no outcome if the pool has no room.
+    fn carry_out(&mut self, plan: Plan, account: &Account) -> Option<Outcome> {
+ let sender = account.owner;
         for &(owner, bytes) in &plan.growth_bytes {
             self.read_budget(owner);
             let budget = &self.budgets[&owner];
@@ -209,7 +210,7 @@ impl Run<'_> {
                 return (!budget.is_held_by(&self.pool)).then_some(Err(Refusal::OverQuota));
             }
         }
-        let Self { zone, books, progress, pool, budgets, .. } = self;
+        let Self { zone, books, recorder, progress, pool, budgets, .. } = self;
         if plan.net_deletions != 0 && !legacy::updates::has_no_brake(progress.level) {
             let tally = budget(budgets, sender).deletions();
             if !tally.admit(books, sender, progress.clock.steady_ms, plan.net_deletions) {
@@ -219,10 +220,9 @@ impl Run<'_> {
         for &(owner, bytes) in &plan.growth_bytes {
             budget(budgets, owner).change(pool, |usage| usage.growth_bytes += bytes);
         }
-        history::note_idle_deletions(books, progress.time_ms, sender, &plan.idle_deletions);
-        plan.carry_out(zone, books, |books, name, change| {
-            history::note(books, progress.time_ms, Author::Registrar(sender), name, change);
-        });
+        recorder.note_idle_deletions(books, sender, &plan.idle_deletions);
+        let author = (Author::Registrar(sender), account.earlier_keys.len() as u32);
+        plan.carry_out(zone, books, |books, note| recorder.note(books, author, note));
         Some(Ok(()))
     }
 }

@@ -18,10 +18,12 @@
 
 pub(crate) mod bar;
 pub(crate) mod blocks;
+pub(crate) mod history;
 pub(crate) mod keys;
 mod mend;
 pub(crate) mod names;
 pub(crate) mod orders;
+pub(crate) mod outcomes;
 pub(crate) mod raise;
 pub(crate) mod updates;
 

@@ -6,7 +6,7 @@
 use super::{bar::Bar, keys};
 use crate::{
     Level, State, books, census,
-    history::Change,
+    chain::Change,
     keys::Caches,
     operators::{
         Action, Decision, Mandate, Objection, Office, Prior, Proposal, Rrset, Verb, is_address,
@@ -82,7 +82,7 @@ pub(crate) fn carry_out(office: &mut Office, mandate: &Mandate) -> Option<Decisi
             let new = read_rrset(office.zone.origin(), name, rtype, *ttl, data);
             new.and_then(|new| office.set_records_below_8(new)).map(|(name, change)| {
                 Caches::note_ttl(office.books, *ttl);
-                office.note(Office::author(mandate), &name, change);
+                office.note(mandate, crate::operators::notes::note_of(&name, change, Default::default()));
             })
         }
         Action::RetireKey { tag, ds_ttl_s } if level.is_old() => {
@@ -289,4 +289,9 @@ fn fits_below_level_8(is_cut: bool, [old, new]: [&[Record]; 2], level: Level) ->
             && proof::check_large_delegation(parts(new)).is_ok()
     };
     fits(new) || stays_large()
+}
+
+/// Below level 9 the history has no records, so an order's name need not be fit to be looked up.
+pub(crate) fn notes_no_records(level: Level) -> bool {
+    level.is_old()
 }

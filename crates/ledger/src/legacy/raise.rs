@@ -9,7 +9,8 @@
 use super::{bar::Bar, keys, mend, names};
 use crate::{
     Block, Ledger, Level, Quota, State, books, census,
-    history::{self, Author, Change},
+    chain::{Author, Change},
+    history,
     keys::Caches,
     operators::{Action, Decision, Mandate, Objection, Office},
     undelegated,
@@ -120,7 +121,7 @@ fn to_level_8(ledger: &mut Ledger, key: &ZoneKey, author: Option<Author>) -> Res
             let until_s = progress.latest_date_s() + Mandate::MAX_LIFETIME_S;
             books.put(books::LEFT_OVERS_UNTIL, Some(books::encode(&until_s)));
             for name in &deleted {
-                history::note(books, progress.time_ms, author, name, Change::Deleted);
+                super::history::note(books, progress.time_ms, author, name, Change::Deleted);
             }
         }
         // At level 7 an order can delete the record that names the cluster key.

@@ -3,7 +3,7 @@
 use super::{Action, Decision, Mandate, Objection, membership};
 use crate::{
     Account, Affairs, Cluster, DeletionLimit, Level, Progress, Quota, Registrar, books,
-    history::{self, Author, Change},
+    chain::{Author, Recorder},
     keys::{Caches, KeyObjection, ZoneKeys},
     legacy, outcomes,
     registry::brake,
@@ -11,7 +11,7 @@ use crate::{
 };
 use bytes::Bytes;
 use ed25519_dalek::VerifyingKey;
-use septet_zone::{Draft, Name, Owner, trie::Overlay};
+use septet_zone::{Draft, Owner, trie::Overlay};
 
 /// All that a mandate may change.
 pub(crate) struct Office<'a> {
@@ -21,6 +21,7 @@ pub(crate) struct Office<'a> {
     pub affairs: &'a mut Affairs,
     pub time_ms: u64,
     pub progress: &'a mut Progress,
+    pub recorder: &'a mut Recorder,
     /// The level of the next block, which only an order of an old level changes.
     pub next_level: &'a mut Level,
 }
@@ -77,18 +78,15 @@ impl Office<'_> {
             Action::Move { delegation, to } => {
                 let owner = self.owner_named(to.as_deref())?;
                 let cut = books::parse_name(delegation).ok_or(Objection::Invalid)?;
-                let change = self.move_name(&cut, owner)?;
-                self.note(Self::author(mandate), &cut, change);
+                self.noting(mandate, &cut, |office| office.move_name(&cut, owner).map(Some))?;
             }
             Action::SetRecords { name, rtype, ttl, data } => {
-                let (name, change) = self.set_records(name, rtype, *ttl, data)?;
+                self.set_records(mandate, name, rtype, *ttl, data)?;
                 Caches::note_ttl(self.books, *ttl);
-                self.note(Self::author(mandate), &name, change);
             }
             Action::Disown { name } => {
                 let name = books::parse_name(name).ok_or(Objection::Invalid)?;
-                let change = self.disown(&name)?;
-                self.note(Self::author(mandate), &name, change);
+                self.noting(mandate, &name, |office| office.disown(&name).map(Some))?;
             }
             Action::ForNames { verb, names } => self.for_names(mandate, verb, names)?,
             Action::SetRole { registrar, role } => {
@@ -246,16 +244,15 @@ impl Office<'_> {
         &mut self,
         change: impl FnOnce(&mut Self) -> Decision,
     ) -> Decision {
-        let before = (self.zone.clone(), self.books.clone());
-        change(self).inspect_err(|_| (*self.zone, *self.books) = before)
+        let (before, noted) = ((self.zone.clone(), self.books.clone()), self.recorder.len());
+        change(self).inspect_err(|_| {
+            (*self.zone, *self.books) = before;
+            self.recorder.truncate(noted);
+        })
     }
 
     pub(crate) fn author(mandate: &Mandate) -> Author {
         Author::Operators(*mandate.proposal.id().first_chunk().expect("32 bytes"))
-    }
-
-    pub(crate) fn note(&mut self, author: Author, name: &Name, change: Change) {
-        history::note(self.books, self.time_ms, author, name, change);
     }
 }
 

@@ -10,6 +10,7 @@ mod apply;
 mod counts;
 mod membership;
 mod names;
+pub(crate) mod notes;
 mod preview;
 mod records;
 mod verb;

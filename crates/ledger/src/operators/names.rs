@@ -3,7 +3,7 @@
 use super::{Decision, Mandate, NameObjection, Objection, Office, Verb, records::is_address};
 use crate::{
     Usage, books,
-    history::Change,
+    chain::Change,
     legacy,
     registry::registration::{Registration, Write},
     undelegated::{self, Entry},
@@ -29,14 +29,13 @@ impl Office<'_> {
             Verb::Move { to } => self.owner_named(to.as_deref())?,
             _ => Owner::REGISTRY,
         };
-        let author = Self::author(order);
         let confirms = !legacy::orders::confirms_nothing(self.progress.level);
         self.all_or_nothing(|office| {
             let mut leaves = 0;
             for (text, index) in names.iter().zip(0..) {
                 let object = |why| Objection::OfName { index, why };
                 let name = Verb::name(text, office.zone.origin()).map_err(object)?;
-                let change = match verb {
+                let mut change = |office: &mut Self| match verb {
                     Verb::Hold | Verb::Release | Verb::ReleaseOwn => {
                         office.set_holds(verb, &name, &mut leaves)
                     }
@@ -48,8 +47,8 @@ impl Office<'_> {
                     Verb::Disown if confirms && office.is_nobodys(&name) => Ok(None),
                     Verb::Disown => office.disown(&name).map(Some),
                 };
-                let change = change.map_err(object)?.or(confirms.then_some(Change::Confirmed));
-                change.into_iter().for_each(|it| office.note(author, &name, it));
+                let unchanged = confirms.then_some(Change::Confirmed);
+                office.noting(order, &name, |it| Ok(change(it)?.or(unchanged))).map_err(object)?;
             }
             Ok(())
         })

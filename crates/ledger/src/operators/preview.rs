@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     Cluster, Delays, DeletionLimit, Level, Progress, Quota, Role, SerialPeriod, SiteCard, State,
-    history, keys::ZoneKeys, legacy, ticker::Ticker, undelegated::Entry,
+    chain, keys::ZoneKeys, legacy, ticker::Ticker, undelegated::Entry,
 };
 use borsh::{BorshDeserialize, BorshSerialize, de::EnumExt, io};
 use domain::base::iana::Rtype;
@@ -117,6 +117,7 @@ impl Preview {
             affairs: &mut state.affairs.clone(),
             time_ms: state.progress.time_ms,
             progress: &mut Progress { level, ..state.progress },
+            recorder: &mut Default::default(),
             next_level: &mut { level },
         };
         let prior = office.prior(action.plain());
@@ -291,7 +292,7 @@ impl Office<'_> {
 
     /// With the number and the time of their last change.
     pub(crate) fn holds_of(&self, name: &[u8]) -> (Holds, (u64, u32)) {
-        (Entry::read(self.books, name).marks.holds, history::last_change_of_holds(self.books, name))
+        (Entry::read(self.books, name).marks.holds, chain::last_change_of_holds(self.books, name))
     }
 
     fn prior_owners(&self, names: &[String]) -> Prior {

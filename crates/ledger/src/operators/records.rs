@@ -1,9 +1,9 @@
 //! Changes the registry's own records, its own delegations, and those that are locked.
 
-use super::{Decision, Objection, Office};
+use super::{Decision, Mandate, Objection, Office, notes::note_of};
 use crate::{
     books,
-    history::Change,
+    chain::Change,
     legacy,
     registry::registration::Registration,
     undelegated::{self, Entry},
@@ -49,14 +49,15 @@ impl Rrset {
 }
 
 impl Office<'_> {
-    /// Replaces one RRset. Gives the name, or the delegation, that has changed.
+    /// Replaces one RRset.
     pub(super) fn set_records(
         &mut self,
+        order: &Mandate,
         name: &str,
         rtype: &str,
         ttl: u32,
         data: &[String],
-    ) -> Result<(Name, Change), Objection> {
+    ) -> Decision {
         let mut new = Rrset::read(self.zone.origin(), name, rtype, ttl, data)?;
         // An escape can spell a capital, and the books know names only in lower case.
         new.name = new.name.to_canonical_name();
@@ -66,15 +67,17 @@ impl Office<'_> {
             .unless(rules::check_change(is_cut, parts(&old), parts(&records)).is_ok())?;
         self.check_shape(&new, (&leaf, is_cut), [&old, &records])?;
         let change = Change::between(!old.is_empty(), !records.is_empty());
+        let before = self.look_at(&leaf).0;
         if !(old.is_empty() && records.is_empty()) {
-            self.write_records(&new, (&leaf, is_cut), records)?;
+            self.write_records(&new, (&leaf, is_cut), records.clone())?;
             if leaf == *self.zone.origin() {
                 let servers = old.iter().filter(|it| it.rtype == Rtype::NS);
                 servers
                     .for_each(|it| undelegated::serve_held_glue(self.books, self.zone, &it.rdata));
             }
         }
-        Ok((leaf, change))
+        self.note(order, note_of(&leaf, change, [(before, old), (self.look_at(&leaf).0, records)]));
+        Ok(())
     }
 
     /// Whether `leaf` may have `records`, which `new` has made of `old`.

@@ -89,7 +89,7 @@ impl Estate {
 
     pub(super) fn with_sites_of(self, sealed: &Affairs) -> Self {
         let key = self.key();
-        let State { mut zone, books, progress, affairs: last, recent_soas } = self.state;
+        let State { mut zone, books, progress, affairs: last, index, recent_soas } = self.state;
         let operators = last.roster.operators.clone();
         let roster = Arc::new(Roster { operators, ..Roster::clone(&sealed.roster) });
         let mut affairs = Affairs { roster, keys: last.keys.clone(), ..sealed.clone() };
@@ -106,7 +106,7 @@ impl Estate {
             affairs.keys = Some(Arc::new(held));
         }
         let books = books.apply(&affairs.changes(Some(&last)));
-        Self { state: State { zone, books, progress, affairs, recent_soas }, ..self }
+        Self { state: State { zone, books, progress, affairs, index, recent_soas }, ..self }
     }
 
     /// The estate with these tries, if their id is `id` and this release knows their level.

@@ -3,7 +3,7 @@
 //! Any RFC 2136 client can send those, and they overlap other updates of the name as any record does.
 
 use super::{Refusal, records::Record};
-use crate::{Level, books, legacy, registry::Role};
+use crate::{Level, books, chain::Recorder, legacy, registry::Role};
 use domain::base::iana::Rtype;
 use septet_zone::{Owner, marks::Holder, trie::Overlay, undelegated::KEYWORD};
 use std::{cell::OnceCell, collections::HashMap, fmt};
@@ -88,6 +88,7 @@ pub(crate) struct Authority<'a> {
     pub role: Role,
     pub level: Level,
     pub directory: &'a Directory,
+    pub recorder: &'a Recorder,
 }
 
 impl Authority<'_> {

@@ -29,3 +29,4 @@ pub(crate) use plan::Plan;
 pub use refusal::Refusal;
 pub use request::{Request, UpdateId, Verified, growth_claim};
 pub use sig0::{key_tag, sign, sign_backdated};
+pub(crate) use records::Record;

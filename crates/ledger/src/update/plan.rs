@@ -13,17 +13,17 @@ use super::{
 };
 use crate::{
     Level,
-    history::Change,
+    chain::{Change, Note, What},
     legacy,
     registry::registration::{Registration, Write},
 };
-use septet_zone::{Draft, Name, Owner, trie::Overlay};
+use septet_zone::{Draft, Name, Owner, marks::{Holds, Marks}, trie::Overlay};
 
 /// An update that its prerequisites and the zone's rules allow.
 #[derive(Default)]
 pub(crate) struct Plan {
     /// Each with what the history is to say of it.
-    writes: Vec<(Write, [Option<Change>; 3])>,
+    writes: Vec<(Write, Note)>,
     /// The names that are already as the update would have them.
     confirmed: Vec<Name>,
     /// The same for free names, if the sender is no back end.
@@ -65,11 +65,11 @@ impl Plan {
         self,
         draft: &mut Draft,
         books: &mut Overlay,
-        mut note: impl FnMut(&mut Overlay, &Name, Change),
+        mut note: impl FnMut(&mut Overlay, Note),
     ) {
-        self.confirmed.iter().for_each(|name| note(books, name, Change::Confirmed));
-        for (write, changes) in self.writes {
-            changes.iter().flatten().for_each(|change| note(books, &write.name, *change));
+        self.confirmed.into_iter().for_each(|name| note(books, Note::confirmed(name)));
+        for (write, change) in self.writes {
+            note(books, change);
             write.apply(books, draft);
         }
     }
@@ -92,7 +92,8 @@ impl Plan {
             was_undelegated: edit.is_undelegated || marks.holds.any(),
             name,
         };
-        self.writes.push((write, history_of(edit)));
+        let note = note_of(edit, write.name.clone());
+ self.writes.push((write, note));
     }
 
     fn grow(&mut self, owner: Owner, bytes: i64) {
@@ -119,7 +120,15 @@ fn edits<'a>(
     Ok(edits)
 }
 
-fn history_of(edit: &Edit) -> [Option<Change>; 3] {
+fn note_of(edit: &Edit, name: Name) -> Note {
+    let before = ((!edit.is_new).then_some(edit.owner_before), edit.marks);
+    let holds = if edit.deletes() { Holds::NONE } else { edit.holds };
+    let after = ((!edit.deletes()).then_some(edit.owner), Marks { holds, ..edit.marks });
+    let sides = [(before, edit.before.as_slice()), (after, edit.after.as_slice())];
+    Note::new(name, history_of(edit), sides)
+}
+
+fn history_of(edit: &Edit) -> What {
     if edit.deletes() {
         return [Some(Change::Deleted), None, None];
     }

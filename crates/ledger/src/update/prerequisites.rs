@@ -10,7 +10,6 @@ use super::{
     view::{Standing, View, is_within},
     wire::Entry,
 };
-use crate::history;
 use domain::base::iana::{Class, Rtype};
 
 /// Follows the pseudocode of section 3.2.5, so that the first failure is the one reported.
@@ -68,7 +67,7 @@ fn is_met<'a>(record: &Record<'a>, sender: Authority, zone: &mut View<'a>) -> Op
     Some(match directive {
         Directive::Free => owner.is_none(),
         Directive::UntouchedSince(count, deleter) => {
-            history::is_untouched_since(zone.books, record.name, count, deleter)
+            sender.recorder.is_untouched_since(zone.books, record.name, count, deleter)
         }
         _ if owner.is_none() => return None,
         Directive::Hold(None) => found.marks.holds.any(),

@@ -8,7 +8,7 @@ use septet_zone::{Leaf, Name, rules::record_bytes};
 use std::ops::Range;
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct Record<'a> {
+pub(crate) struct Record<'a> {
     pub name: &'a [u8],
     pub rtype: Rtype,
     pub ttl: u32,
@@ -17,7 +17,7 @@ pub(super) struct Record<'a> {
 
 impl<'a> Record<'a> {
     /// Records sort by the bytes of their names: DNS's own order is slow for deep ones.
-    fn key(&self) -> (&'a [u8], Rtype, &'a [u8]) {
+    pub fn key(&self) -> (&'a [u8], Rtype, &'a [u8]) {
         (self.name, self.rtype, self.rdata)
     }
 }
@@ -46,6 +46,9 @@ impl<'a> Records<'a> {
         all.sort_unstable_by_key(Record::key);
         Self(all)
     }
+
+    pub fn as_slice(&self) -> &[Record<'a>] {
+ &self.0 }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

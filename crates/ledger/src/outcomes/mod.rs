@@ -10,9 +10,13 @@
 //! Rule: the floor also covers all that expired before a saved update was signed. So
 //! whatever the clocks do, an update that its sender has given up cannot undo a later one.
 
+pub(crate) mod page;
+
 use crate::{
     Account, MAX_CLOCK_SKEW_MS, Outcome, Progress, Spans, State, Usage,
-    books::{self, FORGETTING, OUTCOMES, REPLAY_FLOORS},
+    books::{self, FORGETTING_PAGES, OUTCOME_PAGES, REPLAY_FLOORS},
+    index::Index,
+    legacy,
     quota::{Budget, Pool},
     update::Request,
 };
@@ -21,7 +25,7 @@ use septet_zone::{
     Owner, Validity,
     trie::{Key, Overlay},
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 /// An update whose signature outlives this is not executed yet, since its outcome would have to
 /// be remembered for as long.
@@ -30,8 +34,8 @@ pub const MAX_UPDATE_LIFETIME_S: u64 = 86_400;
 /// can have all of its outcomes expire in one second, and no version may be slow for that.
 const SEARCHED_PER_VERSION: usize = 1024;
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Entry {
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Entry {
     outcome: Outcome,
     owner: Owner,
     /// How many keys its registrar had had before the one that signed the update.
@@ -92,67 +96,132 @@ impl Floors {
     }
 }
 
-/// Whether `request` has an outcome or may have had one, given its registrar's `floors`.
-pub(crate) fn is_replay(books: &Overlay, floors: &Floors, request: &Request) -> bool {
-    floors.cover(request.validity().expiration) || books.get(&books::outcome_key(request)).is_some()
+/// What the books have of `request`.
+fn find<'a>(
+    books: impl Fn(&Key) -> Option<&'a [u8]>,
+    index: &Index,
+    request: &Request,
+) -> Option<Entry> {
+    let (expiry, id) = (request.validity().expiration, page::id_of(request));
+    let in_page = |height| page::find(books(&page::key(expiry, height))?, &id);
+    let found = index.pages_of(expiry, page::start_of(&id)).find_map(in_page);
+    found.or_else(|| legacy::outcomes::find(books, request))
 }
 
-/// The caller counts it in the [`Usage`] of `account`, whose present key has signed `request`.
-pub(crate) fn remember(
-    books: &mut Overlay,
-    progress: &Progress,
-    (account, request): (&Account, &Request),
-    outcome: Outcome,
-) {
-    let (validity, date_s) = (request.validity(), progress.time_ms / 1000);
-    let (inception, expiration) = (u64::from(validity.inception), u64::from(validity.expiration));
-    let left_s = expiration.saturating_sub(inception.max(date_s));
-    let keep_until_s = (progress.clock.steady_ms / 1000 + left_s) as u32;
-    let key_number = account.earlier_keys.len() as u32;
-    let entry = Entry { outcome, owner: account.owner, key_number, keep_until_s };
-    books.put(books::outcome_key(request), Some(books::encode(&entry)));
+/// The outcomes of one block, and those before it.
+pub(crate) struct Outcomes<'a> {
+    index: &'a Index,
+    /// By their expiries and ids.
+    new: HashMap<(u32, page::Id), Entry>,
+}
+
+impl<'a> Outcomes<'a> {
+    pub fn after(index: &'a Index) -> Self {
+        Self { index, new: HashMap::new() }
+    }
+
+    /// Whether `request` has an outcome or may have had one, given its registrar's `floors`.
+    pub fn is_replay(&self, books: &Overlay, floors: &Floors, request: &Request) -> bool {
+        let expiry = request.validity().expiration;
+        floors.cover(expiry)
+            || self.new.contains_key(&(expiry, page::id_of(request)))
+            || find(|key| books.get(key), self.index, request).is_some()
+    }
+
+    /// The caller counts it in the [`Usage`] of `account`, whose present key has signed `request`.
+    pub fn remember(
+        &mut self,
+        books: &mut Overlay,
+        progress: &Progress,
+        (account, request): (&Account, &Request),
+        outcome: Outcome,
+    ) {
+        let (validity, date_s) = (request.validity(), progress.time_ms / 1000);
+        let begun_s = u64::from(validity.inception).max(date_s);
+        let left_s = u64::from(validity.expiration).saturating_sub(begun_s);
+        let keep_until_s = (progress.clock.steady_ms / 1000 + left_s) as u32;
+        let key_number = account.earlier_keys.len() as u32;
+        let entry = Entry { outcome, owner: account.owner, key_number, keep_until_s };
+        if !legacy::outcomes::remembers(books, progress.level, request, &entry) {
+            self.new.insert((validity.expiration, page::id_of(request)), entry);
+        }
+    }
+
+    /// Writes those of the block at `height`.
+    pub fn write(self, books: &mut Overlay, height: u64) {
+        let mut new = Vec::from_iter(self.new);
+        new.sort_unstable_by_key(|it| it.0);
+        for same in new.chunk_by(|a, b| a.0.0 == b.0.0) {
+            let rows = same.iter().map(|((_, id), entry)| (*id, *entry));
+            books.put(page::key(same[0].0.0, height), page::encode(rows));
+        }
+    }
 }
 
 /// Forgets some of the outcomes whose time has passed, in a version that has `added` so many.
 ///
-/// That takes the date, the steady time and the settled date. After a power cut the last of these
-/// trails for days, and a registrar that has used half of its quota does not wait for it.
-///
 /// Each search goes on where the last one stopped, so that outcomes which must stay hide no others.
 pub(crate) fn forget_expired(books: &mut Overlay, progress: &Progress, added: usize) {
-    let start: Option<Key> = books.get(&FORGETTING).map(books::decode);
-    let expiring_from = |date_ms: u64| books::expiring_from(OUTCOMES, (date_ms / 1000) as u32);
-    let [end, settled] =
-        [progress.time_ms, progress.clock.reckoning.settled_ms()].map(expiring_from);
-    let (pool, mut crowded) = (Pool::of(|key| books.get(key)), BTreeMap::new());
-    let mut is_crowded = |owner: Owner| {
-        let look_up = || Budget::of(|key| books.get(key), owner).is_short_of_outcomes(&pool);
-        *crowded.entry(owner.0).or_insert_with(look_up)
-    };
-    let mut by_date = books.iter_from(&start.unwrap_or(OUTCOMES)).take_while(|it| *it.0 < end);
-    let expired: Vec<(Key, Owner)> = (by_date.by_ref().take(SEARCHED_PER_VERSION + 2 * added))
-        .map(|(key, value)| (*key, books::decode::<Entry>(value)))
-        .filter(|(_, entry)| u64::from(entry.keep_until_s) <= progress.clock.steady_ms / 1000)
-        .map(|(key, entry)| (key, entry.owner))
-        .filter(|(key, owner)| *key < settled || is_crowded(*owner))
-        .collect();
-    let next = by_date.next().map(|(key, _)| *key);
-    drop(by_date);
+    let mut left = SEARCHED_PER_VERSION + 2 * added;
+    legacy::outcomes::forget_expired(books, progress, left);
+    let start: Option<Key> = books.get(&FORGETTING_PAGES).map(books::decode);
+    let end = books::expiring_from(OUTCOME_PAGES, (progress.time_ms / 1000) as u32);
+    let (mut forgetting, mut edits, mut next) = (Forgetting::new(progress), Vec::new(), None);
+    for (key, old) in books.iter_from(&start.unwrap_or(OUTCOME_PAGES)).take_while(|it| *it.0 < end) {
+        if left == 0 {
+            next = Some(*key);
+            break;
+        }
+        left = left.saturating_sub(page::len(old));
+        let kept = page::decode(old).filter(|it| !forgetting.takes(books, page::expiry(key), &it.1));
+        let new = page::encode(kept);
+        edits.extend((new.as_deref() != Some(old)).then_some((*key, new)));
+    }
     if next != start {
-        books.put(FORGETTING, next.as_ref().map(books::encode));
+        books.put(FORGETTING_PAGES, next.as_ref().map(books::encode));
     }
-    let mut forgotten = BTreeMap::<u32, Vec<u32>>::new();
-    for (key, owner) in expired {
-        books.put(key, None);
-        let expiration = u32::from_be_bytes([key[1], key[2], key[3], key[4]]);
-        forgotten.entry(owner.0).or_default().push(expiration);
+    edits.into_iter().for_each(|(key, page)| books.put(key, page));
+    forgetting.finish(books);
+}
+
+/// Picks the expired outcomes that one version forgets, and books them.
+pub(crate) struct Forgetting {
+    steady_s: u64,
+    settled_s: u32,
+    crowded: BTreeMap<Owner, bool>,
+    /// Their expiries.
+    forgotten: BTreeMap<Owner, Vec<u32>>,
+}
+
+impl Forgetting {
+    pub fn new(Progress { clock, .. }: &Progress) -> Self {
+        let (steady_s, settled_s) = (clock.steady_ms / 1000, clock.reckoning.settled_ms() / 1000);
+        Self { steady_s, settled_s: settled_s as u32, crowded: [].into(), forgotten: [].into() }
     }
-    let settled_s = (progress.clock.reckoning.settled_ms() / 1000) as u32;
-    for (owner, expirations) in forgotten {
-        Usage::change(books, Owner(owner), |usage| usage.outcomes -= expirations.len() as u32);
-        Floors::change(books, Owner(owner), |floors| {
-            expirations.iter().for_each(|expiration| floors.raise(*expiration, settled_s));
-        });
+
+    /// Whether the caller is to remove `entry`, whose `expiry` the date has passed.
+    ///
+    /// That also takes the steady time and the settled date. After a power cut the last of these
+    /// trails for days, and a registrar that has used half of its quota does not wait for it.
+    pub fn takes(&mut self, books: &Overlay, expiry: u32, entry: &Entry) -> bool {
+        let books = |key: &Key| books.get(key);
+        let is_crowded = || Budget::of(books, entry.owner).is_short_of_outcomes(&Pool::of(books));
+        let is_due = u64::from(entry.keep_until_s) <= self.steady_s
+            && (expiry < self.settled_s
+                || *self.crowded.entry(entry.owner).or_insert_with(is_crowded));
+        if is_due {
+            self.forgotten.entry(entry.owner).or_default().push(expiry);
+        }
+        is_due
+    }
+
+    pub fn finish(self, books: &mut Overlay) {
+        for (owner, expiries) in self.forgotten {
+            Usage::change(books, owner, |usage| usage.outcomes -= expiries.len() as u32);
+            Floors::change(books, owner, |floors| {
+                expiries.iter().for_each(|expiry| floors.raise(*expiry, self.settled_s));
+            });
+        }
     }
 }
 
@@ -213,8 +282,7 @@ impl Progress {
 impl State {
     /// What became of `request`, if it has been executed and has not been forgotten since.
     pub fn outcome(&self, request: &Request) -> Option<Outcome> {
-        let entry = self.books.get(&books::outcome_key(request));
-        entry.map(|entry| books::decode::<Entry>(entry).outcome)
+        find(|key| self.books.get(key), &self.index, request).map(|entry| entry.outcome)
     }
 
     /// The account of the registrar that `request` names as its signer.
@@ -225,7 +293,7 @@ impl State {
     /// The [outcome](Self::outcome) of `request`, and the key whose signature that is for. The same
     /// update under another of its registrar's keys shares its id, and may have been refused.
     pub fn outcome_and_key(&self, request: &Request) -> Option<(Outcome, [u8; 32])> {
-        let entry: Entry = books::decode(self.books.get(&books::outcome_key(request))?);
+        let entry = find(|key| self.books.get(key), &self.index, request)?;
         let Account { earlier_keys, registrar, .. } = self.account_of(request)?;
         let key = earlier_keys.get(entry.key_number as usize).unwrap_or(&registrar.public_key);
         Some((entry.outcome, *key))
