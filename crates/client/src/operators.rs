@@ -233,10 +233,13 @@ pub fn history(cluster: &Cluster, name: &Name) -> Option<(History, bool)> {
     }
     let (vouched, doubted): (Vec<_>, Vec<_>) =
         votes.into_iter().partition(|(_, votes)| *votes >= cluster.threshold());
-    let current = Vec::from_iter(told.iter().filter(|(site, ..)| up_to_date.contains(site)));
+    // A site that lacks a part of its archive denies nothing, and tells less.
+    let is_current =
+        |(site, start_s, _): &&(_, u32, _)| up_to_date.contains(site) && *start_s <= since_s;
+    let current = Vec::from_iter(told.iter().filter(is_current));
+    let doubted = doubted.into_iter().filter(|(event, _)| event.time_s >= since_s);
     let deniers = |event| current.iter().filter(|(.., events)| !events.contains(event)).count();
-    let fewest =
-        doubted.into_iter().map(|(event, _)| deniers(event)).min().unwrap_or(current.len());
+    let fewest = doubted.map(|(event, _)| deniers(event)).min().unwrap_or(current.len());
     let events = vouched.into_iter().map(|(event, _)| event.clone()).collect();
     Some((History { since_s, events }, fewest >= cluster.threshold()))
 }

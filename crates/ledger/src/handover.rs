@@ -60,6 +60,19 @@ pub enum SegmentReply {
     Failed(i32),
 }
 
+/// The number and the [id](crate::chain::Volume::id) of a volume.
+pub type VolumeName = (u64, [u8; 8]);
+
+/// From a replica, on a socket that serves only for the archive of changes. Each gets the system's code for
+/// its error in four bytes, or zero.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum ArchiveRequest {
+    /// Keep this volume, unless it is there already. So many bytes follow.
+    Add(VolumeName, u64),
+    /// Pass this one, open for reading.
+    Open(VolumeName),
+}
+
 /// Shows a warden which history a replica has stored, and up to which height.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct StoredSeal {

@@ -36,7 +36,8 @@ impl Runs {
     /// Of rows that are the `same`, a merge keeps that with the highest value.
     fn add(&mut self, mut rows: Vec<Row>, same: fn(&Row, &Row) -> bool) {
         rows.sort_unstable();
-        let fits = |run: &Run, len| run.rows.len() <= 2 * len && run.rows.len() + len <= MAX_RUN_ROWS;
+        let fits =
+            |run: &Run, len| run.rows.len() <= 2 * len && run.rows.len() + len <= MAX_RUN_ROWS;
         while let Some(run) = self.0.pop_if(|run| fits(run, rows.len())) {
             rows.extend_from_slice(&run.rows);
         }
@@ -120,9 +121,13 @@ impl Index {
         }
         if of_kind(CHAIN_DIGESTS).next().is_some() {
             // A peer can make one step of several, in which a link has come and gone.
-            for (key, digest) in of_kind(CHAIN_DIGESTS).filter_map(|it| Some((it.0, it.1.as_ref()?))) {
+            for (key, digest) in
+                of_kind(CHAIN_DIGESTS).filter_map(|it| Some((it.0, it.1.as_ref()?)))
+            {
                 let volume = Head::volume_of_digest(after, key);
-                index.add_changes(volume.read_digest(digest).map(|(name, at)| (name, at.0)).collect());
+                index.add_changes(
+                    volume.read_digest(digest).map(|(name, at)| (name, at.0)).collect(),
+                );
             }
             let start = Head::of(|key| after.get(key)).window_start;
             Arc::make_mut(&mut index.changes).0.retain(|run| run.highest_value >= start);

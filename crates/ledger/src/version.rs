@@ -245,7 +245,8 @@ impl State {
         let affairs = Affairs::read(&books, Some((&self.affairs, &step.books)));
         let recent_soas = self.recent_soas.after(&step.zone);
         let both = [&self.books, &books].map(|it| Overlay::new(it.clone()));
-        let (index, progress) = (self.index.after(&step.books, both.each_ref()), books::progress(&books));
+        let (index, progress) =
+            (self.index.after(&step.books, both.each_ref()), books::progress(&books));
         let state = State { zone, books, progress, affairs, index, recent_soas };
         let serial =
             self.revision(&cluster.origin).serial.wrapping_add(Ticker::skipped([self, &state]));

@@ -13,6 +13,7 @@ pub mod guard;
 pub mod help;
 pub mod history;
 mod import;
+pub mod log;
 mod marked;
 pub mod mirror;
 pub mod operator;

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use septet::{
-    cluster_file, export, genesis, guard, help, history, mirror, operator, process, receipt,
+    cluster_file, export, genesis, guard, help, history, log, mirror, operator, process, receipt,
     registrar, replica, rescue, site, stamp, status, sync, up, update, wait_for_clock,
 };
 use septet_follower::Honest;
@@ -56,6 +56,8 @@ enum Command {
     Rescue(rescue::Command),
     /// Show who changed a name, and when
     History(history::Options),
+    /// List changes with their old and new records, by name, registrar or time
+    Log(log::Options),
     /// Write the genesis file, which defines a new cluster, from public files
     Genesis(genesis::Options),
     /// Write cluster.json for clients, once the sites have made the zone key
@@ -104,6 +106,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Operator(command) => return operator::run(command),
         Command::Rescue(command) => rescue::run(command)?,
         Command::History(options) => return history::run(options),
+        Command::Log(options) => return log::run(options),
         Command::Genesis(options) => genesis::run(options)?,
         Command::ClusterFile(options) => cluster_file::run(options)?,
         Command::WaitForClock(options) => wait_for_clock::run(options),

@@ -124,6 +124,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         data_dir: folder.data_dir(),
         sources: options.sources,
         segments,
+        archive: septet_server::shared_file::inherit_named(septet_server::shared_file::ARCHIVE),
         secrets_dir: folder.secrets_dir(),
         listen: config.peer_listen,
         peer_ports,

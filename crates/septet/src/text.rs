@@ -1,6 +1,7 @@
 //! Sites, times and other people's words, as the commands print them.
 
 use septet_ledger::Site;
+use septet_zone::{Record, rdata_text};
 use std::{
     fmt::Display,
     time::{Duration, UNIX_EPOCH},
@@ -22,6 +23,11 @@ pub(crate) fn date(unix_s: u64) -> String {
 /// A hostile site or the author of a proposal wrote `text`, and must not steer the terminal.
 pub(crate) fn printable(text: &str) -> String {
     text.replace(|c: char| !(c.is_ascii_graphic() || c == ' '), "?")
+}
+
+/// As a line of a zone file, without its class.
+pub(crate) fn record_text(record @ Record { name, ttl, rtype, .. }: &Record) -> String {
+    format!("{} {ttl} {rtype} {}", name.fmt_with_dot(), rdata_text(record))
 }
 
 /// `text` and a line's end, with every character escaped that could steer a terminal or reorder a line.

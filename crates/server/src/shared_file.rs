@@ -21,6 +21,8 @@ use crate::sys;
 
 /// Names the descriptor of the child's end.
 const VARIABLE: &str = "SEPTET_SEGMENTS";
+/// The same for the channel to the archive of changes.
+pub const ARCHIVE: &str = "SEPTET_ARCHIVE";
 const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(1));
 
 /// Makes a channel to the child of `command`.
@@ -28,7 +30,8 @@ pub fn channel_to(command: &mut Command) -> io::Result<UnixStream> {
     named_channel_to(command, VARIABLE)
 }
 
-pub(crate) fn named_channel_to(command: &mut Command, variable: &str) -> io::Result<UnixStream> {
+/// The same, under the name of this `variable`.
+pub fn named_channel_to(command: &mut Command, variable: &str) -> io::Result<UnixStream> {
     let (own, childs) = UnixStream::pair()?;
     command.env(variable, childs.as_raw_fd().to_string());
     sys::bequeath(command, vec![childs.into()]);
@@ -40,7 +43,8 @@ pub fn inherit_channel() -> Option<UnixStream> {
     inherit_named(VARIABLE)
 }
 
-pub(crate) fn inherit_named(variable: &str) -> Option<UnixStream> {
+/// The same, under the name of this `variable`.
+pub fn inherit_named(variable: &str) -> Option<UnixStream> {
     sys::adopt(std::env::var(variable).ok()?.parse().ok()?).ok().map(UnixStream::from)
 }
 

@@ -7,6 +7,7 @@
 //! Its decisions are in [`machine`], which does no I/O. The `driver` carries them out.
 
 pub mod access;
+mod archive;
 mod check;
 mod config;
 pub mod control;

@@ -124,6 +124,10 @@ impl Folder {
         self.data_dir().join(incarnation.to_string())
     }
 
+    pub(crate) fn archive_dir(&self) -> PathBuf {
+        self.data_dir().join("archive")
+    }
+
     pub(crate) fn segments_dir(&self) -> PathBuf {
         self.data_dir().join(septet_ledger::handover::SEGMENTS)
     }

@@ -79,8 +79,7 @@ impl Note {
         put(&mut bytes, &what);
         let [before, after] = sides;
         for ((status, these), (_, those)) in [(before, after), (after, before)] {
-            let differing =
-                || rrsets(these).filter(|rrset| !has_rrset(those, rrset)).flatten();
+            let differing = || rrsets(these).filter(|rrset| !has_rrset(those, rrset)).flatten();
             put(&mut bytes, &(status, differing().count() as u32));
             for record in differing() {
                 put_name(&mut bytes, &record.name[..record.name.len().saturating_sub(name.len())]);

@@ -74,8 +74,7 @@ impl Head {
         self.drop_links(books);
         while !entries.is_empty() {
             let mut bytes = 0;
-            let has_room =
-                |it: &&(_, Vec<u8>)| (bytes < LINK_BYTES, bytes += it.1.len()).0;
+            let has_room = |it: &&(_, Vec<u8>)| (bytes < LINK_BYTES, bytes += it.1.len()).0;
             let these;
             (these, entries) = entries.split_at(entries.iter().take_while(has_room).count());
             let (height, time_ms) = (progress.height, progress.time_ms);

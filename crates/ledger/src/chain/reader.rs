@@ -70,9 +70,9 @@ impl Chain {
         [self.head.open.clone()].into_iter().chain(closed)
     }
 
-    /// Whether the first of those is the first that there has been.
-    pub fn is_whole(&self) -> bool {
-        self.head.forgotten.is_none()
+    /// The latest Unix time in the volume before those, if there has been one.
+    pub fn forgotten_until_s(&self) -> Option<u32> {
+        self.head.forgotten.map(|it| it.1)
     }
 
     /// Whether the books have all links of `volume`.
@@ -118,9 +118,11 @@ impl Chain {
         names: Option<&[Name]>,
         archive: Archive,
     ) -> Option<Vec<Dated>> {
-        let keys = names.map(|names| Vec::from_iter(names.iter().map(|it| name_key(it.as_slice()))));
+        let keys =
+            names.map(|names| Vec::from_iter(names.iter().map(|it| name_key(it.as_slice()))));
         let is_wanted = |key: &NameKey| keys.as_ref().is_none_or(|keys| keys.contains(key));
-        if names.is_some() && !self.last_changes(volume, archive)?.iter().any(|it| is_wanted(&it.0)) {
+        if names.is_some() && !self.last_changes(volume, archive)?.iter().any(|it| is_wanted(&it.0))
+        {
             return Some(Vec::new());
         }
         let (links, mut found) = (self.part(volume, Part::Links, archive)?, Vec::new());

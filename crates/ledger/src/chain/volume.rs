@@ -49,6 +49,12 @@ pub enum Part {
     Links,
 }
 
+impl std::fmt::Display for Part {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(if *self == Self::Digest { "digest" } else { "links" })
+    }
+}
+
 impl Volume {
     /// The one that follows it, while that is empty.
     pub(super) fn next(&self) -> Self {

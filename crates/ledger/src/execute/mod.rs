@@ -368,7 +368,7 @@ impl Ledger {
             let Self { cluster, zone, books, progress, index, written, .. } = self;
             let dates = [progress, &written.0];
             let (origin, books) = (&cluster.origin, (books, &*index, &mut recorder));
- results = updates::run(origin, zone, books, dates, &block.updates, checked);
+            results = updates::run(origin, zone, books, dates, &block.updates, checked);
             // Until a version follows an update, leaders take it for work in flight.
             let updates::Results { decided, deferred, crowded_out, has_overdue } = &results;
             changed |= has_overdue;
@@ -455,7 +455,12 @@ impl Ledger {
     }
 
     /// True if any was decided.
-    fn run_mandates(&mut self, mandates: &[Mandate], recorder: &mut Recorder, next_level: &mut Level) -> bool {
+    fn run_mandates(
+        &mut self,
+        mandates: &[Mandate],
+        recorder: &mut Recorder,
+        next_level: &mut Level,
+    ) -> bool {
         let Self { cluster, zone, books, affairs, progress, .. } = self;
         let mut office = Office {
             cluster,

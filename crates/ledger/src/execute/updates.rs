@@ -4,7 +4,7 @@ use super::Decided;
 use crate::{
     Account, Outcome, Progress, Role, books,
     chain::{Author, Recorder},
- index::Index,
+    index::Index,
     legacy,
     outcomes::{Floors, Outcomes},
     quota::{Budget, Pool},
@@ -79,7 +79,19 @@ pub(super) fn run(
     let pool = Pool::of(|key| books.get(key));
     let (budgets, directory, results) = Default::default();
     let outcomes = Outcomes::after(index);
-let mut run = Run { zone, books, outcomes, recorder, progress, last, is_frozen, pool, budgets, directory, results };
+    let mut run = Run {
+        zone,
+        books,
+        outcomes,
+        recorder,
+        progress,
+        last,
+        is_frozen,
+        pool,
+        budgets,
+        directory,
+        results,
+    };
     let mut senders = Senders::new();
     for (request, _) in &parsed {
         senders.entry(*request.account_key()).or_insert_with(|| run.read_sender(request));
@@ -190,7 +202,8 @@ impl Run<'_> {
         )?;
         Refusal::Frozen.unless(!self.is_frozen)?;
         let (owner, role, level) = (sender.account.owner, sender.role, self.progress.level);
-        let authority = Authority { owner, role, level, directory: &self.directory, recorder: self.recorder };
+        let authority =
+            Authority { owner, role, level, directory: &self.directory, recorder: self.recorder };
         let mut left_bytes = REWRITE_BURST_BYTES as i64;
         let plan = update.plan(authority, (self.zone, self.books), &mut left_bytes);
         let taken_bytes = REWRITE_BURST_BYTES - left_bytes.max(0) as u64;
@@ -202,7 +215,7 @@ impl Run<'_> {
     /// Applies the quotas, which are those of the names' owners, and then the brake, which is that of
     /// the sender's `account`. Gives no outcome if the pool has no room.
     fn carry_out(&mut self, plan: Plan, account: &Account) -> Option<Outcome> {
- let sender = account.owner;
+        let sender = account.owner;
         for &(owner, bytes) in &plan.growth_bytes {
             self.read_budget(owner);
             let budget = &self.budgets[&owner];

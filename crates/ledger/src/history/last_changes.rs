@@ -43,7 +43,8 @@ impl LastChangesProof {
 
     /// None if it is false.
     pub fn verify(&self, origin: &Name, key: &ZoneKey) -> Option<LastChanges> {
-        let (Self { seal, roots: [zone, root], excerpts, open_links }, claim) = (self, self.seal.claim);
+        let (Self { seal, roots: [zone, root], excerpts, open_links }, claim) =
+            (self, self.seal.claim);
         (seal.verify(origin, key) && seal::root(zone, root) == claim.root).then_some(())?;
         let [totals, pages, head, accounts] =
             std::array::from_fn(|at| excerpts[at].verify(root, prefixes()[at]));
@@ -125,14 +126,10 @@ impl LastChanges {
         if let Some(last) = self.last.get(&name_key(name.as_slice())) {
             return Some(since.covers(*last));
         }
-        if let Some(end) = self.unread {
-            return (!since.begins_before(end)).then_some(false);
+        match self.unread {
+            Some(end) => (!since.begins_before(end)).then_some(false),
+            None => self.pages.has_changed(name, since),
         }
-        let Some(page) = self.pages.of(name) else {
-            let has_dates = u64::from(self.pages.since_s()) <= since.time_s;
-            return (self.pages.has_all_after(since.changes) && has_dates).then_some(false);
-        };
-        Some(since.covers((page.place, page.entries.last()?.0)))
     }
 
     /// The same for a deletion that has found `name` free. Of the deletions that are forgotten, only
@@ -165,7 +162,7 @@ pub struct Since {
 }
 
 impl Since {
-    fn covers(self, (number, at_s): Moment) -> bool {
+    pub(crate) fn covers(self, (number, at_s): Moment) -> bool {
         number >= self.changes || u64::from(at_s) >= self.time_s
     }
 

@@ -7,6 +7,7 @@
 use crate::{
     Progress, books,
     chain::{Author, Change, Moment, Note},
+    history::Since,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
@@ -180,8 +181,45 @@ impl Pages {
         self.totals.since_s
     }
 
-    /// Whether each name that has changed after the first `count` changes still has its page.
-    pub fn has_all_after(&self, count: u64) -> bool {
-        self.totals.has_all_pages_after(count)
+    /// Whether `name` has changed `since` then. None if the pages do not reach back so far.
+    pub fn has_changed(&self, name: &Name, since: Since) -> Option<bool> {
+        let Some(page) = self.of(name) else {
+            let has_dates = u64::from(self.totals.since_s) <= since.time_s;
+            return (self.totals.has_all_pages_after(since.changes) && has_dates).then_some(false);
+        };
+        Some(since.covers((page.place, page.entries.last()?.0)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use septet_zone::Owner;
+
+    #[test]
+    fn the_name_that_has_been_quiet_longest_goes_first_and_a_busy_one_does_not_grow() {
+        let name = |number: u32| format!("d{number}.quill.").parse::<Name>().unwrap();
+        let (mut books, by) = (Overlay::new(Trie::default()), Author::Registrar(Owner(1)));
+        for number in 1..NAMES + 10 {
+            for changed in [0, number] {
+                note(&mut books, u64::from(number) * 1000, by, &name(changed), Change::Changed);
+            }
+        }
+        drop_oldest_pages(&mut books, false);
+        // The last page to be dropped is that of d10, whose change was the 20th.
+        let is_untouched = |count| is_untouched_since(&books, name(10).as_slice(), count);
+        assert_eq!([19, 20].map(is_untouched), [false, true]);
+        let kept = Trie::default().apply(&books.commit(1));
+        assert_eq!(kept.len() as u32, 1 + 2 * NAMES);
+        let pages = Pages::new(&kept, &kept);
+        assert!(pages.of(&name(10)).is_none() && pages.of(&name(11)).is_some());
+        assert_eq!(pages.of(&name(0)).unwrap().entries.len(), CHANGES);
+        // No date shows that a name without a page is unchanged, if the count leaves that open.
+        let verdicts = [(19, u64::MAX), (20, 10), (20, 11)]
+            .map(|(changes, time_s)| pages.has_changed(&name(10), Since { changes, time_s }));
+        assert_eq!(verdicts, [None, None, Some(false)]);
+
+        (0..NAMES.div_ceil(DRAINED_PER_VERSION)).for_each(|_| drop_oldest_pages(&mut books, true));
+        assert_eq!(kept.apply(&books.commit(2)).len(), 1);
     }
 }

@@ -82,7 +82,10 @@ pub(crate) fn carry_out(office: &mut Office, mandate: &Mandate) -> Option<Decisi
             let new = read_rrset(office.zone.origin(), name, rtype, *ttl, data);
             new.and_then(|new| office.set_records_below_8(new)).map(|(name, change)| {
                 Caches::note_ttl(office.books, *ttl);
-                office.note(mandate, crate::operators::notes::note_of(&name, change, Default::default()));
+                office.note(
+                    mandate,
+                    crate::operators::notes::note_of(&name, change, Default::default()),
+                );
             })
         }
         Action::RetireKey { tag, ds_ttl_s } if level.is_old() => {

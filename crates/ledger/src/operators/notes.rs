@@ -57,5 +57,9 @@ pub(crate) fn note_of(name: &Name, change: Change, sides: [(Status, Vec<Record>)
         all.dedup();
         all
     });
-    Note::new(name.clone(), [Some(change), None, None], [(sides[0].0, &before), (sides[1].0, &after)])
+    Note::new(
+        name.clone(),
+        [Some(change), None, None],
+        [(sides[0].0, &before), (sides[1].0, &after)],
+    )
 }

@@ -167,13 +167,15 @@ pub(crate) fn forget_expired(books: &mut Overlay, progress: &Progress, added: us
     let start: Option<Key> = books.get(&FORGETTING_PAGES).map(books::decode);
     let end = books::expiring_from(OUTCOME_PAGES, (progress.time_ms / 1000) as u32);
     let (mut forgetting, mut edits, mut next) = (Forgetting::new(progress), Vec::new(), None);
-    for (key, old) in books.iter_from(&start.unwrap_or(OUTCOME_PAGES)).take_while(|it| *it.0 < end) {
+    for (key, old) in books.iter_from(&start.unwrap_or(OUTCOME_PAGES)).take_while(|it| *it.0 < end)
+    {
         if left == 0 {
             next = Some(*key);
             break;
         }
         left = left.saturating_sub(page::len(old));
-        let kept = page::decode(old).filter(|it| !forgetting.takes(books, page::expiry(key), &it.1));
+        let kept =
+            page::decode(old).filter(|it| !forgetting.takes(books, page::expiry(key), &it.1));
         let new = page::encode(kept);
         edits.extend((new.as_deref() != Some(old)).then_some((*key, new)));
     }

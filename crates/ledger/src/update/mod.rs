@@ -26,7 +26,7 @@ pub(crate) use allowance::{glue_leaves, held_bytes, records_bytes};
 pub(crate) use directive::{Authority, Directory};
 pub use directive::{Directive, REGISTRY_AS_OWNER};
 pub(crate) use plan::Plan;
+pub(crate) use records::Record;
 pub use refusal::Refusal;
 pub use request::{Request, UpdateId, Verified, growth_claim};
 pub use sig0::{key_tag, sign, sign_backdated};
-pub(crate) use records::Record;

@@ -17,7 +17,11 @@ use crate::{
     legacy,
     registry::registration::{Registration, Write},
 };
-use septet_zone::{Draft, Name, Owner, marks::{Holds, Marks}, trie::Overlay};
+use septet_zone::{
+    Draft, Name, Owner,
+    marks::{Holds, Marks},
+    trie::Overlay,
+};
 
 /// An update that its prerequisites and the zone's rules allow.
 #[derive(Default)]
@@ -93,7 +97,7 @@ impl Plan {
             name,
         };
         let note = note_of(edit, write.name.clone());
- self.writes.push((write, note));
+        self.writes.push((write, note));
     }
 
     fn grow(&mut self, owner: Owner, bytes: i64) {

@@ -48,7 +48,8 @@ impl<'a> Records<'a> {
     }
 
     pub fn as_slice(&self) -> &[Record<'a>] {
- &self.0 }
+        &self.0
+    }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

@@ -248,7 +248,13 @@ impl Verified {
     /// if it is refused, none. A name that it holds is forgotten.
     pub fn apply(&self, owner: Owner, draft: &mut Draft) -> Result<(), Refusal> {
         let (books, directory) = (&mut Overlay::default(), &Directory::default());
-        let sender = Authority { owner, role: Role::Registrar, level: Level::NEWEST, directory, recorder: &Default::default() };
+        let sender = Authority {
+            owner,
+            role: Role::Registrar,
+            level: Level::NEWEST,
+            directory,
+            recorder: &Default::default(),
+        };
         let plan = self.plan(sender, (draft, books), &mut { i64::MAX })?;
         plan.carry_out(draft, books, |_, _| {});
         Ok(())

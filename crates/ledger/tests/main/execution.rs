@@ -111,7 +111,7 @@ fn an_update_applies_once_and_is_forgotten_only_when_it_has_expired() {
     assert_eq!(
         log.state().books.len(),
         books + 8,
-        "only one history, one list of idle deletions, a replay floor, usage, the log of the brake and the pool stay"
+        "only the chain with its two links, one list of idle deletions, a replay floor, usage, the log of the brake and the pool stay"
     );
 }
 

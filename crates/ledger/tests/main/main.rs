@@ -1,6 +1,7 @@
 //! The ledger, through its public interface.
 
 mod brake;
+mod chain;
 mod dates;
 mod delays;
 mod encodings;

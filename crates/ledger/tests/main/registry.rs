@@ -61,6 +61,13 @@ impl Registry {
         outcome(&self.log, &update).unwrap()
     }
 
+    pub fn send_update(&mut self, registrar: usize, update: &septet_client::Update) -> Outcome {
+        let now = UNIX_EPOCH + Duration::from_millis(self.log.time_ms);
+        let update = update.sign(&self.keys[registrar - 1], now, DEFAULT_LIFETIME).bytes().clone();
+        run(&mut self.log, &[&update]);
+        outcome(&self.log, &update).unwrap()
+    }
+
     pub fn order(&mut self, verb: Verb, labels: &[&str]) -> Decision {
         order(&mut self.log, for_names(verb, labels))
     }

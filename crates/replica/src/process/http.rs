@@ -1,6 +1,9 @@
 //! The HTTP port: status and metrics for anyone, and the whole zone for those who may have it.
 
-use super::access::{NOT_FOR_STRANGERS, is_trusted};
+use super::{
+    access::{NOT_FOR_STRANGERS, is_trusted},
+    archive::Archive,
+};
 use crate::Replica;
 use axum::{
     Extension, Json, Router,
@@ -16,7 +19,9 @@ use futures::StreamExt;
 use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use septet_ledger::{
-    PausesProof, Phase, Problem, Status, Version, rescue::Unsealed,
+    PausesProof, Phase, Problem, Status, Version,
+    chain::{Chain, Part},
+    rescue::Unsealed,
     update::acknowledgment::fence_digest,
 };
 use septet_protocol::encode;
@@ -55,6 +60,7 @@ const TOO_MANY_EXPORTS: (StatusCode, &str) =
 pub struct Circumstances {
     pub born_s: Option<u64>,
     pub feed: Option<Arc<septet_mirror::Feed>>,
+    pub archive: Arc<Archive>,
     pub recovery: Mutex<Option<String>>,
     /// The problems that the warden last reported.
     pub problems: Mutex<Vec<Problem>>,
@@ -87,7 +93,7 @@ impl Exports {
 
 impl Port {
     fn status(&self) -> Status {
-        let Circumstances { born_s, feed, recovery, problems } = &*self.circumstances;
+        let Circumstances { born_s, feed, recovery, problems, .. } = &*self.circumstances;
         let recovery = recovery.lock().clone();
         let mut status = Status { born_s: *born_s, recovery, ..self.replica.status() };
         status.problems.extend_from_slice(&problems.lock());
@@ -106,7 +112,8 @@ pub async fn serve(
     circumstances: Arc<Circumstances>,
 ) -> io::Result<()> {
     let signed = axum::middleware::from_fn_with_state(replica.clone(), super::signed::sign);
-    let operators = super::operators::routes(replica.clone(), export_to.clone());
+    let archive = circumstances.archive.clone();
+    let operators = super::operators::routes(replica.clone(), export_to.clone(), archive);
     let page = super::page::routes(replica.clone());
     let exports = Exports::default();
     let port = Arc::new(Port { circumstances, replica, export_to, exports });
@@ -121,6 +128,7 @@ pub async fn serve(
         .route("/newest-zone", get(zone).post(zone))
         .route("/state", get(zone))
         .route("/changes", get(zone))
+        .route("/changes/{volume}/{part}", get(volume))
         .route("/unsealed", get(unsealed))
         .with_state(port.clone())
         .merge(operators.route_layer(signed))
@@ -343,6 +351,28 @@ async fn zone(
         Some(if uri.path() == "/zone" { next_exact(replica, version).await } else { version })
     };
     send_zone(port.exports.begin(from.ip(), &port.export_to), uri.clone(), request, version).await
+}
+
+/// A part of a closed volume of the chain of changes. The body is empty if the site lacks it.
+async fn volume(
+    State(port): State<Arc<Port>>,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    Path((number, part)): Path<(u64, Part)>,
+) -> Response {
+    if !is_trusted(&port.replica, &port.export_to, from) {
+        return NOT_FOR_STRANGERS.into_response();
+    }
+    let Some(turn) = port.exports.begin(from.ip(), &port.export_to) else {
+        return TOO_MANY_EXPORTS.into_response();
+    };
+    let Some(version) = port.replica.stored() else { return NOT_SERVING.into_response() };
+    let write = move |version: &Version, mut out: BufWriter<Pipe>| {
+        let chain = Chain::of(&version.state().books);
+        let archive = |volume: &_, part| port.circumstances.archive.read(volume, part);
+        let bytes = chain.volume(number).and_then(|it| chain.part(&it, part, &archive));
+        out.write_all(&bytes.unwrap_or_default()).and(out.flush())
+    };
+    stream(turn, version, write).into_response()
 }
 
 /// For a second founding. It counts as an export, since the blocks can be large.

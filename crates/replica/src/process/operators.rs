@@ -1,7 +1,10 @@
 //! The operators' part of the HTTP port: their mandates, the roster, the history of a name, and
 //! the registrars' roles and brakes.
 
-use super::access::{NOT_FOR_STRANGERS, is_trusted};
+use super::{
+    access::{NOT_FOR_STRANGERS, is_trusted},
+    archive::Archive,
+};
 use crate::Replica;
 use axum::{
     Json, Router,
@@ -33,6 +36,8 @@ struct Desk {
     replica: Arc<Replica>,
     export_to: Vec<IpAddr>,
     next_stranger: Mutex<Instant>,
+    /// One history is read from it at a time.
+    archive: Arc<tokio::sync::Mutex<Arc<Archive>>>,
 }
 
 type Failure = (StatusCode, &'static str);
@@ -42,7 +47,8 @@ const NOT_IN_FORCE: Failure = (StatusCode::BAD_REQUEST, "no mandate that is in f
 const VOID: Failure = (StatusCode::GONE, "undecided, and the log's date is past its expiry\n");
 const NOT_READY: Failure = (StatusCode::SERVICE_UNAVAILABLE, "not serving: see /status\n");
 
-pub fn routes(replica: Arc<Replica>, export_to: Vec<IpAddr>) -> Router {
+pub fn routes(replica: Arc<Replica>, export_to: Vec<IpAddr>, archive: Arc<Archive>) -> Router {
+    let archive = Arc::new(archive.into());
     let next_stranger = Mutex::new(Instant::now());
     Router::new()
         .route("/mandate", post(mandate).layer(DefaultBodyLimit::max(Mandate::MAX_BYTES)))
@@ -52,7 +58,7 @@ pub fn routes(replica: Arc<Replica>, export_to: Vec<IpAddr>) -> Router {
         .route("/history/{name}", get(history))
         .route("/standing/{signer}", get(standing))
         .route("/braked", get(braked))
-        .with_state(Arc::new(Desk { replica, export_to, next_stranger }))
+        .with_state(Arc::new(Desk { replica, export_to, next_stranger, archive }))
 }
 
 /// Never waits: the sender asks again until there is a decision.
@@ -143,7 +149,10 @@ async fn history(
     ConnectInfo(from): ConnectInfo<SocketAddr>,
     Path(name): Path<String>,
 ) -> Result<Json<History>, Failure> {
-    desk.tell(from, |state| Ok(History::of(state, &name_in_path(&name)?)))
+    let Json((state, name)) = desk.tell(from, |state| Ok((state.clone(), name_in_path(&name)?)))?;
+    let archive = desk.archive.clone().lock_owned().await;
+    let read = move || History::with_archive(&state, &name, &|it, part| archive.read(it, part));
+    tokio::task::spawn_blocking(read).await.map(Json).map_err(|_| NOT_READY)
 }
 
 async fn standing(

@@ -6,7 +6,10 @@
 
 use super::plan::Obstacle;
 use anyhow::{Result, ensure};
-use septet_ledger::history::{LastChanges, Since};
+use septet_ledger::{
+    chain::Archive,
+    history::{LastChanges, Since},
+};
 use septet_zone::{Name, Owner, frame::Frame, stamp::Stamp};
 use std::time::Duration;
 
@@ -91,6 +94,12 @@ impl Later {
             no_stamp,
             after_stamps,
         })
+    }
+
+    /// Reads the chain as far back as the files may be old.
+    pub fn reach_back(mut self, archive: Archive) -> Self {
+        self.since.into_iter().for_each(|since| self.changes.reach_back(since, archive));
+        self
     }
 
     /// How many changes it knows of.

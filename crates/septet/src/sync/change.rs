@@ -7,7 +7,7 @@ use super::zone::{Domain, is_glue, sorted};
 use domain::base::iana::Rtype;
 use septet_client::Update;
 use septet_ledger::update::limits::MAX_GLUE;
-use septet_zone::{Name, Owner, Record, marks::Holder, rdata_text};
+use septet_zone::{Name, Owner, Record, marks::Holder};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     fmt,
@@ -237,9 +237,8 @@ impl fmt::Display for Change {
             for holder in this.holds.iter().filter(|it| !other.holds.has(*it)) {
                 write!(f, "\n  {sign} hold by {}", holder.as_str())?;
             }
-            for record @ Record { name, ttl, rtype, .. } in lacking(this, other) {
-                let (name, data) = (name.fmt_with_dot(), rdata_text(record));
-                write!(f, "\n  {sign} {name} {ttl} {rtype} {data}")?;
+            for record in lacking(this, other) {
+                write!(f, "\n  {sign} {}", crate::text::record_text(record))?;
             }
         }
         Ok(())

@@ -13,6 +13,7 @@ mod plan;
 mod send;
 #[cfg(test)]
 mod tests;
+mod watch;
 mod zone;
 
 use crate::{
@@ -28,15 +29,16 @@ use plan::{Obstacle, Plan, Sender};
 use send::Outcomes;
 use septet_client::{Cluster, Fetched, RegistrarKey, Wanted, operators};
 use septet_ledger::{Standing, Status};
-use septet_zone::Name;
+use septet_zone::{Claim, Name};
 use std::{
     collections::{BTreeMap, HashSet},
     path::PathBuf,
     process::ExitCode,
     sync::mpsc,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
+use watch::Watch;
 
 const WANTED: Wanted = Wanted { owners: true, at_once: true };
 /// A warning lists so many names.
@@ -107,7 +109,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
     ensure!(timeout <= crate::update::MAX_TIMEOUT, "--timeout can be 12 hours at most");
     let cluster = Cluster::load(&options.cluster)?;
     let key = RegistrarKey::load(&options.key)?;
-    let (plan, files, sender) =
+    let (plan, files, sender, proven) =
         make_plan(&options, &cluster, key.name()).context("nothing was sent")?;
 
     let checked = limits::check_size(&plan, &sender.standing, options.max_change)
@@ -128,8 +130,9 @@ pub fn run(options: Options) -> Result<ExitCode> {
         return Ok(status(&obstacles).into());
     }
 
+    let watch = proven.map(|(point, at)| Watch::start(&cluster, point, at.elapsed()));
     let Outcomes { saved, overtaken, refused, unknown } =
-        send::send(&cluster, key, plan.rounds, timeout)?;
+        send::send(&cluster, key, plan.rounds, watch.unwrap_or_default(), timeout)?;
     let different = still_different(&overtaken, &cluster, &files, &sender);
     for name in &different {
         say(format_args!("skipped {}: {}", name.fmt_with_dot(), Obstacle::ChangedLater));
@@ -157,7 +160,14 @@ fn status(obstacles: &[Obstacle]) -> u8 {
     }
 }
 
-fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Plan, Files, Sender)> {
+/// The count of changes and the seal on which a plan rests, and when those were fetched.
+type Proven = Option<((u64, Claim), Instant)>;
+
+fn make_plan(
+    options: &Options,
+    cluster: &Cluster,
+    signer: &Name,
+) -> Result<(Plan, Files, Sender, Proven)> {
     let (own, signer, (teller, fractions)) =
         (cluster.clone(), signer.clone(), mpsc::sync_channel(1));
     let dry_run = options.dry_run;
@@ -189,17 +199,19 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
     fractions.into_iter().for_each(|done| progress.show("fetching the zone", Some(done)));
     progress.show("comparing", None);
     let (sender, zone) = fetching.join().expect("a panic has ended the process")?;
-    let claim = zone.snapshot.seal().claim;
+    let (claim, mut proven) = (zone.snapshot.seal().claim, None);
     let later = match options.undo_later_changes {
         true => None,
         false => {
             let changes = septet_client::last_changes(cluster, &claim).with_context(|| {
                 format!("{NO_PROOF}. If no update has been sent since the files' data was read, add --undo-later-changes")
             })?;
-            Some(Later::new(changes, &files.ages, options.lag.map(Into::into))?)
+            proven = Some(((changes.stamp().changes, changes.claim), Instant::now()));
+            let later = Later::new(changes, &files.ages, options.lag.map(Into::into))?;
+            Some(later.reach_back(&septet_client::archive(cluster)))
         }
     };
-    Ok((Plan::new(zone, &files, &sender, later.as_ref()), files, sender))
+    Ok((Plan::new(zone, &files, &sender, later.as_ref()), files, sender, proven))
 }
 
 /// Leaves out the `names` that now match the files. The same change may have come from the back end, or

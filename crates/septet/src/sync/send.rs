@@ -1,6 +1,6 @@
 //! Sends a plan's updates, many at a time, and says what has become of those that were not saved.
 
-use super::change::Change;
+use super::{change::Change, watch::Watch};
 use crate::{process::say, progress::Progress};
 use anyhow::Result;
 use domain::base::iana::Rcode;
@@ -27,6 +27,7 @@ pub(super) fn send(
     cluster: &Cluster,
     key: RegistrarKey,
     rounds: [Vec<Change>; 3],
+    watch: Watch,
     timeout: Duration,
 ) -> Result<Outcomes> {
     let runtime =
@@ -41,8 +42,10 @@ pub(super) fn send(
         // The pipeline's window bounds it.
         let (sender, mut tasks) = mpsc::unbounded_channel();
         let (feeding, origin, signer) = (pipeline.clone(), cluster.origin.clone(), signer.clone());
+        let watch = watch.clone();
         tokio::spawn(async move {
-            for change in round {
+            for mut change in round {
+                watch.advance(&mut change);
                 let mut updates = change.updates(&origin, &|it| fits(it, &origin, &signer));
                 let first = updates.remove(0);
                 tokio::select! {

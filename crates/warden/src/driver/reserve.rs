@@ -383,7 +383,7 @@ fn fit(
 }
 
 /// Room for a copy of the zone, and half as much again for the journals of both replicas.
-fn data_bytes(folder: &Folder, active: u64) -> u64 {
+pub(crate) fn data_bytes(folder: &Folder, active: u64) -> u64 {
     let zone = image_bytes(folder, active).max(crate::segments::size_bytes(folder, active));
     zone.saturating_add(zone / 2 + MIN_BYTES)
 }

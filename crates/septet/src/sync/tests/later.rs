@@ -274,3 +274,52 @@ fn a_later_stamp_does_not_stand_in_for_one_that_is_damaged() {
         assert_eq!(changes(&found), [""; 0]);
     }
 }
+
+#[test]
+fn a_name_is_proven_unchanged_behind_more_changes_than_the_books_hold() {
+    use septet_ledger::chain::{Archive, Chain, NO_ARCHIVE, Part, Volume, WINDOW_NAMES};
+    let mut it = Registry::new(Level::NEWEST, NAMES);
+    let stamp = it.last_changes().stamp();
+    let files =
+        files(&format!("{stamp}\n{APEX}a NS b.\nb NS b.\nc NS b.\nd NS a.\ne NS a.\n"), None);
+    let files = files.unwrap();
+    let mut early = it.careful_plan(&files, None).unwrap();
+    it.script("add b~ 60 NS a.");
+    let (mut digests, mut numbers) = (BTreeMap::new(), 0..);
+    while it.last_changes().stamp().changes < WINDOW_NAMES + 100_000 {
+        // A back end's deletion of a free name counts as a change.
+        let mut deletions = vec![Update::new(&origin()); 160];
+        for (update, number) in (0..160 * 250).map(|it| it / 250).zip(&mut numbers) {
+            deletions[update].delete_name(&format!("n{number}.quill.").parse().unwrap());
+        }
+        assert!(it.send(BACKEND, &deletions).iter().all(Result::is_ok));
+        let chain = Chain::of(&it.log.state().books);
+        let digest = |it: Volume| Some((it.number, chain.part(&it, Part::Digest, NO_ARCHIVE)?));
+        digests.extend(chain.volumes().skip(1).filter_map(digest));
+    }
+    let whole: Archive = &|volume, _| digests.get(&volume.number).cloned();
+    let lacks_one: Archive = &|volume, part| whole(volume, part).filter(|_| volume.number > 0);
+    // The change of `b` is in the first volume.
+    let hides_one: Archive = &|volume, _| digests.get(&volume.number.max(1)).cloned();
+    let plan = |archive| {
+        let later = Later::new(it.last_changes(), &files.ages, None).unwrap().reach_back(archive);
+        Plan::new(it.fetch(), &files, &it.sender(BACKEND), Some(&later))
+    };
+    for archive in [lacks_one, hides_one] {
+        assert_eq!(
+            skipped(&plan(archive)),
+            ["a", "b", "c"].map(|it| (it.into(), Obstacle::Forgotten))
+        );
+    }
+    let found = plan(whole);
+    assert_eq!(changes(&found), ["change a", "change c"]);
+    assert_eq!(skipped(&found), [("b".into(), Obstacle::ChangedLater)]);
+
+    // A run that has lasted so long needs newer counts.
+    assert!(it.carry_out(BACKEND, &early).iter().all(Result::is_err));
+    let mut proven = it.last_changes();
+    proven.reach_back(Default::default(), whole);
+    early.rounds.iter_mut().flatten().for_each(|it| crate::sync::watch::advance(it, &proven));
+    let outcomes = changes(&early).into_iter().zip(it.carry_out(BACKEND, &early));
+    assert!(outcomes.filter(|it| it.1.is_ok()).map(|it| it.0).eq(["change a", "change c"]));
+}

@@ -1,0 +1,193 @@
+//! `septet log`: the changes of names, with their old and new records, as a seal proves them.
+
+use crate::{
+    import,
+    process::{log_to_stderr, note, say},
+    stamp::NO_PROOF,
+    text::{date, record_text},
+    update::UNKNOWN,
+};
+use anyhow::{Context, Result};
+use septet_client::Cluster;
+use septet_ledger::{
+    chain::{Author, Change, Dated, Entry, Side},
+    history::Registrars,
+};
+use septet_zone::{Name, marks::Holder};
+use serde_json::{Value, json};
+use std::{
+    path::PathBuf,
+    process::ExitCode,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+/// Which changes, of which cluster.
+#[derive(Debug, clap::Args)]
+#[command(after_help = "\
+Exit status:
+  0  all such changes are listed, as far back as the cluster keeps them
+  1  it failed
+  2  no site gives some of the changes, and each gap has its line")]
+pub struct Options {
+    /// Only those of this delegation with its glue, of this host, or of this name of the registry's own
+    #[arg(value_parser = import::parse_name)]
+    name: Option<Name>,
+    /// The cluster's cluster.json
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// Only those that this registrar's keys have made
+    #[arg(long, value_name = "REGISTRAR")]
+    by: Option<String>,
+    /// Only those from then on: a date such as 2027-01-31T12:00:00Z, or an age such as 2h
+    #[arg(long, value_name = "TIME", value_parser = parse_since)]
+    since: Option<SystemTime>,
+    /// Print one JSON object on a line for each change
+    #[arg(long)]
+    json: bool,
+}
+
+fn parse_since(text: &str) -> Result<SystemTime, &'static str> {
+    let before_now = |age| SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH);
+    (humantime::parse_duration(text).map(before_now).ok())
+        .or_else(|| parse_date(text))
+        .ok_or("give a date such as 2027-01-31T12:00:00Z, or an age such as 2h")
+}
+
+/// RFC 3339. The library reads it only in UTC.
+fn parse_date(text: &str) -> Option<SystemTime> {
+    humantime::parse_rfc3339(text).ok().or_else(|| {
+        let (local, offset) = text.split_at_checked(text.len().checked_sub("+00:00".len())?)?;
+        let local = humantime::parse_rfc3339(&format!("{local}Z")).ok()?;
+        let (hours, minutes) = offset.get(1..)?.split_once(':')?;
+        let [hours, minutes] = [hours, minutes].map(|it| it.parse::<u64>().ok());
+        let shift = Duration::from_secs(hours? * 3600 + minutes? * 60);
+        match offset.chars().next()? {
+            '+' => local.checked_sub(shift),
+            '-' => local.checked_add(shift),
+            _ => None,
+        }
+    })
+}
+
+/// Runs the command.
+pub fn run(Options { name, cluster, by, since, json }: Options) -> Result<ExitCode> {
+    log_to_stderr();
+    let cluster = Cluster::load(cluster)?;
+    let proven = septet_client::recent_changes(&cluster).context(NO_PROOF)?;
+    let (chain, registrars) = (&proven.chain, &proven.registrars);
+    let named = |by: String| registrars.named(&by).with_context(|| format!("no registrar is {by}"));
+    let by = by.map(named).transpose()?.map(Author::Registrar);
+    let since_ms = since.and_then(|it| it.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    let since_ms = since_ms.as_millis() as u64;
+    let names = name.as_ref().map(|it| Vec::from_iter(it.iter_suffixes()));
+    let is_wanted = |Dated { time_ms, entry, .. }: &Dated| {
+        *time_ms >= since_ms
+            && by.is_none_or(|by| by == entry.by)
+            && name.as_ref().is_none_or(|name| concerns(entry, name))
+    };
+
+    let volumes = Vec::from_iter(chain.volumes());
+    let archive = septet_client::archive(&cluster);
+    let (mut count, mut status, mut previous_s) = (0, ExitCode::SUCCESS, None);
+    let mut gap: Option<(Option<u32>, u32)> = None;
+    for volume in volumes.iter().rev() {
+        let has_any = u64::from(volume.latest_s) >= since_ms / 1000;
+        match has_any.then(|| chain.changes(volume, names.as_deref(), &archive)) {
+            Some(None) => gap = Some((gap.map_or(previous_s, |it| it.0), volume.latest_s)),
+            changes => {
+                if let Some((from_s, to_s)) = gap.take() {
+                    let from = from_s.map(|it| format!("from {} ", date(it.into())));
+                    let (from, to) = (from.unwrap_or_default(), date(to_s.into()));
+                    note(format_args!("warning: no site gives the changes {from}until {to}"));
+                    status = UNKNOWN.into();
+                }
+                for change in changes.into_iter().flatten().flatten().filter(is_wanted) {
+                    let tell = if json { as_json } else { as_text };
+                    say(tell(&change, registrars));
+                    count += 1;
+                }
+            }
+        }
+        previous_s = Some(volume.latest_s);
+    }
+    let start = match (chain.forgotten_until_s(), volumes.last()) {
+        (Some(until_s), _) => format!(" (those until {} are forgotten)", date(until_s.into())),
+        (None, Some(first)) if first.changes.start > 0 => " since the raise to level 9".into(),
+        _ => String::new(),
+    };
+    note(format_args!("changes{start}: {count}"));
+    Ok(status)
+}
+
+/// Whether it is a change of `name`, or of its addresses within a delegation.
+fn concerns(Entry { name: changed, before, after, .. }: &Entry, name: &Name) -> bool {
+    changed == name || before.records.iter().chain(&after.records).any(|it| it.name == *name)
+}
+
+fn what(entry: &Entry, registrars: &Registrars) -> Vec<String> {
+    entry.what.iter().flatten().map(|change| registrars.tell_change(*change)).collect()
+}
+
+fn as_text(Dated { time_ms, entry, .. }: &Dated, registrars: &Registrars) -> String {
+    let (name, by) = (entry.name.fmt_with_dot(), registrars.tell_author(entry.by));
+    let what = what(entry, registrars).join(", ");
+    let mut text = format!("{}  {name} {what} by {by}", date(time_ms / 1000));
+    let sides = [('-', &entry.before, &entry.after), ('+', &entry.after, &entry.before)];
+    for (sign, side, other) in sides {
+        if let Some(owner) = side.owner.filter(|_| side.owner != other.owner) {
+            text += &format!("\n  {sign} owner {}", registrars.name_of(owner));
+        }
+        for holder in side.marks.holds.iter().filter(|it| !other.marks.holds.has(*it)) {
+            text += &format!("\n  {sign} hold by {}", holder.as_str());
+        }
+        for record in side.records.iter().filter(|it| !other.records.contains(it)) {
+            text += &format!("\n  {sign} {}", record_text(record));
+        }
+    }
+    text
+}
+
+fn as_json(Dated { number, height, time_ms, entry }: &Dated, registrars: &Registrars) -> String {
+    let side = |Side { owner, marks, records }: &Side| match entry.what[0] {
+        Some(Change::Confirmed) => Value::Null,
+        _ => json!({
+            "owner": owner.map(|it| registrars.name_of(it)),
+            "holds": Vec::from_iter(marks.holds.iter().map(Holder::as_str)),
+            "locked": marks.is_locked,
+            "reserved": marks.is_reserved,
+            "records": Vec::from_iter(records.iter().map(record_text)),
+        }),
+    };
+    let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(*time_ms));
+    let by = match entry.by {
+        Author::Registrar(owner) => {
+            json!({ "registrar": registrars.name_of(owner), "key": entry.key_number })
+        }
+        Author::Operators(id) => json!({ "order": hex::encode(id) }),
+    };
+    json!({
+        "number": number,
+        "height": height,
+        "time": time.to_string(),
+        "name": entry.name.fmt_with_dot().to_string(),
+        "by": by,
+        "what": what(entry, registrars),
+        "before": side(&entry.before),
+        "after": side(&entry.after),
+    })
+    .to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_date_may_have_any_offset() {
+        let dates =
+            ["2027-01-31T12:00:00Z", "2027-01-31T13:30:00+01:30", "2027-01-31T07:00:00-05:00"];
+        let expected = Ok(UNIX_EPOCH + Duration::from_secs(1_801_396_800));
+        assert_eq!(dates.map(parse_since), [expected; 3]);
+        assert!(parse_since("yesterday").is_err());
+    }
+}
