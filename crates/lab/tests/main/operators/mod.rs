@@ -6,6 +6,7 @@ mod estates;
 mod folders;
 mod harmed_survivors;
 mod keys;
+mod log;
 mod parent;
 mod proposals;
 mod public;

@@ -285,7 +285,7 @@ fn a_name_is_proven_unchanged_behind_more_changes_than_the_books_hold() {
     let files = files.unwrap();
     let mut early = it.careful_plan(&files, None).unwrap();
     it.script("add b~ 60 NS a.");
-    let (mut digests, mut numbers) = (BTreeMap::new(), 0..);
+    let (mut digests, mut numbers) = (std::collections::BTreeMap::new(), 0..);
     while it.last_changes().stamp().changes < WINDOW_NAMES + 100_000 {
         // A back end's deletion of a free name counts as a change.
         let mut deletions = vec![Update::new(&origin()); 160];

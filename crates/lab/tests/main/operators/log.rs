@@ -1,0 +1,56 @@
+//! The archive of changes, as docs/operators.md describes it.
+
+use super::{actions::order, *};
+
+#[test]
+fn old_changes_outlast_recoveries_and_are_read_from_the_one_site_that_has_them() {
+    let zone = "$TTL 60\n@ SOA a. b. 1 1 1 1 1\n@ NS a.\nink NS a.\npen NS a.\n";
+    let builder = Cluster::builder().sites(4).zone_text("quill.", zone).registrars(2);
+    let cluster = builder.args(["--refresh", "off"]).start();
+    let shell = Shell::of(&cluster).with("BACKEND", cluster.key_file("r2").display());
+    order(&shell, "set-role r2 backend");
+    let stamp = shell.succeed("stamp --cluster cluster.json");
+    cluster.save("r1", "update add ink.quill. 60 NS b.");
+    // A back end's deletions of free names count as changes. These are more than the books hold.
+    let update = |first| {
+        String::from_iter((first..first + 200).map(|it| format!("update delete n{it}.quill.\n")))
+    };
+    let script = Vec::from_iter((0..600_000).step_by(200).map(update)).join("send\n");
+    fs::write(shell.folder.join("script"), script + "send\n").unwrap();
+    shell.succeed("update --cluster cluster.json --key $BACKEND --parallel < script");
+
+    let first_volume = |site| {
+        let files = fs::read_dir(cluster.site_dir(site).join("data/archive")).unwrap();
+        files.map(|it| it.unwrap().path()).min().unwrap()
+    };
+    let kept = first_volume(3);
+    cluster.recover(3);
+    assert_eq!(first_volume(3), kept);
+    [1, 2].into_iter().for_each(|site| fs::remove_file(first_volume(site)).unwrap());
+    let (false_one, mut bytes) = (first_volume(4), fs::read(&kept).unwrap());
+    bytes.iter_mut().step_by(1000).for_each(|byte| *byte ^= 1);
+    fs::remove_file(&false_one).and_then(|()| fs::write(&false_one, bytes)).unwrap();
+
+    let printed = shell.succeed("log ink.quill. --cluster cluster.json --since 1h");
+    assert!(printed.contains("ink.quill. changed by r1\n  + ink.quill. 60 NS b.\n"), "{printed}");
+    let printed = shell.succeed("log --cluster cluster.json --by r1 --json");
+    let change: serde_json::Value = serde_json::from_str(printed.lines().next().unwrap()).unwrap();
+    assert_eq!(
+        change["before"]["records"],
+        serde_json::json!(["ink.quill. 60 NS a."]),
+        "{printed}"
+    );
+
+    let zone = format!("{stamp}\n{}", zone.replace("NS a.\npen NS a.", "NS a.\npen NS c."));
+    fs::write(shell.folder.join("dump"), zone).unwrap();
+    let sync = "sync --cluster cluster.json --key $BACKEND --zone dump --max-change 100 --dry-run --removals 1";
+    let (code, printed) = shell.run(sync);
+    assert!(code == Some(3) && printed.contains("change pen.quill."), "{printed}");
+    assert!(printed.contains("skipped ink.quill.: it has changed"), "{printed}");
+
+    fs::remove_file(kept).unwrap();
+    let (code, printed) = shell.run("log ink.quill. --cluster cluster.json");
+    assert!(code == Some(2) && printed.contains("no site gives the changes until"), "{printed}");
+    let (_, printed) = shell.run(sync);
+    assert!(printed.contains("skipped pen.quill.: it may have changed"), "{printed}");
+}
